@@ -1,0 +1,1 @@
+coldpage_add_module(db DEPENDENCIES coldpage_pack coldpage_fleet)

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "pack/page_changes.h"
+#include "snapshot/snapshot_loader.h"
+
+namespace coldpage {
+
+// The state that a transaction reads.
+struct DatabaseVersion {
+  std::shared_ptr<Snapshot> snapshot;
+  uint64_t version = 0;  // Of the newest published manifest that the snapshot includes.
+  // Equal for two DatabaseVersions of a database only if all their pages are equal. A flush,
+  // compaction or takeover does not change it.
+  uint64_t state_id = 0;
+};
+
+struct ReadOptions {
+  FetchContext context;
+  // Called only if the database is cold.
+  std::function<ColdStartHint()> get_cold_start_hint;
+  // Called at most once, on the caller's thread, while the manifest request is in flight, with the
+  // last known version. It may prefetch and block. It must not answer from that snapshot.
+  std::function<void(const std::shared_ptr<Snapshot>&)> prefetch;
+};
+
+// Remembers that a connection was fenced. An unleased connection that passes a fenced session is
+// refused until the application reopens it.
+struct WriterSession {
+  uint64_t owned_epoch = 0;  // The epoch of this connection's last write, or zero.
+  bool is_fenced = false;
+};
+
+// Holds the writer lock of a database until Commit or destruction. Not thread-safe.
+class WriteTransaction {
+ public:
+  virtual ~WriteTransaction() = default;
+
+  // The newest state. Under group commit it includes commits that are not yet published.
+  virtual const DatabaseVersion& GetBase() const = 0;
+  // Blocks until the base is published and known to have been current after this transaction
+  // began. Nothing read from the base may reach a client before this or Commit succeeds. May be
+  // called after ReleaseLock.
+  virtual Status WaitUntilBaseIsPublished() = 0;
+  // Ends the transaction without changes, and lets the next writer start.
+  virtual void ReleaseLock() = 0;
+  // Queues `changes`, releases the writer lock, and blocks until the outcome. Success means saved.
+  // kCommitUnknown means unknown. Every other error means that the commit never appears.
+  virtual Result<DatabaseVersion> Commit(PageChanges& changes) = 0;
+};
+
+// One database as this process sees it. Thread-safe. Every function can block.
+class Database {
+ public:
+  virtual ~Database() = default;
+
+  virtual const std::string& GetName() const = 0;
+
+  // Returns a published version that includes every commit acknowledged before this call: by a
+  // lease read if possible, or else by a validated read.
+  virtual Result<DatabaseVersion> BeginRead(const ReadOptions& options) = 0;
+  // Returns whether BeginRead would now make no request. Does not block.
+  virtual bool CanReadUnderLease() const = 0;
+  // Returns a retained version. `selector` is a label, a version number or an RFC 3339 time.
+  virtual Result<DatabaseVersion> BeginReadAt(const std::string& selector,
+                                              const FetchContext& context) = 0;
+
+  // Waits up to `lock_timeout` for the writer lock (else kBusy), and prepares a takeover if this
+  // process is not the owner. `options` applies if the manifest has to be read.
+  virtual Result<std::unique_ptr<WriteTransaction>> BeginWrite(const ReadOptions& options,
+                                                               WriterSession& session,
+                                                               Duration lock_timeout) = 0;
+  // As BeginWrite, for a transaction that already reads `current`. Returns kStaleSnapshot if a
+  // commit followed `current`.
+  virtual Result<std::unique_ptr<WriteTransaction>> UpgradeToWrite(const DatabaseVersion& current,
+                                                                   const FetchContext& context,
+                                                                   WriterSession& session,
+                                                                   Duration lock_timeout) = 0;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,102 @@
+#pragma once
+
+// The operations behind the CLI and the admin API. All block, and all work with or without nodes.
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "db/engine.h"
+
+namespace coldpage {
+
+using ProgressCallback = std::function<void(uint64_t finished_count, uint64_t total_count)>;
+
+Status CreateDatabase(Engine& engine, const std::string& database_name);
+Status DeleteDatabase(Engine& engine, const std::string& database_name);
+// Streams the names of all databases that exist, in hash order, until `visit` returns an error.
+Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit);
+
+struct TransferOptions {
+  bool should_overwrite = false;
+  std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
+  // False if the caller runs FleetState::StoreChanges after a batch of imports or forks.
+  bool stores_size_class = true;
+  ProgressCallback report_progress;  // Optional. Counts bytes.
+};
+
+Status ImportDatabase(Engine& engine, const std::string& file_path,
+                      const std::string& database_name, const TransferOptions& options = {});
+Status ExportDatabase(Engine& engine, const std::string& database_name,
+                      const std::string& file_path, const TransferOptions& options = {});
+Status ForkDatabase(Engine& engine, const std::string& source_name,
+                    const std::string& database_name, const TransferOptions& options = {});
+
+struct VersionInfo {
+  uint64_t version = 0;
+  WallTime time;
+  std::string label;
+  uint64_t database_bytes = 0;
+  bool is_current = false;
+};
+
+Result<std::vector<VersionInfo>> ListVersions(Engine& engine, const std::string& database_name);
+// Retains the current version under `label`, until DeleteSnapshotLabel.
+Result<VersionInfo> CreateSnapshotLabel(Engine& engine, const std::string& database_name,
+                                        const std::string& label);
+Status DeleteSnapshotLabel(Engine& engine, const std::string& database_name,
+                           const std::string& label);
+// Publishes the pages of a retained version as a new version.
+Result<VersionInfo> RestoreDatabase(Engine& engine, const std::string& database_name,
+                                    const std::string& version_selector);
+
+Status CompactDatabase(Engine& engine, const std::string& database_name);
+
+struct CleanupReport {
+  uint64_t deleted_object_count = 0;
+  uint64_t deleted_bytes = 0;
+  uint64_t expired_version_count = 0;
+};
+
+Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,
+                                     bool is_dry_run);
+// Streams over every database prefix, deleted databases included. Stops if `visit` returns an
+// error.
+Status CollectAllGarbage(
+    Engine& engine, bool is_dry_run,
+    const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit);
+
+struct RoleSummary {
+  std::string role;
+  uint64_t object_count = 0;
+  uint64_t stored_bytes = 0;
+};
+
+struct DatabaseInfo {
+  uint32_t format_version = 0;
+  uint64_t version = 0;
+  uint64_t epoch = 0;
+  std::string owner;
+  uint32_t page_size = 0;
+  uint32_t page_count = 0;
+  uint64_t manifest_bytes = 0;
+  uint64_t retained_version_count = 0;
+  std::vector<RoleSummary> roles;
+  uint64_t stored_bytes = 0;  // Everything under the database's prefix, hints included.
+};
+
+Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database_name);
+
+struct VerifyReport {
+  uint64_t version_count = 0;
+  uint64_t object_count = 0;
+  uint64_t checked_bytes = 0;
+  std::vector<std::string> problems;  // Empty if every object is intact.
+};
+
+// Reads every object of every retained version from the store, not from a cache.
+Result<VerifyReport> VerifyDatabase(Engine& engine, const std::string& database_name,
+                                    const ProgressCallback& report_progress = {});
+
+}  // namespace coldpage

@@ -1,0 +1,1 @@
+coldpage_add_module(fetch DEPENDENCIES coldpage_store)

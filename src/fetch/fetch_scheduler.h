@@ -1,0 +1,110 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "fetch/query_trace.h"
+#include "store/object_store.h"
+
+namespace coldpage {
+
+// From most to least urgent.
+enum class Priority {
+  kControl,      // Lease and manifest writes, membership. Never queued or refused.
+  kInteractive,  // Round 1 and small exact fetches.
+  kLarge,        // Large exact fetches, and the uploads of a commit.
+  kSpeculative,  // Whole trees, read-ahead and scans.
+  kBackground,   // Flush, compaction, cleanup, hints, import and export.
+};
+
+// The caller on whose behalf requests are sent.
+struct FetchContext {
+  Priority priority = Priority::kInteractive;
+  std::shared_ptr<QueryTrace> trace;  // Optional.
+  std::string reason;                 // Shown in the trace, such as "notes: exact leaves".
+};
+
+struct FetchOptions {
+  FetchContext context;
+  std::string tenant;           // Requests of one priority are served fairly among tenants.
+  uint64_t expected_bytes = 0;  // Size estimate for a GET without a bounded range.
+  int copy_count = 1;           // Copies of a GET that are sent at once. The first reply is used.
+  // Whether kUnavailable and kThrottled are retried with backoff until `timeout`.
+  bool should_retry = true;
+  Duration timeout = std::chrono::seconds(30);  // On expiry the result is kUnavailable.
+};
+
+// A set of GETs that are sent together, and that a query waits for as a whole.
+struct RoundDescription {
+  size_t request_count = 1;
+  uint64_t byte_count = 0;
+  Priority priority = Priority::kInteractive;
+  Duration elapsed_time{0};   // Since the client request started.
+  bool is_last_round = true;  // False if another round is expected to depend on this one.
+};
+
+struct ObjectRange {
+  uint64_t object_id = 0;  // Chosen by the caller. Only ranges of one object are merged.
+  ByteRange range;
+};
+
+struct FetchSchedulerOptions {
+  int max_copy_count = 3;  // 1 turns hedging off.
+};
+
+struct FetchStats {
+  uint64_t request_count = 0;  // Attempts sent to the store.
+  uint64_t put_count = 0;
+  uint64_t hedged_request_count = 0;
+  uint64_t retry_count = 0;
+  uint64_t refusal_count = 0;
+  uint64_t received_bytes = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t queued_count = 0;
+  uint64_t in_flight_count = 0;
+};
+
+// Carries all store traffic of one process: priorities, fairness among tenants, hedging, retries
+// and admission. Thread-safe. The destructor ends outstanding requests with kCancelled.
+class FetchScheduler {
+ public:
+  FetchScheduler(Runtime& runtime, std::shared_ptr<ObjectStore> store,
+                 FetchSchedulerOptions options = {});
+  ~FetchScheduler();
+
+  // `callback` runs exactly once, never inside Submit, and must not block. Past the queue limits
+  // the result is kOverloaded, and the request was not sent.
+  void Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
+  // Submits `request` and blocks until its result.
+  Result<StoreResponse> Execute(StoreRequest request, FetchOptions options);
+  // Calls `visit_page` with each page of the listing `request`, until it returns an error.
+  Status ListAll(StoreRequest request, const FetchOptions& options,
+                 const std::function<Status(const StoreResponse&)>& visit_page);
+
+  // Returns FetchOptions::copy_count for the requests of `round`, from observed latencies and load.
+  int ChooseCopyCount(const RoundDescription& round) const;
+  // Returns the requests that cover `ranges`, sorted by object and offset. Each input range lies
+  // inside exactly one result. Gaps are included where that is faster than another request.
+  std::vector<ObjectRange> MergeRanges(std::vector<ObjectRange> ranges, Priority priority) const;
+  // Returns the factor in [0, 1] by which callers scale their budgets for speculative bytes.
+  double GetSpeculationFactor() const;
+  // Returns whether new cold queries should be refused.
+  bool IsOverloaded() const;
+  // Ends outstanding and future requests with kCancelled, and waits for their callbacks.
+  void Shutdown();
+
+  FetchStats GetStats() const;
+  Runtime& GetRuntime() const;
+
+ private:
+  class Implementation;
+  std::shared_ptr<Implementation> implementation_;
+};
+
+// Returns kUnsupported, naming the ignored condition, unless the store enforces If-Match and
+// If-None-Match on writes. Blocks.
+Status ProbeConditionalWrites(FetchScheduler& scheduler);
+
+}  // namespace coldpage

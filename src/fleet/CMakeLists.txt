@@ -1,0 +1,1 @@
+coldpage_add_module(fleet DEPENDENCIES coldpage_snapshot)

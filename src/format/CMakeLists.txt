@@ -1,0 +1,1 @@
+coldpage_add_module(format DEPENDENCIES coldpage_btree protobuf::libprotobuf-lite)

@@ -1,0 +1,1 @@
+coldpage_add_module(join_index DEPENDENCIES coldpage_format)

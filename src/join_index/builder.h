@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "join_index/join_index.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// A table column that a query plan used as a seek key.
+struct JoinColumn {
+  std::string table_name;
+  int column = 0;
+
+  auto operator<=>(const JoinColumn&) const = default;
+};
+
+struct JoinIndexBuildOptions {
+  // Optional reader of the same version. Leaves that it describes completely are not read, and a
+  // section whose checksum it already lists is not passed to `store_section`.
+  JoinIndexReader* previous = nullptr;
+  std::vector<JoinColumn> observed_columns;
+  size_t concurrency = 1;
+  // Stores a section that is not embedded. May block. Called from several tasks at once.
+  std::function<Status(const SectionInfo&, Bytes)> store_section;
+};
+
+// Builds the join index of `pages` in bounded memory, and returns its encoded directory. Trees that
+// cannot be parsed are left out. Fails only if a read or `store_section` fails.
+Result<Bytes> BuildJoinIndex(Runtime& runtime, PageSource& pages,
+                             const JoinIndexBuildOptions& options);
+
+}  // namespace coldpage

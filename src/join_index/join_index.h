@@ -1,0 +1,85 @@
+#pragma once
+
+// The join index describes the cells of B-tree leaves that are not resident: keys, rowids, join
+// columns and overflow pages. It is a hint. An error in it costs time, never correctness.
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "btree/page_source.h"
+#include "btree/value.h"
+
+namespace coldpage {
+
+// Column numbers are positions in the stored record, as in the operand P2 of the Column opcode.
+inline constexpr int kRowidColumn = -1;     // Of a table b-tree cell or of an index entry.
+inline constexpr int kOverflowColumn = -2;  // The overflow pages of each cell.
+
+// A join index of at most this size is embedded whole in its directory.
+inline constexpr uint64_t kMaxEmbeddedJoinIndexBytes = 384 * kKiB;
+// In a larger one, overflow sections and sections up to this size are still embedded.
+inline constexpr uint64_t kMaxEmbeddedSectionBytes = 8 * kKiB;
+
+struct SectionInfo {
+  // Usable in an object key. Depends only on the names of the tree and the columns, so tenants
+  // with one schema have equal section names.
+  std::string name;
+  uint64_t size = 0;
+  uint64_t checksum = 0;  // ComputeChecksum of the section.
+  bool is_embedded = false;
+};
+
+struct LeafAddress {
+  PageNumber root_page = 0;
+  PageNumber leaf_page = 0;
+  // Table b-trees: the inclusive bounds that the interior pages put on the leaf's rowids.
+  int64_t min_rowid = INT64_MIN;
+  int64_t max_rowid = INT64_MAX;
+};
+
+struct OverflowChain {
+  int first_column = 0;  // The first column that is not wholly stored on the leaf.
+  std::vector<PageNumber> pages;
+};
+
+// The cells of one leaf, in key order. Columns are decoded on demand. Not thread-safe.
+class LeafSummary {
+ public:
+  virtual ~LeafSummary() = default;
+  virtual size_t GetCellCount() const = 0;
+  // Returns kUnknown if no loaded section has `column`. Text and blobs can be prefixes. The value
+  // is valid as long as the JoinIndexReader.
+  virtual Value GetColumn(size_t cell_index, int column) = 0;
+};
+
+// Supplies the sections that are not embedded.
+class SectionSource {
+ public:
+  virtual ~SectionSource() = default;
+  // Returns the verified bytes of `section`, or an empty range if they are not available.
+  virtual Bytes FindSection(const SectionInfo& section) = 0;
+};
+
+// Reads the join index of one version, and keeps what it decoded. Cheap to create. Not thread-safe.
+class JoinIndexReader {
+ public:
+  // A malformed `directory` or patch gives a reader that knows less. `sections` outlives it.
+  static std::unique_ptr<JoinIndexReader> Create(Bytes directory, std::vector<Bytes> patches,
+                                                 SectionSource& sections);
+  virtual ~JoinIndexReader() = default;
+
+  virtual std::vector<SectionInfo> ListSections() const = 0;
+  // Returns the section that holds `column` of the tree. One section can hold several columns.
+  virtual std::optional<SectionInfo> FindSectionInfo(PageNumber root_page, int column) const = 0;
+  // Returns null if no available section describes the leaf. The reader owns the result.
+  virtual LeafSummary* FindLeafSummary(const LeafAddress& leaf) = 0;
+  // Returns the overflow chains of a leaf, resident or not: all of them, or only that of the
+  // table row `rowid`.
+  virtual std::vector<OverflowChain> FindOverflowChains(const LeafAddress& leaf,
+                                                        std::optional<int64_t> rowid) = 0;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,1 @@
+coldpage_add_module(pack DEPENDENCIES coldpage_snapshot)

@@ -1,0 +1,65 @@
+#pragma once
+
+// Produces Content values and the objects that they reference. It publishes nothing: src/db puts a
+// Content into a manifest. Every function blocks and uses bounded memory.
+
+#include <functional>
+#include <vector>
+
+#include "join_index/builder.h"
+#include "pack/page_changes.h"
+#include "snapshot/snapshot_loader.h"
+
+namespace coldpage {
+
+// Stores immutable objects under names that are never reused. Thread-safe.
+class ObjectUploader {
+ public:
+  virtual ~ObjectUploader() = default;
+  // Blocks until the object is stored.
+  virtual Result<ObjectName> UploadObject(Bytes body) = 0;
+};
+
+struct PackContext {
+  Runtime& runtime;
+  ObjectUploader& uploader;
+  SnapshotLoader& loader;
+  size_t concurrency = 1;  // Tasks that compress and upload.
+  std::vector<JoinColumn> observed_join_columns;
+  std::function<void(uint64_t finished_bytes, uint64_t total_bytes)> report_progress;  // Optional.
+};
+
+// When the log and the overlay are folded. The simulator lowers these.
+struct PackLimits {
+  uint64_t max_inline_commit_bytes = 128 * kKiB;  // A larger encoded commit is uploaded.
+  uint64_t flush_log_bytes = 32 * kKiB;
+  uint64_t max_log_bytes = 2 * kMiB;  // Commits wait for a flush above this.
+  uint64_t compaction_overlay_bytes = 256 * kKiB;
+};
+
+// Packs every page of `pages` by B-tree role, and stores the join index sections.
+Result<Content> PackDatabase(PageSource& pages, const PackContext& context);
+
+// Returns the content of `base` with `changes` appended to its log. Only a large commit uploads.
+Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLimits& limits,
+                             const PackContext& context);
+
+enum class RewriteKind {
+  kNone,
+  kFlush,       // Moves the log into a delta group and a new overlay segment.
+  kCompaction,  // Also folds delta groups into role groups, and rebuilds the boot segment and the
+                // join index. Groups with little garbage are kept.
+};
+
+RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits);
+bool IsLogFull(const Content& content, const PackLimits& limits);
+
+// Returns a Content with the same pages and commit number as `snapshot`, and an empty log.
+Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, RewriteKind kind,
+                               const PackContext& context);
+
+// Returns `rewritten` followed by the log records of `current` that came after it. Requires that
+// `current` is the content that was rewritten plus AppendCommit calls only. Does not block.
+Content RebaseContent(const Content& rewritten, const Content& current);
+
+}  // namespace coldpage

@@ -1,0 +1,1 @@
+coldpage_add_module(prefetch DEPENDENCIES coldpage_snapshot coldpage_fleet)

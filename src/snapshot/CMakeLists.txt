@@ -1,0 +1,1 @@
+coldpage_add_module(snapshot DEPENDENCIES coldpage_join_index coldpage_cache coldpage_fetch)

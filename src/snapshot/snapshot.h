@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "fetch/fetch_scheduler.h"
+#include "format/content_view.h"
+#include "join_index/join_index.h"
+#include "util/future.h"
+
+namespace coldpage {
+
+// One immutable version of a database, read through the caches. Thread-safe.
+//
+// A read of a missing object returns kSnapshotExpired if the database's current manifest no longer
+// references the object, and kCorrupt otherwise. Damaged bytes are fetched again before kCorrupt.
+class Snapshot {
+ public:
+  virtual ~Snapshot() = default;
+
+  virtual const std::string& GetDatabaseName() const = 0;
+  virtual const ContentView& GetView() const = 0;
+  const Content& GetContent() const { return GetView().GetContent(); }
+  uint32_t GetPageSize() const { return GetContent().page_size(); }
+  uint32_t GetPageCount() const { return GetContent().page_count(); }
+
+  // Returns the page if that needs no store request and no wait for one, or else an empty range.
+  virtual Bytes FindResidentPage(PageNumber page_number) = 0;
+  // Returns whether the page is resident or a request for it is in flight. Decompresses nothing.
+  virtual bool IsPageRequested(PageNumber page_number) = 0;
+  // Blocks until the page is resident. Joins a request that is in flight.
+  virtual Result<Bytes> ReadPage(PageNumber page_number, const FetchContext& context) = 0;
+  // Starts one round for the pages that are not yet requested. The future is set when every page
+  // has arrived or failed, pages that were already in flight included.
+  virtual Future<Status> FetchPages(std::span<const PageNumber> page_numbers,
+                                    const FetchContext& context, bool is_last_round = true) = 0;
+  // Returns the stored bytes of the frames that FetchPages would request, without gaps.
+  virtual uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) = 0;
+
+  // Returns a reader over the sections that are resident when it first needs them. The snapshot
+  // must outlive it.
+  virtual std::unique_ptr<JoinIndexReader> OpenJoinIndex() = 0;
+  // Returns whether the section is embedded, resident or in flight.
+  virtual bool IsSectionRequested(const SectionInfo& section) = 0;
+  // Starts requests for the sections that are not yet requested. The future is set when all have
+  // arrived or failed.
+  virtual Future<Status> FetchSections(std::span<const SectionInfo> sections,
+                                       const FetchContext& context) = 0;
+};
+
+// Adapts `snapshot` to PageSource. Its requests use `context`.
+std::unique_ptr<PageSource> CreatePageSource(std::shared_ptr<Snapshot> snapshot,
+                                             FetchContext context);
+
+}  // namespace coldpage

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "snapshot/snapshot.h"
+
+namespace coldpage {
+
+struct CacheOptions {
+  uint64_t memory_bytes = 256 * kMiB;
+  std::string disk_directory;  // Empty for no disk cache.
+  uint64_t disk_bytes = kGiB;
+};
+
+struct CacheStats {
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t memory_hit_count = 0;
+  uint64_t disk_hit_count = 0;
+  uint64_t miss_count = 0;
+};
+
+// The memory and disk caches that all databases of a process share. Thread-safe.
+class SharedCache {
+ public:
+  static Result<std::shared_ptr<SharedCache>> Open(Runtime& runtime, const CacheOptions& options);
+  virtual ~SharedCache() = default;
+
+  virtual CacheStats GetStats() const = 0;
+  // Removes every entry, in memory and on disk.
+  virtual void Clear() = 0;
+};
+
+struct SectionEstimate {
+  std::string name;
+  uint64_t size = 0;
+};
+
+// What round 1 should fetch besides the boot hint, predicted from fleet-wide state.
+struct ColdStartHint {
+  uint64_t boot_segment_bytes = 0;  // Zero if unknown or small.
+  std::vector<SectionEstimate> sections;
+};
+
+// The sizes that fleet-wide state records for a database.
+struct SizeClass {
+  uint64_t database_bytes = 0;
+  uint64_t boot_segment_bytes = 0;
+  bool has_external_sections = false;
+};
+
+SizeClass GetSizeClass(Snapshot& snapshot);
+
+struct SnapshotLoaderOptions {
+  // Returns whether the database's current manifest references the object. Blocks. It is called
+  // after the store reported the object missing.
+  std::function<Result<bool>(const ObjectName&)> is_object_referenced;
+};
+
+// Creates the snapshots of one database, and reads and writes its hint keys. It never reads the
+// manifest. Thread-safe. Snapshots and requests in flight can outlive it, but not `scheduler`.
+class SnapshotLoader {
+ public:
+  static std::shared_ptr<SnapshotLoader> Create(std::string database_name,
+                                                FetchScheduler& scheduler,
+                                                std::shared_ptr<SharedCache> cache,
+                                                SnapshotLoaderOptions options = {});
+  virtual ~SnapshotLoader() = default;
+
+  // Starts the hint requests of round 1, to overlap the caller's manifest request. Does not block.
+  // `on_content` runs once, possibly inside this call, and must not block. It receives the Content
+  // that the disk cache or the boot hint recorded last, or nullopt. That version is not validated:
+  // it may be used to prefetch, never to answer.
+  virtual void StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
+                             std::function<void(std::optional<Content>)> on_content) = 0;
+  // Returns a snapshot of `content`. Blocks for segments that are not resident: it joins a cold
+  // load in flight, and reads the immutable objects if the hints do not match.
+  virtual Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
+                                                         const FetchContext& context) = 0;
+
+  // Adds bytes that this process produced, so that they are not fetched back.
+  virtual void CacheSegment(const SegmentRef& reference, Bytes bytes) = 0;
+  virtual void CacheFrame(const FrameLocation& location, Bytes stored_bytes) = 0;
+
+  // Writes a join index section to its hint key. Blocks.
+  virtual Status StoreSection(const SectionInfo& section, Bytes bytes) = 0;
+  // Writes the boot hint for the published `snapshot`, with the frames that the first queries after
+  // the cold load read. Sends no request if the stored hint is known to be equivalent. Blocks.
+  // Call it after an import, flush, compaction or restore, and once when the database becomes idle.
+  virtual Status StoreBootHint(Snapshot& snapshot) = 0;
+  // Copies the hint keys of `snapshot` to the database `destination_name`, whose content is
+  // `destination_content`: the same pages under other object names. Blocks.
+  virtual Status CopyHints(Snapshot& snapshot, const std::string& destination_name,
+                           const Content& destination_content) = 0;
+  // Returns whether a section was found missing or outdated. A compaction repairs it.
+  virtual bool HasDamagedSections() const = 0;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,1 @@
+coldpage_add_module(store DEPENDENCIES coldpage_util CURL::libcurl OpenSSL::Crypto)

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "util/bytes.h"
+#include "util/runtime.h"
+#include "util/status.h"
+
+namespace coldpage {
+
+enum class StoreMethod { kGet, kPut, kCopy, kDelete, kList };
+
+// Keys are relative to the prefix of the store URL.
+struct StoreRequest {
+  StoreMethod method = StoreMethod::kGet;
+  std::string key;                 // kList: the key prefix. kCopy: the destination.
+  std::optional<ByteRange> range;  // kGet. A range that overruns the object is shortened.
+  std::string if_match;            // kPut: an ETag.
+  std::string if_none_match;       // kGet: an ETag. kPut: "*".
+  Bytes body;                      // kPut.
+  std::string source_key;          // kCopy.
+  std::string delimiter;           // kList.
+  std::string start_after;         // kList.
+  std::string continuation_token;  // kList.
+  uint32_t max_key_count = 1000;   // kList.
+  // kGet: called at most once, when the headers of a 2xx reply arrive. Must not block.
+  std::function<void()> on_headers;
+};
+
+struct ListedObject {
+  std::string key;
+  std::string etag;
+  uint64_t size = 0;
+  WallTime last_modified;
+};
+
+struct StoreResponse {
+  Bytes body;
+  std::string etag;              // Opaque.
+  uint64_t object_size = 0;      // kGet: the size of the whole object.
+  bool is_not_modified = false;  // kGet: `if_none_match` matched, and `body` is empty.
+  std::vector<ListedObject> objects;
+  std::vector<std::string> common_prefixes;
+  std::string continuation_token;  // Empty on the last page of a listing.
+};
+
+using StoreCallback = std::function<void(Result<StoreResponse>)>;
+using StoreRequestId = uint64_t;
+
+// Asynchronous access to an object store. Thread-safe.
+//
+// Each Submit is one attempt: FetchScheduler adds retries. Errors are kNotFound, kOutOfRange,
+// kPreconditionFailed, kPermissionDenied, kInvalidArgument and kCancelled, and kUnavailable or
+// kThrottled, after which a write may still apply. Deleting a missing key succeeds.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // `callback` runs exactly once, never inside Submit or Cancel, and must not block.
+  virtual StoreRequestId Submit(StoreRequest request, StoreCallback callback) = 0;
+  // Ends the request early with kCancelled, unless it has completed.
+  virtual void Cancel(StoreRequestId request_id) = 0;
+};
+
+struct StoreOptions {
+  std::string user_agent = "coldpage";
+  // Idle connections that the pool keeps open, so that a cold query waits for no handshake.
+  size_t idle_connection_count = 0;
+};
+
+// Opens s3://BUCKET/PREFIX or file:///DIRECTORY. An empty `url` selects COLDPAGE_STORE, or else the
+// embedded store under the XDG data directory.
+Result<std::shared_ptr<ObjectStore>> OpenObjectStore(const std::string& url,
+                                                     const StoreOptions& options = {});
+
+}  // namespace coldpage

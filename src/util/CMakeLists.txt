@@ -1,0 +1,6 @@
+coldpage_add_module(util EXCLUDE linked_sqlite.cc
+  DEPENDENCIES Threads::Threads fmt::fmt spdlog::spdlog PkgConfig::xxhash PkgConfig::zstd)
+
+# For executables only: the loadable extension uses the SQLite of its host program.
+add_library(coldpage_linked_sqlite STATIC linked_sqlite.cc)
+target_link_libraries(coldpage_linked_sqlite PUBLIC coldpage_util SQLite::SQLite3)

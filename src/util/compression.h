@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "util/status.h"
+
+namespace coldpage {
+
+// Returns one zstd frame that records its content size. The frame can refer to `prefix`, which
+// Decompress then needs unchanged. Both functions reuse one context for each thread.
+std::string Compress(std::string_view input, int level, std::string_view prefix = {});
+
+// Returns kCorrupt if `frame` is malformed or its content is larger than `max_bytes`.
+Result<std::string> Decompress(std::string_view frame, size_t max_bytes,
+                               std::string_view prefix = {});
+
+}  // namespace coldpage

@@ -1,0 +1,29 @@
+#include "util/linked_sqlite.h"
+
+#include <sqlite3.h>
+
+#include "util/status.h"
+
+extern const sqlite3_api_routines* sqlite3_api;
+
+namespace coldpage {
+namespace {
+
+int CaptureApiRoutines(sqlite3* /*connection*/, char** /*error*/, const sqlite3_api_routines* api) {
+  sqlite3_api = api;
+  return SQLITE_OK;
+}
+
+}  // namespace
+
+void InitializeLinkedSqlite() {
+  // SQLite reveals its table of API routines only to extensions.
+  const auto entry_point = reinterpret_cast<void (*)()>(&CaptureApiRoutines);
+  sqlite3_auto_extension(entry_point);
+  sqlite3* connection = nullptr;
+  COLDPAGE_CHECK(sqlite3_open(":memory:", &connection) == SQLITE_OK);
+  sqlite3_close(connection);
+  sqlite3_cancel_auto_extension(entry_point);
+}
+
+}  // namespace coldpage

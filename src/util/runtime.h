@@ -1,0 +1,80 @@
+#pragma once
+
+// Clocks, randomness, threads and blocking, behind one interface.
+//
+// The simulator implements Runtime with fibers on one thread. Code in src/fetch through src/db
+// therefore follows three rules:
+//  1. It blocks only in Condition::WaitUntil, or in Future and SleepFor, which are built on it.
+//  2. It holds no std::mutex while it blocks, other than the one that it passes to WaitUntil.
+//  3. Its behavior depends on no other clock, random source or pointer value.
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "util/status.h"
+
+namespace coldpage {
+
+using Duration = std::chrono::nanoseconds;
+// Time since boot (CLOCK_BOOTTIME). Not comparable between processes on different machines.
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using WallTime = std::chrono::system_clock::time_point;
+using Task = std::function<void()>;
+using TimerId = uint64_t;
+
+inline constexpr TimePoint kNoDeadline = TimePoint::max();
+
+inline double ToMilliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+// A condition variable. Wake-ups can be spurious.
+class Condition {
+ public:
+  virtual ~Condition() = default;
+  // Returns false if `deadline` has passed.
+  virtual bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline) = 0;
+  virtual void NotifyAll() = 0;
+
+  // Waits until `is_ready()` is true or `deadline` passes, and returns `is_ready()`.
+  template <typename Predicate>
+  bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline, Predicate is_ready) {
+    while (!is_ready()) {
+      if (!WaitUntil(lock, deadline)) return is_ready();
+    }
+    return true;
+  }
+};
+
+// Thread-safe.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual TimePoint GetTime() = 0;
+  virtual WallTime GetWallTime() = 0;
+  virtual uint64_t GenerateRandom() = 0;
+  virtual std::unique_ptr<Condition> CreateCondition() = 0;
+
+  // Runs `task` concurrently, without queueing. The task may block. Callers bound their task count.
+  virtual void Spawn(Task task) = 0;
+  // Runs `task` after `delay`. The task must not block.
+  virtual TimerId StartTimer(Duration delay, Task task) = 0;
+  // Returns true if the timer's task will not run. Does not wait for a running task.
+  virtual bool CancelTimer(TimerId timer) = 0;
+
+  void SleepFor(Duration duration);
+};
+
+// Returns the runtime of real threads and clocks. It is never destroyed.
+Runtime& GetSystemRuntime();
+
+// Calls `run_item(index)` for each index below `item_count`, on at most `concurrency` tasks, the
+// caller included. After an error no further item starts, and the first error is returned.
+Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
+                     const std::function<Status(size_t)>& run_item);
+
+}  // namespace coldpage

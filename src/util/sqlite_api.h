@@ -1,0 +1,23 @@
+#pragma once
+
+// Code that is part of libcoldpage.so includes this header and never <sqlite3.h>. It routes every
+// sqlite3_* call through `sqlite3_api`, which the extension entry point sets to the host program's
+// SQLite and InitializeLinkedSqlite sets to the linked library.
+
+#include <sqlite3ext.h>
+
+#include <memory>
+
+extern const sqlite3_api_routines* sqlite3_api;
+
+namespace coldpage {
+
+struct SqliteDeleter {
+  void operator()(sqlite3* connection) const { sqlite3_close_v2(connection); }
+  void operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+};
+
+using SqliteHandle = std::unique_ptr<sqlite3, SqliteDeleter>;
+using StatementHandle = std::unique_ptr<sqlite3_stmt, SqliteDeleter>;
+
+}  // namespace coldpage

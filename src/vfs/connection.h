@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "db/engine.h"
+#include "prefetch/prefetcher.h"
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+struct ConnectionOptions {
+  PrefetchOptions prefetch;
+  std::string version_selector;     // If set, the connection is read-only, on that past version.
+  std::string temporary_directory;  // For write buffers that exceed memory. Default: TMPDIR.
+  Duration writer_lock_timeout = std::chrono::seconds(5);
+};
+
+struct RequestOptions {
+  // Everything that the request will run, in order. Must stay valid until EndRequest.
+  std::span<const BoundStatement> statements;
+  std::shared_ptr<QueryTrace> trace;  // Optional.
+  bool allows_writes = true;          // If false, a write fails with SQLITE_READONLY.
+};
+
+// A SQLite connection to one database through the Coldpage VFS, for callers that know their
+// statements before they run them. Not thread-safe, but it can move between threads.
+//
+// Usage: BeginRequest; for each statement, SetCurrentStatement and ordinary sqlite3_* calls on
+// GetHandle; EndRequest. A transaction can span requests.
+class Connection {
+ public:
+  // Makes no store request.
+  static Result<std::unique_ptr<Connection>> Open(Engine& engine, const std::string& database_name,
+                                                  const ConnectionOptions& options = {});
+  // Rolls back an open transaction.
+  virtual ~Connection() = default;
+
+  virtual sqlite3* GetHandle() = 0;
+  virtual Database& GetDatabase() = 0;
+
+  // Outside a transaction, selects the version that the request reads, with one manifest read at
+  // most. If the database is cold, it also prefetches for all statements. Blocks.
+  virtual Status BeginRequest(const RequestOptions& options) = 0;
+  // Names the statement that runs next. With `takes_writer_lock`, a transaction that it starts
+  // takes the writer lock first and reads the newest state, so it never fails as stale.
+  virtual void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) = 0;
+  // Blocks until everything that the request read is published. After an error, no row of the
+  // request's unpublished reads may reach the client, and an open transaction is rolled back.
+  virtual Status EndRequest() = 0;
+
+  // Returns and clears the cause of the last SQLITE_IOERR or SQLITE_BUSY that the VFS returned.
+  virtual Status TakeVfsError() = 0;
+  // The manifest version of the last transaction.
+  virtual uint64_t GetVersion() const = 0;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,2 @@
+add_library(coldpage_test_main STATIC test_main.cc test_files.cc)
+target_link_libraries(coldpage_test_main PUBLIC coldpage_linked_sqlite GTest::gmock GTest::gtest)
