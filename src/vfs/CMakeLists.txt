@@ -1,1 +1,1 @@
-coldpage_add_module(vfs DEPENDENCIES coldpage_db coldpage_prefetch)
+coldpage_add_module(vfs DEPENDENCIES coldpage_db coldpage_prefetch CURL::libcurl)

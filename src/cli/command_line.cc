@@ -1,0 +1,72 @@
+#include "cli/command_line.h"
+
+#include <cstdio>
+
+namespace coldpage {
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitUsage = 2;
+constexpr int kExitNotFound = 3;
+constexpr int kExitRetryable = 4;
+constexpr int kExitCommitUnknown = 5;
+
+constexpr const char* kStoreHelp =
+    "s3://BUCKET/PREFIX or file:///DIRECTORY. Default: COLDPAGE_STORE, or else the embedded store";
+
+int GetExitCode(StatusCode code) {
+  switch (code) {
+    case StatusCode::kOk:
+      return 0;
+    case StatusCode::kNoSuchDatabase:
+    case StatusCode::kNotFound:
+      return kExitNotFound;
+    case StatusCode::kUnavailable:
+    case StatusCode::kThrottled:
+    case StatusCode::kOverloaded:
+    case StatusCode::kBusy:
+    case StatusCode::kStaleSnapshot:
+    case StatusCode::kFenced:
+      return kExitRetryable;
+    case StatusCode::kCommitUnknown:
+      return kExitCommitUnknown;
+    default:
+      return kExitFailure;
+  }
+}
+
+}  // namespace
+
+CommandLine::CommandLine() : application_("SQLite databases in object storage.", "coldpage") {
+  application_.set_version_flag("--version", "coldpage " COLDPAGE_VERSION);
+  application_.add_option("--store", store_url_, kStoreHelp)->type_name("URL");
+  application_.require_subcommand(0, 1);
+}
+
+CLI::App& CommandLine::AddCommand(const std::string& name, const std::string& description,
+                                  std::function<Status()> run) {
+  CLI::App* command = application_.add_subcommand(name, description);
+  command->add_option("--store", store_url_, kStoreHelp)->type_name("URL");
+  command->callback([this, run = std::move(run)] { selected_command_ = run; });
+  return *command;
+}
+
+int CommandLine::Run(int argument_count, const char* const* arguments) {
+  try {
+    application_.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return application_.exit(error) == 0 ? 0 : kExitUsage;
+  }
+  if (!selected_command_) {
+    fmt::print(stderr, "{}", application_.help());
+    return kExitUsage;
+  }
+  Status status = selected_command_();
+  if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && status.ok()) {
+    status = MakeErrnoError("write to standard output");
+  }
+  if (!status.ok()) fmt::print(stderr, "coldpage: {}\n", status.ToString());
+  return GetExitCode(status.code());
+}
+
+}  // namespace coldpage

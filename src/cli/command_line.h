@@ -1,0 +1,33 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+
+#include "util/status.h"
+
+namespace coldpage {
+
+// Parses the arguments of `coldpage` and runs the selected command.
+class CommandLine {
+ public:
+  CommandLine();
+
+  // Adds a subcommand, to which the caller adds its options. `run` is called after parsing. An
+  // error that it returns is printed, and selects the exit code.
+  CLI::App& AddCommand(const std::string& name, const std::string& description,
+                       std::function<Status()> run);
+
+  // The value of --store, for OpenObjectStore. Empty if it was not given. Valid after parsing.
+  const std::string& GetStoreUrl() const { return store_url_; }
+
+  // Returns the exit code of the process.
+  int Run(int argument_count, const char* const* arguments);
+
+ private:
+  CLI::App application_;
+  std::string store_url_;
+  std::function<Status()> selected_command_;
+};
+
+}  // namespace coldpage
