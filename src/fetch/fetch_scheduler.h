@@ -100,6 +100,7 @@ class FetchScheduler {
 
  private:
   class Implementation;
+  const std::shared_ptr<ObjectStore> store_;
   std::shared_ptr<Implementation> implementation_;
 };
 

@@ -14,6 +14,12 @@ namespace coldpage {
 
 enum class StoreMethod { kGet, kPut, kCopy, kDelete, kList };
 
+// Returns "GET", "PUT", "COPY", "DELETE" or "LIST".
+std::string_view GetMethodName(StoreMethod method);
+
+inline constexpr size_t kMaxKeyBytes = 1024;
+inline constexpr uint32_t kMaxListKeyCount = 1000;
+
 // Keys are relative to the prefix of the store URL.
 struct StoreRequest {
   StoreMethod method = StoreMethod::kGet;
@@ -30,6 +36,10 @@ struct StoreRequest {
   // kGet: called at most once, when the headers of a 2xx reply arrive. Must not block.
   std::function<void()> on_headers;
 };
+
+// Returns kInvalidArgument for a request that the stores would treat differently: an empty range, a
+// key with an empty, "." or ".." segment or a control character, or an unsupported condition.
+Status ValidateRequest(const StoreRequest& request);
 
 struct ListedObject {
   std::string key;
@@ -62,7 +72,7 @@ class ObjectStore {
 
   // `callback` runs exactly once, never inside Submit or Cancel, and must not block.
   virtual StoreRequestId Submit(StoreRequest request, StoreCallback callback) = 0;
-  // Ends the request early with kCancelled, unless it has completed.
+  // Ends the request early with kCancelled, unless it completes first. A write may still apply.
   virtual void Cancel(StoreRequestId request_id) = 0;
 };
 

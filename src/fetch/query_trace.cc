@@ -1,0 +1,41 @@
+#include "fetch/query_trace.h"
+
+#include <algorithm>
+
+namespace coldpage {
+
+size_t QueryTrace::StartEvent(FetchEvent event) {
+  const std::lock_guard lock(mutex_);
+  event.round = finished_round_ + 1;
+  event.end_time = kNoDeadline;
+  events_.push_back(std::move(event));
+  return events_.size() - 1;
+}
+
+void QueryTrace::FinishEvent(size_t event_index, TimePoint end_time, int request_count,
+                             uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  FetchEvent& event = events_[event_index];
+  event.end_time = end_time;
+  event.request_count = request_count;
+  event.byte_count = byte_count;
+  finished_round_ = std::max(finished_round_, event.round);
+}
+
+std::vector<FetchEvent> QueryTrace::GetEvents() const {
+  const std::lock_guard lock(mutex_);
+  return events_;
+}
+
+TraceTotals QueryTrace::GetTotals() const {
+  const std::lock_guard lock(mutex_);
+  TraceTotals totals;
+  for (const FetchEvent& event : events_) {
+    totals.round_count = std::max(totals.round_count, event.round);
+    totals.request_count += event.request_count;
+    totals.byte_count += event.byte_count;
+  }
+  return totals;
+}
+
+}  // namespace coldpage
