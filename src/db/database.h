@@ -25,10 +25,13 @@ struct ReadOptions {
   // Called at most once, on the caller's thread, while the manifest request is in flight, with the
   // last known version. It may prefetch and block. It must not answer from that snapshot.
   std::function<void(const std::shared_ptr<Snapshot>&)> prefetch;
+  // BeginWrite only: this client request has already called BeginRead, so the manifest is not read
+  // again.
+  bool is_already_validated = false;
 };
 
 // Remembers that a connection was fenced. An unleased connection that passes a fenced session is
-// refused until the application reopens it.
+// refused until the application reopens it. It must outlive its transactions.
 struct WriterSession {
   uint64_t owned_epoch = 0;  // The epoch of this connection's last write, or zero.
   bool is_fenced = false;
@@ -79,6 +82,10 @@ class Database {
                                                                    const FetchContext& context,
                                                                    WriterSession& session,
                                                                    Duration lock_timeout) = 0;
+
+  // Blocks until a due flush or compaction is published. A process that may exit without
+  // Engine::Shutdown calls it when it closes the database.
+  virtual Status FinishBackgroundWork() = 0;
 };
 
 }  // namespace coldpage

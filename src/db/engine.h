@@ -30,9 +30,32 @@ struct LeaseOptions {
   std::string url;
   Duration duration = std::chrono::milliseconds(3500);
   Duration renewal_interval = std::chrono::seconds(1);
-  std::shared_ptr<PeerClient> peer_client;  // Optional. Without it, no release is requested.
-  // Returns whether reads may make this node take the database over. Default: always.
+  // Returns whether this node takes the database over for reads, stores its learned hints and
+  // collects its garbage. Must not block. Default: always.
   std::function<bool(const std::string& database_name)> is_placement_node;
+};
+
+struct RetentionOptions {
+  // A version can be restored for this long after it was replaced. Older ones are kept sparsely.
+  Duration restore_window = std::chrono::hours(7 * 24);
+  // A transaction can read its version for at least this long after it was replaced. Uploads that
+  // stay unpublished for this long count as abandoned.
+  Duration reader_grace_period = std::chrono::minutes(10);
+  Duration cleanup_interval = std::chrono::minutes(5);  // How often a node looks for due cleanups.
+};
+
+// The simulator lowers these.
+struct ProtocolLimits {
+  Duration commit_timeout = std::chrono::seconds(20);  // After it, the outcome is kCommitUnknown.
+  Duration write_attempt_timeout = std::chrono::seconds(2);
+  Duration takeover_timeout = std::chrono::seconds(10);
+  // How long a finished flush or compaction waits for a commit to carry it.
+  Duration rewrite_publish_delay = std::chrono::seconds(1);
+  Duration boot_hint_delay = std::chrono::seconds(3);  // Idle time before the hint is stored.
+  Duration idle_timeout = std::chrono::minutes(5);     // Idle time before eviction.
+  size_t max_open_database_count = 10'000;
+  uint64_t max_open_database_bytes = kGiB;  // Manifests and views of open databases.
+  int history_epoch_count = 32;
 };
 
 struct EngineOptions {
@@ -41,7 +64,15 @@ struct EngineOptions {
   CacheOptions cache;
   FetchSchedulerOptions fetch;
   PackLimits pack_limits;
+  ProtocolLimits limits;
+  RetentionOptions retention;
   std::optional<LeaseOptions> lease;  // Without it, this process is an unleased writer.
+  // Without it, a database that a live node owns cannot be taken over.
+  std::shared_ptr<PeerClient> peer_client;
+  // True for a process that exits after its work, such as the CLI. Otherwise, without a lease,
+  // reads on a node do not replace this writer for a minute after each of its commits.
+  bool is_short_lived = false;
+  size_t transfer_concurrency = 16;  // Tasks of one import, export, compaction or verification.
   // Whether to load fleet-wide state at start-up and keep it current. Size classes are stored
   // either way.
   bool loads_fleet_state = false;
@@ -66,7 +97,8 @@ struct EngineStats {
 // work. Thread-safe. Databases and snapshots must not outlive it.
 class Engine {
  public:
-  // With `options.lease`, blocks until the lease is held.
+  // With `options.lease`, probes the store and blocks until the lease is held, unless an earlier
+  // incarnation has to be revoked first: then reads work at once, and writes wait for the lease.
   static Result<std::unique_ptr<Engine>> Create(EngineOptions options);
   // Calls Shutdown.
   virtual ~Engine() = default;
@@ -83,6 +115,7 @@ class Engine {
   // With `keeps_disk_cache`, only memory is cleared.
   virtual Status DropCaches(bool keeps_disk_cache) = 0;
   // Stops lease reads, finishes queued commits and due flushes, and revokes this node's lease.
+  // Afterwards validated reads still work, and writes are refused with kOverloaded.
   virtual Status Shutdown() = 0;
 
   virtual Runtime& GetRuntime() = 0;
