@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "btree/page_source.h"
+#include "btree/value.h"
+
+namespace coldpage {
+
+inline constexpr size_t kDatabaseHeaderSize = 100;
+
+// The first 100 bytes of page 1.
+struct DatabaseHeader {
+  uint32_t page_size = 0;
+  uint32_t usable_size = 0;  // The page size less the reserved bytes.
+  bool is_wal = false;
+  uint32_t change_counter = 0;
+  uint32_t page_count = 0;  // Zero if the header does not hold a valid count.
+  PageNumber first_freelist_trunk = 0;
+  uint32_t freelist_page_count = 0;
+  uint32_t schema_cookie = 0;
+  uint32_t schema_format = 0;
+  bool is_auto_vacuum = false;
+  TextEncoding encoding = TextEncoding::kUtf8;
+};
+
+// Returns kCorrupt, with the name of the field, if `first_page` does not start with a valid header.
+Result<DatabaseHeader> ParseDatabaseHeader(std::string_view first_page);
+
+// Requires a page count above zero. Returns kCorrupt if the header has another page size.
+Result<DatabaseHeader> ReadDatabaseHeader(PageSource& pages);
+
+}  // namespace coldpage

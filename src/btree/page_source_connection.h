@@ -1,0 +1,17 @@
+#pragma once
+
+#include "btree/page_source.h"
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+// Opens a read-only, immutable SQLite connection over `pages`, for EXPLAIN and schema pragmas.
+// `pages` outlives the connection, which is not thread-safe. A failed read is SQLITE_IOERR_READ.
+//
+// Opening reads only the database header, and loading the schema executes none of its SQL. The
+// connection cannot write, attach, open a file, load an extension or change a process-wide setting.
+// An application-defined collation resolves to a placeholder of the same name, and an unknown
+// virtual table fails only the statements that use it.
+Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages);
+
+}  // namespace coldpage

@@ -1,0 +1,50 @@
+#pragma once
+
+// Walks the trees of an untrusted database. Each function returns the error of a failed read, or
+// kCorrupt for a malformed structure, and does work that is bounded by the page count.
+
+#include <string>
+#include <vector>
+
+#include "btree/database_header.h"
+#include "btree/page.h"
+
+namespace coldpage {
+
+inline constexpr size_t kMaxTreeDepth = 20;  // As in SQLite.
+
+struct TreeLeaf {
+  PageNumber page_number = 0;
+  // Table b-trees: the inclusive bounds that the interior pages put on the leaf's rowids.
+  int64_t min_rowid = INT64_MIN;
+  int64_t max_rowid = INT64_MAX;
+};
+
+struct TreePages {
+  bool is_table = false;                   // False for indexes and WITHOUT ROWID tables.
+  std::vector<PageNumber> interior_pages;  // Level by level from the root, each in key order.
+  std::vector<TreeLeaf> leaves;            // In key order. No page is listed twice.
+};
+
+// Reads the interior pages and the first leaf only, so the other leaves can still be malformed.
+Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNumber root_page);
+
+// Returns the overflow pages of `cell` in chain order. Reads all but the last one.
+Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell);
+
+// Returns the whole payload of `cell`.
+Result<std::string> ReadPayload(PageSource& pages, uint32_t usable_size, const Cell& cell);
+
+// One row of sqlite_schema, in UTF-8.
+struct SchemaEntry {
+  std::string type;  // "table", "index", "view" or "trigger".
+  std::string name;
+  std::string table_name;
+  PageNumber root_page = 0;  // Zero for views, triggers and virtual tables.
+  std::string sql;           // Empty for automatic indexes.
+};
+
+// Returns the rows in rowid order. sqlite_schema itself, whose root is page 1, is not among them.
+Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHeader& header);
+
+}  // namespace coldpage
