@@ -1,0 +1,77 @@
+"""Fixtures that all Python suites share.
+
+COLDPAGE_BUILD_DIRECTORY selects the binaries (default: build/). COLDPAGE_TEST_STORE selects a store
+URL, below which each test uses a unique prefix; without it the tests start their own stores.
+"""
+
+import os
+import uuid
+from pathlib import Path
+from typing import Iterator
+
+import pytest
+
+from support.cluster import Cluster
+from support.processes import ServerProcess
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+
+
+def make_unique_url(base_url: str) -> str:
+    return f"{base_url.rstrip('/')}/{uuid.uuid4().hex}"
+
+
+@pytest.fixture(scope="session")
+def build_directory() -> Path:
+    return REPOSITORY_DIRECTORY / os.environ.get("COLDPAGE_BUILD_DIRECTORY", "build")
+
+
+@pytest.fixture
+def store_url(tmp_path: Path) -> str:
+    """An empty store that needs no further environment: by default, the embedded store."""
+    return make_unique_url(os.environ.get("COLDPAGE_TEST_STORE", f"file://{tmp_path}/store"))
+
+
+@pytest.fixture(scope="session")
+def rig_environment(build_directory: Path,
+                    tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
+    """Starts coldpage-store with no delays, and returns the AWS variables that reach it."""
+    directory = tmp_path_factory.mktemp("rig")
+    rig = ServerProcess([build_directory / "bin" / "coldpage-store", "--listen", "127.0.0.1:0",
+                         "--data", directory / "data", "--profile", "instant"],
+                        os.environ, directory / "rig.log")
+    yield {"AWS_ENDPOINT_URL": rig.url, "AWS_REGION": "us-east-1",
+           "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
+    rig.kill()
+
+
+def make_store_environment(request: pytest.FixtureRequest) -> dict[str, str]:
+    if base_url := os.environ.get("COLDPAGE_TEST_STORE"):
+        return {"COLDPAGE_STORE": make_unique_url(base_url)}
+    return {**request.getfixturevalue("rig_environment"),
+            "COLDPAGE_STORE": make_unique_url("s3://tests")}
+
+
+@pytest.fixture
+def store_environment(request: pytest.FixtureRequest) -> dict[str, str]:
+    """The environment variables of an empty store: by default, a prefix in coldpage-store."""
+    return make_store_environment(request)
+
+
+@pytest.fixture
+def cluster(build_directory: Path, store_environment: dict[str, str],
+            tmp_path: Path) -> Iterator[Cluster]:
+    """A cluster with no nodes yet, on `store_environment`."""
+    created_cluster = Cluster(build_directory, store_environment, tmp_path)
+    yield created_cluster
+    created_cluster.kill_nodes()
+
+
+@pytest.fixture(scope="module")
+def module_cluster(request: pytest.FixtureRequest, build_directory: Path,
+                   tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """As `cluster`, shared by the tests of one file."""
+    created_cluster = Cluster(build_directory, make_store_environment(request),
+                              tmp_path_factory.mktemp("cluster"))
+    yield created_cluster
+    created_cluster.kill_nodes()

@@ -1,0 +1,1 @@
+"""Helpers that the Python test suites share."""

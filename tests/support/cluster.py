@@ -1,0 +1,64 @@
+"""Node processes that share one store."""
+
+import os
+from pathlib import Path
+from typing import Mapping, Sequence
+
+from support.hrana import HranaClient, send_request
+from support.processes import ServerProcess
+
+
+class Node(ServerProcess):
+    def __init__(self, node_id: str, arguments: Sequence[str | Path],
+                 environment: Mapping[str, str], log_path: Path) -> None:
+        super().__init__(arguments, environment, log_path)
+        self.node_id = node_id
+        self.token = environment.get("COLDPAGE_TOKEN")
+
+    def connect(self, database_name: str) -> HranaClient:
+        return HranaClient(self.url, database_name, self.token)
+
+    def create_database(self, database_name: str) -> None:
+        response = send_request("PUT", f"{self.url}/admin/databases/{database_name}",
+                                token=self.token)
+        assert response.status == 200, response.body
+
+    def get_member_ids(self) -> set[str]:
+        response = send_request("GET", f"{self.url}/admin/members", token=self.token)
+        return {member["node_id"] for member in response.parse_json()["members"]}
+
+
+class Cluster:
+    """Starts nodes on demand. `store_environment` holds COLDPAGE_STORE and its AWS variables."""
+
+    def __init__(self, build_directory: Path, store_environment: Mapping[str, str],
+                 work_directory: Path) -> None:
+        self.executable = build_directory / "bin" / "coldpage"
+        inherited = {name: value for name, value in os.environ.items()
+                     if not name.startswith("COLDPAGE_")}
+        self.environment = {**inherited, **store_environment}
+        self.work_directory = work_directory
+        self.nodes: list[Node] = []
+
+    def start_node(self, *options: str | Path, node_id: str | None = None) -> Node:
+        node_id = node_id or f"node-{len(self.nodes)}"
+        arguments = [self.executable, "serve", "--listen", "127.0.0.1:0", "--node-id", node_id,
+                     "--cache-dir", self.work_directory / node_id, *options]
+        log_path = self.work_directory / f"{node_id}.log"
+        self.nodes.append(Node(node_id, arguments, self.environment, log_path))
+        return self.nodes[-1]
+
+    def start_nodes(self, node_count: int, *options: str | Path) -> list[Node]:
+        """A node announces itself before it is ready, so all nodes know each other on return."""
+        return [self.start_node(*options) for _ in range(node_count)]
+
+    def find_placement_node(self, database_name: str, entry_node: Node) -> Node:
+        response = send_request(
+            "GET", f"{entry_node.url}/admin/databases/{database_name}/placement",
+            token=entry_node.token)
+        node_id = response.parse_json()["node_id"]
+        return next(node for node in reversed(self.nodes) if node.node_id == node_id)
+
+    def kill_nodes(self) -> None:
+        for node in self.nodes:
+            node.kill()

@@ -1,0 +1,58 @@
+"""Server processes that a test starts and stops."""
+
+import re
+import select
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Callable, Mapping, Sequence
+
+START_TIMEOUT_SECONDS = 60.0
+STOP_TIMEOUT_SECONDS = 60.0
+
+
+def wait_until(is_satisfied: Callable[[], bool], timeout_seconds: float = 60.0) -> None:
+    """Polls `is_satisfied` until it returns True, or raises TimeoutError."""
+    deadline = time.monotonic() + timeout_seconds
+    while not is_satisfied():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"condition is still false after {timeout_seconds} s")
+        time.sleep(0.02)
+
+
+class ServerProcess:
+    """A process that prints `listening on URL` when it is ready. Its stderr goes to `log_path`."""
+
+    def __init__(self, arguments: Sequence[str | Path], environment: Mapping[str, str],
+                 log_path: Path) -> None:
+        self.log_path = log_path
+        with log_path.open("ab") as log_file:
+            self.process = subprocess.Popen(
+                arguments, env=environment, stdout=subprocess.PIPE, stderr=log_file, text=True)
+        assert self.process.stdout is not None
+        is_readable = select.select([self.process.stdout], [], [], START_TIMEOUT_SECONDS)[0]
+        first_line = self.process.stdout.readline() if is_readable else ""
+        match = re.search(r"listening on (\S+)", first_line)
+        if match is None:
+            self.kill()
+            raise RuntimeError(f"{arguments[0]} did not start: {self.read_log()}")
+        self.url = match.group(1)
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace")
+
+    def pause(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def terminate(self) -> int:
+        """Sends SIGTERM and returns the exit code."""
+        self.process.terminate()
+        return self.process.wait(STOP_TIMEOUT_SECONDS)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.communicate()
