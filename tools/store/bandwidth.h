@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "tools/store/profile.h"
+
+namespace coldpage::rig {
+
+// Divides the bandwidth of the nodes and of the store among the active transfers, uploads and
+// downloads alike, with max-min fairness. Thread-safe.
+class BandwidthAllocator {
+ public:
+  // Holds a share of the bandwidth during its lifetime.
+  class Transfer {
+   public:
+    Transfer(BandwidthAllocator& allocator, std::string_view user_agent);
+    Transfer(const Transfer&) = delete;
+    Transfer& operator=(const Transfer&) = delete;
+    ~Transfer();
+
+    // Returns the current rate of this transfer in MB/s, which is infinite without a limit.
+    double GetRate(const Profile& profile) const;
+
+   private:
+    BandwidthAllocator& allocator_;
+    std::map<std::string, size_t>::iterator node_;
+  };
+
+ private:
+  // Returns the rate of a transfer that only the shared limit restricts. Requires `mutex_`.
+  double ComputeSharedRate(double node_limit, double shared_limit) const;
+
+  std::mutex mutex_;
+  std::map<std::string, size_t> transfer_counts_;  // By User-Agent.
+  size_t total_transfer_count_ = 0;
+};
+
+}  // namespace coldpage::rig

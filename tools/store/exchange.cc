@@ -1,0 +1,239 @@
+// The steps of an exchange, in order:
+//  1. The connection's handshake time ends, and the request body takes its transfer time.
+//  2. The delay starts. A worker checks the signature and stores the body.
+//  3. At a random moment within the delay, the request takes effect, also if it was cancelled.
+//  4. The delay ends and the headers are sent.
+//  5. Each slice of the body is sent at the end of its transfer time.
+
+#include "tools/store/exchange.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "tools/store/control_api.h"
+#include "tools/store/s3_xml.h"
+#include "util/bytes.h"
+
+namespace coldpage::rig {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr uint64_t kPacedSliceBytes = 64 * kKiB;
+constexpr uint64_t kUnpacedSliceBytes = 256 * kKiB;
+// A body up to this size is sent in one write with its headers.
+constexpr uint64_t kMaxCoalescedBytes = 16 * kKiB;
+// A transfer that a late timer or a slow reader delayed catches up by at most this much.
+constexpr std::chrono::milliseconds kMaxPacingLag(5);
+constexpr std::chrono::milliseconds kBlackholePollInterval(50);
+
+class Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(RigState& state, asio::thread_pool& workers, std::shared_ptr<HttpConnection> connection,
+           ReceivedRequest received)
+      : state_(state),
+        workers_(workers),
+        connection_(std::move(connection)),
+        received_(std::move(received)) {}
+
+  void Start() {
+    if (IsControlRequest(request_)) {
+      return RunOnWorker(&Exchange::ExecuteControl, &Exchange::SendReply);
+    }
+    profile_ = state_.GetProfile();
+    faults_ = state_.faults.PlanFaults(request_, received_.arrival_time);
+    if (faults_.blackhole_rule_id != 0) return WaitInBlackhole();
+    schedule_time_ = std::max(received_.arrival_time,
+                              received_.accept_time + FromMilliseconds(profile_.handshake_ms));
+    remaining_bytes_ = profile_.IsRateLimited() ? request_.body.size() : 0;
+    if (remaining_bytes_ == 0) return StartDelay();
+    RunAt(schedule_time_, &Exchange::PaceUpload);
+  }
+
+ private:
+  using Step = void (Exchange::*)();
+
+  void RunAt(TimePoint time, Step step) {
+    if (time <= GetSteadyTime()) return (this->*step)();
+    timer_.expires_at(time);
+    timer_.async_wait([self = shared_from_this(), step](const auto&) { (*self.*step)(); });
+  }
+
+  void RunOnWorker(Step blocking_step, Step next_step) {
+    asio::post(workers_, [self = shared_from_this(), blocking_step, next_step]() mutable {
+      (*self.*blocking_step)();
+      const auto executor = self->timer_.get_executor();
+      asio::post(executor, [self = std::move(self), next_step] { (*self.*next_step)(); });
+    });
+  }
+
+  void ExecuteControl() { response_ = ExecuteControlRequest(state_, request_); }
+
+  void WaitInBlackhole() {
+    if (!connection_->IsOpen() || !state_.faults.HasRule(faults_.blackhole_rule_id)) {
+      return connection_->Close();
+    }
+    RunAt(GetSteadyTime() + kBlackholePollInterval, &Exchange::WaitInBlackhole);
+  }
+
+  // Advances `schedule_time_` by the transfer time of `byte_count` bytes.
+  void ScheduleTransfer(uint64_t byte_count) {
+    if (!profile_.IsRateLimited() || byte_count == 0) return;
+    if (!transfer_) transfer_.emplace(state_.bandwidth, request_.GetHeader("user-agent"));
+    schedule_time_ = std::max(schedule_time_, GetSteadyTime() - kMaxPacingLag) +
+                     FromMilliseconds(byte_count / transfer_->GetRate(profile_) / 1000);
+  }
+
+  void PaceUpload() {
+    if (remaining_bytes_ == 0) {
+      transfer_.reset();
+      return StartDelay();
+    }
+    const uint64_t slice_bytes = std::min(remaining_bytes_, kUnpacedSliceBytes);
+    remaining_bytes_ -= slice_bytes;
+    ScheduleTransfer(slice_bytes);
+    // Always through the timer, which bounds the recursion.
+    timer_.expires_at(schedule_time_);
+    timer_.async_wait([self = shared_from_this()](const auto&) { self->PaceUpload(); });
+  }
+
+  void StartDelay() {
+    const Duration delay =
+        SampleDelay(profile_, request_.GetResource(), std::chrono::system_clock::now()) +
+        faults_.extra_delay;
+    effect_time_ = schedule_time_ + FromMilliseconds(ToMilliseconds(delay) * SampleUniform());
+    schedule_time_ += delay;
+    if (!request_.body.empty() || IsObjectUpload(request_)) {
+      return RunOnWorker(&Exchange::PrepareRequest, &Exchange::ScheduleEffect);
+    }
+    PrepareRequest();
+    ScheduleEffect();
+  }
+
+  void PrepareRequest() {
+    if (!state_.credentials.access_key_id.empty()) {
+      refusal_ = CheckSignature(request_, state_.credentials, time(nullptr));
+    }
+    if (refusal_ || !faults_.is_applied || !IsObjectUpload(request_)) return;
+    Result<std::shared_ptr<Blob>> blob = state_.storage->WriteBlob(request_.body);
+    std::string().swap(received_.request.body);
+    if (blob.ok()) {
+      uploaded_blob_ = *std::move(blob);
+    } else {
+      refusal_ = MakeErrorResponse(500, "InternalError", blob.status().message());
+    }
+  }
+
+  void ScheduleEffect() {
+    if (refusal_) {
+      response_ = *refusal_;
+      return ScheduleReply();
+    }
+    if (!faults_.is_applied) return ScheduleReply();
+    if (faults_.write_lag == Duration::zero()) return RunAt(effect_time_, &Exchange::TakeEffect);
+
+    auto timer = std::make_shared<asio::steady_timer>(timer_.get_executor(),
+                                                      schedule_time_ + faults_.write_lag);
+    timer->async_wait([self = shared_from_this(), timer](const auto&) {
+      self->RunOnWorker(&Exchange::ExecuteLateWrite, &Exchange::ReleaseUpload);
+    });
+    ScheduleReply();
+  }
+
+  void TakeEffect() {
+    if (request_.IsWrite() || request_.IsListing()) {
+      return RunOnWorker(&Exchange::ExecuteRequest, &Exchange::ScheduleReply);
+    }
+    ExecuteRequest();
+    ScheduleReply();
+  }
+
+  void ExecuteRequest() {
+    response_ = ExecuteS3Request(*state_.storage, request_, uploaded_blob_, faults_.behavior);
+    ReleaseUpload();
+  }
+
+  void ExecuteLateWrite() {
+    ExecuteS3Request(*state_.storage, request_, uploaded_blob_, faults_.behavior);
+  }
+
+  void ReleaseUpload() { uploaded_blob_.reset(); }
+
+  void ScheduleReply() { RunAt(schedule_time_, &Exchange::SendReply); }
+
+  void SendReply() {
+    if (faults_.closes_connection || !connection_->IsOpen()) return connection_->Close();
+    if (faults_.error_status != 0) response_ = MakeFaultResponse(faults_.error_status);
+    remaining_bytes_ = request_.method == "HEAD" ? 0 : response_.GetContentLength();
+    damaged_offset_ = faults_.damages_body ? remaining_bytes_ * SampleUniform() : remaining_bytes_;
+    if (faults_.truncates_body && remaining_bytes_ > 0) {
+      remaining_bytes_ /= 2;
+      received_.keeps_alive = false;
+    }
+    buffer_ = response_.FormatHead(received_.keeps_alive);
+    remaining_bytes_ <= kMaxCoalescedBytes ? ScheduleSlice() : WriteSlice();
+  }
+
+  void ScheduleSlice() {
+    slice_bytes_ = std::min(remaining_bytes_,
+                            profile_.IsRateLimited() ? kPacedSliceBytes : kUnpacedSliceBytes);
+    ScheduleTransfer(slice_bytes_);
+    RunAt(schedule_time_, &Exchange::WriteSlice);
+  }
+
+  // Writes what `buffer_` holds, followed by the next `slice_bytes_` of the content.
+  void WriteSlice() {
+    if (!connection_->IsOpen()) return;
+    buffer_.resize(buffer_.size() + slice_bytes_);
+    const std::span<char> slice = std::span(buffer_).last(slice_bytes_);
+    if (!response_.blob) {
+      response_.body.copy(slice.data(), slice.size(), sent_bytes_);
+    } else if (!response_.blob->ReadBytes(response_.blob_offset + sent_bytes_, slice).ok()) {
+      return connection_->Close();
+    }
+    if (damaged_offset_ - sent_bytes_ < slice.size()) slice[damaged_offset_ - sent_bytes_] ^= 0x55;
+    sent_bytes_ += slice_bytes_;
+    remaining_bytes_ -= slice_bytes_;
+    // Counted first, so that a client that has its reply sees it in the counters.
+    received_.account.AddSentBytes(slice_bytes_);
+    if (remaining_bytes_ == 0) transfer_.reset();
+    connection_->WriteBytes(buffer_, [self = shared_from_this()] { self->FinishSlice(); });
+  }
+
+  void FinishSlice() {
+    buffer_.clear();
+    if (remaining_bytes_ > 0) return ScheduleSlice();
+    received_.keeps_alive ? connection_->FinishRequest() : connection_->Close();
+  }
+
+  RigState& state_;
+  asio::thread_pool& workers_;
+  const std::shared_ptr<HttpConnection> connection_;
+  ReceivedRequest received_;
+  const Request& request_ = received_.request;
+  asio::steady_timer timer_{connection_->GetExecutor()};
+
+  Profile profile_ = {.connection_mb_per_s = 0, .node_mb_per_s = 0, .shared_mb_per_s = 0};
+  FaultPlan faults_;
+  TimePoint schedule_time_;  // When the current step ends if no timer is late.
+  TimePoint effect_time_;
+  std::optional<BandwidthAllocator::Transfer> transfer_;
+
+  std::shared_ptr<Blob> uploaded_blob_;
+  std::optional<Response> refusal_;
+  Response response_;
+  std::string buffer_;
+  uint64_t remaining_bytes_ = 0;
+  uint64_t sent_bytes_ = 0;
+  uint64_t slice_bytes_ = 0;
+  uint64_t damaged_offset_ = 0;
+};
+
+}  // namespace
+
+void StartExchange(RigState& state, asio::thread_pool& workers,
+                   std::shared_ptr<HttpConnection> connection, ReceivedRequest received) {
+  std::make_shared<Exchange>(state, workers, std::move(connection), std::move(received))->Start();
+}
+
+}  // namespace coldpage::rig

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "tools/store/http_message.h"
+
+namespace coldpage::rig {
+
+struct ClientRequest {
+  std::string method = "GET";
+  std::string url;
+  std::vector<std::string> header_lines;
+  std::string body;
+  std::string ca_path;  // Empty for the system's certificates.
+  long timeout_ms = 600'000;
+};
+
+struct ClientResponse {
+  long status = 0;
+  StringMap headers;  // Names are in lower case.
+  std::string body;
+};
+
+// Sends one request on a new connection, and blocks. Returns kUnavailable without a whole reply.
+Result<ClientResponse> SendHttpRequest(const ClientRequest& request);
+// As SendHttpRequest, and returns an error unless the status is 2xx. A body that is not JSON gives
+// a discarded value.
+Result<nlohmann::json> CallJsonApi(const ClientRequest& request);
+
+}  // namespace coldpage::rig

@@ -1,0 +1,121 @@
+#include "tools/store/rig_server.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <thread>
+
+#include "tools/store/exchange.h"
+
+namespace coldpage::rig {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+constexpr std::chrono::milliseconds kAcceptRetryDelay(5);
+constexpr rlim_t kMaxReservedDescriptorCount = 65'536;
+
+class AsioRigServer final : public RigServer {
+ public:
+  AsioRigServer(const RigOptions& options, std::unique_ptr<ObjectStorage> storage)
+      : workers_(options.thread_count) {
+    state_.storage = std::move(storage);
+    state_.credentials = options.credentials;
+    state_.SetProfile(options.profile);
+    for (size_t index = 0; index < options.thread_count; ++index) loops_.emplace_back(1);
+  }
+
+  ~AsioRigServer() override {
+    accept_loop_.stop();
+    for (asio::io_context& loop : loops_) loop.stop();
+    threads_.clear();
+    // The workers finish first, because their handlers own sockets of the loops.
+    workers_.join();
+  }
+
+  // Throws boost::system::system_error.
+  void Listen(const RigOptions& options, const std::string& host, const std::string& port) {
+    if (!options.tls_certificate_path.empty()) {
+      tls_context_ = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
+      tls_context_->use_certificate_chain_file(options.tls_certificate_path);
+      tls_context_->use_private_key_file(options.tls_key_path, asio::ssl::context::pem);
+    }
+    const std::string address = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+    acceptor_ = tcp::acceptor(accept_loop_, *tcp::resolver(accept_loop_).resolve(address, port));
+    url_ = fmt::format("{}://{}:{}", tls_context_ ? "https" : "http", host,
+                       acceptor_.local_endpoint().port());
+    AcceptConnection();
+    threads_.emplace_back([this] { accept_loop_.run(); });
+    for (asio::io_context& loop : loops_) {
+      threads_.emplace_back([&loop] {
+        const auto work_guard = asio::make_work_guard(loop);
+        loop.run();
+      });
+    }
+  }
+
+  std::string GetUrl() const override { return url_; }
+
+ private:
+  void AcceptConnection() {
+    asio::io_context& loop = loops_[accepted_count_++ % loops_.size()];
+    acceptor_.async_accept(loop, [this](boost::system::error_code error, tcp::socket socket) {
+      if (!error) {
+        ServeConnection(std::move(socket), tls_context_.get(), state_, handle_request_);
+        return AcceptConnection();
+      }
+      // Without a free descriptor, connections wait in the listen backlog.
+      retry_timer_.expires_after(kAcceptRetryDelay);
+      retry_timer_.async_wait([this](const auto&) { AcceptConnection(); });
+    });
+  }
+
+  RigState state_;
+  std::unique_ptr<asio::ssl::context> tls_context_;
+  const RequestHandler handle_request_ = [this](auto connection, auto received) {
+    StartExchange(state_, workers_, std::move(connection), std::move(received));
+  };
+  asio::thread_pool workers_;
+  std::deque<asio::io_context> loops_;
+  asio::io_context accept_loop_{1};
+  tcp::acceptor acceptor_{accept_loop_};
+  asio::steady_timer retry_timer_{accept_loop_};
+  size_t accepted_count_ = 0;
+  std::string url_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RigServer>> RigServer::Start(const RigOptions& options) {
+  const std::string& address = options.listen_address;
+  const size_t colon_index = address.rfind(':');
+  const std::string port = address.substr(colon_index + 1);
+  if (colon_index == std::string::npos || colon_index == 0 ||
+      ParseUnsigned(port).value_or(UINT64_MAX) > UINT16_MAX) {
+    return MakeError(StatusCode::kInvalidArgument, "listen address {:?} is not HOST:PORT", address);
+  }
+  ASSIGN_OR_RETURN(auto storage, ObjectStorage::Open(options.data_directory));
+  try {
+    auto server = std::make_unique<AsioRigServer>(options, std::move(storage));
+    server->Listen(options, address.substr(0, colon_index), port);
+    return server;
+  } catch (const boost::system::system_error& error) {
+    return MakeError(StatusCode::kIoError, "cannot listen on {}: {}", address, error.what());
+  }
+}
+
+void ReserveDescriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const auto last_descriptor =
+      static_cast<int>(std::min(limit.rlim_cur, kMaxReservedDescriptorCount) - 1);
+  close(fcntl(STDERR_FILENO, F_DUPFD, last_descriptor));
+}
+
+}  // namespace coldpage::rig

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "tools/store/profile.h"
+#include "tools/store/signature.h"
+
+namespace coldpage::rig {
+
+struct RigOptions {
+  std::string listen_address = "127.0.0.1:0";  // Port 0 selects a free port.
+  std::string data_directory;
+  Profile profile;
+  Credentials credentials;
+  std::string tls_certificate_path;  // Empty for plain HTTP.
+  std::string tls_key_path;
+  size_t thread_count = 2;
+};
+
+// An S3-compatible service with simulated latency, bandwidth and faults. The destructor stops it.
+class RigServer {
+ public:
+  static Result<std::unique_ptr<RigServer>> Start(const RigOptions& options);
+  virtual ~RigServer() = default;
+
+  // Returns a URL such as "http://127.0.0.1:9000".
+  virtual std::string GetUrl() const = 0;
+};
+
+// Raises the descriptor limit to its maximum, and grows the descriptor table. Call it before any
+// thread starts: later, each growth of the table stalls the process for an RCU grace period.
+void ReserveDescriptors();
+
+}  // namespace coldpage::rig

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "tools/store/bandwidth.h"
+#include "tools/store/counters.h"
+#include "tools/store/faults.h"
+#include "tools/store/signature.h"
+
+namespace coldpage::rig {
+
+// What all connections share. Thread-safe.
+class RigState {
+ public:
+  Profile GetProfile() const {
+    const std::lock_guard lock(mutex_);
+    return profile_;
+  }
+
+  void SetProfile(const Profile& profile) {
+    const std::lock_guard lock(mutex_);
+    profile_ = profile;
+  }
+
+  std::unique_ptr<ObjectStorage> storage;
+  Credentials credentials;
+  BandwidthAllocator bandwidth;
+  Counters counters;
+  FaultInjector faults;
+
+ private:
+  mutable std::mutex mutex_;
+  Profile profile_;
+};
+
+}  // namespace coldpage::rig
