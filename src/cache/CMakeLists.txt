@@ -1,0 +1,1 @@
+coldpage_add_module(cache DEPENDENCIES coldpage_util)

@@ -13,6 +13,8 @@ struct CacheOptions {
   uint64_t memory_bytes = 256 * kMiB;
   std::string disk_directory;  // Empty for no disk cache.
   uint64_t disk_bytes = kGiB;
+  // Whether the boot hint records the frames of a wake's first queries, for up to one PUT a wake.
+  bool learns_hot_frames = true;
 };
 
 struct CacheStats {
@@ -32,7 +34,12 @@ class SharedCache {
   virtual CacheStats GetStats() const = 0;
   // Removes every entry, in memory and on disk.
   virtual void Clear() = 0;
+  virtual void ClearMemory() = 0;
 };
+
+// A larger boot segment is not part of the boot hint, which every flush rewrites. It has its own
+// hint key, which round 1 reads in parallel ranges.
+inline constexpr uint64_t kMaxHintedBootSegmentBytes = 640 * kKiB;
 
 struct SectionEstimate {
   std::string name;

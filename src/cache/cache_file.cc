@@ -1,0 +1,86 @@
+#include "cache/cache_file.h"
+
+#include <fcntl.h>
+#include <sys/uio.h>
+
+#include <array>
+
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+// Seeds both checksums, so that a file of another layout has no valid record.
+constexpr uint64_t kLayoutVersion = 1;
+
+struct RecordHeader {
+  CacheKey key;
+  uint64_t value_bytes = 0;
+  uint64_t value_checksum = 0;
+  uint64_t header_checksum = 0;  // Of the fields above.
+};
+
+uint64_t ComputeHeaderChecksum(const RecordHeader& header) {
+  return ComputeChecksum(
+      {reinterpret_cast<const char*>(&header), offsetof(RecordHeader, header_checksum)},
+      kLayoutVersion);
+}
+
+}  // namespace
+
+std::shared_ptr<CacheFile> CacheFile::Open(const std::filesystem::path& path) {
+  FileDescriptor descriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
+  const off_t size = lseek(descriptor.get(), 0, SEEK_END);
+  if (size < 0) return nullptr;
+  return std::make_shared<CacheFile>(path, std::move(descriptor), size);
+}
+
+uint64_t CacheFile::GetRecordBytes(uint64_t value_bytes) {
+  return sizeof(RecordHeader) + value_bytes;
+}
+
+CacheFile::CacheFile(std::filesystem::path path, FileDescriptor descriptor, uint64_t size)
+    : path_(std::move(path)), descriptor_(std::move(descriptor)), size_(size) {}
+
+std::vector<CacheFile::Record> CacheFile::ScanRecords() const {
+  std::vector<Record> records;
+  RecordHeader header;
+  for (uint64_t offset = 0;
+       pread(descriptor_.get(), &header, sizeof(header), offset) == sizeof(header) &&
+       header.header_checksum == ComputeHeaderChecksum(header) && header.value_bytes <= size_;
+       offset += GetRecordBytes(header.value_bytes)) {
+    records.push_back({header.key, offset, header.value_bytes});
+  }
+  return records;
+}
+
+std::optional<CacheFile::Record> CacheFile::AppendRecord(const CacheKey& key,
+                                                         std::string_view value) {
+  RecordHeader header{key, value.size(), ComputeChecksum(value, kLayoutVersion)};
+  header.header_checksum = ComputeHeaderChecksum(header);
+  const std::array<iovec, 2> parts = {
+      {{&header, sizeof(header)}, {const_cast<char*>(value.data()), value.size()}}};
+  const auto record_bytes = static_cast<ssize_t>(GetRecordBytes(value.size()));
+  if (pwritev(descriptor_.get(), parts.data(), parts.size(), size_) != record_bytes)
+    return std::nullopt;
+  const Record record{key, size_, value.size()};
+  size_ += record_bytes;
+  return record;
+}
+
+std::optional<Bytes> CacheFile::ReadRecord(const Record& record) const {
+  RecordHeader header;
+  std::string value(record.value_bytes, '\0');
+  const std::array<iovec, 2> parts = {{{&header, sizeof(header)}, {value.data(), value.size()}}};
+  const auto record_bytes = static_cast<ssize_t>(GetRecordBytes(value.size()));
+  if (preadv(descriptor_.get(), parts.data(), parts.size(), record.offset) != record_bytes ||
+      header.header_checksum != ComputeHeaderChecksum(header) || header.key != record.key ||
+      header.value_checksum != ComputeChecksum(value, kLayoutVersion)) {
+    return std::nullopt;
+  }
+  return Bytes(std::move(value));
+}
+
+void CacheFile::Unlink() const { unlink(path_.c_str()); }
+
+}  // namespace coldpage

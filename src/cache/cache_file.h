@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cache/cache_key.h"
+#include "util/bytes.h"
+#include "util/file_descriptor.h"
+
+namespace coldpage {
+
+// An append-only file of checksummed records. It is never synced: a record that is torn or damaged
+// reads as absent. ReadRecord is thread-safe, and one thread at a time may call the others.
+class CacheFile {
+ public:
+  struct Record {
+    CacheKey key;
+    uint64_t offset = 0;
+    uint64_t value_bytes = 0;
+  };
+
+  // Creates the file, private to the user, if it is missing. Returns null on failure.
+  static std::shared_ptr<CacheFile> Open(const std::filesystem::path& path);
+  static uint64_t GetRecordBytes(uint64_t value_bytes);
+
+  CacheFile(std::filesystem::path path, FileDescriptor descriptor, uint64_t size);
+
+  // Returns the records before the first damaged header.
+  std::vector<Record> ScanRecords() const;
+  std::optional<Record> AppendRecord(const CacheKey& key, std::string_view value);
+  std::optional<Bytes> ReadRecord(const Record& record) const;
+  // Reads that have started still succeed.
+  void Unlink() const;
+  uint64_t GetSize() const { return size_; }
+
+ private:
+  const std::filesystem::path path_;
+  const FileDescriptor descriptor_;
+  uint64_t size_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,196 @@
+#include "cache/disk_cache.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+
+namespace coldpage {
+namespace {
+
+constexpr uint64_t kFileCount = 32;
+constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
+constexpr std::string_view kFileExtension = ".coldpage-cache";
+
+}  // namespace
+
+Result<std::unique_ptr<DiskCache>> DiskCache::Open(Runtime& runtime, const std::string& directory,
+                                                   uint64_t capacity_bytes) {
+  std::error_code error;
+  if (std::filesystem::create_directories(directory, error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::owner_all, error);
+  }
+  if (error) {
+    return MakeError(StatusCode::kIoError, "cannot create cache directory {}: {}", directory,
+                     error.message());
+  }
+  FileDescriptor directory_lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory_lock.IsOpen()) return MakeErrnoError("cannot open cache directory " + directory);
+  if (flock(directory_lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return MakeError(StatusCode::kBusy, "cache directory {} is in use by another process",
+                     directory);
+  }
+  return std::make_unique<DiskCache>(runtime, directory, std::move(directory_lock), capacity_bytes);
+}
+
+DiskCache::DiskCache(Runtime& runtime, std::filesystem::path directory,
+                     FileDescriptor directory_lock, uint64_t capacity_bytes)
+    : runtime_(runtime),
+      directory_(std::move(directory)),
+      directory_lock_(std::move(directory_lock)),
+      capacity_bytes_(capacity_bytes),
+      writer_stopped_(runtime.CreateCondition()) {
+  LoadFiles();
+}
+
+DiskCache::~DiskCache() { WaitForWrites(); }
+
+void DiskCache::LoadFiles() {
+  std::map<uint64_t, std::filesystem::path> metadata_paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != kFileExtension) continue;
+    const std::string stem = entry->path().stem();
+    if (!stem.starts_with(metadata_.file_prefix)) {
+      unlink(entry->path().c_str());
+      continue;
+    }
+    uint64_t file_number = 0;
+    std::from_chars(stem.data() + metadata_.file_prefix.size(), stem.data() + stem.size(),
+                    file_number);
+    metadata_paths[file_number] = entry->path();
+  }
+  for (const auto& [file_number, path] : metadata_paths) {
+    next_file_number_ = file_number + 1;
+    const std::shared_ptr<CacheFile> file = CacheFile::Open(path);
+    if (!file) continue;
+    metadata_.files.push_back({.file = file});
+    for (const CacheFile::Record& record : file->ScanRecords()) IndexRecord(metadata_, record);
+    // Bytes after a damaged header occupy the disk too.
+    metadata_.used_bytes += file->GetSize() - metadata_.files.back().size;
+    metadata_.files.back().size = file->GetSize();
+  }
+  EvictUntilFree(0);
+}
+
+void DiskCache::Insert(const CacheKey& key, Bytes value) {
+  const std::lock_guard lock(mutex_);
+  if (value.size() > capacity_bytes_ / 4 || queued_bytes_ + value.size() > kMaxQueuedBytes) return;
+  queued_bytes_ += value.size();
+  write_queue_.emplace_back(key, std::move(value));
+  if (!std::exchange(is_writer_running_, true)) runtime_.Spawn([this] { WriteQueuedValues(); });
+}
+
+std::optional<Bytes> DiskCache::Find(const CacheKey& key) {
+  std::unique_lock lock(mutex_);
+  const auto found = index_.find(key);
+  if (found == index_.end()) return std::nullopt;
+  const IndexEntry entry = found->second;
+  const Pool& pool = GetPool(key);
+  const size_t old_file_count = pool.files.size() / 4;
+  const bool is_near_eviction =
+      std::any_of(pool.files.begin(), pool.files.begin() + old_file_count,
+                  [&](const PoolFile& old) { return old.file == entry.file; });
+  lock.unlock();
+  std::optional<Bytes> value = entry.file->ReadRecord(entry.record);
+  if (!value) {
+    Erase(key);
+  } else if (is_near_eviction) {
+    Insert(key, *value);
+  }
+  return value;
+}
+
+bool DiskCache::Contains(const CacheKey& key) const {
+  const std::lock_guard lock(mutex_);
+  return index_.contains(key);
+}
+
+void DiskCache::Erase(const CacheKey& key) {
+  const std::lock_guard lock(mutex_);
+  index_.erase(key);
+}
+
+void DiskCache::Clear() {
+  std::unique_lock lock(mutex_);
+  writer_stopped_->WaitUntil(lock, kNoDeadline, [&] { return !is_writer_running_; });
+  EvictUntilFree(capacity_bytes_);
+}
+
+void DiskCache::WaitForWrites() {
+  std::unique_lock lock(mutex_);
+  writer_stopped_->WaitUntil(lock, kNoDeadline, [&] { return !is_writer_running_; });
+}
+
+uint64_t DiskCache::GetUsedBytes() const {
+  const std::lock_guard lock(mutex_);
+  return frames_.used_bytes + metadata_.used_bytes;
+}
+
+void DiskCache::WriteQueuedValues() {
+  std::unique_lock lock(mutex_);
+  while (!write_queue_.empty()) {
+    const auto [key, value] = std::move(write_queue_.front());
+    write_queue_.pop_front();
+    queued_bytes_ -= value.size();
+    WriteValue(lock, key, value);
+  }
+  is_writer_running_ = false;
+  writer_stopped_->NotifyAll();
+}
+
+void DiskCache::WriteValue(std::unique_lock<std::mutex>& lock, const CacheKey& key,
+                           const Bytes& value) {
+  EvictUntilFree(CacheFile::GetRecordBytes(value.size()));
+  Pool& pool = GetPool(key);
+  if (!pool.is_last_file_writable || pool.files.back().size >= capacity_bytes_ / kFileCount) {
+    auto file = CacheFile::Open(
+        directory_ / fmt::format("{}{}{}", pool.file_prefix, next_file_number_++, kFileExtension));
+    if (!file) return;
+    pool.files.push_back({.file = std::move(file)});
+    pool.is_last_file_writable = true;
+  }
+  CacheFile& file = *pool.files.back().file;
+  lock.unlock();
+  const std::optional<CacheFile::Record> record = file.AppendRecord(key, value.view());
+  lock.lock();
+  if (record) {
+    IndexRecord(pool, *record);
+  } else {
+    // The disk is probably full, so later values need the space of older ones.
+    EvictOldestFile(frames_.files.empty() ? metadata_ : frames_);
+  }
+}
+
+void DiskCache::IndexRecord(Pool& pool, const CacheFile::Record& record) {
+  PoolFile& last = pool.files.back();
+  last.keys.push_back(record.key);
+  last.size += CacheFile::GetRecordBytes(record.value_bytes);
+  pool.used_bytes += CacheFile::GetRecordBytes(record.value_bytes);
+  index_[record.key] = {last.file, record};
+}
+
+void DiskCache::EvictUntilFree(uint64_t free_bytes) {
+  while (frames_.used_bytes + metadata_.used_bytes + free_bytes > capacity_bytes_ &&
+         !(frames_.files.empty() && metadata_.files.empty())) {
+    const bool evicts_frames = frames_.used_bytes > capacity_bytes_ / 4 || metadata_.files.empty();
+    EvictOldestFile(evicts_frames ? frames_ : metadata_);
+  }
+}
+
+void DiskCache::EvictOldestFile(Pool& pool) {
+  const PoolFile& oldest = pool.files.front();
+  for (const CacheKey& key : oldest.keys) {
+    const auto found = index_.find(key);
+    if (found != index_.end() && found->second.file == oldest.file) index_.erase(found);
+  }
+  oldest.file->Unlink();
+  pool.used_bytes -= oldest.size;
+  pool.files.pop_front();
+  if (pool.files.empty()) pool.is_last_file_writable = false;
+}
+
+}  // namespace coldpage

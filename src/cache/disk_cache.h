@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <unordered_map>
+
+#include "cache/cache_file.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// A cache of checksummed values in a directory, with a byte limit. Thread-safe.
+//
+// Frames and metadata are appended to separate files, and eviction deletes the oldest file. Frames
+// are evicted first, down to a quarter of the capacity, and only metadata survives a restart. An
+// I/O error or a full disk makes entries absent and has no other effect.
+class DiskCache {
+ public:
+  // Creates `directory` if it is missing. Fails if another process uses it.
+  static Result<std::unique_ptr<DiskCache>> Open(Runtime& runtime, const std::string& directory,
+                                                 uint64_t capacity_bytes);
+
+  DiskCache(Runtime& runtime, std::filesystem::path directory, FileDescriptor directory_lock,
+            uint64_t capacity_bytes);
+  ~DiskCache();
+
+  // Writes in the background, and drops the value if the write queue is full.
+  void Insert(const CacheKey& key, Bytes value);
+  std::optional<Bytes> Find(const CacheKey& key);
+  bool Contains(const CacheKey& key) const;
+  void Erase(const CacheKey& key);
+  void Clear();
+  void WaitForWrites();
+  uint64_t GetUsedBytes() const;
+
+ private:
+  struct IndexEntry {
+    std::shared_ptr<CacheFile> file;
+    CacheFile::Record record;
+  };
+
+  struct PoolFile {
+    std::shared_ptr<CacheFile> file;
+    std::vector<CacheKey> keys;
+    uint64_t size = 0;
+  };
+
+  struct Pool {
+    std::string_view file_prefix;
+    std::deque<PoolFile> files;  // Oldest first.
+    uint64_t used_bytes = 0;
+    bool is_last_file_writable = false;
+  };
+
+  Pool& GetPool(const CacheKey& key) { return key.kind == EntryKind::kFrame ? frames_ : metadata_; }
+  void LoadFiles();
+  void WriteQueuedValues();
+  // The functions below require `mutex_`. WriteValue releases it during I/O.
+  void WriteValue(std::unique_lock<std::mutex>& lock, const CacheKey& key, const Bytes& value);
+  void IndexRecord(Pool& pool, const CacheFile::Record& record);
+  void EvictUntilFree(uint64_t free_bytes);
+  void EvictOldestFile(Pool& pool);
+
+  Runtime& runtime_;
+  const std::filesystem::path directory_;
+  const FileDescriptor directory_lock_;
+  const uint64_t capacity_bytes_;
+
+  mutable std::mutex mutex_;
+  const std::unique_ptr<Condition> writer_stopped_;
+  std::unordered_map<CacheKey, IndexEntry, CacheKeyHash> index_;
+  Pool frames_{.file_prefix = "frames"};
+  Pool metadata_{.file_prefix = "metadata"};
+  uint64_t next_file_number_ = 0;
+  std::deque<std::pair<CacheKey, Bytes>> write_queue_;
+  uint64_t queued_bytes_ = 0;
+  bool is_writer_running_ = false;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,115 @@
+#include "snapshot/cached_snapshot.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+class SnapshotPageSource final : public PageSource {
+ public:
+  SnapshotPageSource(std::shared_ptr<Snapshot> snapshot, FetchContext context)
+      : snapshot_(std::move(snapshot)), context_(std::move(context)) {}
+
+  uint32_t GetPageSize() const override { return snapshot_->GetPageSize(); }
+  uint32_t GetPageCount() const override { return snapshot_->GetPageCount(); }
+  Result<Bytes> ReadPage(PageNumber page_number) override {
+    return snapshot_->ReadPage(page_number, context_);
+  }
+  void PrefetchPages(std::span<const PageNumber> page_numbers) override {
+    snapshot_->FetchPages(page_numbers, context_);
+  }
+
+ private:
+  const std::shared_ptr<Snapshot> snapshot_;
+  const FetchContext context_;
+};
+
+}  // namespace
+
+std::unique_ptr<PageSource> CreatePageSource(std::shared_ptr<Snapshot> snapshot,
+                                             FetchContext context) {
+  return std::make_unique<SnapshotPageSource>(std::move(snapshot), std::move(context));
+}
+
+SizeClass GetSizeClass(Snapshot& snapshot) {
+  const std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
+  return {.database_bytes = uint64_t{snapshot.GetPageSize()} * snapshot.GetPageCount(),
+          .boot_segment_bytes = snapshot.GetContent().boot().length(),
+          .has_external_sections =
+              std::any_of(sections.begin(), sections.end(),
+                          [](const SectionInfo& section) { return !section.is_embedded; })};
+}
+
+Bytes CachedSnapshot::FindResidentPage(PageNumber page_number) {
+  std::shared_ptr<const Frame> frame;
+  if (const std::optional<FrameLocation> location = FindFrameLocation(page_number)) {
+    frame = stores_.frames->FindFrame(*location);
+    if (!frame) return {};
+    stores_.hot_pages->RecordRead(page_number);
+  }
+  Result<Bytes> page = view_->ReadPage(page_number, frame.get());
+  return page.ok() ? *std::move(page) : Bytes();
+}
+
+bool CachedSnapshot::IsPageRequested(PageNumber page_number) {
+  const std::optional<FrameLocation> location = FindFrameLocation(page_number);
+  return !location || stores_.frames->IsFrameRequested(*location);
+}
+
+Result<Bytes> CachedSnapshot::ReadPage(PageNumber page_number, const FetchContext& context) {
+  ASSIGN_OR_RETURN(const std::optional<FrameLocation> location, view_->FindFrame(page_number));
+  std::shared_ptr<const Frame> frame;
+  if (location) {
+    ASSIGN_OR_RETURN(frame, stores_.frames->ReadFrame(GetContent(), *location, context));
+    if (context.priority != Priority::kBackground) stores_.hot_pages->RecordRead(page_number);
+  }
+  return view_->ReadPage(page_number, frame.get());
+}
+
+Future<Status> CachedSnapshot::FetchPages(std::span<const PageNumber> page_numbers,
+                                          const FetchContext& context, bool is_last_round) {
+  return stores_.frames->FetchFrames(GetContent(), ListFrames(page_numbers), context,
+                                     is_last_round);
+}
+
+uint64_t CachedSnapshot::EstimateFetchBytes(std::span<const PageNumber> page_numbers) {
+  uint64_t byte_count = 0;
+  for (const FrameLocation& location : ListFrames(page_numbers)) {
+    if (!stores_.frames->IsFrameRequested(location)) byte_count += location.length;
+  }
+  return byte_count;
+}
+
+std::unique_ptr<JoinIndexReader> CachedSnapshot::OpenJoinIndex() {
+  return JoinIndexReader::Create(view_->GetJoinIndexDirectory(), view_->GetJoinIndexPatches(),
+                                 *stores_.sections);
+}
+
+bool CachedSnapshot::IsSectionRequested(const SectionInfo& section) {
+  return stores_.sections->IsSectionRequested(section);
+}
+
+Future<Status> CachedSnapshot::FetchSections(std::span<const SectionInfo> sections,
+                                             const FetchContext& context) {
+  return stores_.sections->FetchMissingSections(sections, context);
+}
+
+std::optional<FrameLocation> CachedSnapshot::FindFrameLocation(PageNumber page_number) const {
+  const Result<std::optional<FrameLocation>> location = view_->FindFrame(page_number);
+  return location.ok() ? *location : std::nullopt;
+}
+
+std::vector<FrameLocation> CachedSnapshot::ListFrames(
+    std::span<const PageNumber> page_numbers) const {
+  std::vector<FrameLocation> locations;
+  for (const PageNumber page_number : page_numbers) {
+    const std::optional<FrameLocation> location = FindFrameLocation(page_number);
+    if (location && (locations.empty() || locations.back() != *location))
+      locations.push_back(*location);
+  }
+  std::sort(locations.begin(), locations.end());
+  locations.erase(std::unique(locations.begin(), locations.end()), locations.end());
+  return locations;
+}
+
+}  // namespace coldpage

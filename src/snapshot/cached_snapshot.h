@@ -1,0 +1,59 @@
+#pragma once
+
+#include "snapshot/boot_hint.h"
+#include "snapshot/frame_store.h"
+#include "snapshot/hot_page_recorder.h"
+#include "snapshot/section_store.h"
+
+namespace coldpage {
+
+// What all snapshots of one database share.
+struct PageStores {
+  std::shared_ptr<const DatabaseAccess> access;
+  std::shared_ptr<FrameStore> frames;
+  std::shared_ptr<SectionStore> sections;
+  std::shared_ptr<HotPageRecorder> hot_pages;
+};
+
+struct LoadedSegment {
+  StoredSegment stored;
+  std::shared_ptr<const Segment> decoded;
+};
+
+// The implementation of Snapshot.
+class CachedSnapshot final : public Snapshot {
+ public:
+  CachedSnapshot(PageStores stores, std::vector<LoadedSegment> segments,
+                 std::shared_ptr<const ContentView> view)
+      : stores_(std::move(stores)), segments_(std::move(segments)), view_(std::move(view)) {}
+
+  const std::string& GetDatabaseName() const override { return stores_.access->database_name; }
+  const ContentView& GetView() const override { return *view_; }
+
+  Bytes FindResidentPage(PageNumber page_number) override;
+  bool IsPageRequested(PageNumber page_number) override;
+  Result<Bytes> ReadPage(PageNumber page_number, const FetchContext& context) override;
+  Future<Status> FetchPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
+                            bool is_last_round) override;
+  uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;
+
+  std::unique_ptr<JoinIndexReader> OpenJoinIndex() override;
+  bool IsSectionRequested(const SectionInfo& section) override;
+  Future<Status> FetchSections(std::span<const SectionInfo> sections,
+                               const FetchContext& context) override;
+
+  // Corresponds to ListSegments(GetContent()).
+  const std::vector<LoadedSegment>& GetSegments() const { return segments_; }
+  // Returns nullopt if the page needs no frame or does not exist.
+  std::optional<FrameLocation> FindFrameLocation(PageNumber page_number) const;
+
+ private:
+  // Returns the frames of the pages, sorted and without duplicates.
+  std::vector<FrameLocation> ListFrames(std::span<const PageNumber> page_numbers) const;
+
+  const PageStores stores_;
+  const std::vector<LoadedSegment> segments_;
+  const std::shared_ptr<const ContentView> view_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,211 @@
+#include "snapshot/frame_store.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+// A scan reads each page of a frame about once. A frame that is read more often is in regular use.
+constexpr size_t kPromotionReadsPerPage = 3;
+
+RetentionClass GetRetention(Priority priority) {
+  return priority >= Priority::kSpeculative ? RetentionClass::kReadAhead : RetentionClass::kData;
+}
+
+bool IsInsideRange(const FrameLocation& location, const ObjectRange& range) {
+  return location.object_identity == range.object_id && location.offset >= range.range.offset &&
+         location.offset + location.length <= range.range.offset + range.range.length;
+}
+
+// A slice would keep the whole response in memory, gaps included, without being charged for it.
+Bytes CopyFrame(const Bytes& body, uint64_t body_offset, const FrameLocation& location) {
+  return Bytes(std::string(body.view().substr(location.offset - body_offset, location.length)));
+}
+
+}  // namespace
+
+struct FrameStore::CachedFrame {
+  Bytes stored_bytes;
+  Frame frame;  // Has no pages until the first read.
+  RetentionClass retention = RetentionClass::kData;
+  mutable std::atomic<uint32_t> read_count = 0;
+
+  uint64_t GetByteCount() const { return stored_bytes.size() + frame.pages.size(); }
+};
+
+std::shared_ptr<const Frame> FrameStore::FindFrame(const FrameLocation& location) {
+  TieredCache& cache = *access_->cache;
+  const CacheKey key = access_->MakeKey(location);
+  const auto cached = cache.GetMemory().Find<CachedFrame>(key);
+  if (cached && !cached->frame.pages.empty()) {
+    cache.CountMemoryHit();
+    if (cached->retention == RetentionClass::kScanned &&
+        ++cached->read_count == kPromotionReadsPerPage * cached->frame.page_numbers.size()) {
+      cache.GetMemory().Insert(key, cached, cached->GetByteCount(), RetentionClass::kData);
+    }
+    return {cached, &cached->frame};
+  }
+  std::optional<Bytes> stored_bytes = cached ? cached->stored_bytes : cache.FindOnDisk(key);
+  if (!stored_bytes) return nullptr;
+  auto frame = DecodeAndCache(location, *std::move(stored_bytes),
+                              cached ? cached->retention : RetentionClass::kData);
+  return frame.ok() ? *std::move(frame) : nullptr;
+}
+
+Bytes FrameStore::FindStoredBytes(const FrameLocation& location) {
+  const CacheKey key = access_->MakeKey(location);
+  if (const auto cached = access_->cache->GetMemory().Find<CachedFrame>(key))
+    return cached->stored_bytes;
+  return access_->cache->FindOnDisk(key).value_or(Bytes());
+}
+
+bool FrameStore::IsFrameRequested(const FrameLocation& location) {
+  const std::lock_guard lock(mutex_);
+  return in_flight_.contains(location) || access_->cache->Contains(access_->MakeKey(location));
+}
+
+Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& content,
+                                                           const FrameLocation& location,
+                                                           const FetchContext& context) {
+  Status error;
+  for (int attempt_count = 0; attempt_count < kMaxFetchAttemptCount;) {
+    if (auto frame = FindFrame(location)) return frame;
+    const RequestSet requests = RequestFrames(content, {&location, 1}, context, true);
+    if (requests.all.empty()) continue;  // The frame arrived after FindFrame.
+    const SharedRequest& request = *requests.all.front();
+    const Result<Bytes>& body = request.WaitForResult();
+    ++attempt_count;
+    if (body.ok()) {
+      if (auto frame = FindFrame(location)) return frame;
+      // The frame is damaged, or the cache has already evicted it.
+      auto frame = DecodeAndCache(location, CopyFrame(*body, request.GetOffset(), location),
+                                  GetRetention(context.priority));
+      if (frame.ok()) return frame;
+      error = frame.status();
+      continue;
+    }
+    error = body.status();
+    // The request of another reader can fail for its own reasons, such as a lower priority.
+    if (requests.started_count > 0) break;
+  }
+  ASSIGN_OR_RETURN(const ObjectName object_name, FindObjectName(content, location.object_identity));
+  return access_->ExplainFailedRead(object_name, error);
+}
+
+Future<Status> FrameStore::FetchFrames(const Content& content,
+                                       std::span<const FrameLocation> locations,
+                                       const FetchContext& context, bool is_last_round) {
+  return SharedRequest::JoinAll(access_->GetRuntime(),
+                                RequestFrames(content, locations, context, is_last_round).all);
+}
+
+void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
+                             RetentionClass retention) {
+  const auto cached = std::make_shared<CachedFrame>();
+  cached->stored_bytes = std::move(stored_bytes);
+  cached->retention = retention;
+  access_->cache->GetMemory().Insert(access_->MakeKey(location), cached, cached->GetByteCount(),
+                                     retention);
+}
+
+FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
+                                                 std::span<const FrameLocation> locations,
+                                                 const FetchContext& context, bool is_last_round) {
+  RequestSet requests;
+  std::vector<FrameLocation> missing_frames;
+  std::vector<ObjectRange> ranges;
+  std::unique_lock lock(mutex_);
+  for (const FrameLocation& location : locations) {
+    if (const auto found = in_flight_.find(location); found != in_flight_.end()) {
+      if (requests.all.empty() || requests.all.back() != found->second)
+        requests.all.push_back(found->second);
+    } else if (!access_->cache->Contains(access_->MakeKey(location))) {
+      missing_frames.push_back(location);
+      ranges.push_back({location.object_identity, {location.offset, location.length}});
+    }
+  }
+  if (ranges.empty()) return requests;
+
+  std::vector<RangeFetch> fetches;
+  uint64_t byte_count = 0;
+  auto next_frame = missing_frames.begin();
+  for (const ObjectRange& range :
+       access_->scheduler.MergeRanges(std::move(ranges), context.priority)) {
+    RangeFetch fetch{
+        range, {}, std::make_shared<SharedRequest>(access_->GetRuntime(), range.range.offset)};
+    for (; next_frame != missing_frames.end() && IsInsideRange(*next_frame, range); ++next_frame) {
+      fetch.frames.push_back(*next_frame);
+      in_flight_.emplace(*next_frame, fetch.request);
+    }
+    byte_count += range.range.length;
+    requests.all.push_back(fetch.request);
+    fetches.push_back(std::move(fetch));
+  }
+  lock.unlock();
+
+  access_->cache->CountMisses(missing_frames.size());
+  requests.started_count = fetches.size();
+  const FetchOptions options =
+      access_->MakeRoundOptions(context, fetches.size(), byte_count, is_last_round);
+  for (RangeFetch& fetch : fetches) SendRange(content, std::move(fetch), options);
+  return requests;
+}
+
+void FrameStore::SendRange(const Content& content, RangeFetch fetch, const FetchOptions& options) {
+  const Priority priority = options.context.priority;
+  const Result<ObjectName> object_name = FindObjectName(content, fetch.range.object_id);
+  if (!object_name.ok()) return FinishRange(fetch, priority, object_name.status());
+  StoreRequest request{.key = GetObjectKey(access_->database_name, *object_name),
+                       .range = fetch.range.range};
+  access_->scheduler.Submit(
+      std::move(request), options,
+      [self = shared_from_this(), fetch = std::move(fetch),
+       priority](Result<StoreResponse> response) {
+        self->FinishRange(fetch, priority,
+                          response.ok() ? Result<Bytes>(response->body) : response.status());
+      });
+}
+
+void FrameStore::FinishRange(const RangeFetch& fetch, Priority priority, Result<Bytes> body) {
+  if (body.ok() && body->size() != fetch.range.range.length) {
+    body = MakeError(StatusCode::kOutOfRange, "the object ends inside the requested range");
+  }
+  std::vector<Bytes> stored_frames;
+  if (body.ok()) {
+    for (const FrameLocation& location : fetch.frames) {
+      stored_frames.push_back(CopyFrame(*body, fetch.range.range.offset, location));
+      InsertFrame(location, stored_frames.back(), GetRetention(priority));
+    }
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    for (const FrameLocation& location : fetch.frames) in_flight_.erase(location);
+  }
+  // Read-ahead stays off the disk, so that a scan evicts nothing there.
+  if (GetRetention(priority) == RetentionClass::kData) {
+    for (size_t index = 0; index < stored_frames.size(); ++index) {
+      access_->cache->InsertOnDisk(access_->MakeKey(fetch.frames[index]), stored_frames[index]);
+    }
+  }
+  fetch.request->Finish(std::move(body));
+}
+
+Result<std::shared_ptr<const Frame>> FrameStore::DecodeAndCache(const FrameLocation& location,
+                                                                Bytes stored_bytes,
+                                                                RetentionClass retention) {
+  const CacheKey key = access_->MakeKey(location);
+  Result<Frame> frame = DecodeFrame(stored_bytes.view(), location);
+  if (!frame.ok()) {
+    access_->cache->Erase(key);
+    return frame.status();
+  }
+  const auto cached = std::make_shared<CachedFrame>();
+  cached->stored_bytes = std::move(stored_bytes);
+  cached->frame = *std::move(frame);
+  cached->retention =
+      retention == RetentionClass::kReadAhead ? RetentionClass::kScanned : retention;
+  access_->cache->GetMemory().Insert(key, cached, cached->GetByteCount(), cached->retention);
+  return std::shared_ptr<const Frame>(cached, &cached->frame);
+}
+
+}  // namespace coldpage

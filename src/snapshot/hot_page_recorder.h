@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "btree/page_source.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// Records the pages that the first queries after a cold load read. Thread-safe.
+class HotPageRecorder {
+ public:
+  explicit HotPageRecorder(Runtime& runtime) : runtime_(runtime) {}
+
+  // Discards earlier pages. Recording ends kRecordingDuration after the first read.
+  void StartRecording() {
+    const std::lock_guard lock(mutex_);
+    pages_.clear();
+    is_recording_ = true;
+  }
+
+  void RecordRead(PageNumber page_number) {
+    if (!is_recording_.load(std::memory_order_relaxed)) return;
+    const TimePoint time = runtime_.GetTime();
+    const std::lock_guard lock(mutex_);
+    if (pages_.empty()) end_time_ = time + kRecordingDuration;
+    if (time > end_time_ || pages_.size() == kMaxPageCount) {
+      is_recording_ = false;
+    } else {
+      pages_.push_back(page_number);
+    }
+  }
+
+  // Returns the pages in the order of their reads, with repetitions.
+  std::vector<PageNumber> GetPages() const {
+    const std::lock_guard lock(mutex_);
+    return pages_;
+  }
+
+ private:
+  static constexpr Duration kRecordingDuration = std::chrono::seconds(1);
+  static constexpr size_t kMaxPageCount = 4096;
+
+  Runtime& runtime_;
+  std::atomic<bool> is_recording_ = false;
+  mutable std::mutex mutex_;
+  TimePoint end_time_;
+  std::vector<PageNumber> pages_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,115 @@
+#include "snapshot/section_store.h"
+
+#include "snapshot/striped_read.h"
+
+namespace coldpage {
+namespace {
+
+// After this time, another process may have replaced or repaired a section.
+constexpr Duration kObservationLifetime = std::chrono::seconds(10);
+
+}  // namespace
+
+Bytes SectionStore::FindSection(const SectionInfo& section) {
+  return access_->cache->FindMetadata(access_->MakeSectionKey(section.checksum));
+}
+
+bool SectionStore::IsSectionRequested(const SectionInfo& section) {
+  const std::lock_guard lock(mutex_);
+  return section.is_embedded || in_flight_.contains(section.name) ||
+         IsRecentlyMismatched(section) ||
+         access_->cache->Contains(access_->MakeSectionKey(section.checksum));
+}
+
+Future<Status> SectionStore::FetchSections(std::span<const SectionEstimate> sections,
+                                           const FetchOptions& options) {
+  std::vector<std::shared_ptr<SharedRequest>> requests;
+  for (const SectionEstimate& section : sections) {
+    std::unique_lock lock(mutex_);
+    const auto [entry, is_new] = in_flight_.try_emplace(section.name);
+    if (is_new) entry->second = std::make_shared<SharedRequest>(access_->GetRuntime());
+    requests.push_back(entry->second);
+    lock.unlock();
+    if (!is_new) continue;
+    FetchOptions section_options = options;
+    section_options.context.reason = "section " + section.name;
+    section_options.timeout = kHintTimeout;
+    StartStripedRead(access_->scheduler,
+                     {.key = GetSectionKey(access_->database_name, section.name),
+                      .expected_bytes = section.size},
+                     std::move(section_options),
+                     [self = shared_from_this(), name = section.name](Result<Bytes> bytes) {
+                       self->FinishSection(name, std::move(bytes));
+                     });
+  }
+  return SharedRequest::JoinAll(access_->GetRuntime(), requests);
+}
+
+Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> sections,
+                                                  const FetchContext& context) {
+  std::vector<SectionEstimate> missing_sections;
+  size_t request_count = 0;
+  uint64_t byte_count = 0;
+  for (const SectionInfo& section : sections) {
+    const std::lock_guard lock(mutex_);
+    if (section.is_embedded || IsRecentlyMismatched(section) ||
+        access_->cache->Contains(access_->MakeSectionKey(section.checksum))) {
+      continue;
+    }
+    missing_sections.push_back({section.name, section.size});
+    request_count += GetStripeCount(section.size);
+    byte_count += section.size;
+  }
+  if (missing_sections.empty()) return SharedRequest::JoinAll(access_->GetRuntime(), {});
+  return FetchSections(missing_sections,
+                       access_->MakeRoundOptions(context, request_count, byte_count, false));
+}
+
+void SectionStore::WaitForSection(const std::string& section_name) {
+  std::unique_lock lock(mutex_);
+  const auto found = in_flight_.find(section_name);
+  if (found == in_flight_.end()) return;
+  const std::shared_ptr<SharedRequest> request = found->second;
+  lock.unlock();
+  request->WaitForResult();
+}
+
+Status SectionStore::StoreSection(const SectionInfo& section, Bytes bytes) {
+  RETURN_IF_ERROR(
+      access_->scheduler.Execute({.method = StoreMethod::kPut,
+                                  .key = GetSectionKey(access_->database_name, section.name),
+                                  .body = bytes},
+                                 access_->MakeBackgroundOptions("store section")));
+  access_->cache->InsertMetadata(access_->MakeSectionKey(section.checksum), bytes);
+  const std::lock_guard lock(mutex_);
+  observations_[section.name] = {section.checksum, access_->GetRuntime().GetTime()};
+  return {};
+}
+
+bool SectionStore::IsSectionDamaged(const SectionInfo& section) {
+  const std::lock_guard lock(mutex_);
+  const auto found = observations_.find(section.name);
+  return !section.is_embedded && found != observations_.end() &&
+         found->second.checksum != section.checksum;
+}
+
+bool SectionStore::IsRecentlyMismatched(const SectionInfo& section) const {
+  const auto found = observations_.find(section.name);
+  return found != observations_.end() && found->second.checksum != section.checksum &&
+         access_->GetRuntime().GetTime() < found->second.time + kObservationLifetime;
+}
+
+void SectionStore::FinishSection(const std::string& section_name, Result<Bytes> bytes) {
+  const uint64_t checksum = bytes.ok() ? ComputeChecksum(bytes->view()) : 0;
+  if (bytes.ok()) access_->cache->InsertMetadata(access_->MakeSectionKey(checksum), *bytes);
+  std::unique_lock lock(mutex_);
+  if (bytes.ok() || bytes.status().code() == StatusCode::kNotFound) {
+    observations_[section_name] = {checksum, access_->GetRuntime().GetTime()};
+  }
+  const std::shared_ptr<SharedRequest> request =
+      std::move(in_flight_.extract(section_name).mapped());
+  lock.unlock();
+  request->Finish(std::move(bytes));
+}
+
+}  // namespace coldpage

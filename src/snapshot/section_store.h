@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "snapshot/database_access.h"
+#include "snapshot/shared_request.h"
+
+namespace coldpage {
+
+// The hints of one database under sections/. They are requested by name, possibly before any
+// manifest is known, and cached by checksum, so only a reader that expects those bytes finds them.
+// Thread-safe.
+class SectionStore : public SectionSource, public std::enable_shared_from_this<SectionStore> {
+ public:
+  explicit SectionStore(std::shared_ptr<const DatabaseAccess> access)
+      : access_(std::move(access)) {}
+
+  Bytes FindSection(const SectionInfo& section) override;
+  // Also true for a section that the store does not have, since requesting it again gains nothing.
+  bool IsSectionRequested(const SectionInfo& section);
+  // Requests each section that is not in flight. `options` applies to each request.
+  Future<Status> FetchSections(std::span<const SectionEstimate> sections,
+                               const FetchOptions& options);
+  // Fetches the sections that are not cached as one round, and joins those in flight.
+  Future<Status> FetchMissingSections(std::span<const SectionInfo> sections,
+                                      const FetchContext& context);
+  // Blocks while the section is in flight.
+  void WaitForSection(const std::string& section_name);
+
+  Status StoreSection(const SectionInfo& section, Bytes bytes);
+  // Returns whether the store was seen to lack this version of the section.
+  bool IsSectionDamaged(const SectionInfo& section);
+
+ private:
+  void FinishSection(const std::string& section_name, Result<Bytes> bytes);
+  // Requires `mutex_`.
+  bool IsRecentlyMismatched(const SectionInfo& section) const;
+
+  const std::shared_ptr<const DatabaseAccess> access_;
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<SharedRequest>> in_flight_;
+  // By name: what the store held when it was last read or written. A missing object has checksum 0.
+  struct Observation {
+    uint64_t checksum = 0;
+    TimePoint time;
+  };
+  std::map<std::string, Observation> observations_;
+};
+
+// Hints are not worth a long wait: without them a query takes a few more rounds.
+inline constexpr Duration kHintTimeout = std::chrono::seconds(3);
+
+}  // namespace coldpage

@@ -1,0 +1,185 @@
+#include "snapshot/snapshot_loader.h"
+
+#include <algorithm>
+
+#include "snapshot/boot_hint_store.h"
+#include "snapshot/striped_read.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kSegmentReadConcurrency = 16;
+
+bool IsSameSegment(const SegmentRef& left, const SegmentRef& right) {
+  return left.object_identity() == right.object_identity() && left.offset() == right.offset() &&
+         left.length() == right.length() && left.checksum() == right.checksum();
+}
+
+class CachingSnapshotLoader final : public SnapshotLoader {
+ public:
+  explicit CachingSnapshotLoader(const std::shared_ptr<const DatabaseAccess>& access)
+      : access_(*access),
+        stores_{access, std::make_shared<FrameStore>(access),
+                std::make_shared<SectionStore>(access),
+                std::make_shared<HotPageRecorder>(access->GetRuntime())},
+        hints_(std::make_shared<BootHintStore>(stores_)) {}
+
+  void StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
+                     std::function<void(std::optional<Content>)> on_content) override {
+    hints_->StartColdLoad(hint, context, std::move(on_content));
+  }
+
+  Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
+                                                 const FetchContext& context) override {
+    const std::shared_ptr<CachedSnapshot> previous = GetLastSnapshot();
+    ASSIGN_OR_RETURN(std::vector<LoadedSegment> segments,
+                     LoadSegments(content, previous.get(), context));
+    std::vector<std::shared_ptr<const Segment>> decoded_segments;
+    decoded_segments.reserve(segments.size());
+    for (const LoadedSegment& segment : segments) decoded_segments.push_back(segment.decoded);
+    ASSIGN_OR_RETURN(auto view, ContentView::Create(content, std::move(decoded_segments),
+                                                    previous ? &previous->GetView() : nullptr));
+    const auto snapshot =
+        std::make_shared<CachedSnapshot>(stores_, std::move(segments), std::move(view));
+    const std::lock_guard lock(mutex_);
+    last_snapshot_ = snapshot;
+    return snapshot;
+  }
+
+  void CacheSegment(const SegmentRef& reference, Bytes bytes) override {
+    hints_->RecordWrittenSegment(reference);
+    // `bytes` can be a slice of a whole object, which the cache must not keep in memory.
+    access_.cache->InsertMetadataInMemory(access_.MakeKey(reference),
+                                          Bytes(std::string(bytes.view())));
+  }
+
+  void CacheFrame(const FrameLocation& location, Bytes stored_bytes) override {
+    stores_.frames->InsertFrame(location, Bytes(std::string(stored_bytes.view())),
+                                RetentionClass::kData);
+  }
+
+  Status StoreSection(const SectionInfo& section, Bytes bytes) override {
+    return stores_.sections->StoreSection(section, std::move(bytes));
+  }
+
+  Status StoreBootHint(Snapshot& snapshot) override {
+    return hints_->StoreBootHint(dynamic_cast<CachedSnapshot&>(snapshot));
+  }
+
+  Status CopyHints(Snapshot& snapshot, const std::string& destination_name,
+                   const Content& destination_content) override {
+    return hints_->CopyHints(dynamic_cast<CachedSnapshot&>(snapshot), destination_name,
+                             destination_content);
+  }
+
+  bool HasDamagedSections() const override {
+    const std::shared_ptr<CachedSnapshot> snapshot = GetLastSnapshot();
+    if (!snapshot) return false;
+    const std::vector<SectionInfo> sections = snapshot->OpenJoinIndex()->ListSections();
+    return std::any_of(sections.begin(), sections.end(), [&](const SectionInfo& section) {
+      return stores_.sections->IsSectionDamaged(section);
+    });
+  }
+
+ private:
+  std::shared_ptr<CachedSnapshot> GetLastSnapshot() const {
+    const std::lock_guard lock(mutex_);
+    return last_snapshot_.lock();
+  }
+
+  Result<std::vector<LoadedSegment>> LoadSegments(const Content& content,
+                                                  const CachedSnapshot* previous,
+                                                  const FetchContext& context) {
+    const std::vector<SegmentRef> references = ListSegments(content);
+    std::vector<LoadedSegment> segments(references.size());
+    std::vector<size_t> missing_indexes;
+    for (size_t index = 0; index < references.size(); ++index) {
+      if (previous != nullptr && index < previous->GetSegments().size() &&
+          IsSameSegment(previous->GetSegments()[index].stored.reference, references[index])) {
+        segments[index] = previous->GetSegments()[index];
+      } else if (auto segment = FindHintedSegment(references[index]); segment.ok()) {
+        segments[index] = *std::move(segment);
+      } else {
+        missing_indexes.push_back(index);
+      }
+    }
+    if (missing_indexes.empty()) return segments;
+    RETURN_IF_ERROR(RunInParallel(
+        access_.GetRuntime(), missing_indexes.size(), kSegmentReadConcurrency,
+        [&](size_t missing_index) -> Status {
+          const size_t index = missing_indexes[missing_index];
+          ASSIGN_OR_RETURN(segments[index], FetchSegment(content, references[index], context));
+          return {};
+        }));
+    return segments;
+  }
+
+  // Looks in the caches, and waits for the requests of round 1 that can deliver the segment.
+  Result<LoadedSegment> FindHintedSegment(const SegmentRef& reference) {
+    const auto find_bytes = [&] {
+      const Bytes bytes = access_.cache->FindMetadata(access_.MakeKey(reference));
+      return bytes.empty() ? stores_.sections->FindSection(GetBootSection(reference)) : bytes;
+    };
+    Bytes bytes = find_bytes();
+    if (bytes.empty() && reference.length() > kMaxHintedBootSegmentBytes) {
+      stores_.sections->WaitForSection(std::string(kBootSectionName));
+      bytes = find_bytes();
+    }
+    if (bytes.empty()) {
+      hints_->WaitForColdLoad();
+      bytes = find_bytes();
+    }
+    return DecodeLoadedSegment(reference, std::move(bytes));
+  }
+
+  Result<LoadedSegment> FetchSegment(const Content& content, const SegmentRef& reference,
+                                     const FetchContext& context) {
+    ASSIGN_OR_RETURN(const ObjectName object_name,
+                     FindObjectName(content, reference.object_identity()));
+    const StripedRead read{.key = GetObjectKey(access_.database_name, object_name),
+                           .range = {reference.offset(), reference.length()}};
+    FetchOptions options = access_.MakeRoundOptions(context, GetStripeCount(reference.length()),
+                                                    reference.length(), false);
+    options.context.reason = "segment";
+    Status error;
+    for (int attempt_count = 0; attempt_count < kMaxFetchAttemptCount; ++attempt_count) {
+      const Future<Result<Bytes>> reply(access_.GetRuntime());
+      StartStripedRead(access_.scheduler, read, options,
+                       [reply](Result<Bytes> bytes) { reply.SetValue(std::move(bytes)); });
+      const Result<Bytes>& bytes = reply.WaitForValue();
+      if (!bytes.ok()) return access_.ExplainFailedRead(object_name, bytes.status());
+      Result<LoadedSegment> segment = DecodeLoadedSegment(reference, *bytes);
+      if (segment.ok()) {
+        access_.cache->InsertMetadata(access_.MakeKey(reference), *bytes);
+        return segment;
+      }
+      error = segment.status();
+    }
+    return access_.ExplainFailedRead(object_name, error);
+  }
+
+  static Result<LoadedSegment> DecodeLoadedSegment(const SegmentRef& reference, Bytes bytes) {
+    ASSIGN_OR_RETURN(auto decoded, DecodeSegment(reference, bytes));
+    return LoadedSegment{{reference, std::move(bytes)}, std::move(decoded)};
+  }
+
+  const DatabaseAccess& access_;
+  const PageStores stores_;
+  const std::shared_ptr<BootHintStore> hints_;
+  mutable std::mutex mutex_;
+  std::weak_ptr<CachedSnapshot> last_snapshot_;
+};
+
+}  // namespace
+
+std::shared_ptr<SnapshotLoader> SnapshotLoader::Create(std::string database_name,
+                                                       FetchScheduler& scheduler,
+                                                       std::shared_ptr<SharedCache> cache,
+                                                       SnapshotLoaderOptions options) {
+  const uint64_t database_id = ComputeChecksum(database_name);
+  return std::make_shared<CachingSnapshotLoader>(std::make_shared<const DatabaseAccess>(
+      DatabaseAccess{std::move(database_name), database_id, scheduler,
+                     std::static_pointer_cast<TieredCache>(std::move(cache)), std::move(options)}));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,69 @@
+#include "snapshot/tiered_cache.h"
+
+namespace coldpage {
+
+Result<std::shared_ptr<SharedCache>> SharedCache::Open(Runtime& runtime,
+                                                       const CacheOptions& options) {
+  std::unique_ptr<DiskCache> disk;
+  if (!options.disk_directory.empty()) {
+    ASSIGN_OR_RETURN(disk, DiskCache::Open(runtime, options.disk_directory, options.disk_bytes));
+  }
+  return std::make_shared<TieredCache>(options, std::move(disk));
+}
+
+CacheStats TieredCache::GetStats() const {
+  return {.memory_bytes = memory_.GetUsedBytes(),
+          .disk_bytes = disk_ ? disk_->GetUsedBytes() : 0,
+          .memory_hit_count = memory_hit_count_,
+          .disk_hit_count = disk_hit_count_,
+          .miss_count = miss_count_};
+}
+
+void TieredCache::Clear() {
+  memory_.Clear();
+  if (disk_) disk_->Clear();
+}
+
+void TieredCache::ClearMemory() {
+  memory_.Clear();
+  if (disk_) disk_->WaitForWrites();
+}
+
+void TieredCache::InsertOnDisk(const CacheKey& key, Bytes value) {
+  if (disk_) disk_->Insert(key, std::move(value));
+}
+
+std::optional<Bytes> TieredCache::FindOnDisk(const CacheKey& key) {
+  std::optional<Bytes> value = disk_ ? disk_->Find(key) : std::nullopt;
+  if (value) disk_hit_count_.fetch_add(1, std::memory_order_relaxed);
+  return value;
+}
+
+bool TieredCache::Contains(const CacheKey& key) const {
+  return memory_.Contains(key) || (disk_ && disk_->Contains(key));
+}
+
+void TieredCache::Erase(const CacheKey& key) {
+  memory_.Erase(key);
+  if (disk_) disk_->Erase(key);
+}
+
+void TieredCache::InsertMetadata(const CacheKey& key, const Bytes& value) {
+  InsertMetadataInMemory(key, value);
+  InsertOnDisk(key, value);
+}
+
+void TieredCache::InsertMetadataInMemory(const CacheKey& key, const Bytes& value) {
+  memory_.Insert(key, std::make_shared<const Bytes>(value), value.size(),
+                 RetentionClass::kMetadata);
+}
+
+Bytes TieredCache::FindMetadata(const CacheKey& key) {
+  if (const auto value = memory_.Find<Bytes>(key)) return *value;
+  const std::optional<Bytes> value = FindOnDisk(key);
+  if (!value) return {};
+  InsertMetadataInMemory(key, *value);
+  return *value;
+}
+
+}  // namespace coldpage

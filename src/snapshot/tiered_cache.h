@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+
+#include "cache/disk_cache.h"
+#include "cache/memory_cache.h"
+#include "snapshot/snapshot_loader.h"
+
+namespace coldpage {
+
+// The implementation of SharedCache: a memory cache in front of an optional disk cache.
+class TieredCache final : public SharedCache {
+ public:
+  TieredCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk)
+      : options_(options), memory_(options.memory_bytes), disk_(std::move(disk)) {}
+
+  CacheStats GetStats() const override;
+  void Clear() override;
+  void ClearMemory() override;
+
+  const CacheOptions& GetOptions() const { return options_; }
+  MemoryCache& GetMemory() { return memory_; }
+  void InsertOnDisk(const CacheKey& key, Bytes value);
+  std::optional<Bytes> FindOnDisk(const CacheKey& key);
+  bool Contains(const CacheKey& key) const;
+  void Erase(const CacheKey& key);
+
+  // For metadata, which has the same bytes in both tiers. FindMetadata returns an empty range for
+  // a missing entry.
+  void InsertMetadata(const CacheKey& key, const Bytes& value);
+  void InsertMetadataInMemory(const CacheKey& key, const Bytes& value);
+  Bytes FindMetadata(const CacheKey& key);
+
+  void CountMemoryHit() { memory_hit_count_.fetch_add(1, std::memory_order_relaxed); }
+  void CountMisses(uint64_t count) { miss_count_.fetch_add(count, std::memory_order_relaxed); }
+
+ private:
+  const CacheOptions options_;
+  MemoryCache memory_;
+  const std::unique_ptr<DiskCache> disk_;
+  std::atomic<uint64_t> memory_hit_count_ = 0;
+  std::atomic<uint64_t> disk_hit_count_ = 0;
+  std::atomic<uint64_t> miss_count_ = 0;
+};
+
+}  // namespace coldpage
