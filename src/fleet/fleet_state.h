@@ -10,7 +10,8 @@
 
 namespace coldpage {
 
-// A join index section that the plan of a statement can use.
+// A join index section that the plan of a statement can use. Overflow sections are always embedded,
+// so they are not recorded.
 struct SectionUse {
   SectionInfo section;
   // False if this tenant did not need it, because the tree that it leads to was embedded.

@@ -1,0 +1,150 @@
+#include "fleet/statement_table.h"
+
+#include <algorithm>
+
+#include "util/coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxStatementCount = 4096;
+constexpr size_t kMaxSectionsPerStatement = 16;
+constexpr size_t kMaxJoinColumnCount = 4096;
+constexpr size_t kMaxNameLength = 128;
+// A statement's day of last use is stored again only after this many days.
+constexpr uint32_t kUseDayResolution = 7;
+
+}  // namespace
+
+StatementTable StatementTable::Decode(std::string_view bytes) {
+  StatementTable table;
+  ByteReader reader(bytes);
+  for (uint64_t count = reader.ReadVarint(); count > 0 && reader.ok(); --count) {
+    const auto fingerprint = reader.ReadFixed<uint64_t>();
+    Statement statement{.last_use_day = reader.ReadFixed<uint32_t>()};
+    for (uint64_t section_count = reader.ReadVarint(); section_count > 0 && reader.ok();
+         --section_count) {
+      const std::string name(reader.ReadLengthPrefixed());
+      statement.sections[name] = {reader.ReadFixed<SizeCode>(), reader.ReadFixed<SizeCode>()};
+      table.MergeSectionSize(name, {reader.ReadFixed<SizeCode>(), reader.ReadFixed<SizeCode>()});
+    }
+    table.MergeStatement(fingerprint, statement);
+  }
+  while (!reader.IsAtEnd()) {
+    table.RecordJoinColumn({std::string(reader.ReadLengthPrefixed()), reader.ReadFixed<int32_t>()});
+  }
+  return reader.ok() ? table : StatementTable();
+}
+
+std::string StatementTable::Encode() const {
+  std::string bytes;
+  AppendVarint(bytes, statements_.size());
+  for (const auto& [fingerprint, statement] : statements_) {
+    AppendFixed(bytes, fingerprint);
+    AppendFixed(bytes, statement.last_use_day);
+    AppendVarint(bytes, statement.sections.size());
+    for (const auto& [name, need] : statement.sections) {
+      const SectionSize size = section_sizes_.at(name);
+      AppendLengthPrefixed(bytes, name);
+      for (const SizeCode code :
+           {need.max_unneeded_size, need.min_needed_size, size.database_size, size.section_size}) {
+        AppendFixed(bytes, code);
+      }
+    }
+  }
+  for (const JoinColumn& column : join_columns_) {
+    AppendLengthPrefixed(bytes, column.table_name);
+    AppendFixed<int32_t>(bytes, column.column);
+  }
+  return bytes;
+}
+
+bool StatementTable::RecordStatement(uint64_t fingerprint, uint64_t database_bytes,
+                                     std::span<const SectionUse> sections, uint32_t day) {
+  const SizeCode database_size = EncodeSize(database_bytes);
+  Statement statement{.last_use_day = day - day % kUseDayResolution};
+  bool has_changed = false;
+  for (const SectionUse& use : sections) {
+    if (use.section.name.size() > kMaxNameLength) continue;
+    SectionNeed& need = statement.sections[use.section.name];
+    (use.is_needed ? need.min_needed_size : need.max_unneeded_size) = database_size;
+    has_changed |=
+        MergeSectionSize(use.section.name, {database_size, EncodeSize(use.section.size)});
+  }
+  if (statement.sections.empty()) return false;
+  has_changed |= MergeStatement(fingerprint, statement);
+  EvictOldStatements();
+  return has_changed;
+}
+
+bool StatementTable::RecordJoinColumn(const JoinColumn& column) {
+  return join_columns_.size() < kMaxJoinColumnCount && column.table_name.size() <= kMaxNameLength &&
+         join_columns_.insert(column).second;
+}
+
+bool StatementTable::Merge(const StatementTable& other) {
+  bool has_changed = false;
+  for (const auto& [name, size] : other.section_sizes_) has_changed |= MergeSectionSize(name, size);
+  for (const auto& [fingerprint, statement] : other.statements_)
+    has_changed |= MergeStatement(fingerprint, statement);
+  for (const JoinColumn& column : other.join_columns_) has_changed |= RecordJoinColumn(column);
+  EvictOldStatements();
+  return has_changed;
+}
+
+void StatementTable::PredictSections(uint64_t fingerprint, SizeCode database_size,
+                                     std::map<std::string, uint64_t>& sizes_by_name) const {
+  const auto statement = statements_.find(fingerprint);
+  if (statement == statements_.end()) return;
+  for (const auto& [name, need] : statement->second.sections) {
+    if (database_size <= need.max_unneeded_size && database_size < need.min_needed_size) continue;
+    // Sections grow in proportion to their database.
+    const SectionSize observed = section_sizes_.at(name);
+    const uint64_t section_bytes = DecodeSize(static_cast<SizeCode>(std::clamp(
+        observed.section_size + database_size - observed.database_size, 0, int{database_size})));
+    if (section_bytes > kMaxEmbeddedSectionBytes / 2) sizes_by_name[name] = section_bytes;
+  }
+}
+
+bool StatementTable::MergeStatement(uint64_t fingerprint, const Statement& statement) {
+  Statement& merged = statements_[fingerprint];
+  bool has_changed = statement.last_use_day > merged.last_use_day;
+  merged.last_use_day = std::max(merged.last_use_day, statement.last_use_day);
+  for (const auto& [name, need] : statement.sections) {
+    if (merged.sections.size() == kMaxSectionsPerStatement && !merged.sections.contains(name))
+      continue;
+    SectionNeed& merged_need = merged.sections[name];
+    has_changed |= need.max_unneeded_size > merged_need.max_unneeded_size ||
+                   need.min_needed_size < merged_need.min_needed_size;
+    merged_need = {std::max(merged_need.max_unneeded_size, need.max_unneeded_size),
+                   std::min(merged_need.min_needed_size, need.min_needed_size)};
+  }
+  return has_changed;
+}
+
+bool StatementTable::MergeSectionSize(const std::string& section_name, SectionSize size) {
+  SectionSize& merged = section_sizes_[section_name];
+  return std::exchange(merged, std::max(merged, size)) < size;
+}
+
+void StatementTable::EvictOldStatements() {
+  if (statements_.size() <= kMaxStatementCount &&
+      section_sizes_.size() <= kMaxStatementCount * kMaxSectionsPerStatement)
+    return;
+  std::vector<std::pair<uint32_t, uint64_t>> by_age;
+  by_age.reserve(statements_.size());
+  for (const auto& [fingerprint, statement] : statements_)
+    by_age.emplace_back(statement.last_use_day, fingerprint);
+  std::sort(by_age.begin(), by_age.end());
+  // Evicting an eighth at once keeps the cost for each recorded statement constant.
+  for (size_t index = 0; statements_.size() > kMaxStatementCount * 7 / 8; ++index)
+    statements_.erase(by_age[index].second);
+  std::map<std::string, SectionSize> used_sizes;
+  for (const auto& [fingerprint, statement] : statements_) {
+    for (const auto& [name, need] : statement.sections)
+      used_sizes.emplace(name, section_sizes_.at(name));
+  }
+  section_sizes_ = std::move(used_sizes);
+}
+
+}  // namespace coldpage
