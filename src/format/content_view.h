@@ -18,6 +18,16 @@ Result<std::shared_ptr<const Segment>> DecodeSegment(const SegmentRef& reference
 // Returns the segments that `content` needs, oldest first.
 std::vector<SegmentRef> ListSegments(const Content& content);
 
+// Where the segments of a version keep a page. The log may have changed the page since.
+struct PagePlacement {
+  std::optional<FrameLocation> frame;
+  std::string_view encoded_page;  // An embedded page. Valid as long as the view.
+  bool is_in_log = false;         // Inline log records changed the page.
+
+  // Whether the page reads as zeros because nothing stores it.
+  bool IsHole() const { return !frame && encoded_page.empty() && !is_in_log; }
+};
+
 // Resolves the page numbers of one version, with no I/O. Thread-safe.
 //
 // Interior pages, the schema, the statistics and tiny trees are embedded in segments and need no
@@ -32,7 +42,8 @@ class ContentView {
   virtual ~ContentView() = default;
 
   virtual const Content& GetContent() const = 0;
-  // Returns the frame that ReadPage needs, or nullopt if it needs none.
+  // Returns the frame that ReadPage needs, or nullopt if it needs none. A page that the log
+  // changed needs none once it has been read.
   virtual Result<std::optional<FrameLocation>> FindFrame(PageNumber page_number) const = 0;
   // `frame` is the frame that FindFrame named, or null if it named none.
   virtual Result<Bytes> ReadPage(PageNumber page_number, const Frame* frame) const = 0;
@@ -43,6 +54,17 @@ class ContentView {
   virtual std::vector<Bytes> GetJoinIndexPatches() const = 0;
   // Approximate heap bytes of this view and its segments, stored and decoded.
   virtual size_t GetMemoryBytes() const = 0;
+
+  // The rest serves src/pack. Its results depend on the content only, not on earlier reads.
+  virtual Result<PagePlacement> GetPlacement(PageNumber page_number) const = 0;
+  // Returns whether a view that has read nothing yet needs a frame for the page.
+  virtual Result<bool> DependsOnFrame(PageNumber page_number) const = 0;
+  // Returns the pages that the overlay or the log holds, in ascending order.
+  virtual Result<std::vector<PageNumber>> ListPagesChangedSinceBoot() const = 0;
+  // Pages of the boot segment above this count were truncated, or have another page size.
+  virtual uint32_t GetValidBootPageCount() const = 0;
+  // Returns the image that the boot segment embeds, outdated or not, or else an empty range.
+  virtual Result<Bytes> ReadBootPage(PageNumber page_number) const = 0;
 };
 
 }  // namespace coldpage

@@ -1,11 +1,22 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <string>
 #include <vector>
 
 #include "btree/page_source.h"
 
 namespace coldpage {
+
+inline constexpr uint32_t kMinPageSize = 512;
+inline constexpr uint32_t kMaxPageSize = 65536;
+inline constexpr uint32_t kMaxFramePageCount = 128;
+
+inline bool IsValidPageSize(uint64_t page_size) {
+  return page_size >= kMinPageSize && page_size <= kMaxPageSize &&
+         (page_size & (page_size - 1)) == 0;
+}
 
 struct FrameLocation {
   uint64_t object_identity = 0;
@@ -23,6 +34,14 @@ struct Frame {
   // Returns an empty range if the frame does not hold `page_number`.
   Bytes FindPage(PageNumber page_number) const;
 };
+
+// Returns the part of a stored frame that does not depend on its location. `pages` is concatenated
+// in the order of `page_numbers`.
+std::string EncodeFramePayload(std::span<const PageNumber> page_numbers, std::string_view pages,
+                               int compression_level);
+// Appends a frame to `object_body`, and returns its location.
+FrameLocation AppendFrame(std::string& object_body, uint64_t object_identity,
+                          std::string_view payload);
 
 // Checks the frame's checksum, which is bound to `location` and to its page numbers, without
 // decompressing it. Returns kCorrupt on a mismatch.

@@ -1,0 +1,88 @@
+#include "format/frame.h"
+
+#include <algorithm>
+
+#include "util/checksum.h"
+#include "util/coding.h"
+#include "util/compression.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kChecksumBytes = sizeof(uint64_t);
+
+uint64_t ComputeFrameChecksum(std::string_view payload, uint64_t object_identity, uint64_t offset) {
+  const std::string_view offset_bytes(reinterpret_cast<const char*>(&offset), sizeof(offset));
+  return ComputeChecksum(payload, ComputeChecksum(offset_bytes, object_identity));
+}
+
+Status MakeFrameError(const FrameLocation& location, std::string_view problem) {
+  return MakeError(StatusCode::kCorrupt, "frame at offset {} of object {:016x} {}", location.offset,
+                   location.object_identity, problem);
+}
+
+}  // namespace
+
+Bytes Frame::FindPage(PageNumber page_number) const {
+  const auto found = std::find(page_numbers.begin(), page_numbers.end(), page_number);
+  if (found == page_numbers.end()) return {};
+  const size_t page_size = pages.size() / page_numbers.size();
+  return pages.Slice((found - page_numbers.begin()) * page_size, page_size);
+}
+
+std::string EncodeFramePayload(std::span<const PageNumber> page_numbers, std::string_view pages,
+                               int compression_level) {
+  COLDPAGE_CHECK(!page_numbers.empty() && page_numbers.size() <= kMaxFramePageCount);
+  std::string payload;
+  AppendVarint(payload, page_numbers.size());
+  int64_t previous_page_number = 0;
+  for (const PageNumber page_number : page_numbers) {
+    AppendVarint(payload, EncodeZigzag(page_number - previous_page_number));
+    previous_page_number = page_number;
+  }
+  payload += Compress(pages, compression_level);
+  return payload;
+}
+
+FrameLocation AppendFrame(std::string& object_body, uint64_t object_identity,
+                          std::string_view payload) {
+  const uint64_t offset = object_body.size();
+  AppendFixed(object_body, ComputeFrameChecksum(payload, object_identity, offset));
+  object_body += payload;
+  return {object_identity, offset, static_cast<uint32_t>(kChecksumBytes + payload.size())};
+}
+
+Status VerifyFrame(std::string_view stored_bytes, const FrameLocation& location) {
+  ByteReader reader(stored_bytes);
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  if (!reader.ok() || stored_bytes.size() != location.length ||
+      checksum !=
+          ComputeFrameChecksum(reader.GetRemaining(), location.object_identity, location.offset)) {
+    return MakeFrameError(location, "does not match its checksum");
+  }
+  return {};
+}
+
+Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& location) {
+  RETURN_IF_ERROR(VerifyFrame(stored_bytes, location));
+  ByteReader reader(stored_bytes.substr(kChecksumBytes));
+  const uint64_t page_count = reader.ReadVarint();
+  if (page_count == 0 || page_count > kMaxFramePageCount) {
+    return MakeFrameError(location, "has an invalid page count");
+  }
+  Frame frame;
+  frame.page_numbers.resize(page_count);
+  PageNumber previous_page_number = 0;
+  for (PageNumber& page_number : frame.page_numbers) {
+    page_number = previous_page_number + static_cast<PageNumber>(DecodeZigzag(reader.ReadVarint()));
+    previous_page_number = page_number;
+  }
+  ASSIGN_OR_RETURN(std::string pages, Decompress(reader.GetRemaining(), page_count * kMaxPageSize));
+  if (pages.size() % page_count != 0 || !IsValidPageSize(pages.size() / page_count)) {
+    return MakeFrameError(location, "has an invalid page size");
+  }
+  frame.pages = Bytes(std::move(pages));
+  return frame;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,144 @@
+#include "format/segment.h"
+
+#include <algorithm>
+
+#include "format/bit_packing.h"
+#include "format/page_codec.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+constexpr unsigned kOffsetBitWidth = 32;
+
+Status MakeMalformedError() { return {StatusCode::kCorrupt, "malformed segment"}; }
+
+}  // namespace
+
+void SegmentBuilder::AddEmbeddedPage(PageNumber page_number, std::string encoded_page) {
+  embedded_pages_.emplace_back(page_number, std::move(encoded_page));
+}
+
+void SegmentBuilder::AddFrame(const FrameLocation& location,
+                              std::span<const PageNumber> page_numbers) {
+  COLDPAGE_CHECK(page_numbers.size() <= kMaxFramePageCount);
+  for (const PageNumber page_number : page_numbers) {
+    frame_pages_.push_back({page_number, static_cast<uint32_t>(frames_.size())});
+  }
+  frames_.push_back(location);
+  positions_per_frame_ = std::max(positions_per_frame_, page_numbers.size());
+}
+
+Result<std::string> SegmentBuilder::Build() && {
+  std::sort(embedded_pages_.begin(), embedded_pages_.end());
+  std::vector<PageMapEntry> entries = std::move(frame_pages_);
+  entries.reserve(entries.size() + embedded_pages_.size());
+  // A frame lists its own pages, so its positions can follow page number order, which gives the
+  // page map the longest runs.
+  std::ranges::sort(entries, {}, &PageMapEntry::page_number);
+  std::vector<uint8_t> used_counts(frames_.size());
+  for (PageMapEntry& entry : entries) {
+    entry.position = embedded_pages_.size() + entry.position * positions_per_frame_ +
+                     used_counts[entry.position]++;
+  }
+  const size_t frame_page_count = entries.size();
+  std::string end_offsets;
+  std::string embedded_data;
+  for (const auto& [page_number, encoded_page] : embedded_pages_) {
+    entries.push_back({page_number, static_cast<uint32_t>(entries.size() - frame_page_count)});
+    embedded_data += encoded_page;
+    AppendFixed(end_offsets, static_cast<uint32_t>(embedded_data.size()));
+  }
+  if (embedded_pages_.size() + frames_.size() * positions_per_frame_ > UINT32_MAX ||
+      embedded_data.size() > UINT32_MAX) {
+    return MakeError(StatusCode::kLimitExceeded, "a segment cannot map {} pages", entries.size());
+  }
+  std::ranges::inplace_merge(entries, entries.begin() + frame_page_count, {},
+                             &PageMapEntry::page_number);
+  COLDPAGE_CHECK(std::ranges::adjacent_find(entries, {}, &PageMapEntry::page_number) ==
+                 entries.end());
+  std::string encoded;
+  AppendFixed(encoded, page_size_);
+  AppendFixed(encoded, inherited_page_count_);
+  AppendFixed(encoded, static_cast<uint8_t>(positions_per_frame_));
+  AppendLengthPrefixed(encoded, EncodePageMap(entries));
+  AppendLengthPrefixed(encoded, EncodeFrameTable(frames_));
+  AppendLengthPrefixed(encoded, end_offsets);
+  AppendLengthPrefixed(encoded, embedded_data);
+  AppendLengthPrefixed(encoded, join_index_data_.view());
+  return encoded;
+}
+
+Result<std::shared_ptr<const Segment>> DecodeSegment(const SegmentRef& reference, Bytes bytes) {
+  if (bytes.size() != reference.length() || ComputeChecksum(bytes.view()) != reference.checksum()) {
+    return MakeError(StatusCode::kCorrupt,
+                     "segment at offset {} of object {:016x} does not match its checksum",
+                     reference.offset(), reference.object_identity());
+  }
+  return Segment::Parse(std::move(bytes));
+}
+
+Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
+  auto segment = std::make_shared<Segment>();
+  ByteReader reader(bytes.view());
+  segment->page_size_ = reader.ReadFixed<uint32_t>();
+  segment->inherited_page_count_ = reader.ReadFixed<uint32_t>();
+  segment->positions_per_frame_ = reader.ReadFixed<uint8_t>();
+  ASSIGN_OR_RETURN(segment->page_map_, PageMap::Parse(reader.ReadLengthPrefixed()));
+  ASSIGN_OR_RETURN(segment->frame_table_, FrameTable::Parse(reader.ReadLengthPrefixed()));
+  segment->embedded_end_offsets_ = reader.ReadLengthPrefixed();
+  segment->embedded_data_ = reader.ReadLengthPrefixed();
+  segment->join_index_data_ = bytes.Slice(reader.ReadLengthPrefixed());
+  if (!reader.ok() || !reader.IsAtEnd() || !IsValidPageSize(segment->page_size_) ||
+      segment->positions_per_frame_ == 0) {
+    return MakeMalformedError();
+  }
+  segment->bytes_ = std::move(bytes);
+  return segment;
+}
+
+size_t Segment::GetMemoryBytes() const {
+  const std::lock_guard lock(mutex_);
+  return bytes_.size() + page_map_.GetMemoryBytes() + frame_table_.GetMemoryBytes() +
+         decoded_pages_.size() * page_size_;
+}
+
+Result<PagePlacement> Segment::GetPlacement(PageNumber page_number) const {
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> position, page_map_.FindPosition(page_number));
+  PagePlacement placement;
+  if (!position) return placement;
+  const size_t embedded_page_count = embedded_end_offsets_.size() * 8 / kOffsetBitWidth;
+  if (*position >= embedded_page_count) {
+    ASSIGN_OR_RETURN(placement.frame, frame_table_.GetLocation((*position - embedded_page_count) /
+                                                               positions_per_frame_));
+    return placement;
+  }
+  const uint64_t start =
+      *position == 0 ? 0 : ReadPacked(embedded_end_offsets_, *position - 1, kOffsetBitWidth);
+  const uint64_t end = ReadPacked(embedded_end_offsets_, *position, kOffsetBitWidth);
+  if (start >= end || end > embedded_data_.size()) return MakeMalformedError();
+  placement.encoded_page = embedded_data_.substr(start, end - start);
+  return placement;
+}
+
+Bytes Segment::FindDecodedPage(PageNumber page_number) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = decoded_pages_.find(page_number);
+  return found == decoded_pages_.end() ? Bytes() : found->second;
+}
+
+Result<Bytes> Segment::ReadEmbeddedPage(PageNumber page_number, const Segment* boot) const {
+  if (Bytes page = FindDecodedPage(page_number); !page.empty()) return page;
+  ASSIGN_OR_RETURN(const PagePlacement placement, GetPlacement(page_number));
+  if (placement.encoded_page.empty()) return Bytes();
+  Bytes base_page;
+  if (IsPageDiff(placement.encoded_page) && boot != nullptr) {
+    ASSIGN_OR_RETURN(base_page, boot->ReadEmbeddedPage(page_number, nullptr));
+  }
+  ASSIGN_OR_RETURN(std::string page,
+                   DecodePage(placement.encoded_page, page_size_, base_page.view()));
+  const std::lock_guard lock(mutex_);
+  return decoded_pages_.try_emplace(page_number, std::move(page)).first->second;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,78 @@
+#pragma once
+
+// A segment is one layer of a version: where its pages are, the pages that it embeds, and its join
+// index data. Positions below the embedded page count are embedded pages. Each frame has the same
+// number of positions after those.
+
+#include <mutex>
+#include <unordered_map>
+
+#include "format/content_view.h"
+#include "format/frame_table.h"
+#include "format/page_map.h"
+
+namespace coldpage {
+
+// Collects the pages of a segment, in any order. Each page is added at most once.
+class SegmentBuilder {
+ public:
+  // Pages of older layers above `inherited_page_count` read as zeros.
+  SegmentBuilder(uint32_t page_size, uint32_t inherited_page_count)
+      : page_size_(page_size), inherited_page_count_(inherited_page_count) {}
+
+  // `encoded_page` comes from page_codec.h. Only an overlay may hold a diff, and its base is the
+  // same page as the boot segment embeds it.
+  void AddEmbeddedPage(PageNumber page_number, std::string encoded_page);
+  // `page_numbers` are the pages of the frame that are still current.
+  void AddFrame(const FrameLocation& location, std::span<const PageNumber> page_numbers);
+  // The directory for a boot segment, and a patch for any other.
+  void SetJoinIndexData(Bytes data) { join_index_data_ = std::move(data); }
+
+  // Returns kLimitExceeded if the positions or embedded bytes do not fit 32 bits.
+  Result<std::string> Build() &&;
+
+ private:
+  uint32_t page_size_;
+  uint32_t inherited_page_count_;
+  std::vector<std::pair<PageNumber, std::string>> embedded_pages_;
+  std::vector<FrameLocation> frames_;
+  std::vector<PageMapEntry> frame_pages_;  // The position is the index into `frames_`.
+  size_t positions_per_frame_ = 1;
+  Bytes join_index_data_;
+};
+
+// Thread-safe.
+class Segment {
+ public:
+  // Parses the directories only. DecodeSegment also verifies the checksum.
+  static Result<std::shared_ptr<const Segment>> Parse(Bytes bytes);
+
+  uint32_t GetPageSize() const { return page_size_; }
+  uint32_t GetInheritedPageCount() const { return inherited_page_count_; }
+  const Bytes& GetJoinIndexData() const { return join_index_data_; }
+  Result<std::vector<PageNumber>> ListPages() const { return page_map_.ListPages(); }
+  size_t GetMemoryBytes() const;
+
+  // Returns a hole if the segment does not hold the page.
+  Result<PagePlacement> GetPlacement(PageNumber page_number) const;
+  // Returns an empty range if the segment does not embed the page. `boot` is needed for a diff.
+  Result<Bytes> ReadEmbeddedPage(PageNumber page_number, const Segment* boot) const;
+
+ private:
+  Bytes FindDecodedPage(PageNumber page_number) const;
+
+  Bytes bytes_;
+  uint32_t page_size_ = 0;
+  uint32_t inherited_page_count_ = 0;
+  uint32_t positions_per_frame_ = 0;
+  PageMap page_map_;
+  FrameTable frame_table_;
+  std::string_view embedded_end_offsets_;  // 32 bits for each embedded page.
+  std::string_view embedded_data_;
+  Bytes join_index_data_;
+
+  mutable std::mutex mutex_;
+  mutable std::unordered_map<PageNumber, Bytes> decoded_pages_;  // Guarded by `mutex_`.
+};
+
+}  // namespace coldpage
