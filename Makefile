@@ -1,0 +1,32 @@
+# A thin wrapper over the presets in CMakePresets.json.
+PRESET ?= release
+PREFIX ?= /usr/local
+BUILD_DIRECTORY := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
+JOB_COUNT ?= $(shell nproc)
+PYTHON := /usr/bin/python3
+
+.PHONY: all configure demo test lint clean
+
+all: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) \
+	  --target coldpage coldpage-store coldpage-bench coldpage_library
+
+configure:
+	scripts/install_packages.sh build
+	cmake --preset $(PRESET) --log-level=WARNING
+
+demo: all
+	$(PYTHON) -m tools.demo.demo
+
+test: configure
+	scripts/install_packages.sh test
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
+	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest --numprocesses=auto --maxprocesses=8
+
+lint: configure
+	scripts/install_packages.sh ci
+	scripts/lint.sh
+
+clean:
+	rm -rf build build-*
