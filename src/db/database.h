@@ -16,6 +16,8 @@ struct DatabaseVersion {
   // Equal for two DatabaseVersions of a database only if all their pages are equal. A flush,
   // compaction or takeover does not change it.
   uint64_t state_id = 0;
+  // Changes when all pages are replaced: by a creation, import, fork or restore.
+  uint64_t lineage_id = 0;
 };
 
 struct ReadOptions {

@@ -1,1 +1,2 @@
-coldpage_add_module(vfs DEPENDENCIES coldpage_db coldpage_prefetch CURL::libcurl)
+coldpage_add_module(vfs
+  DEPENDENCIES coldpage_db coldpage_prefetch CURL::libcurl nlohmann_json::nlohmann_json)

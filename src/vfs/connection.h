@@ -1,34 +1,19 @@
 #pragma once
 
 #include <memory>
-#include <span>
 #include <string>
 
 #include "db/engine.h"
-#include "prefetch/prefetcher.h"
 #include "util/sqlite_api.h"
+#include "vfs/connection_options.h"
 
 namespace coldpage {
-
-struct ConnectionOptions {
-  PrefetchOptions prefetch;
-  std::string version_selector;     // If set, the connection is read-only, on that past version.
-  std::string temporary_directory;  // For write buffers that exceed memory. Default: TMPDIR.
-  Duration writer_lock_timeout = std::chrono::seconds(5);
-};
-
-struct RequestOptions {
-  // Everything that the request will run, in order. Must stay valid until EndRequest.
-  std::span<const BoundStatement> statements;
-  std::shared_ptr<QueryTrace> trace;  // Optional.
-  bool allows_writes = true;          // If false, a write fails with SQLITE_READONLY.
-};
 
 // A SQLite connection to one database through the Coldpage VFS, for callers that know their
 // statements before they run them. Not thread-safe, but it can move between threads.
 //
 // Usage: BeginRequest; for each statement, SetCurrentStatement and ordinary sqlite3_* calls on
-// GetHandle; EndRequest. A transaction can span requests.
+// GetHandle; EndRequest, all on one thread. A transaction can span requests.
 class Connection {
  public:
   // Makes no store request.
@@ -54,6 +39,8 @@ class Connection {
   virtual Status TakeVfsError() = 0;
   // The manifest version of the last transaction.
   virtual uint64_t GetVersion() const = 0;
+  // Counts the commits with changes that this connection saved.
+  virtual uint64_t GetSavedCommitCount() const = 0;
 };
 
 }  // namespace coldpage

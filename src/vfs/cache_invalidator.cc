@@ -1,0 +1,92 @@
+#include "vfs/cache_invalidator.h"
+
+#include <algorithm>
+
+#include "btree/sqlite_coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kWriteVersionOffset = 18;
+constexpr size_t kReadVersionOffset = 19;
+constexpr size_t kSchemaCookieOffset = 40;
+constexpr char kRollbackJournalVersion = 1;
+constexpr char kWalVersion = 2;
+// No valid header has these check bytes. 0xff would not do: SQLite records it after a failed read.
+constexpr char kStaleCheckByte = '\xfe';
+
+uint32_t LoadCookie(std::span<const char> header) {
+  return LoadBigEndian32(&header[kSchemaCookieOffset]);
+}
+
+void StoreCookie(std::span<char> header, uint32_t cookie) {
+  const uint32_t big_endian_cookie = __builtin_bswap32(cookie);
+  std::memcpy(&header[kSchemaCookieOffset], &big_endian_cookie, sizeof(cookie));
+}
+
+// Returns whether a flag was set.
+bool ClearWalFlags(std::span<char> header) {
+  bool was_set = false;
+  for (const size_t offset : {kWriteVersionOffset, kReadVersionOffset}) {
+    if (header[offset] != kWalVersion) continue;
+    header[offset] = kRollbackJournalVersion;
+    was_set = true;
+  }
+  return was_set;
+}
+
+}  // namespace
+
+void CacheInvalidator::SelectVersion(const DatabaseVersion& version) {
+  if (state_id_ && state_id_ != version.state_id) is_page_cache_stale_ = true;
+  if (lineage_id_ && lineage_id_ != version.lineage_id) InvalidateAll();
+  state_id_ = version.state_id;
+  lineage_id_ = version.lineage_id;
+}
+
+void CacheInvalidator::RecordOwnCommit(const DatabaseVersion& version) {
+  state_id_ = version.state_id;
+  lineage_id_ = version.lineage_id;
+}
+
+void CacheInvalidator::InvalidateAll() {
+  is_page_cache_stale_ = true;
+  is_schema_stale_ = max_cookie_ != 0;
+}
+
+bool CacheInvalidator::AnswerCheck(std::span<char> check_bytes) {
+  if (std::exchange(is_page_cache_stale_, false)) {
+    check_bytes_.reset();
+    std::ranges::fill(check_bytes, kStaleCheckByte);
+    return true;
+  }
+  if (check_bytes_) std::ranges::copy(*check_bytes_, check_bytes.begin());
+  return check_bytes_.has_value();
+}
+
+void CacheInvalidator::TranslateReadHeader(std::span<char> header) {
+  ClearWalFlags(header);
+  const uint32_t stored_cookie = LoadCookie(header);
+  // While the page cache is stale, this is the old transaction reading page 1 again.
+  if (is_schema_stale_ && !is_page_cache_stale_) {
+    cookie_offset_ = stored_cookie > max_cookie_ ? 0 : max_cookie_ + 1 - stored_cookie;
+    is_schema_stale_ = false;
+  }
+  StoreCookie(header, stored_cookie + cookie_offset_);
+  max_cookie_ = std::max(max_cookie_, stored_cookie + cookie_offset_);
+  std::ranges::copy(header.subspan(kCheckOffset, kCheckLength), check_bytes_.emplace().begin());
+}
+
+void CacheInvalidator::TranslateWrittenHeader(std::span<char> header) {
+  if (is_schema_stale_ && !is_page_cache_stale_) {
+    // SQLite read no header, so it is initializing an empty database.
+    cookie_offset_ = 0;
+    is_schema_stale_ = false;
+  }
+  if (ClearWalFlags(header)) is_page_cache_stale_ = true;
+  max_cookie_ = std::max(max_cookie_, LoadCookie(header));
+  StoreCookie(header, LoadCookie(header) - cookie_offset_);
+  std::ranges::copy(header.subspan(kCheckOffset, kCheckLength), check_bytes_.emplace().begin());
+}
+
+}  // namespace coldpage

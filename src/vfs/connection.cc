@@ -1,0 +1,126 @@
+#include "vfs/connection.h"
+
+#include <mutex>
+
+#include "vfs/last_error.h"
+#include "vfs/sql_functions.h"
+#include "vfs/vfs.h"
+
+namespace coldpage {
+namespace {
+
+constexpr const char* kVfsName = "coldpage-connection";
+// Between requests, SQLite's page cache holds at most this much. The shared cache has the rest.
+constexpr uint64_t kMaxIdlePageCacheBytes = 96 * kKiB;
+
+// xOpen receives no context, so these carry it from the calling Connection.
+thread_local std::unique_ptr<DatabaseFile>* file_to_open = nullptr;
+thread_local DatabaseFile* file_in_request = nullptr;
+
+Result<std::unique_ptr<DatabaseFile>> TakeFileToOpen(const char* file_name, int& /*flags*/) {
+  if (file_to_open == nullptr) {
+    return MakeError(StatusCode::kPermissionDenied, "this connection cannot open {}", file_name);
+  }
+  return std::move(*std::exchange(file_to_open, nullptr));
+}
+
+std::shared_ptr<TemporarySpace> GetTemporarySpace() {
+  return file_in_request != nullptr ? file_in_request->GetTemporarySpace()
+                                    : std::make_shared<TemporarySpace>();
+}
+
+class SqliteConnection final : public Connection {
+ public:
+  SqliteConnection(SqliteHandle handle, DatabaseFile& file)
+      : handle_(std::move(handle)), file_(file), session_(file.GetSession()) {}
+
+  ~SqliteConnection() override {
+    if (file_in_request == &file_) file_in_request = nullptr;
+    // A statement that outlives this object defers the close, but must not keep the writer lock.
+    RollBack();
+  }
+
+  sqlite3* GetHandle() override { return handle_.get(); }
+  Database& GetDatabase() override { return session_.GetDatabase(); }
+
+  Status BeginRequest(const RequestOptions& options) override {
+    file_in_request = &file_;
+    GetLastError() = {};
+    RETURN_IF_ERROR(session_.BeginRequest(options));
+    if (!std::exchange(has_read_header_, true)) ReadPageSize();
+    return {};
+  }
+
+  void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) override {
+    session_.SetStatementIndex(statement_index);
+    // BEGIN takes no lock, so its request applies to the first statement after it.
+    takes_writer_lock_ =
+        takes_writer_lock || (takes_writer_lock_ && sqlite3_get_autocommit(handle_.get()) == 0);
+    file_.SetTakesWriterLock(takes_writer_lock_);
+  }
+
+  Status EndRequest() override {
+    Status status = file_.EndRequest();
+    if (!status.ok()) RollBack();
+    if (file_.GetTransferredBytes() > kMaxIdlePageCacheBytes) {
+      sqlite3_db_release_memory(handle_.get());
+      file_.ResetTransferredBytes();
+    }
+    file_in_request = nullptr;
+    return status;
+  }
+
+  Status TakeVfsError() override { return std::exchange(GetLastError(), {}); }
+  uint64_t GetVersion() const override { return session_.GetVersionNumber(); }
+  uint64_t GetSavedCommitCount() const override { return session_.GetSavedCommitCount(); }
+
+ private:
+  // PRAGMA page_size reports the default until SQLite has read the header.
+  void ReadPageSize() {
+    constexpr uint32_t kDefaultPageSize = 4096;
+    const uint32_t page_size = session_.GetRequestPageSize();
+    if (page_size == 0 || page_size == kDefaultPageSize) return;
+    sqlite3_exec(handle_.get(), "SELECT 1 FROM sqlite_schema LIMIT 0", nullptr, nullptr, nullptr);
+  }
+
+  void RollBack() {
+    sqlite3* handle = handle_.get();
+    if (sqlite3_get_autocommit(handle) != 0) return;
+    sqlite3_exec(handle, "ROLLBACK", nullptr, nullptr, nullptr);
+  }
+
+  SqliteHandle handle_;
+  DatabaseFile& file_;  // Owned by `handle_`.
+  Session& session_;
+  bool has_read_header_ = false;
+  bool takes_writer_lock_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> Connection::Open(Engine& engine,
+                                                     const std::string& database_name,
+                                                     const ConnectionOptions& options) {
+  static std::once_flag once;
+  std::call_once(once, [] { RegisterVfs({kVfsName, TakeFileToOpen, GetTemporarySpace}); });
+
+  ASSIGN_OR_RETURN(std::shared_ptr<Database> database, engine.OpenDatabase(database_name));
+  auto file = std::make_unique<DatabaseFile>(engine, std::move(database), options);
+  DatabaseFile& opened_file = *file;
+  const int flags = SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_PRIVATECACHE |
+                    (options.version_selector.empty() ? SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE
+                                                      : SQLITE_OPEN_READONLY);
+  sqlite3* raw_handle = nullptr;
+  file_to_open = &file;
+  const int result_code = sqlite3_open_v2(database_name.c_str(), &raw_handle, flags, kVfsName);
+  file_to_open = nullptr;
+  SqliteHandle handle(raw_handle);
+  if (result_code != SQLITE_OK) {
+    return MakeError(StatusCode::kInternal, "open database {}: {}", database_name,
+                     sqlite3_errstr(result_code));
+  }
+  RegisterVersionFunction(handle.get());
+  return std::make_unique<SqliteConnection>(std::move(handle), opened_file);
+}
+
+}  // namespace coldpage

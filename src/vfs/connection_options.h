@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "prefetch/prefetcher.h"
+
+namespace coldpage {
+
+struct ConnectionOptions {
+  PrefetchOptions prefetch;
+  std::string version_selector;     // If set, the connection is read-only, on that past version.
+  std::string temporary_directory;  // For temporary files that exceed memory. Default: TMPDIR.
+  // The total size of the write buffer, journals, sorts and temporary tables, past which a
+  // statement fails with SQLITE_FULL. Zero for no limit.
+  uint64_t max_temporary_bytes = 0;
+  Duration writer_lock_timeout = std::chrono::seconds(5);
+  // Whether a missing database reads as empty, and is created by the first write.
+  bool creates_database = false;
+};
+
+struct RequestOptions {
+  // Everything that the request will run, in order. Must stay valid until EndRequest.
+  std::span<const BoundStatement> statements;
+  std::shared_ptr<QueryTrace> trace;  // Optional.
+  bool allows_writes = true;          // If false, a write fails with SQLITE_READONLY.
+};
+
+}  // namespace coldpage

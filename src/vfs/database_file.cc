@@ -1,0 +1,272 @@
+#include "vfs/database_file.h"
+
+#include "btree/database_header.h"
+#include "vfs/last_error.h"
+#include "vfs/private_file.h"
+#include "vfs/running_statement.h"
+
+namespace coldpage {
+namespace {
+
+int GetCommitResultCode(StatusCode code) {
+  switch (code) {
+    case StatusCode::kCommitUnknown:
+      return SQLITE_IOERR_FSYNC;
+    case StatusCode::kFenced:
+      return SQLITE_IOERR_LOCK;
+    case StatusCode::kLimitExceeded:
+      return SQLITE_FULL;
+    default:
+      return SQLITE_IOERR_WRITE;
+  }
+}
+
+int ReportLockError(Status status) {
+  const int result_code = GetLockResultCode(status.code());
+  return ReportError(result_code, std::move(status));
+}
+
+bool IsContention(const Status& status) {
+  return status.code() == StatusCode::kBusy || status.code() == StatusCode::kStaleSnapshot;
+}
+
+}  // namespace
+
+int GetLockResultCode(StatusCode code) {
+  switch (code) {
+    case StatusCode::kBusy:
+      return SQLITE_BUSY;
+    case StatusCode::kStaleSnapshot:
+      return SQLITE_BUSY_SNAPSHOT;
+    case StatusCode::kNoSuchDatabase:
+    case StatusCode::kNotFound:
+      return SQLITE_CANTOPEN;
+    case StatusCode::kFenced:
+      return SQLITE_IOERR_LOCK;
+    default:
+      return SQLITE_IOERR_RDLOCK;
+  }
+}
+
+Status MakeMultipleFileError() {
+  return {StatusCode::kUnsupported,
+          "a transaction that writes a Coldpage database cannot also write another database; note "
+          "that BEGIN IMMEDIATE counts as a write to every attached database"};
+}
+
+DatabaseFile* FindDatabaseFile(sqlite3* connection, const char* schema_name) {
+  return dynamic_cast<DatabaseFile*>(FindSchemaFile(connection, schema_name));
+}
+
+DatabaseFile::DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
+                           const ConnectionOptions& options)
+    : writer_lock_timeout_(options.writer_lock_timeout),
+      temporary_space_(std::make_shared<TemporarySpace>()),
+      host_(*this),
+      session_(engine, std::move(database), options, [this] { return FindBoundStatement(); }) {
+  temporary_space_->directory = options.temporary_directory;
+  temporary_space_->max_bytes = options.max_temporary_bytes;
+}
+
+std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
+  sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
+  if (statement == nullptr) return std::nullopt;
+  return GetBoundStatement(statement);
+}
+
+int DatabaseFile::Lock(int level) {
+  if (lock_level_ < SQLITE_LOCK_RESERVED) host_.ResetLockingMode();
+  if (lock_level_ == SQLITE_LOCK_NONE) {
+    if (Status status = BeginTransaction(); !status.ok()) return ReportLockError(std::move(status));
+    lock_level_ = SQLITE_LOCK_SHARED;
+    expects_cache_check_ = true;
+  }
+  if (level >= SQLITE_LOCK_RESERVED) {
+    if (const int result_code = BeginWrite(); result_code != SQLITE_OK) return result_code;
+  }
+  lock_level_ = std::max(lock_level_, level);
+  return SQLITE_OK;
+}
+
+Status DatabaseFile::BeginTransaction() {
+  // A write that lost a race queues for the writer lock when it is retried, so it cannot starve.
+  // It waits only once, because SQLite's busy timeout does not count time spent in the VFS.
+  bool takes_writer_lock = (takes_writer_lock_ || busy_count_ > 0) && session_.AllowsWrites();
+  if (takes_writer_lock) {
+    sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
+    takes_writer_lock =
+        statement != nullptr && (takes_writer_lock_ || sqlite3_stmt_readonly(statement) == 0);
+  }
+  const Duration timeout =
+      takes_writer_lock_ || busy_count_ == 1 ? writer_lock_timeout_ : Duration();
+  Status status = takes_writer_lock ? session_.BeginWrite(timeout) : session_.BeginRead();
+  busy_count_ = IsContention(status) ? busy_count_ + 1 : 0;
+  if (status.ok()) invalidator_.SelectVersion(session_.GetVersion());
+  return status;
+}
+
+int DatabaseFile::BeginWrite() {
+  if (!session_.AllowsWrites()) return SQLITE_READONLY;
+  if (session_.HoldsWriterLock()) return SQLITE_OK;
+  // As in SQLite, a reader does not wait for a writer: that writer's commit would make it stale.
+  Status status = session_.UpgradeToWrite(Duration());
+  busy_count_ = IsContention(status) ? 1 : 0;
+  return status.ok() ? SQLITE_OK : ReportLockError(std::move(status));
+}
+
+int DatabaseFile::Unlock(int level) {
+  write_buffer_.reset();
+  if (level == SQLITE_LOCK_NONE) {
+    session_.EndTransaction();
+  } else {
+    session_.EndWrite();
+  }
+  lock_level_ = std::min(lock_level_, level);
+  return SQLITE_OK;
+}
+
+// In exclusive locking mode, SQLite drops its cache after an error or a rollback without a journal,
+// and starts its next transaction without any call of Unlock or Lock.
+int DatabaseFile::RestartTransaction() {
+  host_.ResetLockingMode();
+  write_buffer_.reset();
+  session_.EndTransaction();
+  invalidator_.InvalidateAll();
+  if (Status status = BeginTransaction(); !status.ok()) {
+    lock_level_ = SQLITE_LOCK_NONE;
+    return ReportError(SQLITE_IOERR_RDLOCK, std::move(status));
+  }
+  return SQLITE_OK;
+}
+
+uint64_t DatabaseFile::GetSize() {
+  if (write_buffer_) return write_buffer_->GetSize();
+  return lock_level_ == SQLITE_LOCK_NONE ? 0 : session_.GetFileSize();
+}
+
+int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
+  const bool expects_cache_check = std::exchange(expects_cache_check_, false);
+  if (offset == CacheInvalidator::kCheckOffset && output.size() == CacheInvalidator::kCheckLength) {
+    if (!expects_cache_check) {
+      if (const int result_code = RestartTransaction(); result_code != SQLITE_OK)
+        return result_code;
+      lock_level_ = std::max(lock_level_, SQLITE_LOCK_SHARED);
+    }
+    return invalidator_.AnswerCheck(output) ? SQLITE_OK : ReadRange(offset, output);
+  }
+  transferred_bytes_ += output.size();
+  const int result_code = ReadRange(offset, output);
+  if (offset == 0 && output.size() >= kDatabaseHeaderSize && GetSize() != 0 &&
+      (result_code == SQLITE_OK || result_code == SQLITE_IOERR_SHORT_READ)) {
+    invalidator_.TranslateReadHeader(output);
+  }
+  return result_code;
+}
+
+// Without a lock the file reads as empty, so that an open makes no store request. SQLite reads the
+// header again in its first transaction.
+int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
+  const std::span<char> part = ClipToFileSize(offset, output, GetSize());
+  Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
+  if (!status.ok()) {
+    // Never SQLITE_BUSY: a caller that steps again would receive the earlier rows twice.
+    const bool is_corrupt = status.code() == StatusCode::kCorrupt;
+    return ReportError(is_corrupt ? SQLITE_IOERR_DATA : SQLITE_IOERR_READ, std::move(status));
+  }
+  return part.size() == output.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
+}
+
+int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
+  if (write_buffer_) return SQLITE_OK;
+  if (!host_.HasJournal()) {
+    return ReportError(SQLITE_IOERR_WRITE,
+                       {StatusCode::kUnsupported,
+                        "an attached Coldpage database has journal_mode=OFF, in which a rollback "
+                        "to a savepoint undoes nothing; run PRAGMA <schema>.journal_mode=DELETE"});
+  }
+  // After RestartTransaction, SQLite assumes that it still holds the writer lock.
+  if (lock_level_ == SQLITE_LOCK_NONE || BeginWrite() != SQLITE_OK) return SQLITE_IOERR_WRITE;
+  const uint64_t base_size = session_.GetFileSize();
+  write_buffer_.emplace(
+      base_size == 0 ? write_length : session_.GetPageSize(), base_size,
+      [this](uint64_t offset, std::span<char> output) { return session_.Read(offset, output); },
+      temporary_space_);
+  return SQLITE_OK;
+}
+
+int DatabaseFile::Write(uint64_t offset, std::string_view bytes) {
+  if (const int code = PrepareWriteBuffer(bytes.size()); code != SQLITE_OK) return code;
+  transferred_bytes_ += bytes.size();
+  if (offset != 0 || bytes.size() < kDatabaseHeaderSize) {
+    return ReportWriteStatus(write_buffer_->Write(offset, bytes));
+  }
+  std::string first_page(bytes);
+  invalidator_.TranslateWrittenHeader(first_page);
+  return ReportWriteStatus(write_buffer_->Write(offset, first_page));
+}
+
+int DatabaseFile::Truncate(uint64_t size) {
+  if (size >= GetSize()) return SQLITE_OK;
+  if (const int code = PrepareWriteBuffer(session_.GetPageSize()); code != SQLITE_OK) return code;
+  write_buffer_->Truncate(size);
+  return SQLITE_OK;
+}
+
+int DatabaseFile::Commit() {
+  host_.ResetLockingMode();
+  if (!write_buffer_) return SQLITE_OK;
+  Status status = PublishWriteBuffer();
+  write_buffer_.reset();
+  if (status.ok()) {
+    invalidator_.RecordOwnCommit(session_.GetVersion());
+    return SQLITE_OK;
+  }
+  session_.EndWrite();
+  invalidator_.InvalidateAll();
+  const int result_code = GetCommitResultCode(status.code());
+  return ReportError(result_code, std::move(status));
+}
+
+Status DatabaseFile::PublishWriteBuffer() {
+  const auto has_changes = [](File& file) {
+    const auto* database_file = dynamic_cast<DatabaseFile*>(&file);
+    return database_file != nullptr && database_file->write_buffer_.has_value();
+  };
+  if (host_.HasOtherFile(has_changes)) return MakeMultipleFileError();
+  RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
+  return session_.Commit(*write_buffer_);
+}
+
+int DatabaseFile::Control(int opcode, void* argument) {
+  switch (opcode) {
+    case SQLITE_FCNTL_PDB:
+      host_.SetLocation(static_cast<sqlite3**>(argument));
+      return SQLITE_OK;
+    case SQLITE_FCNTL_SYNC:
+      // The argument names a super-journal. SQLite then ignores errors from phase two.
+      return argument == nullptr ? SQLITE_OK
+                                 : ReportError(SQLITE_IOERR_WRITE, MakeMultipleFileError());
+    case SQLITE_FCNTL_COMMIT_PHASETWO:
+      return Commit();
+    case SQLITE_FCNTL_PRAGMA:
+      return pragma_filter_.HandlePragma(static_cast<char**>(argument));
+    case SQLITE_FCNTL_MMAP_SIZE:
+      *static_cast<sqlite3_int64*>(argument) = 0;
+      return SQLITE_OK;
+    case SQLITE_FCNTL_VFSNAME:
+      *static_cast<char**>(argument) = sqlite3_mprintf("coldpage");
+      return SQLITE_OK;
+    case HostConnection::kLockingModeResetOpcode:
+      return host_.HandleLockingModeReset(static_cast<const char*>(argument));
+    default:
+      return SQLITE_NOTFOUND;
+  }
+}
+
+Status DatabaseFile::EndRequest() {
+  Status status = session_.EndRequest();
+  if (!status.ok()) invalidator_.InvalidateAll();
+  return status;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <optional>
+
+#include "vfs/cache_invalidator.h"
+#include "vfs/host_connection.h"
+#include "vfs/pragma_filter.h"
+#include "vfs/session.h"
+#include "vfs/write_buffer.h"
+
+namespace coldpage {
+
+// A Coldpage database as a SQLite file. Not thread-safe.
+//
+//   SQLite's call          Effect
+//   lock SHARED            Selects the version.
+//   lock RESERVED          Takes the writer lock, or fails as busy or stale.
+//   write, truncate        Change the write buffer only.
+//   COMMIT_PHASETWO        Publishes the write buffer. It is the one call that a rollback omits.
+//   unlock                 Discards the write buffer, and releases the writer lock.
+//
+// A failed commit returns SQLITE_IOERR or SQLITE_FULL. After any other code SQLite would keep the
+// refused pages in its cache, and merge them into its next commit.
+class DatabaseFile : public File {
+ public:
+  DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
+               const ConnectionOptions& options);
+
+  int Read(uint64_t offset, std::span<char> output) override;
+  int Write(uint64_t offset, std::string_view bytes) override;
+  int Truncate(uint64_t size) override;
+  uint64_t GetSize() override;
+  int Lock(int level) override;
+  int Unlock(int level) override;
+  int Control(int opcode, void* argument) override;
+
+  Session& GetSession() { return session_; }
+  const std::shared_ptr<TemporarySpace>& GetTemporarySpace() const { return temporary_space_; }
+  // Whether the next transaction that a statement starts takes the writer lock before it reads.
+  void SetTakesWriterLock(bool takes_writer_lock) { takes_writer_lock_ = takes_writer_lock; }
+  // As Session::EndRequest. After an error, SQLite's caches are invalidated.
+  Status EndRequest();
+  // Returns an upper bound of the growth of SQLite's page cache since ResetTransferredBytes.
+  uint64_t GetTransferredBytes() const { return transferred_bytes_; }
+  void ResetTransferredBytes() { transferred_bytes_ = 0; }
+
+ private:
+  Status BeginTransaction();
+  int BeginWrite();
+  int RestartTransaction();
+  int ReadRange(uint64_t offset, std::span<char> output);
+  int PrepareWriteBuffer(uint32_t write_length);
+  int Commit();
+  Status PublishWriteBuffer();
+  std::optional<BoundStatement> FindBoundStatement() const;
+
+  const Duration writer_lock_timeout_;
+  const std::shared_ptr<TemporarySpace> temporary_space_;
+  HostConnection host_;
+  Session session_;
+  CacheInvalidator invalidator_;
+  PragmaFilter pragma_filter_;
+  std::optional<WriteBuffer> write_buffer_;
+  int lock_level_ = SQLITE_LOCK_NONE;
+  bool expects_cache_check_ = false;  // True between lock SHARED and the first read.
+  bool takes_writer_lock_ = false;
+  int busy_count_ = 0;  // Consecutive attempts to write that failed as busy or stale.
+  uint64_t transferred_bytes_ = 0;
+};
+
+// Returns the file of `schema_name`, or null if that is not a Coldpage database.
+DatabaseFile* FindDatabaseFile(sqlite3* connection, const char* schema_name);
+
+// The error of a transaction that SQLite commits to several files.
+Status MakeMultipleFileError();
+
+// Returns the SQLite result code for a failure to select a version or to take the writer lock.
+int GetLockResultCode(StatusCode code);
+
+}  // namespace coldpage

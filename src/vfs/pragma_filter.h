@@ -1,0 +1,19 @@
+#pragma once
+
+namespace coldpage {
+
+// Answers the pragmas whose modes would bypass the commit hook or the rollback journal:
+// journal_mode WAL, OFF and MEMORY, and locking_mode EXCLUSIVE. Applications set them at start-up
+// and check the reply, so the mode is reported as set, while the pager keeps its own.
+class PragmaFilter {
+ public:
+  // Handles SQLITE_FCNTL_PRAGMA.
+  int HandlePragma(char** arguments);
+
+ private:
+  // Null while the pager's mode is the one to report.
+  const char* reported_journal_mode_ = nullptr;
+  const char* reported_locking_mode_ = nullptr;
+};
+
+}  // namespace coldpage

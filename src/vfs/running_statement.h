@@ -1,0 +1,19 @@
+#pragma once
+
+// Finds out, from inside a VFS call, what a connection is executing.
+
+#include <string_view>
+
+#include "prefetch/prefetcher.h"
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+// Returns the statement that is inside sqlite3_step, or null during a prepare or a backup.
+sqlite3_stmt* FindRunningStatement(sqlite3* connection);
+
+// Returns the SQL text of `statement` with its bound values. SQLite reveals them only as text with
+// 15 significant digits, so they are hints. Values that cannot be recovered are left out.
+BoundStatement GetBoundStatement(sqlite3_stmt* statement);
+
+}  // namespace coldpage

@@ -1,0 +1,246 @@
+#include "vfs/session.h"
+
+#include <cstring>
+
+#include "db/lifecycle.h"
+
+namespace coldpage {
+namespace {
+
+// Each holds a snapshot. Past this count, a request waits for them before it continues.
+constexpr size_t kMaxUnconfirmedWriterCount = 64;
+
+template <typename PageReader>
+Status CopyRange(uint32_t page_size, uint64_t offset, std::span<char> output,
+                 const PageReader& read_page) {
+  while (!output.empty()) {
+    ASSIGN_OR_RETURN(const Bytes page, read_page(static_cast<PageNumber>(offset / page_size + 1)));
+    COLDPAGE_CHECK(page.size() == page_size);
+    const size_t length = page.view().copy(output.data(), output.size(), offset % page_size);
+    output = output.subspan(length);
+    offset += length;
+  }
+  return {};
+}
+
+}  // namespace
+
+Session::Session(Engine& engine, std::shared_ptr<Database> database, ConnectionOptions options,
+                 StatementFinder find_statement)
+    : engine_(engine),
+      database_(std::move(database)),
+      options_(std::move(options)),
+      find_statement_(std::move(find_statement)),
+      prefetcher_(
+          Prefetcher::Create(engine.GetScheduler(), engine.GetFleetState(), options_.prefetch)),
+      may_create_database_(options_.creates_database) {}
+
+Status Session::BeginRequest(const RequestOptions& options) {
+  request_ = options;
+  context_.trace = options.trace;
+  statement_index_ = 0;
+  request_version_.reset();
+  if (version_) return {};
+  ASSIGN_OR_RETURN(request_version_, ReadCurrentVersion());
+  version_number_ = request_version_->version;
+  return {};
+}
+
+Status Session::EndRequest() {
+  ConfirmBases();
+  if (writer_ && !is_base_confirmed_ && confirmation_status_.ok()) {
+    confirmation_status_ = writer_->WaitUntilBaseIsPublished();
+    is_base_confirmed_ = confirmation_status_.ok();
+  }
+  request_.reset();
+  request_version_.reset();
+  context_.trace.reset();
+  ResetPrefetcher();
+  return std::exchange(confirmation_status_, {});
+}
+
+uint32_t Session::GetRequestPageSize() const {
+  return request_version_ && request_version_->snapshot ? request_version_->snapshot->GetPageSize()
+                                                        : 0;
+}
+
+ReadOptions Session::MakeReadOptions() {
+  ReadOptions options{.context = context_};
+  options.get_cold_start_hint = [this] {
+    if (options_.prefetch.mode == PrefetchMode::kOff) return ColdStartHint();
+    std::vector<std::string_view> sql_texts;
+    if (options_.prefetch.uses_join_index) {
+      for (const BoundStatement& statement : GetRemainingStatements()) {
+        sql_texts.emplace_back(statement.sql);
+      }
+    }
+    return engine_.GetFleetState().PredictColdStart(database_->GetName(), sql_texts);
+  };
+  options.prefetch = [this](const std::shared_ptr<Snapshot>& snapshot) {
+    const std::span<const BoundStatement> statements = GetRemainingStatements();
+    if (statements.empty()) return;
+    is_prefetcher_used_ = true;
+    prefetcher_->PrefetchStatements(snapshot, statements, context_);
+  };
+  return options;
+}
+
+Result<DatabaseVersion> Session::ReadCurrentVersion() {
+  if (!options_.version_selector.empty()) {
+    if (!past_version_) {
+      ASSIGN_OR_RETURN(past_version_, database_->BeginReadAt(options_.version_selector, context_));
+    }
+    return *past_version_;
+  }
+  Result<DatabaseVersion> version = database_->BeginRead(MakeReadOptions());
+  if (may_create_database_ && version.status().code() == StatusCode::kNoSuchDatabase) {
+    return DatabaseVersion();
+  }
+  // A database that is deleted under an open connection stays deleted.
+  if (version.ok()) may_create_database_ = false;
+  return version;
+}
+
+void Session::SetVersion(DatabaseVersion version) {
+  page_size_ = version.snapshot ? version.snapshot->GetPageSize() : 0;
+  file_size_ = version.snapshot ? uint64_t{page_size_} * version.snapshot->GetPageCount() : 0;
+  version_number_ = version.version;
+  version_ = std::move(version);
+}
+
+Status Session::BeginRead() {
+  if (request_version_) {
+    SetVersion(*request_version_);
+    return {};
+  }
+  ASSIGN_OR_RETURN(DatabaseVersion version, ReadCurrentVersion());
+  if (request_) request_version_ = version;
+  SetVersion(std::move(version));
+  return {};
+}
+
+Status Session::BeginWrite(Duration lock_timeout) {
+  if (may_create_database_) return BeginRead();
+  ReadOptions options = MakeReadOptions();
+  options.is_already_validated = request_version_.has_value();
+  ASSIGN_OR_RETURN(auto writer, database_->BeginWrite(options, writer_session_, lock_timeout));
+  // Outside a request, rows reach the application as SQLite reads them.
+  if (!request_) RETURN_IF_ERROR(writer->WaitUntilBaseIsPublished());
+  writer_ = std::move(writer);
+  is_base_confirmed_ =
+      !request_ || (request_version_ && request_version_->state_id == writer_->GetBase().state_id);
+  SetVersion(writer_->GetBase());
+  if (request_) request_version_ = version_;
+  return {};
+}
+
+Status Session::UpgradeToWrite(Duration lock_timeout) {
+  if (!version_->snapshot) return CreateMissingDatabase(lock_timeout);
+  Result<std::unique_ptr<WriteTransaction>> writer =
+      database_->UpgradeToWrite(*version_, context_, writer_session_, lock_timeout);
+  if (!writer.ok()) {
+    request_version_.reset();  // A retry must select a newer version.
+    return writer.status();
+  }
+  writer_ = *std::move(writer);
+  is_base_confirmed_ = true;
+  return {};
+}
+
+Status Session::CreateMissingDatabase(Duration lock_timeout) {
+  const Status status = CreateDatabase(engine_, database_->GetName());
+  if (status.code() != StatusCode::kAlreadyExists) RETURN_IF_ERROR(status);
+  may_create_database_ = false;
+  request_version_.reset();
+  ASSIGN_OR_RETURN(DatabaseVersion created, ReadCurrentVersion());
+  if (created.snapshot->GetPageCount() != 0) {
+    return MakeError(StatusCode::kStaleSnapshot, "another connection created database {}",
+                     database_->GetName());
+  }
+  SetVersion(std::move(created));
+  return UpgradeToWrite(lock_timeout);
+}
+
+Status Session::Commit(PageChanges& changes) {
+  Result<DatabaseVersion> committed = writer_->Commit(changes);
+  if (!committed.ok()) {
+    RetireWriter();
+    request_version_.reset();
+    return committed.status();
+  }
+  writer_.reset();
+  ++saved_commit_count_;
+  SetVersion(*std::move(committed));
+  if (request_) request_version_ = version_;
+  return {};
+}
+
+void Session::EndWrite() {
+  if (!writer_) return;
+  writer_->ReleaseLock();
+  RetireWriter();
+}
+
+void Session::RetireWriter() {
+  if (!is_base_confirmed_) unconfirmed_writers_.push_back(std::move(writer_));
+  writer_.reset();
+  if (unconfirmed_writers_.size() >= kMaxUnconfirmedWriterCount) ConfirmBases();
+}
+
+void Session::ConfirmBases() {
+  for (const std::unique_ptr<WriteTransaction>& writer : unconfirmed_writers_) {
+    if (confirmation_status_.ok()) confirmation_status_ = writer->WaitUntilBaseIsPublished();
+  }
+  unconfirmed_writers_.clear();
+}
+
+void Session::EndTransaction() {
+  EndWrite();
+  version_.reset();
+  if (!request_) ResetPrefetcher();
+}
+
+bool Session::AllowsWrites() const {
+  return options_.version_selector.empty() && (!request_ || request_->allows_writes);
+}
+
+Status Session::Read(uint64_t offset, std::span<char> output) {
+  return CopyRange(page_size_, offset, output,
+                   [this](PageNumber page_number) { return ReadPage(page_number); });
+}
+
+std::function<Status(uint64_t, std::span<char>)> Session::CreateConcurrentReader() const {
+  return
+      [snapshot = version_->snapshot, context = context_](uint64_t offset, std::span<char> output) {
+        return CopyRange(snapshot->GetPageSize(), offset, output, [&](PageNumber page_number) {
+          return snapshot->ReadPage(page_number, context);
+        });
+      };
+}
+
+Result<Bytes> Session::ReadPage(PageNumber page_number) {
+  const std::shared_ptr<Snapshot>& snapshot = version_->snapshot;
+  is_prefetcher_used_ = true;
+  prefetcher_->HandleRead(snapshot, page_number, context_);
+  if (Bytes page = snapshot->FindResidentPage(page_number); !page.empty()) return page;
+  prefetcher_->HandleMiss(snapshot, page_number, GetRemainingStatements(), context_);
+  FetchContext context = context_;
+  context.reason = fmt::format("page {}: on demand", page_number);
+  return snapshot->ReadPage(page_number, context);
+}
+
+std::span<const BoundStatement> Session::GetRemainingStatements() {
+  if (request_) {
+    return request_->statements.subspan(std::min(statement_index_, request_->statements.size()));
+  }
+  running_statement_ = find_statement_();
+  if (!running_statement_) return {};
+  return {&*running_statement_, 1};
+}
+
+void Session::ResetPrefetcher() {
+  if (std::exchange(is_prefetcher_used_, false)) prefetcher_->Reset();
+  running_statement_.reset();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "db/engine.h"
+#include "vfs/connection_options.h"
+
+namespace coldpage {
+
+// The transactions of one connection on one database, without SQLite's locking protocol: which
+// version each reads, its writer lock, and the pages to prefetch. Not thread-safe.
+//
+// Invariants:
+//  1. A transaction reads one version, and writes only on top of that version.
+//  2. Inside a request, each transaction reads the newest state that the request has seen. Outside
+//     a request, each transaction validates its own version.
+//  3. An unpublished state is read only inside a request, and EndRequest waits for its publication.
+class Session {
+ public:
+  // Returns the running statement. It is used outside requests.
+  using StatementFinder = std::function<std::optional<BoundStatement>()>;
+
+  Session(Engine& engine, std::shared_ptr<Database> database, ConnectionOptions options,
+          StatementFinder find_statement);
+
+  Database& GetDatabase() { return *database_; }
+  Engine& GetEngine() { return engine_; }
+
+  // See Connection.
+  Status BeginRequest(const RequestOptions& options);
+  void SetStatementIndex(size_t statement_index) { statement_index_ = statement_index; }
+  Status EndRequest();
+  bool IsInRequest() const { return request_.has_value(); }
+  // Zero if the request has no version yet, or the database is empty.
+  uint32_t GetRequestPageSize() const;
+
+  Status BeginRead();
+  // Waits up to `lock_timeout` for the writer lock, and reads the newest state.
+  Status BeginWrite(Duration lock_timeout);
+  // Returns kStaleSnapshot if a commit followed the version that the transaction reads.
+  Status UpgradeToWrite(Duration lock_timeout);
+  // Releases the writer lock. After a success, the transaction reads the new version.
+  Status Commit(PageChanges& changes);
+  // Releases the writer lock, if it is held. The transaction can still read.
+  void EndWrite();
+  void EndTransaction();
+
+  bool AllowsWrites() const;
+  bool HoldsWriterLock() const { return writer_ != nullptr; }
+  // These require a transaction. The version has no snapshot if the database is yet to be created.
+  const DatabaseVersion& GetVersion() const { return *version_; }
+  uint32_t GetPageSize() const { return page_size_; }
+  uint64_t GetFileSize() const { return file_size_; }
+  // Copies a range inside GetFileSize(). Prefetches and blocks if a page is not resident.
+  Status Read(uint64_t offset, std::span<char> output);
+  // Returns a thread-safe equivalent of Read that does not prefetch.
+  std::function<Status(uint64_t, std::span<char>)> CreateConcurrentReader() const;
+
+  uint64_t GetVersionNumber() const { return version_number_; }
+  uint64_t GetSavedCommitCount() const { return saved_commit_count_; }
+
+ private:
+  ReadOptions MakeReadOptions();
+  Result<DatabaseVersion> ReadCurrentVersion();
+  void SetVersion(DatabaseVersion version);
+  Status CreateMissingDatabase(Duration lock_timeout);
+  void RetireWriter();
+  void ConfirmBases();
+  Result<Bytes> ReadPage(PageNumber page_number);
+  std::span<const BoundStatement> GetRemainingStatements();
+  void ResetPrefetcher();
+
+  Engine& engine_;
+  const std::shared_ptr<Database> database_;
+  const ConnectionOptions options_;
+  const StatementFinder find_statement_;
+  const std::unique_ptr<Prefetcher> prefetcher_;
+  bool is_prefetcher_used_ = false;
+  bool may_create_database_;
+  WriterSession writer_session_;
+  FetchContext context_;
+
+  std::optional<RequestOptions> request_;
+  size_t statement_index_ = 0;
+  std::optional<BoundStatement> running_statement_;
+  std::optional<DatabaseVersion> request_version_;
+  std::optional<DatabaseVersion> past_version_;  // Resolved once, so that a label cannot move.
+
+  std::optional<DatabaseVersion> version_;
+  uint32_t page_size_ = 0;
+  uint64_t file_size_ = 0;
+  std::unique_ptr<WriteTransaction> writer_;
+  bool is_base_confirmed_ = true;
+  // Ended write transactions whose bases were read, and may not be published yet.
+  std::vector<std::unique_ptr<WriteTransaction>> unconfirmed_writers_;
+  Status confirmation_status_;
+
+  uint64_t version_number_ = 0;
+  uint64_t saved_commit_count_ = 0;
+};
+
+}  // namespace coldpage

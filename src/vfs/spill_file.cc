@@ -1,0 +1,97 @@
+#include "vfs/spill_file.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+
+namespace coldpage {
+namespace {
+
+Status MakeFileError(std::string_view operation) {
+  const bool is_full = errno == ENOSPC || errno == EDQUOT;
+  const Status status = MakeErrnoError(operation);
+  return is_full ? Status(StatusCode::kLimitExceeded, status.message()) : status;
+}
+
+Status WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count =
+        pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) return MakeFileError("write a temporary file");
+    bytes.remove_prefix(count);
+    offset += count;
+  }
+  return {};
+}
+
+std::string GetDefaultDirectory() {
+  const char* directory = std::getenv("TMPDIR");
+  // As in SQLite: /tmp is often in memory.
+  return directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
+}
+
+}  // namespace
+
+Status SpillFile::Read(uint64_t offset, std::span<char> output) const {
+  if (!file_.IsOpen()) {
+    memory_.copy(output.data(), output.size(), offset);
+    return {};
+  }
+  while (!output.empty()) {
+    const ssize_t count =
+        pread(file_.get(), output.data(), output.size(), static_cast<off_t>(offset));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) return MakeErrnoError("read a temporary file");
+    if (count == 0) return {StatusCode::kIoError, "a temporary file is shorter than was written"};
+    output = output.subspan(count);
+    offset += count;
+  }
+  return {};
+}
+
+Status SpillFile::Write(uint64_t offset, std::string_view bytes) {
+  if (offset + bytes.size() > size_) RETURN_IF_ERROR(SetSize(offset + bytes.size()));
+  if (file_.IsOpen()) return WriteAt(file_, offset, bytes);
+  std::memcpy(memory_.data() + offset, bytes.data(), bytes.size());
+  return {};
+}
+
+Status SpillFile::Resize(uint64_t size) {
+  RETURN_IF_ERROR(SetSize(size));
+  if (file_.IsOpen() && ftruncate(file_.get(), static_cast<off_t>(size)) != 0) {
+    return MakeFileError("resize a temporary file");
+  }
+  return {};
+}
+
+Status SpillFile::SetSize(uint64_t size) {
+  if (size > size_ && space_->max_bytes != 0 &&
+      space_->used_bytes + (size - size_) > space_->max_bytes) {
+    return MakeError(StatusCode::kLimitExceeded,
+                     "the temporary files of the connection exceed the limit of {} bytes",
+                     space_->max_bytes);
+  }
+  if (!file_.IsOpen() && size > kMaxMemoryBytes) RETURN_IF_ERROR(MoveToDisk());
+  if (!file_.IsOpen()) memory_.resize(size);
+  space_->used_bytes += size - size_;
+  size_ = size;
+  return {};
+}
+
+Status SpillFile::MoveToDisk() {
+  const std::string directory =
+      space_->directory.empty() ? GetDefaultDirectory() : space_->directory;
+  std::string path = directory + "/coldpage-XXXXXX";
+  FileDescriptor file(mkostemp(path.data(), O_CLOEXEC));
+  if (!file.IsOpen()) return MakeFileError("create a temporary file in " + directory);
+  unlink(path.c_str());
+  RETURN_IF_ERROR(WriteAt(file, 0, memory_));
+  file_ = std::move(file);
+  std::string().swap(memory_);
+  return {};
+}
+
+}  // namespace coldpage
