@@ -15,6 +15,8 @@ enum class ValueType : uint8_t { kNull, kInteger, kReal, kText, kBlob, kUnknown 
 struct Value {
   ValueType type = ValueType::kUnknown;
   bool is_prefix = false;  // kText and kBlob: `bytes` is a proper prefix of the stored value.
+  // kUnknown: the record ends before this column, which therefore has its default value.
+  bool is_missing = false;
   int64_t integer = 0;
   double real = 0;
   std::string_view bytes;

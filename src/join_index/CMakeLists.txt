@@ -1,1 +1,1 @@
-coldpage_add_module(join_index DEPENDENCIES coldpage_format)
+coldpage_add_module(join_index DEPENDENCIES coldpage_btree)

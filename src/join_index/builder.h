@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,19 +13,22 @@ namespace coldpage {
 // A table column that a query plan used as a seek key.
 struct JoinColumn {
   std::string table_name;
-  int column = 0;
+  int column = 0;  // The position in the stored record.
 
   auto operator<=>(const JoinColumn&) const = default;
 };
 
 struct JoinIndexBuildOptions {
-  // Optional reader of the same version. Leaves that it describes completely are not read, and a
-  // section whose checksum it already lists is not passed to `store_section`.
+  // Optional reader of the same version, with the patches of every commit since its directory.
+  // Leaves that no patch changed are not read, and a section whose checksum it already lists is not
+  // passed to `store_section`. Its SectionSource may block, and is asked only for changed trees.
   JoinIndexReader* previous = nullptr;
   std::vector<JoinColumn> observed_columns;
   size_t concurrency = 1;
   // Stores a section that is not embedded. May block. Called from several tasks at once.
   std::function<Status(const SectionInfo&, Bytes)> store_section;
+  // The root pages of the trees whose leaves are resident after round 1.
+  std::set<PageNumber> resident_roots;
 };
 
 // Builds the join index of `pages` in bounded memory, and returns its encoded directory. Trees that

@@ -20,7 +20,7 @@ inline constexpr int kOverflowColumn = -2;  // The overflow pages of each cell.
 
 // A join index of at most this size is embedded whole in its directory.
 inline constexpr uint64_t kMaxEmbeddedJoinIndexBytes = 384 * kKiB;
-// In a larger one, overflow sections and sections up to this size are still embedded.
+// A larger one still embeds its overflow sections, and sections up to this size within that total.
 inline constexpr uint64_t kMaxEmbeddedSectionBytes = 8 * kKiB;
 
 struct SectionInfo {
@@ -63,6 +63,8 @@ class SectionSource {
   virtual Bytes FindSection(const SectionInfo& section) = 0;
 };
 
+class SectionCatalog;
+
 // Reads the join index of one version, and keeps what it decoded. Cheap to create. Not thread-safe.
 class JoinIndexReader {
  public:
@@ -80,6 +82,9 @@ class JoinIndexReader {
   // table row `rowid`.
   virtual std::vector<OverflowChain> FindOverflowChains(const LeafAddress& leaf,
                                                         std::optional<int64_t> rowid) = 0;
+
+  // For BuildJoinIndex.
+  virtual SectionCatalog& GetCatalog() = 0;
 };
 
 }  // namespace coldpage

@@ -1,0 +1,316 @@
+#include "join_index/builder.h"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+#include "join_index/leaf_encoder.h"
+#include "join_index/section_budget.h"
+#include "join_index/section_catalog.h"
+#include "join_index/section_plan.h"
+#include "util/checksum.h"
+#include "util/coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr uint64_t kTaskLeafBytes = 4 * kMiB;
+// The sections of one batch of trees are in memory together. A larger tree is a batch by itself.
+constexpr uint64_t kMaxBatchSectionBytes = 64 * kMiB;
+// The sections of a tree are chosen again when its leaf count has changed by this factor.
+constexpr uint64_t kReplanFactor = 2;
+
+// Tells failed reads, which fail the build, from malformed trees, which are left out.
+class ErrorRecordingSource : public PageSource {
+ public:
+  explicit ErrorRecordingSource(PageSource& pages) : pages_(pages) {}
+
+  uint32_t GetPageSize() const override { return pages_.GetPageSize(); }
+  uint32_t GetPageCount() const override { return pages_.GetPageCount(); }
+  void PrefetchPages(std::span<const PageNumber> page_numbers) override {
+    pages_.PrefetchPages(page_numbers);
+  }
+  Result<Bytes> ReadPage(PageNumber page_number) override {
+    Result<Bytes> page = pages_.ReadPage(page_number);
+    if (!page.ok()) {
+      const std::lock_guard lock(mutex_);
+      if (read_status_.ok()) read_status_ = page.status();
+    }
+    return page;
+  }
+
+  Status GetReadStatus() {
+    const std::lock_guard lock(mutex_);
+    return read_status_;
+  }
+
+ private:
+  PageSource& pages_;
+  std::mutex mutex_;
+  Status read_status_;
+};
+
+uint64_t ComputeLeafChecksum(std::span<const TreeLeaf> leaves) {
+  std::string bytes;
+  for (const TreeLeaf& leaf : leaves) {
+    AppendFixed(bytes, leaf.page_number);
+    AppendFixed(bytes, leaf.max_rowid);
+  }
+  return ComputeChecksum(bytes);
+}
+
+struct TreeJob {
+  size_t tree_index = 0;
+  std::optional<PreviousSections> previous;
+  std::vector<std::optional<EncodedLeaves>> results;  // For each task. Empty for a malformed leaf.
+};
+
+class JoinIndexBuilder {
+ public:
+  JoinIndexBuilder(Runtime& runtime, PageSource& pages, const JoinIndexBuildOptions& options)
+      : runtime_(runtime),
+        pages_(pages),
+        options_(options),
+        previous_(options.previous != nullptr ? &options.previous->GetCatalog() : nullptr) {}
+
+  Result<Bytes> BuildDirectory() {
+    if (pages_.GetPageCount() != 0) {
+      if (const Result<DatabaseHeader> header = ReadDatabaseHeader(pages_); header.ok()) {
+        usable_size_ = header->usable_size;
+        for (TreeSchema& schema : ReadTreeSchemas(pages_, options_))
+          sources_.push_back({std::move(schema)});
+      }
+    }
+    RETURN_IF_ERROR(ListLeaves());
+    RETURN_IF_ERROR(PlanTrees());
+    for (size_t begin = 0, end = 0; begin < trees_.size(); begin = end) {
+      for (uint64_t batch_bytes = 0; end < trees_.size() && batch_bytes < kMaxBatchSectionBytes;
+           ++end) {
+        for (const SectionEntry& section : trees_[end].sections) batch_bytes += section.size;
+      }
+      RETURN_IF_ERROR(EncodeTrees(begin, end));
+      if (end - begin == trees_.size() && FitEmbeddedBudget(trees_)) break;
+      RETURN_IF_ERROR(StoreSections(std::span(trees_).subspan(begin, end - begin)));
+    }
+    RETURN_IF_ERROR(pages_.GetReadStatus());
+    std::erase_if(trees_, [](const TreeEntry& tree) { return tree.sections.empty(); });
+    return Bytes(EncodeDirectory(trees_));
+  }
+
+ private:
+  // Stops at the first failed read.
+  Status RunTasks(size_t task_count, const std::function<void(size_t)>& run_task) {
+    return RunInParallel(runtime_, task_count, options_.concurrency, [&](size_t index) {
+      run_task(index);
+      return pages_.GetReadStatus();
+    });
+  }
+
+  Status ListLeaves() {
+    std::atomic<uint64_t> leaf_count = 0;
+    return RunTasks(sources_.size(), [&](size_t index) {
+      // Only trees that share pages, in a malformed file, reach this limit.
+      if (leaf_count > pages_.GetPageCount()) return;
+      SourceTree& source = sources_[index];
+      Result<TreePages> tree = ListTreePages(pages_, usable_size_, source.schema.root_page);
+      if (tree.ok() && tree->is_table == source.schema.is_table)
+        source.leaves = std::move(tree->leaves);
+      leaf_count += source.leaves.size();
+    });
+  }
+
+  const TreeEntry* FindPreviousTree(const TreeEntry& tree) const {
+    const TreeEntry* previous =
+        previous_ != nullptr ? previous_->FindTree(tree.root_page) : nullptr;
+    return previous != nullptr && previous->name == tree.name && previous->is_table == tree.is_table
+               ? previous
+               : nullptr;
+  }
+
+  // Returns false if the previous choice of sections no longer holds.
+  bool ReusePlan(TreeEntry& tree) const {
+    const TreeEntry* previous = FindPreviousTree(tree);
+    if (previous == nullptr || previous->schema_checksum != tree.schema_checksum ||
+        tree.planned_leaf_count >= previous->planned_leaf_count * kReplanFactor ||
+        tree.planned_leaf_count * kReplanFactor <= previous->planned_leaf_count) {
+      return false;
+    }
+    tree.planned_leaf_count = previous->planned_leaf_count;
+    for (const SectionEntry& section : previous->sections) {
+      if (!section.IsOverflow())
+        tree.sections.push_back({section.priority, section.columns, section.size});
+    }
+    return true;
+  }
+
+  Status PlanTrees() {
+    std::vector<size_t> unplanned_indexes;
+    for (const auto& [schema, leaves] : sources_) {
+      trees_.push_back({schema.name, schema.root_page, schema.is_table, schema.rowid_position,
+                        schema.ComputeSchemaChecksum(), leaves.size(),
+                        ComputeLeafChecksum(leaves)});
+      // Patches describe a one-leaf tree completely from its first split on.
+      if (leaves.size() <= (schema.is_resident ? 1 : 0) || ReusePlan(trees_.back())) continue;
+      unplanned_indexes.push_back(trees_.size() - 1);
+    }
+    if (!unplanned_indexes.empty()) {
+      const KeyDomains domains = SampleKeyDomains(pages_, usable_size_, sources_);
+      RETURN_IF_ERROR(RunTasks(unplanned_indexes.size(), [&](size_t index) {
+        const size_t tree_index = unplanned_indexes[index];
+        trees_[tree_index].sections =
+            PlanSections(pages_, usable_size_, sources_[tree_index], domains);
+      }));
+    }
+    ApplySizeBudget(sources_, trees_, uint64_t{pages_.GetPageCount()} * pages_.GetPageSize());
+    return {};
+  }
+
+  // Returns the previous section for each section of `tree`, then the overflow section if there was
+  // one. Returns none unless each has a counterpart with the same columns.
+  std::vector<SectionEntry> MatchPreviousSections(const TreeEntry& tree) const {
+    const TreeEntry* previous = FindPreviousTree(tree);
+    if (previous == nullptr) return {};
+    std::vector<SectionEntry> matches;
+    for (const SectionEntry& section : tree.sections) {
+      const auto match = std::ranges::find_if(previous->sections, [&](const SectionEntry& other) {
+        return !other.IsOverflow() && other.columns == section.columns;
+      });
+      if (match == previous->sections.end()) return {};
+      matches.emplace_back(*match).priority = section.priority;
+    }
+    std::ranges::copy_if(previous->sections, std::back_inserter(matches),
+                         &SectionEntry::IsOverflow);
+    return matches;
+  }
+
+  bool IsTreeUnchanged(size_t tree_index) const {
+    return FindPreviousTree(trees_[tree_index])->leaf_checksum ==
+               trees_[tree_index].leaf_checksum &&
+           std::ranges::none_of(sources_[tree_index].leaves, [&](const TreeLeaf& leaf) {
+             return previous_->GetPatches().IsChanged(leaf.page_number);
+           });
+  }
+
+  std::optional<PreviousSections> LoadPreviousSections(
+      const TreeEntry& tree, std::span<const SectionEntry> matches) const {
+    if (matches.empty()) return std::nullopt;
+    PreviousSections previous{&previous_->GetPatches()};
+    for (const SectionEntry& match : matches) {
+      std::shared_ptr<const Section> section = previous_->LoadSection(tree, match);
+      if (!section) return std::nullopt;
+      (match.IsOverflow() ? previous.overflow : previous.sections.emplace_back()) =
+          std::move(section);
+    }
+    return previous;
+  }
+
+  Status EncodeTrees(size_t begin, size_t end) {
+    const size_t task_leaf_count = kTaskLeafBytes / pages_.GetPageSize();
+    std::vector<TreeJob> jobs;
+    std::vector<std::pair<size_t, size_t>> tasks;  // The job, and the task's index within it.
+    for (size_t index = begin; index < end; ++index) {
+      if (trees_[index].sections.empty()) continue;
+      std::vector<SectionEntry> matches = MatchPreviousSections(trees_[index]);
+      if (!matches.empty() && IsTreeUnchanged(index)) {
+        trees_[index].sections = std::move(matches);
+        continue;
+      }
+      TreeJob& job =
+          jobs.emplace_back(TreeJob{index, LoadPreviousSections(trees_[index], matches)});
+      job.results.resize((sources_[index].leaves.size() - 1) / task_leaf_count + 1);
+      for (size_t task = 0; task < job.results.size(); ++task)
+        tasks.emplace_back(jobs.size() - 1, task);
+    }
+    RETURN_IF_ERROR(RunTasks(tasks.size(), [&](size_t index) {
+      TreeJob& job = jobs[tasks[index].first];
+      const auto leaves =
+          std::span(sources_[job.tree_index].leaves).subspan(tasks[index].second * task_leaf_count);
+      Result<EncodedLeaves> result =
+          EncodeLeaves(pages_, usable_size_, trees_[job.tree_index],
+                       leaves.first(std::min(leaves.size(), task_leaf_count)),
+                       job.previous ? &*job.previous : nullptr);
+      if (result.ok()) job.results[tasks[index].second] = *std::move(result);
+    }));
+    return RunTasks(jobs.size(), [&](size_t index) { AssembleSections(std::move(jobs[index])); });
+  }
+
+  void AssembleSections(TreeJob job) {
+    TreeEntry& tree = trees_[job.tree_index];
+    std::vector<EncodedLeaves*> results;
+    for (std::optional<EncodedLeaves>& result : job.results) {
+      if (!result) return tree.sections.clear();
+      results.push_back(&*result);
+    }
+    for (size_t index = 0; index < tree.sections.size(); ++index) {
+      SectionPart whole;
+      for (EncodedLeaves* result : results)
+        whole.AppendPart(std::exchange(result->parts[index], {}));
+      tree.sections[index].bytes = Bytes(whole.EncodeSection());
+    }
+    std::vector<OverflowRow> overflow_rows;
+    for (EncodedLeaves* result : results)
+      std::ranges::move(result->overflow_rows, std::back_inserter(overflow_rows));
+    if (!overflow_rows.empty()) {
+      tree.sections.push_back(
+          {.priority = SectionPriority::kOverflow,
+           .bytes = Bytes(EncodeOverflowSection(overflow_rows, tree.is_table))});
+    }
+    for (SectionEntry& section : tree.sections) section.size = section.bytes.size();
+  }
+
+  // Makes all but the overflow sections and the smallest others external.
+  Status StoreSections(std::span<TreeEntry> trees) {
+    std::vector<std::pair<const TreeEntry*, SectionEntry*>> sections;
+    for (TreeEntry& tree : trees) {
+      for (SectionEntry& section : tree.sections) {
+        if (!section.IsOverflow() && !section.bytes.empty()) sections.emplace_back(&tree, &section);
+      }
+    }
+    std::ranges::stable_sort(sections, {}, [](const auto& entry) { return entry.second->size; });
+    size_t embedded_count = 0;
+    for (const auto& [tree, section] : sections) {
+      if (section->size > kMaxEmbeddedSectionBytes ||
+          embedded_bytes_ + section->size > kMaxEmbeddedJoinIndexBytes)
+        break;
+      embedded_bytes_ += section->size;
+      ++embedded_count;
+    }
+    return RunInParallel(runtime_, sections.size() - embedded_count, options_.concurrency,
+                         [&](size_t index) {
+                           const auto [tree, section] = sections[sections.size() - 1 - index];
+                           return StoreSection(*tree, *section);
+                         });
+  }
+
+  Status StoreSection(const TreeEntry& tree, SectionEntry& section) const {
+    Bytes bytes = std::exchange(section.bytes, {});
+    section.checksum = ComputeChecksum(bytes.view());
+    const SectionInfo info = DescribeSection(tree, section);
+    if (const TreeEntry* previous = FindPreviousTree(tree)) {
+      for (const SectionEntry& stored : previous->sections) {
+        if (stored.bytes.empty() && stored.checksum == info.checksum &&
+            DescribeSection(tree, stored).name == info.name)
+          return {};
+      }
+    }
+    return options_.store_section(info, std::move(bytes));
+  }
+
+  Runtime& runtime_;
+  ErrorRecordingSource pages_;
+  const JoinIndexBuildOptions& options_;
+  SectionCatalog* previous_;  // Optional. Tasks use it only after PlanTrees parsed its directory.
+  uint32_t usable_size_ = 0;
+  std::vector<SourceTree> sources_;
+  std::vector<TreeEntry> trees_;  // Corresponds to `sources_`.
+  uint64_t embedded_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<Bytes> BuildJoinIndex(Runtime& runtime, PageSource& pages,
+                             const JoinIndexBuildOptions& options) {
+  return JoinIndexBuilder(runtime, pages, options).BuildDirectory();
+}
+
+}  // namespace coldpage

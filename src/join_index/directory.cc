@@ -1,0 +1,113 @@
+#include "join_index/directory.h"
+
+#include "join_index/section.h"
+#include "util/checksum.h"
+#include "util/coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+constexpr size_t kMaxReadableNameBytes = 24;
+constexpr uint64_t kMaxColumnPosition = 32767;  // As in SQLite.
+
+void AppendSection(std::string& output, const SectionEntry& section) {
+  AppendFixed(output, section.priority);
+  AppendVarint(output, section.columns.size());
+  for (const SectionColumn& column : section.columns) {
+    AppendVarint(output, column.position);
+    AppendVarint(output, 2 * column.prefix_bytes + column.is_key);
+  }
+  AppendLengthPrefixed(output, section.bytes.view());
+  if (!section.bytes.empty()) return;
+  AppendVarint(output, section.size);
+  AppendFixed(output, section.checksum);
+}
+
+uint64_t ReadBounded(ByteReader& reader, uint64_t max_value) {
+  const uint64_t value = reader.ReadVarint();
+  if (value <= max_value) return value;
+  reader.SetFailed();
+  return 0;
+}
+
+SectionEntry ReadSection(ByteReader& reader, const Bytes& directory) {
+  SectionEntry section;
+  section.priority = static_cast<SectionPriority>(
+      ReadBounded(reader, static_cast<uint64_t>(SectionPriority::kSort)));
+  section.columns.resize(ReadBounded(reader, kMaxSectionColumnCount));
+  for (SectionColumn& column : section.columns) {
+    column.position = static_cast<int>(ReadBounded(reader, kMaxColumnPosition));
+    const uint64_t truncation = ReadBounded(reader, 2 * kMaxSummaryValueBytes + 1);
+    column.prefix_bytes = truncation / 2;
+    column.is_key = truncation % 2 == 1;
+  }
+  section.bytes = directory.Slice(reader.ReadLengthPrefixed());
+  section.size = section.bytes.size();
+  if (section.bytes.empty()) {
+    section.size = ReadBounded(reader, UINT32_MAX);
+    section.checksum = reader.ReadFixed<uint64_t>();
+  }
+  return section;
+}
+
+}  // namespace
+
+std::string EncodeDirectory(const std::vector<TreeEntry>& trees) {
+  std::string output;
+  AppendVarint(output, kFormatVersion);
+  for (const TreeEntry& tree : trees) {
+    AppendLengthPrefixed(output, tree.name);
+    AppendVarint(output, tree.root_page);
+    AppendVarint(output, tree.is_table);
+    AppendVarint(output, tree.rowid_position + 1);
+    AppendFixed(output, tree.schema_checksum);
+    AppendVarint(output, tree.planned_leaf_count);
+    AppendFixed(output, tree.leaf_checksum);
+    AppendVarint(output, tree.sections.size());
+    for (const SectionEntry& section : tree.sections) AppendSection(output, section);
+  }
+  return output;
+}
+
+std::vector<TreeEntry> DecodeDirectory(const Bytes& directory) {
+  ByteReader reader(directory.view());
+  if (reader.ReadVarint() != kFormatVersion) return {};
+  std::vector<TreeEntry> trees;
+  for (PageNumber previous_root = 0; !reader.IsAtEnd(); previous_root = trees.back().root_page) {
+    TreeEntry& tree = trees.emplace_back();
+    tree.name = reader.ReadLengthPrefixed();
+    tree.root_page = ReadBounded(reader, UINT32_MAX);
+    tree.is_table = ReadBounded(reader, 1) == 1;
+    tree.rowid_position = static_cast<int>(ReadBounded(reader, kMaxColumnPosition)) - 1;
+    tree.schema_checksum = reader.ReadFixed<uint32_t>();
+    tree.planned_leaf_count = ReadBounded(reader, UINT32_MAX);
+    tree.leaf_checksum = reader.ReadFixed<uint64_t>();
+    for (uint64_t count = reader.ReadVarint(); count > 0 && reader.ok(); --count) {
+      tree.sections.push_back(ReadSection(reader, directory));
+    }
+    if (!reader.ok() || tree.root_page <= previous_root) return {};
+  }
+  return trees;
+}
+
+SectionInfo DescribeSection(const TreeEntry& tree, const SectionEntry& section) {
+  std::string name = tree.name.substr(0, kMaxReadableNameBytes);
+  for (char& character : name) {
+    const bool is_letter = (character | 0x20) >= 'a' && (character | 0x20) <= 'z';
+    if (!is_letter && (character < '0' || character > '9')) character = '_';
+  }
+  if (name != tree.name) name += fmt::format("-{:016x}", ComputeChecksum(tree.name));
+  if (section.columns.empty()) {
+    name += section.IsOverflow() ? "-overflow" : "-rowid";
+  } else {
+    name += fmt::format("-{}", section.columns[0].position);
+  }
+  const bool is_embedded = !section.bytes.empty();
+  return {.name = std::move(name),
+          .size = section.size,
+          .checksum = is_embedded ? ComputeChecksum(section.bytes.view()) : section.checksum,
+          .is_embedded = is_embedded};
+}
+
+}  // namespace coldpage

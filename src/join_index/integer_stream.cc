@@ -1,0 +1,198 @@
+#include "join_index/integer_stream.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "util/compression.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kCompressionLevel = 1;
+constexpr size_t kMinCompressedInputBytes = 32;
+constexpr size_t kTransformSampleCount = 192;
+constexpr uint8_t kFlagBit = 0x80;
+
+enum class Transform : uint8_t {
+  kArithmetic,    // `base` and a constant step. No residuals.
+  kAboveMinimum,  // The distance from `base`, the minimum.
+  kBelowMaximum,  // The distance from `base`, the maximum. Foreign keys favor recent rows.
+  kDelta,         // The distance from the previous value. The flag is the sign.
+  // The gap in an ascending run or, with the flag, the distance from the start of the previous
+  // run. The rowids of equal index keys are such runs.
+  kAscendingRuns,
+};
+
+// Calls `emit(residual, flag)` for each value. Arithmetic is modulo 2^64.
+template <typename Emit>
+void ComputeResiduals(std::span<const int64_t> values, Transform transform, uint64_t base,
+                      Emit emit) {
+  uint64_t previous = base;
+  uint64_t run_start = base;
+  for (const uint64_t value : values) {
+    const auto delta = static_cast<int64_t>(value - previous);
+    if (transform == Transform::kAboveMinimum) {
+      emit(value - base, false);
+    } else if (transform == Transform::kBelowMaximum) {
+      emit(base - value, false);
+    } else if (transform == Transform::kDelta) {
+      emit(delta < 0 ? previous - value : value - previous, delta < 0);
+    } else if (delta > 0) {
+      emit(value - previous - 1, false);
+    } else {
+      emit(EncodeZigzag(static_cast<int64_t>(value - run_start)), true);
+      run_start = value;
+    }
+    previous = value;
+  }
+}
+
+// A class holds the bit width of a residual and its two leading bits.
+int CountLowBits(uint64_t residual) { return 62 - std::countl_zero(residual | 2); }
+
+uint8_t ComputeSymbol(uint64_t residual, bool flag) {
+  const int low_bit_count = CountLowBits(residual);
+  return (2 * low_bit_count + (residual >> low_bit_count)) | (flag ? kFlagBit : 0);
+}
+
+double EstimateBits(std::span<const int64_t> values, Transform transform, uint64_t base) {
+  std::array<uint16_t, 256> histogram{};
+  int low_bit_count = 0;
+  ComputeResiduals(values, transform, base, [&](uint64_t residual, bool flag) {
+    ++histogram[ComputeSymbol(residual, flag)];
+    low_bit_count += CountLowBits(residual);
+  });
+  double bit_count = low_bit_count;
+  for (const uint16_t count : histogram) {
+    if (count != 0) bit_count += count * std::log2(static_cast<float>(values.size()) / count) + 1;
+  }
+  return bit_count;
+}
+
+std::pair<Transform, int64_t> ChooseTransform(std::span<const int64_t> values) {
+  const auto [minimum, maximum] = std::ranges::minmax(values);
+  const std::pair<Transform, int64_t> candidates[] = {{Transform::kAboveMinimum, minimum},
+                                                      {Transform::kBelowMaximum, maximum},
+                                                      {Transform::kDelta, values[0]},
+                                                      {Transform::kAscendingRuns, values[0]}};
+  const auto sample = values.last(std::min(values.size(), kTransformSampleCount));
+  std::array<double, 4> costs{};
+  for (size_t index = 0; index < costs.size(); ++index) {
+    const auto [transform, base] = candidates[index];
+    costs[index] =
+        EstimateBits(sample, transform, transform >= Transform::kDelta ? sample[0] : base);
+  }
+  return candidates[std::ranges::min_element(costs) - costs.begin()];
+}
+
+void AppendResiduals(std::string& output, std::span<const int64_t> values, Transform transform,
+                     uint64_t base) {
+  std::string symbols;
+  symbols.reserve(values.size());
+  std::vector<uint64_t> words(values.size() + 1);
+  size_t bit_offset = 0;
+  ComputeResiduals(values, transform, base, [&](uint64_t residual, bool flag) {
+    symbols.push_back(static_cast<char>(ComputeSymbol(residual, flag)));
+    const int low_bit_count = CountLowBits(residual);
+    const uint64_t low_bits = residual & ((uint64_t{1} << low_bit_count) - 1);
+    words[bit_offset / 64] |= low_bits << (bit_offset % 64);
+    words[bit_offset / 64 + 1] = low_bits >> 1 >> (63 - bit_offset % 64);
+    bit_offset += low_bit_count;
+  });
+  AppendCompressedBytes(output, symbols);
+  AppendLengthPrefixed(output, {reinterpret_cast<const char*>(words.data()), (bit_offset + 7) / 8});
+}
+
+void ReadResiduals(ByteReader& reader, Transform transform, uint64_t base,
+                   std::span<int64_t> values) {
+  const std::string symbols = ReadCompressedBytes(reader, values.size());
+  const std::string_view low_bytes = reader.ReadLengthPrefixed();
+  if (symbols.size() != values.size()) return reader.SetFailed();
+  std::vector<uint64_t> words(low_bytes.size() / 8 + 2);
+  low_bytes.copy(reinterpret_cast<char*>(words.data()), low_bytes.size());
+  size_t bit_offset = 0;
+  uint64_t value = base;
+  uint64_t run_start = base;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const bool flag = (symbols[index] & kFlagBit) != 0;
+    const int magnitude_class = symbols[index] & (kFlagBit - 1);
+    const int low_bit_count = std::max(magnitude_class / 2 - 1, 0);
+    const uint64_t bits = words[bit_offset / 64] >> (bit_offset % 64) |
+                          words[bit_offset / 64 + 1] << 1 << (63 - bit_offset % 64);
+    const uint64_t residual = static_cast<uint64_t>(magnitude_class - 2 * low_bit_count)
+                                  << low_bit_count |
+                              (bits & ((uint64_t{1} << low_bit_count) - 1));
+    bit_offset += low_bit_count;
+    if (bit_offset > 8 * low_bytes.size()) return reader.SetFailed();
+    if (transform == Transform::kAboveMinimum) {
+      value = base + residual;
+    } else if (transform == Transform::kBelowMaximum) {
+      value = base - residual;
+    } else if (transform == Transform::kDelta) {
+      value += flag ? 0 - residual : residual;
+    } else {
+      run_start += flag ? DecodeZigzag(residual) : 0;
+      value = flag ? run_start : value + residual + 1;
+    }
+    values[index] = static_cast<int64_t>(value);
+  }
+}
+
+}  // namespace
+
+void AppendIntegerStream(std::string& output, std::span<const int64_t> values) {
+  if (values.empty()) return;
+  const uint64_t step = values.size() > 1 ? static_cast<uint64_t>(values[1]) - values[0] : 0;
+  const auto has_other_step = [step](uint64_t left, uint64_t right) {
+    return right - left != step;
+  };
+  const auto [transform, base] = std::ranges::adjacent_find(values, has_other_step) == values.end()
+                                     ? std::pair(Transform::kArithmetic, values[0])
+                                     : ChooseTransform(values);
+  AppendFixed(output, transform);
+  AppendVarint(output, EncodeZigzag(base));
+  if (transform == Transform::kArithmetic) {
+    AppendVarint(output, EncodeZigzag(static_cast<int64_t>(step)));
+  } else {
+    AppendResiduals(output, values, transform, base);
+  }
+}
+
+std::vector<int64_t> ReadIntegerStream(ByteReader& reader, size_t count) {
+  std::vector<int64_t> values(count);
+  if (count == 0) return values;
+  const auto transform = reader.ReadFixed<Transform>();
+  const uint64_t base = DecodeZigzag(reader.ReadVarint());
+  if (transform == Transform::kArithmetic) {
+    const uint64_t step = DecodeZigzag(reader.ReadVarint());
+    for (size_t index = 0; index < count; ++index)
+      values[index] = static_cast<int64_t>(base + step * index);
+  } else if (transform <= Transform::kAscendingRuns) {
+    ReadResiduals(reader, transform, base, values);
+  } else {
+    reader.SetFailed();
+  }
+  return values;
+}
+
+void AppendCompressedBytes(std::string& output, std::string_view bytes) {
+  const std::string frame =
+      bytes.size() < kMinCompressedInputBytes ? "" : Compress(bytes, kCompressionLevel);
+  const bool is_compressed = !frame.empty() && frame.size() < bytes.size();
+  if (is_compressed) bytes = frame;
+  AppendVarint(output, 2 * bytes.size() + is_compressed);
+  output.append(bytes);
+}
+
+std::string ReadCompressedBytes(ByteReader& reader, size_t max_bytes) {
+  const uint64_t header = reader.ReadVarint();
+  const std::string_view stored = reader.ReadBytes(header / 2);
+  if (header % 2 == 0) return std::string(stored);
+  Result<std::string> bytes = Decompress(stored, max_bytes);
+  if (bytes.ok()) return *std::move(bytes);
+  reader.SetFailed();
+  return {};
+}
+
+}  // namespace coldpage

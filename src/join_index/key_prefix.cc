@@ -1,0 +1,57 @@
+#include "join_index/key_prefix.h"
+
+#include <algorithm>
+
+#include "join_index/column_chunk.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMinSavedBytes = 3;
+constexpr size_t kShortKeyBytes = 8;
+// The outer neighbor of a leaf's first and last key is on an interior page and is not seen here.
+constexpr size_t kEdgeMarginBytes = 4;
+
+char FoldCase(char byte) {
+  return byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte + 32) : byte;
+}
+
+}  // namespace
+
+Value TruncateValue(const Value& value, size_t prefix_bytes) {
+  const size_t size = value.bytes.size();
+  if (size < prefix_bytes + kMinSavedBytes && size <= kMaxSummaryValueBytes) return value;
+  return {.type = value.type,
+          .is_prefix = true,
+          .bytes = value.bytes.substr(0, std::min(prefix_bytes, kMaxSummaryValueBytes))};
+}
+
+size_t ComputeDistinguishingLength(const Value& key, const Value& neighbor) {
+  if (!key.HasBytes() || key.type != neighbor.type) return 0;
+  const std::string_view bytes = key.bytes;
+  size_t length =
+      std::ranges::mismatch(bytes, neighbor.bytes, {}, FoldCase, FoldCase).in1 - bytes.begin();
+  // RTRIM ignores a space at the end of a prefix.
+  while (length < bytes.size() && (bytes[length] == ' ' || bytes[length] == '\0')) ++length;
+  // NOCASE and RTRIM ignore half of a UTF-16 code unit. Those of Latin text have a zero byte.
+  const bool ends_inside_code_unit =
+      length % 2 == 0 && length + 1 < bytes.size() && bytes[length + 1] == '\0';
+  return length + (ends_inside_code_unit ? 2 : 1);
+}
+
+void TruncateKeys(std::span<Value> keys, size_t min_prefix_bytes) {
+  Value previous;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const Value key = keys[index];
+    if (key.bytes.size() > kShortKeyBytes) {
+      const bool is_last = index + 1 == keys.size();
+      size_t length = std::max(ComputeDistinguishingLength(key, previous),
+                               is_last ? 0 : ComputeDistinguishingLength(key, keys[index + 1]));
+      if (index == 0 || is_last) length += kEdgeMarginBytes;
+      keys[index] = TruncateValue(key, std::max(length, min_prefix_bytes));
+    }
+    previous = key;
+  }
+}
+
+}  // namespace coldpage

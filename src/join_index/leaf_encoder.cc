@@ -1,0 +1,130 @@
+#include "join_index/leaf_encoder.h"
+
+#include <algorithm>
+
+#include "btree/record.h"
+
+namespace coldpage {
+namespace {
+
+class LeafEncoder {
+ public:
+  LeafEncoder(const TreeEntry& tree, const PreviousSections* previous) : tree_(tree) {
+    result_.parts.resize(tree.sections.size());
+    for (const SectionEntry& section : tree.sections)
+      pending_values_.emplace_back(section.columns.size());
+    if (previous == nullptr) return;
+    for (const auto& section : previous->sections) cursors_.emplace_back(section);
+    if (previous->overflow) overflow_cursor_.emplace(previous->overflow);
+  }
+
+  Status ReadLeaf(PageSource& pages, uint32_t usable_size, PageNumber page_number) {
+    ASSIGN_OR_RETURN(const LeafCells leaf,
+                     ReadLeafCells(pages, usable_size, page_number, tree_.is_table));
+    images_.push_back(leaf.image);
+    for (size_t index = 0; index < tree_.sections.size(); ++index) {
+      const std::vector<SectionColumn>& columns = tree_.sections[index].columns;
+      for (size_t slot = 0; slot < columns.size(); ++slot)
+        AppendColumnValues(leaf, columns[slot], pending_values_[index][slot]);
+    }
+    for (size_t index = 0; index < leaf.cells.size(); ++index) {
+      const Cell& cell = leaf.cells[index];
+      if (tree_.is_table) pending_rowids_.push_back(cell.rowid);
+      if (cell.overflow_page_count == 0) continue;
+      overflow_page_count_ += cell.overflow_page_count;
+      if (overflow_page_count_ > pages.GetPageCount()) {
+        return MakeError(StatusCode::kCorrupt,
+                         "the overflow chains up to page {} exceed page_count={}", page_number,
+                         pages.GetPageCount());
+      }
+      OverflowRow row{page_number, tree_.is_table ? cell.rowid : static_cast<int64_t>(index)};
+      row.chain.first_column = static_cast<int>(CountLocalColumns(cell.local_payload));
+      ASSIGN_OR_RETURN(row.chain.pages, ListOverflowPages(pages, cell));
+      result_.overflow_rows.push_back(std::move(row));
+    }
+    FinishLeaf(page_number, leaf.cells.size());
+    return {};
+  }
+
+  // Returns false if the previous sections do not have the leaf.
+  bool CopyLeaf(const TreeLeaf& leaf) {
+    const std::optional<RowRange> rows =
+        tree_.is_table ? cursors_[0].FindRowidRange(leaf.min_rowid, leaf.max_rowid)
+                       : cursors_[0].FindLeafRows(leaf.page_number);
+    if (!rows || rows->size() == 0 || rows->size() > kMaxLeafCellCount) return false;
+    for (uint64_t row = rows->begin; row < rows->end; ++row) {
+      if (tree_.is_table) pending_rowids_.push_back(cursors_[0].GetRowid(row).integer);
+      for (size_t index = 0; index < cursors_.size(); ++index) {
+        for (size_t slot = 0; slot < pending_values_[index].size(); ++slot) {
+          pending_values_[index][slot].push_back(cursors_[index].GetValue(row, slot));
+        }
+      }
+    }
+    if (overflow_cursor_) {
+      std::ranges::move(FindOverflowRows(*overflow_cursor_, tree_.is_table, leaf.page_number,
+                                         leaf.min_rowid, leaf.max_rowid),
+                        std::back_inserter(result_.overflow_rows));
+    }
+    FinishLeaf(leaf.page_number, rows->size());
+    return true;
+  }
+
+  EncodedLeaves TakeResult() {
+    if (pending_row_count_ != 0) EncodeChunk(pending_row_count_);
+    return std::move(result_);
+  }
+
+ private:
+  void FinishLeaf(PageNumber page_number, size_t row_count) {
+    if (!tree_.is_table) {
+      for (SectionPart& part : result_.parts) part.AddLeaf(page_number, row_count);
+    }
+    pending_row_count_ += row_count;
+    while (pending_row_count_ >= kMaxChunkRowCount) EncodeChunk(kMaxChunkRowCount);
+  }
+
+  // Encodes and removes the first `row_count` pending rows.
+  void EncodeChunk(size_t row_count) {
+    const auto rowids = std::span(pending_rowids_).first(tree_.is_table ? row_count : 0);
+    for (size_t index = 0; index < result_.parts.size(); ++index) {
+      result_.parts[index].AddChunk(row_count, rowids, pending_values_[index]);
+      for (std::vector<Value>& values : pending_values_[index])
+        values.erase(values.begin(), values.begin() + static_cast<ptrdiff_t>(row_count));
+    }
+    pending_rowids_.erase(pending_rowids_.begin(), pending_rowids_.begin() + std::ssize(rowids));
+    pending_row_count_ -= row_count;
+  }
+
+  const TreeEntry& tree_;
+  std::vector<SectionCursor> cursors_;
+  std::optional<SectionCursor> overflow_cursor_;
+  std::vector<Bytes> images_;  // Pending values point into these and into the cursors.
+  std::vector<std::vector<std::vector<Value>>> pending_values_;  // By section, slot and row.
+  std::vector<int64_t> pending_rowids_;
+  size_t pending_row_count_ = 0;
+  uint64_t overflow_page_count_ = 0;
+  EncodedLeaves result_;
+};
+
+}  // namespace
+
+Result<EncodedLeaves> EncodeLeaves(PageSource& pages, uint32_t usable_size, const TreeEntry& tree,
+                                   std::span<const TreeLeaf> leaves,
+                                   const PreviousSections* previous) {
+  const auto needs_read = [previous](const TreeLeaf& leaf) {
+    return previous == nullptr || previous->patches->IsChanged(leaf.page_number);
+  };
+  std::vector<PageNumber> page_numbers;
+  for (const TreeLeaf& leaf : leaves) {
+    if (needs_read(leaf)) page_numbers.push_back(leaf.page_number);
+  }
+  pages.PrefetchPages(page_numbers);
+  LeafEncoder encoder(tree, previous);
+  for (const TreeLeaf& leaf : leaves) {
+    if (needs_read(leaf) || !encoder.CopyLeaf(leaf))
+      RETURN_IF_ERROR(encoder.ReadLeaf(pages, usable_size, leaf.page_number));
+  }
+  return encoder.TakeResult();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,280 @@
+#include "join_index/patch.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <numeric>
+#include <unordered_map>
+
+#include "btree/page.h"
+#include "btree/record.h"
+#include "btree/sqlite_coding.h"
+#include "join_index/key_prefix.h"
+#include "join_index/patch_set.h"
+
+namespace coldpage {
+namespace {
+
+// A commit does not know which columns have sections. A literal keeps what can be a key or a state.
+constexpr size_t kMaxStateBytes = 24;
+constexpr size_t kMaxIdentifierBytes = 80;  // A UUID in UTF-16 has 72.
+constexpr size_t kMinIndexKeyBytes = 40;
+constexpr size_t kIndexKeyMarginBytes = 8;  // For keys that are inserted beside this one later.
+
+struct CommitPage {
+  const ChangedPage* change = nullptr;
+  std::optional<BtreePage> old_page;
+  std::optional<BtreePage> new_page;
+  bool is_old_child = false;  // Of an interior page of this commit.
+  bool is_new_child = false;
+  std::vector<std::string_view> old_cells;  // Empty unless the page was a leaf of a tree.
+  std::vector<std::string_view> new_cells;
+  // The cells that both images start and end with.
+  size_t common_prefix_count = 0;
+  size_t common_suffix_count = 0;
+  bool is_malformed = false;
+};
+
+struct CellSource {
+  const CommitPage* page = nullptr;
+  size_t cell_index = 0;
+};
+
+// The old cells that can have moved, by their bytes.
+using CellSourceMap = std::unordered_map<std::string_view, CellSource>;
+
+bool ListCells(const BtreePage& page, std::vector<std::string_view>& cells) {
+  cells.reserve(page.GetCellCount());
+  for (size_t index = 0; index < page.GetCellCount(); ++index) {
+    const std::optional<Cell> cell = page.GetCell(index);
+    if (!cell) return false;
+    cells.push_back(cell->bytes);
+  }
+  return true;
+}
+
+Cell GetCellOrEmpty(const std::optional<BtreePage>& page, size_t cell_index) {
+  return page ? page->GetCell(cell_index).value_or(Cell{}) : Cell{};
+}
+
+Value TruncateTableValue(const Value& value) {
+  const bool has_space =
+      value.type == ValueType::kText &&
+      value.bytes.substr(0, kMaxIdentifierBytes).find(' ') != std::string_view::npos;
+  return value.bytes.size() <= (has_space ? kMaxStateBytes : kMaxIdentifierBytes)
+             ? value
+             : TruncateValue(value, 0);
+}
+
+Value TruncateIndexValue(const Value& value, const CommitPage& page, size_t cell_index,
+                         size_t column) {
+  if (value.bytes.size() <= kMinIndexKeyBytes) return value;
+  size_t length = kMinIndexKeyBytes;
+  for (const size_t neighbor_index : {cell_index - 1, cell_index + 1}) {
+    const std::string_view record = GetCellOrEmpty(page.new_page, neighbor_index).local_payload;
+    const Value neighbor = ReadRecordColumn(record, column).value_or(Value{});
+    length = std::max(length, ComputeDistinguishingLength(value, neighbor) + kIndexKeyMarginBytes);
+  }
+  return TruncateValue(value, length);
+}
+
+class PatchBuilder {
+ public:
+  PatchBuilder(std::span<const ChangedPage> changes, uint32_t usable_size) {
+    for (const ChangedPage& change : changes) {
+      pages_.push_back(
+          {&change, BtreePage::Parse(change.old_image.view(), change.page_number, usable_size),
+           BtreePage::Parse(change.new_image.view(), change.page_number, usable_size)});
+    }
+    std::ranges::sort(pages_, {}, GetPageNumber);
+    for (const CommitPage& page : pages_) page_numbers_.push_back(GetPageNumber(page));
+    group_parents_.resize(pages_.size());
+    std::iota(group_parents_.begin(), group_parents_.end(), 0);
+  }
+
+  std::string EncodePatch() {
+    for (size_t index = 0; index < pages_.size(); ++index) {
+      GroupChildren(index, pages_[index].old_page, &CommitPage::is_old_child);
+      GroupChildren(index, pages_[index].new_page, &CommitPage::is_new_child);
+    }
+    for (size_t index = 0; index < pages_.size(); ++index)
+      CompareImages(pages_[index], sources_[FindGroup(index)]);
+    PatchWriter writer;
+    std::vector<PageRange> unknown_ranges;
+    for (size_t index = 0; index < pages_.size(); ++index) {
+      const CommitPage& page = pages_[index];
+      if (!page.new_page || !page.new_page->IsLeaf()) continue;
+      const bool is_table = page.new_page->IsTable();
+      if (page.is_malformed) {
+        unknown_ranges.push_back({page_numbers_[index], page_numbers_[index]});
+      } else {
+        writer.AddLeaf(page_numbers_[index], is_table,
+                       DescribeLeaf(page, is_table, sources_[FindGroup(index)]));
+      }
+    }
+    return writer.EncodePatch(std::move(unknown_ranges));
+  }
+
+ private:
+  static PageNumber GetPageNumber(const CommitPage& page) { return page.change->page_number; }
+
+  std::optional<size_t> FindPageIndex(PageNumber page_number) const {
+    const auto position = std::ranges::lower_bound(page_numbers_, page_number);
+    if (position == page_numbers_.end() || *position != page_number) return std::nullopt;
+    return position - page_numbers_.begin();
+  }
+
+  size_t FindGroup(size_t index) {
+    while (group_parents_[index] != index)
+      index = group_parents_[index] = group_parents_[group_parents_[index]];
+    return index;
+  }
+
+  // Cells move between leaves only when their parent changes too. Matching within such groups
+  // keeps a run from naming an equal cell of another tree.
+  void GroupChildren(size_t parent_index, const std::optional<BtreePage>& parent,
+                     bool CommitPage::*is_child) {
+    if (!parent || parent->IsLeaf()) return;
+    for (size_t index = 0; index <= parent->GetCellCount(); ++index) {
+      const std::optional<size_t> child_index = FindPageIndex(parent->GetChild(index));
+      if (!child_index) continue;
+      pages_[*child_index].*is_child = true;
+      group_parents_[FindGroup(*child_index)] = FindGroup(parent_index);
+    }
+  }
+
+  void CompareImages(CommitPage& page, CellSourceMap& sources) {
+    const bool is_leaf = page.new_page && page.new_page->IsLeaf();
+    if (is_leaf) page.is_malformed = !ListCells(*page.new_page, page.new_cells);
+    // A page from the freelist has stale cells. A root that splits can belong to a tree with no
+    // section, so its cells become literals.
+    const bool was_free = page.is_new_child && !page.is_old_child;
+    const bool is_split_root = page.new_page && !is_leaf && !page.is_old_child;
+    if (!page.old_page || !page.old_page->IsLeaf() || was_free || is_split_root) return;
+    if (!ListCells(*page.old_page, page.old_cells)) return page.old_cells.clear();
+    const auto& old_cells = page.old_cells;
+    const auto& new_cells = page.new_cells;
+    if (is_leaf && page.old_page->GetType() == page.new_page->GetType()) {
+      page.common_prefix_count =
+          std::ranges::mismatch(old_cells, new_cells).in1 - old_cells.begin();
+      const auto prefix_count = static_cast<ptrdiff_t>(page.common_prefix_count);
+      page.common_suffix_count = std::mismatch(old_cells.rbegin(), old_cells.rend() - prefix_count,
+                                               new_cells.rbegin(), new_cells.rend() - prefix_count)
+                                     .first -
+                                 old_cells.rbegin();
+    }
+    for (size_t index = page.common_prefix_count;
+         index + page.common_suffix_count < old_cells.size(); ++index) {
+      sources.try_emplace(old_cells[index], CellSource{&page, index});
+      const Cell cell = GetCellOrEmpty(page.old_page, index);
+      if (cell.overflow_page_count > 1) chain_sources_[cell.first_overflow_page] = {&page, index};
+    }
+  }
+
+  static CellSource FindSource(const CommitPage& page, size_t cell_index,
+                               const CellSourceMap& sources) {
+    if (cell_index < page.common_prefix_count) return {&page, cell_index};
+    const size_t distance_to_end = page.new_cells.size() - cell_index;
+    if (distance_to_end <= page.common_suffix_count)
+      return {&page, page.old_cells.size() - distance_to_end};
+    const auto entry = sources.find(page.new_cells[cell_index]);
+    return entry == sources.end() ? CellSource{} : entry->second;
+  }
+
+  // Follows the chain as far as this commit wrote it.
+  OverflowChain FollowChain(const Cell& cell) const {
+    if (cell.overflow_page_count == 0) return {};
+    OverflowChain chain{static_cast<int>(CountLocalColumns(cell.local_payload)),
+                        {cell.first_overflow_page}};
+    while (chain.pages.size() < std::min<size_t>(cell.overflow_page_count, pages_.size() + 1)) {
+      const std::optional<size_t> index = FindPageIndex(chain.pages.back());
+      if (!index || pages_[*index].change->new_image.size() < 4) break;
+      chain.pages.push_back(LoadBigEndian32(pages_[*index].change->new_image.data()));
+    }
+    return chain;
+  }
+
+  // A rewritten value can keep the bytes of its cell and still get other overflow pages.
+  bool HasRewrittenChain(const Cell& cell) const {
+    return cell.overflow_page_count > 1 &&
+           FollowChain(cell).pages.size() == cell.overflow_page_count;
+  }
+
+  // Returns the old cell that `cell` overwrote in place. Such a write skips the overflow pages
+  // that it does not change.
+  CellSource FindChainSource(const Cell& cell) const {
+    const auto entry = chain_sources_.find(cell.first_overflow_page);
+    if (entry == chain_sources_.end() || HasRewrittenChain(cell)) return {};
+    const Cell old_cell = GetCellOrEmpty(entry->second.page->old_page, entry->second.cell_index);
+    return old_cell.rowid == cell.rowid && old_cell.payload_size == cell.payload_size
+               ? entry->second
+               : CellSource{};
+  }
+
+  LeafPiece CreateLiteral(const CommitPage& page, bool is_table, size_t cell_index) {
+    const Cell cell = GetCellOrEmpty(page.new_page, cell_index);
+    std::vector<Value> values;
+    RecordReader reader(cell.local_payload);
+    while (reader.HasNext()) {
+      const Value value = reader.ReadNext();
+      values.push_back(is_table ? TruncateTableValue(value)
+                                : TruncateIndexValue(value, page, cell_index, values.size()));
+    }
+    LeafPiece piece{
+        0, cell.rowid, cell.rowid,
+        literals_.emplace_back(EncodeLiteralCell(values, !reader.IsHeaderIncomplete()))};
+    if (const CellSource source = FindChainSource(cell); source.page != nullptr) {
+      piece.source_page = GetPageNumber(*source.page);
+      if (!is_table) piece.first = piece.last = static_cast<int64_t>(source.cell_index);
+    } else {
+      piece.chain = literals_.emplace_back(EncodeLiteralChain(FollowChain(cell)));
+    }
+    return piece;
+  }
+
+  std::vector<LeafPiece> DescribeLeaf(const CommitPage& page, bool is_table,
+                                      const CellSourceMap& sources) {
+    std::vector<LeafPiece> pieces;
+    CellSource previous;
+    for (size_t index = 0; index < page.new_cells.size(); ++index) {
+      CellSource source = FindSource(page, index, sources);
+      const Cell cell = is_table ? GetCellOrEmpty(page.new_page, index) : Cell{};
+      if (HasRewrittenChain(cell)) source = {};
+      const int64_t key = is_table ? cell.rowid : static_cast<int64_t>(source.cell_index);
+      if (source.page == nullptr) {
+        pieces.push_back(CreateLiteral(page, is_table, index));
+      } else if (source.page == previous.page && source.cell_index == previous.cell_index + 1) {
+        pieces.back().last = key;
+      } else {
+        pieces.push_back({GetPageNumber(*source.page), key, key});
+      }
+      previous = source;
+    }
+    return pieces;
+  }
+
+  std::vector<CommitPage> pages_;  // By page number.
+  std::vector<PageNumber> page_numbers_;
+  std::vector<size_t> group_parents_;               // A disjoint-set forest over `pages_`.
+  std::map<size_t, CellSourceMap> sources_;         // By group.
+  std::map<PageNumber, CellSource> chain_sources_;  // By first overflow page.
+  std::deque<std::string> literals_;
+};
+
+}  // namespace
+
+std::string ComputeJoinIndexPatch(std::span<const ChangedPage> pages, uint32_t usable_size) {
+  return PatchBuilder(pages, usable_size).EncodePatch();
+}
+
+std::string CreateInvalidatingPatch(std::span<const PageNumber> page_numbers) {
+  std::vector<PageRange> ranges;
+  for (const PageNumber page_number : page_numbers) ranges.push_back({page_number, page_number});
+  return PatchWriter().EncodePatch(std::move(ranges));
+}
+
+std::string ComposeJoinIndexPatches(std::span<const Bytes> patches) {
+  return PatchSet(patches).ComposePatch();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,97 @@
+#pragma once
+
+// A section holds some columns of the cells of one tree, as rows in key order. It is
+// self-contained: a table section finds rows by rowid, and an index section by leaf page.
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "btree/page_source.h"
+#include "join_index/column_chunk.h"
+
+namespace coldpage {
+
+// Rows that are encoded together. Larger chunks compress better and cost more for each lookup.
+inline constexpr size_t kMaxChunkRowCount = 1024;
+inline constexpr size_t kMaxSectionColumnCount = 16;
+// A page of 65,536 bytes holds at most 10,921 cells.
+inline constexpr uint64_t kMaxLeafCellCount = 1 << 14;
+
+// Consecutive rows of a section. Tasks encode parts independently.
+class SectionPart {
+ public:
+  // Index sections: records that the next `row_count` rows are the cells of `leaf_page`.
+  void AddLeaf(PageNumber leaf_page, size_t row_count);
+  // Adds the first `row_count` rows of `columns`, from 1 to kMaxChunkRowCount. `rowids` has that
+  // many values, or none for an index section.
+  void AddChunk(size_t row_count, std::span<const int64_t> rowids,
+                std::span<const std::vector<Value>> columns);
+  void AppendPart(const SectionPart& part);
+
+  std::string EncodeSection() const;
+
+ private:
+  std::vector<int64_t> row_counts_;
+  std::vector<int64_t> chunk_sizes_;
+  std::vector<int64_t> first_rowids_;
+  std::vector<int64_t> absent_rowid_counts_;
+  std::vector<int64_t> leaf_pages_;
+  std::vector<int64_t> leaf_row_counts_;
+  std::string chunks_;
+};
+
+struct RowRange {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+
+  uint64_t size() const { return end - begin; }
+};
+
+// The parsed header of a section. Immutable.
+struct Section {
+  // Returns null if the header is malformed.
+  static std::shared_ptr<const Section> Parse(Bytes bytes, bool is_table);
+
+  Bytes chunks;
+  std::vector<int64_t> chunk_first_rows;  // One more than there are chunks.
+  std::vector<int64_t> chunk_offsets;     // One more than there are chunks.
+  std::vector<int64_t> first_rowids;
+  std::vector<int64_t> absent_rowid_counts;  // Zero if the rowids of a chunk are consecutive.
+  std::vector<PageNumber> leaf_pages;
+  std::vector<int64_t> leaf_first_rows;  // One more than there are leaves.
+};
+
+// Decodes the chunks of a section on demand, and keeps them. Not thread-safe.
+class SectionCursor {
+ public:
+  explicit SectionCursor(std::shared_ptr<const Section> section);
+
+  // Table sections. The bounds are inclusive.
+  RowRange FindRowidRange(int64_t min_rowid, int64_t max_rowid);
+  Value GetRowid(uint64_t row);
+  // Index sections.
+  std::optional<RowRange> FindLeafRows(PageNumber leaf_page);
+  // `slot` is the position of the column in the section. The value is valid as long as the cursor.
+  Value GetValue(uint64_t row, size_t slot);
+
+ private:
+  struct Chunk {
+    std::vector<int64_t> rowids;  // Empty if they are consecutive.
+    std::vector<std::string_view> encoded_columns;
+    std::vector<std::unique_ptr<ColumnChunk>> columns;
+  };
+
+  Chunk& LoadChunk(size_t chunk_index);
+  // Sets `chunk_index_` to the chunk of `row`. Returns false if the section has no such row.
+  bool SeekRow(uint64_t row);
+  uint64_t CountRowsUpTo(int64_t max_rowid);
+
+  std::shared_ptr<const Section> section_;
+  std::vector<std::unique_ptr<Chunk>> chunks_;
+  size_t chunk_index_ = 0;
+  size_t leaf_index_ = 0;  // The last result of FindLeafRows, since scans visit its neighbors.
+};
+
+}  // namespace coldpage
