@@ -20,6 +20,13 @@ class ObjectUploader {
   virtual Result<ObjectName> UploadObject(Bytes body) = 0;
 };
 
+// Sizes before compression. journal/frame-size.md has the measurements behind the defaults.
+struct LayoutOptions {
+  uint64_t frame_bytes = 16 * kKiB;
+  uint64_t group_bytes = 32 * kMiB;
+  int compression_level = 3;
+};
+
 struct PackContext {
   Runtime& runtime;
   ObjectUploader& uploader;
@@ -27,6 +34,7 @@ struct PackContext {
   size_t concurrency = 1;  // Tasks that compress and upload.
   std::vector<JoinColumn> observed_join_columns;
   std::function<void(uint64_t finished_bytes, uint64_t total_bytes)> report_progress;  // Optional.
+  LayoutOptions layout;
 };
 
 // When the log and the overlay are folded. The simulator lowers these.
@@ -53,8 +61,11 @@ enum class RewriteKind {
 
 RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits);
 bool IsLogFull(const Content& content, const PackLimits& limits);
+// Returns whether a database that is about to become idle stores enough garbage to be compacted.
+bool IsIdleCompactionDue(const Content& content);
 
-// Returns a Content with the same pages and commit number as `snapshot`, and an empty log.
+// Returns a Content with the same pages and commit number as `snapshot`, and an empty log. A flush
+// becomes a compaction if no boot page is left, or if a commit invalidated the join index.
 Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, RewriteKind kind,
                                const PackContext& context);
 

@@ -1,0 +1,171 @@
+// Turns the pages of a write transaction into a commit record: inline diffs if they are small, and
+// otherwise uploaded groups with a segment. journal/commit-encoding.md compares the encodings.
+
+#include <algorithm>
+
+#include "format/commit_log.h"
+#include "format/page_codec.h"
+#include "join_index/patch.h"
+#include "pack/layer_writer.h"
+
+namespace coldpage {
+namespace {
+
+// The pages of a commit up to this size are held in memory, diffed and described by a patch.
+constexpr uint64_t kMaxDescribedCommitBytes = 16 * kMiB;
+
+// The version after a commit.
+class CommittedPageSource final : public PageSource {
+ public:
+  CommittedPageSource(Snapshot& base, PageChanges& changes,
+                      const std::vector<PageNumber>& changed_pages)
+      : base_(base), changes_(changes), changed_pages_(changed_pages) {}
+
+  uint32_t GetPageSize() const override { return changes_.GetPageSize(); }
+  uint32_t GetPageCount() const override { return changes_.GetPageCount(); }
+
+  Result<Bytes> ReadPage(PageNumber page_number) override {
+    if (std::ranges::binary_search(changed_pages_, page_number)) {
+      return changes_.ReadPage(page_number);
+    }
+    if (page_number > base_.GetPageCount() || base_.GetPageSize() != GetPageSize()) {
+      return Bytes(std::string(GetPageSize(), '\0'));
+    }
+    return base_.ReadPage(page_number, {.priority = Priority::kLarge, .reason = "commit"});
+  }
+
+ private:
+  Snapshot& base_;
+  PageChanges& changes_;
+  const std::vector<PageNumber>& changed_pages_;
+};
+
+Status ValidateChanges(const PageChanges& changes, const std::vector<PageNumber>& changed_pages) {
+  if (changes.GetPageCount() > 0 && !IsValidPageSize(changes.GetPageSize())) {
+    return MakeError(StatusCode::kInvalidArgument, "invalid page_size={}", changes.GetPageSize());
+  }
+  PageNumber previous_page_number = 0;
+  for (const PageNumber page_number : changed_pages) {
+    if (page_number <= previous_page_number || page_number > changes.GetPageCount()) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "changed page {} is out of order or above page_count={}", page_number,
+                       changes.GetPageCount());
+    }
+    previous_page_number = page_number;
+  }
+  return {};
+}
+
+// Leaves out the pages that are known to equal their old image.
+Result<std::vector<ChangedPage>> ReadChangedPages(Snapshot& base, PageChanges& changes,
+                                                  const std::vector<PageNumber>& changed_pages) {
+  std::vector<ChangedPage> pages;
+  for (const PageNumber page_number : changed_pages) {
+    ChangedPage page{.page_number = page_number};
+    ASSIGN_OR_RETURN(page.new_image, changes.ReadPage(page_number));
+    if (page.new_image.size() != changes.GetPageSize()) {
+      return MakeError(StatusCode::kInvalidArgument, "page {} has {} bytes, expected page_size={}",
+                       page_number, page.new_image.size(), changes.GetPageSize());
+    }
+    if (page_number <= base.GetPageCount() && base.GetPageSize() == changes.GetPageSize()) {
+      page.old_image = base.FindResidentPage(page_number);
+    }
+    if (page.old_image.view() != page.new_image.view()) pages.push_back(std::move(page));
+  }
+  return pages;
+}
+
+// Returns whether the commit can have moved the schema or the statistics to other pages.
+bool ChangesSchema(const std::vector<ChangedPage>& pages, const DatabaseHeader& header) {
+  if (pages.empty() || pages.front().page_number != 1) return false;
+  const Result<DatabaseHeader> old_header = ParseDatabaseHeader(pages.front().old_image.view());
+  return !old_header.ok() || old_header->schema_cookie != header.schema_cookie;
+}
+
+// Returns nullopt if the result would be larger than `max_bytes`.
+Result<std::optional<std::string>> EncodePageDiffs(const ContentView& base,
+                                                   const std::vector<ChangedPage>& pages,
+                                                   const DatabaseHeader& header,
+                                                   uint64_t max_bytes) {
+  const bool changes_schema = ChangesSchema(pages, header);
+  PageDiffsBuilder builder;
+  for (const auto& [page_number, old_image, new_image] : pages) {
+    bool is_whole = old_image.empty();
+    // A cold query plans from these pages before it has any frame.
+    if (!is_whole && (changes_schema || ClassifyPage(new_image.view(), page_number,
+                                                     header.usable_size) == PageKind::kInterior)) {
+      ASSIGN_OR_RETURN(is_whole, base.DependsOnFrame(page_number));
+    }
+    builder.AddPage(page_number, is_whole ? EncodePage(new_image.view())
+                                          : EncodePageDiff(new_image.view(), old_image.view()));
+    if (builder.GetEncoded().size() > max_bytes) return std::nullopt;
+  }
+  return builder.GetEncoded();
+}
+
+// Uploads `page_numbers`, and adds the objects to `content` and to its last record.
+Status UploadPages(Snapshot& base, PageSource& source, std::vector<PageNumber> page_numbers,
+                   std::string join_index_patch, const PackContext& context, Content& content) {
+  ASSIGN_OR_RETURN(
+      PageInventory inventory,
+      PageInventory::Scan(context.runtime, source, std::move(page_numbers), context.concurrency));
+  ASSIGN_OR_RETURN(const LayoutPlan plan,
+                   PlanDeltaLayout(source, std::move(inventory), base.GetView()));
+  SegmentBuilder segment(source.GetPageSize(), source.GetPageCount());
+  segment.SetJoinIndexData(Bytes(std::move(join_index_patch)));
+  ASSIGN_OR_RETURN(const WrittenLayer layer,
+                   WriteLayer(source, plan, std::move(segment), {.is_delta = true}, context));
+  CommitRecord& record = *content.mutable_log()->rbegin();
+  *record.mutable_segment() = layer.segment;
+  for (const ObjectRef& object : layer.objects) {
+    record.add_object_identities(object.identity());
+    *content.add_objects() = object;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLimits& limits,
+                             const PackContext& context) {
+  const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
+  RETURN_IF_ERROR(ValidateChanges(changes, changed_pages));
+  Content content = base.GetContent();
+  content.set_commit_number(content.commit_number() + 1);
+  content.set_page_size(changes.GetPageSize());
+  content.set_page_count(changes.GetPageCount());
+  CommitRecord& record = *content.add_log();
+  record.set_commit_number(content.commit_number());
+  record.set_page_size(content.page_size());
+  record.set_page_count(content.page_count());
+  if (changed_pages.empty()) return content;
+  record.set_needs_compaction(content.has_boot() && base.GetPageSize() != content.page_size());
+
+  CommittedPageSource source(base, changes, changed_pages);
+  if (changed_pages.size() * content.page_size() > kMaxDescribedCommitBytes) {
+    record.set_needs_compaction(true);
+    RETURN_IF_ERROR(UploadPages(base, source, changed_pages, CreateInvalidatingPatch(changed_pages),
+                                context, content));
+    return content;
+  }
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadHeaderOrDefaults(source));
+  ASSIGN_OR_RETURN(const std::vector<ChangedPage> pages,
+                   ReadChangedPages(base, changes, changed_pages));
+  std::string patch = ComputeJoinIndexPatch(pages, header.usable_size);
+  const uint64_t max_diff_bytes =
+      limits.max_inline_commit_bytes - std::min(limits.max_inline_commit_bytes, patch.size());
+  ASSIGN_OR_RETURN(std::optional<std::string> page_diffs,
+                   EncodePageDiffs(base.GetView(), pages, header, max_diff_bytes));
+  if (page_diffs) {
+    record.set_page_diffs(std::move(*page_diffs));
+    record.set_join_index_patch(std::move(patch));
+    return content;
+  }
+  std::vector<PageNumber> page_numbers(pages.size());
+  std::ranges::transform(pages, page_numbers.begin(), &ChangedPage::page_number);
+  RETURN_IF_ERROR(
+      UploadPages(base, source, std::move(page_numbers), std::move(patch), context, content));
+  return content;
+}
+
+}  // namespace coldpage

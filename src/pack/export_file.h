@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "snapshot/snapshot.h"
+
+namespace coldpage {
+
+struct ExportOptions {
+  bool should_overwrite = false;
+  size_t concurrency = 8;
+  std::function<void(uint64_t finished_bytes, uint64_t total_bytes)> report_progress;  // Optional.
+};
+
+// Writes `snapshot` to an ordinary SQLite file, which appears at `path` complete or not at all.
+// Returns kAlreadyExists if `path` or a journal or WAL beside it exists and `should_overwrite` is
+// false, and kBusy if another process uses the file that it would replace. Blocks.
+Status ExportSnapshot(Runtime& runtime, const std::shared_ptr<Snapshot>& snapshot,
+                      const std::string& path, const ExportOptions& options = {});
+
+}  // namespace coldpage

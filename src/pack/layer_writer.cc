@@ -1,0 +1,216 @@
+#include "pack/layer_writer.h"
+
+#include <algorithm>
+
+#include "format/page_codec.h"
+#include "pack/page_reader.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+// Bounds the object bodies in memory.
+constexpr size_t kMaxConcurrentGroupCount = 10;
+// The unit of parallel compression when there are fewer groups than tasks.
+constexpr size_t kMinFramesPerTask = 128;
+
+struct Group {
+  ObjectRef object;
+  std::vector<PageNumber> page_numbers;
+  std::vector<uint32_t> frame_starts = {0};  // Indexes into `page_numbers`, and then its size.
+  std::vector<FrameLocation> frames;
+
+  size_t GetFrameCount() const { return frame_starts.size() - 1; }
+  std::span<const PageNumber> GetPages(size_t first_frame, size_t end_frame) const {
+    return {page_numbers.data() + frame_starts[first_frame],
+            page_numbers.data() + frame_starts[end_frame]};
+  }
+};
+
+size_t DivideRoundingUp(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+// Returns groups of about equal size, and one empty group if there are no pages.
+std::vector<Group> SplitIntoGroups(const std::vector<PageSequence>& sequences, uint32_t page_size,
+                                   const LayoutOptions& layout) {
+  const size_t frame_page_count =
+      std::clamp<size_t>(layout.frame_bytes / page_size, 1, kMaxFramePageCount);
+  size_t page_count = 0;
+  for (const PageSequence& sequence : sequences) page_count += sequence.page_numbers.size();
+  const size_t group_count = DivideRoundingUp(page_count * page_size, layout.group_bytes);
+  const size_t group_page_count = DivideRoundingUp(page_count, std::max<size_t>(group_count, 1));
+  std::vector<Group> groups(1);
+  for (const auto& [role, page_numbers] : sequences) {
+    for (size_t start = 0; start < page_numbers.size(); start += frame_page_count) {
+      if (groups.back().page_numbers.size() >= group_page_count) groups.emplace_back();
+      Group& group = groups.back();
+      const bool has_one_role = group.page_numbers.empty() || group.object.role() == role;
+      group.object.set_role(has_one_role ? role : GROUP_ROLE_MIXED);
+      const size_t end = std::min(start + frame_page_count, page_numbers.size());
+      group.page_numbers.insert(group.page_numbers.end(), page_numbers.begin() + start,
+                                page_numbers.begin() + end);
+      group.frame_starts.push_back(group.page_numbers.size());
+    }
+  }
+  return groups;
+}
+
+class LayerWriter {
+ public:
+  LayerWriter(PageSource& source, SegmentBuilder segment, const LayerOptions& options,
+              const PackContext& context)
+      : source_(source), segment_(std::move(segment)), options_(options), context_(context) {}
+
+  Result<WrittenLayer> Write(const LayoutPlan& plan) && {
+    RETURN_IF_ERROR(AddEmbeddedPages(plan.embedded_pages));
+    groups_ = SplitIntoGroups(plan.sequences, source_.GetPageSize(), context_.layout);
+    if (groups_.size() > 1) groups_.emplace_back();
+    for (Group& group : groups_) {
+      group.object.set_identity(context_.runtime.GenerateRandom());
+      group.object.set_page_count(group.page_numbers.size());
+      if (options_.is_delta) group.object.set_role(GROUP_ROLE_DELTA);
+      total_page_count_ += group.page_numbers.size();
+    }
+    RETURN_IF_ERROR(UploadLeadingGroups());
+    WrittenLayer layer;
+    ASSIGN_OR_RETURN(layer.segment, UploadLastGroupAndSegment());
+    for (Group& group : groups_) layer.objects.push_back(std::move(group.object));
+    return layer;
+  }
+
+ private:
+  Result<std::string> EncodeEmbeddedPage(PageNumber page_number) const {
+    ASSIGN_OR_RETURN(const Bytes page, source_.ReadPage(page_number));
+    std::string encoded = EncodePage(page.view());
+    if (options_.diff_base == nullptr) return encoded;
+    ASSIGN_OR_RETURN(const Bytes base_page, options_.diff_base->ReadBootPage(page_number));
+    if (base_page.empty()) return encoded;
+    std::string diff = EncodePageDiff(page.view(), base_page.view());
+    return diff.size() < encoded.size() ? diff : encoded;
+  }
+
+  Status AddEmbeddedPages(const std::vector<PageNumber>& page_numbers) {
+    source_.PrefetchPages(page_numbers);
+    std::mutex mutex;
+    const auto add_page = [&](size_t index) -> Status {
+      ASSIGN_OR_RETURN(std::string encoded, EncodeEmbeddedPage(page_numbers[index]));
+      const std::lock_guard lock(mutex);
+      segment_.AddEmbeddedPage(page_numbers[index], std::move(encoded));
+      return {};
+    };
+    return RunInParallel(context_.runtime, page_numbers.size(), context_.concurrency, add_page);
+  }
+
+  // Passes the payloads of a range of frames to `consume_payload`, in order.
+  Status EncodeFrames(const Group& group, size_t first_frame, size_t end_frame,
+                      const std::function<void(std::string)>& consume_payload) const {
+    size_t frame_index = first_frame;
+    std::string pages;
+    const auto add_page = [&](PageNumber page_number, std::string_view page) {
+      pages += page;
+      const std::span<const PageNumber> frame_pages = group.GetPages(frame_index, frame_index + 1);
+      if (page_number == frame_pages.back()) {
+        consume_payload(EncodeFramePayload(frame_pages, pages, context_.layout.compression_level));
+        pages.clear();
+        ++frame_index;
+      }
+      return Status();
+    };
+    return VisitPages(source_, group.GetPages(first_frame, end_frame), add_page);
+  }
+
+  // Returns the frames of `group`, and sets their locations.
+  Result<std::string> EncodeGroup(Group& group, size_t concurrency) const {
+    std::string body;
+    // Address space only: memory that is never written is not resident.
+    body.reserve(group.page_numbers.size() * source_.GetPageSize());
+    const auto append_frame = [&](const std::string& payload) {
+      group.frames.push_back(AppendFrame(body, group.object.identity(), payload));
+    };
+    const size_t frame_count = group.GetFrameCount();
+    const size_t task_count = std::min(concurrency, frame_count / kMinFramesPerTask);
+    if (task_count <= 1) {
+      RETURN_IF_ERROR(EncodeFrames(group, 0, frame_count, append_frame));
+      return body;
+    }
+    std::vector<std::vector<std::string>> payloads(task_count);
+    RETURN_IF_ERROR(RunInParallel(context_.runtime, task_count, task_count, [&](size_t index) {
+      return EncodeFrames(
+          group, frame_count * index / task_count, frame_count * (index + 1) / task_count,
+          [&](std::string payload) { payloads[index].push_back(std::move(payload)); });
+    }));
+    for (auto& task_payloads : payloads) {
+      std::ranges::for_each(std::exchange(task_payloads, {}), append_frame);
+    }
+    return body;
+  }
+
+  Status UploadGroup(Group& group, const Bytes& body) {
+    group.object.set_size(body.size());
+    group.object.set_checksum(ComputeChecksum(body.view()));
+    ASSIGN_OR_RETURN(*group.object.mutable_name(), context_.uploader.UploadObject(body));
+    if (!context_.report_progress) return {};
+    const std::lock_guard lock(progress_mutex_);
+    finished_page_count_ += group.page_numbers.size();
+    context_.report_progress(finished_page_count_ * source_.GetPageSize(),
+                             total_page_count_ * source_.GetPageSize());
+    return {};
+  }
+
+  Status UploadLeadingGroups() {
+    const size_t group_count = groups_.size() - 1;
+    const auto upload_group = [&](size_t index) -> Status {
+      ASSIGN_OR_RETURN(std::string body,
+                       EncodeGroup(groups_[index], context_.concurrency / group_count));
+      return UploadGroup(groups_[index], Bytes(std::move(body)));
+    };
+    return RunInParallel(context_.runtime, group_count,
+                         std::min(context_.concurrency, kMaxConcurrentGroupCount), upload_group);
+  }
+
+  Result<SegmentRef> UploadLastGroupAndSegment() {
+    Group& last_group = groups_.back();
+    ASSIGN_OR_RETURN(std::string frames, EncodeGroup(last_group, context_.concurrency));
+    for (const Group& group : groups_) {
+      for (size_t index = 0; index < group.frames.size(); ++index) {
+        segment_.AddFrame(group.frames[index], group.GetPages(index, index + 1));
+      }
+    }
+    ASSIGN_OR_RETURN(std::string segment, std::move(segment_).Build());
+    SegmentRef reference;
+    reference.set_object_identity(last_group.object.identity());
+    reference.set_offset(frames.size());
+    reference.set_length(segment.size());
+    reference.set_checksum(ComputeChecksum(segment));
+    last_group.object.set_segment_bytes(segment.size());
+    const Bytes body(std::move(frames) + segment);
+    RETURN_IF_ERROR(UploadGroup(last_group, body));
+    context_.loader.CacheSegment(reference, Bytes(std::move(segment)));
+    if (!options_.should_cache_frames) return reference;
+    for (const FrameLocation& frame : last_group.frames) {
+      // A copy, because a slice would keep the whole body in memory.
+      context_.loader.CacheFrame(
+          frame, Bytes(std::string(body.view().substr(frame.offset, frame.length))));
+    }
+    return reference;
+  }
+
+  PageSource& source_;
+  SegmentBuilder segment_;
+  const LayerOptions& options_;
+  const PackContext& context_;
+  std::vector<Group> groups_;  // The last one holds the segment.
+  uint64_t total_page_count_ = 0;
+  std::mutex progress_mutex_;
+  uint64_t finished_page_count_ = 0;  // Guarded by `progress_mutex_`.
+};
+
+}  // namespace
+
+Result<WrittenLayer> WriteLayer(PageSource& source, const LayoutPlan& plan, SegmentBuilder segment,
+                                const LayerOptions& options, const PackContext& context) {
+  return LayerWriter(source, std::move(segment), options, context).Write(plan);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "format/segment.h"
+#include "pack/layout_plan.h"
+#include "pack/pack.h"
+
+namespace coldpage {
+
+struct LayerOptions {
+  bool is_delta = false;
+  // Whether the frames of a layer with one group go into the cache.
+  bool should_cache_frames = true;
+  // Optional. Embedded pages can then be diffs against the pages of its boot segment.
+  const ContentView* diff_base = nullptr;
+};
+
+struct WrittenLayer {
+  std::vector<ObjectRef> objects;
+  SegmentRef segment;
+};
+
+// Adds the pages of `plan` to `segment`, and uploads their groups and the segment. A single group
+// shares its object with the segment.
+Result<WrittenLayer> WriteLayer(PageSource& source, const LayoutPlan& plan, SegmentBuilder segment,
+                                const LayerOptions& options, const PackContext& context);
+
+}  // namespace coldpage

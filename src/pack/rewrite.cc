@@ -1,0 +1,211 @@
+// Import, flush and compaction. An import is a compaction that has no groups to keep.
+
+#include <algorithm>
+#include <set>
+
+#include "join_index/patch.h"
+#include "pack/layer_writer.h"
+#include "pack/page_reader.h"
+#include "pack/rewrite_policy.h"
+
+namespace coldpage {
+namespace {
+
+FetchContext CreateFetchContext(std::string reason) {
+  return {.priority = Priority::kBackground, .reason = std::move(reason)};
+}
+
+// Returns a Content with the dimensions of `content`, and no pages.
+Content CopyDimensions(const Content& content) {
+  Content result;
+  result.set_page_size(content.page_size());
+  result.set_page_count(content.page_count());
+  result.set_commit_number(content.commit_number());
+  return result;
+}
+
+void AddObjects(const std::vector<ObjectRef>& objects, Content& content) {
+  for (const ObjectRef& object : objects) *content.add_objects() = object;
+}
+
+// Makes `segment` refer to `frame_pages` where they are.
+Status AddExistingFrames(const ContentView& view, std::span<const FramePage> frame_pages,
+                         SegmentBuilder& segment) {
+  return VisitFrames(view, frame_pages,
+                     [&](const FrameLocation& location, std::span<const PageNumber> page_numbers) {
+                       segment.AddFrame(location, page_numbers);
+                       return Status();
+                     });
+}
+
+struct BaseLayerInput {
+  SegmentBuilder segment;               // With the frames that are kept.
+  std::vector<PageNumber> moved_pages;  // In the order that is cheapest to read.
+  JoinIndexReader* previous_join_index = nullptr;
+  bool should_cache_frames = false;
+};
+
+// Writes role groups, the join index and a boot segment, and adds them to `content`.
+Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContext& context,
+                      Content& content) {
+  ASSIGN_OR_RETURN(PageInventory inventory,
+                   PageInventory::Scan(context.runtime, source, std::move(input.moved_pages),
+                                       context.concurrency));
+  ASSIGN_OR_RETURN(const LayoutPlan plan, PlanBaseLayout(source, std::move(inventory)));
+  const JoinIndexBuildOptions join_index_options{
+      .previous = input.previous_join_index,
+      .observed_columns = context.observed_join_columns,
+      .concurrency = context.concurrency,
+      .store_section = [&](const SectionInfo& section, Bytes bytes) {
+        return context.loader.StoreSection(section, std::move(bytes));
+      }};
+  ASSIGN_OR_RETURN(Bytes directory, BuildJoinIndex(context.runtime, source, join_index_options));
+  input.segment.SetJoinIndexData(std::move(directory));
+  ASSIGN_OR_RETURN(const WrittenLayer layer,
+                   WriteLayer(source, plan, std::move(input.segment),
+                              {.should_cache_frames = input.should_cache_frames}, context));
+  AddObjects(layer.objects, content);
+  *content.mutable_boot() = layer.segment;
+  return {};
+}
+
+// Returns null if the join index has to be rebuilt from the pages.
+std::unique_ptr<JoinIndexReader> LoadJoinIndex(Snapshot& snapshot, const SnapshotLoader& loader) {
+  const std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
+  const Future<Status> fetched =
+      snapshot.FetchSections(sections, CreateFetchContext("compaction: join index"));
+  if (!fetched.WaitForValue().ok() || loader.HasDamagedSections()) return nullptr;
+  return snapshot.OpenJoinIndex();
+}
+
+// Adds the groups that a compaction keeps to `result`, and returns the remaining work.
+Result<BaseLayerInput> KeepGroups(const ContentView& view, const LayoutOptions& layout,
+                                  Content& result) {
+  const Content& content = view.GetContent();
+  ASSIGN_OR_RETURN(StoredPages stored, LocateAllPages(view));
+  std::vector<uint32_t> live_page_counts(content.objects_size());
+  for (const FramePage& page : stored.frame_pages) ++live_page_counts[page.object_index];
+  const std::vector<bool> is_kept = ChooseObjectsToKeep(content, live_page_counts, layout);
+  for (int index = 0; index < content.objects_size(); ++index) {
+    if (is_kept[index]) *result.add_objects() = content.objects(index);
+  }
+  BaseLayerInput input{.segment = SegmentBuilder(content.page_size(), 0),
+                       .moved_pages = std::move(stored.other_pages),
+                       .should_cache_frames = true};
+  const auto is_moved = [&](const FramePage& page) { return !is_kept[page.object_index]; };
+  for (const FramePage& page : stored.frame_pages) {
+    if (is_moved(page)) input.moved_pages.push_back(page.page_number);
+  }
+  std::erase_if(stored.frame_pages, is_moved);
+  RETURN_IF_ERROR(AddExistingFrames(view, stored.frame_pages, input.segment));
+  return input;
+}
+
+Result<Content> CompactContent(const std::shared_ptr<Snapshot>& snapshot,
+                               const PackContext& context) {
+  Content result = CopyDimensions(snapshot->GetContent());
+  ASSIGN_OR_RETURN(BaseLayerInput input, KeepGroups(snapshot->GetView(), context.layout, result));
+  const std::unique_ptr<JoinIndexReader> join_index = LoadJoinIndex(*snapshot, context.loader);
+  input.previous_join_index = join_index.get();
+  const auto source = CreatePageSource(snapshot, CreateFetchContext("compaction"));
+  RETURN_IF_ERROR(WriteBaseLayer(*source, std::move(input), context, result));
+  return result;
+}
+
+// Adds what earlier flushes and large commits stored to `segment`, and the objects that stay in use
+// to `result`. Returns the pages that the log changed.
+Result<std::vector<PageNumber>> KeepFlushedPages(const ContentView& view, SegmentBuilder& segment,
+                                                 Content& result) {
+  const Content& content = view.GetContent();
+  ASSIGN_OR_RETURN(const std::vector<PageNumber> changed_pages, view.ListPagesChangedSinceBoot());
+  ASSIGN_OR_RETURN(const StoredPages stored, LocatePages(view, changed_pages));
+  RETURN_IF_ERROR(AddExistingFrames(view, stored.frame_pages, segment));
+  std::vector<bool> has_live_pages(content.objects_size());
+  for (const FramePage& page : stored.frame_pages) has_live_pages[page.object_index] = true;
+  for (int index = 0; index < content.objects_size(); ++index) {
+    // The boot segment refers to every object that is not a delta, and to no other.
+    if (has_live_pages[index] || content.objects(index).role() != GROUP_ROLE_DELTA) {
+      *result.add_objects() = content.objects(index);
+    }
+  }
+  std::vector<PageNumber> logged_pages;
+  for (const PageNumber page_number : stored.other_pages) {
+    ASSIGN_OR_RETURN(const PagePlacement placement, view.GetPlacement(page_number));
+    if (placement.is_in_log) {
+      logged_pages.push_back(page_number);
+    } else {
+      segment.AddEmbeddedPage(page_number, std::string(placement.encoded_page));
+    }
+  }
+  return logged_pages;
+}
+
+Result<Content> FlushContent(const std::shared_ptr<Snapshot>& snapshot,
+                             const PackContext& context) {
+  const ContentView& view = snapshot->GetView();
+  Content result = CopyDimensions(view.GetContent());
+  *result.mutable_boot() = view.GetContent().boot();
+  SegmentBuilder segment(result.page_size(), view.GetValidBootPageCount());
+  segment.SetJoinIndexData(Bytes(ComposeJoinIndexPatches(view.GetJoinIndexPatches())));
+  ASSIGN_OR_RETURN(std::vector<PageNumber> logged_pages, KeepFlushedPages(view, segment, result));
+  const auto source = CreatePageSource(snapshot, CreateFetchContext("flush"));
+  ASSIGN_OR_RETURN(
+      PageInventory inventory,
+      PageInventory::Scan(context.runtime, *source, std::move(logged_pages), context.concurrency));
+  ASSIGN_OR_RETURN(const LayoutPlan plan, PlanDeltaLayout(*source, std::move(inventory), view));
+  ASSIGN_OR_RETURN(const WrittenLayer layer,
+                   WriteLayer(*source, plan, std::move(segment),
+                              {.is_delta = true, .diff_base = &view}, context));
+  AddObjects(layer.objects, result);
+  *result.mutable_overlay() = layer.segment;
+  return result;
+}
+
+}  // namespace
+
+Result<Content> PackDatabase(PageSource& pages, const PackContext& context) {
+  Content content;
+  content.set_page_size(pages.GetPageSize());
+  content.set_page_count(pages.GetPageCount());
+  if (content.page_count() == 0) return content;
+  if (!IsValidPageSize(content.page_size())) {
+    return MakeError(StatusCode::kInvalidArgument, "invalid page_size={}", content.page_size());
+  }
+  RETURN_IF_ERROR(WriteBaseLayer(pages,
+                                 {.segment = SegmentBuilder(content.page_size(), 0),
+                                  .moved_pages = ListAllPages(content.page_count())},
+                                 context, content));
+  return content;
+}
+
+Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, RewriteKind kind,
+                               const PackContext& context) {
+  const Content& content = snapshot->GetContent();
+  if (content.page_count() == 0) return CopyDimensions(content);
+  if (kind != RewriteKind::kCompaction && content.log().empty()) return content;
+  if (kind == RewriteKind::kCompaction || NeedsNewBootSegment(content) ||
+      snapshot->GetView().GetValidBootPageCount() == 0) {
+    return CompactContent(snapshot, context);
+  }
+  return FlushContent(snapshot, context);
+}
+
+Content RebaseContent(const Content& rewritten, const Content& current) {
+  Content result = CopyDimensions(current);
+  *result.mutable_objects() = rewritten.objects();
+  if (rewritten.has_boot()) *result.mutable_boot() = rewritten.boot();
+  if (rewritten.has_overlay()) *result.mutable_overlay() = rewritten.overlay();
+  std::set<uint64_t> later_objects;
+  for (const CommitRecord& record : current.log()) {
+    if (record.commit_number() <= rewritten.commit_number()) continue;
+    *result.add_log() = record;
+    later_objects.insert(record.object_identities().begin(), record.object_identities().end());
+  }
+  COLDPAGE_CHECK(rewritten.commit_number() + result.log_size() == current.commit_number());
+  for (const ObjectRef& object : current.objects()) {
+    if (later_objects.contains(object.identity())) *result.add_objects() = object;
+  }
+  return result;
+}
+
+}  // namespace coldpage

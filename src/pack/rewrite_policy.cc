@@ -1,0 +1,139 @@
+// journal/flush-and-compaction.md has the measurements behind these thresholds.
+
+#include "pack/rewrite_policy.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+// Every manifest lists every delta object.
+constexpr size_t kMaxDeltaObjectCount = 64;
+// Delta objects can grow to this multiple of `compaction_overlay_bytes`, or to half of the base.
+constexpr uint64_t kDeltaBytesPerOverlayByte = 32;
+// Each segment of a large commit is one more request on a cold start.
+constexpr size_t kMaxLogSegmentCount = 64;
+
+// Replaced bytes that kept groups may hold, relative to all live bytes.
+constexpr double kMaxGarbageRatio = 0.12;
+constexpr double kIdleDeltaRatio = 0.1;
+constexpr double kIdleStoredPageRatio = 1.25;
+
+struct ContentSizes {
+  explicit ContentSizes(const Content& content) {
+    for (const CommitRecord& record : content.log()) {
+      log_bytes += record.ByteSizeLong();
+      log_segment_count += record.has_segment() ? 1 : 0;
+    }
+    for (const ObjectRef& object : content.objects()) {
+      const bool is_delta = object.role() == GROUP_ROLE_DELTA;
+      (is_delta ? delta_bytes : base_bytes) += object.size();
+      delta_object_count += is_delta ? 1 : 0;
+      stored_page_count += object.page_count();
+    }
+  }
+
+  uint64_t log_bytes = 0;
+  size_t log_segment_count = 0;
+  uint64_t base_bytes = 0;
+  uint64_t delta_bytes = 0;
+  size_t delta_object_count = 0;
+  uint64_t stored_page_count = 0;
+};
+
+// A compaction uploads the boot segment and the changed join index sections, so a larger database
+// has to spread it over more commits.
+uint64_t GetMaxOverlayBytes(const Content& content, const PackLimits& limits) {
+  return std::clamp(content.boot().length() / 2, limits.compaction_overlay_bytes,
+                    2 * limits.compaction_overlay_bytes);
+}
+
+bool HasUndescribedCommit(const Content& content) {
+  return std::ranges::any_of(content.log(), &CommitRecord::needs_compaction);
+}
+
+struct Candidate {
+  int object_index = 0;
+  uint64_t live_page_count = 0;
+  double live_bytes = 0;
+  double garbage_bytes = 0;
+};
+
+}  // namespace
+
+bool NeedsNewBootSegment(const Content& content) {
+  return !content.has_boot() || HasUndescribedCommit(content);
+}
+
+RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits) {
+  const ContentSizes sizes(content);
+  const uint64_t max_delta_bytes =
+      std::max(kDeltaBytesPerOverlayByte * limits.compaction_overlay_bytes, sizes.base_bytes / 2);
+  if (HasUndescribedCommit(content) ||
+      content.overlay().length() > GetMaxOverlayBytes(content, limits) ||
+      sizes.delta_bytes > max_delta_bytes || sizes.delta_object_count > kMaxDeltaObjectCount) {
+    return RewriteKind::kCompaction;
+  }
+  if (sizes.log_segment_count == 0 &&
+      sizes.log_bytes <= std::min(limits.flush_log_bytes, limits.max_log_bytes)) {
+    return RewriteKind::kNone;
+  }
+  return NeedsNewBootSegment(content) ? RewriteKind::kCompaction : RewriteKind::kFlush;
+}
+
+bool IsLogFull(const Content& content, const PackLimits& limits) {
+  const ContentSizes sizes(content);
+  return sizes.log_bytes > limits.max_log_bytes || sizes.log_segment_count > kMaxLogSegmentCount;
+}
+
+bool IsIdleCompactionDue(const Content& content) {
+  const ContentSizes sizes(content);
+  return sizes.delta_bytes > kIdleDeltaRatio * sizes.base_bytes ||
+         sizes.stored_page_count > kIdleStoredPageRatio * content.page_count();
+}
+
+std::vector<bool> ChooseObjectsToKeep(const Content& content,
+                                      std::span<const uint32_t> live_page_counts,
+                                      const LayoutOptions& layout) {
+  std::vector<Candidate> candidates;
+  uint64_t moved_page_count = 0;
+  double live_bytes = 0;
+  double garbage_bytes = 0;
+  for (int index = 0; index < content.objects_size(); ++index) {
+    const ObjectRef& object = content.objects(index);
+    const uint32_t live_page_count = live_page_counts[index];
+    if (live_page_count == 0) continue;
+    const double object_live_bytes = static_cast<double>(object.size() - object.segment_bytes()) *
+                                     live_page_count / std::max(object.page_count(), 1U);
+    live_bytes += object_live_bytes;
+    if (object.role() == GROUP_ROLE_DELTA) {
+      moved_page_count += live_page_count;
+      continue;
+    }
+    candidates.push_back(
+        {index, live_page_count, object_live_bytes, object.size() - object_live_bytes});
+    garbage_bytes += candidates.back().garbage_bytes;
+  }
+  // The group at the back frees the most bytes for each byte that is rewritten.
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
+    return candidate.garbage_bytes / std::max(candidate.live_bytes, 1.0);
+  });
+  for (; !candidates.empty() && garbage_bytes > kMaxGarbageRatio * live_bytes;
+       candidates.pop_back()) {
+    garbage_bytes -= candidates.back().garbage_bytes;
+    moved_page_count += candidates.back().live_page_count;
+  }
+  // A small group joins the output unless it is larger than the output so far. The number of small
+  // groups then stays logarithmic, and so does the number of times that a page is rewritten.
+  std::ranges::stable_sort(candidates, {}, &Candidate::live_page_count);
+  std::vector<bool> is_kept(content.objects_size());
+  for (const Candidate& candidate : candidates) {
+    is_kept[candidate.object_index] =
+        candidate.live_page_count > moved_page_count ||
+        candidate.live_page_count * content.page_size() >= layout.group_bytes / 4;
+    if (!is_kept[candidate.object_index]) moved_page_count += candidate.live_page_count;
+  }
+  return is_kept;
+}
+
+}  // namespace coldpage

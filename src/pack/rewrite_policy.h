@@ -1,0 +1,19 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "pack/pack.h"
+
+namespace coldpage {
+
+// Returns, for each object of `content`, whether a compaction keeps it. `live_page_counts` has the
+// number of current pages in the frames of each.
+std::vector<bool> ChooseObjectsToKeep(const Content& content,
+                                      std::span<const uint32_t> live_page_counts,
+                                      const LayoutOptions& layout);
+
+// Returns whether a flush would leave the database without a usable join index.
+bool NeedsNewBootSegment(const Content& content);
+
+}  // namespace coldpage

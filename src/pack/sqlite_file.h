@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "btree/page_source.h"
+
+namespace coldpage {
+
+// Opens the ordinary SQLite file at `path` as one consistent version: committed WAL frames are
+// applied, a hot journal is rolled back, and other processes may keep writing. None of the user's
+// files changes. Page 1 is presented in rollback-journal mode (header bytes 18 and 19 are 1).
+//
+// Returns kNotFound, or kInvalidArgument with the cause for a file that is not SQLite, encrypted or
+// truncated, or kBusy if a writer holds an exclusive lock for too long. Blocks.
+Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path);
+
+}  // namespace coldpage
