@@ -20,6 +20,7 @@ constexpr uint64_t kMaxTinyTreeBytes = 32 * kKiB;
 constexpr uint64_t kTinyTreeBudgetBytes = 128 * kKiB;
 
 struct Tree {
+  PageNumber root_page = 0;
   bool is_table = true;
   std::vector<std::vector<PageNumber>> interior_levels;  // From the root down.
   std::vector<PageNumber> leaves;                        // In key order.
@@ -109,9 +110,12 @@ class LayoutPlanner {
   }
 
   // Embeds `pages` with their overflow pages if all of them fit, and otherwise none.
-  void EmbedPages(std::span<const PageNumber> pages) {
-    if (plan_.embedded_pages.size() + CountWithOverflow(pages) > max_embedded_page_count_) return;
+  bool EmbedPages(std::span<const PageNumber> pages) {
+    if (plan_.embedded_pages.size() + CountWithOverflow(pages) > max_embedded_page_count_) {
+      return false;
+    }
     for (const PageNumber page : pages) inventory_.TakePageWithOverflow(page, plan_.embedded_pages);
+    return true;
   }
 
   Status EmbedWholeTree(PageNumber root_page) {
@@ -121,6 +125,36 @@ class LayoutPlanner {
     EmbedPages(tree.interior_pages);
     for (const TreeLeaf& leaf : tree.leaves) EmbedPages({&leaf.page_number, 1});
     return {};
+  }
+
+  // The first leaf of the shadow table <name>_data has the structure record of an FTS5 index, which
+  // SQLite reads while it prepares a statement.
+  Status EmbedFullTextStructures(const std::vector<SchemaEntry>& schema) {
+    std::set<std::string> shadow_table_names;
+    for (const SchemaEntry& entry : schema) {
+      if (entry.type == "table" && entry.root_page == 0) {
+        shadow_table_names.insert(entry.name + "_data");
+      }
+    }
+    for (const SchemaEntry& entry : schema) {
+      if (!shadow_table_names.contains(entry.name)) continue;
+      ASSIGN_OR_RETURN(const PageNumber leaf, FindFirstLeaf(entry.root_page));
+      if (IsTiny({&leaf, 1})) EmbedPages({&leaf, 1});
+    }
+    return {};
+  }
+
+  // Returns zero if the tree is malformed.
+  Result<PageNumber> FindFirstLeaf(PageNumber page_number) {
+    for (size_t depth = 0; depth <= kMaxTreeDepth; ++depth) {
+      if (page_number == 0 || page_number > source_.GetPageCount()) break;
+      ASSIGN_OR_RETURN(const Bytes image, source_.ReadPage(page_number));
+      const auto page =
+          BtreePage::Parse(image.view(), page_number, inventory_.GetHeader().usable_size);
+      if (!page || page->IsLeaf()) return page_number;
+      page_number = page->GetChild(0);
+    }
+    return 0;
   }
 
   // Embeds what SQLite reads to open the database and to allocate a page. Returns the schema.
@@ -134,12 +168,13 @@ class LayoutPlanner {
     for (const SchemaEntry& entry : schema) {
       if (entry.name.starts_with("sqlite_stat")) RETURN_IF_ERROR(EmbedWholeTree(entry.root_page));
     }
+    RETURN_IF_ERROR(EmbedFullTextStructures(schema));
     return schema;
   }
 
   // Reads listed pages only. Any other page is not being moved, and counts as a leaf.
   Result<Tree> WalkTree(PageNumber root_page) {
-    Tree tree;
+    Tree tree{.root_page = root_page};
     std::vector<PageNumber> level = {root_page};
     for (size_t depth = 0; !level.empty() && depth <= kMaxTreeDepth; ++depth) {
       std::vector<PageNumber> pages_to_read;
@@ -194,7 +229,9 @@ class LayoutPlanner {
     uint64_t total_bytes = 0;
     for (const auto& [byte_count, index] : candidates) {
       total_bytes += byte_count;
-      if (total_bytes <= kTinyTreeBudgetBytes) EmbedPages(trees[index].leaves);
+      if (total_bytes <= kTinyTreeBudgetBytes && EmbedPages(trees[index].leaves)) {
+        plan_.embedded_roots.insert(trees[index].root_page);
+      }
     }
     return {};
   }

@@ -3,6 +3,7 @@
 // Decides which pages a segment embeds, and the order of the others. A malformed database gets a
 // worse layout, never an incomplete one.
 
+#include <set>
 #include <vector>
 
 #include "format/content_view.h"
@@ -19,6 +20,7 @@ struct PageSequence {
 struct LayoutPlan {
   std::vector<PageNumber> embedded_pages;
   std::vector<PageSequence> sequences;
+  std::set<PageNumber> embedded_roots;  // Of the tiny trees.
 };
 
 // Plans a boot segment and role groups. `inventory` must list the interior pages to walk.

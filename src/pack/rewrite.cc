@@ -52,13 +52,15 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
                    PageInventory::Scan(context.runtime, source, std::move(input.moved_pages),
                                        context.concurrency));
   ASSIGN_OR_RETURN(const LayoutPlan plan, PlanBaseLayout(source, std::move(inventory)));
-  const JoinIndexBuildOptions join_index_options{
-      .previous = input.previous_join_index,
-      .observed_columns = context.observed_join_columns,
-      .concurrency = context.concurrency,
-      .store_section = [&](const SectionInfo& section, Bytes bytes) {
-        return context.loader.StoreSection(section, std::move(bytes));
-      }};
+  const JoinIndexBuildOptions join_index_options{.previous = input.previous_join_index,
+                                                 .observed_columns = context.observed_join_columns,
+                                                 .concurrency = context.concurrency,
+                                                 .store_section =
+                                                     [&](const SectionInfo& section, Bytes bytes) {
+                                                       return context.loader.StoreSection(
+                                                           section, std::move(bytes));
+                                                     },
+                                                 .resident_roots = plan.embedded_roots};
   ASSIGN_OR_RETURN(Bytes directory, BuildJoinIndex(context.runtime, source, join_index_options));
   input.segment.SetJoinIndexData(std::move(directory));
   ASSIGN_OR_RETURN(const WrittenLayer layer,

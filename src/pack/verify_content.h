@@ -27,6 +27,7 @@ class ContentVerifier {
  private:
   Status VerifyObjects(const Content& content);
   Status VerifyPages(const Content& content);
+  Result<Bytes> ReadRange(const Content& content, uint64_t object_identity, ByteRange range) const;
   // Records `status` if it reports damage, and otherwise returns it.
   Status RecordProblem(const Status& status);
 

@@ -1,0 +1,78 @@
+#include "pack/file_io.h"
+
+#include <fcntl.h>
+
+#include <cerrno>
+
+namespace coldpage {
+namespace {
+
+constexpr off_t kPendingByte = 0x40000000;
+constexpr off_t kReservedByte = kPendingByte + 1;
+constexpr off_t kFirstSharedByte = kPendingByte + 2;
+constexpr off_t kSharedByteCount = 510;
+// Every connection to a WAL database holds a read lock on this byte of the -shm file.
+constexpr off_t kWalIndexConnectionByte = 128;
+
+// Locks of an open file description also conflict with the connections of this process.
+Status SetLock(const FileDescriptor& file, short type, off_t start, off_t length) {
+  struct flock lock = {.l_type = type, .l_whence = SEEK_SET, .l_start = start, .l_len = length};
+  if (fcntl(file.get(), F_OFD_SETLK, &lock) == 0) return {};
+  if (errno != EAGAIN && errno != EACCES) return MakeErrnoError("lock file");
+  return {StatusCode::kBusy, "another connection has locked the file"};
+}
+
+Result<bool> IsByteLocked(const FileDescriptor& file, off_t offset) {
+  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+  if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return MakeErrnoError("test file lock");
+  return lock.l_type != F_UNLCK;
+}
+
+}  // namespace
+
+Result<std::string> ReadAt(const FileDescriptor& file, uint64_t offset, size_t length) {
+  std::string bytes(length, '\0');
+  size_t size = 0;
+  while (size < length) {
+    const ssize_t count = pread(file.get(), &bytes[size], length - size, offset + size);
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) return MakeErrnoError("read file");
+    size += std::max<ssize_t>(count, 0);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+Status WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
+  for (size_t size = 0; size < bytes.size();) {
+    const ssize_t count = pwrite(file.get(), &bytes[size], bytes.size() - size, offset + size);
+    if (count < 0 && errno != EINTR) return MakeErrnoError("write file");
+    size += std::max<ssize_t>(count, 0);
+  }
+  return {};
+}
+
+Status AcquireSharedLock(const FileDescriptor& file) {
+  // A writer that waits for readers to finish holds the pending byte.
+  RETURN_IF_ERROR(SetLock(file, F_RDLCK, kPendingByte, 1));
+  Status status = SetLock(file, F_RDLCK, kFirstSharedByte, kSharedByteCount);
+  RETURN_IF_ERROR(SetLock(file, F_UNLCK, kPendingByte, 1));
+  return status;
+}
+
+Status AcquireExclusiveLock(const FileDescriptor& file) {
+  return SetLock(file, F_WRLCK, kPendingByte, kFirstSharedByte + kSharedByteCount - kPendingByte);
+}
+
+Result<bool> HasReservedLock(const FileDescriptor& file) {
+  return IsByteLocked(file, kReservedByte);
+}
+
+Result<bool> IsWalIndexInUse(const std::string& path) {
+  const FileDescriptor file(open((path + "-shm").c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.IsOpen()) return IsByteLocked(file, kWalIndexConnectionByte);
+  if (errno == ENOENT) return false;
+  return MakeErrnoError(fmt::format("open {}-shm", path));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,273 @@
+// A shared lock keeps a rollback-journal database unchanged, so it is read in place. A hot journal
+// or a WAL needs recovery, which writes, and a WAL database can be checkpointed despite the lock.
+// SQLite recovers those into a private copy.
+
+#include "pack/sqlite_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "btree/database_header.h"
+#include "btree/page.h"
+#include "pack/file_io.h"
+#include "util/runtime.h"
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMagic("SQLite format 3\0", 16);
+constexpr size_t kWriteVersionOffset = 18;
+constexpr size_t kReadVersionOffset = 19;
+constexpr char kRollbackVersion = 1;
+constexpr char kWalVersion = 2;
+constexpr size_t kWalHeaderSize = 32;
+constexpr std::chrono::milliseconds kLockTimeout(10'000);
+constexpr std::chrono::milliseconds kLockRetryInterval(1);
+
+class FilePageSource final : public PageSource {
+ public:
+  FilePageSource(FileDescriptor file, uint32_t page_size, uint32_t page_count)
+      : file_(std::move(file)), page_size_(page_size), page_count_(page_count) {}
+
+  uint32_t GetPageSize() const override { return page_size_; }
+  uint32_t GetPageCount() const override { return page_count_; }
+
+  Result<Bytes> ReadPage(PageNumber page_number) override {
+    ASSIGN_OR_RETURN(std::string page,
+                     ReadAt(file_, uint64_t{page_number - 1} * page_size_, page_size_));
+    if (page.size() != page_size_) {
+      return MakeError(StatusCode::kIoError, "the file ends before page {}", page_number);
+    }
+    for (const size_t offset : {kWriteVersionOffset, kReadVersionOffset}) {
+      if (page_number == 1 && page[offset] == kWalVersion) page[offset] = kRollbackVersion;
+    }
+    return Bytes(std::move(page));
+  }
+
+ private:
+  FileDescriptor file_;
+  uint32_t page_size_;
+  uint32_t page_count_;
+};
+
+// A private directory that is removed on destruction. An open file outlives it.
+class ScratchDirectory {
+ public:
+  ScratchDirectory() = default;
+  ScratchDirectory(const ScratchDirectory&) = delete;
+  ScratchDirectory& operator=(const ScratchDirectory&) = delete;
+  ~ScratchDirectory() {
+    std::error_code ignored;
+    if (!path_.empty()) fs::remove_all(path_, ignored);
+  }
+
+  // Returns the path of a database file inside the new directory.
+  Result<std::string> Create() {
+    std::error_code error;
+    std::string path = fs::temp_directory_path(error) / "coldpage-import-XXXXXX";
+    if (error) return MakeError(StatusCode::kIoError, "TMPDIR: {}", error.message());
+    if (mkdtemp(path.data()) == nullptr) return MakeErrnoError(fmt::format("create {}", path));
+    path_ = path;
+    return path + "/copy.db";
+  }
+
+ private:
+  std::string path_;
+};
+
+template <typename... Args>
+Status MakeInputError(fmt::format_string<Args...> format, Args&&... args) {
+  return MakeError(StatusCode::kInvalidArgument, format, std::forward<Args>(args)...);
+}
+
+Result<struct stat> GetFileStatus(const FileDescriptor& file) {
+  struct stat status = {};
+  if (fstat(file.get(), &status) != 0) return MakeErrnoError("stat file");
+  return status;
+}
+
+Result<FileDescriptor> OpenRegularFile(const std::string& path) {
+  // O_NONBLOCK keeps a FIFO from blocking the call.
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!file.IsOpen() && errno == ENOENT) return Status(StatusCode::kNotFound, "no such file");
+  if (!file.IsOpen()) return MakeErrnoError(fmt::format("open {}", path));
+  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
+  if (!S_ISREG(status.st_mode)) return MakeInputError("not a regular file");
+  return file;
+}
+
+// A missing file reads as empty.
+Result<std::string> ReadFilePrefix(const std::string& path, size_t length) {
+  const Result<FileDescriptor> file = OpenRegularFile(path);
+  if (file.status().code() == StatusCode::kNotFound) return std::string();
+  RETURN_IF_ERROR(file);
+  return ReadAt(*file, 0, length);
+}
+
+Status WaitForSharedLock(const FileDescriptor& file) {
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = runtime.GetTime() + kLockTimeout;
+  while (true) {
+    Status status = AcquireSharedLock(file);
+    if (status.code() != StatusCode::kBusy || runtime.GetTime() > deadline) return status;
+    runtime.SleepFor(kLockRetryInterval);
+  }
+}
+
+Result<DatabaseHeader> ValidateHeader(std::string_view start) {
+  if (!kMagic.starts_with(start.substr(0, kMagic.size()))) {
+    return MakeInputError("not a SQLite database, or encrypted: the SQLite header is missing");
+  }
+  if (start.size() < kDatabaseHeaderSize) {
+    return MakeInputError("truncated: the file has {} bytes, less than a header", start.size());
+  }
+  Result<DatabaseHeader> header = ParseDatabaseHeader(start);
+  if (header.ok()) return header;
+  return MakeInputError("not a SQLite database, or encrypted: {}", header.status().message());
+}
+
+Result<std::unique_ptr<PageSource>> CreateFileSource(FileDescriptor file) {
+  constexpr uint32_t kDefaultPageSize = 4096;
+  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
+  const uint64_t file_size = status.st_size;
+  if (file_size == 0) return std::make_unique<FilePageSource>(std::move(file), kDefaultPageSize, 0);
+  ASSIGN_OR_RETURN(const std::string start, ReadAt(file, 0, kDatabaseHeaderSize));
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ValidateHeader(start));
+  const uint64_t page_count = header.page_count != 0
+                                  ? header.page_count
+                                  : (file_size + header.page_size - 1) / header.page_size;
+  if (page_count >= UINT32_MAX || file_size < page_count * header.page_size) {
+    return MakeInputError("truncated: the file has {} bytes, but {} pages of {} bytes are expected",
+                          file_size, page_count, header.page_size);
+  }
+  // Encryption extensions can leave the header readable. They keep a nonce in the reserved bytes.
+  ASSIGN_OR_RETURN(const std::string first_page, ReadAt(file, 0, header.page_size));
+  if (header.usable_size < header.page_size &&
+      !BtreePage::Parse(first_page, 1, header.usable_size)) {
+    return MakeInputError("encrypted or damaged: page 1 has reserved bytes and no valid schema");
+  }
+  return std::make_unique<FilePageSource>(std::move(file), header.page_size, page_count);
+}
+
+Status MakeSqliteError(sqlite3* connection, std::string_view operation) {
+  const int code = sqlite3_errcode(connection);
+  const bool is_malformed = code == SQLITE_NOTADB || code == SQLITE_CORRUPT;
+  const StatusCode other_code = code == SQLITE_BUSY ? StatusCode::kBusy : StatusCode::kIoError;
+  return MakeError(is_malformed ? StatusCode::kInvalidArgument : other_code, "{}{}: {}",
+                   is_malformed ? "truncated, damaged or encrypted: " : "", operation,
+                   sqlite3_errmsg(connection));
+}
+
+Result<SqliteHandle> OpenConnection(const std::string& path, int flags) {
+  sqlite3* connection = nullptr;
+  const int code = sqlite3_open_v2(path.c_str(), &connection, flags, "unix");
+  SqliteHandle handle(connection);
+  if (code != SQLITE_OK) return MakeSqliteError(connection, "open");
+  sqlite3_busy_timeout(connection, kLockTimeout.count());
+  return handle;
+}
+
+Status CopyWithJournals(const std::string& path, const std::string& copy_path) {
+  // The WAL is copied last, so that it has every frame that a checkpoint wrote meanwhile.
+  for (const char* suffix : {"", "-journal", "-wal"}) {
+    std::error_code error;
+    fs::copy_file(path + suffix, copy_path + suffix, error);
+    if (!error) fs::permissions(copy_path + suffix, fs::perms::owner_all, error);
+    if (error && error != std::errc::no_such_file_or_directory) {
+      return MakeError(StatusCode::kIoError, "copy to {}{} (TMPDIR selects the directory): {}",
+                       copy_path, suffix, error.message());
+    }
+  }
+  return {};
+}
+
+Status RecoverCopy(const std::string& copy_path) {
+  ASSIGN_OR_RETURN(const SqliteHandle connection, OpenConnection(copy_path, SQLITE_OPEN_READWRITE));
+  // With writable_schema, a schema that this SQLite version cannot parse is no error.
+  if (sqlite3_exec(connection.get(),
+                   "PRAGMA writable_schema=ON; PRAGMA synchronous=OFF; PRAGMA schema_version;"
+                   "PRAGMA wal_checkpoint(TRUNCATE)",
+                   nullptr, nullptr, nullptr) != SQLITE_OK) {
+    return MakeSqliteError(connection.get(), "apply the journal or WAL");
+  }
+  return {};
+}
+
+// Copies a WAL database inside one read transaction, which does not block its writers.
+Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
+  ASSIGN_OR_RETURN(const SqliteHandle source, OpenConnection(path, SQLITE_OPEN_READONLY));
+  ASSIGN_OR_RETURN(const SqliteHandle copy,
+                   OpenConnection(copy_path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
+  sqlite3_exec(copy.get(), "PRAGMA synchronous=OFF", nullptr, nullptr, nullptr);
+  sqlite3_backup* backup = sqlite3_backup_init(copy.get(), "main", source.get(), "main");
+  const int code = backup == nullptr ? SQLITE_ERROR : sqlite3_backup_step(backup, -1);
+  sqlite3_backup_finish(backup);
+  if (code != SQLITE_DONE) return MakeSqliteError(copy.get(), "copy the WAL database");
+  return {};
+}
+
+// Returns a value that changes when the database file is written or its WAL restarts.
+Result<std::string> GetFileFingerprint(const FileDescriptor& file, const std::string& path) {
+  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
+  ASSIGN_OR_RETURN(const std::string wal_header, ReadFilePrefix(path + "-wal", kWalHeaderSize));
+  return fmt::format("{} {} {} {} {}", status.st_size, status.st_mtim.tv_sec,
+                     status.st_mtim.tv_nsec, access((path + "-shm").c_str(), F_OK), wal_header);
+}
+
+Result<FileDescriptor> CreateRecoveredCopy(const FileDescriptor& file, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string fingerprint, GetFileFingerprint(file, path));
+  ASSIGN_OR_RETURN(const bool is_in_use, IsWalIndexInUse(path));
+  // SQLite would create or rewrite the -wal and -shm files of a database that nobody has open.
+  if (!is_in_use) {
+    ScratchDirectory directory;
+    ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
+    RETURN_IF_ERROR(CopyWithJournals(path, copy_path));
+    ASSIGN_OR_RETURN(const std::string new_fingerprint, GetFileFingerprint(file, path));
+    if (new_fingerprint == fingerprint) {
+      RETURN_IF_ERROR(RecoverCopy(copy_path));
+      return OpenRegularFile(copy_path);
+    }
+  }
+  ScratchDirectory directory;
+  ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
+  RETURN_IF_ERROR(BackUpDatabase(path, copy_path));
+  return OpenRegularFile(copy_path);
+}
+
+Result<bool> NeedsRecovery(const FileDescriptor& file, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string start, ReadAt(file, 0, kDatabaseHeaderSize));
+  if (start.empty()) return false;
+  ASSIGN_OR_RETURN(const std::string journal_start, ReadFilePrefix(path + "-journal", 1));
+  ASSIGN_OR_RETURN(const bool has_writer, HasReservedLock(file));
+  if (!journal_start.empty() && journal_start.front() != 0 && !has_writer) return true;
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ValidateHeader(start));
+  ASSIGN_OR_RETURN(const std::string wal_start, ReadFilePrefix(path + "-wal", 1));
+  return header.is_wal || !wal_start.empty();
+}
+
+Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path) {
+  ASSIGN_OR_RETURN(FileDescriptor file, OpenRegularFile(path));
+  RETURN_IF_ERROR(WaitForSharedLock(file));
+  ASSIGN_OR_RETURN(const bool needs_recovery, NeedsRecovery(file, path));
+  if (!needs_recovery) return CreateFileSource(std::move(file));
+  ASSIGN_OR_RETURN(FileDescriptor copy, CreateRecoveredCopy(file, path));
+  return CreateFileSource(std::move(copy));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path) {
+  // SQLite keeps the journal and the WAL beside the target of a symbolic link.
+  std::error_code error;
+  const std::string resolved_path = fs::canonical(path, error);
+  Result<std::unique_ptr<PageSource>> source = OpenResolvedPath(error ? path : resolved_path);
+  if (!source.ok()) return source.status().AddContext(path);
+  return source;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,123 @@
+#include "pack/verify_content.h"
+
+#include <algorithm>
+#include <map>
+
+#include "format/content_view.h"
+#include "format/keys.h"
+#include "pack/page_reader.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxConcurrentObjectCount = 8;
+constexpr size_t kMaxConcurrentFrameCount = 64;
+
+Result<Bytes> ReadObject(FetchScheduler& scheduler, const std::string& database_name,
+                         const ObjectRef& object, std::optional<ByteRange> range) {
+  const std::string key = GetObjectKey(database_name, object.name());
+  const Result<StoreResponse> response =
+      scheduler.Execute({.key = key, .range = range},
+                        {.context = {.priority = Priority::kBackground, .reason = "verify"},
+                         .tenant = database_name,
+                         .expected_bytes = object.size(),
+                         .timeout = std::chrono::minutes(5)});
+  if (!response.ok()) return response.status().AddContext(key);
+  if (!range && (response->body.size() != object.size() ||
+                 ComputeChecksum(response->body.view()) != object.checksum())) {
+    return MakeError(StatusCode::kCorrupt, "{} does not match its size and checksum", key);
+  }
+  return response->body;
+}
+
+std::string_view GetRoleName(GroupRole role) {
+  constexpr std::array<std::string_view, GroupRole_ARRAYSIZE> kNames = {
+      "metadata", "index", "table", "other", "mixed", "delta"};
+  return GroupRole_IsValid(role) ? kNames[role] : "other";
+}
+
+}  // namespace
+
+Status ContentVerifier::VerifyContent(const Content& content) {
+  RETURN_IF_ERROR(VerifyObjects(content));
+  // A damaged object is reported once, and not again for each version that needs it.
+  if (!problems_.empty()) return {};
+  const Status status = VerifyPages(content);
+  if (status.ok()) return status;
+  return RecordProblem(status.AddContext(fmt::format("commit {}", content.commit_number())));
+}
+
+Status ContentVerifier::RecordProblem(const Status& status) {
+  if (status.code() != StatusCode::kCorrupt && status.code() != StatusCode::kNotFound) {
+    return status;
+  }
+  problems_.push_back(status.ToString());
+  return {};
+}
+
+Status ContentVerifier::VerifyObjects(const Content& content) {
+  std::vector<const ObjectRef*> objects;
+  for (const ObjectRef& object : content.objects()) {
+    if (checked_keys_.insert(GetObjectKey(database_name_, object.name())).second) {
+      objects.push_back(&object);
+    }
+  }
+  std::mutex mutex;
+  const auto verify_object = [&](size_t index) {
+    const Result<Bytes> body = ReadObject(scheduler_, database_name_, *objects[index], {});
+    const std::lock_guard lock(mutex);
+    checked_bytes_ += body.ok() ? body->size() : 0;
+    return RecordProblem(body.status());
+  };
+  return RunInParallel(scheduler_.GetRuntime(), objects.size(), kMaxConcurrentObjectCount,
+                       verify_object);
+}
+
+Result<Bytes> ContentVerifier::ReadRange(const Content& content, uint64_t object_identity,
+                                         ByteRange range) const {
+  const auto object = std::ranges::find(content.objects(), object_identity, &ObjectRef::identity);
+  if (object == content.objects().end() || range.offset >= object->size()) {
+    return MakeError(StatusCode::kCorrupt, "offset {} of object {:016x} is in no listed object",
+                     range.offset, object_identity);
+  }
+  return ReadObject(scheduler_, database_name_, *object, range);
+}
+
+Status ContentVerifier::VerifyPages(const Content& content) {
+  std::vector<std::shared_ptr<const Segment>> segments;
+  for (const SegmentRef& reference : ListSegments(content)) {
+    ASSIGN_OR_RETURN(Bytes bytes, ReadRange(content, reference.object_identity(),
+                                            {reference.offset(), reference.length()}));
+    ASSIGN_OR_RETURN(segments.emplace_back(), DecodeSegment(reference, std::move(bytes)));
+  }
+  ASSIGN_OR_RETURN(const auto view, ContentView::Create(content, std::move(segments), nullptr));
+  ASSIGN_OR_RETURN(const StoredPages stored, LocateAllPages(*view));
+  const auto verify_page = [&](size_t index) -> Status {
+    const PageNumber page_number = stored.other_pages[index];
+    ASSIGN_OR_RETURN(const std::optional<FrameLocation> location, view->FindFrame(page_number));
+    if (!location) return view->ReadPage(page_number, nullptr).status();
+    ASSIGN_OR_RETURN(const Bytes bytes, ReadRange(content, location->object_identity,
+                                                  {location->offset, location->length}));
+    ASSIGN_OR_RETURN(const Frame frame, DecodeFrame(bytes.view(), *location));
+    return view->ReadPage(page_number, &frame).status();
+  };
+  return RunInParallel(scheduler_.GetRuntime(), stored.other_pages.size(), kMaxConcurrentFrameCount,
+                       verify_page);
+}
+
+std::vector<GroupSummary> SummarizeGroups(const Content& content) {
+  std::map<GroupRole, GroupSummary> summaries_by_role;
+  for (const ObjectRef& object : content.objects()) {
+    GroupSummary& summary = summaries_by_role[object.role()];
+    summary.role = GetRoleName(object.role());
+    ++summary.object_count;
+    summary.stored_bytes += object.size();
+  }
+  std::vector<GroupSummary> summaries;
+  summaries.reserve(summaries_by_role.size());
+  for (auto& [role, summary] : summaries_by_role) summaries.push_back(std::move(summary));
+  return summaries;
+}
+
+}  // namespace coldpage
