@@ -1,1 +1,1 @@
-coldpage_add_module(snapshot DEPENDENCIES coldpage_join_index coldpage_cache coldpage_fetch)
+coldpage_add_module(snapshot DEPENDENCIES coldpage_format coldpage_join_index coldpage_cache coldpage_fetch)
