@@ -56,7 +56,6 @@ Status ValidateChanges(const PageChanges& changes, const std::vector<PageNumber>
   return {};
 }
 
-// Leaves out the pages that are known to equal their old image.
 Result<std::vector<ChangedPage>> ReadChangedPages(Snapshot& base, PageChanges& changes,
                                                   const std::vector<PageNumber>& changed_pages) {
   std::vector<ChangedPage> pages;
@@ -70,7 +69,7 @@ Result<std::vector<ChangedPage>> ReadChangedPages(Snapshot& base, PageChanges& c
     if (page_number <= base.GetPageCount() && base.GetPageSize() == changes.GetPageSize()) {
       page.old_image = base.FindResidentPage(page_number);
     }
-    if (page.old_image.view() != page.new_image.view()) pages.push_back(std::move(page));
+    pages.push_back(std::move(page));
   }
   return pages;
 }
@@ -149,9 +148,11 @@ Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLim
     return content;
   }
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadHeaderOrDefaults(source));
-  ASSIGN_OR_RETURN(const std::vector<ChangedPage> pages,
-                   ReadChangedPages(base, changes, changed_pages));
+  ASSIGN_OR_RETURN(std::vector<ChangedPage> pages, ReadChangedPages(base, changes, changed_pages));
   std::string patch = ComputeJoinIndexPatch(pages, header.usable_size);
+  std::erase_if(pages, [](const ChangedPage& page) {
+    return page.old_image.view() == page.new_image.view();
+  });
   const uint64_t max_diff_bytes =
       limits.max_inline_commit_bytes - std::min(limits.max_inline_commit_bytes, patch.size());
   ASSIGN_OR_RETURN(std::optional<std::string> page_diffs,

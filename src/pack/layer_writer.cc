@@ -189,9 +189,7 @@ class LayerWriter {
     context_.loader.CacheSegment(reference, Bytes(std::move(segment)));
     if (!options_.should_cache_frames) return reference;
     for (const FrameLocation& frame : last_group.frames) {
-      // A copy, because a slice would keep the whole body in memory.
-      context_.loader.CacheFrame(
-          frame, Bytes(std::string(body.view().substr(frame.offset, frame.length))));
+      context_.loader.CacheFrame(frame, body.Slice(frame.offset, frame.length));
     }
     return reference;
   }

@@ -71,7 +71,8 @@ class [[nodiscard]] Result {
  public:
   Result(Status status) : status_(std::move(status)) {}
   template <typename U = T>
-  requires std::is_convertible_v<U&&, T> Result(U&& value) : value_(std::forward<U>(value)) {}
+  requires std::is_convertible_v<U&&, T> Result(U&& value)
+      : value_(std::in_place, std::forward<U>(value)) {}
 
   bool ok() const { return value_.has_value(); }
   const Status& status() const { return status_; }
