@@ -57,6 +57,15 @@ class IndexedDatabase {
                                static_cast<int64_t>(random() % sqlite3_value_int64(arguments[0])));
         },
         nullptr, nullptr);
+    sqlite3_create_function(
+        connection, "filler", 1, SQLITE_UTF8, &random_,
+        [](sqlite3_context* context, int, sqlite3_value** arguments) {
+          auto& random = *static_cast<std::mt19937_64*>(sqlite3_user_data(context));
+          std::string text(sqlite3_value_int(arguments[0]), ' ');
+          for (char& character : text) character = static_cast<char>('a' + random() % 26);
+          sqlite3_result_text(context, text.c_str(), -1, SQLITE_TRANSIENT);
+        },
+        nullptr, nullptr);
     RunSql(sql);
   }
 
@@ -218,12 +227,12 @@ std::string InsertAccounts(int count) {
 std::string InsertOrders(int count) {
   return RepeatSql(count, R"(INSERT OR REPLACE INTO orders(id, account_id, state, deleted_at, body)
       SELECT rand(6000) - 1000, (SELECT id FROM accounts WHERE rowid = 1 + (i * 7919) % 300), 'state ' || rand(4),
-        iif(rand(10) = 0, rand(1 << 40), NULL), printf('%.*c', iif(rand(25) = 0, rand(9000), rand(90)), 'x'))");
+        iif(rand(10) = 0, rand(1 << 40), NULL), filler(iif(rand(25) = 0, rand(9000), rand(90))))");
 }
 
 std::string InsertLabels(int count) {
   return RepeatSql(count, R"(INSERT OR IGNORE INTO labels SELECT rand(9), rand(5000),
-      printf('%d%.*c', rand(1000), iif(rand(40) = 0, rand(3000), 3), 'y'))");
+      filler(iif(rand(40) = 0, rand(3000), 3)))");
 }
 
 std::string CreateShop(int page_size = 1024, const char* encoding = "UTF-8") {
@@ -256,7 +265,7 @@ std::string GenerateTransaction(std::mt19937& random) {
     case 4:
       return "UPDATE orders SET state = 'state ' || rand(4), deleted_at = NULL WHERE id " + range;
     case 5:
-      return "UPDATE orders SET body = printf('%.*c', rand(3000), 'z') WHERE id " + range;
+      return "UPDATE orders SET body = filler(rand(3000)) WHERE id " + range;
     default:
       return InsertOrders(count) + InsertLabels(1);
   }

@@ -21,13 +21,14 @@ constexpr size_t kMaxIdentifierBytes = 80;  // A UUID in UTF-16 has 72.
 constexpr size_t kMinIndexKeyBytes = 40;
 constexpr size_t kIndexKeyMarginBytes = 8;  // For keys that are inserted beside this one later.
 
+enum Image : uint8_t { kOldImage, kNewImage };
+
 struct CommitPage {
   const ChangedPage* change = nullptr;
   std::optional<BtreePage> old_page;
   std::optional<BtreePage> new_page;
-  bool is_old_child = false;  // Of an interior page of this commit.
-  bool is_new_child = false;
-  std::vector<std::string_view> old_cells;  // Empty unless the page was a leaf of a tree.
+  bool has_changed_parent = false;
+  std::vector<std::string_view> old_cells;
   std::vector<std::string_view> new_cells;
   // The cells that both images start and end with.
   size_t common_prefix_count = 0;
@@ -88,17 +89,13 @@ class PatchBuilder {
     }
     std::ranges::sort(pages_, {}, GetPageNumber);
     for (const CommitPage& page : pages_) page_numbers_.push_back(GetPageNumber(page));
-    group_parents_.resize(pages_.size());
+    group_parents_.resize(2 * pages_.size());
     std::iota(group_parents_.begin(), group_parents_.end(), 0);
   }
 
   std::string EncodePatch() {
-    for (size_t index = 0; index < pages_.size(); ++index) {
-      GroupChildren(index, pages_[index].old_page, &CommitPage::is_old_child);
-      GroupChildren(index, pages_[index].new_page, &CommitPage::is_new_child);
-    }
-    for (size_t index = 0; index < pages_.size(); ++index)
-      CompareImages(pages_[index], sources_[FindGroup(index)]);
+    GroupImages();
+    for (size_t index = 0; index < pages_.size(); ++index) CompareImages(index);
     PatchWriter writer;
     std::vector<PageRange> unknown_ranges;
     for (size_t index = 0; index < pages_.size(); ++index) {
@@ -109,7 +106,7 @@ class PatchBuilder {
         unknown_ranges.push_back({page_numbers_[index], page_numbers_[index]});
       } else {
         writer.AddLeaf(page_numbers_[index], is_table,
-                       DescribeLeaf(page, is_table, sources_[FindGroup(index)]));
+                       DescribeLeaf(page, is_table, sources_[FindGroup(index, kNewImage)]));
       }
     }
     return writer.EncodePatch(std::move(unknown_ranges));
@@ -124,37 +121,53 @@ class PatchBuilder {
     return position - page_numbers_.begin();
   }
 
-  size_t FindGroup(size_t index) {
-    while (group_parents_[index] != index)
-      index = group_parents_[index] = group_parents_[group_parents_[index]];
-    return index;
+  size_t FindGroup(size_t page_index, Image image) {
+    size_t node = 2 * page_index + image;
+    while (group_parents_[node] != node)
+      node = group_parents_[node] = group_parents_[group_parents_[node]];
+    return node;
   }
 
-  // Cells move between leaves only when their parent changes too. Matching within such groups
-  // keeps a run from naming an equal cell of another tree.
-  void GroupChildren(size_t parent_index, const std::optional<BtreePage>& parent,
-                     bool CommitPage::*is_child) {
+  void GroupChildren(size_t parent_index, Image image, const std::optional<BtreePage>& parent) {
     if (!parent || parent->IsLeaf()) return;
     for (size_t index = 0; index <= parent->GetCellCount(); ++index) {
       const std::optional<size_t> child_index = FindPageIndex(parent->GetChild(index));
       if (!child_index) continue;
-      pages_[*child_index].*is_child = true;
-      group_parents_[FindGroup(*child_index)] = FindGroup(parent_index);
+      pages_[*child_index].has_changed_parent = true;
+      group_parents_[FindGroup(*child_index, image)] = FindGroup(parent_index, image);
     }
   }
 
-  void CompareImages(CommitPage& page, CellSourceMap& sources) {
+  // Cells move between leaves only when their parent changes too. Matching within such groups
+  // keeps a run from naming an equal cell of another tree, or a stale cell of a free page.
+  void GroupImages() {
+    for (size_t index = 0; index < pages_.size(); ++index) {
+      GroupChildren(index, kOldImage, pages_[index].old_page);
+      GroupChildren(index, kNewImage, pages_[index].new_page);
+    }
+    for (size_t index = 0; index < pages_.size(); ++index) {
+      const CommitPage& page = pages_[index];
+      if (!page.old_page || !page.new_page) continue;
+      // A root that splits can belong to a tree with no section, so its cells become literals.
+      const bool is_split_root = page.old_page->IsLeaf() && !page.new_page->IsLeaf();
+      const bool stays_interior = !page.old_page->IsLeaf() && !page.new_page->IsLeaf();
+      if (stays_interior || (!page.has_changed_parent && !is_split_root)) {
+        group_parents_[FindGroup(index, kOldImage)] = FindGroup(index, kNewImage);
+      }
+    }
+  }
+
+  void CompareImages(size_t page_index) {
+    CommitPage& page = pages_[page_index];
     const bool is_leaf = page.new_page && page.new_page->IsLeaf();
     if (is_leaf) page.is_malformed = !ListCells(*page.new_page, page.new_cells);
-    // A page from the freelist has stale cells. A root that splits can belong to a tree with no
-    // section, so its cells become literals.
-    const bool was_free = page.is_new_child && !page.is_old_child;
-    const bool is_split_root = page.new_page && !is_leaf && !page.is_old_child;
-    if (!page.old_page || !page.old_page->IsLeaf() || was_free || is_split_root) return;
+    if (!page.old_page || !page.old_page->IsLeaf()) return;
+    const size_t group = FindGroup(page_index, kOldImage);
     if (!ListCells(*page.old_page, page.old_cells)) return page.old_cells.clear();
     const auto& old_cells = page.old_cells;
     const auto& new_cells = page.new_cells;
-    if (is_leaf && page.old_page->GetType() == page.new_page->GetType()) {
+    if (is_leaf && page.old_page->GetType() == page.new_page->GetType() &&
+        group == FindGroup(page_index, kNewImage)) {
       page.common_prefix_count =
           std::ranges::mismatch(old_cells, new_cells).in1 - old_cells.begin();
       const auto prefix_count = static_cast<ptrdiff_t>(page.common_prefix_count);
@@ -165,7 +178,7 @@ class PatchBuilder {
     }
     for (size_t index = page.common_prefix_count;
          index + page.common_suffix_count < old_cells.size(); ++index) {
-      sources.try_emplace(old_cells[index], CellSource{&page, index});
+      sources_[group].try_emplace(old_cells[index], CellSource{&page, index});
       const Cell cell = GetCellOrEmpty(page.old_page, index);
       if (cell.overflow_page_count > 1) chain_sources_[cell.first_overflow_page] = {&page, index};
     }
@@ -255,8 +268,8 @@ class PatchBuilder {
 
   std::vector<CommitPage> pages_;  // By page number.
   std::vector<PageNumber> page_numbers_;
-  std::vector<size_t> group_parents_;               // A disjoint-set forest over `pages_`.
-  std::map<size_t, CellSourceMap> sources_;         // By group.
+  std::vector<size_t> group_parents_;        // A disjoint-set forest over both images of `pages_`.
+  std::map<size_t, CellSourceMap> sources_;  // By group.
   std::map<PageNumber, CellSource> chain_sources_;  // By first overflow page.
   std::deque<std::string> literals_;
 };
