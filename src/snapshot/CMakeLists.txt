@@ -1,1 +1,3 @@
-coldpage_add_module(snapshot DEPENDENCIES coldpage_format coldpage_join_index coldpage_cache coldpage_fetch)
+coldpage_add_module(snapshot
+  DEPENDENCIES coldpage_format coldpage_join_index coldpage_cache coldpage_fetch
+  TEST_DEPENDENCIES coldpage_test_packed_database)

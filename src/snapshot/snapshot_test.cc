@@ -1,0 +1,182 @@
+#include <gtest/gtest.h>
+
+#include "format/keys.h"
+#include "snapshot/striped_read.h"
+#include "tests/support/assertions.h"
+#include "tests/support/packed_database.h"
+#include "tests/support/test_files.h"
+
+namespace coldpage {
+namespace {
+
+constexpr uint32_t kPageSize = 4096;
+
+class SnapshotTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string path = directory_.GetPath("source.db");
+    RunSqlOnFile(
+        path,
+        "CREATE TABLE items(body TEXT); WITH RECURSIVE numbers(value) AS (SELECT 1 UNION ALL "
+        "SELECT value + 1 FROM numbers LIMIT 4000) INSERT INTO items SELECT hex(randomblob(400)) "
+        "FROM numbers");
+    file_ = ReadTestFile(path);
+    database_.ImportFile(path);
+  }
+
+  // Starts a process with empty memory, runs round 1, and resets the store's counters before it.
+  std::shared_ptr<Snapshot> Wake(const CacheOptions& cache_options = {},
+                                 SnapshotLoaderOptions options = {}) {
+    loader_ = SnapshotLoader::Create(
+        database_.GetName(), database_.GetScheduler(),
+        cache_ = GetValueOrThrow(SharedCache::Open(GetSystemRuntime(), cache_options)),
+        std::move(options));
+    return WakeAgain();
+  }
+
+  std::shared_ptr<Snapshot> WakeAgain() {
+    store_.ResetCounters();
+    loader_->StartColdLoad({}, {}, [](const std::optional<Content>&) {});
+    return GetValueOrThrow(loader_->LoadSnapshot(database_.GetContent(), {}));
+  }
+
+  void ExpectPage(Snapshot& snapshot, PageNumber page_number) {
+    EXPECT_EQ(GetValueOrThrow(snapshot.ReadPage(page_number, {})).view(),
+              file_.substr((page_number - 1) * kPageSize, kPageSize));
+  }
+
+  std::string GetFrameKey(Snapshot& snapshot, PageNumber page_number) {
+    const FrameLocation location =
+        GetValueOrThrow(snapshot.GetView().FindFrame(page_number)).value_or(FrameLocation());
+    for (const ObjectRef& object : snapshot.GetContent().objects()) {
+      if (object.identity() == location.object_identity)
+        return GetObjectKey(database_.GetName(), object.name());
+    }
+    return "";
+  }
+
+  TemporaryDirectory directory_;
+  PackedDatabase database_;
+  MemoryStore& store_ = database_.GetStore();
+  std::string file_;
+  std::shared_ptr<SharedCache> cache_;
+  std::shared_ptr<SnapshotLoader> loader_;
+};
+
+TEST_F(SnapshotTest, BootHintMakesTheSchemaResidentWithOneRequest) {
+  const auto snapshot = Wake();
+  EXPECT_FALSE(snapshot->FindResidentPage(1).empty());
+  EXPECT_TRUE(snapshot->FindResidentPage(100).empty());
+  EXPECT_EQ(store_.GetCounters().request_count, 1);
+}
+
+TEST_F(SnapshotTest, MissingOrDamagedBootHintCostsOneRequestAndIsRepaired) {
+  const std::string key = GetBootHintKey(database_.GetName());
+  const std::string hint(store_.GetObject(key).value_or(Bytes()).view());
+  std::string damaged_segment = hint;
+  damaged_segment.back() ^= 1;
+  for (const std::string& replacement :
+       {std::string(), hint.substr(0, hint.size() / 2), damaged_segment}) {
+    store_.PutObject(key, replacement);
+    if (replacement.empty()) store_.DeleteObject(key);
+    const auto snapshot = Wake();
+    EXPECT_EQ(store_.GetCounters().request_count, 2);
+    ExpectPage(*snapshot, 100);
+    ASSERT_OK(loader_->StoreBootHint(*snapshot));
+    Wake();
+    EXPECT_EQ(store_.GetCounters().request_count, 1);
+  }
+}
+
+TEST_F(SnapshotTest, ConcurrentMissesShareOneRequest) {
+  const auto snapshot = Wake();
+  store_.ResetCounters();
+  const std::vector<PageNumber> pages = {100, 101, 102, 110};
+  store_.SetFaultHook([](const StoreRequest&) { return StoreFault::HoldReply(); });
+  const Future<Status> first = snapshot->FetchPages(pages, {});
+  const Future<Status> second = snapshot->FetchPages(pages, {});
+  EXPECT_TRUE(snapshot->IsPageRequested(110));
+  ASSERT_TRUE(store_.WaitForHeldRequests(1));
+  EXPECT_FALSE(second.IsReady());
+  store_.ReleaseHeldRequests();
+  for (const PageNumber page_number : pages) ExpectPage(*snapshot, page_number);
+  EXPECT_OK(first.WaitForValue());
+  EXPECT_OK(second.WaitForValue());
+  EXPECT_EQ(store_.GetCounters().request_count, 1);
+}
+
+TEST_F(SnapshotTest, ReadsEveryPageThroughACacheSmallerThanAFrame) {
+  EXPECT_EQ(ReadAllPages(Wake({.memory_bytes = kKiB})).substr(kPageSize), file_.substr(kPageSize));
+}
+
+TEST_F(SnapshotTest, DamagedReplyIsFetchedAgainAndDamagedObjectIsAnError) {
+  const auto snapshot = Wake();
+  store_.SetFaultHook([count = 0](const StoreRequest&) mutable {
+    return count++ == 0 ? StoreFault::DamageBody(50) : StoreFault();
+  });
+  ExpectPage(*snapshot, 100);
+  store_.SetFaultHook([](const StoreRequest&) { return StoreFault::DamageBody(50); });
+  EXPECT_STATUS(snapshot->ReadPage(300, {}), kCorrupt);
+  store_.SetFaultHook(nullptr);
+  store_.PutObject(GetFrameKey(*snapshot, 500), "truncated");
+  EXPECT_STATUS(snapshot->ReadPage(500, {}), kCorrupt);
+}
+
+TEST_F(SnapshotTest, MissingObjectIsExpiredOnlyIfNoLongerReferenced) {
+  bool is_referenced = true;
+  const auto snapshot =
+      Wake({}, {.is_object_referenced = [&](const ObjectName&) { return is_referenced; }});
+  store_.DeleteObject(GetFrameKey(*snapshot, 100));
+  EXPECT_STATUS(snapshot->ReadPage(100, {}), kCorrupt);
+  is_referenced = false;
+  EXPECT_STATUS(snapshot->ReadPage(100, {}), kSnapshotExpired);
+}
+
+TEST_F(SnapshotTest, LearnedFramesArriveInRoundOneAndAreStoredOnlyWhenChanged) {
+  for (const uint64_t expected_put_count : {1, 0}) {
+    const auto snapshot = Wake();
+    ExpectPage(*snapshot, 100);
+    ExpectPage(*snapshot, 700);
+    EXPECT_EQ(store_.GetCounters().get_count, expected_put_count == 1 ? 3 : 1);
+    ASSERT_OK(loader_->StoreBootHint(*snapshot));
+    EXPECT_EQ(store_.GetCounters().put_count, expected_put_count);
+  }
+}
+
+TEST_F(SnapshotTest, ReaderDoesNotReplaceTheHintOfANewerVersion) {
+  const auto old_snapshot = Wake();
+  ExpectPage(*old_snapshot, 100);
+  database_.Rewrite(RewriteKind::kCompaction);
+  const std::string key = GetBootHintKey(database_.GetName());
+  const Bytes newer_hint = store_.GetObject(key).value_or(Bytes());
+  ASSERT_OK(loader_->StoreBootHint(*old_snapshot));
+  EXPECT_EQ(store_.GetObject(key).value_or(Bytes()).view(), newer_hint.view());
+}
+
+TEST_F(SnapshotTest, DiskCacheSuppliesContentBeforeAnyReply) {
+  ExpectPage(*Wake({.disk_directory = directory_.GetPath("cache")}), 100);
+  cache_->ClearMemory();
+  store_.SetFaultHook([](const StoreRequest&) { return StoreFault::HoldReply(); });
+  std::optional<Content> cached_content;
+  loader_->StartColdLoad(
+      {}, {}, [&](std::optional<Content> content) { cached_content = std::move(content); });
+  ASSERT_TRUE(cached_content.has_value());
+  ExpectPage(*GetValueOrThrow(loader_->LoadSnapshot(cached_content.value_or(Content()), {})), 100);
+  ASSERT_TRUE(store_.WaitForHeldRequests(1));
+  store_.ReleaseHeldRequests();
+}
+
+TEST_F(SnapshotTest, StripedReadReturnsTheWholeObjectForAnySizeEstimate) {
+  store_.PutObject("object", file_);
+  for (const uint64_t expected_bytes : {uint64_t{0}, 2 * kMiB, uint64_t{file_.size()}, 20 * kMiB}) {
+    store_.ResetCounters();
+    const Future<Result<Bytes>> reply(GetSystemRuntime());
+    StartStripedRead(database_.GetScheduler(), {.key = "object", .expected_bytes = expected_bytes},
+                     {}, [reply](Result<Bytes> bytes) { reply.SetValue(std::move(bytes)); });
+    EXPECT_TRUE(GetValueOrThrow(reply.WaitForValue()).view() == file_);
+    EXPECT_EQ(store_.GetCounters().request_count, GetStripeCount(expected_bytes));
+  }
+}
+
+}  // namespace
+}  // namespace coldpage
