@@ -1,5 +1,6 @@
 #include "store/memory_store.h"
 
+#include <atomic>
 #include <map>
 
 #include "store/object_semantics.h"
@@ -128,6 +129,8 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
 
   Runtime& runtime;
 
+  std::atomic<bool> has_delay = false;
+
   std::mutex hook_mutex;
   DelayFunction get_delay;
   FaultHook fault_hook;
@@ -203,7 +206,7 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
     if (result.ok()) counters.get_bytes += result->body.size();
     lock.unlock();
     if (result.ok() && !result->is_not_modified && call->request.on_headers) {
-      call->request.on_headers();
+      call->request.on_headers(result->body.size());
     }
     entry.mapped()(std::move(result));
   }
@@ -238,12 +241,15 @@ StoreRequestId MemoryStore::Submit(StoreRequest request, StoreCallback callback)
 
 void MemoryStore::Cancel(StoreRequestId request_id) { client_->Cancel(request_id); }
 
+StoreTraits MemoryStore::GetTraits() const { return {.is_remote = client_->has_delay}; }
+
 void MemoryStore::SetDelay(Duration delay) {
   SetDelayFunction([delay](const StoreRequest&) { return delay; });
 }
 
 void MemoryStore::SetDelayFunction(DelayFunction get_delay) {
   const std::lock_guard lock(client_->hook_mutex);
+  client_->has_delay = get_delay != nullptr;
   client_->get_delay = std::move(get_delay);
 }
 

@@ -72,6 +72,8 @@ class MemoryStore final : public ObjectStore {
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override;
   void Cancel(StoreRequestId request_id) override;
+  // The store is remote, so that its reads are hedged, only while it has a delay.
+  StoreTraits GetTraits() const override;
 
   // A request applies after half of its delay, and is answered after all of it.
   void SetDelay(Duration delay);

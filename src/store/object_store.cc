@@ -2,12 +2,10 @@
 
 #include <algorithm>
 
+#include "store/text_formats.h"
+
 namespace coldpage {
 namespace {
-
-bool HasControlCharacter(std::string_view text) {
-  return std::ranges::any_of(text, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; });
-}
 
 // A prefix may be empty, and its last segment may be incomplete.
 Status ValidateKey(std::string_view key, bool is_prefix) {

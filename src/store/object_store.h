@@ -19,6 +19,7 @@ std::string_view GetMethodName(StoreMethod method);
 
 inline constexpr size_t kMaxKeyBytes = 1024;
 inline constexpr uint32_t kMaxListKeyCount = 1000;
+inline constexpr uint64_t kMaxResponseBytes = 2 * kGiB;  // Read larger objects in ranges.
 
 // Keys are relative to the prefix of the store URL.
 struct StoreRequest {
@@ -33,8 +34,10 @@ struct StoreRequest {
   std::string start_after;         // kList.
   std::string continuation_token;  // kList.
   uint32_t max_key_count = 1000;   // kList.
-  // kGet: called at most once, when the headers of a 2xx reply arrive. Must not block.
-  std::function<void()> on_headers;
+  bool is_bulk = false;            // Kept apart from the transfers that queries wait for.
+  // kGet: called at most once, when the headers of a 2xx reply arrive, with the size of its body
+  // (UINT64_MAX if it is not declared). Must not block. FetchScheduler replaces it with its own.
+  std::function<void(uint64_t body_size)> on_headers;
 };
 
 // Returns kInvalidArgument for a request that the stores would treat differently: an empty range, a
@@ -61,11 +64,19 @@ struct StoreResponse {
 using StoreCallback = std::function<void(Result<StoreResponse>)>;
 using StoreRequestId = uint64_t;
 
+struct StoreTraits {
+  // False if a request has no latency that a duplicate could avoid.
+  bool is_remote = false;
+  // Receiving an unneeded reply of up to this size costs less than cancelling its request.
+  uint64_t max_drain_bytes = 16 * kKiB;
+};
+
 // Asynchronous access to an object store. Thread-safe.
 //
-// Each Submit is one attempt: FetchScheduler adds retries. Errors are kNotFound, kOutOfRange,
-// kPreconditionFailed, kPermissionDenied, kInvalidArgument and kCancelled, and kUnavailable or
-// kThrottled, after which a write may still apply. Deleting a missing key succeeds.
+// Each Submit is one attempt: FetchScheduler adds retries. A write may still apply after
+// kUnavailable, kThrottled or kCancelled. It was not applied after any other error: kNotFound,
+// kOutOfRange, kPreconditionFailed, kPermissionDenied, kInvalidArgument, kUnsupported,
+// kLimitExceeded or kIoError. Deleting a missing key succeeds.
 class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
@@ -74,6 +85,8 @@ class ObjectStore {
   virtual StoreRequestId Submit(StoreRequest request, StoreCallback callback) = 0;
   // Ends the request early with kCancelled, unless it completes first. A write may still apply.
   virtual void Cancel(StoreRequestId request_id) = 0;
+
+  virtual StoreTraits GetTraits() const { return {}; }
 };
 
 struct StoreOptions {
@@ -82,8 +95,12 @@ struct StoreOptions {
   size_t idle_connection_count = 0;
 };
 
-// Opens s3://BUCKET/PREFIX or file:///DIRECTORY. An empty `url` selects COLDPAGE_STORE, or else the
-// embedded store under the XDG data directory.
+// Returns `url`, or if it is empty COLDPAGE_STORE, or else the URL of the embedded store under the
+// XDG data directory.
+Result<std::string> ResolveStoreUrl(const std::string& url);
+
+// Opens ResolveStoreUrl(url): s3://BUCKET/PREFIX or file:///DIRECTORY. Sends no store request, but
+// blocks while it obtains temporary credentials.
 Result<std::shared_ptr<ObjectStore>> OpenObjectStore(const std::string& url,
                                                      const StoreOptions& options = {});
 

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "store/s3_config.h"
+
+namespace coldpage {
+
+struct AwsCredentials {
+  std::string access_key_id;  // Empty: requests are not signed.
+  std::string secret_access_key;
+  std::string session_token;
+  WallTime expiration_time = WallTime::max();
+};
+
+using HttpExecutor = std::function<Result<HttpResponse>(HttpRequest)>;
+// Obtains credentials, with blocking requests through its argument if the source is a service.
+using CredentialSource = std::function<Result<AwsCredentials>(const HttpExecutor&)>;
+
+// Returns the first source that is configured: the environment's keys, its web identity, the
+// profile, the container role, and the instance role. With an explicit S3 endpoint, the instance
+// role applies only if its own endpoint is explicit too; otherwise requests are not signed.
+Result<CredentialSource> SelectCredentialSource(const Environment& environment,
+                                                const AwsProfile& profile, const S3Config& config);
+
+}  // namespace coldpage

@@ -1,0 +1,66 @@
+#include "store/credential_cache.h"
+
+#include <algorithm>
+
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+// Instance roles offer new credentials at least five minutes before the old ones expire.
+constexpr Duration kRefreshLeadTime = std::chrono::minutes(4);
+constexpr Duration kMinRefreshInterval = std::chrono::seconds(1);
+constexpr int kMaxInitialAttemptCount = 3;
+constexpr Duration kInitialRetryDelay = std::chrono::milliseconds(100);
+
+}  // namespace
+
+Result<std::shared_ptr<CredentialCache>> CredentialCache::Create(Runtime& runtime,
+                                                                 Loader load_credentials) {
+  std::shared_ptr<CredentialCache> cache(new CredentialCache(runtime, std::move(load_credentials)));
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Status status = cache->RefreshCredentials();
+    if (status.ok()) return cache;
+    if (status.code() != StatusCode::kUnavailable || attempt_count == kMaxInitialAttemptCount) {
+      return status.AddContext("cannot obtain AWS credentials");
+    }
+    runtime.SleepFor(kInitialRetryDelay);
+  }
+}
+
+Result<std::shared_ptr<const AwsCredentials>> CredentialCache::GetCredentials() {
+  const WallTime now = runtime_.GetWallTime();
+  const std::lock_guard lock(mutex_);
+  if (now >= refresh_time_ && runtime_.GetTime() >= earliest_refresh_time_) {
+    earliest_refresh_time_ = kNoDeadline;
+    runtime_.Spawn([self = shared_from_this()] {
+      const Status status = self->RefreshCredentials();
+      if (!status.ok()) GetLogger().warn("cannot refresh AWS credentials: {}", status.message());
+    });
+  }
+  if (now < credentials_->expiration_time) return credentials_;
+  return MakeError(StatusCode::kUnavailable, "the AWS credentials have expired: {}",
+                   refresh_status_.ok() ? "a refresh is pending" : refresh_status_.message());
+}
+
+bool CredentialCache::RequestRefresh() {
+  const std::lock_guard lock(mutex_);
+  if (credentials_->expiration_time == WallTime::max()) return false;
+  refresh_time_ = WallTime::min();
+  return true;
+}
+
+Status CredentialCache::RefreshCredentials() {
+  Result<AwsCredentials> loaded = load_credentials_();
+  const std::lock_guard lock(mutex_);
+  refresh_status_ = loaded.status();
+  earliest_refresh_time_ = runtime_.GetTime() + kMinRefreshInterval;
+  RETURN_IF_ERROR(loaded);
+  const Duration lifetime = loaded->expiration_time - runtime_.GetWallTime();
+  refresh_time_ =
+      loaded->expiration_time - std::clamp(lifetime / 2, Duration::zero(), kRefreshLeadTime);
+  credentials_ = std::make_shared<const AwsCredentials>(*std::move(loaded));
+  return {};
+}
+
+}  // namespace coldpage

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "store/aws_credentials.h"
+
+namespace coldpage {
+
+// Holds the current credentials, and replaces them in the background before they expire.
+// Thread-safe.
+class CredentialCache : public std::enable_shared_from_this<CredentialCache> {
+ public:
+  using Loader = std::function<Result<AwsCredentials>()>;
+
+  // Blocks until `load_credentials` has succeeded once.
+  static Result<std::shared_ptr<CredentialCache>> Create(Runtime& runtime, Loader load_credentials);
+
+  // Does not block. Returns kUnavailable while the credentials are expired.
+  Result<std::shared_ptr<const AwsCredentials>> GetCredentials();
+  // Reports that the store found the credentials expired. Returns whether a refresh can help.
+  bool RequestRefresh();
+
+ private:
+  CredentialCache(Runtime& runtime, Loader load_credentials)
+      : runtime_(runtime), load_credentials_(std::move(load_credentials)) {}
+
+  Status RefreshCredentials();
+
+  Runtime& runtime_;
+  const Loader load_credentials_;
+  std::mutex mutex_;
+  std::shared_ptr<const AwsCredentials> credentials_;
+  Status refresh_status_;
+  WallTime refresh_time_;
+  TimePoint earliest_refresh_time_;  // kNoDeadline during a refresh.
+};
+
+}  // namespace coldpage

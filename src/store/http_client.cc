@@ -1,0 +1,219 @@
+#include "store/http_client.h"
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include "store/http_transfer.h"
+#include "store/socket_poller.h"
+#include "util/future.h"
+
+namespace coldpage {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Servers close idle connections after about 20 s, and a request can cross that close.
+constexpr seconds kMaxIdleTime(15);
+// A pooled connection is replaced this long before it expires.
+constexpr seconds kReplacementLeadTime(1);
+constexpr long kMaxCachedConnectionCount = 2048;
+// Handshakes share the thread with transfers, so the pool grows in small steps.
+constexpr size_t kMaxPoolHandshakeCount = 8;
+constexpr milliseconds kBusyPoolCheckInterval(10);
+constexpr milliseconds kIdlePoolCheckInterval(250);
+constexpr seconds kFailedHandshakeBackoff(1);
+constexpr size_t kMaxStartsPerIteration = 32;
+
+Status MakeCancelledError() { return {StatusCode::kCancelled, "the request was cancelled"}; }
+
+class CurlHttpClient final : public HttpClient {
+ public:
+  explicit CurlHttpClient(HttpClientOptions options) : options_(std::move(options)) {
+    COLDPAGE_CHECK(multi_handle_ != nullptr && share_handle_ != nullptr);
+    poller_.AttachMultiHandle(multi_handle_);
+    curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, kMaxCachedConnectionCount);
+    curl_share_setopt(share_handle_, CURLSHOPT_SHARE, CURL_LOCK_DATA_SSL_SESSION);
+    if (options_.idle_connection_count > 0) pool_check_time_ = runtime_.GetTime();
+  }
+
+  ~CurlHttpClient() override {
+    if (thread_.joinable()) {
+      PostCommand({.kind = Command::kStop});
+      thread_.join();
+    }
+    curl_multi_cleanup(multi_handle_);
+    curl_share_cleanup(share_handle_);
+  }
+
+  Status Start() {
+    if (!poller_.IsValid()) return MakeErrnoError("creating the HTTP client's epoll instance");
+    thread_ = std::thread([this] { RunLoop(); });
+    return {};
+  }
+
+  uint64_t Submit(RequestBuilder build_request, HttpCallback callback) override {
+    const uint64_t request_id = next_request_id_++;
+    PostCommand({Command::kStart, request_id, std::move(build_request), std::move(callback)});
+    return request_id;
+  }
+
+  void Cancel(uint64_t request_id) override { PostCommand({Command::kCancel, request_id}); }
+
+ private:
+  struct Command {
+    enum Kind { kStart, kCancel, kStop } kind;
+    uint64_t request_id = 0;
+    RequestBuilder build_request;
+    HttpCallback callback;
+  };
+  struct ActiveTransfer {
+    std::unique_ptr<HttpTransfer> transfer;
+    HttpCallback callback;  // Empty for a handshake of the pool.
+  };
+
+  void PostCommand(Command command) {
+    const std::lock_guard lock(mutex_);
+    if (commands_.empty()) poller_.Interrupt();
+    commands_.push_back(std::move(command));
+  }
+
+  void RunLoop() {
+    sigset_t signals;  // The host program's handlers must not run here.
+    sigfillset(&signals);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    pthread_setname_np(pthread_self(), "coldpage-http");
+    while (!is_stopping_) {
+      poller_.ProcessEvents(pool_check_time_);
+      FinishCompletedTransfers();
+      RunCommands();
+      if (pool_check_time_ <= runtime_.GetTime()) ReplenishPool();
+    }
+    // A callback can submit another request.
+    do {
+      while (!transfers_.empty()) CancelTransfer(transfers_.begin()->first);
+    } while (RunCommands());
+  }
+
+  // Returns whether there was a command. A long backlog alternates with socket events.
+  bool RunCommands() {
+    for (size_t count = 0; count < kMaxStartsPerIteration; ++count) {
+      std::unique_lock lock(mutex_);
+      if (commands_.empty()) return count > 0;
+      Command command = std::move(commands_.front());
+      commands_.pop_front();
+      lock.unlock();
+      if (command.kind == Command::kStop) is_stopping_ = true;
+      if (command.kind == Command::kCancel) CancelTransfer(command.request_id);
+      if (command.kind == Command::kStart) StartRequest(std::move(command));
+    }
+    poller_.Interrupt();
+    return true;
+  }
+
+  void StartRequest(Command command) {
+    Result<HttpRequest> request = command.build_request();
+    if (!request.ok()) return command.callback(request.status());
+    AddTransfer(command.request_id, {std::make_unique<HttpTransfer>(*std::move(request), options_),
+                                     std::move(command.callback)});
+  }
+
+  void AddTransfer(uint64_t request_id, ActiveTransfer active) {
+    CURL* const handle = active.transfer->GetHandle();
+    poller_.AttachEasyHandle(handle);
+    curl_easy_setopt(handle, CURLOPT_SHARE, share_handle_);
+    curl_easy_setopt(handle, CURLOPT_MAXAGE_CONN, static_cast<long>(kMaxIdleTime.count()));
+    curl_easy_setopt(handle, CURLOPT_PRIVATE, reinterpret_cast<void*>(request_id));
+    COLDPAGE_CHECK(curl_multi_add_handle(multi_handle_, handle) == CURLM_OK);
+    transfers_.emplace(request_id, std::move(active));
+  }
+
+  // Returns an empty transfer if the request has ended.
+  ActiveTransfer RemoveTransfer(uint64_t request_id) {
+    auto entry = transfers_.extract(request_id);
+    if (!entry) return {};
+    curl_multi_remove_handle(multi_handle_, entry.mapped().transfer->GetHandle());
+    return std::move(entry.mapped());
+  }
+
+  void CancelTransfer(uint64_t request_id) {
+    const ActiveTransfer active = RemoveTransfer(request_id);
+    if (active.callback) active.callback(MakeCancelledError());
+  }
+
+  void FinishCompletedTransfers() {
+    int queued_count = 0;
+    while (const CURLMsg* const message = curl_multi_info_read(multi_handle_, &queued_count)) {
+      const CURLcode code = message->data.result;
+      void* request_id = nullptr;
+      curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &request_id);
+      const ActiveTransfer active = RemoveTransfer(reinterpret_cast<uint64_t>(request_id));
+      if (active.callback) {
+        active.callback(active.transfer->TakeResult(code));
+        continue;
+      }
+      --pool_handshake_count_;
+      if (!HttpTransfer::IsHandshakeComplete(code)) {
+        pool_check_time_ = runtime_.GetTime() + kFailedHandshakeBackoff;
+      }
+    }
+  }
+
+  void ReplenishPool() {
+    const size_t ready_count =
+        poller_.CountIdleConnections(kMaxIdleTime - kReplacementLeadTime) + pool_handshake_count_;
+    size_t missing_count =
+        options_.idle_connection_count - std::min(ready_count, options_.idle_connection_count);
+    const bool is_busy = missing_count > 0 || !transfers_.empty();
+    pool_check_time_ =
+        runtime_.GetTime() + (is_busy ? kBusyPoolCheckInterval : kIdlePoolCheckInterval);
+    for (; missing_count > 0 && pool_handshake_count_ < kMaxPoolHandshakeCount; --missing_count) {
+      auto transfer =
+          std::make_unique<HttpTransfer>(HttpRequest{.url = options_.pool_url}, options_);
+      transfer->LimitToHandshake();
+      AddTransfer(next_request_id_++, {std::move(transfer)});
+      ++pool_handshake_count_;
+    }
+  }
+
+  const HttpClientOptions options_;
+  Runtime& runtime_ = GetSystemRuntime();
+  std::atomic<uint64_t> next_request_id_ = 1;
+  std::mutex mutex_;
+  std::deque<Command> commands_;  // Guarded by `mutex_`.
+
+  // Used only by `thread_` while it runs.
+  SocketPoller poller_;
+  CURLM* const multi_handle_ = curl_multi_init();
+  CURLSH* const share_handle_ = curl_share_init();
+  std::unordered_map<uint64_t, ActiveTransfer> transfers_;
+  size_t pool_handshake_count_ = 0;
+  TimePoint pool_check_time_ = kNoDeadline;
+  bool is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpClient>> HttpClient::Create(HttpClientOptions options) {
+  static const CURLcode kInitializationCode = curl_global_init(CURL_GLOBAL_DEFAULT);
+  if (kInitializationCode != CURLE_OK) {
+    return MakeError(StatusCode::kInternal, "cannot initialize libcurl: {}",
+                     curl_easy_strerror(kInitializationCode));
+  }
+  auto client = std::make_unique<CurlHttpClient>(std::move(options));
+  RETURN_IF_ERROR(client->Start());
+  return client;
+}
+
+Result<HttpResponse> HttpClient::Execute(HttpRequest request) {
+  const Future<Result<HttpResponse>> future(GetSystemRuntime());
+  Submit([request = std::move(request)] { return request; },
+         [future](Result<HttpResponse> result) { future.SetValue(std::move(result)); });
+  return future.WaitForValue();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <curl/curl.h>
+
+#include "store/http_client.h"
+
+namespace coldpage {
+
+// One HTTP request and its response, as a libcurl easy handle.
+class HttpTransfer {
+ public:
+  HttpTransfer(HttpRequest request, const HttpClientOptions& options);
+  HttpTransfer(const HttpTransfer&) = delete;
+  HttpTransfer& operator=(const HttpTransfer&) = delete;
+  ~HttpTransfer();
+
+  CURL* GetHandle() const { return handle_; }
+  // Makes the transfer open a new connection, TLS handshake included, and end before it sends a
+  // request. The connection stays in libcurl's cache.
+  void LimitToHandshake();
+  static bool IsHandshakeComplete(CURLcode code) { return code == CURLE_BAD_FUNCTION_ARGUMENT; }
+
+  // Returns the outcome of the transfer, which libcurl ended with `code`.
+  Result<HttpResponse> TakeResult(CURLcode code);
+
+ private:
+  static size_t ReceiveHeader(char* data, size_t, size_t size, void* transfer);
+  static size_t ReceiveBody(char* data, size_t, size_t size, void* transfer);
+  static int CountSend(void* transfer, char*, char*, int, int);
+  bool FinishHeaders();
+
+  const HttpRequest request_;
+  CURL* const handle_ = curl_easy_init();
+  curl_slist* header_list_ = nullptr;
+  HttpResponse response_;
+  int send_count_ = 0;
+  bool is_too_large_ = false;
+  char error_message_[CURL_ERROR_SIZE] = {};
+};
+
+}  // namespace coldpage

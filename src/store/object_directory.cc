@@ -1,0 +1,299 @@
+#include "store/object_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "store/object_semantics.h"
+
+namespace coldpage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kStagingDirectoryName = ".staging";
+constexpr auto kAbandonedFileAge = std::chrono::hours(24);
+// The lock is held for microseconds, unless its holder is suspended.
+constexpr auto kLockTimeout = std::chrono::seconds(2);
+constexpr auto kLockRetryInterval = std::chrono::microseconds(200);
+
+using FileHeader = std::array<uint64_t, 2>;
+
+std::string FormatEtag(const FileHeader& header) {
+  return fmt::format("\"{:016x}{:016x}\"", header[0], header[1]);
+}
+
+// Describes errno.
+Status MakeFileError(std::string_view operation, const fs::path& path) {
+  const std::error_code error(errno, std::generic_category());
+  const bool is_denied = errno == EACCES || errno == EPERM || errno == EROFS;
+  return MakeError(is_denied ? StatusCode::kPermissionDenied : StatusCode::kIoError,
+                   "cannot {} {}: {}", operation, path.native(), error.message());
+}
+
+bool IsMissingFileError(int error) {
+  return error == ENOENT || error == ENOTDIR || error == ENAMETOOLONG;
+}
+
+Status MakeNotFoundError(const fs::path& path) {
+  return MakeError(StatusCode::kNotFound, "the object {} does not exist", path.native());
+}
+
+class OpenFile {
+ public:
+  OpenFile(const fs::path& path, int flags)
+      : descriptor_(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
+  OpenFile(const OpenFile&) = delete;
+  OpenFile& operator=(const OpenFile&) = delete;
+  ~OpenFile() {
+    if (IsOpen()) close(descriptor_);
+  }
+
+  bool IsOpen() const { return descriptor_ >= 0; }
+  int GetDescriptor() const { return descriptor_; }
+
+  // Transfers `size` bytes with pread or pwrite. Returns false and sets errno on failure.
+  template <typename Function, typename Byte>
+  bool TransferAll(Function transfer, Byte* buffer, size_t size, uint64_t offset) const {
+    for (size_t done = 0; done < size;) {
+      const ssize_t count = transfer(descriptor_, buffer + done, size - done, offset + done);
+      if (count == 0) errno = ENODATA;
+      if (count <= 0 && errno != EINTR) return false;
+      done += std::max<ssize_t>(count, 0);
+    }
+    return true;
+  }
+
+ private:
+  const int descriptor_;
+};
+
+// Reads the metadata of the object in `file`, which was opened from `path` by the previous call.
+Result<ListedObject> ReadMetadata(const OpenFile& file, const fs::path& path) {
+  if (!file.IsOpen()) {
+    return IsMissingFileError(errno) ? MakeNotFoundError(path) : MakeFileError("open", path);
+  }
+  struct stat attributes {};
+  if (fstat(file.GetDescriptor(), &attributes) != 0) return MakeFileError("stat", path);
+  if (!S_ISREG(attributes.st_mode)) return MakeNotFoundError(path);
+  // A file that was truncated inside its header is an empty object, so that it can be replaced.
+  FileHeader header{};
+  const uint64_t header_size = std::min<uint64_t>(sizeof(header), attributes.st_size);
+  if (!file.TransferAll(pread, reinterpret_cast<char*>(&header), header_size, 0)) {
+    return MakeFileError("read", path);
+  }
+  const Duration time =
+      std::chrono::seconds(attributes.st_mtim.tv_sec) + Duration(attributes.st_mtim.tv_nsec);
+  return ListedObject{"", FormatEtag(header), attributes.st_size - header_size, WallTime(time)};
+}
+
+Result<ListedObject> ReadMetadata(const fs::path& path) {
+  return ReadMetadata(OpenFile(path, O_RDONLY | O_NONBLOCK), path);
+}
+
+Status SyncDirectory(const fs::path& path) {
+  const OpenFile directory(path, O_RDONLY | O_DIRECTORY);
+  if (directory.IsOpen() && fsync(directory.GetDescriptor()) == 0) return {};
+  return MakeFileError("sync", path);
+}
+
+Status CreateDirectories(const fs::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return {};
+  RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) return MakeFileError("create", path);
+  return SyncDirectory(path.parent_path());
+}
+
+Status WriteNewFile(const fs::path& path, std::string_view body) {
+  Runtime& runtime = GetSystemRuntime();
+  const FileHeader header{runtime.GenerateRandom(), runtime.GenerateRandom()};
+  const OpenFile file(path, O_WRONLY | O_CREAT | O_EXCL);
+  if (file.IsOpen() &&
+      file.TransferAll(pwrite, reinterpret_cast<const char*>(&header), sizeof(header), 0) &&
+      file.TransferAll(pwrite, body.data(), body.size(), sizeof(header)) &&
+      fsync(file.GetDescriptor()) == 0) {
+    return {};
+  }
+  return MakeFileError("write", path);
+}
+
+// Runs `operation` while no other thread or process changes an entry of the directory `path`.
+Status RunWithDirectoryLock(const fs::path& path, const std::function<Status()>& operation) {
+  const OpenFile directory(path, O_RDONLY | O_DIRECTORY);
+  if (!directory.IsOpen()) return MakeFileError("open", path);
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = runtime.GetTime() + kLockTimeout;
+  while (flock(directory.GetDescriptor(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK && errno != EINTR) return MakeFileError("lock", path);
+    if (runtime.GetTime() > deadline) {
+      return MakeError(StatusCode::kUnavailable, "another process holds the lock on {}",
+                       path.native());
+    }
+    runtime.SleepFor(kLockRetryInterval);
+  }
+  Status status = operation();
+  // Closing would not release the lock while a forked child has a copy of the descriptor.
+  flock(directory.GetDescriptor(), LOCK_UN);
+  return status;
+}
+
+// Returns the sorted keys of the entries of a directory, with a "/" after those of directories.
+Result<std::vector<std::string>> ReadEntryKeys(const fs::path& path,
+                                               const std::string& directory_key,
+                                               const std::string& lower_bound) {
+  std::vector<std::string> keys;
+  std::error_code error;
+  for (fs::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::string key = directory_key + entry->path().filename().native();
+    if (key == kStagingDirectoryName) continue;
+    std::error_code type_error;
+    if (entry->is_directory(type_error)) key += '/';
+    if (key >= lower_bound || (key.ends_with('/') && lower_bound.starts_with(key))) {
+      keys.push_back(std::move(key));
+    }
+  }
+  errno = error.value();
+  if (error && !IsMissingFileError(error.value())) return MakeFileError("list", path);
+  std::ranges::sort(keys);
+  return keys;
+}
+
+}  // namespace
+
+ObjectDirectory::ObjectDirectory(const std::string& root_path)
+    : root_path_(root_path), staging_path_(root_path_ / kStagingDirectoryName) {}
+
+Result<StoreResponse> ObjectDirectory::ApplyRequest(const StoreRequest& request) const {
+  RETURN_IF_ERROR(ValidateRequest(request));
+  if (request.key.starts_with(kStagingDirectoryName)) {
+    return MakeError(StatusCode::kInvalidArgument, "keys that start with {} are reserved",
+                     kStagingDirectoryName);
+  }
+  if (request.method == StoreMethod::kGet) return ReadObject(request);
+  if (request.method == StoreMethod::kDelete) {
+    RETURN_IF_ERROR(DeleteObject(request.key));
+    return StoreResponse{};
+  }
+  if (request.method != StoreMethod::kList) return WriteObject(request);
+  ListPageBuilder builder(request);
+  const std::string directory_key = request.key.substr(0, request.key.rfind('/') + 1);
+  RETURN_IF_ERROR(ListDirectory(directory_key, request.key, builder));
+  return builder.TakePage();
+}
+
+Result<StoreResponse> ObjectDirectory::ReadObject(const StoreRequest& request) const {
+  const fs::path path = root_path_ / request.key;
+  const OpenFile file(path, O_RDONLY | O_NONBLOCK);
+  ASSIGN_OR_RETURN(const ListedObject object, ReadMetadata(file, path));
+  if (request.if_none_match == object.etag) {
+    return StoreResponse{.etag = object.etag, .is_not_modified = true};
+  }
+  ASSIGN_OR_RETURN(const ByteRange range, ResolveRange(request, object.size));
+  if (range.length > kMaxResponseBytes) {
+    return MakeError(StatusCode::kLimitExceeded, "GET {}: {} bytes exceed the limit of {}",
+                     request.key, range.length, kMaxResponseBytes);
+  }
+  std::string body(range.length, '\0');
+  if (!file.TransferAll(pread, body.data(), body.size(), sizeof(FileHeader) + range.offset)) {
+    return MakeFileError("read", path);
+  }
+  return StoreResponse{Bytes(std::move(body)), object.etag, object.size};
+}
+
+Result<StoreResponse> ObjectDirectory::WriteObject(const StoreRequest& request) const {
+  RETURN_IF_ERROR(CreateDirectories(staging_path_));
+  std::call_once(abandoned_files_removed_, [this] { RemoveAbandonedFiles(); });
+  const fs::path staged_path =
+      staging_path_ / fmt::format("{:016x}", GetSystemRuntime().GenerateRandom());
+  const auto stage_and_publish = [&]() -> Result<StoreResponse> {
+    if (request.method == StoreMethod::kPut) {
+      RETURN_IF_ERROR(WriteNewFile(staged_path, request.body.view()));
+    } else if (link((root_path_ / request.source_key).c_str(), staged_path.c_str()) != 0) {
+      // The link count of a file is limited, to 65,000 on ext4.
+      ASSIGN_OR_RETURN(const StoreResponse source, ReadObject({.key = request.source_key}));
+      RETURN_IF_ERROR(WriteNewFile(staged_path, source.body.view()));
+    }
+    ASSIGN_OR_RETURN(const ListedObject staged, ReadMetadata(staged_path));
+    RETURN_IF_ERROR(PublishFile(request, staged_path));
+    return StoreResponse{.etag = staged.etag};
+  };
+  Result<StoreResponse> result = stage_and_publish();
+  unlink(staged_path.c_str());
+  return result;
+}
+
+Status ObjectDirectory::PublishFile(const StoreRequest& request,
+                                    const fs::path& staged_path) const {
+  const fs::path path = root_path_ / request.key;
+  RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
+  bool is_new_object = false;
+  RETURN_IF_ERROR(RunWithDirectoryLock(path.parent_path(), [&]() -> Status {
+    const Result<ListedObject> current = ReadMetadata(path);
+    is_new_object = current.status().code() == StatusCode::kNotFound;
+    if (!is_new_object) RETURN_IF_ERROR(current);
+    RETURN_IF_ERROR(CheckWriteConditions(request, is_new_object ? "" : current->etag));
+    return rename(staged_path.c_str(), path.c_str()) == 0 ? Status() : MakeFileError("write", path);
+  }));
+  // Another writer may have created a parent directory and not synced it yet.
+  fs::path directory_key = request.key;
+  do {
+    directory_key = directory_key.parent_path();
+    const Status status = SyncDirectory(root_path_ / directory_key);
+    if (!status.ok()) return {StatusCode::kUnavailable, status.message()};
+  } while (is_new_object && !directory_key.empty());
+  return {};
+}
+
+Status ObjectDirectory::DeleteObject(const std::string& key) const {
+  const fs::path path = root_path_ / key;
+  if (ReadMetadata(path).status().code() == StatusCode::kNotFound) return {};
+  RETURN_IF_ERROR(RunWithDirectoryLock(path.parent_path(), [&] {
+    return unlink(path.c_str()) == 0 || errno == ENOENT ? Status() : MakeFileError("delete", path);
+  }));
+  const Status status = SyncDirectory(path.parent_path());
+  return status.ok() ? status : Status(StatusCode::kUnavailable, status.message());
+}
+
+Result<bool> ObjectDirectory::ListDirectory(const std::string& directory_key,
+                                            const std::string& prefix,
+                                            ListPageBuilder& builder) const {
+  const std::string& lower_bound = builder.GetLowerBound();
+  ASSIGN_OR_RETURN(const std::vector<std::string> keys,
+                   ReadEntryKeys(root_path_ / directory_key, directory_key, lower_bound));
+  for (const std::string& key : keys) {
+    if (!key.starts_with(prefix)) continue;
+    if (key.ends_with('/')) {
+      if (key < lower_bound && !lower_bound.starts_with(key)) continue;
+      ASSIGN_OR_RETURN(const bool is_page_full, ListDirectory(key, prefix, builder));
+      if (is_page_full) return true;
+    } else if (key >= lower_bound) {
+      Result<ListedObject> object = ReadMetadata(root_path_ / key);
+      if (object.status().code() == StatusCode::kNotFound) continue;
+      RETURN_IF_ERROR(object);
+      object->key = key;
+      if (!builder.AddObject(*std::move(object))) return true;
+    }
+  }
+  return false;
+}
+
+// A writer that crashed leaves its staged file. Removing that of a live writer fails its write.
+void ObjectDirectory::RemoveAbandonedFiles() const {
+  const time_t oldest_time =
+      std::chrono::system_clock::to_time_t(GetSystemRuntime().GetWallTime() - kAbandonedFileAge);
+  std::error_code error;
+  for (fs::directory_iterator entry(staging_path_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    struct stat attributes {};
+    if (stat(entry->path().c_str(), &attributes) == 0 && attributes.st_ctime < oldest_time) {
+      unlink(entry->path().c_str());
+    }
+  }
+}
+
+}  // namespace coldpage

@@ -1,0 +1,106 @@
+#include "store/s3_config.h"
+
+#include <algorithm>
+
+#include "store/text_formats.h"
+
+namespace coldpage {
+namespace {
+
+bool IsUnreservedText(std::string_view text) { return EncodeUriComponent(text) == text; }
+
+Status ParseStoreUrl(std::string_view url, S3Config& config) {
+  std::string_view path = url.substr(std::string_view("s3://").size());
+  config.bucket = path.substr(0, path.find('/'));
+  if (config.bucket.size() < 3 || !IsUnreservedText(config.bucket)) {
+    // The URL is not repeated, because a user may have put a secret key into it.
+    return {StatusCode::kInvalidArgument,
+            "the bucket in the store URL s3://BUCKET/PREFIX must have at least 3 characters, all "
+            "letters, digits, '.', '_' or '-'"};
+  }
+  path.remove_prefix(std::min(config.bucket.size() + 1, path.size()));
+  if (path.ends_with('/')) path.remove_suffix(1);
+  if (path.empty()) return {};
+  const Status status = ValidateRequest({.key = std::string(path)});
+  config.key_prefix = fmt::format("{}/", path);
+  return status.ok() ? status : status.AddContext("the prefix of the store URL");
+}
+
+Status SetBucketUrl(std::string endpoint, const std::string& addressing, S3Config& config) {
+  config.has_explicit_endpoint = !endpoint.empty();
+  if (endpoint.empty()) endpoint = "https://" + GetAwsHost("s3", config.region);
+  while (endpoint.ends_with('/')) endpoint.pop_back();
+  if ((!endpoint.starts_with("http://") && !endpoint.starts_with("https://")) ||
+      EncodeUriComponent(endpoint, ":/[]") != endpoint) {
+    return {StatusCode::kInvalidArgument,
+            "AWS_ENDPOINT_URL must have the form http://HOST[:PORT] or https://HOST[:PORT]"};
+  }
+  if (!addressing.empty() && addressing != "path" && addressing != "virtual") {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "COLDPAGE_S3_ADDRESSING is '{}', expected 'path' or 'virtual'", addressing);
+  }
+  // The wildcard certificate of S3 covers one DNS label.
+  const bool is_dns_label =
+      config.bucket.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-") == std::string::npos;
+  const bool is_virtual_hosted =
+      addressing.empty() ? !config.has_explicit_endpoint && is_dns_label : addressing == "virtual";
+  config.bucket_url = is_virtual_hosted
+                          ? endpoint.insert(endpoint.find("://") + 3, config.bucket + ".")
+                          : fmt::format("{}/{}", endpoint, config.bucket);
+  return {};
+}
+
+Result<HttpHeaders> GetEncryptionHeaders(const Environment& environment) {
+  const std::string key_id = environment("COLDPAGE_S3_SSE_KMS_KEY_ID");
+  std::string algorithm = environment("COLDPAGE_S3_SSE");
+  if (algorithm.empty() && key_id.empty()) return HttpHeaders{};
+  if (algorithm.empty()) algorithm = "aws:kms";
+  const bool uses_kms = algorithm == "aws:kms" || algorithm == "aws:kms:dsse";
+  if (!uses_kms && algorithm != "AES256") {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "COLDPAGE_S3_SSE is '{}', expected 'AES256', 'aws:kms' or 'aws:kms:dsse'",
+                     algorithm);
+  }
+  HttpHeaders headers{{"x-amz-server-side-encryption", algorithm}};
+  if (key_id.empty()) return headers;
+  if (!uses_kms || HasControlCharacter(key_id)) {
+    return Status(StatusCode::kInvalidArgument,
+                  "COLDPAGE_S3_SSE_KMS_KEY_ID must be one line, and requires a KMS algorithm in "
+                  "COLDPAGE_S3_SSE");
+  }
+  headers.emplace_back("x-amz-server-side-encryption-aws-kms-key-id", key_id);
+  return headers;
+}
+
+}  // namespace
+
+std::string GetAwsHost(std::string_view service_name, std::string_view region) {
+  return fmt::format("{}.{}.amazonaws.com{}", service_name, region,
+                     region.starts_with("cn-") ? ".cn" : "");
+}
+
+Result<S3Config> LoadS3Config(std::string_view url, const Environment& environment,
+                              const AwsProfile& profile) {
+  const auto get_setting = [&](std::initializer_list<const char*> variable_names,
+                               const std::string& setting_name) {
+    const std::string value = GetFirstVariable(environment, variable_names);
+    return value.empty() ? profile.GetSetting(setting_name) : value;
+  };
+  S3Config config;
+  RETURN_IF_ERROR(ParseStoreUrl(url, config));
+  config.region = get_setting({"AWS_REGION", "AWS_DEFAULT_REGION"}, "region");
+  if (config.region.empty()) config.region = "us-east-1";
+  if (!IsUnreservedText(config.region)) {
+    return MakeError(StatusCode::kInvalidArgument, "AWS_REGION '{}' is not a region name",
+                     EncodeUriComponent(config.region));
+  }
+  RETURN_IF_ERROR(
+      SetBucketUrl(get_setting({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}, "endpoint_url"),
+                   environment("COLDPAGE_S3_ADDRESSING"), config));
+  config.ca_bundle_path = get_setting({"AWS_CA_BUNDLE"}, "ca_bundle");
+  ASSIGN_OR_RETURN(config.encryption_headers, GetEncryptionHeaders(environment));
+  config.should_unquote_etags = environment("COLDPAGE_S3_BARE_ETAGS") == "1";
+  return config;
+}
+
+}  // namespace coldpage

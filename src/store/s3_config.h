@@ -1,0 +1,28 @@
+#pragma once
+
+#include "store/aws_profile.h"
+#include "store/http_client.h"
+
+namespace coldpage {
+
+struct S3Config {
+  bool UsesTls() const { return bucket_url.starts_with("https://"); }
+
+  std::string bucket;
+  std::string key_prefix;  // Empty, or ends with "/".
+  std::string region;
+  std::string bucket_url;  // Path-style or virtual-hosted, without a final "/".
+  bool has_explicit_endpoint = false;
+  std::string ca_bundle_path;
+  HttpHeaders encryption_headers;  // Sent with each PUT and copy.
+  bool should_unquote_etags = false;
+};
+
+// Returns the public endpoint of an AWS service, without its scheme.
+std::string GetAwsHost(std::string_view service_name, std::string_view region);
+
+// Combines the store `url`, s3://BUCKET/PREFIX, with the settings in docs/stores.md.
+Result<S3Config> LoadS3Config(std::string_view url, const Environment& environment,
+                              const AwsProfile& profile);
+
+}  // namespace coldpage

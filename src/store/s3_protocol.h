@@ -1,0 +1,18 @@
+#pragma once
+
+// The translation between store requests and the S3 REST API.
+
+#include "store/s3_config.h"
+
+namespace coldpage {
+
+// Returns the unsigned HTTP request for the valid `request`, with a canonical URL.
+HttpRequest BuildS3Request(const S3Config& config, const StoreRequest& request);
+
+// Checks `response` against `request`. Error messages do not repeat the request.
+Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest& request,
+                                      HttpResponse response);
+
+bool IsExpiredTokenResponse(const HttpResponse& response);
+
+}  // namespace coldpage

@@ -1,0 +1,128 @@
+#include "store/s3_store.h"
+
+#include <array>
+
+#include "store/credential_cache.h"
+#include "store/s3_protocol.h"
+#include "store/sigv4.h"
+
+namespace coldpage {
+namespace {
+
+// Hashing or encrypting a larger upload would delay the thread that queries wait for.
+constexpr uint64_t kMaxInteractiveUploadBytes = 256 * kKiB;
+// A new TLS connection costs about as much CPU as receiving 1 MB; bytes are a cost too.
+constexpr uint64_t kMaxTlsDrainBytes = 64 * kKiB;
+
+// Sends interactive and bulk requests through separate clients, each with its own thread.
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(S3Config config, std::shared_ptr<CredentialCache> credential_cache,
+          std::unique_ptr<HttpClient> interactive_client, std::unique_ptr<HttpClient> bulk_client)
+      : config_(std::move(config)),
+        credential_cache_(std::move(credential_cache)),
+        signers_{RequestSigner(config_.region), RequestSigner(config_.region)},
+        clients_{std::move(interactive_client), std::move(bulk_client)} {}
+
+  StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
+    const size_t client_index = request.is_bulk || request.body.size() > kMaxInteractiveUploadBytes;
+    const auto call = std::make_shared<Call>(Call{std::move(request), std::move(callback)});
+    const uint64_t request_id = clients_[client_index]->Submit(
+        [this, call, client_index] { return BuildRequest(*call, signers_[client_index]); },
+        [this, call](Result<HttpResponse> response) {
+          call->callback(ParseResponse(*call, std::move(response)));
+        });
+    return request_id * kClientCount + client_index;
+  }
+
+  void Cancel(StoreRequestId request_id) override {
+    clients_[request_id % kClientCount]->Cancel(request_id / kClientCount);
+  }
+
+  StoreTraits GetTraits() const override {
+    StoreTraits traits{.is_remote = true};
+    if (config_.UsesTls()) traits.max_drain_bytes = kMaxTlsDrainBytes;
+    return traits;
+  }
+
+ private:
+  static constexpr size_t kClientCount = 2;
+
+  struct Call {
+    StoreRequest request;
+    StoreCallback callback;
+    bool is_valid = false;
+    bool is_unsigned = false;
+  };
+
+  Result<HttpRequest> BuildRequest(Call& call, RequestSigner& signer) const {
+    RETURN_IF_ERROR(ValidateRequest(call.request));
+    call.is_valid = true;
+    ASSIGN_OR_RETURN(const auto credentials, credential_cache_->GetCredentials());
+    HttpRequest request = BuildS3Request(config_, call.request);
+    call.is_unsigned = credentials->access_key_id.empty();
+    if (call.is_unsigned) return request;
+    // TLS already protects the body.
+    const std::string payload_hash = config_.UsesTls() && !request.body.empty()
+                                         ? std::string(kUnsignedPayload)
+                                         : ComputeSha256Hex(request.body.view());
+    signer.SignRequest(request, payload_hash, *credentials, GetSystemRuntime().GetWallTime());
+    return request;
+  }
+
+  Result<StoreResponse> ParseResponse(const Call& call, Result<HttpResponse> response) const {
+    const StoreRequest& request = call.request;
+    Status error = response.status();
+    if (!call.is_valid) return error;
+    if (response.ok() && IsExpiredTokenResponse(*response) && credential_cache_->RequestRefresh()) {
+      error = {StatusCode::kUnavailable, "the AWS session token has expired"};
+    } else if (response.ok()) {
+      Result<StoreResponse> result = ParseS3Response(config_, request, *std::move(response));
+      if (result.ok()) return result;
+      error = result.status();
+      if (error.code() == StatusCode::kPermissionDenied && call.is_unsigned) {
+        error = error.AddContext("no AWS credentials are configured");
+      }
+    }
+    return error.AddContext(fmt::format("{} s3://{}/{}{}", GetMethodName(request.method),
+                                        config_.bucket, config_.key_prefix, request.key));
+  }
+
+  const S3Config config_;
+  const std::shared_ptr<CredentialCache> credential_cache_;
+  std::array<RequestSigner, kClientCount> signers_;  // Each is used by one client's thread.
+  // Last, because the clients run callbacks until they are destroyed.
+  const std::array<std::unique_ptr<HttpClient>, kClientCount> clients_;
+};
+
+Result<AwsCredentials> LoadCredentials(const CredentialSource& source,
+                                       const HttpClientOptions& options) {
+  return source([&](HttpRequest request) -> Result<HttpResponse> {
+    ASSIGN_OR_RETURN(const auto client, HttpClient::Create(options));
+    return client->Execute(std::move(request));
+  });
+}
+
+}  // namespace
+
+Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
+                                                 const StoreOptions& options,
+                                                 const Environment& environment) {
+  ASSIGN_OR_RETURN(const AwsProfile profile, LoadAwsProfile(environment));
+  ASSIGN_OR_RETURN(S3Config config, LoadS3Config(url, environment, profile));
+  ASSIGN_OR_RETURN(const CredentialSource source,
+                   SelectCredentialSource(environment, profile, config));
+  HttpClientOptions client_options{options.user_agent, config.ca_bundle_path};
+  ASSIGN_OR_RETURN(auto credential_cache,
+                   CredentialCache::Create(GetSystemRuntime(), [source, client_options] {
+                     return LoadCredentials(source, client_options);
+                   }));
+  ASSIGN_OR_RETURN(auto bulk_client, HttpClient::Create(client_options));
+  client_options.idle_connection_count = options.idle_connection_count;
+  client_options.pool_url = config.bucket_url;
+  ASSIGN_OR_RETURN(auto interactive_client, HttpClient::Create(client_options));
+  return std::make_shared<S3Store>(std::move(config), std::move(credential_cache),
+                                   std::move(interactive_client), std::move(bulk_client));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "store/environment.h"
+#include "store/object_store.h"
+
+namespace coldpage {
+
+// Opens s3://BUCKET/PREFIX with the endpoint and credentials that `environment` configures.
+Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
+                                                 const StoreOptions& options,
+                                                 const Environment& environment);
+
+}  // namespace coldpage

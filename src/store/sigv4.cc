@@ -1,0 +1,95 @@
+#include "store/sigv4.h"
+
+#include <fmt/chrono.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+const unsigned char* GetUnsignedData(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+std::string EncodeHex(std::string_view bytes) {
+  std::string text;
+  text.reserve(2 * bytes.size());
+  for (const unsigned char byte : bytes) {
+    text += "0123456789abcdef"[byte >> 4];
+    text += "0123456789abcdef"[byte & 15];
+  }
+  return text;
+}
+
+std::string ComputeHmac(std::string_view key, std::string_view message) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  COLDPAGE_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), GetUnsignedData(message),
+                      message.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                      nullptr) != nullptr);
+  return digest;
+}
+
+}  // namespace
+
+std::string ComputeSha256Hex(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256(GetUnsignedData(bytes), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()));
+  return EncodeHex(digest);
+}
+
+void RequestSigner::SignRequest(HttpRequest& request, std::string_view payload_hash,
+                                const AwsCredentials& credentials, WallTime time) {
+  const std::string_view url = request.url;
+  const size_t host_start = url.find("://") + 3;
+  const size_t path_start = url.find('/', host_start);
+  const size_t path_end = std::min(url.find('?'), url.size());
+  const std::string timestamp =
+      fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+  const std::string date = timestamp.substr(0, 8);
+
+  HttpHeaders& headers = request.headers;
+  headers.emplace_back("host", url.substr(host_start, path_start - host_start));
+  headers.emplace_back("x-amz-content-sha256", payload_hash);
+  headers.emplace_back("x-amz-date", timestamp);
+  if (!credentials.session_token.empty()) {
+    headers.emplace_back("x-amz-security-token", credentials.session_token);
+  }
+  std::ranges::sort(headers);
+  std::string canonical_headers;
+  std::string header_names;
+  for (const auto& [name, value] : headers) {
+    fmt::format_to(std::back_inserter(canonical_headers), "{}:{}\n", name, value);
+    header_names.append(header_names.empty() ? "" : ";").append(name);
+  }
+
+  const std::string canonical_request = fmt::format("{}\n{}\n{}\n{}\n{}\n{}", request.method,
+                                                    url.substr(path_start, path_end - path_start),
+                                                    url.substr(std::min(path_end + 1, url.size())),
+                                                    canonical_headers, header_names, payload_hash);
+  const std::string scope = fmt::format("{}/{}/s3/aws4_request", date, region_);
+  const std::string signature =
+      EncodeHex(ComputeHmac(GetSigningKey(credentials.secret_access_key, date),
+                            fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", timestamp, scope,
+                                        ComputeSha256Hex(canonical_request))));
+  headers.emplace_back(
+      "authorization",
+      fmt::format("AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={}",
+                  credentials.access_key_id, scope, header_names, signature));
+}
+
+const std::string& RequestSigner::GetSigningKey(const std::string& secret_access_key,
+                                                std::string_view date) {
+  if (secret_access_key != key_secret_ || date != key_date_) {
+    key_secret_ = secret_access_key;
+    key_date_ = date;
+    signing_key_ = ComputeHmac("AWS4" + secret_access_key, date);
+    for (const std::string_view part : {region_.c_str(), "s3", "aws4_request"}) {
+      signing_key_ = ComputeHmac(signing_key_, part);
+    }
+  }
+  return signing_key_;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,59 @@
+#include "store/text_formats.h"
+
+#include <algorithm>
+#include <charconv>
+#include <ctime>
+
+namespace coldpage {
+
+std::string_view TrimWhitespace(std::string_view text) {
+  constexpr std::string_view kWhitespace = " \t\r\n";
+  text.remove_prefix(std::min(text.find_first_not_of(kWhitespace), text.size()));
+  return text.substr(0, text.find_last_not_of(kWhitespace) + 1);
+}
+
+// Independent of the host program's locale, as is EncodeUriComponent.
+std::string ConvertToLowerCase(std::string_view text) {
+  std::string result(text);
+  for (char& character : result) {
+    if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
+  }
+  return result;
+}
+
+bool HasControlCharacter(std::string_view text) {
+  return std::ranges::any_of(text, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; });
+}
+
+std::optional<uint64_t> ParseUnsigned(std::string_view text) {
+  uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+std::optional<WallTime> ParseUtcTime(const std::string& text) {
+  std::tm fields{};
+  if (strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields) == nullptr) return std::nullopt;
+  constexpr time_t kMaxSeconds = INT64_MAX / std::nano::den;
+  return std::chrono::system_clock::from_time_t(
+      std::clamp<time_t>(timegm(&fields), 0, kMaxSeconds));
+}
+
+std::string EncodeUriComponent(std::string_view text, std::string_view kept_characters) {
+  std::string result;
+  result.reserve(text.size());
+  for (const char character : text) {
+    const bool is_unreserved = (character >= 'a' && character <= 'z') ||
+                               (character >= 'A' && character <= 'Z') ||
+                               (character >= '0' && character <= '9') || character == '-' ||
+                               character == '.' || character == '_' || character == '~';
+    if (is_unreserved || kept_characters.find(character) != std::string_view::npos) {
+      result += character;
+    } else {
+      result += fmt::format("%{:02X}", static_cast<unsigned char>(character));
+    }
+  }
+  return result;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,25 @@
+#pragma once
+
+// The small text formats of HTTP and the AWS APIs.
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+std::string_view TrimWhitespace(std::string_view text);
+std::string ConvertToLowerCase(std::string_view text);
+bool HasControlCharacter(std::string_view text);
+
+// Returns nullopt unless all of `text` is a decimal number.
+std::optional<uint64_t> ParseUnsigned(std::string_view text);
+// Parses an ISO 8601 time in UTC, such as 2024-05-01T12:00:00.000Z, to whole seconds.
+std::optional<WallTime> ParseUtcTime(const std::string& text);
+
+// Percent-encodes every byte except the unreserved characters of RFC 3986 and `kept_characters`.
+std::string EncodeUriComponent(std::string_view text, std::string_view kept_characters = "");
+
+}  // namespace coldpage
