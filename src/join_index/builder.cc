@@ -154,7 +154,12 @@ class JoinIndexBuilder {
       unplanned_indexes.push_back(trees_.size() - 1);
     }
     if (!unplanned_indexes.empty()) {
-      const KeyDomains domains = SampleKeyDomains(pages_, usable_size_, sources_);
+      std::vector<KeyDomains> tree_domains(sources_.size());
+      RETURN_IF_ERROR(RunTasks(sources_.size(), [&](size_t index) {
+        tree_domains[index] = SampleKeyDomain(pages_, usable_size_, sources_[index]);
+      }));
+      KeyDomains domains;
+      for (const KeyDomains& domain : tree_domains) domains.AddDomains(domain);
       RETURN_IF_ERROR(RunTasks(unplanned_indexes.size(), [&](size_t index) {
         const size_t tree_index = unplanned_indexes[index];
         trees_[tree_index].sections =

@@ -86,6 +86,37 @@ std::pair<Transform, int64_t> ChooseTransform(std::span<const int64_t> values) {
   return candidates[std::ranges::min_element(costs) - costs.begin()];
 }
 
+// Packs small symbols several to a byte. zstd spends at least one bit on each byte, and takes
+// short matches that cost more than they save.
+void AppendSymbols(std::string& output, std::string_view symbols) {
+  uint8_t used_bits = 1;
+  for (const uint8_t symbol : symbols) used_bits |= symbol;
+  const size_t symbol_bits = std::bit_ceil<size_t>(std::bit_width(used_bits));
+  std::string packed((symbols.size() * symbol_bits + 7) / 8, '\0');
+  for (size_t index = 0; index < symbols.size(); ++index) {
+    const size_t bit_offset = index * symbol_bits;
+    packed[bit_offset / 8] |=
+        static_cast<char>(static_cast<uint8_t>(symbols[index]) << bit_offset % 8);
+  }
+  output.push_back(static_cast<char>(symbol_bits));
+  AppendCompressedBytes(output, packed);
+}
+
+// Returns another number of symbols than `count` if they are malformed.
+std::string ReadSymbols(ByteReader& reader, size_t count) {
+  const size_t symbol_bits = reader.ReadFixed<uint8_t>();
+  std::string packed = ReadCompressedBytes(reader, count);
+  if (symbol_bits == 8) return packed;
+  if (symbol_bits == 0 || symbol_bits > 8 || packed.size() * 8 < count * symbol_bits) return {};
+  std::string symbols(count, '\0');
+  for (size_t index = 0; index < count; ++index) {
+    const size_t bit_offset = index * symbol_bits;
+    symbols[index] = static_cast<char>(
+        static_cast<uint8_t>(packed[bit_offset / 8]) >> bit_offset % 8 & ((1 << symbol_bits) - 1));
+  }
+  return symbols;
+}
+
 void AppendResiduals(std::string& output, std::span<const int64_t> values, Transform transform,
                      uint64_t base) {
   std::string symbols;
@@ -100,13 +131,13 @@ void AppendResiduals(std::string& output, std::span<const int64_t> values, Trans
     words[bit_offset / 64 + 1] = low_bits >> 1 >> (63 - bit_offset % 64);
     bit_offset += low_bit_count;
   });
-  AppendCompressedBytes(output, symbols);
+  AppendSymbols(output, symbols);
   AppendLengthPrefixed(output, {reinterpret_cast<const char*>(words.data()), (bit_offset + 7) / 8});
 }
 
 void ReadResiduals(ByteReader& reader, Transform transform, uint64_t base,
                    std::span<int64_t> values) {
-  const std::string symbols = ReadCompressedBytes(reader, values.size());
+  const std::string symbols = ReadSymbols(reader, values.size());
   const std::string_view low_bytes = reader.ReadLengthPrefixed();
   if (symbols.size() != values.size()) return reader.SetFailed();
   std::vector<uint64_t> words(low_bytes.size() / 8 + 2);

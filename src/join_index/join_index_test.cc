@@ -1,219 +1,10 @@
 #include "join_index/join_index.h"
 
-#include <gmock/gmock.h>
-
-#include <map>
-#include <mutex>
-#include <random>
-
-#include "btree/record.h"
-#include "join_index/builder.h"
-#include "join_index/patch.h"
-#include "join_index/source_tree.h"
-#include "tests/support/assertions.h"
-#include "tests/support/memory_page_source.h"
-#include "util/checksum.h"
-#include "util/sqlite_api.h"
+#include "btree/compare.h"
+#include "tests/support/indexed_database.h"
 
 namespace coldpage {
 namespace {
-
-class MemorySectionStore : public SectionSource {
- public:
-  Bytes FindSection(const SectionInfo& section) override {
-    const auto found = sections.find(section.name);
-    return found != sections.end() && ComputeChecksum(found->second.view()) == section.checksum
-               ? found->second
-               : Bytes();
-  }
-
-  Status StoreSection(const SectionInfo& section, Bytes bytes) {
-    const std::lock_guard lock(mutex_);
-    sections[section.name] = std::move(bytes);
-    stored_names.push_back(section.name);
-    return {};
-  }
-
-  std::map<std::string, Bytes> sections;
-  std::vector<std::string> stored_names;
-
- private:
-  std::mutex mutex_;
-};
-
-// An in-memory SQLite database with a join index and the patches of its commits.
-class IndexedDatabase {
- public:
-  explicit IndexedDatabase(const std::string& sql) {
-    sqlite3* connection = nullptr;
-    sqlite3_open(":memory:", &connection);
-    connection_.reset(connection);
-    // Replaces SQLite's random source, so that every run has the same data.
-    sqlite3_create_function(
-        connection, "rand", 1, SQLITE_UTF8, &random_,
-        [](sqlite3_context* context, int, sqlite3_value** arguments) {
-          auto& random = *static_cast<std::mt19937_64*>(sqlite3_user_data(context));
-          sqlite3_result_int64(context,
-                               static_cast<int64_t>(random() % sqlite3_value_int64(arguments[0])));
-        },
-        nullptr, nullptr);
-    sqlite3_create_function(
-        connection, "filler", 1, SQLITE_UTF8, &random_,
-        [](sqlite3_context* context, int, sqlite3_value** arguments) {
-          auto& random = *static_cast<std::mt19937_64*>(sqlite3_user_data(context));
-          std::string text(sqlite3_value_int(arguments[0]), ' ');
-          for (char& character : text) character = static_cast<char>('a' + random() % 26);
-          sqlite3_result_text(context, text.c_str(), -1, SQLITE_TRANSIENT);
-        },
-        nullptr, nullptr);
-    RunSql(sql);
-  }
-
-  void Commit(const std::string& sql) {
-    const std::unique_ptr<MemoryPageSource> old_pages = std::move(pages);
-    RunSql(sql);
-    std::vector<ChangedPage> changes;
-    for (PageNumber page_number = 1; page_number <= pages->GetPageCount(); ++page_number) {
-      const Bytes old_image =
-          page_number <= old_pages->GetPageCount() ? *old_pages->ReadPage(page_number) : Bytes();
-      const Bytes new_image = *pages->ReadPage(page_number);
-      if (old_image.view() != new_image.view())
-        changes.push_back({page_number, old_image, new_image});
-    }
-    patches.emplace_back(ComputeJoinIndexPatch(changes, pages->GetPageSize()));
-  }
-
-  // Returns the number of page reads.
-  size_t Build(bool uses_previous = false) {
-    const std::unique_ptr<JoinIndexReader> previous = CreateReader();
-    options.previous = uses_previous ? previous.get() : nullptr;
-    options.concurrency = 2;
-    options.store_section = [this](const SectionInfo& section, Bytes bytes) {
-      return store.StoreSection(section, std::move(bytes));
-    };
-    store.stored_names.clear();
-    const size_t read_count = pages->GetReadCount();
-    directory = GetValueOrThrow(BuildJoinIndex(GetSystemRuntime(), *pages, options));
-    patches.clear();
-    return pages->GetReadCount() - read_count;
-  }
-
-  std::unique_ptr<JoinIndexReader> CreateReader() {
-    return JoinIndexReader::Create(directory, patches, store);
-  }
-
-  std::vector<SchemaEntry> ListTrees() const {
-    std::vector<SchemaEntry> trees =
-        GetValueOrThrow(ReadSchema(*pages, GetValueOrThrow(ReadDatabaseHeader(*pages))));
-    std::erase_if(trees, [](const SchemaEntry& entry) { return entry.root_page == 0; });
-    return trees;
-  }
-
-  PageNumber GetRoot(const std::string& name) const {
-    for (const SchemaEntry& entry : ListTrees()) {
-      if (entry.name == name) return entry.root_page;
-    }
-    throw std::runtime_error("no tree has name=" + name);
-  }
-
-  std::vector<LeafAddress> ListLeaves(PageNumber root_page) const {
-    std::vector<LeafAddress> leaves;
-    for (const TreeLeaf& leaf :
-         GetValueOrThrow(ListTreePages(*pages, pages->GetPageSize(), root_page)).leaves) {
-      leaves.push_back({root_page, leaf.page_number, leaf.min_rowid, leaf.max_rowid});
-    }
-    return leaves;
-  }
-
-  std::vector<int> ListIndexedColumns(const std::string& name) {
-    std::vector<int> columns;
-    for (int column = 0; column < 12; ++column) {
-      if (CreateReader()->FindSectionInfo(GetRoot(name), column)) columns.push_back(column);
-    }
-    return columns;
-  }
-
-  std::unique_ptr<MemoryPageSource> pages;
-  JoinIndexBuildOptions options;
-  MemorySectionStore store;
-  Bytes directory;
-  std::vector<Bytes> patches;
-
- private:
-  void RunSql(const std::string& sql) {
-    if (sqlite3_exec(connection_.get(), sql.c_str(), nullptr, nullptr, nullptr) != SQLITE_OK) {
-      throw std::runtime_error(sqlite3_errmsg(connection_.get()));
-    }
-    sqlite3_int64 size = 0;
-    unsigned char* file = sqlite3_serialize(connection_.get(), "main", &size, 0);
-    pages = std::make_unique<MemoryPageSource>(std::string(reinterpret_cast<char*>(file), size));
-    sqlite3_free(file);
-  }
-
-  std::mt19937_64 random_{1};
-  SqliteHandle connection_;
-};
-
-bool DescribesValue(const Value& summary, const Value& actual) {
-  if (!summary.is_prefix) return summary == actual;
-  return summary.type == actual.type && actual.bytes.starts_with(summary.bytes) &&
-         (actual.is_prefix || summary.bytes.size() < actual.bytes.size());
-}
-
-void ExpectExactLeaf(PageSource& pages, JoinIndexReader& reader, const LeafAddress& leaf,
-                     const std::vector<int>& columns) {
-  const bool is_table =
-      pages.ReadPage(leaf.leaf_page)->view()[0] == static_cast<char>(PageType::kTableLeaf);
-  const LeafCells actual =
-      GetValueOrThrow(ReadLeafCells(pages, pages.GetPageSize(), leaf.leaf_page, is_table));
-  LeafSummary* summary = reader.FindLeafSummary(leaf);
-  ASSERT_NE(summary, nullptr);
-  ASSERT_EQ(summary->GetCellCount(), actual.cells.size());
-  const std::vector<OverflowChain> chains = reader.FindOverflowChains(leaf, std::nullopt);
-  size_t chain_count = 0;
-  for (size_t index = 0; index < actual.cells.size(); ++index) {
-    const Cell& cell = actual.cells[index];
-    for (const int column : columns) {
-      Value expected =
-          is_table ? Value::CreateInteger(cell.rowid) : ReadLastRecordColumn(cell.local_payload);
-      if (column >= 0)
-        expected = ReadRecordColumn(cell.local_payload, column).value_or(Value{.is_missing = true});
-      ASSERT_TRUE(DescribesValue(summary->GetColumn(index, column), expected))
-          << "cell=" << index << " column=" << column;
-    }
-    if (is_table) {
-      ASSERT_EQ(reader.FindOverflowChains(leaf, cell.rowid).size(),
-                size_t{cell.overflow_page_count != 0});
-    }
-    if (cell.overflow_page_count == 0) continue;
-    ASSERT_LT(chain_count, chains.size());
-    const OverflowChain& chain = chains[chain_count++];
-    ASSERT_EQ(chain.first_column, static_cast<int>(CountLocalColumns(cell.local_payload)));
-    // A commit that moves an entry out of an interior page does not see its other overflow pages.
-    std::vector<PageNumber> expected_pages = GetValueOrThrow(ListOverflowPages(pages, cell));
-    if (!is_table && chain.pages.size() == 1) expected_pages.resize(1);
-    ASSERT_EQ(chain.pages, expected_pages);
-  }
-  ASSERT_EQ(chain_count, chains.size());
-}
-
-void ExpectExactSummaries(IndexedDatabase& database) {
-  const std::unique_ptr<JoinIndexReader> reader = database.CreateReader();
-  for (const SchemaEntry& tree : database.ListTrees()) {
-    std::vector<int> columns = database.ListIndexedColumns(tree.name);
-    if (reader->FindSectionInfo(tree.root_page, kRowidColumn)) columns.push_back(kRowidColumn);
-    for (const LeafAddress& leaf : database.ListLeaves(tree.root_page)) {
-      ASSERT_NO_FATAL_FAILURE(ExpectExactLeaf(*database.pages, *reader, leaf, columns))
-          << "tree=" << tree.name << " leaf_page=" << leaf.leaf_page;
-    }
-  }
-}
-
-std::string RepeatSql(int count, const std::string& insert) {
-  return fmt::format(
-      "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) {} FROM n;",
-      count, insert);
-}
 
 constexpr char kUuid[] =
     "printf('%08x-%04x-4000-8000-%012x', rand(1 << 32), rand(65536), rand(1 << 48))";
@@ -299,6 +90,169 @@ TEST_P(JoinIndexFormatTest, StaysExactThroughCommitsCompositionAndRebuilds) {
 INSTANTIATE_TEST_SUITE_P(Formats, JoinIndexFormatTest,
                          testing::Values(std::pair(512, "UTF-8"), std::pair(1024, "UTF-16be"),
                                          std::pair(4096, "UTF-8"), std::pair(65536, "UTF-16le")));
+
+// Returns the entries of an index, in key order and without those on interior pages.
+std::vector<Value> ListSummaryValues(IndexedDatabase& database, JoinIndexReader& reader,
+                                     const std::string& name, int column) {
+  std::vector<Value> values;
+  for (const LeafAddress& leaf : database.ListLeaves(database.GetRoot(name))) {
+    LeafSummary* summary = reader.FindLeafSummary(leaf);
+    for (size_t index = 0; summary != nullptr && index < summary->GetCellCount(); ++index)
+      values.push_back(summary->GetColumn(index, column));
+  }
+  return values;
+}
+
+TEST(JoinIndexTest, PrefixesOrderKeysAndFindParentRows) {
+  IndexedDatabase database(CreateShop(4096));
+  database.Build();
+  const auto reader = database.CreateReader();
+  const std::vector<Value> emails = ListSummaryValues(database, *reader, "accounts_email", 0);
+  ASSERT_GT(emails.size(), 390U);
+  for (size_t index = 1; index < emails.size(); ++index) {
+    ASSERT_TRUE(CompareValues(emails[index - 1], emails[index], Collation::kNoCase,
+                              TextEncoding::kUtf8) >= 0);
+  }
+  const std::vector<Value> keys =
+      ListSummaryValues(database, *reader, "sqlite_autoindex_accounts_1", 0);
+  const std::vector<Value> foreign_keys = ListSummaryValues(database, *reader, "orders", 1);
+  ASSERT_GT(foreign_keys.size(), 1000U);
+  for (const Value& foreign_key : foreign_keys) {
+    ASSERT_LE(foreign_key.bytes.size(), 8U);
+    const auto can_match = [&](const Value& key) {
+      return CompareValues(key, foreign_key, Collation::kBinary, TextEncoding::kUtf8) ==
+             std::partial_ordering::unordered;
+    };
+    ASSERT_LE(std::ranges::count_if(keys, can_match), 1);
+  }
+}
+
+TEST(JoinIndexTest, RowKeepsItsChainWhenOverwrittenInPlace) {
+  IndexedDatabase database("CREATE TABLE posts(id INTEGER PRIMARY KEY, topic_id, body);" +
+                           RepeatSql(40, "INSERT INTO posts SELECT i, 50, filler(20000)"));
+  database.Build();
+  database.Commit("INSERT INTO posts VALUES(41, 50, filler(20000))");
+  for (int round = 0; round < 2; ++round) {
+    database.Commit("UPDATE posts SET topic_id = topic_id + 1 WHERE id IN (7, 41)");
+    ExpectExactSummaries(database);
+    database.patches = {Bytes(ComposeJoinIndexPatches(database.patches))};
+    ExpectExactSummaries(database);
+  }
+}
+
+TEST(JoinIndexTest, ResidentTreesKeepSummariesWhenTheyGrow) {
+  IndexedDatabase database("CREATE TABLE one_leaf(owner_id); CREATE TABLE few_leaves(owner_id);" +
+                           RepeatSql(10, "INSERT INTO one_leaf SELECT rand(99)") +
+                           RepeatSql(1500, "INSERT INTO few_leaves SELECT rand(99)"));
+  database.options.resident_roots = {database.GetRoot("one_leaf"), database.GetRoot("few_leaves")};
+  database.Build();
+  EXPECT_THAT(database.ListIndexedColumns("one_leaf"), testing::IsEmpty());
+  for (int commit = 0; commit < 8; ++commit) {
+    database.Commit(RepeatSql(300, "INSERT INTO one_leaf SELECT rand(99)") +
+                    RepeatSql(300, "INSERT INTO few_leaves SELECT rand(99)"));
+  }
+  const auto reader = database.CreateReader();
+  for (const char* name : {"one_leaf", "few_leaves"}) {
+    for (const LeafAddress& leaf : database.ListLeaves(database.GetRoot(name)))
+      ExpectExactLeaf(*database.pages, *reader, leaf, {kRowidColumn, 0});
+  }
+}
+
+TEST(JoinIndexTest, InvalidationSurvivesLaterCommitsAndComposition) {
+  IndexedDatabase database(CreateShop(4096));
+  database.Build();
+  const std::vector<LeafAddress> leaves = database.ListLeaves(database.GetRoot("accounts"));
+  database.patches.emplace_back(CreateInvalidatingPatch({&leaves[0].leaf_page, 1}));
+  database.Commit("UPDATE accounts SET balance = 0.5 WHERE rowid = 1");
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(database.CreateReader()->FindLeafSummary(leaves[0]), nullptr);
+    EXPECT_NE(database.CreateReader()->FindLeafSummary(leaves[1]), nullptr);
+    database.patches = {Bytes(ComposeJoinIndexPatches(database.patches))};
+  }
+  database.Build(true);
+  ExpectExactSummaries(database);
+}
+
+TEST(JoinIndexTest, PatchOfSmallCommitIsSmall) {
+  IndexedDatabase database(
+      "CREATE TABLE notes(id INTEGER PRIMARY KEY, contact_id, body); CREATE INDEX notes_contact ON "
+      "notes(contact_id);" +
+      RepeatSql(5000, "INSERT INTO notes SELECT NULL, rand(900), filler(200)"));
+  database.Build();
+  size_t total_bytes = 0;
+  for (int commit = 0; commit < 300; ++commit) {
+    database.Commit("INSERT INTO notes SELECT NULL, rand(900), filler(200)");
+    total_bytes += database.patches.back().size();
+  }
+  EXPECT_LT(total_bytes, 300 * 45U);
+  EXPECT_LT(ComposeJoinIndexPatches(database.patches).size(), 300 * 28U);
+  ExpectExactSummaries(database);
+}
+
+Bytes DamageBytes(const Bytes& bytes, std::mt19937& random) {
+  std::string damaged(bytes.view());
+  for (int count = 0; count < 3 && !damaged.empty(); ++count)
+    damaged[random() % damaged.size()] = static_cast<char>(random());
+  if (random() % 10 == 0) damaged.resize(damaged.size() / 2);
+  return Bytes(std::move(damaged));
+}
+
+// Returns the number of known values.
+size_t ReadAllSummaries(JoinIndexReader& reader, const std::vector<LeafAddress>& leaves) {
+  size_t known_count = 0;
+  reader.ListSections();
+  for (const LeafAddress& leaf : leaves) {
+    reader.FindOverflowChains(leaf, std::nullopt);
+    LeafSummary* summary = reader.FindLeafSummary(leaf);
+    for (size_t index = 0; summary != nullptr && index < summary->GetCellCount(); index += 5) {
+      for (int column = kOverflowColumn; column < 4; ++column) {
+        const Value value = summary->GetColumn(index, column);
+        known_count += CompareValues(value, value, Collation::kBinary, TextEncoding::kUtf8) == 0;
+      }
+    }
+  }
+  return known_count;
+}
+
+TEST(JoinIndexTest, DamagedBytesGiveFewerSummaries) {
+  IndexedDatabase database(CreateShop(4096));
+  database.Build();
+  std::mt19937 random(1);
+  for (int commit = 0; commit < 12; ++commit) database.Commit(GenerateTransaction(random));
+  std::vector<LeafAddress> leaves;
+  for (const SchemaEntry& tree : database.ListTrees())
+    std::ranges::copy(database.ListLeaves(tree.root_page), std::back_inserter(leaves));
+  const size_t intact_count = ReadAllSummaries(*database.CreateReader(), leaves);
+  int reduced_count = 0;
+  for (int trial = 0; trial < 600; ++trial) {
+    Bytes directory = database.directory;
+    std::vector<Bytes> patches = database.patches;
+    Bytes& damaged = trial % 2 == 0 ? directory : patches[random() % patches.size()];
+    damaged = DamageBytes(damaged, random);
+    if (trial % 4 == 1) patches = {Bytes(ComposeJoinIndexPatches(patches))};
+    reduced_count += ReadAllSummaries(*JoinIndexReader::Create(directory, patches, database.store),
+                                      leaves) < intact_count;
+  }
+  EXPECT_GT(reduced_count, 100);
+}
+
+TEST(JoinIndexTest, DamagedDatabaseStillBuildsAndPatches) {
+  IndexedDatabase database(CreateShop());
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 40; ++trial) {
+    std::string file;
+    std::vector<ChangedPage> changes;
+    for (PageNumber page_number = 1; page_number <= database.pages->GetPageCount(); ++page_number) {
+      const Bytes image = *database.pages->ReadPage(page_number);
+      const bool is_damaged = page_number > 1 && random() % 8 == 0;
+      changes.push_back({page_number, image, is_damaged ? DamageBytes(image, random) : image});
+      file.append(changes.back().new_image.view()).resize(page_number * image.size());
+    }
+    EXPECT_FALSE(ComputeJoinIndexPatch(changes, 1024).empty());
+    MemoryPageSource pages(std::move(file));
+    EXPECT_OK(BuildJoinIndex(GetSystemRuntime(), pages, {}));
+  }
+}
 
 }  // namespace
 }  // namespace coldpage

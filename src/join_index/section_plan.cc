@@ -37,25 +37,30 @@ struct TreeSample {
   }
 };
 
-// Reads evenly spaced leaves. The last leaf is first, since it has the newest rows.
+// Reads evenly spaced leaves, the first and the last among them. Empty for a malformed tree.
 TreeSample ReadSample(PageSource& pages, uint32_t usable_size, const SourceTree& tree) {
-  TreeSample sample;
-  size_t leaf_count = std::min(tree.leaves.size(), kMaxSampleLeafCount);
-  for (size_t index = 0; index < leaf_count; ++index) {
-    const TreeLeaf& leaf = tree.leaves[(leaf_count - 1 - index) * (tree.leaves.size() - 1) /
-                                       std::max<size_t>(leaf_count - 1, 1)];
-    Result<LeafCells> cells =
-        ReadLeafCells(pages, usable_size, leaf.page_number, tree.schema.is_table);
-    if (!cells.ok()) return {};
-    sample.leaves.push_back(*std::move(cells));
-    if (index != 1) continue;
-    const size_t cell_count = std::max<size_t>(sample.leaves[1].cells.size(), 1);
-    leaf_count =
-        std::min(leaf_count, std::max(kTargetSampleRowCount / cell_count, kMinSampleLeafCount));
+  if (tree.leaves.empty()) return {};
+  const auto read_leaf = [&](PageNumber page_number) {
+    return ReadLeafCells(pages, usable_size, page_number, tree.schema.is_table);
+  };
+  const Result<LeafCells> first_leaf = read_leaf(tree.leaves[0].page_number);
+  if (!first_leaf.ok()) return {};
+  const size_t leaf_count = std::min(
+      tree.leaves.size(), std::clamp(kTargetSampleRowCount / (first_leaf->cells.size() + 1),
+                                     kMinSampleLeafCount, kMaxSampleLeafCount));
+  std::vector<PageNumber> page_numbers;
+  for (size_t index = 1; index < leaf_count; ++index) {
+    page_numbers.push_back(
+        tree.leaves[index * (tree.leaves.size() - 1) / (leaf_count - 1)].page_number);
   }
-  std::ranges::reverse(sample.leaves);
-  sample.scale = static_cast<double>(tree.leaves.size()) /
-                 static_cast<double>(std::max<size_t>(leaf_count, 1));
+  pages.PrefetchPages(page_numbers);
+  TreeSample sample{{*first_leaf},
+                    static_cast<double>(tree.leaves.size()) / static_cast<double>(leaf_count)};
+  for (const PageNumber page_number : page_numbers) {
+    Result<LeafCells> leaf = read_leaf(page_number);
+    if (!leaf.ok()) return {};
+    sample.leaves.push_back(*std::move(leaf));
+  }
   return sample;
 }
 
@@ -176,35 +181,33 @@ uint64_t EstimateRowidSize(const TreeSample& sample) {
              : sample.EstimateSize(gaps);
 }
 
-void AddKeyDomain(const TreeSample& sample, KeyDomains& domains) {
+}  // namespace
+
+void KeyDomains::AddDomains(const KeyDomains& other) {
+  rowid_limits.insert(rowid_limits.end(), other.rowid_limits.begin(), other.rowid_limits.end());
+  for (const auto& [key_size, prefix_bytes] : other.prefix_bytes_by_key_size) {
+    prefix_bytes_by_key_size[key_size] = std::max(prefix_bytes_by_key_size[key_size], prefix_bytes);
+  }
+}
+
+KeyDomains SampleKeyDomain(PageSource& pages, uint32_t usable_size, const SourceTree& tree) {
+  if (tree.leaves.empty()) return {};
+  if (tree.schema.is_table && !tree.schema.is_resident && tree.leaves.back().min_rowid > 0) {
+    return {.rowid_limits = {tree.leaves.back().min_rowid}};
+  }
+  if (!tree.schema.has_unique_leading_key) return {};
+  const TreeSample sample = ReadSample(pages, usable_size, tree);
   const std::vector<Value> keys = sample.ListWholeValues(0);
   const ColumnProfile profile = ProfileColumn(keys);
-  if (!profile.HasFixedSize() || profile.max_string_bytes < kMinIdentifierBytes || keys.size() < 2)
-    return;
+  const size_t key_size = profile.max_string_bytes;
+  if (!profile.HasFixedSize() || key_size < kMinIdentifierBytes || keys.size() < 2) return {};
   std::vector<size_t> lengths;
   for (size_t index = 1; index < keys.size(); ++index)
     lengths.push_back(ComputeDistinguishingLength(keys[index], keys[index - 1]));
   std::ranges::sort(lengths);
-  // The margin covers the last percent of keys, and growth until the next plan.
-  size_t& prefix_bytes = domains.prefix_bytes_by_key_size[profile.max_string_bytes];
-  prefix_bytes = std::max(prefix_bytes,
-                          std::min(lengths[lengths.size() * 99 / 100] + 2, kMaxSummaryValueBytes));
-}
-
-}  // namespace
-
-KeyDomains SampleKeyDomains(PageSource& pages, uint32_t usable_size,
-                            std::span<const SourceTree> trees) {
-  KeyDomains domains;
-  for (const SourceTree& tree : trees) {
-    if (tree.schema.has_unique_leading_key)
-      AddKeyDomain(ReadSample(pages, usable_size, tree), domains);
-    if (tree.schema.is_table && !tree.schema.is_resident && tree.leaves.size() > 1 &&
-        tree.leaves.back().min_rowid > 0) {
-      domains.rowid_limits.push_back(tree.leaves.back().min_rowid);
-    }
-  }
-  return domains;
+  // One more character covers the last percent of keys, and growth until the next plan.
+  const size_t prefix_bytes = lengths[lengths.size() * 99 / 100] + 1 + key_size / 64;
+  return {.prefix_bytes_by_key_size = {{key_size, std::min(prefix_bytes, kMaxSummaryValueBytes)}}};
 }
 
 std::vector<SectionEntry> PlanSections(PageSource& pages, uint32_t usable_size,

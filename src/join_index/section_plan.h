@@ -4,7 +4,6 @@
 // is read in full. See journal/join-index-sections.md.
 
 #include <map>
-#include <span>
 #include <vector>
 
 #include "join_index/source_tree.h"
@@ -16,10 +15,12 @@ struct KeyDomains {
   std::vector<int64_t> rowid_limits;  // About the largest rowid of each table that is not resident.
   // For unique keys of one fixed size in bytes: the prefix length that tells them apart.
   std::map<size_t, size_t> prefix_bytes_by_key_size;
+
+  void AddDomains(const KeyDomains& other);
 };
 
-KeyDomains SampleKeyDomains(PageSource& pages, uint32_t usable_size,
-                            std::span<const SourceTree> trees);
+// Returns the domain of the tree's key, if it has one.
+KeyDomains SampleKeyDomain(PageSource& pages, uint32_t usable_size, const SourceTree& tree);
 
 // Returns the candidate sections of `tree`, with estimated sizes. The overflow section is not
 // among them.
