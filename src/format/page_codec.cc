@@ -1,5 +1,6 @@
 #include "format/page_codec.h"
 
+#include "format/interior_codec.h"
 #include "util/checksum.h"
 #include "util/coding.h"
 #include "util/compression.h"
@@ -7,7 +8,7 @@
 namespace coldpage {
 namespace {
 
-enum class PageCodec : char { kZstd = 0, kDiff = 1 };
+enum class PageCodec : char { kZstd = 0, kDiff = 1, kInterior = 2 };
 
 constexpr int kCompressionLevel = 3;
 
@@ -32,6 +33,8 @@ Result<std::string> DecodePageOfAnySize(std::string_view encoded_page, uint32_t 
       return Decompress(reader.GetRemaining(), page_size);
     case PageCodec::kDiff:
       return DecodeDiff(reader, page_size, base_page);
+    case PageCodec::kInterior:
+      return DecodeInteriorPage(reader.GetRemaining(), page_size);
   }
   return Status(StatusCode::kCorrupt, "unknown page codec");
 }
@@ -39,7 +42,12 @@ Result<std::string> DecodePageOfAnySize(std::string_view encoded_page, uint32_t 
 }  // namespace
 
 std::string EncodePage(std::string_view page) {
-  return static_cast<char>(PageCodec::kZstd) + Compress(page, kCompressionLevel);
+  const std::string compressed = Compress(page, kCompressionLevel);
+  const std::optional<std::string> columnar = EncodeInteriorPage(page);
+  if (columnar && columnar->size() < compressed.size()) {
+    return static_cast<char>(PageCodec::kInterior) + *columnar;
+  }
+  return static_cast<char>(PageCodec::kZstd) + compressed;
 }
 
 std::string EncodePageDiff(std::string_view page, std::string_view base_page) {

@@ -24,7 +24,7 @@ class ObjectUploader {
 struct LayoutOptions {
   uint64_t frame_bytes = 16 * kKiB;
   uint64_t group_bytes = 32 * kMiB;
-  int compression_level = 3;
+  int compression_level = 1;
 };
 
 struct PackContext {
