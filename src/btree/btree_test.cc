@@ -184,10 +184,10 @@ TEST(CompareTest, OrdersTypesAndNumbersExactly) {
                                         Value::CreateBlob("a")};
   for (size_t left = 0; left < ascending.size(); ++left) {
     for (size_t right = left + 1; right < ascending.size(); ++right) {
-      EXPECT_TRUE(CompareValues(ascending[left], ascending[right], Collation::kBinary,
-                                TextEncoding::kUtf8) < 0);
-      EXPECT_TRUE(CompareValues(ascending[right], ascending[left], Collation::kBinary,
-                                TextEncoding::kUtf8) > 0);
+      EXPECT_TRUE(std::is_lt(CompareValues(ascending[left], ascending[right], Collation::kBinary,
+                                           TextEncoding::kUtf8)));
+      EXPECT_TRUE(std::is_gt(CompareValues(ascending[right], ascending[left], Collation::kBinary,
+                                           TextEncoding::kUtf8)));
     }
   }
 }

@@ -29,7 +29,9 @@ Ordering CompareNumbers(const Value& left, const Value& right) {
     return CompareIntegerWithReal(left.integer, right.real);
   }
   if (right.type == ValueType::kReal) return left.real <=> right.real;
-  return 0 <=> CompareIntegerWithReal(right.integer, left.real);
+  const Ordering reversed = CompareIntegerWithReal(right.integer, left.real);
+  if (reversed == Ordering::less) return Ordering::greater;
+  return reversed == Ordering::greater ? Ordering::less : reversed;
 }
 
 // The part of a string that is left after the comparison found no difference.
@@ -134,7 +136,7 @@ Ordering CompareValues(const Value& left, const Value& right, Collation collatio
     return CompareBinary(left, right);
   }
   if (collation == Collation::kUnknown) {
-    return CompareBinary(left, right) == 0 ? Ordering::equivalent : Ordering::unordered;
+    return std::is_eq(CompareBinary(left, right)) ? Ordering::equivalent : Ordering::unordered;
   }
   return CompareCollated(left, right, collation, encoding);
 }

@@ -110,8 +110,8 @@ TEST(JoinIndexTest, PrefixesOrderKeysAndFindParentRows) {
   const std::vector<Value> emails = ListSummaryValues(database, *reader, "accounts_email", 0);
   ASSERT_GT(emails.size(), 390U);
   for (size_t index = 1; index < emails.size(); ++index) {
-    ASSERT_TRUE(CompareValues(emails[index - 1], emails[index], Collation::kNoCase,
-                              TextEncoding::kUtf8) >= 0);
+    ASSERT_TRUE(std::is_gteq(
+        CompareValues(emails[index - 1], emails[index], Collation::kNoCase, TextEncoding::kUtf8)));
   }
   const std::vector<Value> keys =
       ListSummaryValues(database, *reader, "sqlite_autoindex_accounts_1", 0);
@@ -207,7 +207,8 @@ size_t ReadAllSummaries(JoinIndexReader& reader, const std::vector<LeafAddress>&
     for (size_t index = 0; summary != nullptr && index < summary->GetCellCount(); index += 5) {
       for (int column = kOverflowColumn; column < 4; ++column) {
         const Value value = summary->GetColumn(index, column);
-        known_count += CompareValues(value, value, Collation::kBinary, TextEncoding::kUtf8) == 0;
+        known_count +=
+            std::is_eq(CompareValues(value, value, Collation::kBinary, TextEncoding::kUtf8));
       }
     }
   }
