@@ -49,7 +49,16 @@ Status CheckConditions(FetchScheduler& scheduler, const std::string& key) {
   RETURN_IF_ERROR(ConfirmRefusal(scheduler, create_request, "If-None-Match"));
   RETURN_IF_ERROR(
       ConfirmRefusal(scheduler, {.key = key, .if_match = std::string(kUnusedEtag)}, "If-Match"));
-  return ConfirmWrite(scheduler, {.key = key, .if_match = etag}, "replaced", "If-Match").status();
+  Status status =
+      ConfirmWrite(scheduler, {.key = key, .if_match = etag}, "replaced", "If-Match").status();
+  std::string bare_etag = etag;
+  if (status.code() == StatusCode::kUnsupported && std::erase(bare_etag, '"') > 0 &&
+      WriteProbe(scheduler, {.key = key, .if_match = bare_etag}, "replaced").ok()) {
+    return {StatusCode::kUnsupported,
+            "the store returns quoted ETags but accepts only bare ones in If-Match; set "
+            "COLDPAGE_S3_BARE_ETAGS=1"};
+  }
+  return status;
 }
 
 }  // namespace

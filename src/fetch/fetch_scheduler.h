@@ -31,9 +31,12 @@ struct FetchOptions {
   std::string tenant;           // Requests of one priority are served fairly among tenants.
   uint64_t expected_bytes = 0;  // Size estimate for a GET without a bounded range.
   int copy_count = 1;           // Copies of a GET that are sent at once. The first reply is used.
-  // Whether kUnavailable and kThrottled are retried with backoff until `timeout`.
+  // Whether kUnavailable, kThrottled and stalled attempts are retried until `timeout`. A retried
+  // conditional write can get kPreconditionFailed because its own earlier attempt applied.
   bool should_retry = true;
-  Duration timeout = std::chrono::seconds(30);  // On expiry the result is kUnavailable.
+  // On expiry the result is kUnavailable. Each 128 KiB beyond the first MiB of the transfer adds a
+  // second. For kSpeculative and kBackground it starts when the request leaves the queue.
+  Duration timeout = std::chrono::seconds(30);
 };
 
 // A set of GETs that are sent together, and that a query waits for as a whole.
@@ -51,7 +54,9 @@ struct ObjectRange {
 };
 
 struct FetchSchedulerOptions {
-  int max_copy_count = 3;  // 1 turns hedging off.
+  int max_copy_count = 3;  // 1 to 3. 1 turns hedging off.
+  // Hedging decreases while the traced queries send more GETs than this on average.
+  double query_request_budget = 18;
 };
 
 struct FetchStats {
@@ -65,6 +70,8 @@ struct FetchStats {
   uint64_t queued_count = 0;
   uint64_t in_flight_count = 0;
 };
+
+class FetchDispatcher;
 
 // Carries all store traffic of one process: priorities, fairness among tenants, hedging, retries
 // and admission. Thread-safe. The destructor ends outstanding requests with kCancelled.
@@ -96,12 +103,12 @@ class FetchScheduler {
   void Shutdown();
 
   FetchStats GetStats() const;
-  Runtime& GetRuntime() const;
+  Runtime& GetRuntime() const { return runtime_; }
 
  private:
-  class Implementation;
+  Runtime& runtime_;
   const std::shared_ptr<ObjectStore> store_;
-  std::shared_ptr<Implementation> implementation_;
+  const std::shared_ptr<FetchDispatcher> dispatcher_;
 };
 
 // Returns kUnsupported, naming the ignored condition, unless the store enforces If-Match and

@@ -1,0 +1,61 @@
+#include "fetch/congestion_controller.h"
+
+#include <algorithm>
+
+#include "util/bytes.h"
+
+namespace coldpage {
+namespace {
+
+// The time of a smaller transfer shows scheduling noise rather than bandwidth.
+constexpr uint64_t kMinSampleBytes = 128 * kKiB;
+constexpr double kSlowdownRatio = 2;
+constexpr double kSlowdownMarginSeconds = 0.005;
+// Three slow transfers or three throttled replies in a row pass these thresholds.
+constexpr double kSlowSampleWeight = 0.25;
+constexpr double kMaxSlowFraction = 0.5;
+constexpr double kReplySampleWeight = 1.0 / 16;
+constexpr double kMaxThrottledFraction = 0.15;
+
+constexpr Duration kMinReductionInterval = std::chrono::milliseconds(50);
+constexpr double kRecoveryPerSecond = 0.5;
+constexpr double kRateDecayPerReduction = 0.99;
+
+double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+void CongestionController::RecordReply(bool is_throttled, TimePoint now) {
+  throttled_fraction_ += kReplySampleWeight * (is_throttled - throttled_fraction_);
+  if (is_throttled && throttled_fraction_ > kMaxThrottledFraction) ReduceCapacity(now);
+}
+
+void CongestionController::RecordTransfer(uint64_t byte_count, Duration transfer_time,
+                                          TimePoint now) {
+  if (byte_count < kMinSampleBytes) return;
+  const double seconds = std::max(ToSeconds(transfer_time), byte_count / kNominalBytesPerSecond);
+  recent_seconds_per_byte_ += kSlowSampleWeight * (seconds / byte_count - recent_seconds_per_byte_);
+  const bool is_slow = seconds > kSlowdownRatio * byte_count / uncongested_bytes_per_second_ +
+                                     kSlowdownMarginSeconds;
+  uncongested_bytes_per_second_ = std::max(uncongested_bytes_per_second_, byte_count / seconds);
+  slow_fraction_ += kSlowSampleWeight * (is_slow - slow_fraction_);
+  if (!is_slow || slow_fraction_ <= kMaxSlowFraction) return;
+  ReduceCapacity(now);
+  // Transfers that stay slow although this process has yielded show the normal rate of the link.
+  if (reduction_time_ == now && reduced_factor_ < 4 * kMinCapacityFactor) {
+    uncongested_bytes_per_second_ *= kRateDecayPerReduction;
+  }
+}
+
+double CongestionController::GetCapacityFactor(TimePoint now) const {
+  if (reduced_factor_ == 1) return 1;
+  return std::min(reduced_factor_ + kRecoveryPerSecond * ToSeconds(now - reduction_time_), 1.0);
+}
+
+void CongestionController::ReduceCapacity(TimePoint now) {
+  if (now < reduction_time_ + kMinReductionInterval) return;
+  reduced_factor_ = std::max(GetCapacityFactor(now) / 2, kMinCapacityFactor);
+  reduction_time_ = now;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// Estimates the share of its limits that this process should use, from the replies that it sees.
+// Every node halves its share while transfers are slow or throttled, and raises it linearly
+// otherwise, so nodes divide the store's capacity without a coordinator. Not thread-safe.
+class CongestionController {
+ public:
+  static constexpr double kMinCapacityFactor = 1.0 / 32;
+
+  void RecordReply(bool is_throttled, TimePoint now);
+  // `transfer_time` runs from the headers of a reply to the end of its body.
+  void RecordTransfer(uint64_t byte_count, Duration transfer_time, TimePoint now);
+
+  // Returns a value in [kMinCapacityFactor, 1].
+  double GetCapacityFactor(TimePoint now) const;
+  // Returns the recent transfer rate of one connection.
+  double GetBytesPerSecond() const { return 1 / recent_seconds_per_byte_; }
+
+ private:
+  // The rate of one connection that Amazon documents for S3.
+  static constexpr double kNominalBytesPerSecond = 85e6;
+
+  void ReduceCapacity(TimePoint now);
+
+  double reduced_factor_ = 1;
+  TimePoint reduction_time_ = TimePoint::min();
+  double throttled_fraction_ = 0;
+  double slow_fraction_ = 0;
+  double uncongested_bytes_per_second_ = kNominalBytesPerSecond;
+  double recent_seconds_per_byte_ = 1 / kNominalBytesPerSecond;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,392 @@
+#include "fetch/fetch_dispatcher.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace coldpage {
+namespace {
+
+constexpr int kMaxCopyCount = 3;
+// The assumed size of a GET without an estimate, and the cost of a request in the fair queue.
+constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
+// Between these numbers of active interactive requests, other traffic decreases to its minimum.
+constexpr double kBusyInteractiveCount = 128;
+constexpr double kSaturatedInteractiveCount = 256;
+// Throttling of fewer tenants concerns their keys rather than the store.
+constexpr size_t kMaxThrottledTenantCount = 32;
+
+uint64_t EstimateBytes(const StoreRequest& request, const FetchOptions& options) {
+  if (request.method != StoreMethod::kGet) return request.body.size();
+  const bool is_bounded = request.range && request.range->length != ByteRange::kToEnd;
+  if (!is_bounded && options.expected_bytes == 0) return kNominalRequestBytes;
+  return std::min(is_bounded ? request.range->length : options.expected_bytes, kMaxResponseBytes);
+}
+
+Status MakeShutdownError() { return {StatusCode::kCancelled, "the fetch scheduler is shut down"}; }
+
+}  // namespace
+
+FetchDispatcher::FetchDispatcher(Runtime& runtime, ObjectStore& store,
+                                 const FetchSchedulerOptions& options)
+    : runtime_(runtime),
+      store_(store),
+      options_{std::clamp(options.max_copy_count, 1, kMaxCopyCount), options.query_request_budget},
+      callbacks_finished_(runtime.CreateCondition()),
+      hedging_policy_(latency_model_, options_) {
+  for (size_t index = 0; index < kPriorityCount; ++index) {
+    classes_[index].priority = static_cast<Priority>(index);
+  }
+}
+
+void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCallback callback) {
+  const auto fetch =
+      std::make_shared<Fetch>(Fetch{std::move(request), std::move(options), std::move(callback)});
+  const FetchContext& context = fetch->options.context;
+  const TimePoint now = runtime_.GetTime();
+  const bool is_bulk = context.priority >= Priority::kSpeculative;
+  fetch->request.is_bulk = is_bulk;
+  fetch->byte_count = EstimateBytes(fetch->request, fetch->options);
+  if (!is_bulk) fetch->StartTimeout(now);
+  if (context.trace) {
+    fetch->trace_event_index = context.trace->StartEvent({.method = fetch->request.method,
+                                                          .key = fetch->request.key,
+                                                          .range = fetch->request.range,
+                                                          .reason = context.reason,
+                                                          .request_count = 1,
+                                                          .start_time = now});
+  }
+  const Lock lock(mutex_);
+  ++pending_callback_count_;
+  const Status refusal = is_shut_down_ ? MakeShutdownError()
+                                       : GetClass(*fetch).CheckQueueLimits(
+                                             fetch->options.tenant, fetch->request.body.size());
+  if (!refusal.ok()) {
+    stats_.refusal_count += !is_shut_down_;
+    runtime_.StartTimer({}, [self = shared_from_this(), fetch, refusal] {
+      Lock timer_lock(self->mutex_);
+      self->RunCallback(timer_lock, *fetch, refusal);
+    });
+    return;
+  }
+  if (context.trace && fetch->trace_event_index == 0) hedging_policy_.RecordQuery();
+  fetch->id = next_fetch_id_++;
+  fetches_.emplace(fetch->id, fetch);
+  EnqueueFetch(fetch);
+}
+
+int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
+  const Lock lock(mutex_);
+  if (is_shut_down_ || !store_.GetTraits().is_remote) return 1;
+  return hedging_policy_.ChooseCopyCount(round, GetCapacityFactor());
+}
+
+MergeLimits FetchDispatcher::GetMergeLimits(Priority priority) {
+  const Lock lock(mutex_);
+  return ChooseMergeLimits(latency_model_, congestion_controller_.GetBytesPerSecond(), priority);
+}
+
+double FetchDispatcher::GetSpeculationFactor() {
+  const Lock lock(mutex_);
+  return GetCapacityFactor();
+}
+
+bool FetchDispatcher::IsOverloaded() {
+  const Lock lock(mutex_);
+  return classes_[static_cast<size_t>(Priority::kInteractive)].IsBacklogged() ||
+         throttled_fetch_counts_.size() > kMaxThrottledTenantCount;
+}
+
+void FetchDispatcher::Shutdown() {
+  Lock lock(mutex_);
+  is_shut_down_ = true;
+  while (!fetches_.empty()) {
+    const FetchPointer fetch = fetches_.extract(fetches_.begin()).mapped();
+    CancelAttempts(*fetch);
+    FinishFetch(lock, fetch, MakeShutdownError());
+  }
+  callbacks_finished_->WaitUntil(lock, kNoDeadline, [&] { return pending_callback_count_ == 0; });
+}
+
+FetchStats FetchDispatcher::GetStats() {
+  const Lock lock(mutex_);
+  FetchStats stats = stats_;
+  for (const PriorityClass& priority_class : classes_) {
+    stats.queued_count += priority_class.queue.GetItemCount();
+    stats.in_flight_count += priority_class.in_flight_count;
+  }
+  return stats;
+}
+
+void FetchDispatcher::HandleTimer(const FetchPointer& fetch, uint64_t timer_generation) {
+  Lock lock(mutex_);
+  if (timer_generation != fetch->timer_generation || is_shut_down_) return;
+  const TimePoint now = runtime_.GetTime();
+  if (now >= fetch->deadline) {
+    CancelAttempts(*fetch);
+    const Status& cause = fetch->last_error;
+    return FinishFetch(lock, fetch,
+                       MakeError(StatusCode::kUnavailable, "{} {} timed out after {} attempts{}{}",
+                                 GetMethodName(fetch->request.method), fetch->request.key,
+                                 fetch->attempts.size(), cause.ok() ? "" : ": ", cause.message()));
+  }
+  if (now >= fetch->state_end_time) {
+    if (fetch->state == Fetch::State::kActive) {
+      ++fetch->stall_count;
+      CancelAttempts(*fetch);
+      fetch->last_error = {StatusCode::kUnavailable, "the store did not reply"};
+    }
+    return EnqueueFetch(fetch);
+  }
+  if (now >= fetch->late_hedge_time) {
+    fetch->late_hedge_time = kNoDeadline;
+    if (CanHedge(*fetch) && hedging_policy_.AdmitLateHedge(GetCapacityFactor())) {
+      SendAttempt(fetch);
+      fetch->late_hedge_time = now + hedging_policy_.GetLateHedgeDelay();
+    }
+  }
+  ScheduleTimer(fetch);
+}
+
+void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_index,
+                                    uint64_t body_size) {
+  const Lock lock(mutex_);
+  if (!fetch->attempts[attempt_index].is_in_flight || is_shut_down_) return;
+  const bool is_first_reply = !fetch->has_first_byte;
+  RecordFirstByte(*fetch, attempt_index, body_size);
+  if (!is_first_reply || fetch->state != Fetch::State::kActive) return;
+  fetch->late_hedge_time = kNoDeadline;
+  if (body_size != UINT64_MAX && body_size > fetch->byte_count) {
+    fetch->deadline +=
+        ComputeTimeoutExtension(body_size) - ComputeTimeoutExtension(fetch->byte_count);
+    GetClass(*fetch).active_bytes += body_size - fetch->byte_count;
+    fetch->byte_count = body_size;
+  }
+  // Both times only move later, and the pending timer schedules the next one.
+  StartStallTimeout(*fetch, fetch->byte_count);
+}
+
+void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_index,
+                                  Result<StoreResponse> result) {
+  Lock lock(mutex_);
+  if (!fetch->attempts[attempt_index].is_in_flight || is_shut_down_) return;
+  RecordReply(*fetch, attempt_index, result);
+  const StatusCode code = result.status().code();
+  if (fetch->state == Fetch::State::kActive && IsTransientError(code)) {
+    if (fetch->CountAttemptsInFlight() > 0) return;
+    if (fetch->options.should_retry) return StartBackoff(fetch, result.status());
+  } else if (fetch->IsWrite() && fetch->attempts.size() > 1 && !result.ok() &&
+             code != StatusCode::kPreconditionFailed && code != StatusCode::kNotFound) {
+    result = MakeError(StatusCode::kUnavailable, "an earlier attempt may have applied, then: {}",
+                       result.status().message());
+  }
+  FinishFetch(lock, fetch, std::move(result));
+}
+
+PriorityClass& FetchDispatcher::GetClass(const Fetch& fetch) {
+  return classes_[static_cast<size_t>(fetch.options.context.priority)];
+}
+
+// A burst of wakes needs the bandwidth and the CPU before any transfer is seen to be slow.
+double FetchDispatcher::GetCapacityFactor() {
+  const double active_count = classes_[static_cast<size_t>(Priority::kInteractive)].active_count;
+  const double load_factor = (kSaturatedInteractiveCount - active_count) /
+                             (kSaturatedInteractiveCount - kBusyInteractiveCount);
+  return std::clamp(load_factor, CongestionController::kMinCapacityFactor,
+                    congestion_controller_.GetCapacityFactor(runtime_.GetTime()));
+}
+
+bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
+  return fetch.request.method == StoreMethod::kGet && !fetch.request.is_bulk &&
+         fetch.CountAttemptsInFlight() < options_.max_copy_count && store_.GetTraits().is_remote;
+}
+
+void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
+  LeaveState(*fetch);
+  fetch->state = Fetch::State::kQueued;
+  PriorityClass& priority_class = GetClass(*fetch);
+  fetch->queue_tag = priority_class.queue.PushItem(fetch->id, fetch->options.tenant,
+                                                   fetch->byte_count + kNominalRequestBytes);
+  priority_class.queued_upload_bytes += fetch->request.body.size();
+  DispatchQueuedFetches();
+  if (fetch->state == Fetch::State::kQueued) ScheduleTimer(fetch);
+}
+
+// A class with a queue has an attempt in flight, whose end calls this again.
+void FetchDispatcher::DispatchQueuedFetches() {
+  for (PriorityClass& priority_class : classes_) {
+    while (!is_shut_down_ && priority_class.queue.GetItemCount() > 0 &&
+           priority_class.HasFreeSlot(GetCapacityFactor())) {
+      ActivateFetch(fetches_.at(priority_class.queue.PopItem()));
+    }
+  }
+}
+
+void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
+  PriorityClass& priority_class = GetClass(*fetch);
+  priority_class.queued_upload_bytes -= fetch->request.body.size();
+  ++priority_class.active_count;
+  priority_class.active_bytes += fetch->byte_count;
+  fetch->state = Fetch::State::kActive;
+  fetch->has_first_byte = false;
+  const TimePoint now = runtime_.GetTime();
+  if (fetch->deadline == kNoDeadline) fetch->StartTimeout(now);
+  const bool is_retry = !fetch->attempts.empty();
+  stats_.retry_count += is_retry;
+  SendAttempt(fetch);
+  if (!is_retry) {
+    const int copy_count = fetch->request.method == StoreMethod::kGet
+                               ? std::min(fetch->options.copy_count, options_.max_copy_count)
+                               : 1;
+    while (std::ssize(fetch->attempts) < copy_count) SendAttempt(fetch);
+    fetch->initial_copy_count = fetch->attempts.size();
+  }
+  if (CanHedge(*fetch)) fetch->late_hedge_time = now + hedging_policy_.GetLateHedgeDelay();
+  StartStallTimeout(*fetch, fetch->request.body.size());
+  ScheduleTimer(fetch);
+}
+
+void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
+  StoreRequest request = fetch->request;
+  ++stats_.request_count;
+  stats_.put_count += request.method == StoreMethod::kPut;
+  stats_.hedged_request_count += fetch->CountAttemptsInFlight() > 0;
+  stats_.sent_bytes += request.body.size();
+  ++GetClass(*fetch).in_flight_count;
+  const size_t index = fetch->attempts.size();
+  const auto self = shared_from_this();
+  if (request.method == StoreMethod::kGet) {
+    if (!request.is_bulk) hedging_policy_.RecordRequest(fetch->options.context.trace != nullptr);
+    request.on_headers = [self, fetch, index](uint64_t body_size) {
+      self->HandleHeaders(fetch, index, body_size);
+    };
+  }
+  Attempt& attempt = fetch->attempts.emplace_back(Attempt{.start_time = runtime_.GetTime()});
+  attempt.store_request_id =
+      store_.Submit(std::move(request), [self, fetch, index](Result<StoreResponse> result) {
+        self->HandleReply(fetch, index, std::move(result));
+      });
+}
+
+// Small duplicates run to their end. That keeps their connections, and gives latencies that are not
+// biased towards the fastest copy.
+void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size) {
+  Attempt& attempt = fetch.attempts[attempt_index];
+  const TimePoint now = runtime_.GetTime();
+  attempt.first_byte_time = now;
+  const StoreTraits traits = store_.GetTraits();
+  if (!std::exchange(fetch.has_first_byte, true) && body_size > traits.max_drain_bytes) {
+    CancelAttempts(fetch, attempt_index);
+    fetch.are_copies_drained = false;
+  }
+  if (!traits.is_remote || fetch.request.is_bulk ||
+      std::cmp_greater_equal(attempt_index, fetch.initial_copy_count) ||
+      (fetch.initial_copy_count > 1 && !fetch.are_copies_drained)) {
+    return;
+  }
+  latency_model_.AddSample(now - attempt.start_time);
+  if (attempt_index >= 2 || fetch.initial_copy_count == 1) return;
+  if (const Attempt& other = fetch.attempts[1 - attempt_index]; other.first_byte_time) {
+    latency_model_.AddPair(now - attempt.start_time, *other.first_byte_time - other.start_time);
+  }
+}
+
+void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
+                                  const Result<StoreResponse>& result) {
+  Attempt& attempt = fetch.attempts[attempt_index];
+  attempt.is_in_flight = false;
+  --GetClass(fetch).in_flight_count;
+  const TimePoint now = runtime_.GetTime();
+  const StatusCode code = result.status().code();
+  const uint64_t body_size = result.ok() ? result->body.size() : 0;
+  stats_.received_bytes += body_size;
+  congestion_controller_.RecordReply(code == StatusCode::kThrottled, now);
+  if (attempt.first_byte_time) {
+    congestion_controller_.RecordTransfer(body_size, now - *attempt.first_byte_time, now);
+  } else if (fetch.request.method == StoreMethod::kGet &&
+             (result.ok() || code == StatusCode::kNotFound)) {
+    RecordFirstByte(fetch, attempt_index, body_size);
+  }
+}
+
+void FetchDispatcher::CancelAttempts(Fetch& fetch, std::optional<size_t> kept_index) {
+  for (size_t index = 0; index < fetch.attempts.size(); ++index) {
+    Attempt& attempt = fetch.attempts[index];
+    if (index == kept_index || !std::exchange(attempt.is_in_flight, false)) continue;
+    --GetClass(fetch).in_flight_count;
+    store_.Cancel(attempt.store_request_id);
+  }
+}
+
+void FetchDispatcher::StartStallTimeout(Fetch& fetch, uint64_t byte_count) {
+  if (!fetch.options.should_retry || !store_.GetTraits().is_remote) return;
+  fetch.state_end_time =
+      runtime_.GetTime() + ComputeStallTimeout(latency_model_, fetch.request.method,
+                                               fetch.options.context.priority, byte_count,
+                                               fetch.stall_count);
+}
+
+void FetchDispatcher::StartBackoff(const FetchPointer& fetch, Status error) {
+  LeaveState(*fetch);
+  fetch->state = Fetch::State::kBackoff;
+  fetch->state_end_time = runtime_.GetTime() + ComputeBackoff(++fetch->failure_count, error.code(),
+                                                              runtime_.GenerateRandom());
+  fetch->last_error = std::move(error);
+  if (fetch->IsThrottled()) ++throttled_fetch_counts_[fetch->options.tenant];
+  ScheduleTimer(fetch);
+  DispatchQueuedFetches();
+}
+
+void FetchDispatcher::LeaveState(Fetch& fetch) {
+  PriorityClass& priority_class = GetClass(fetch);
+  if (fetch.state == Fetch::State::kQueued) {
+    priority_class.queue.RemoveItem(fetch.id, fetch.queue_tag);
+    priority_class.queued_upload_bytes -= fetch.request.body.size();
+  } else if (fetch.state == Fetch::State::kActive) {
+    --priority_class.active_count;
+    priority_class.active_bytes -= fetch.byte_count;
+  } else if (fetch.IsThrottled() && --throttled_fetch_counts_[fetch.options.tenant] == 0) {
+    throttled_fetch_counts_.erase(fetch.options.tenant);
+  }
+  fetch.late_hedge_time = fetch.state_end_time = kNoDeadline;
+}
+
+void FetchDispatcher::ScheduleTimer(const FetchPointer& fetch) {
+  if (fetch->timer) runtime_.CancelTimer(*fetch->timer);
+  fetch->timer.reset();
+  const uint64_t generation = ++fetch->timer_generation;
+  const TimePoint time = std::min({fetch->deadline, fetch->late_hedge_time, fetch->state_end_time});
+  if (time == kNoDeadline) return;
+  fetch->timer = runtime_.StartTimer(
+      std::max(time - runtime_.GetTime(), Duration::zero()),
+      [self = shared_from_this(), fetch, generation] { self->HandleTimer(fetch, generation); });
+}
+
+// Called again for each duplicate that ends after the result was delivered.
+void FetchDispatcher::FinishFetch(Lock& lock, const FetchPointer& fetch,
+                                  Result<StoreResponse> result) {
+  const bool is_first_result = fetch->state != Fetch::State::kFinished;
+  const TimePoint drain_deadline = std::min(fetch->deadline, fetch->state_end_time);
+  LeaveState(*fetch);
+  fetch->state = Fetch::State::kFinished;
+  const bool is_draining = fetch->CountAttemptsInFlight() > 0;
+  fetch->deadline = is_draining ? drain_deadline : kNoDeadline;
+  if (!is_draining) fetches_.erase(fetch->id);
+  ScheduleTimer(fetch);
+  DispatchQueuedFetches();
+  if (is_first_result) RunCallback(lock, *fetch, std::move(result));
+}
+
+void FetchDispatcher::RunCallback(Lock& lock, Fetch& fetch, Result<StoreResponse> result) {
+  const int request_count = fetch.attempts.size();
+  const uint64_t byte_count =
+      (result.ok() ? result->body.size() : 0) + request_count * fetch.request.body.size();
+  lock.unlock();
+  if (const auto& trace = fetch.options.context.trace) {
+    trace->FinishEvent(fetch.trace_event_index, runtime_.GetTime(), request_count, byte_count);
+  }
+  std::exchange(fetch.callback, nullptr)(std::move(result));
+  lock.lock();
+  if (--pending_callback_count_ == 0 && is_shut_down_) callbacks_finished_->NotifyAll();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,243 @@
+#include "fetch/fetch_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "store/memory_store.h"
+#include "tests/support/manual_runtime.h"
+#include "tests/support/store_requests.h"
+
+namespace coldpage {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class FetchSchedulerTest : public testing::Test {
+ protected:
+  FetchSchedulerTest() {
+    store_->SetDelay(100ms);
+    store_->PutObject("small", "body");
+    store_->PutObject("large", std::string(kMiB, 'x'));
+  }
+
+  // Applies `faults` to the next requests in turn.
+  void InjectFaults(std::deque<StoreFault> faults) {
+    store_->SetFaultHook([faults](const StoreRequest&) mutable {
+      if (faults.empty()) return StoreFault();
+      const StoreFault fault = faults.front();
+      faults.pop_front();
+      return fault;
+    });
+  }
+  void SubmitReads(size_t count, Priority priority, const std::string& tenant,
+                   const StoreRequest& request = {.key = "small"}) {
+    for (size_t index = 0; index < count; ++index) {
+      scheduler_.Submit(request, {.context = {priority}, .tenant = tenant},
+                        [this, tenant](Result<StoreResponse> result) {
+                          ++result_counts_[{tenant, result.status().code()}];
+                        });
+    }
+  }
+  size_t CountResults(const std::string& tenant, StatusCode code = StatusCode::kOk) {
+    return result_counts_[{tenant, code}];
+  }
+  uint64_t CountRequests() const { return store_->GetCounters().request_count; }
+  Duration GetElapsedTime() { return runtime_.GetTime() - start_time_; }
+
+  ManualRuntime runtime_;
+  const TimePoint start_time_ = runtime_.GetTime();
+  std::map<std::pair<std::string, StatusCode>, size_t> result_counts_;
+  const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(runtime_);
+  FetchScheduler scheduler_{runtime_, store_};
+};
+
+TEST_F(FetchSchedulerTest, RetriesOnlyTransientErrors) {
+  InjectFaults({StoreFault::Fail(), StoreFault::Fail(StatusCode::kThrottled)});
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
+  EXPECT_EQ(scheduler_.GetStats().retry_count, 2);
+  EXPECT_STATUS(scheduler_.Execute({.key = "missing"}, {}), kNotFound);
+  InjectFaults({StoreFault::Fail(StatusCode::kThrottled)});
+  EXPECT_STATUS(scheduler_.Execute({.key = "small"}, {.should_retry = false}), kThrottled);
+  EXPECT_EQ(CountRequests(), 5);
+}
+
+TEST_F(FetchSchedulerTest, BacksOffUntilTimeoutAndNamesLastError) {
+  store_->SetFaultHook([](const StoreRequest&) { return StoreFault::Fail(); });
+  const Result<StoreResponse> result = scheduler_.Execute({.key = "small"}, {.timeout = 10s});
+  EXPECT_STATUS(result, kUnavailable);
+  EXPECT_THAT(result.status().message(), HasSubstr("injected fault"));
+  EXPECT_EQ(GetElapsedTime(), 10s);
+  EXPECT_LT(CountRequests(), 25);
+}
+
+TEST_F(FetchSchedulerTest, RetriesStalledWriteOnlyIfAllowed) {
+  InjectFaults({StoreFault::HoldRequest(), {}, StoreFault::HoldRequest()});
+  EXPECT_OK(scheduler_.Execute(MakePutRequest("key", "1"), {.copy_count = 3}));
+  EXPECT_LT(GetElapsedTime(), 3s);
+  EXPECT_STATUS(scheduler_.Execute(MakePutRequest("key", "2"), {.should_retry = false}),
+                kUnavailable);
+  EXPECT_EQ(CountRequests(), 3);
+}
+
+TEST_F(FetchSchedulerTest, SucceedsOnStoreSlowerThanStallTimeout) {
+  store_->SetDelay(5s);
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
+}
+
+TEST_F(FetchSchedulerTest, ReportsNoDefiniteFailureAfterWriteWithUnknownOutcome) {
+  InjectFaults({StoreFault::LoseReply(), StoreFault::Fail(StatusCode::kPermissionDenied)});
+  EXPECT_STATUS(scheduler_.Execute(MakePutRequest("key", "1"), {}), kUnavailable);
+}
+
+TEST_F(FetchSchedulerTest, UsesFastestCopyAndCancelsLargeDuplicates) {
+  InjectFaults({{.reply_delay = 50ms}, {}, {.reply_delay = 20ms}});
+  const auto trace = std::make_shared<QueryTrace>(start_time_);
+  EXPECT_OK(scheduler_.Execute({.key = "large"}, {.context = {.trace = trace}, .copy_count = 9}));
+  EXPECT_EQ(GetElapsedTime(), 100ms);
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {.context = {.trace = trace}}));
+  EXPECT_EQ(store_->GetCounters().get_bytes, kMiB + 4);
+  EXPECT_EQ(trace->GetTotals().request_count, 4);
+  EXPECT_EQ(trace->GetTotals().round_count, 2);
+}
+
+TEST_F(FetchSchedulerTest, DrainsSmallDuplicatesUntilTheyStall) {
+  InjectFaults({{}, {.reply_delay = 50ms}, StoreFault::HoldReply()});
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {.copy_count = 3}));
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 2);
+  runtime_.SleepFor(2s);
+  EXPECT_EQ(store_->GetCounters().get_bytes, 8);
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 0);
+  EXPECT_EQ(CountRequests(), 3);
+}
+
+TEST_F(FetchSchedulerTest, WaitsForOtherCopyWhenOneFails) {
+  InjectFaults({StoreFault::Fail(), {.reply_delay = 50ms}});
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {.copy_count = 2, .should_retry = false}));
+}
+
+TEST_F(FetchSchedulerTest, HedgesStragglerWithAtMostThreeCopies) {
+  SubmitReads(32, Priority::kInteractive, "a");
+  runtime_.SleepFor(1s);
+  InjectFaults({StoreFault::HoldRequest()});
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
+  EXPECT_LT(GetElapsedTime(), 1s + 220ms);
+  store_->ResetCounters();
+  store_->SetDelay(900ms);
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
+  EXPECT_EQ(CountRequests(), 3);
+}
+
+TEST_F(FetchSchedulerTest, LowerClassesDoNotDelayInteractiveRequests) {
+  const StoreRequest scan{.key = "large", .range = ByteRange{0, kMiB}};
+  for (const Priority priority :
+       {Priority::kLarge, Priority::kSpeculative, Priority::kBackground}) {
+    SubmitReads(1000, priority, "scan", scan);
+  }
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 128 + 96 + 96);
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
+  EXPECT_EQ(GetElapsedTime(), 100ms);
+  runtime_.SleepFor(2s);
+  EXPECT_EQ(CountResults("scan"), 3000);
+}
+
+TEST_F(FetchSchedulerTest, ServesTenantsFairly) {
+  SubmitReads(5000, Priority::kSpeculative, "first");
+  SubmitReads(100, Priority::kSpeculative, "second");
+  runtime_.SleepFor(350ms);
+  EXPECT_EQ(CountResults("second"), 100);
+}
+
+TEST_F(FetchSchedulerTest, RefusesPastQueueLimitsButNeverControlRequests) {
+  SubmitReads(6000, Priority::kInteractive, "first");
+  EXPECT_FALSE(scheduler_.IsOverloaded());
+  SubmitReads(10, Priority::kInteractive, "second");
+  EXPECT_TRUE(scheduler_.IsOverloaded());
+  EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
+  EXPECT_OK(scheduler_.Execute({.key = "small"}, {.context = {Priority::kControl}}));
+  EXPECT_EQ(GetElapsedTime(), 100ms);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(CountResults("first", StatusCode::kOverloaded), 6000 - 1024 - 4096);
+  EXPECT_EQ(CountResults("second"), 10);
+  EXPECT_FALSE(scheduler_.IsOverloaded());
+}
+
+TEST_F(FetchSchedulerTest, YieldsWhileThrottledAndRecovers) {
+  store_->SetFaultHook(
+      [](const StoreRequest&) { return StoreFault::Fail(StatusCode::kThrottled); });
+  for (int index = 0; index < 100; ++index) {
+    SubmitReads(1, Priority::kInteractive, std::to_string(index));
+  }
+  runtime_.SleepFor(2s);
+  EXPECT_LT(scheduler_.GetSpeculationFactor(), 0.2);
+  EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
+  EXPECT_TRUE(scheduler_.IsOverloaded());
+  store_->SetFaultHook(nullptr);
+  runtime_.SleepFor(3s);
+  EXPECT_EQ(scheduler_.GetSpeculationFactor(), 1);
+  EXPECT_FALSE(scheduler_.IsOverloaded());
+}
+
+TEST_F(FetchSchedulerTest, ShutdownCancelsActiveQueuedAndLaterRequests) {
+  SubmitReads(300, Priority::kSpeculative, "a");
+  scheduler_.Shutdown();
+  EXPECT_EQ(CountResults("a", StatusCode::kCancelled), 300);
+  EXPECT_STATUS(scheduler_.Execute({.key = "small"}, {}), kCancelled);
+  runtime_.SleepFor(60s);
+  EXPECT_EQ(CountRequests(), 128);
+  EXPECT_EQ(CountResults("a"), 0);
+}
+
+TEST_F(FetchSchedulerTest, ListsAllPages) {
+  size_t page_count = 0;
+  EXPECT_OK(scheduler_.ListAll({.max_key_count = 1}, {}, [&](const StoreResponse&) {
+    ++page_count;
+    return Status();
+  }));
+  EXPECT_EQ(page_count, 2);
+}
+
+TEST_F(FetchSchedulerTest, ProbeToleratesLostRepliesAndRemovesItsObject) {
+  InjectFaults({StoreFault::LoseReply(), {}, {}, {}, {}, StoreFault::LoseReply()});
+  EXPECT_OK(ProbeConditionalWrites(scheduler_));
+  EXPECT_THAT(store_->ListKeys("probes/"), testing::IsEmpty());
+}
+
+// Changes each request before a MemoryStore sees it.
+class RewritingStore final : public ObjectStore {
+ public:
+  explicit RewritingStore(std::function<void(StoreRequest&)> rewrite)
+      : rewrite_(std::move(rewrite)) {}
+  StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
+    rewrite_(request);
+    return store_.Submit(std::move(request), std::move(callback));
+  }
+  void Cancel(StoreRequestId request_id) override { store_.Cancel(request_id); }
+
+ private:
+  std::function<void(StoreRequest&)> rewrite_;
+  MemoryStore store_;
+};
+
+std::string GetProbeError(std::function<void(StoreRequest&)> rewrite) {
+  FetchScheduler scheduler(GetSystemRuntime(),
+                           std::make_shared<RewritingStore>(std::move(rewrite)));
+  const Status status = ProbeConditionalWrites(scheduler);
+  EXPECT_STATUS(status, kUnsupported);
+  return status.message();
+}
+
+TEST(ConditionalWriteProbeTest, NamesTheConditionThatFails) {
+  EXPECT_THAT(GetProbeError([](StoreRequest& request) { request.if_match.clear(); }),
+              HasSubstr("ignores If-Match"));
+  EXPECT_THAT(GetProbeError([](StoreRequest& request) { request.if_none_match.clear(); }),
+              HasSubstr("ignores If-None-Match"));
+  EXPECT_THAT(GetProbeError([](StoreRequest& request) {
+                if (!request.if_match.empty()) request.if_match = '"' + request.if_match + '"';
+              }),
+              HasSubstr("COLDPAGE_S3_BARE_ETAGS"));
+}
+
+}  // namespace
+}  // namespace coldpage

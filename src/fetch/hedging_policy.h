@@ -1,0 +1,43 @@
+#pragma once
+
+#include "fetch/fetch_scheduler.h"
+#include "fetch/latency_model.h"
+
+namespace coldpage {
+
+// Decides when a GET is sent more than once. Not thread-safe.
+//
+// A round gets the copy count that minimizes the expected time by which its query exceeds a target,
+// plus a price for each duplicate. The target is a sum of observed latency quantiles, so a query
+// whose first round was fast sends its second round once. The price rises while queries exceed
+// their request budget. See journal/hedging.md.
+class HedgingPolicy {
+ public:
+  HedgingPolicy(const LatencyModel& latency_model, const FetchSchedulerOptions& options)
+      : latency_model_(latency_model), options_(options) {}
+
+  // `capacity_factor` is CongestionController's.
+  int ChooseCopyCount(const RoundDescription& round, double capacity_factor);
+
+  // Returns the time without a reply after which a request is a straggler.
+  Duration GetLateHedgeDelay() const;
+  // Returns whether a straggler may get another copy now, and if so charges for it.
+  bool AdmitLateHedge(double capacity_factor);
+
+  // Reports the first store request of a query.
+  void RecordQuery();
+  // Reports a GET that may be hedged. Only those of a reported query count against the budget.
+  void RecordRequest(bool is_query_request);
+
+ private:
+  double GetTargetSlackMs(const RoundDescription& round) const;
+  double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count) const;
+
+  const LatencyModel& latency_model_;
+  const FetchSchedulerOptions options_;
+  double excess_request_count_ = 0;  // Requests above the budget that are not yet compensated.
+  double late_hedge_debt_ = 0;
+  uint64_t correlated_round_count_ = 0;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,135 @@
+// Runs two-round queries through a FetchScheduler on virtual time, for several latency profiles.
+
+#include <gtest/gtest.h>
+
+#include "fetch/fetch_scheduler.h"
+#include "store/memory_store.h"
+#include "tests/support/manual_runtime.h"
+#include "util/checksum.h"
+#include "util/future.h"
+
+namespace coldpage {
+namespace {
+
+using namespace std::chrono_literals;
+
+enum class Profile { kUniform, kHeavyTail, kCorrelated };
+
+struct Outcome {
+  double median_ms = 0;
+  double p99_ms = 0;
+  double mean_request_count = 0;
+  double mean_duplicate_count = 0;
+};
+
+class QuerySimulation {
+ public:
+  QuerySimulation(Profile profile, FetchSchedulerOptions options)
+      : scheduler_(runtime_, store_, options) {
+    store_->PutObject("manifest", "small");
+    store_->PutObject("boot", std::string(100 * kKiB, 'x'));
+    store_->PutObject("group", std::string(64 * kKiB, 'x'));
+    store_->SetDelayFunction([this, profile](const StoreRequest& request) {
+      uint64_t random_value = runtime_.GenerateRandom();
+      if (profile == Profile::kCorrelated) {
+        random_value = ComputeChecksum(request.key, runtime_.GetTime().time_since_epoch() / 1s);
+      } else if (profile == Profile::kHeavyTail && runtime_.GenerateRandom() % 100 == 0) {
+        return 150ms + Duration(random_value % Duration(850ms).count());
+      }
+      return 40ms + Duration(random_value % Duration(110ms).count());
+    });
+  }
+
+  Outcome RunQueries(size_t query_count) {
+    std::vector<double> latencies_ms;
+    for (size_t index = 0; index < query_count; ++index) {
+      latencies_ms.push_back(
+          ToMilliseconds(RunQuery(kRangeCounts[index % std::size(kRangeCounts)])));
+      runtime_.SleepFor(1s);
+    }
+    std::ranges::sort(latencies_ms);
+    const FetchStats stats = scheduler_.GetStats();
+    const Outcome outcome{latencies_ms[query_count / 2], latencies_ms[query_count * 99 / 100],
+                          static_cast<double>(stats.request_count) / query_count,
+                          static_cast<double>(stats.hedged_request_count) / query_count};
+    fmt::print("p50 {:.0f} ms, p99 {:.0f} ms, {:.1f} requests\n", outcome.median_ms, outcome.p99_ms,
+               outcome.mean_request_count);
+    return outcome;
+  }
+
+ private:
+  static constexpr size_t kRangeCounts[] = {1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5, 6, 8, 10, 30};
+  static constexpr Duration kPlanningTime = 5ms;
+
+  Future<bool> StartRound(const std::string& key, size_t request_count, bool is_last_round) {
+    const int copy_count =
+        scheduler_.ChooseCopyCount({.request_count = request_count,
+                                    .byte_count = request_count * 64 * kKiB,
+                                    .elapsed_time = runtime_.GetTime() - trace_->GetStartTime(),
+                                    .is_last_round = is_last_round});
+    Future<bool> round(runtime_);
+    const auto pending_count = std::make_shared<size_t>(request_count);
+    for (size_t index = 0; index < request_count; ++index) {
+      scheduler_.Submit({.key = key}, {.context = {.trace = trace_}, .copy_count = copy_count},
+                        [round, pending_count](Result<StoreResponse>) {
+                          if (--*pending_count == 0) round.SetValue(true);
+                        });
+    }
+    return round;
+  }
+
+  Duration RunQuery(size_t range_count) {
+    trace_ = std::make_shared<QueryTrace>(runtime_.GetTime());
+    const Future<bool> manifest = StartRound("manifest", 1, true);
+    StartRound("boot", range_count > 5 ? 3 : 1, false).WaitForValue();
+    runtime_.SleepFor(kPlanningTime);
+    StartRound("group", range_count, true).WaitForValue();
+    manifest.WaitForValue();
+    return runtime_.GetTime() - trace_->GetStartTime();
+  }
+
+  ManualRuntime runtime_;
+  const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(runtime_);
+  FetchScheduler scheduler_;
+  std::shared_ptr<QueryTrace> trace_;
+};
+
+Outcome Simulate(Profile profile, FetchSchedulerOptions options = {}) {
+  return QuerySimulation(profile, options).RunQueries(4500);
+}
+
+TEST(HedgingPolicyTest, CutsUniformTailWithinRequestBudget) {
+  const Outcome unhedged = Simulate(Profile::kUniform, {.max_copy_count = 1});
+  EXPECT_EQ(unhedged.mean_duplicate_count, 0);
+  const Outcome hedged = Simulate(Profile::kUniform);
+  EXPECT_LT(hedged.p99_ms, unhedged.p99_ms - 30);
+  EXPECT_LT(hedged.mean_request_count, 18.5);
+}
+
+TEST(HedgingPolicyTest, FollowsSmallerRequestBudget) {
+  EXPECT_LT(Simulate(Profile::kUniform, {.query_request_budget = 14}).mean_request_count, 14.5);
+}
+
+TEST(HedgingPolicyTest, CutsHeavyTail) {
+  EXPECT_GT(Simulate(Profile::kHeavyTail, {.max_copy_count = 1}).p99_ms, 800);
+  const Outcome hedged = Simulate(Profile::kHeavyTail);
+  EXPECT_LT(hedged.p99_ms, 300);
+  EXPECT_LT(hedged.mean_request_count, 18.5);
+}
+
+TEST(HedgingPolicyTest, StopsWhenDuplicatesGainNothing) {
+  EXPECT_LT(Simulate(Profile::kCorrelated).mean_duplicate_count, 0.3);
+}
+
+TEST(HedgingPolicyTest, HedgesOnlySmallUrgentRemoteRoundsWithoutObservations) {
+  const auto store = std::make_shared<MemoryStore>();
+  const FetchScheduler scheduler(GetSystemRuntime(), store);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 2}), 1);
+  store->SetDelay(1ms);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 2}), 3);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 100}), 1);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.priority = Priority::kSpeculative}), 1);
+}
+
+}  // namespace
+}  // namespace coldpage

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "fetch/fetch_scheduler.h"
+#include "fetch/latency_model.h"
+
+namespace coldpage {
+
+// Returns whether the request may succeed if it is sent again.
+inline bool IsTransientError(StatusCode code) {
+  return code == StatusCode::kUnavailable || code == StatusCode::kThrottled;
+}
+
+// Returns the jittered pause after the `failure_count`th transient error of a request.
+Duration ComputeBackoff(int failure_count, StatusCode code, uint64_t random_value);
+
+// Returns the time after which an attempt that transfers `byte_count` bytes is taken to be stalled.
+// It doubles with each stall, so that a slow store or link eventually succeeds.
+Duration ComputeStallTimeout(const LatencyModel& latency_model, StoreMethod method,
+                             Priority priority, uint64_t byte_count, int stall_count);
+
+// Returns the time that a transfer of `byte_count` bytes adds to FetchOptions::timeout.
+Duration ComputeTimeoutExtension(uint64_t byte_count);
+
+}  // namespace coldpage
