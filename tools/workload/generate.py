@@ -9,23 +9,25 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
-from queries import QuerySampler
-from template import build_template
+from application import Application, QuerySampler
+from crm import CRM
+from tracker import TRACKER
+from wiki import WIKI
 
 # Database size in MB -> share of the tenants that wake.
 SIZE_WEIGHTS = {5: 25, 12: 27, 30: 24, 80: 14, 200: 7, 600: 2.3, 2000: 0.7}
-FIRST_QUERY_WEIGHTS = {"point_id": 10, "point_email": 10, "range_time": 10, "range_name": 10,
-                       "range_notes": 15, "join5_feed": 25, "join5_company": 20}
-HERD_WEIGHTS = FIRST_QUERY_WEIGHTS | {"scan_deals": 8, "scan_notes": 3}
-SESSION_WEIGHTS = FIRST_QUERY_WEIGHTS | {"write": 25, "scan_deals": 2}
+APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI}
 
 
 def sample_key(rng: random.Random, weights: dict[Any, Any]) -> Any:
     return rng.choices(list(weights), list(weights.values()))[0]
 
 
-def build_trace(tenants: dict[str, QuerySampler], scenario: str, wakes_per_minute: int,
-                rng: random.Random) -> list[dict[str, Any]]:
+def build_trace(application: Application, tenants: dict[str, QuerySampler], scenario: str,
+                wakes_per_minute: int, rng: random.Random) -> list[dict[str, Any]]:
+    session_weights = application.first_query_weights | application.session_weights
+    first_weights = application.first_query_weights | (
+        application.herd_weights if scenario == "herd" else {})
     requests = []
     wake_ms = 0.0
     for tenant, sampler in tenants.items():
@@ -34,8 +36,7 @@ def build_trace(tenants: dict[str, QuerySampler], scenario: str, wakes_per_minut
         request_count = min(200, int(4 * rng.paretovariate(1.2))) if scenario == "sessions" else 1
         at_ms = int(wake_ms)
         for request_index in range(request_count):
-            first_weights = HERD_WEIGHTS if scenario == "herd" else FIRST_QUERY_WEIGHTS
-            query_class = sample_key(rng, SESSION_WEIGHTS if request_index else first_weights)
+            query_class = sample_key(rng, session_weights if request_index else first_weights)
             requests.append({"at_ms": at_ms, "tenant": tenant, "class": query_class,
                              "first": request_index == 0,
                              "statements": sampler.sample_statements(query_class, at_ms)})
@@ -50,6 +51,7 @@ def write_jsonl(path: Path, records: list[dict[str, Any]]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--application", choices=list(APPLICATIONS), default="crm")
     parser.add_argument("--scenario", choices=["steady", "herd", "sessions"], default="steady")
     parser.add_argument("--tenants", type=int, default=1500)
     parser.add_argument("--wakes-per-minute", type=int, default=1500)
@@ -58,32 +60,35 @@ def main() -> None:
     parser.add_argument("--history-wakes", type=int, default=0, help="earlier wakes of each tenant")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
+    application = APPLICATIONS[args.application]
 
     size_weights: dict[int, float] = {args.size_mb: 1} if args.size_mb else {
         size: weight for size, weight in SIZE_WEIGHTS.items() if size <= args.max_size_mb}
     template_directory = args.output_directory / "templates"
     template_directory.mkdir(parents=True, exist_ok=True)
-    paths = {size: template_directory / f"crm-{size}mb-s{args.seed}.db" for size in size_weights}
+    paths = {size: template_directory / f"{args.application}-{size}mb-s{args.seed}.db"
+             for size in size_weights}
     with ProcessPoolExecutor() as executor:
-        for future in [executor.submit(build_template, path, size, args.seed)
+        for future in [executor.submit(application.build_template, path, size, args.seed)
                        for size, path in paths.items() if not path.exists()]:
             future.result()
 
     rng = random.Random(f"{args.seed}-{args.scenario}")
-    samplers = {size: QuerySampler(path, rng) for size, path in paths.items()}
+    samplers = {size: application.sampler_type(path, rng) for size, path in paths.items()}
     sizes = {f"t{index:07}": sample_key(rng, size_weights) for index in range(args.tenants)}
     tenants = {tenant: samplers[size] for tenant, size in sizes.items()}
     write_jsonl(args.output_directory / "tenants.jsonl",
                 [{"tenant": tenant, "template": paths[size].stem}
                  for tenant, size in sizes.items()])
     write_jsonl(args.output_directory / "trace.jsonl",
-                build_trace(tenants, args.scenario, args.wakes_per_minute, rng))
+                build_trace(application, tenants, args.scenario, args.wakes_per_minute, rng))
 
     history: list[dict[str, Any]] = []
     for _ in range(args.history_wakes):
         offset_ms = history[-1]["at_ms"] + 1000 if history else 0
         history += [request | {"at_ms": request["at_ms"] + offset_ms}
-                    for request in build_trace(tenants, "steady", args.wakes_per_minute, rng)]
+                    for request in build_trace(application, tenants, "steady",
+                                               args.wakes_per_minute, rng)]
     history_path = args.output_directory / "history.jsonl"
     history_path.unlink(missing_ok=True)
     if history:
