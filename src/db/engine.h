@@ -114,7 +114,7 @@ class Engine {
   // Finishes due background work, then evicts every unreferenced database and clears the caches.
   // With `keeps_disk_cache`, only memory is cleared.
   virtual Status DropCaches(bool keeps_disk_cache) = 0;
-  // Stops lease reads, finishes queued commits and due flushes, and revokes this node's lease.
+  // Finishes queued commits. A node revokes its lease, and an unleased process runs due flushes.
   // Afterwards validated reads still work, and writes are refused with kOverloaded.
   virtual Status Shutdown() = 0;
 

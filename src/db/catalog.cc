@@ -1,0 +1,75 @@
+// Create, delete and list. Create and delete are takeovers. A deleted database keeps a tombstone
+// with its version, epoch and history, which a later database of that name continues.
+
+#include "db/catalog.h"
+
+#include "db/exclusive_write.h"
+#include "db/lifecycle.h"
+#include "format/keys.h"
+
+namespace coldpage {
+
+Status CreateDatabase(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  return RunExclusiveWrite(*database, true, CheckIsNotLive, [&](WriteAccess& access) {
+    return PublishReplacement(*database, *access.queue, {}, nullptr).status();
+  });
+}
+
+Status DeleteDatabase(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  const auto check_exists = [](const Manifest& manifest) {
+    return manifest.state() == Manifest::CREATING ? Status() : CheckIsLive(manifest);
+  };
+  RETURN_IF_ERROR(RunExclusiveWrite(*database, true, check_exists, [&](WriteAccess& access) {
+    database->GetMaintenance().ScheduleCleanup();
+    return access.queue
+        ->Publish({.state_id = engine.GetRuntime().GenerateRandom(),
+                   .edit = ConvertToTombstone,
+                   .is_final = true})
+        .status();
+  }));
+  RecordSizeClass(*database, {}, true);
+  return {};
+}
+
+Status ListDatabasePrefixes(
+    FetchScheduler& scheduler,
+    const std::function<Status(const std::vector<std::string>&)>& visit_names) {
+  return scheduler.ListAll({.method = StoreMethod::kList, .delimiter = "/"},
+                           {.context = {.priority = Priority::kLarge, .reason = "list"}},
+                           [&](const StoreResponse& page) {
+                             std::vector<std::string> names;
+                             for (const std::string& prefix : page.common_prefixes) {
+                               if (auto name = ParseDatabasePrefix(prefix)) names.push_back(*name);
+                             }
+                             return visit_names(names);
+                           });
+}
+
+Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit) {
+  FetchScheduler& scheduler = engine.GetScheduler();
+  return ListDatabasePrefixes(scheduler, [&](const std::vector<std::string>& names) -> Status {
+    std::vector<Future<Status>> results;
+    for (const std::string& name : names) {
+      FetchManifest(
+          scheduler, name, nullptr, {.context = {.priority = Priority::kLarge}},
+          [result =
+               results.emplace_back(engine.GetRuntime())](const Result<ManifestPointer>& stored) {
+            result.SetValue(stored.ok() ? CheckIsLive((*stored)->manifest) : stored.status());
+          });
+    }
+    for (size_t index = 0; index < names.size(); ++index) {
+      const Status& status = results[index].WaitForValue();
+      if (status.code() == StatusCode::kNoSuchDatabase) continue;
+      // A database whose manifest cannot be decoded still exists.
+      if (status.code() != StatusCode::kCorrupt && status.code() != StatusCode::kUnsupported) {
+        RETURN_IF_ERROR(status);
+      }
+      RETURN_IF_ERROR(visit(names[index]));
+    }
+    return {};
+  });
+}
+
+}  // namespace coldpage

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "fetch/fetch_scheduler.h"
+
+namespace coldpage {
+
+// Calls `visit_names` with each page of the names that have a prefix in the store, those of deleted
+// databases included, until it returns an error. Blocks.
+Status ListDatabasePrefixes(
+    FetchScheduler& scheduler,
+    const std::function<Status(const std::vector<std::string>&)>& visit_names);
+
+}  // namespace coldpage

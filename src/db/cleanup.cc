@@ -1,0 +1,256 @@
+#include "db/cleanup.h"
+
+#include "db/catalog.h"
+#include "db/cleanup_markers.h"
+#include "db/exclusive_write.h"
+#include "db/references.h"
+#include "format/keys.h"
+#include "snapshot/boot_hint_store.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kDeleteConcurrency = 16;
+constexpr size_t kDatabaseConcurrency = 32;
+
+uint64_t GetModificationTime(const ListedObject& object) {
+  return ToWholeMilliseconds(object.last_modified.time_since_epoch());
+}
+
+bool IsSealed(const ObjectName& name, const Manifest& manifest) {
+  return name.epoch() < manifest.epoch() ||
+         (name.epoch() == manifest.epoch() && name.sequence() <= manifest.sealed_sequence());
+}
+
+// The uploads that a manifest neither references nor has sealed.
+struct PendingUploads {
+  bool exists = false;
+  bool is_abandoned = false;
+  uint64_t last_sequence = 0;  // In the manifest's epoch.
+  bool has_later_epoch = false;
+};
+
+class CleanupRun {
+ public:
+  CleanupRun(DatabaseHandle& database, bool is_dry_run)
+      : database_(database), engine_(database.GetEngine()), is_dry_run_(is_dry_run) {}
+
+  Result<CleanupResult> Run();
+
+ private:
+  bool IsOlderThanGracePeriod(uint64_t time) const {
+    return time + ToWholeMilliseconds(engine_.options.retention.reader_grace_period) <=
+           engine_.GetUnixMilliseconds();
+  }
+
+  PendingUploads FindPendingUploads() const;
+  // Replaces `manifest_` by a successor without expired entries and abandoned uploads.
+  Status ExpireAndSeal(const PendingUploads& pending);
+  Status PublishExpiry(const PendingUploads& pending);
+  Result<std::vector<ListedObject>> FindDeadObjects() const;
+  Result<std::vector<ListedObject>> FindOutdatedHints() const;
+  Status DeleteObjects(const std::vector<ListedObject>& objects);
+
+  DatabaseHandle& database_;
+  EngineContext& engine_;
+  const bool is_dry_run_;
+  std::vector<ListedObject> objects_;
+  Manifest manifest_;  // Published, except in a dry run.
+  CleanupReport report_;
+};
+
+Result<CleanupResult> CleanupRun::Run() {
+  ASSIGN_OR_RETURN(objects_, ListDatabaseObjects(engine_.scheduler, database_.GetName()));
+  if (objects_.empty()) {
+    return MakeError(StatusCode::kNoSuchDatabase, "database {:?} does not exist",
+                     database_.GetName());
+  }
+  ASSIGN_OR_RETURN(const ManifestPointer stored, database_.GetReader().GetTracker().Refresh());
+  manifest_ = stored->manifest;
+  // Every writer publishes a manifest before it uploads, so this one was lost. Its objects are the
+  // only copy of the data.
+  if (manifest_.state() == Manifest::ABSENT) {
+    return MakeError(StatusCode::kCorrupt, "database {:?} has objects but no manifest",
+                     database_.GetName());
+  }
+  const PendingUploads pending = FindPendingUploads();
+  RETURN_IF_ERROR(ExpireAndSeal(pending));
+  ASSIGN_OR_RETURN(const auto dead_objects, FindDeadObjects());
+  RETURN_IF_ERROR(DeleteObjects(dead_objects));
+  ASSIGN_OR_RETURN(const auto outdated_hints, FindOutdatedHints());
+  RETURN_IF_ERROR(DeleteObjects(outdated_hints));
+
+  // Late uploads can reappear under a deleted prefix, so it is listed again.
+  const bool needs_another_run =
+      (pending.exists && !pending.is_abandoned) || manifest_.state() == Manifest::CREATING ||
+      (manifest_.state() == Manifest::DELETED && report_.deleted_object_count > 0);
+  return CleanupResult{report_, needs_another_run
+                                    ? GetGarbageDueTime(engine_)
+                                    : GetNextExpiryTime(manifest_, engine_.options.retention)};
+}
+
+PendingUploads CleanupRun::FindPendingUploads() const {
+  const std::set<ObjectId> referenced = ListReferencedObjects(manifest_, {});
+  PendingUploads pending;
+  // An import that has uploaded nothing yet is pending too.
+  pending.exists = manifest_.state() == Manifest::CREATING;
+  uint64_t last_upload_time = pending.exists ? manifest_.write_time() : 0;
+  for (const ListedObject& object : objects_) {
+    const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
+    if (!name || IsSealed(*name, manifest_) || referenced.contains(GetObjectId(*name))) continue;
+    pending.exists = true;
+    last_upload_time = std::max(last_upload_time, GetModificationTime(object));
+    if (name->epoch() > manifest_.epoch()) {
+      pending.has_later_epoch = true;
+    } else {
+      pending.last_sequence = std::max(pending.last_sequence, name->sequence());
+    }
+  }
+  pending.is_abandoned = pending.exists && IsOlderThanGracePeriod(last_upload_time);
+  return pending;
+}
+
+Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
+  Manifest expired = manifest_;
+  ExpireRetainedVersions(expired, engine_.options.retention, engine_.GetUnixMilliseconds());
+  // A takeover fences the owner, so an expiry that frees nothing, or that would end an import in
+  // progress, waits for the owner's next write.
+  const bool frees_objects =
+      expired.grace_periods_size() < manifest_.grace_periods_size() ||
+      ListManifestCopies(expired).size() < ListManifestCopies(manifest_).size();
+  if (pending.exists ? !pending.is_abandoned : !frees_objects) return {};
+  const int retained_count = manifest_.retained_size();
+  if (is_dry_run_) {
+    manifest_ = std::move(expired);
+    if (pending.is_abandoned) manifest_.set_epoch(UINT64_MAX);
+  } else {
+    RETURN_IF_ERROR(PublishExpiry(pending));
+  }
+  report_.expired_version_count = std::max(retained_count - manifest_.retained_size(), 0);
+  return {};
+}
+
+Status CleanupRun::PublishExpiry(const PendingUploads& pending) {
+  // The uploads of a takeover that was never published are sealed only after their epoch.
+  const uint64_t min_epoch = manifest_.epoch() + (pending.has_later_epoch ? 2 : 0);
+  const uint64_t listed_epoch = manifest_.epoch();
+  const auto publish = [&](WriteAccess& access) -> Status {
+    if (access.queue->GetEpoch() == listed_epoch) {
+      access.queue->GetSequencer().SkipSequences(pending.last_sequence);
+    }
+    const Manifest::State state = access.queue->GetBase()->manifest.state();
+    // A process that did not own the database leaves it without an owner.
+    ManifestChange change{.is_final = state != Manifest::LIVE || !access.queue->IsOwner()};
+    if (state != Manifest::LIVE) change.edit = ConvertToTombstone;
+    ASSIGN_OR_RETURN(const ManifestPointer saved, access.queue->Publish(std::move(change)));
+    manifest_ = saved->manifest;
+    return {};
+  };
+  do {
+    RETURN_IF_ERROR(RunExclusiveWrite(database_, pending.has_later_epoch, nullptr, publish));
+  } while (manifest_.epoch() < min_epoch);
+  return {};
+}
+
+Result<std::vector<ListedObject>> CleanupRun::FindDeadObjects() const {
+  ASSIGN_OR_RETURN(const ManifestCopies copies,
+                   ReadManifestCopies(engine_.scheduler, manifest_, Priority::kBackground));
+  const std::set<ObjectId> referenced = ListReferencedObjects(manifest_, copies);
+  const Manifest& oldest_readable =
+      manifest_.grace_periods().empty()
+          ? manifest_
+          : copies.at(GetObjectId(manifest_.grace_periods(0).manifest_copy()));
+  std::vector<ListedObject> dead_objects;
+  for (const ListedObject& object : objects_) {
+    const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
+    if (name && !referenced.contains(GetObjectId(*name)) && IsSealed(*name, manifest_) &&
+        IsSealed(*name, oldest_readable)) {
+      dead_objects.push_back(object);
+    }
+  }
+  return dead_objects;
+}
+
+Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
+  const std::string& name = database_.GetName();
+  const bool is_deleted = manifest_.state() == Manifest::DELETED;
+  std::vector<ListedObject> hints;
+  for (const ListedObject& object : objects_) {
+    // A recent section can belong to a compaction or import that is still running.
+    if (object.key.starts_with(GetSectionKey(name, ""))
+            ? is_deleted || IsOlderThanGracePeriod(GetModificationTime(object))
+            : is_deleted && object.key == GetBootHintKey(name)) {
+      hints.push_back(object);
+    }
+  }
+  if (hints.empty() || is_deleted) return hints;
+  ASSIGN_OR_RETURN(const auto snapshot,
+                   database_.GetReader().GetLoader().LoadSnapshot(
+                       manifest_.content(), {.priority = Priority::kBackground}));
+  std::set<std::string> used_keys;
+  for (const SectionInfo& section : snapshot->OpenJoinIndex()->ListSections()) {
+    if (!section.is_embedded) used_keys.insert(GetSectionKey(name, section.name));
+  }
+  if (HasBootSection(manifest_.content())) {
+    used_keys.insert(GetSectionKey(name, GetBootSection(manifest_.content().boot()).name));
+  }
+  std::erase_if(hints, [&](const ListedObject& object) { return used_keys.contains(object.key); });
+  return hints;
+}
+
+Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
+  for (const ListedObject& object : objects) report_.deleted_bytes += object.size;
+  report_.deleted_object_count += objects.size();
+  if (is_dry_run_) return {};
+  return RunInParallel(engine_.runtime, objects.size(), kDeleteConcurrency,
+                       [&](size_t index) -> Status {
+                         RETURN_IF_ERROR(engine_.scheduler.Execute(
+                             {.method = StoreMethod::kDelete, .key = objects[index].key},
+                             {.context = {.priority = Priority::kBackground, .reason = "cleanup"},
+                              .tenant = database_.GetName()}));
+                         ++engine_.counters.deleted_object_count;
+                         return {};
+                       });
+}
+
+}  // namespace
+
+Result<std::vector<ListedObject>> ListDatabaseObjects(FetchScheduler& scheduler,
+                                                      const std::string& database_name) {
+  std::vector<ListedObject> objects;
+  RETURN_IF_ERROR(scheduler.ListAll(
+      {.method = StoreMethod::kList, .key = GetDatabasePrefix(database_name)},
+      {.context = {.priority = Priority::kBackground, .reason = "list"}, .tenant = database_name},
+      [&](const StoreResponse& page) {
+        objects.insert(objects.end(), page.objects.begin(), page.objects.end());
+        return Status();
+      }));
+  return objects;
+}
+
+Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run) {
+  return CleanupRun(database, is_dry_run).Run();
+}
+
+Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,
+                                     bool is_dry_run) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const CleanupResult result, CleanDatabase(*database, is_dry_run));
+  return result.report;
+}
+
+Status CollectAllGarbage(
+    Engine& engine, bool is_dry_run,
+    const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit) {
+  FifoSemaphore visit_lock(engine.GetRuntime(), 1);
+  return ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
+    return RunInParallel(
+        engine.GetRuntime(), names.size(), kDatabaseConcurrency, [&](size_t index) {
+          const Result<CleanupReport> report = CollectGarbage(engine, names[index], is_dry_run);
+          const FifoSemaphore::Permit permit = visit_lock.Acquire(Duration::max());
+          return visit(names[index], report);
+        });
+  });
+}
+
+}  // namespace coldpage

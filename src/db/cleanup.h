@@ -1,0 +1,29 @@
+#pragma once
+
+// Deletes the dead objects and outdated hints of one database (P4).
+//
+// Invariants:
+//  1. An object is dead if a published manifest does not reference it and has sealed it. That is
+//     permanent, so any process may delete it after any pause.
+//  2. A failed read of a retained manifest copy ends the run before anything is deleted.
+//  3. Expiry and sealing are manifest writes, by the owner or after a takeover.
+//  4. An object is also kept while the oldest grace period's copy has not sealed it, because a
+//     version since then may have referenced it.
+
+#include "db/database_handle.h"
+#include "db/lifecycle.h"
+
+namespace coldpage {
+
+struct CleanupResult {
+  CleanupReport report;
+  std::optional<uint64_t> next_due_time;  // Empty if no garbage remains or is expected.
+};
+
+// Returns every object under the database's prefix. Blocks.
+Result<std::vector<ListedObject>> ListDatabaseObjects(FetchScheduler& scheduler,
+                                                      const std::string& database_name);
+
+Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run);
+
+}  // namespace coldpage

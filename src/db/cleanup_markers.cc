@@ -1,0 +1,105 @@
+#include "db/cleanup_markers.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "format/keys.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kMarkerPrefix = "cleanup/";
+constexpr size_t kTimeDigitCount = 15;
+constexpr size_t kCleanupConcurrency = 4;
+// A distant due time is rounded by this fraction of the restore window.
+constexpr uint64_t kDistantBucketCount = 8;
+
+struct Marker {
+  uint64_t due_time = 0;
+  std::string database_name;
+};
+
+std::string GetMarkerKey(const Marker& marker) {
+  return fmt::format("{}{:0{}}/{}", kMarkerPrefix, marker.due_time, kTimeDigitCount,
+                     marker.database_name);
+}
+
+std::optional<Marker> ParseMarkerKey(const std::string& key) {
+  const size_t name_offset = kMarkerPrefix.size() + kTimeDigitCount + 1;
+  if (key.size() <= name_offset) return std::nullopt;
+  Marker marker{.database_name = key.substr(name_offset)};
+  std::from_chars(key.data() + kMarkerPrefix.size(), key.data() + name_offset, marker.due_time);
+  if (GetMarkerKey(marker) != key || !ValidateDatabaseName(marker.database_name).ok()) {
+    return std::nullopt;
+  }
+  return marker;
+}
+
+FetchOptions GetFetchOptions() {
+  return {.context = {.priority = Priority::kBackground, .reason = "cleanup marker"}};
+}
+
+}  // namespace
+
+uint64_t GetGarbageDueTime(const EngineContext& engine) {
+  return engine.GetUnixMilliseconds() +
+         2 * ToWholeMilliseconds(engine.options.retention.reader_grace_period);
+}
+
+Status WriteCleanupMarker(EngineContext& engine, const std::string& database_name,
+                          uint64_t due_time) {
+  const RetentionOptions& retention = engine.options.retention;
+  uint64_t bucket = std::max<uint64_t>(ToWholeMilliseconds(retention.cleanup_interval), 1);
+  if (due_time > GetGarbageDueTime(engine)) {
+    bucket = std::max(bucket, ToWholeMilliseconds(retention.restore_window) / kDistantBucketCount);
+  }
+  // The result is in the future, so it differs from the marker that is being processed.
+  due_time = (std::max(due_time, engine.GetUnixMilliseconds()) / bucket + 1) * bucket;
+  return engine.scheduler
+      .Execute({.method = StoreMethod::kPut, .key = GetMarkerKey({due_time, database_name})},
+               GetFetchOptions())
+      .status();
+}
+
+Status ProcessCleanupMarkers(
+    EngineContext& engine,
+    const std::function<Result<std::optional<uint64_t>>(const std::string&)>& clean_database) {
+  const auto process_marker = [&](const Marker& marker) -> Status {
+    ASSIGN_OR_RETURN(const auto next_due_time, clean_database(marker.database_name));
+    if (next_due_time) {
+      RETURN_IF_ERROR(WriteCleanupMarker(engine, marker.database_name, *next_due_time));
+    }
+    return engine.scheduler
+        .Execute({.method = StoreMethod::kDelete, .key = GetMarkerKey(marker)}, GetFetchOptions())
+        .status();
+  };
+  const uint64_t now = engine.GetUnixMilliseconds();
+  const Status status = engine.scheduler.ListAll(
+      {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, GetFetchOptions(),
+      [&](const StoreResponse& page) -> Status {
+        std::vector<Marker> markers;
+        bool has_future_marker = false;
+        for (const ListedObject& object : page.objects) {
+          const std::optional<Marker> marker = ParseMarkerKey(object.key);
+          if (!marker) continue;
+          has_future_marker = marker->due_time > now;
+          if (has_future_marker) break;
+          if (engine.IsPlacementNode(marker->database_name)) markers.push_back(*marker);
+        }
+        RETURN_IF_ERROR(
+            RunInParallel(engine.runtime, markers.size(), kCleanupConcurrency, [&](size_t index) {
+              if (engine.shutdown.IsSet()) return Status(StatusCode::kCancelled, "shutdown");
+              if (const Status marker_status = process_marker(markers[index]);
+                  !marker_status.ok()) {
+                GetLogger().warn("cleanup of database {} failed: {}", markers[index].database_name,
+                                 marker_status.ToString());
+              }
+              return Status();
+            }));
+        return has_future_marker ? Status(StatusCode::kCancelled, "no more due markers") : Status();
+      });
+  return status.code() == StatusCode::kCancelled ? Status() : status;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,24 @@
+#pragma once
+
+// Finds the databases that have garbage without reading every manifest. Whoever causes garbage
+// writes the empty object cleanup/<due time>/<database name>, and the database's placement node
+// cleans up once that time has passed. A lost marker delays cleanup until the next one, or `gc`.
+
+#include "db/engine_context.h"
+
+namespace coldpage {
+
+// Returns when the garbage of a write that happens now is past its grace period.
+uint64_t GetGarbageDueTime(const EngineContext& engine);
+
+// Times are rounded up, so that repeated calls write the same key. Blocks.
+Status WriteCleanupMarker(EngineContext& engine, const std::string& database_name,
+                          uint64_t due_time);
+
+// Calls `clean_database` for each due marker of this node's databases, and removes the marker if
+// it succeeds. `clean_database` returns the due time of the next marker, if one is needed. Blocks.
+Status ProcessCleanupMarkers(
+    EngineContext& engine,
+    const std::function<Result<std::optional<uint64_t>>(const std::string&)>& clean_database);
+
+}  // namespace coldpage

@@ -1,0 +1,222 @@
+#include "db/commit_queue.h"
+
+#include <utility>
+
+#include "db/manifest_writer.h"
+
+namespace coldpage {
+namespace {
+
+// Reads on a node leave a long-lived unleased writer alone for this long after each of its writes.
+constexpr Duration kReadTakeoverDelay = std::chrono::minutes(1);
+
+Status MakeReplacedError(const std::string& database_name) {
+  return MakeError(StatusCode::kFenced,
+                   "this writer no longer owns database {:?}; nothing was saved", database_name);
+}
+
+void StartEpoch(const Manifest& base, int history_epoch_count, Manifest& next) {
+  next.clear_history();
+  if (base.state() != Manifest::ABSENT) next.add_history(base.commit_id());
+  next.mutable_history()->MergeFrom(base.history());
+  next.mutable_history()->Truncate(std::min(next.history_size(), history_epoch_count));
+}
+
+}  // namespace
+
+CommitQueue::CommitQueue(EngineContext& engine, std::shared_ptr<VersionReader> reader,
+                         ManifestPointer base, Owner owner, uint64_t epoch)
+    : engine_(engine),
+      reader_(std::move(reader)),
+      database_name_(base->manifest.database_name()),
+      owner_(std::move(owner)),
+      epoch_(epoch),
+      sequencer_(std::make_shared<UploadSequencer>(
+          epoch, epoch == base->manifest.epoch() ? base->manifest.sealed_sequence() : 0)),
+      publisher_finished_(engine.runtime.CreateCondition()),
+      base_(std::move(base)),
+      head_{.version = {.state_id = base_->manifest.state_id(),
+                        .lineage_id = base_->manifest.lineage_id()}} {}
+
+ManifestPointer CommitQueue::GetBase() const {
+  const std::lock_guard lock(mutex_);
+  return base_;
+}
+
+bool CommitQueue::IsOpen() const {
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  const std::lock_guard lock(mutex_);
+  return close_reason_.ok() && (latest->manifest.version() <= base_->manifest.version() ||
+                                latest->manifest.commit_id() == in_flight_commit_id_);
+}
+
+bool CommitQueue::HasUnresolvedWrite() const {
+  const std::lock_guard lock(mutex_);
+  return is_publishing_;
+}
+
+bool CommitQueue::IsStalled() const {
+  const std::lock_guard lock(mutex_);
+  return is_publishing_ &&
+         engine_.runtime.GetTime() > write_start_time_ + engine_.options.limits.commit_timeout;
+}
+
+Result<QueueHead> CommitQueue::LoadHead(const FetchContext& context) {
+  std::unique_lock lock(mutex_);
+  if (!head_.version.snapshot) {
+    const ManifestPointer base = base_;
+    lock.unlock();
+    RETURN_IF_ERROR(CheckIsLive(base->manifest));
+    ASSIGN_OR_RETURN(auto snapshot, reader_->LoadSnapshot(base, context));
+    lock.lock();
+    head_.version.snapshot = std::move(snapshot);
+  }
+  head_.version.version = base_->manifest.version();
+  return head_;
+}
+
+std::shared_ptr<UploadBatch> CommitQueue::StartUploads(FetchContext context) {
+  return std::make_shared<UploadBatch>(engine_, database_name_, sequencer_, std::move(context));
+}
+
+PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
+  if (change.is_final) reader_->StopLeaseReads(epoch_);
+  const std::lock_guard lock(mutex_);
+  if (!close_reason_.ok()) {
+    PublishOutcome outcome(engine_.runtime);
+    outcome.SetValue(close_reason_);
+    return outcome;
+  }
+  if (!next_group_) next_group_ = Group{PublishOutcome(engine_.runtime)};
+  Group& group = *next_group_;
+  if (change.snapshot) head_.version.snapshot = std::move(change.snapshot);
+  if (change.state_id) {
+    head_.version.state_id = *change.state_id;
+    head_.outcome = group.outcome;
+  }
+  group.snapshot = head_.version.snapshot;
+  group.state_id = head_.version.state_id;
+  if (change.edit) group.edits.push_back(std::move(change.edit));
+  if (change.uploads) group.uploads.push_back(std::move(change.uploads));
+  if (!group.trace) group.trace = std::move(change.trace);
+  group.is_final = change.is_final;
+  if (change.is_final) close_reason_ = MakeReplacedError(database_name_);
+  if (!change.is_deferred) StartPublisherLocked();
+  return group.outcome;
+}
+
+void CommitQueue::RequestPublish() {
+  const std::lock_guard lock(mutex_);
+  StartPublisherLocked();
+}
+
+void CommitQueue::StartPublisherLocked() {
+  if (!next_group_) return;
+  next_group_->is_requested = true;
+  if (std::exchange(is_publishing_, true)) return;
+  write_start_time_ = engine_.runtime.GetTime();
+  engine_.tasks.Spawn([self = shared_from_this()] { self->RunPublisher(); });
+}
+
+Result<ManifestPointer> CommitQueue::WaitForOutcome(const PublishOutcome& outcome) const {
+  const Duration timeout = engine_.options.limits.commit_timeout;
+  if (outcome.WaitUntil(engine_.runtime.GetTime() + timeout)) return outcome.WaitForValue();
+  return MakeError(StatusCode::kCommitUnknown,
+                   "the store gave no definite reply to a write of database {:?} within {:.0f} ms; "
+                   "it may or may not be saved",
+                   database_name_, ToMilliseconds(timeout));
+}
+
+Result<ManifestPointer> CommitQueue::Publish(ManifestChange change) {
+  return WaitForOutcome(Enqueue(std::move(change)));
+}
+
+Status CommitQueue::Drain() {
+  std::unique_lock lock(mutex_);
+  StartPublisherLocked();
+  const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
+  if (publisher_finished_->WaitUntil(lock, deadline, [&] { return !is_publishing_; })) return {};
+  return MakeError(StatusCode::kOverloaded, "an earlier write of database {:?} is unresolved",
+                   database_name_);
+}
+
+void CommitQueue::Close(const Status& reason) {
+  const std::lock_guard lock(mutex_);
+  CloseLocked(reason);
+}
+
+void CommitQueue::CloseLocked(const Status& reason) {
+  if (close_reason_.ok()) close_reason_ = reason;
+  if (next_group_) next_group_->outcome.SetValue(reason);
+  next_group_.reset();
+}
+
+void CommitQueue::RunPublisher() {
+  const Status probe_status = engine_.probe.WaitForResult();
+  std::unique_lock lock(mutex_);
+  if (!probe_status.ok()) CloseLocked(probe_status);
+  while (next_group_ && next_group_->is_requested) {
+    const Group group = std::move(*next_group_);
+    next_group_.reset();
+    const uint64_t commit_id = engine_.runtime.GenerateRandom() | 1;
+    in_flight_commit_id_ = commit_id;
+    write_start_time_ = engine_.runtime.GetTime();
+    lock.unlock();
+    Result<ManifestPointer> result = PublishGroup(group, commit_id);
+    lock.lock();
+    if (result.ok() && !(*result)->etag.empty()) {
+      base_ = *result;
+    } else if (result.ok() || result.status().code() == StatusCode::kCommitUnknown) {
+      // The later changes were never sent, so their outcome is known.
+      CloseLocked(MakeReplacedError(database_name_));
+    } else {
+      CloseLocked(result.status());
+    }
+    group.outcome.SetValue(std::move(result));
+  }
+  is_publishing_ = false;
+  publisher_finished_->NotifyAll();
+}
+
+Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t commit_id) {
+  const ManifestPointer base = GetBase();
+  for (const auto& uploads : group.uploads) uploads->Close();
+  WriteOutcome outcome =
+      WriteManifest(engine_, *base, BuildManifest(base->manifest, group, commit_id), group.trace);
+  if (outcome.other_manifest) {
+    reader_->InstallVersion(outcome.other_manifest, nullptr);
+  } else if (outcome.saved.ok()) {
+    reader_->InstallVersion(*outcome.saved, group.is_final ? nullptr : group.snapshot);
+  } else if (outcome.saved.status().code() == StatusCode::kCommitUnknown) {
+    reader_->StopLeaseReads(epoch_);
+  }
+  if (outcome.saved.ok() && base->manifest.epoch() != epoch_) ++engine_.counters.takeover_count;
+  return std::move(outcome.saved);
+}
+
+Manifest CommitQueue::BuildManifest(const Manifest& base, const Group& group,
+                                    uint64_t commit_id) const {
+  const uint64_t now = engine_.GetUnixMilliseconds();
+  Manifest next = base;
+  next.set_version(base.version() + 1);
+  next.set_commit_id(commit_id);
+  next.set_write_time(now);
+  next.set_epoch(epoch_);
+  if (base.epoch() != epoch_) StartEpoch(base, engine_.options.limits.history_epoch_count, next);
+  next.set_sealed_sequence(sequencer_->GetSealedSequence());
+  *next.mutable_owner() = group.is_final ? Owner() : owner_;
+  const bool delays_takeover = !engine_.lease && !engine_.options.is_short_lived && !group.is_final;
+  next.set_read_takeover_time(delays_takeover ? now + ToWholeMilliseconds(kReadTakeoverDelay) : 0);
+  if (group.snapshot) *next.mutable_content() = group.snapshot->GetContent();
+  if (group.state_id != base.state_id()) {
+    if (base.state() == Manifest::LIVE) RetainReplacedVersion(base, next, now);
+    next.set_state_id(group.state_id);
+    next.set_state_version(next.version());
+    next.set_state_time(now);
+  }
+  for (const auto& edit : group.edits) edit(next);
+  ExpireRetainedVersions(next, engine_.options.retention, now);
+  return next;
+}
+
+}  // namespace coldpage

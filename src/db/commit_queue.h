@@ -1,0 +1,108 @@
+#pragma once
+
+// The manifest writes of one owner in one epoch, with group commit (P1, P3).
+//
+// Invariants:
+//  1. At most one manifest write is unresolved. It carries every change queued before it started.
+//  2. Each write is conditional on the manifest that its changes were built on: the first on the
+//     manifest that the takeover replaces, each later one on this queue's previous write.
+//  3. A write that is not saved closes the queue, and fails every change queued after it.
+//  4. A saved manifest is installed in the reader before its outcome is reported.
+//  5. Changes are queued only under the database's writer lock.
+
+#include "db/upload_batch.h"
+#include "db/version_reader.h"
+
+namespace coldpage {
+
+// The manifest that saved a change, or the reason why none did.
+using PublishOutcome = Future<Result<ManifestPointer>>;
+
+struct ManifestChange {
+  std::shared_ptr<Snapshot> snapshot;    // The new head. Null if the content stays.
+  std::optional<uint64_t> state_id;      // Set if the pages change.
+  std::function<void(Manifest&)> edit;   // Optional. Only a final change may edit the content.
+  std::shared_ptr<UploadBatch> uploads;  // Optional.
+  std::shared_ptr<QueryTrace> trace;     // Optional.
+  bool is_deferred = false;              // Waits for another change or for RequestPublish.
+  bool is_final = false;                 // Writes `owner = none` and closes the queue.
+};
+
+// The newest state, published or not.
+struct QueueHead {
+  DatabaseVersion version;
+  std::optional<PublishOutcome> outcome;  // Of the change that produced its pages.
+};
+
+// Thread-safe.
+class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
+ public:
+  // If `epoch` is above that of `base`, the first write is the takeover.
+  CommitQueue(EngineContext& engine, std::shared_ptr<VersionReader> reader, ManifestPointer base,
+              Owner owner, uint64_t epoch);
+
+  uint64_t GetEpoch() const { return epoch_; }
+  const Owner& GetOwner() const { return owner_; }
+  UploadSequencer& GetSequencer() const { return *sequencer_; }
+  // The manifest that the next write replaces.
+  ManifestPointer GetBase() const;
+  // Returns false if the queue is closed, or another writer is known to have replaced its base.
+  bool IsOpen() const;
+  // Returns whether the takeover is published.
+  bool IsOwner() const { return GetBase()->manifest.epoch() == epoch_; }
+  bool HasUnresolvedWrite() const;
+  // Returns whether a write has been unresolved for longer than the commit timeout.
+  bool IsStalled() const;
+
+  // Requires the writer lock. Blocks if the snapshot of the base is not loaded.
+  Result<QueueHead> LoadHead(const FetchContext& context);
+  std::shared_ptr<UploadBatch> StartUploads(FetchContext context);
+
+  // Does not block.
+  PublishOutcome Enqueue(ManifestChange change);
+  void RequestPublish();
+  // Blocks for at most the commit timeout, after which the result is kCommitUnknown.
+  Result<ManifestPointer> WaitForOutcome(const PublishOutcome& outcome) const;
+  Result<ManifestPointer> Publish(ManifestChange change);
+  // Publishes what is queued, and blocks until no write is unresolved, whatever the outcomes.
+  Status Drain();
+  // Fails the queued changes and all later ones.
+  void Close(const Status& reason);
+
+ private:
+  struct Group {
+    PublishOutcome outcome;
+    std::vector<std::function<void(Manifest&)>> edits;
+    std::vector<std::shared_ptr<UploadBatch>> uploads;
+    std::shared_ptr<QueryTrace> trace;
+    std::shared_ptr<Snapshot> snapshot;  // Null if the content is that of the base.
+    uint64_t state_id = 0;
+    bool is_requested = false;
+    bool is_final = false;
+  };
+
+  void StartPublisherLocked();
+  void RunPublisher();
+  Result<ManifestPointer> PublishGroup(const Group& group, uint64_t commit_id);
+  Manifest BuildManifest(const Manifest& base, const Group& group, uint64_t commit_id) const;
+  void CloseLocked(const Status& reason);
+
+  EngineContext& engine_;
+  const std::shared_ptr<VersionReader> reader_;
+  const std::string database_name_;
+  const Owner owner_;
+  const uint64_t epoch_;
+  const std::shared_ptr<UploadSequencer> sequencer_;
+
+  mutable std::mutex mutex_;
+  const std::unique_ptr<Condition> publisher_finished_;
+  ManifestPointer base_;
+  QueueHead head_;
+  std::optional<Group> next_group_;
+  bool is_publishing_ = false;
+  uint64_t in_flight_commit_id_ = 0;
+  TimePoint write_start_time_;
+  Status close_reason_;  // Success while changes are accepted.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,232 @@
+#include "db/database_handle.h"
+
+#include "db/queued_transaction.h"
+#include "db/references.h"
+#include "db/version_selector.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
+// The loader's tables and the members of a DatabaseHandle.
+constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
+
+Status MakeStaleError(const std::string& database_name) {
+  return MakeError(StatusCode::kStaleSnapshot,
+                   "database {:?} has changed since this transaction began", database_name);
+}
+
+}  // namespace
+
+DatabaseHandle::DatabaseHandle(EngineContext& engine, std::string database_name)
+    : engine_(engine),
+      name_(std::move(database_name)),
+      reader_(std::make_shared<VersionReader>(engine, name_)),
+      ownership_(engine, reader_),
+      maintenance_(engine, name_, reader_, ownership_),
+      tasks_(std::make_shared<TaskGroup>(engine.runtime)),
+      last_use_time_(engine.runtime.GetTime()) {}
+
+Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
+  const bool is_repeated_read = has_been_read_;
+  Result<DatabaseVersion> version = ReadCurrentVersion(options);
+  if (is_repeated_read && version.ok()) StartTakeoverIfDue();
+  return version;
+}
+
+Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options) {
+  RecordUse();
+  if (std::optional<DatabaseVersion> version = reader_->ReadUnderLease()) {
+    ++engine_.counters.lease_read_count;
+    return *std::move(version);
+  }
+  Result<DatabaseVersion> version = reader_->ReadValidated(options);
+  if (version.ok() && !has_been_read_.exchange(true) && engine_.IsPlacementNode(name_)) {
+    has_idle_work_ = true;
+  }
+  return version;
+}
+
+Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
+                                                    const FetchContext& context) {
+  RecordUse();
+  ASSIGN_OR_RETURN(const ManifestPointer stored, reader_->GetTracker().Refresh(context));
+  const Manifest& manifest = stored->manifest;
+  ASSIGN_OR_RETURN(const RetainedVersion retained, FindVersion(manifest, selector));
+  ASSIGN_OR_RETURN(const Content content,
+                   ReadRetainedContent(engine_.scheduler, manifest, retained, context));
+  ASSIGN_OR_RETURN(auto snapshot, reader_->GetLoader().LoadSnapshot(content, context));
+  if (retained.version() == manifest.state_version()) {
+    return DatabaseVersion{snapshot, manifest.version(), manifest.state_id(),
+                           manifest.lineage_id()};
+  }
+  // Versions are never reused, so these ids are equal only for equal pages.
+  const uint64_t past_id = ~retained.version();
+  return DatabaseVersion{snapshot, retained.version(), past_id, past_id};
+}
+
+Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadOptions& options,
+                                                                     WriterSession& session,
+                                                                     Duration lock_timeout) {
+  engine_.probe.Start();
+  const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
+  // For a connection that owns the database, the conditional write is the validation.
+  const bool is_unleased_owner =
+      !engine_.lease && queue && queue->GetEpoch() == session.owned_epoch && queue->IsOpen();
+  bool is_validated = options.is_already_validated && reader_->GetTracker().GetLatest();
+  if (!is_validated && !is_unleased_owner) {
+    RETURN_IF_ERROR(ReadCurrentVersion(options));
+    is_validated = true;
+  }
+  return StartTransaction(std::nullopt, is_validated, options.context, session, lock_timeout);
+}
+
+Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
+    const DatabaseVersion& current, const FetchContext& context, WriterSession& session,
+    Duration lock_timeout) {
+  return StartTransaction(current.state_id, true, context, session, lock_timeout);
+}
+
+Status DatabaseHandle::CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const {
+  if (engine_.lease) return {};
+  if (session.owned_epoch != 0 && epoch != session.owned_epoch) session.is_fenced = true;
+  if (!session.is_fenced) return {};
+  return MakeError(StatusCode::kFenced,
+                   "another writer took database {:?} over; reopen the connection to write", name_);
+}
+
+Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
+    std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,
+    WriterSession& session, Duration lock_timeout) {
+  RecordUse();
+  const auto check_manifest = [&](const Manifest& manifest) -> Status {
+    RETURN_IF_ERROR(CheckIsLive(manifest));
+    RETURN_IF_ERROR(CheckSession(
+        session, ownership_.IsOwner(manifest) ? std::optional(manifest.epoch()) : std::nullopt));
+    return expected_state_id.value_or(manifest.state_id()) == manifest.state_id()
+               ? Status()
+               : MakeStaleError(name_);
+  };
+  const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
+  for (;;) {
+    ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire({.lock_timeout = lock_timeout,
+                                                             .check_manifest = check_manifest}));
+    RETURN_IF_ERROR(CheckSession(session, access.queue->GetEpoch()));
+    ASSIGN_OR_RETURN(QueueHead head, access.queue->LoadHead(context));
+    if (expected_state_id.value_or(head.version.state_id) != head.version.state_id) {
+      return MakeStaleError(name_);
+    }
+    if (!IsLogFull(head.version.snapshot->GetContent(), engine_.options.pack_limits)) {
+      return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
+                                                 std::move(head), is_validated, context, session);
+    }
+    access.writer_lock.reset();
+    const Status status = engine_.runtime.GetTime() < deadline
+                              ? maintenance_.FlushFullLog(access.queue)
+                              : Status(StatusCode::kOverloaded, "flushes do not keep up");
+    if (!status.ok() && (access.queue->IsOpen() || engine_.runtime.GetTime() >= deadline)) {
+      return MakeError(StatusCode::kOverloaded, "the log of database {:?} is full: {}", name_,
+                       status.ToString());
+    }
+  }
+}
+
+void DatabaseHandle::SpawnTask(Task task) {
+  tasks_->AddTask();
+  engine_.tasks.Spawn(
+      [self = shared_from_this(), tasks = tasks_, task = std::move(task)]() mutable {
+        task();
+        self.reset();  // Whoever waits for the task can then evict the handle.
+        tasks->FinishTask();
+      });
+}
+
+void DatabaseHandle::WaitForBackgroundTasks() { tasks_->WaitForTasks(); }
+
+Status DatabaseHandle::DrainQueue() {
+  const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
+  return queue ? queue->Drain() : Status();
+}
+
+Status DatabaseHandle::FinishBackgroundWork() {
+  RETURN_IF_ERROR(DrainQueue());
+  return maintenance_.RunDueRewrite(true);
+}
+
+void DatabaseHandle::RecordWrite() {
+  RecordUse();
+  has_idle_work_ = true;
+  StartRewriteIfDue();
+}
+
+void DatabaseHandle::StartRewriteIfDue() {
+  if (engine_.shutdown.IsSet() || !maintenance_.TryStartBackgroundRun()) return;
+  SpawnTask([this] {
+    maintenance_.RunInBackground();
+    StartRewriteIfDue();
+  });
+}
+
+void DatabaseHandle::StartTakeoverIfDue() {
+  if (!engine_.lease) return;
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  const Manifest& manifest = latest->manifest;
+  if (ownership_.IsOwner(manifest)) return;
+  TimePoint due_time = next_takeover_time_;
+  if (engine_.runtime.GetTime() < due_time ||
+      engine_.GetUnixMilliseconds() < manifest.read_takeover_time() ||
+      !engine_.lease->IsValid(engine_.lease->GetIncarnation()) ||
+      ownership_.IsYieldingAfterRelease(manifest) || !engine_.IsPlacementNode(name_) ||
+      !next_takeover_time_.compare_exchange_strong(due_time, kNoDeadline)) {
+    return;
+  }
+  SpawnTask([this] {
+    const Status status = TakeOver();
+    if (!status.ok()) GetLogger().debug("no takeover of {}: {}", name_, status.ToString());
+    next_takeover_time_ =
+        engine_.runtime.GetTime() + (status.ok() ? Duration::zero() : kTakeoverRetryDelay);
+  });
+}
+
+Status DatabaseHandle::TakeOver() {
+  ASSIGN_OR_RETURN(WriteAccess access,
+                   ownership_.Acquire({.check_manifest = [&](const Manifest& manifest) {
+                     if (engine_.GetUnixMilliseconds() >= manifest.read_takeover_time()) {
+                       return CheckIsLive(manifest);
+                     }
+                     return Status(StatusCode::kBusy, "an unleased writer is active");
+                   }}));
+  if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
+  // With a loaded head, the saved manifest is installed together with its snapshot.
+  RETURN_IF_ERROR(access.queue->LoadHead({.priority = Priority::kBackground}));
+  const PublishOutcome outcome = access.queue->Enqueue({});
+  access.writer_lock.reset();
+  RETURN_IF_ERROR(access.queue->WaitForOutcome(outcome));
+  StartRewriteIfDue();
+  return {};
+}
+
+void DatabaseHandle::RunIdleWork() {
+  const Status status = maintenance_.RunDueRewrite(true);
+  if (!status.ok() && !engine_.shutdown.IsSet()) {
+    GetLogger().warn("flush or compaction of database {} failed: {}", name_, status.ToString());
+  }
+  // A snapshot that is known to be outdated would replace a better hint.
+  if (reader_->IsLatestLoaded()) maintenance_.StoreHints();
+}
+
+bool DatabaseHandle::HasUnresolvedWrite() const {
+  const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
+  return queue && queue->HasUnresolvedWrite();
+}
+
+uint64_t DatabaseHandle::GetMemoryBytes() const {
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
+  // A parsed manifest takes about twice its stored size.
+  return kFixedMemoryBytes + (latest ? 2 * latest->size : 0) +
+         (snapshot ? snapshot->GetView().GetMemoryBytes() : 0);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,73 @@
+#pragma once
+
+// One open database: joins its reader, ownership and maintenance, and decides when background work
+// starts. Every background task holds a reference, which prevents eviction.
+
+#include "db/maintenance.h"
+
+namespace coldpage {
+
+class DatabaseHandle final : public Database, public std::enable_shared_from_this<DatabaseHandle> {
+ public:
+  DatabaseHandle(EngineContext& engine, std::string database_name);
+
+  const std::string& GetName() const override { return name_; }
+  Result<DatabaseVersion> BeginRead(const ReadOptions& options) override;
+  bool CanReadUnderLease() const override { return reader_->ReadUnderLease().has_value(); }
+  Result<DatabaseVersion> BeginReadAt(const std::string& selector,
+                                      const FetchContext& context) override;
+  Result<std::unique_ptr<WriteTransaction>> BeginWrite(const ReadOptions& options,
+                                                       WriterSession& session,
+                                                       Duration lock_timeout) override;
+  Result<std::unique_ptr<WriteTransaction>> UpgradeToWrite(const DatabaseVersion& current,
+                                                           const FetchContext& context,
+                                                           WriterSession& session,
+                                                           Duration lock_timeout) override;
+  Status FinishBackgroundWork() override;
+
+  EngineContext& GetEngine() const { return engine_; }
+  VersionReader& GetReader() const { return *reader_; }
+  Ownership& GetOwnership() { return ownership_; }
+  Maintenance& GetMaintenance() { return maintenance_; }
+
+  // Called after each saved commit and takeover.
+  void RecordWrite();
+  void RecordUse() { last_use_time_ = engine_.runtime.GetTime(); }
+  TimePoint GetLastUseTime() const { return last_use_time_; }
+  // Returns true once after a wake or a write. The caller then runs RunIdleWork.
+  bool TakeIdleWork() { return has_idle_work_.exchange(false); }
+  void RunIdleWork();
+  // Runs `task` in the background, and keeps this handle open until it ends.
+  void SpawnTask(Task task);
+  void WaitForBackgroundTasks();
+  // Publishes the queued changes, and blocks until they are resolved.
+  Status DrainQueue();
+  bool HasUnresolvedWrite() const;
+  uint64_t GetMemoryBytes() const;
+
+ private:
+  Result<DatabaseVersion> ReadCurrentVersion(const ReadOptions& options);
+  // `expected_state_id` is that of a transaction that already reads.
+  Result<std::unique_ptr<WriteTransaction>> StartTransaction(
+      std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,
+      WriterSession& session, Duration lock_timeout);
+  // Fences `session` if it has written, and `epoch` is not the epoch that it wrote in.
+  Status CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const;
+  void StartTakeoverIfDue();
+  Status TakeOver();
+  void StartRewriteIfDue();
+
+  EngineContext& engine_;
+  const std::string name_;
+  const std::shared_ptr<VersionReader> reader_;
+  Ownership ownership_;
+  Maintenance maintenance_;
+  const std::shared_ptr<TaskGroup> tasks_;
+  std::atomic<TimePoint> last_use_time_;
+  std::atomic<bool> has_been_read_ = false;
+  std::atomic<bool> has_idle_work_ = false;
+  // kNoDeadline while a background takeover runs.
+  std::atomic<TimePoint> next_takeover_time_ = TimePoint::min();
+};
+
+}  // namespace coldpage

@@ -1,0 +1,37 @@
+#pragma once
+
+// The open databases of an engine.
+//
+// Invariants:
+//  1. A name has at most one handle, so all local writes of a database share one queue.
+//  2. A handle is evicted only if nothing references it and it has no unresolved write.
+
+#include <unordered_map>
+
+#include "db/database_handle.h"
+
+namespace coldpage {
+
+// Thread-safe.
+class DatabaseRegistry {
+ public:
+  explicit DatabaseRegistry(EngineContext& engine) : engine_(engine) {}
+
+  Result<std::shared_ptr<DatabaseHandle>> Open(const std::string& database_name);
+  std::vector<std::shared_ptr<DatabaseHandle>> ListDatabases() const;
+  size_t GetCount() const;
+
+  // Runs the idle work of the databases that were last used by `idle_since`. Blocks.
+  void RunIdleWork(TimePoint idle_since);
+  // Evicts the databases that were last used by `idle_since`, and then the least recently used
+  // ones until the count and memory limits hold.
+  void Evict(TimePoint idle_since);
+
+ private:
+  EngineContext& engine_;
+  mutable std::mutex mutex_;
+  std::unordered_map<std::string, std::shared_ptr<DatabaseHandle>> databases_;
+  size_t next_eviction_count_ = 0;
+};
+
+}  // namespace coldpage

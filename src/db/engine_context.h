@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+
+#include "db/fifo_semaphore.h"
+#include "db/node_lease.h"
+#include "db/retention.h"
+#include "db/store_probe.h"
+
+namespace coldpage {
+
+struct EngineCounters {
+  std::atomic<uint64_t> cold_load_count = 0;
+  std::atomic<uint64_t> lease_read_count = 0;
+  std::atomic<uint64_t> validated_read_count = 0;
+  std::atomic<uint64_t> saved_commit_count = 0;
+  std::atomic<uint64_t> refused_commit_count = 0;
+  std::atomic<uint64_t> unknown_commit_count = 0;
+  std::atomic<uint64_t> takeover_count = 0;
+  std::atomic<uint64_t> flush_count = 0;
+  std::atomic<uint64_t> compaction_count = 0;
+  std::atomic<uint64_t> deleted_object_count = 0;
+};
+
+// The services that all databases of an engine share. It outlives them and their tasks.
+struct EngineContext {
+  static constexpr size_t kMaxConcurrentFlushCount = 32;
+  static constexpr size_t kMaxConcurrentCompactionCount = 4;
+
+  EngineContext(EngineOptions engine_options, std::shared_ptr<SharedCache> shared_cache)
+      : options(std::move(engine_options)), cache(std::move(shared_cache)) {
+    if (options.lease) {
+      lease = std::make_unique<NodeLease>(*options.lease, scheduler, revoker, shutdown);
+    }
+  }
+
+  // Returns whether this process holds a lease and is responsible for the database.
+  bool IsPlacementNode(const std::string& database_name) const {
+    return options.lease &&
+           (!options.lease->is_placement_node || options.lease->is_placement_node(database_name));
+  }
+
+  // Returns the wall time in the unit of the manifest.
+  uint64_t GetUnixMilliseconds() const {
+    return ToWholeMilliseconds(runtime.GetWallTime().time_since_epoch());
+  }
+
+  const EngineOptions options;
+  Runtime& runtime = *options.runtime;
+  FetchScheduler scheduler{runtime, options.store, options.fetch};
+  const std::shared_ptr<SharedCache> cache;
+  const std::shared_ptr<FleetState> fleet_state = FleetState::Create(scheduler);
+  TaskGroup tasks{runtime};
+  StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
+  StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.
+  StoreProbe probe{scheduler, tasks};
+  LeaseRevoker revoker{scheduler, tasks, shutdown};
+  std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
+  FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};
+  FifoSemaphore compaction_permits{runtime, kMaxConcurrentCompactionCount};
+  EngineCounters counters;
+};
+
+}  // namespace coldpage

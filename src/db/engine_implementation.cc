@@ -1,0 +1,207 @@
+#include "db/engine_implementation.h"
+
+#include "db/cleanup.h"
+#include "db/cleanup_markers.h"
+#include "db/release_requests.h"
+#include "format/keys.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
+constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
+constexpr size_t kShutdownConcurrency = 32;
+
+Status ValidateOptions(const EngineOptions& options) {
+  if (!options.store) return {StatusCode::kInvalidArgument, "EngineOptions::store is not set"};
+  const RetentionOptions& retention = options.retention;
+  if (retention.restore_window < Duration::zero() ||
+      retention.reader_grace_period < Duration::zero() ||
+      retention.cleanup_interval <= Duration::zero()) {
+    return {StatusCode::kInvalidArgument,
+            "retention periods must not be negative, and the cleanup interval must be positive"};
+  }
+  if (!options.lease) return {};
+  const LeaseOptions& lease = *options.lease;
+  if (!ValidateDatabaseName(lease.node_id).ok()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "node id {:?} does not match [A-Za-z0-9][A-Za-z0-9._-]{{0,127}}",
+                     lease.node_id);
+  }
+  if (lease.renewal_interval <= Duration::zero() || lease.duration <= lease.renewal_interval ||
+      lease.duration > kMaxLeaseDuration) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "lease duration of {} ms must exceed the renewal interval of {} ms, and be at "
+                     "most {} ms",
+                     ToMilliseconds(lease.duration), ToMilliseconds(lease.renewal_interval),
+                     ToMilliseconds(kMaxLeaseDuration));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Engine>> Engine::Create(EngineOptions options) {
+  RETURN_IF_ERROR(ValidateOptions(options));
+  ASSIGN_OR_RETURN(auto cache, SharedCache::Open(*options.runtime, options.cache));
+  auto engine = std::make_unique<EngineImplementation>(std::move(options), std::move(cache));
+  RETURN_IF_ERROR(engine->Start());
+  return engine;
+}
+
+EngineImplementation::~EngineImplementation() {
+  if (const Status status = EngineImplementation::Shutdown(); !status.ok()) {
+    GetLogger().warn("shutdown was incomplete: {}", status.ToString());
+  }
+  context_.destruction.Set();
+  context_.scheduler.Shutdown();
+  context_.tasks.WaitForTasks();
+}
+
+Status EngineImplementation::Start() {
+  if (context_.lease) context_.probe.Start();
+  if (context_.options.loads_fleet_state) {
+    const Status status = context_.fleet_state->Refresh();
+    if (!status.ok()) GetLogger().warn("cannot load fleet state: {}", status.ToString());
+    StartPeriodicTask("fleet state", kFleetStateInterval, [this]() -> Status {
+      RETURN_IF_ERROR(context_.fleet_state->StoreChanges());
+      return context_.fleet_state->Refresh();
+    });
+  }
+  if (context_.options.lease) {
+    RETURN_IF_ERROR(context_.probe.WaitForResult());
+    RETURN_IF_ERROR(context_.lease->Start(context_.tasks));
+    StartNodeTasks(*context_.options.lease);
+  }
+  const ProtocolLimits& limits = context_.options.limits;
+  StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
+    if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
+      registry_.RunIdleWork(context_.runtime.GetTime() - limits.boot_hint_delay);
+    }
+    return Status();
+  });
+  StartPeriodicTask("eviction", kIdleCheckInterval, [this, &limits] {
+    registry_.Evict(context_.runtime.GetTime() - limits.idle_timeout);
+    return Status();
+  });
+  return {};
+}
+
+void EngineImplementation::StartNodeTasks(const LeaseOptions& lease) {
+  if (lease.url.empty()) {
+    context_.tasks.Spawn([this, &lease] {
+      PollReleaseRequests(context_, lease,
+                          [this](const std::string& name) { return ReleaseDatabase(name); });
+    });
+    return;
+  }
+  StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
+    return ProcessCleanupMarkers(
+        context_, [this](const std::string& name) -> Result<std::optional<uint64_t>> {
+          ASSIGN_OR_RETURN(const auto database, OpenHandle(name));
+          const Result<CleanupResult> result = CleanDatabase(*database, false);
+          if (result.status().code() == StatusCode::kNoSuchDatabase) return std::nullopt;
+          RETURN_IF_ERROR(result);
+          return result->next_due_time;
+        });
+  });
+}
+
+void EngineImplementation::StartPeriodicTask(std::string_view name, Duration interval,
+                                             std::function<Status()> task) {
+  context_.tasks.Spawn([this, name, interval, task = std::move(task)] {
+    while (context_.shutdown.SleepFor(interval)) {
+      const Status status = task();
+      if (!status.ok() && !context_.shutdown.IsSet()) {
+        GetLogger().warn("periodic task \"{}\" failed: {}", name, status.ToString());
+      }
+    }
+  });
+}
+
+Result<std::shared_ptr<Database>> EngineImplementation::OpenDatabase(
+    const std::string& database_name) {
+  ASSIGN_OR_RETURN(auto database, OpenHandle(database_name));
+  return database;
+}
+
+Status EngineImplementation::ReleaseDatabase(const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(database_name));
+  database->RecordUse();
+  return database->GetOwnership().Release();
+}
+
+void EngineImplementation::SuspectNode(const std::string& node_id) {
+  if (context_.options.lease && context_.options.lease->node_id == node_id) return;
+  if (ValidateDatabaseName(node_id).ok()) context_.revoker.StartWatch(node_id);
+}
+
+Status EngineImplementation::VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit) {
+  const std::vector<std::shared_ptr<DatabaseHandle>> databases = registry_.ListDatabases();
+  std::vector<Status> statuses(databases.size());
+  std::ignore =
+      RunInParallel(context_.runtime, databases.size(), kShutdownConcurrency, [&](size_t index) {
+        statuses[index] = visit(*databases[index]);
+        return Status();
+      });
+  for (const Status& status : statuses) RETURN_IF_ERROR(status);
+  return {};
+}
+
+Status EngineImplementation::DropCaches(bool keeps_disk_cache) {
+  const FifoSemaphore::Permit lock = idle_work_lock_.Acquire(Duration::max());
+  RETURN_IF_ERROR(VisitDatabases([](DatabaseHandle& database) {
+    database.WaitForBackgroundTasks();
+    return database.FinishBackgroundWork();
+  }));
+  registry_.RunIdleWork(kNoDeadline);
+  RETURN_IF_ERROR(VisitDatabases([](DatabaseHandle& database) {
+    database.WaitForBackgroundTasks();
+    return Status();
+  }));
+  registry_.Evict(kNoDeadline);
+  if (keeps_disk_cache) {
+    context_.cache->ClearMemory();
+  } else {
+    context_.cache->Clear();
+  }
+  return {};
+}
+
+Status EngineImplementation::Shutdown() {
+  if (has_shutdown_started_.exchange(true)) return shutdown_result_.WaitForValue();
+  if (context_.lease) context_.lease->StopLeaseReads();
+  context_.shutdown.Set();
+  // A node hands over at once: the next owner finds the same flushes due. An unleased process may
+  // be the only writer that the database ever has.
+  Status status = VisitDatabases([&](DatabaseHandle& database) {
+    return context_.lease ? database.DrainQueue() : database.FinishBackgroundWork();
+  });
+  if (context_.lease) {
+    if (Status lease_status = context_.lease->RevokeOwnLease(); status.ok()) {
+      status = std::move(lease_status);
+    }
+  }
+  shutdown_result_.SetValue(status);
+  return status;
+}
+
+EngineStats EngineImplementation::GetStats() const {
+  const EngineCounters& counters = context_.counters;
+  return {.open_database_count = registry_.GetCount(),
+          .cold_load_count = counters.cold_load_count,
+          .lease_read_count = counters.lease_read_count,
+          .validated_read_count = counters.validated_read_count,
+          .saved_commit_count = counters.saved_commit_count,
+          .refused_commit_count = counters.refused_commit_count,
+          .unknown_commit_count = counters.unknown_commit_count,
+          .takeover_count = counters.takeover_count,
+          .flush_count = counters.flush_count,
+          .compaction_count = counters.compaction_count,
+          .deleted_object_count = counters.deleted_object_count,
+          .has_valid_lease =
+              context_.lease && context_.lease->IsValid(context_.lease->GetIncarnation())};
+}
+
+}  // namespace coldpage

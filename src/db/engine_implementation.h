@@ -1,0 +1,51 @@
+#pragma once
+
+#include "db/database_registry.h"
+
+namespace coldpage {
+
+// The only implementation of Engine. It runs the periodic tasks of a process.
+class EngineImplementation final : public Engine {
+ public:
+  // For the lifecycle operations, which need more than the public interface.
+  static EngineImplementation& From(Engine& engine) {
+    return static_cast<EngineImplementation&>(engine);
+  }
+
+  EngineImplementation(EngineOptions options, std::shared_ptr<SharedCache> cache)
+      : context_(std::move(options), std::move(cache)) {}
+  ~EngineImplementation() override;
+
+  Status Start();
+  EngineContext& GetContext() { return context_; }
+  Result<std::shared_ptr<DatabaseHandle>> OpenHandle(const std::string& database_name) {
+    return registry_.Open(database_name);
+  }
+
+  Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name) override;
+  Status ReleaseDatabase(const std::string& database_name) override;
+  void SuspectNode(const std::string& node_id) override;
+  Status DropCaches(bool keeps_disk_cache) override;
+  Status Shutdown() override;
+
+  Runtime& GetRuntime() override { return context_.runtime; }
+  FetchScheduler& GetScheduler() override { return context_.scheduler; }
+  SharedCache& GetCache() override { return *context_.cache; }
+  FleetState& GetFleetState() override { return *context_.fleet_state; }
+  EngineStats GetStats() const override;
+
+ private:
+  // Runs `task` every `interval` until shutdown.
+  void StartPeriodicTask(std::string_view name, Duration interval, std::function<Status()> task);
+  void StartNodeTasks(const LeaseOptions& lease);
+  // Calls `visit` for every open database, and returns the first error.
+  Status VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit);
+
+  EngineContext context_;
+  DatabaseRegistry registry_{context_};
+  FifoSemaphore idle_work_lock_{context_.runtime, 1};
+  std::atomic<bool> has_shutdown_started_ = false;
+  Future<Status> shutdown_result_{context_.runtime};
+};
+
+}  // namespace coldpage

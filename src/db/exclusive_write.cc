@@ -1,0 +1,93 @@
+#include "db/exclusive_write.h"
+
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kMaxAttemptCount = 5;
+constexpr Duration kLongOperationDuration = std::chrono::minutes(10);
+
+}  // namespace
+
+Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
+                                                   const std::string& database_name) {
+  return EngineImplementation::From(engine).OpenHandle(database_name);
+}
+
+Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
+                         const ManifestCheck& check_manifest,
+                         const std::function<Status(WriteAccess&)>& write) {
+  database.GetEngine().probe.Start();
+  RETURN_IF_ERROR(database.GetReader().GetTracker().Refresh());
+  for (int attempt_count = 1;; ++attempt_count) {
+    ASSIGN_OR_RETURN(WriteAccess access,
+                     database.GetOwnership().Acquire({.is_exclusive = true,
+                                                      .starts_new_epoch = starts_new_epoch,
+                                                      .check_manifest = check_manifest}));
+    Status status = write(access);
+    if (status.code() != StatusCode::kFenced || attempt_count == kMaxAttemptCount) return status;
+  }
+}
+
+Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue) {
+  const uint64_t end_time =
+      database.GetEngine().GetUnixMilliseconds() + ToWholeMilliseconds(kLongOperationDuration);
+  const bool is_unleased = !database.GetEngine().lease;
+  return queue
+      .Publish({.edit =
+                    [=](Manifest& next) {
+                      if (next.state() != Manifest::LIVE) next.set_state(Manifest::CREATING);
+                      if (is_unleased) next.set_read_takeover_time(end_time);
+                    }})
+      .status();
+}
+
+Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
+                                           Content content, std::shared_ptr<UploadBatch> uploads) {
+  EngineContext& engine = database.GetEngine();
+  const ManifestPointer base = queue.GetBase();
+  std::optional<ObjectName> copy;
+  if (base->manifest.state() == Manifest::LIVE) {
+    ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(base->manifest));
+    database.GetMaintenance().ScheduleCleanup();
+  }
+  return queue.Publish({.state_id = engine.runtime.GenerateRandom(),
+                        .edit =
+                            [&engine, copy, content = std::move(content)](Manifest& next) {
+                              next.set_state(Manifest::LIVE);
+                              next.set_lineage_id(next.epoch());
+                              *next.mutable_content() = content;
+                              if (!copy) return;
+                              RetainReplacedContent(next, *copy, engine.GetUnixMilliseconds());
+                            },
+                        .uploads = std::move(uploads),
+                        .is_final = true});
+}
+
+Status CheckIsNotLive(const Manifest& manifest) {
+  if (manifest.state() != Manifest::LIVE) return {};
+  return MakeError(StatusCode::kAlreadyExists, "database {:?} already exists",
+                   manifest.database_name());
+}
+
+void ConvertToTombstone(Manifest& manifest) {
+  manifest.set_state(Manifest::DELETED);
+  manifest.clear_content();
+  manifest.clear_retained();
+  manifest.clear_grace_periods();
+}
+
+void RecordSizeClass(DatabaseHandle& database, const SizeClass& size_class, bool should_store) {
+  FleetState& fleet_state = *database.GetEngine().fleet_state;
+  fleet_state.RecordSizeClass(database.GetName(), size_class);
+  if (should_store) LogHintError(database, fleet_state.StoreChanges());
+}
+
+void LogHintError(const DatabaseHandle& database, const Status& status) {
+  if (status.ok()) return;
+  GetLogger().warn("cannot store a hint of database {}, so its next cold query is slower: {}",
+                   database.GetName(), status.ToString());
+}
+
+}  // namespace coldpage

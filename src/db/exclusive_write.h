@@ -1,0 +1,40 @@
+#pragma once
+
+// The steps that the lifecycle operations share.
+
+#include "db/engine_implementation.h"
+
+namespace coldpage {
+
+using ManifestCheck = std::function<Status(const Manifest&)>;
+
+Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
+                                                   const std::string& database_name);
+
+// Reads the manifest, takes exclusive access, and calls `write`. Starts again if `write` returns
+// kFenced, which means that it saved nothing.
+Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
+                         const ManifestCheck& check_manifest,
+                         const std::function<Status(WriteAccess&)>& write);
+
+// Publishes the takeover of `queue` before a long operation, so that reads do not make a node take
+// the database back. A database that does not exist becomes CREATING.
+Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue);
+
+// Replaces all pages by `content`, retains the pages that it replaces, and writes `owner = none`.
+// Requires exclusive access in a new epoch.
+Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
+                                           Content content, std::shared_ptr<UploadBatch> uploads);
+
+// Returns kAlreadyExists if the state is LIVE.
+Status CheckIsNotLive(const Manifest& manifest);
+
+// Makes `manifest` the tombstone of a deleted database.
+void ConvertToTombstone(Manifest& manifest);
+
+// Records the size class, and stores it if `should_store`. Logs a failure, since it is a hint.
+void RecordSizeClass(DatabaseHandle& database, const SizeClass& size_class, bool should_store);
+// Logs a failure to store a hint: the operation itself has succeeded.
+void LogHintError(const DatabaseHandle& database, const Status& status);
+
+}  // namespace coldpage

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// A semaphore whose permits can be held while blocking and released on any thread. A release wakes
+// only the oldest waiter. Thread-safe.
+class FifoSemaphore {
+ public:
+  struct Releaser {
+    void operator()(FifoSemaphore* semaphore) const { semaphore->Release(); }
+  };
+  using Permit = std::unique_ptr<FifoSemaphore, Releaser>;
+
+  FifoSemaphore(Runtime& runtime, size_t permit_count)
+      : runtime_(runtime), free_count_(permit_count) {}
+
+  // Returns null if `timeout` passes first.
+  Permit Acquire(Duration timeout);
+
+ private:
+  struct Waiter {
+    std::unique_ptr<Condition> condition;
+    bool has_permit = false;
+  };
+
+  void Release();
+
+  Runtime& runtime_;
+  std::mutex mutex_;
+  size_t free_count_;
+  std::list<Waiter*> waiters_;
+};
+
+}  // namespace coldpage

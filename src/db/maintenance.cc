@@ -1,0 +1,192 @@
+#include "db/maintenance.h"
+
+#include "db/cleanup_markers.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::seconds(5);
+// Damaged sections cause at most one compaction in this time.
+constexpr Duration kRepairInterval = std::chrono::minutes(10);
+constexpr Duration kLockTimeout = std::chrono::minutes(10);
+
+Status MakeBusyError() {
+  return {StatusCode::kOverloaded, "timeout while waiting for a flush or compaction"};
+}
+
+}  // namespace
+
+Maintenance::Maintenance(EngineContext& engine, std::string database_name,
+                         std::shared_ptr<VersionReader> reader, Ownership& ownership)
+    : engine_(engine),
+      database_name_(std::move(database_name)),
+      reader_(std::move(reader)),
+      ownership_(ownership),
+      rewrite_lock_(engine.runtime, 1) {}
+
+RewriteKind Maintenance::GetDueKind(const Content& content, bool is_idle) const {
+  if ((is_idle && IsIdleCompactionDue(content)) ||
+      (reader_->GetLoader().HasDamagedSections() &&
+       engine_.runtime.GetTime() >= next_repair_time_.load())) {
+    return RewriteKind::kCompaction;
+  }
+  return GetDueRewrite(content, engine_.options.pack_limits);
+}
+
+std::shared_ptr<CommitQueue> Maintenance::GetOwnedQueue() const {
+  std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
+  return queue && queue->IsOpen() && queue->IsOwner() ? queue : nullptr;
+}
+
+bool Maintenance::TryStartBackgroundRun() {
+  if (is_running_in_background_ || engine_.runtime.GetTime() < next_attempt_time_.load()) {
+    return false;
+  }
+  const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
+  return queue && GetDueKind(queue->GetBase()->manifest.content(), false) != RewriteKind::kNone &&
+         !is_running_in_background_.exchange(true);
+}
+
+void Maintenance::RunInBackground() {
+  if (const std::shared_ptr<CommitQueue> queue = GetOwnedQueue()) {
+    const Status status =
+        RunRewrite(*queue, [&](const Content& content) { return GetDueKind(content, false); });
+    if (!status.ok() && queue->IsOpen() && !engine_.shutdown.IsSet()) {
+      GetLogger().warn("flush or compaction of database {} failed: {}", database_name_,
+                       status.ToString());
+      next_attempt_time_ = engine_.runtime.GetTime() + kRetryDelay;
+    }
+  }
+  is_running_in_background_ = false;
+}
+
+Status Maintenance::RunDueRewrite(bool is_idle) {
+  const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
+  if (!queue) return {};
+  const Status status =
+      RunUrgently(queue, [&](const Content& content) { return GetDueKind(content, is_idle); });
+  // The writer that replaced this one finds the same work due.
+  return queue->IsOpen() ? status : Status();
+}
+
+Status Maintenance::FlushFullLog(const std::shared_ptr<CommitQueue>& queue) {
+  RETURN_IF_ERROR(queue->Drain());
+  return RunUrgently(queue, [&](const Content& content) {
+    if (!IsLogFull(content, engine_.options.pack_limits)) return RewriteKind::kNone;
+    return std::max(GetDueKind(content, false), RewriteKind::kFlush);
+  });
+}
+
+Status Maintenance::Compact(const std::shared_ptr<CommitQueue>& queue) {
+  return RunUrgently(queue, [](const Content&) { return RewriteKind::kCompaction; });
+}
+
+Status Maintenance::RunUrgently(const std::shared_ptr<CommitQueue>& queue,
+                                const KindSelector& select_kind) {
+  ++urgent_caller_count_;
+  queue->RequestPublish();
+  Status status = RunRewrite(*queue, select_kind);
+  --urgent_caller_count_;
+  return status;
+}
+
+Status Maintenance::RunRewrite(CommitQueue& queue, const KindSelector& select_kind) {
+  const FifoSemaphore::Permit rewrite_lock = rewrite_lock_.Acquire(kLockTimeout);
+  const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
+  if (!rewrite_lock || (last_outcome_ && !last_outcome_->WaitUntil(deadline))) {
+    return MakeBusyError();
+  }
+  const ManifestPointer source = queue.GetBase();
+  const RewriteKind kind = select_kind(source->manifest.content());
+  if (kind == RewriteKind::kNone) return {};
+  if (!queue.IsOpen()) return {StatusCode::kFenced, "another writer took the database over"};
+  ASSIGN_OR_RETURN(const PublishOutcome outcome, EnqueueRewrite(queue, source, kind));
+  last_outcome_ = outcome;
+  if (urgent_caller_count_ == 0) {
+    outcome.WaitUntil(engine_.runtime.GetTime() + engine_.options.limits.rewrite_publish_delay);
+  }
+  queue.RequestPublish();
+  RETURN_IF_ERROR(queue.WaitForOutcome(outcome));
+  last_outcome_.reset();
+  if (kind == RewriteKind::kCompaction) {
+    next_repair_time_ = engine_.runtime.GetTime() + kRepairInterval;
+  }
+  ++(kind == RewriteKind::kFlush ? engine_.counters.flush_count
+                                 : engine_.counters.compaction_count);
+  StoreHints();
+  ScheduleCleanup();
+  if (kind == RewriteKind::kCompaction && !engine_.options.loads_fleet_state) {
+    const Status status = engine_.fleet_state->StoreChanges();
+    if (!status.ok()) GetLogger().warn("cannot store fleet state: {}", status.ToString());
+  }
+  return {};
+}
+
+Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
+                                                   const ManifestPointer& source,
+                                                   RewriteKind kind) {
+  const FetchContext context{.priority = Priority::kBackground, .reason = "rewrite"};
+  FifoSemaphore::Permit permit =
+      (kind == RewriteKind::kFlush ? engine_.flush_permits : engine_.compaction_permits)
+          .Acquire(kLockTimeout);
+  if (!permit) return MakeBusyError();
+  ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
+  std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context);
+  Content rewritten;
+  ObjectName copy;
+  RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
+    if (index == 0) {
+      ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, kind,
+                                                 {engine_.runtime, *uploads, reader_->GetLoader(),
+                                                  engine_.options.transfer_concurrency,
+                                                  engine_.fleet_state->GetObservedJoinColumns()}));
+    } else {
+      ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(source->manifest));
+      ScheduleCleanup();
+    }
+    return {};
+  }));
+  permit.reset();
+
+  ASSIGN_OR_RETURN(const auto writer_lock, ownership_.LockWriter(kLockTimeout));
+  ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
+  ASSIGN_OR_RETURN(auto rebased,
+                   reader_->GetLoader().LoadSnapshot(
+                       RebaseContent(rewritten, head.version.snapshot->GetContent()), context));
+  return queue.Enqueue(
+      {.snapshot = std::move(rebased),
+       .edit =
+           [&engine = engine_, copy, commit_number = rewritten.commit_number()](Manifest& next) {
+             RetainRewrittenContent(next, copy, commit_number, engine.options.retention,
+                                    engine.GetUnixMilliseconds());
+           },
+       .uploads = std::move(uploads),
+       .is_deferred = true});
+}
+
+void Maintenance::StoreHints() {
+  const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
+  if (!snapshot) return;
+  const Status status = reader_->GetLoader().StoreBootHint(*snapshot);
+  if (!status.ok() && status.code() != StatusCode::kCancelled) {
+    GetLogger().warn("cannot store the boot hint of database {}: {}", database_name_,
+                     status.ToString());
+  }
+  engine_.fleet_state->RecordSizeClass(database_name_, GetSizeClass(*snapshot));
+}
+
+void Maintenance::ScheduleCleanup() {
+  // The run of a pending marker schedules another for whatever is still in its grace period.
+  if (engine_.GetUnixMilliseconds() < cleanup_due_time_) return;
+  const uint64_t due_time = GetGarbageDueTime(engine_);
+  const Status status = WriteCleanupMarker(engine_, database_name_, due_time);
+  if (status.ok()) {
+    cleanup_due_time_ = due_time;
+  } else if (status.code() != StatusCode::kCancelled) {
+    GetLogger().warn("cannot schedule the cleanup of database {}: {}", database_name_,
+                     status.ToString());
+  }
+}
+
+}  // namespace coldpage

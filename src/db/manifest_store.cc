@@ -1,0 +1,100 @@
+#include "db/manifest_store.h"
+
+#include "format/keys.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kMaxDamagedReadCount = 3;
+
+struct ManifestFetch {
+  FetchScheduler& scheduler;
+  std::string database_name;
+  ManifestPointer known;
+  FetchOptions options;
+  ManifestCallback callback;
+  int read_count = 0;
+};
+
+Result<ManifestPointer> DecodeResponse(const ManifestFetch& fetch,
+                                       const Result<StoreResponse>& response) {
+  auto stored = std::make_shared<StoredManifest>();
+  if (response.status().code() == StatusCode::kNotFound) {
+    stored->manifest.set_database_name(fetch.database_name);
+    return stored;
+  }
+  RETURN_IF_ERROR(response);
+  if (response->is_not_modified && fetch.known) return fetch.known;
+  ASSIGN_OR_RETURN(stored->manifest, DecodeManifest(response->body.view(), fetch.database_name));
+  stored->etag = response->etag;
+  stored->size = response->body.size();
+  return stored;
+}
+
+void SubmitFetch(const std::shared_ptr<ManifestFetch>& fetch) {
+  fetch->scheduler.Submit(
+      {.key = GetManifestKey(fetch->database_name),
+       .if_none_match = fetch->known ? fetch->known->etag : ""},
+      fetch->options, [fetch](const Result<StoreResponse>& response) {
+        Result<ManifestPointer> result = DecodeResponse(*fetch, response);
+        if (response.ok() && !result.ok() && ++fetch->read_count < kMaxDamagedReadCount) {
+          SubmitFetch(fetch);
+        } else {
+          fetch->callback(std::move(result));
+        }
+      });
+}
+
+}  // namespace
+
+void FetchManifest(FetchScheduler& scheduler, const std::string& database_name,
+                   const ManifestPointer& known, FetchOptions options, ManifestCallback callback) {
+  options.tenant = database_name;
+  options.context.reason = "manifest";
+  SubmitFetch(std::make_shared<ManifestFetch>(
+      ManifestFetch{scheduler, database_name, known, std::move(options), std::move(callback)}));
+}
+
+Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::string& database_name,
+                                     Priority priority) {
+  const Future<Result<ManifestPointer>> result(scheduler.GetRuntime());
+  FetchManifest(scheduler, database_name, nullptr, {.context = {.priority = priority}},
+                [result](Result<ManifestPointer> stored) { result.SetValue(std::move(stored)); });
+  return result.WaitForValue();
+}
+
+Status CheckIsLive(const Manifest& manifest) {
+  if (manifest.state() == Manifest::LIVE) return {};
+  return MakeError(StatusCode::kNoSuchDatabase, "database {:?} does not exist{}",
+                   manifest.database_name(),
+                   manifest.state() == Manifest::CREATING ? ": its creation is unfinished" : "");
+}
+
+Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name) {
+  manifest.clear_history();
+  manifest.clear_retained();
+  manifest.clear_grace_periods();
+  manifest.set_commit_id(name.nonce());
+  return EncodeManifest(manifest);
+}
+
+Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& database_name,
+                                  const ObjectName& name, const FetchContext& context) {
+  const std::string key = GetObjectKey(database_name, name);
+  for (int read_count = 1;; ++read_count) {
+    const Result<StoreResponse> response =
+        scheduler.Execute({.key = key}, {.context = context, .tenant = database_name});
+    if (response.status().code() == StatusCode::kNotFound) {
+      return MakeError(StatusCode::kSnapshotExpired, "retained manifest {} does not exist", key);
+    }
+    RETURN_IF_ERROR(response);
+    Result<Manifest> copy = DecodeManifest(response->body.view(), database_name);
+    if (copy.ok() && copy->commit_id() != name.nonce()) {
+      copy = Status(StatusCode::kCorrupt, "the bytes belong to another object");
+    }
+    if (copy.ok()) return copy;
+    if (read_count == kMaxDamagedReadCount) return copy.status().AddContext(key);
+  }
+}
+
+}  // namespace coldpage

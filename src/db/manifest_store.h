@@ -1,0 +1,48 @@
+#pragma once
+
+// Reads manifests and retained manifest copies. Damaged bytes are fetched again before an error.
+
+#include <set>
+#include <tuple>
+
+#include "fetch/fetch_scheduler.h"
+#include "format/manifest.h"
+#include "util/future.h"
+
+namespace coldpage {
+
+// A published manifest. A missing one has the state ABSENT, version zero and an empty ETag.
+struct StoredManifest {
+  Manifest manifest;
+  std::string etag;
+  uint64_t size = 0;
+};
+
+using ManifestPointer = std::shared_ptr<const StoredManifest>;
+using ManifestCallback = std::function<void(Result<ManifestPointer>)>;
+
+// Sends a request after this call began. `known` is optional, and is the result if it is still
+// current. `callback` must not block.
+void FetchManifest(FetchScheduler& scheduler, const std::string& database_name,
+                   const ManifestPointer& known, FetchOptions options, ManifestCallback callback);
+// The blocking form of FetchManifest.
+Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::string& database_name,
+                                     Priority priority);
+
+// Returns kNoSuchDatabase unless the state is LIVE.
+Status CheckIsLive(const Manifest& manifest);
+
+// Returns the stored form of `manifest` as the retained copy `name`, without its own retained list.
+Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name);
+// Returns kSnapshotExpired if the copy no longer exists.
+Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& database_name,
+                                  const ObjectName& name, const FetchContext& context);
+
+// Epoch, sequence and nonce.
+using ObjectId = std::tuple<uint64_t, uint64_t, uint64_t>;
+
+inline ObjectId GetObjectId(const ObjectName& name) {
+  return {name.epoch(), name.sequence(), name.nonce()};
+}
+
+}  // namespace coldpage

@@ -1,0 +1,49 @@
+#pragma once
+
+// The newest published manifest of one database that this process has seen.
+//
+// Invariants:
+//  1. Its version never decreases, in whatever order replies arrive.
+//  2. A validated read is answered by a request that was sent after the read began (P6).
+
+#include <vector>
+
+#include "db/manifest_store.h"
+
+namespace coldpage {
+
+// Thread-safe.
+class ManifestTracker : public std::enable_shared_from_this<ManifestTracker> {
+ public:
+  ManifestTracker(FetchScheduler& scheduler, std::string database_name)
+      : scheduler_(scheduler), database_name_(std::move(database_name)) {}
+
+  // Null before the first read.
+  ManifestPointer GetLatest() const;
+  // Has no effect unless `stored` is newer than the latest manifest.
+  void Install(const ManifestPointer& stored);
+
+  // Starts a validated read. `callback` must not block.
+  void StartRead(FetchOptions options, ManifestCallback callback);
+  // The blocking form of StartRead.
+  Result<ManifestPointer> Refresh(const FetchContext& context = {});
+
+ private:
+  struct Request {
+    FetchOptions options;
+    std::vector<ManifestCallback> callbacks;
+  };
+
+  void SendRequest(Request request);
+  Result<ManifestPointer> InstallReply(const ManifestPointer& known,
+                                       const Result<ManifestPointer>& reply);
+
+  FetchScheduler& scheduler_;
+  const std::string database_name_;
+  mutable std::mutex mutex_;
+  ManifestPointer latest_;
+  int in_flight_count_ = 0;
+  Request next_request_;  // Sent when a request in flight ends.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,108 @@
+#include "db/manifest_writer.h"
+
+#include <algorithm>
+
+#include "format/keys.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kFirstBackoff = std::chrono::milliseconds(25);
+constexpr Duration kMaxBackoff = std::chrono::seconds(1);
+// The timeout of an attempt grows to this multiple, so that a slow store still makes progress.
+constexpr int kMaxTimeoutFactor = 8;
+
+bool MayStillApply(const Status& status) {
+  switch (status.code()) {
+    case StatusCode::kPreconditionFailed:
+    case StatusCode::kPermissionDenied:
+    case StatusCode::kInvalidArgument:
+    case StatusCode::kNotFound:
+    case StatusCode::kOverloaded:
+      return false;
+    default:
+      return true;
+  }
+}
+
+Status MakeUnknownError(const Manifest& sent, std::string_view cause) {
+  return MakeError(StatusCode::kCommitUnknown,
+                   "version {} of database {:?} may or may not be saved: {}", sent.version(),
+                   sent.database_name(), cause);
+}
+
+// Returns nullopt if the write can still apply, or if the manifest could not be read.
+std::optional<WriteOutcome> ResolveRefusal(EngineContext& engine, const StoredManifest& base,
+                                           const Manifest& sent, bool may_have_applied) {
+  const Result<ManifestPointer> current =
+      ReadManifest(engine.scheduler, sent.database_name(), Priority::kControl);
+  if (!current.ok()) {
+    const StatusCode code = current.status().code();
+    if (code != StatusCode::kCorrupt && code != StatusCode::kUnsupported) return std::nullopt;
+    return WriteOutcome{MakeUnknownError(sent, current.status().message())};
+  }
+  if ((*current)->etag == base.etag) return std::nullopt;
+  if ((*current)->manifest.version() <= base.manifest.version() && may_have_applied) {
+    return WriteOutcome{MakeUnknownError(sent, "the store lost the manifest")};
+  }
+  if ((*current)->manifest.commit_id() == sent.commit_id()) return WriteOutcome{*current};
+  const Status status = ResolveOutcome(sent, (*current)->manifest);
+  if (!status.ok()) return WriteOutcome{status, *current};
+  return WriteOutcome{std::make_shared<StoredManifest>(StoredManifest{sent}), *current};
+}
+
+}  // namespace
+
+Status ResolveOutcome(const Manifest& sent, const Manifest& current) {
+  uint64_t last_commit_id = current.commit_id();
+  if (current.epoch() > sent.epoch()) {
+    const uint64_t history_index = current.epoch() - sent.epoch() - 1;
+    if (history_index >= static_cast<uint64_t>(current.history_size())) {
+      return MakeUnknownError(sent, "the manifest's history no longer includes its epoch");
+    }
+    last_commit_id = current.history(static_cast<int>(history_index));
+  }
+  if (last_commit_id == sent.commit_id()) return {};
+  return MakeError(StatusCode::kFenced,
+                   "another writer changed database {:?} (now epoch {}); nothing was saved",
+                   sent.database_name(), current.epoch());
+}
+
+WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
+                           const std::shared_ptr<QueryTrace>& trace) {
+  Result<std::string> bytes = EncodeManifest(next);
+  if (!bytes.ok()) return {bytes.status()};
+  const StoreRequest request{.method = StoreMethod::kPut,
+                             .key = GetManifestKey(next.database_name()),
+                             .if_match = base.etag,
+                             .if_none_match = base.etag.empty() ? "*" : "",
+                             .body = Bytes(*std::move(bytes))};
+  const Duration first_timeout = engine.options.limits.write_attempt_timeout;
+  FetchOptions options{.context = {Priority::kControl, trace, "commit"},
+                       .tenant = next.database_name(),
+                       .should_retry = false,
+                       .timeout = first_timeout};
+  bool may_have_applied = false;
+  for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+    const Result<StoreResponse> response = engine.scheduler.Execute(request, options);
+    if (response.ok()) {
+      return {std::make_shared<StoredManifest>(
+          StoredManifest{std::move(next), response->etag, request.body.size()})};
+    }
+    if (response.status().code() == StatusCode::kPreconditionFailed) {
+      if (auto outcome = ResolveRefusal(engine, base, next, may_have_applied)) return *outcome;
+      may_have_applied = true;
+    } else if (MayStillApply(response.status())) {
+      may_have_applied = true;
+    } else if (!may_have_applied) {
+      return {response.status()};
+    }
+    const Duration jitter(engine.runtime.GenerateRandom() % (backoff.count() / 2));
+    if (!engine.destruction.SleepFor(backoff - jitter)) {
+      return {MakeUnknownError(next, response.status().message())};
+    }
+    options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
+  }
+}
+
+}  // namespace coldpage

@@ -1,0 +1,166 @@
+#include "db/ownership.h"
+
+#include "db/release_requests.h"
+
+namespace coldpage {
+namespace {
+
+// After a release, this process leaves the database to the requester for this long.
+constexpr Duration kYieldDuration = std::chrono::milliseconds(1500);
+constexpr Duration kManifestPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
+// An owner that wrote this recently may have written again before it ended.
+constexpr Duration kRecentWriteAge = std::chrono::seconds(10);
+
+}  // namespace
+
+Ownership::Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reader)
+    : engine_(engine),
+      reader_(std::move(reader)),
+      unleased_writer_id_(engine.lease ? 0 : engine.runtime.GenerateRandom() | 1),
+      writer_lock_(engine.runtime, 1) {}
+
+std::shared_ptr<CommitQueue> Ownership::GetQueue() const {
+  const std::lock_guard lock(mutex_);
+  return queue_;
+}
+
+bool Ownership::IsOwner(const Manifest& manifest) const {
+  const uint64_t own_id = engine_.lease ? engine_.lease->GetIncarnation() : unleased_writer_id_;
+  return own_id != 0 && manifest.owner().id() == own_id;
+}
+
+bool Ownership::IsYieldingAfterRelease(const Manifest& manifest) const {
+  const std::lock_guard lock(mutex_);
+  return released_version_ != 0 && manifest.version() == released_version_ &&
+         engine_.runtime.GetTime() < yield_end_time_;
+}
+
+Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
+  Owner identity;
+  identity.set_id(unleased_writer_id_);
+  if (engine_.lease) {
+    ASSIGN_OR_RETURN(const uint64_t incarnation, engine_.lease->WaitForIncarnation(deadline));
+    identity.set_id(incarnation);
+    identity.set_node_id(engine_.options.lease->node_id);
+  }
+  return identity;
+}
+
+Result<FifoSemaphore::Permit> Ownership::LockWriter(Duration timeout) {
+  if (FifoSemaphore::Permit permit = writer_lock_.Acquire(timeout)) return permit;
+  return MakeError(StatusCode::kBusy, "another transaction held the writer lock for {:.0f} ms",
+                   ToMilliseconds(timeout));
+}
+
+Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
+  const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.takeover_timeout;
+  uint64_t awaited_epoch = 0;
+  for (;;) {
+    if (engine_.shutdown.IsSet()) {
+      return Status(StatusCode::kOverloaded, "this process is shutting down");
+    }
+    ASSIGN_OR_RETURN(const Owner identity, GetIdentity(deadline));
+    ASSIGN_OR_RETURN(FifoSemaphore::Permit writer_lock, LockWriter(request.lock_timeout));
+    ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> queue, PrepareQueue(request, identity));
+    if (queue) return WriteAccess{std::move(writer_lock), std::move(queue)};
+    const ManifestPointer latest = reader_->GetTracker().GetLatest();
+    writer_lock.reset();
+    RETURN_IF_ERROR(
+        WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(), deadline));
+    awaited_epoch = latest->manifest.epoch();
+  }
+}
+
+Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest& request,
+                                                             const Owner& identity) {
+  std::shared_ptr<CommitQueue> queue = GetQueue();
+  const auto can_continue = [&] {
+    return queue && !request.starts_new_epoch && queue->GetOwner().id() == identity.id() &&
+           queue->IsOpen();
+  };
+  if (queue && queue->IsStalled()) {
+    return Status(StatusCode::kOverloaded, "an earlier write of the database is unresolved");
+  }
+  if (!request.is_exclusive && can_continue()) return queue;
+  if (queue) RETURN_IF_ERROR(queue->Drain());
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  const Manifest& manifest = latest->manifest;
+  if (request.check_manifest) RETURN_IF_ERROR(request.check_manifest(manifest));
+  if (can_continue()) return queue;
+
+  const Owner& owner = manifest.owner();
+  const bool is_owner = owner.id() == identity.id();
+  if (!is_owner && !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id()))
+    return nullptr;
+  if (IsYieldingAfterRelease(manifest)) return nullptr;
+  if (queue) queue->Close({StatusCode::kFenced, "the database has started a new epoch"});
+  engine_.probe.Start();
+  const uint64_t epoch = manifest.epoch() + (is_owner && !request.starts_new_epoch ? 0 : 1);
+  queue = std::make_shared<CommitQueue>(engine_, reader_, latest, identity, epoch);
+  const std::lock_guard lock(mutex_);
+  queue_ = queue;
+  return queue;
+}
+
+Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline) {
+  const Owner& owner = manifest.owner();
+  const auto make_busy_error = [&](const Status& cause) {
+    return MakeError(StatusCode::kBusy, "node {:?} owns database {:?} and did not release it{}{}",
+                     owner.node_id(), manifest.database_name(), cause.ok() ? "" : ": ",
+                     cause.message());
+  };
+  if (engine_.runtime.GetTime() >= deadline) return make_busy_error({});
+  engine_.probe.Start();
+  if (owner.node_id().empty()) {
+    engine_.shutdown.SleepFor(kManifestPollInterval);
+    return reader_->GetTracker().Refresh().status();
+  }
+  ASSIGN_OR_RETURN(const auto watch, engine_.revoker.WatchOwner(owner));
+  if (!watch) {
+    const uint64_t age_limit = manifest.write_time() + ToWholeMilliseconds(kRecentWriteAge);
+    if (!is_repeated && engine_.GetUnixMilliseconds() > age_limit) return {};
+    return reader_->GetTracker().Refresh().status();
+  }
+  const Status request_status =
+      watch->record ? RequestRelease(engine_, *watch->record, manifest.database_name())
+                    : Status(StatusCode::kCorrupt, "its lease is missing or damaged");
+  if (!request_status.ok()) {
+    if (!watch->result.WaitUntil(deadline)) return make_busy_error(request_status);
+    const Status& watch_status = watch->result.WaitForValue();
+    // Only a node that is unreachable or slow is worth another request.
+    const StatusCode code = request_status.code();
+    if (!watch_status.ok() &&
+        (code == StatusCode::kUnsupported || code == StatusCode::kPermissionDenied)) {
+      return make_busy_error(request_status);
+    }
+  } else if (is_repeated) {
+    watch->result.WaitUntil(engine_.runtime.GetTime() + 2 * kManifestPollInterval);
+  }
+  return reader_->GetTracker().Refresh().status();
+}
+
+Status Ownership::Release() {
+  ManifestPointer latest = reader_->GetTracker().GetLatest();
+  const std::shared_ptr<CommitQueue> queue = GetQueue();
+  if (!latest || (!IsOwner(latest->manifest) && !(queue && queue->HasUnresolvedWrite()))) {
+    ASSIGN_OR_RETURN(latest, reader_->GetTracker().Refresh());
+    if (!IsOwner(latest->manifest)) return {};
+  }
+  const Result<WriteAccess> access =
+      Acquire({.lock_timeout = kReleaseLockTimeout,
+               .is_exclusive = true,
+               .check_manifest = [&](const Manifest& manifest) {
+                 return IsOwner(manifest) ? Status() : Status(StatusCode::kFenced, "not the owner");
+               }});
+  const Result<ManifestPointer> saved =
+      access.ok() ? access->queue->Publish({.is_final = true}) : access.status();
+  if (saved.status().code() == StatusCode::kFenced) return {};
+  RETURN_IF_ERROR(saved);
+  const std::lock_guard lock(mutex_);
+  released_version_ = (*saved)->manifest.version();
+  yield_end_time_ = engine_.runtime.GetTime() + kYieldDuration;
+  return {};
+}
+
+}  // namespace coldpage

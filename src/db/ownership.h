@@ -1,0 +1,69 @@
+#pragma once
+
+// The writer lock of one database, and the right to write its manifest (P3, P6).
+//
+// Invariants:
+//  1. A takeover is prepared only for a manifest whose owner is none, an unleased writer, or an
+//     incarnation that has ended. It is conditional on that manifest.
+//  2. A queue is replaced only under the writer lock, and only when it has no unresolved write.
+//  3. A node writes as an incarnation only after that incarnation's first lease write succeeded.
+//  4. The writer lock is not held while waiting for another node.
+
+#include "db/commit_queue.h"
+
+namespace coldpage {
+
+struct AccessRequest {
+  Duration lock_timeout = std::chrono::seconds(30);
+  // Whether every queued change is resolved first, so that the queue's base is the newest state.
+  bool is_exclusive = false;
+  // Whether the owner also starts a new epoch. Requires `is_exclusive`.
+  bool starts_new_epoch = false;
+  // Optional. Called with the newest manifest before its owner is disturbed, and under the writer
+  // lock before an exclusive access or a takeover is granted.
+  std::function<Status(const Manifest&)> check_manifest;
+};
+
+struct WriteAccess {
+  FifoSemaphore::Permit writer_lock;
+  std::shared_ptr<CommitQueue> queue;
+};
+
+// Thread-safe.
+class Ownership {
+ public:
+  Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reader);
+
+  // Takes the writer lock, and prepares a takeover unless this process is the owner. The manifest
+  // must have been read before. Blocks.
+  Result<WriteAccess> Acquire(const AccessRequest& request);
+  // Returns kBusy after `timeout`.
+  Result<FifoSemaphore::Permit> LockWriter(Duration timeout);
+  // Writes `owner = none` if this process is the owner. Blocks.
+  Status Release();
+
+  // The queue of the last access, open or not. Can be null.
+  std::shared_ptr<CommitQueue> GetQueue() const;
+  bool IsOwner(const Manifest& manifest) const;
+  // Returns whether the last release was so recent that its requester may still be taking over.
+  bool IsYieldingAfterRelease(const Manifest& manifest) const;
+
+ private:
+  Result<Owner> GetIdentity(TimePoint deadline) const;
+  // Returns null if the current owner has to release the database or be revoked first.
+  Result<std::shared_ptr<CommitQueue>> PrepareQueue(const AccessRequest& request,
+                                                    const Owner& identity);
+  // Returns when the manifest is worth another look.
+  Status WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline);
+
+  EngineContext& engine_;
+  const std::shared_ptr<VersionReader> reader_;
+  const uint64_t unleased_writer_id_;
+  FifoSemaphore writer_lock_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<CommitQueue> queue_;
+  uint64_t released_version_ = 0;
+  TimePoint yield_end_time_;
+};
+
+}  // namespace coldpage

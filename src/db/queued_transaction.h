@@ -1,0 +1,38 @@
+#pragma once
+
+// A write transaction that builds on the head of a commit queue.
+//
+// Invariants:
+//  1. Commit succeeds only after the manifest that carries it is saved (P1).
+//  2. An error before the commit is queued means that it never appears.
+//  3. The base counts as read only once it is published, and known to include every commit that
+//     was acknowledged before the transaction began (P2, P6).
+
+#include "db/database_handle.h"
+
+namespace coldpage {
+
+class QueuedTransaction final : public WriteTransaction {
+ public:
+  // `is_validated` says that a lease read or validated read followed the transaction's start.
+  QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access, QueueHead base,
+                    bool is_validated, FetchContext context, WriterSession& session);
+
+  const DatabaseVersion& GetBase() const override { return base_.version; }
+  Status WaitUntilBaseIsPublished() override;
+  void ReleaseLock() override { access_.writer_lock.reset(); }
+  Result<DatabaseVersion> Commit(PageChanges& changes) override;
+
+ private:
+  Result<DatabaseVersion> PublishChanges(PageChanges& changes,
+                                         const std::shared_ptr<UploadBatch>& uploads);
+
+  const std::shared_ptr<DatabaseHandle> database_;
+  WriteAccess access_;
+  const QueueHead base_;
+  bool is_validated_;
+  const FetchContext context_;
+  WriterSession& session_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,163 @@
+// Import, fork and export.
+//
+// Invariants:
+//  1. Import and fork publish a takeover first, and upload in its epoch.
+//  2. That takeover keeps the pages of an existing database. One write replaces them at the end and
+//     retains them as a restore point, so no failure loses them.
+//  3. A fork copies every object, so databases never share one.
+
+#include "db/exclusive_write.h"
+#include "db/lifecycle.h"
+#include "db/references.h"
+#include "format/keys.h"
+#include "pack/export_file.h"
+#include "pack/sqlite_file.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kCopyConcurrency = 32;
+
+const FetchContext& GetTransferContext() {
+  static const FetchContext context{.priority = Priority::kLarge, .reason = "transfer"};
+  return context;
+}
+
+// Publishes the Content that `upload_content` stores.
+Status ReplaceDatabase(
+    DatabaseHandle& database, bool should_overwrite,
+    const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
+  WriteAccess access;
+  RETURN_IF_ERROR(RunExclusiveWrite(database, true,
+                                    should_overwrite ? ManifestCheck() : CheckIsNotLive,
+                                    [&](WriteAccess& granted) -> Status {
+                                      RETURN_IF_ERROR(PublishTakeover(database, *granted.queue));
+                                      access = std::move(granted);
+                                      return {};
+                                    }));
+  const std::shared_ptr<UploadBatch> uploads = access.queue->StartUploads(GetTransferContext());
+  Result<Content> content = upload_content(*access.queue, *uploads);
+  Status status =
+      content.ok()
+          ? PublishReplacement(database, *access.queue, *std::move(content), uploads).status()
+          : content.status();
+  if (!status.ok()) database.GetMaintenance().ScheduleCleanup();
+  return status;
+}
+
+Result<std::shared_ptr<Snapshot>> ReadSource(DatabaseHandle& source, const std::string& selector) {
+  ASSIGN_OR_RETURN(DatabaseVersion version,
+                   selector.empty()
+                       ? source.GetReader().ReadValidated({.context = GetTransferContext()})
+                       : source.BeginReadAt(selector, GetTransferContext()));
+  source.RecordUse();
+  return std::move(version.snapshot);
+}
+
+// The copies keep their sequences and nonces. A fork of an import then has the same Content as its
+// source, so that its hints can be copied inside the store too.
+Content RenameObjects(Content content, CommitQueue& queue) {
+  for (ObjectRef& object : *content.mutable_objects()) {
+    object.mutable_name()->set_epoch(queue.GetEpoch());
+    queue.GetSequencer().SkipSequences(object.name().sequence());
+  }
+  return content;
+}
+
+Status CopyObject(EngineContext& engine, const std::string& source_name, const ObjectName& source,
+                  UploadBatch& uploads, const ObjectName& destination) {
+  const std::string key = GetObjectKey(source_name, source);
+  Status status = uploads.CopyObject(key, destination);
+  if (status.code() != StatusCode::kNotFound) return status;
+  ASSIGN_OR_RETURN(const bool is_referenced,
+                   IsObjectReferenced(engine.scheduler, source_name, source));
+  return MakeError(is_referenced ? StatusCode::kCorrupt : StatusCode::kSnapshotExpired,
+                   "object {} of the fork's source does not exist", key);
+}
+
+// Copies the objects, and with them the hints.
+Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& destination,
+                   const Content& content, UploadBatch& uploads,
+                   const ProgressCallback& report_progress) {
+  EngineContext& engine = source.GetEngine();
+  uint64_t total_bytes = 0;
+  for (const ObjectRef& object : content.objects()) total_bytes += object.size();
+  std::mutex progress_mutex;
+  uint64_t finished_bytes = 0;
+  return RunInParallel(
+      engine.runtime, content.objects_size() + 1, kCopyConcurrency, [&](size_t index) -> Status {
+        if (index == 0) {
+          LogHintError(destination, source.GetReader().GetLoader().CopyHints(
+                                        snapshot, destination.GetName(), content));
+          return {};
+        }
+        const int object_index = static_cast<int>(index - 1);
+        const ObjectRef& object = content.objects(object_index);
+        RETURN_IF_ERROR(CopyObject(engine, source.GetName(),
+                                   snapshot.GetContent().objects(object_index).name(), uploads,
+                                   object.name()));
+        const std::lock_guard lock(progress_mutex);
+        finished_bytes += object.size();
+        if (report_progress) report_progress(finished_bytes, total_bytes);
+        return {};
+      });
+}
+
+}  // namespace
+
+Status ImportDatabase(Engine& engine, const std::string& file_path,
+                      const std::string& database_name, const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
+  EngineContext& context = database->GetEngine();
+  SnapshotLoader& loader = database->GetReader().GetLoader();
+  std::shared_ptr<Snapshot> snapshot;
+  RETURN_IF_ERROR(ReplaceDatabase(
+      *database, options.should_overwrite,
+      [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
+        ASSIGN_OR_RETURN(
+            Content content,
+            PackDatabase(*pages,
+                         {context.runtime, uploads, loader, context.options.transfer_concurrency,
+                          context.fleet_state->GetObservedJoinColumns(), options.report_progress}));
+        ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
+        return content;
+      }));
+  LogHintError(*database, loader.StoreBootHint(*snapshot));
+  RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
+  return {};
+}
+
+Status ForkDatabase(Engine& engine, const std::string& source_name,
+                    const std::string& database_name, const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const auto source, OpenHandle(engine, source_name));
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  if (source == database) {
+    return MakeError(StatusCode::kInvalidArgument, "cannot fork database {:?} onto itself",
+                     source_name);
+  }
+  database->GetEngine().probe.Start();
+  ASSIGN_OR_RETURN(const auto snapshot, ReadSource(*source, options.version_selector));
+  RETURN_IF_ERROR(ReplaceDatabase(*database, options.should_overwrite,
+                                  [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
+                                    Content content = RenameObjects(snapshot->GetContent(), queue);
+                                    RETURN_IF_ERROR(CopyContent(*source, *snapshot, *database,
+                                                                content, uploads,
+                                                                options.report_progress));
+                                    return content;
+                                  }));
+  RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
+  return {};
+}
+
+Status ExportDatabase(Engine& engine, const std::string& database_name,
+                      const std::string& file_path, const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto snapshot, ReadSource(*database, options.version_selector));
+  return ExportSnapshot(
+      engine.GetRuntime(), snapshot, file_path,
+      {options.should_overwrite, database->GetEngine().options.transfer_concurrency,
+       options.report_progress});
+}
+
+}  // namespace coldpage

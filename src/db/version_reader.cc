@@ -1,0 +1,147 @@
+#include "db/version_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "db/references.h"
+
+namespace coldpage {
+namespace {
+
+// Round 2 overlaps the manifest request, so it needs fewer copies than the boot hint.
+constexpr int kMaxColdManifestCopyCount = 2;
+// A version can expire between the read of its manifest and that of its segments.
+constexpr int kMaxExpiredLoadCount = 3;
+
+bool IsSameContent(const Content& left, const Content& right) {
+  return left.commit_number() == right.commit_number() &&
+         left.SerializeAsString() == right.SerializeAsString();
+}
+
+DatabaseVersion MakeVersion(const Manifest& manifest, std::shared_ptr<Snapshot> snapshot) {
+  return {std::move(snapshot), manifest.version(), manifest.state_id(), manifest.lineage_id()};
+}
+
+}  // namespace
+
+VersionReader::VersionReader(EngineContext& engine, const std::string& database_name)
+    : engine_(engine),
+      tracker_(std::make_shared<ManifestTracker>(engine.scheduler, database_name)),
+      loader_(SnapshotLoader::Create(
+          database_name, engine.scheduler, engine.cache,
+          {.is_object_referenced = [&engine, database_name](const ObjectName& name) {
+            return IsObjectReferenced(engine.scheduler, database_name, name);
+          }})) {}
+
+std::optional<DatabaseVersion> VersionReader::ReadUnderLease() const {
+  if (!engine_.lease) return std::nullopt;
+  const ManifestPointer latest = tracker_->GetLatest();
+  const std::lock_guard lock(mutex_);
+  if (!latest || !loaded_.stored) return std::nullopt;
+  const Manifest& manifest = loaded_.stored->manifest;
+  if (manifest.version() < latest->manifest.version() || manifest.epoch() <= released_epoch_ ||
+      !engine_.lease->IsValid(manifest.owner().id())) {
+    return std::nullopt;
+  }
+  return MakeVersion(manifest, loaded_.snapshot);
+}
+
+Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options) {
+  ++engine_.counters.validated_read_count;
+  std::shared_ptr<Snapshot> candidate = GetLoadedSnapshot();
+  const bool is_cold_load = !candidate && !is_cold_load_running_.exchange(true);
+  const Future<Result<ManifestPointer>> reply(engine_.runtime);
+  // Receives the hint's Content, or nullopt if the manifest arrives first.
+  const Future<std::optional<Content>> first_reply(engine_.runtime);
+  const int copy_count =
+      is_cold_load ? std::min(kMaxColdManifestCopyCount,
+                              engine_.scheduler.ChooseCopyCount(
+                                  {.priority = options.context.priority, .is_last_round = false}))
+                   : 1;
+  tracker_->StartRead({.context = options.context, .copy_count = copy_count},
+                      [reply, first_reply](Result<ManifestPointer> stored) {
+                        reply.SetValue(std::move(stored));
+                        first_reply.SetValue(std::nullopt);
+                      });
+  if (is_cold_load) candidate = LoadHintSnapshot(options, first_reply);
+  if (candidate && options.prefetch && !reply.IsReady()) options.prefetch(candidate);
+  Result<DatabaseVersion> version =
+      LoadVersion(reply.WaitForValue(), std::move(candidate), options.context);
+  if (is_cold_load) is_cold_load_running_ = false;
+  return version;
+}
+
+std::shared_ptr<Snapshot> VersionReader::LoadHintSnapshot(
+    const ReadOptions& options, const Future<std::optional<Content>>& first_reply) {
+  ++engine_.counters.cold_load_count;
+  loader_->StartColdLoad(
+      options.get_cold_start_hint ? options.get_cold_start_hint() : ColdStartHint(),
+      options.context,
+      [first_reply](std::optional<Content> content) { first_reply.SetValue(std::move(content)); });
+  if (!options.prefetch) return nullptr;
+  const std::optional<Content>& content = first_reply.WaitForValue();
+  if (!content) return nullptr;
+  Result<std::shared_ptr<Snapshot>> snapshot = loader_->LoadSnapshot(*content, options.context);
+  return snapshot.ok() ? *std::move(snapshot) : nullptr;
+}
+
+Result<DatabaseVersion> VersionReader::LoadVersion(Result<ManifestPointer> stored,
+                                                   std::shared_ptr<Snapshot> candidate,
+                                                   const FetchContext& context) {
+  for (int load_count = 1;; ++load_count) {
+    RETURN_IF_ERROR(stored);
+    RETURN_IF_ERROR(CheckIsLive((*stored)->manifest));
+    Result<std::shared_ptr<Snapshot>> snapshot =
+        LoadSnapshot(*stored, context, std::exchange(candidate, nullptr));
+    if (snapshot.ok()) return MakeVersion((*stored)->manifest, *std::move(snapshot));
+    if (snapshot.status().code() != StatusCode::kSnapshotExpired ||
+        load_count == kMaxExpiredLoadCount) {
+      return snapshot.status();
+    }
+    stored = tracker_->Refresh(context);
+  }
+}
+
+Result<std::shared_ptr<Snapshot>> VersionReader::LoadSnapshot(const ManifestPointer& stored,
+                                                              const FetchContext& context,
+                                                              std::shared_ptr<Snapshot> candidate) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (loaded_.stored && loaded_.stored->etag == stored->etag) return loaded_.snapshot;
+    if (!candidate) candidate = loaded_.snapshot;
+  }
+  const Content& content = stored->manifest.content();
+  if (!candidate || !IsSameContent(candidate->GetContent(), content)) {
+    ASSIGN_OR_RETURN(candidate, loader_->LoadSnapshot(content, context));
+  }
+  InstallVersion(stored, candidate);
+  return candidate;
+}
+
+std::shared_ptr<Snapshot> VersionReader::GetLoadedSnapshot() const {
+  const std::lock_guard lock(mutex_);
+  return loaded_.snapshot;
+}
+
+bool VersionReader::IsLatestLoaded() const {
+  const std::lock_guard lock(mutex_);
+  return loaded_.stored && loaded_.stored->etag == tracker_->GetLatest()->etag;
+}
+
+void VersionReader::InstallVersion(const ManifestPointer& stored,
+                                   std::shared_ptr<Snapshot> snapshot) {
+  LoadedVersion replaced;  // Destroyed after the lock is released.
+  const std::lock_guard lock(mutex_);
+  if (snapshot &&
+      (!loaded_.stored || stored->manifest.version() > loaded_.stored->manifest.version())) {
+    replaced = std::exchange(loaded_, {stored, std::move(snapshot)});
+  }
+  tracker_->Install(stored);
+}
+
+void VersionReader::StopLeaseReads(uint64_t epoch) {
+  const std::lock_guard lock(mutex_);
+  released_epoch_ = std::max(released_epoch_, epoch);
+}
+
+}  // namespace coldpage

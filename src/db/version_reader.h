@@ -1,0 +1,63 @@
+#pragma once
+
+// Selects the version that a transaction reads (P2, P6).
+//
+// Invariants:
+//  1. Only a published manifest answers. The Content of a hint is used to prefetch.
+//  2. A lease read needs a manifest that names this node's incarnation, a lease that is valid after
+//     the read began, and an epoch that this node has not started to release.
+//  3. Every manifest that this process saves is installed here before it is acknowledged, and the
+//     visible version never decreases.
+
+#include "db/engine_context.h"
+#include "db/manifest_tracker.h"
+
+namespace coldpage {
+
+// Thread-safe.
+class VersionReader {
+ public:
+  VersionReader(EngineContext& engine, const std::string& database_name);
+
+  ManifestTracker& GetTracker() const { return *tracker_; }
+  SnapshotLoader& GetLoader() const { return *loader_; }
+
+  // Returns nullopt if a validated read is needed. Does not block.
+  std::optional<DatabaseVersion> ReadUnderLease() const;
+  Result<DatabaseVersion> ReadValidated(const ReadOptions& options);
+
+  // Returns the snapshot of exactly `stored`. `candidate` is reused if its Content is equal.
+  Result<std::shared_ptr<Snapshot>> LoadSnapshot(const ManifestPointer& stored,
+                                                 const FetchContext& context,
+                                                 std::shared_ptr<Snapshot> candidate = nullptr);
+  // The snapshot of the newest manifest that has one. Null while the database is cold.
+  std::shared_ptr<Snapshot> GetLoadedSnapshot() const;
+  bool IsLatestLoaded() const;
+  // `snapshot` is optional.
+  void InstallVersion(const ManifestPointer& stored, std::shared_ptr<Snapshot> snapshot);
+  // Ends lease reads for good in `epoch` and earlier epochs.
+  void StopLeaseReads(uint64_t epoch);
+
+ private:
+  struct LoadedVersion {
+    ManifestPointer stored;
+    std::shared_ptr<Snapshot> snapshot;
+  };
+
+  // Starts the cold load. Returns the hint's snapshot if it arrives before the manifest.
+  std::shared_ptr<Snapshot> LoadHintSnapshot(const ReadOptions& options,
+                                             const Future<std::optional<Content>>& first_reply);
+  Result<DatabaseVersion> LoadVersion(Result<ManifestPointer> stored,
+                                      std::shared_ptr<Snapshot> candidate,
+                                      const FetchContext& context);
+
+  EngineContext& engine_;
+  const std::shared_ptr<ManifestTracker> tracker_;
+  const std::shared_ptr<SnapshotLoader> loader_;
+  std::atomic<bool> is_cold_load_running_ = false;
+  mutable std::mutex mutex_;
+  LoadedVersion loaded_;
+  uint64_t released_epoch_ = 0;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,73 @@
+#include "db/version_selector.h"
+
+#include <charconv>
+#include <regex>
+
+#include "db/manifest_store.h"
+#include "db/retention.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxLabelLength = 64;
+
+std::optional<uint64_t> ParseVersionNumber(const std::string& text) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+Status ValidateLabel(const std::string& label) {
+  static const std::regex pattern("(?![0-9]+$)[A-Za-z0-9][A-Za-z0-9._-]*");
+  if (label.size() <= kMaxLabelLength && std::regex_match(label, pattern)) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "label {:?} must match [A-Za-z0-9][A-Za-z0-9._-]{{0,63}} and not be a number",
+                   label.substr(0, 2 * kMaxLabelLength));
+}
+
+std::optional<int64_t> ParseTime(const std::string& text) {
+  static const std::regex pattern(
+      R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(?:\.(\d+))?)"
+      R"((?:[Zz]|([+-])([01]\d|2[0-3]):([0-5]\d)))");
+  std::smatch match;
+  if (text.size() > kMaxLabelLength || !std::regex_match(text, match, pattern)) return std::nullopt;
+  const auto get_number = [&](int index) { return std::stoi("0" + match.str(index)); };
+  namespace chrono = std::chrono;
+  const auto date = chrono::year(get_number(1)) / get_number(2) / get_number(3);
+  if (!date.ok()) return std::nullopt;
+  const chrono::minutes offset = chrono::hours(get_number(9)) + chrono::minutes(get_number(10));
+  const auto time = chrono::sys_days(date) + chrono::hours(get_number(4)) +
+                    chrono::minutes(get_number(5)) + chrono::seconds(get_number(6)) +
+                    chrono::milliseconds(std::stoi((match.str(7) + "000").substr(0, 3))) -
+                    (match.str(8) == "-" ? -offset : offset);
+  return time.time_since_epoch().count();
+}
+
+Result<RetainedVersion> FindVersion(const Manifest& manifest, const std::string& selector) {
+  RETURN_IF_ERROR(CheckIsLive(manifest));
+  const std::optional<uint64_t> number = ParseVersionNumber(selector);
+  const std::optional<int64_t> time = ParseTime(selector);
+  if (!number && !time && !ValidateLabel(selector).ok()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{:?} is not a label, a version number or an RFC 3339 time such as "
+                     "2030-01-31T12:00:00Z",
+                     selector.substr(0, 2 * kMaxLabelLength));
+  }
+  const auto is_match = [&](const RetainedVersion& retained) {
+    if (time) return static_cast<int64_t>(retained.time()) <= *time;
+    if (!number) return retained.label() == selector;
+    return retained.version() <= *number &&
+           *number <= (retained.last_version() == 0 ? manifest.version() : retained.last_version());
+  };
+  if (RetainedVersion current = DescribeCurrentVersion(manifest); is_match(current)) return current;
+  const auto found =
+      std::find_if(manifest.retained().rbegin(), manifest.retained().rend(), is_match);
+  if (found != manifest.retained().rend()) return *found;
+  return MakeError(StatusCode::kNotFound, "database {:?} retains no version for {:?}",
+                   manifest.database_name(), selector);
+}
+
+}  // namespace coldpage

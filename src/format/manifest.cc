@@ -1,0 +1,72 @@
+#include "format/manifest.h"
+
+#include "util/checksum.h"
+#include "util/coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kMagic = "CPMF";
+constexpr size_t kChecksumOffset = 8;
+constexpr size_t kHeaderBytes = 16;
+
+bool AreListsWithinLimits(const Manifest& manifest) {
+  return manifest.history_size() <= kMaxHistoryEpochCount &&
+         manifest.retained_size() <= kMaxRestorePointCount + kMaxLabelCount &&
+         manifest.grace_periods_size() <= kMaxGracePeriodCount;
+}
+
+Status MakeCorruptError(std::string_view database_name, std::string_view cause) {
+  return MakeError(StatusCode::kCorrupt, "manifest of database {:?} {}", database_name, cause);
+}
+
+}  // namespace
+
+Result<std::string> EncodeManifest(const Manifest& manifest) {
+  std::string bytes(kMagic);
+  AppendFixed(bytes, kManifestFormatVersion);
+  bytes.resize(kHeaderBytes);
+  if (!manifest.AppendToString(&bytes) || bytes.size() > kMaxManifestBytes ||
+      !AreListsWithinLimits(manifest)) {
+    return MakeError(StatusCode::kLimitExceeded,
+                     "manifest of database {:?} exceeds its limits: {} bytes, {} retained "
+                     "versions, {} grace periods",
+                     manifest.database_name(), bytes.size(), manifest.retained_size(),
+                     manifest.grace_periods_size());
+  }
+  const uint64_t checksum =
+      ComputeChecksum(std::string_view(bytes).substr(kHeaderBytes), kManifestFormatVersion);
+  std::memcpy(bytes.data() + kChecksumOffset, &checksum, sizeof(checksum));
+  return bytes;
+}
+
+Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view database_name) {
+  ByteReader reader(bytes);
+  const std::string_view magic = reader.ReadBytes(kMagic.size());
+  const auto format_version = reader.ReadFixed<uint32_t>();
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  if (!reader.ok() || magic != kMagic || bytes.size() > kMaxManifestBytes) {
+    return MakeCorruptError(database_name, "has an invalid header or size");
+  }
+  if (format_version > kManifestFormatVersion) {
+    return MakeError(StatusCode::kUnsupported,
+                     "database {:?} has format version {}, but this build reads up to version {}",
+                     database_name, format_version, kManifestFormatVersion);
+  }
+  const std::string_view payload = reader.GetRemaining();
+  if (ComputeChecksum(payload, format_version) != checksum) {
+    return MakeCorruptError(database_name, "has a checksum mismatch");
+  }
+  Manifest manifest;
+  if (!manifest.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
+      manifest.state() == Manifest::ABSENT || !Manifest::State_IsValid(manifest.state()) ||
+      manifest.version() == 0 || manifest.epoch() == 0 || !AreListsWithinLimits(manifest)) {
+    return MakeCorruptError(database_name, "has invalid fields");
+  }
+  if (manifest.database_name() != database_name) {
+    return MakeCorruptError(database_name, "names another database");
+  }
+  return manifest;
+}
+
+}  // namespace coldpage

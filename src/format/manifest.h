@@ -1,0 +1,29 @@
+#pragma once
+
+// The stored form of a manifest: "CPMF", the format version (4 bytes), the checksum of the rest
+// seeded with the format version (8 bytes), and a Manifest message.
+
+#include <string>
+#include <string_view>
+
+#include "format/manifest.pb.h"
+#include "util/bytes.h"
+#include "util/status.h"
+
+namespace coldpage {
+
+inline constexpr uint32_t kManifestFormatVersion = 1;
+inline constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
+inline constexpr int kMaxHistoryEpochCount = 256;
+inline constexpr int kMaxRestorePointCount = 64;
+inline constexpr int kMaxLabelCount = 256;
+inline constexpr int kMaxGracePeriodCount = 256;
+
+// Returns kLimitExceeded for a manifest that DecodeManifest would refuse as too large.
+Result<std::string> EncodeManifest(const Manifest& manifest);
+
+// Returns kUnsupported for a newer format, and kCorrupt for damaged bytes or for the manifest of a
+// database other than `database_name`.
+Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view database_name);
+
+}  // namespace coldpage
