@@ -191,7 +191,7 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
   for (const SectionInfo& section : snapshot->OpenJoinIndex()->ListSections()) {
     if (!section.is_embedded) used_keys.insert(GetSectionKey(name, section.name));
   }
-  if (HasBootSection(manifest_.content())) {
+  if (manifest_.content().boot().length() > kMaxHintedBootSegmentBytes) {
     used_keys.insert(GetSectionKey(name, GetBootSection(manifest_.content().boot()).name));
   }
   std::erase_if(hints, [&](const ListedObject& object) { return used_keys.contains(object.key); });
