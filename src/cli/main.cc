@@ -1,9 +1,17 @@
 #include "cli/command_line.h"
+#include "cli/commands.h"
 #include "util/linked_sqlite.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): only a programming error in an option throws.
 int main(int argc, char** argv) {
   coldpage::InitializeLinkedSqlite();
   coldpage::CommandLine command_line;
+  coldpage::AddTransferCommands(command_line);
+  coldpage::AddLifecycleCommands(command_line);
+  coldpage::AddSqlCommand(command_line);
+  coldpage::AddExplainCommand(command_line);
+  coldpage::AddInspectionCommands(command_line);
+  coldpage::AddHistoryCommands(command_line);
+  coldpage::AddMaintenanceCommands(command_line);
   return command_line.Run(argc, argv);
 }

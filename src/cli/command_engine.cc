@@ -1,0 +1,39 @@
+#include "cli/command_engine.h"
+
+#include "util/log.h"
+#include "vfs/http_peer_client.h"
+
+namespace coldpage {
+
+Status RunWithEngine(const CommandLine& command_line, EngineOptions options,
+                     const std::function<Status(Engine&)>& run) {
+  ASSIGN_OR_RETURN(options.store, OpenObjectStore(command_line.GetStoreUrl()));
+  options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
+  options.is_short_lived = true;
+  ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine, Engine::Create(std::move(options)));
+  Status status = run(*engine);
+  std::fflush(stdout);
+  // Only background work can fail here, which must not make a saved commit look failed.
+  if (const Status shutdown_status = engine->Shutdown(); !shutdown_status.ok()) {
+    GetLogger().warn("shutdown: {}", shutdown_status.ToString());
+  }
+  return status;
+}
+
+CLI::App& AddEngineCommand(CommandLine& command_line, const std::string& name,
+                           const std::string& description, std::function<Status(Engine&)> run) {
+  return command_line.AddCommand(name, description, [&command_line, run = std::move(run)] {
+    return RunWithEngine(command_line, {}, run);
+  });
+}
+
+void AddDatabaseArgument(CLI::App& command, std::string& database_name) {
+  command.add_option("NAME", database_name, "The database")->required();
+}
+
+void AddVersionOption(CLI::App& command, std::string& version_selector) {
+  command.add_option("--at", version_selector, "Read a retained version, not the current one")
+      ->type_name("LABEL|VERSION|TIME");
+}
+
+}  // namespace coldpage

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/command_line.h"
+#include "db/engine.h"
+
+namespace coldpage {
+
+// Opens the selected store, calls `run` with an engine for an unleased writer, and shuts it down.
+Status RunWithEngine(const CommandLine& command_line, EngineOptions options,
+                     const std::function<Status(Engine&)>& run);
+
+// Adds a command that runs with such an engine, with default options.
+CLI::App& AddEngineCommand(CommandLine& command_line, const std::string& name,
+                           const std::string& description, std::function<Status(Engine&)> run);
+
+// Adds the required positional argument NAME.
+void AddDatabaseArgument(CLI::App& command, std::string& database_name);
+// Adds --at, which selects a retained version.
+void AddVersionOption(CLI::App& command, std::string& version_selector);
+
+}  // namespace coldpage

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "cli/command_line.h"
+
+namespace coldpage {
+
+// import, export
+void AddTransferCommands(CommandLine& command_line);
+// create, delete, list, fork
+void AddLifecycleCommands(CommandLine& command_line);
+void AddSqlCommand(CommandLine& command_line);
+void AddExplainCommand(CommandLine& command_line);
+// inspect, verify
+void AddInspectionCommands(CommandLine& command_line);
+// versions, snapshot, restore
+void AddHistoryCommands(CommandLine& command_line);
+// compact, gc
+void AddMaintenanceCommands(CommandLine& command_line);
+
+}  // namespace coldpage

@@ -1,0 +1,93 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command_engine.h"
+#include "cli/commands.h"
+#include "cli/terminal.h"
+
+namespace coldpage {
+namespace {
+
+struct InspectArguments {
+  std::string database_name;
+  bool prints_json = false;
+};
+
+void PrintInfoAsJson(const std::string& database_name, const DatabaseInfo& info) {
+  auto roles = nlohmann::ordered_json::array();
+  for (const RoleSummary& role : info.roles) {
+    roles.push_back({{"role", role.role},
+                     {"object_count", role.object_count},
+                     {"stored_bytes", role.stored_bytes}});
+  }
+  const nlohmann::ordered_json object = {
+      {"name", database_name},
+      {"format_version", info.format_version},
+      {"version", info.version},
+      {"epoch", info.epoch},
+      {"owner", info.owner},
+      {"page_size", info.page_size},
+      {"page_count", info.page_count},
+      {"database_bytes", uint64_t{info.page_size} * info.page_count},
+      {"manifest_bytes", info.manifest_bytes},
+      {"stored_bytes", info.stored_bytes},
+      {"retained_version_count", info.retained_version_count},
+      {"roles", roles},
+  };
+  PrintLine("{}", object.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void PrintInfoAsText(const std::string& database_name, const DatabaseInfo& info) {
+  PrintLine("name               {}", database_name);
+  PrintLine("version            {} (epoch {}, format {})", info.version, info.epoch,
+            info.format_version);
+  PrintLine("owner              {}", info.owner);
+  PrintLine("size               {} ({} pages of {} bytes)",
+            FormatByteCount(uint64_t{info.page_size} * info.page_count), info.page_count,
+            info.page_size);
+  PrintLine("manifest           {}", FormatByteCount(info.manifest_bytes));
+  PrintLine("stored             {}", FormatByteCount(info.stored_bytes));
+  PrintLine("retained versions  {}", info.retained_version_count);
+  PrintLine("\n{:>7}  {:>9}  role", "objects", "stored");
+  for (const RoleSummary& role : info.roles) {
+    PrintLine("{:>7}  {:>9}  {}", role.object_count, FormatByteCount(role.stored_bytes), role.role);
+  }
+}
+
+Status RunInspect(Engine& engine, const InspectArguments& arguments) {
+  ASSIGN_OR_RETURN(const DatabaseInfo info, InspectDatabase(engine, arguments.database_name));
+  (arguments.prints_json ? PrintInfoAsJson : PrintInfoAsText)(arguments.database_name, info);
+  return {};
+}
+
+Status RunVerify(Engine& engine, const std::string& database_name) {
+  ProgressBar progress("verify", ProgressBar::Unit::kBytes);
+  ASSIGN_OR_RETURN(const VerifyReport report,
+                   VerifyDatabase(engine, database_name, progress.GetCallback()));
+  progress.Erase();
+  for (const std::string& problem : report.problems) PrintLine("{}", problem);
+  if (!report.problems.empty()) {
+    return MakeError(StatusCode::kCorrupt, "database {} has {} problems", database_name,
+                     report.problems.size());
+  }
+  PrintLine("ok: {} versions, {} objects, {}", report.version_count, report.object_count,
+            FormatByteCount(report.checked_bytes));
+  return {};
+}
+
+}  // namespace
+
+void AddInspectionCommands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<InspectArguments>();
+  CLI::App& inspect = AddEngineCommand(
+      command_line, "inspect", "Show the manifest, owner, groups and stored bytes of a database",
+      [arguments](Engine& engine) { return RunInspect(engine, *arguments); });
+  AddDatabaseArgument(inspect, arguments->database_name);
+  inspect.add_flag("--json", arguments->prints_json, "Print one JSON object");
+
+  CLI::App& verify = AddEngineCommand(
+      command_line, "verify", "Read and check every object of every retained version",
+      [arguments](Engine& engine) { return RunVerify(engine, arguments->database_name); });
+  AddDatabaseArgument(verify, arguments->database_name);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,52 @@
+#include "cli/command_engine.h"
+#include "cli/commands.h"
+#include "cli/terminal.h"
+
+namespace coldpage {
+namespace {
+
+void AddNameCommand(CommandLine& command_line, const std::string& name,
+                    const std::string& description, Status (*run)(Engine&, const std::string&)) {
+  const auto database_name = std::make_shared<std::string>();
+  CLI::App& command = AddEngineCommand(command_line, name, description,
+                                       [=](Engine& engine) { return run(engine, *database_name); });
+  AddDatabaseArgument(command, *database_name);
+}
+
+Status PrintDatabaseNames(Engine& engine) {
+  return ListDatabases(engine, [](const std::string& database_name) {
+    PrintLine("{}", database_name);
+    return Status();
+  });
+}
+
+void AddForkCommand(CommandLine& command_line) {
+  struct Arguments {
+    std::string source_name;
+    std::string database_name;
+    TransferOptions options;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = AddEngineCommand(
+      command_line, "fork", "Copy a database inside the store", [arguments](Engine& engine) {
+        ProgressBar progress("fork", ProgressBar::Unit::kBytes);
+        arguments->options.report_progress = progress.GetCallback();
+        return ForkDatabase(engine, arguments->source_name, arguments->database_name,
+                            arguments->options);
+      });
+  command.add_option("SOURCE", arguments->source_name, "The database to copy")->required();
+  AddDatabaseArgument(command, arguments->database_name);
+  command.add_flag("--force", arguments->options.should_overwrite, "Replace an existing database");
+  AddVersionOption(command, arguments->options.version_selector);
+}
+
+}  // namespace
+
+void AddLifecycleCommands(CommandLine& command_line) {
+  AddNameCommand(command_line, "create", "Create an empty database", CreateDatabase);
+  AddNameCommand(command_line, "delete", "Delete a database", DeleteDatabase);
+  AddEngineCommand(command_line, "list", "Print the name of each database", PrintDatabaseNames);
+  AddForkCommand(command_line);
+}
+
+}  // namespace coldpage

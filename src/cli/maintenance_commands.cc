@@ -1,0 +1,82 @@
+#include "cli/command_engine.h"
+#include "cli/commands.h"
+#include "cli/retention_options.h"
+#include "cli/terminal.h"
+
+namespace coldpage {
+namespace {
+
+struct MaintenanceArguments {
+  std::string database_name;
+  bool selects_all = false;
+  bool is_dry_run = false;
+  EngineOptions engine;
+};
+
+void PrintCleanupReport(std::string_view name, const CleanupReport& report, bool is_dry_run) {
+  PrintLine("{}: {} {} objects ({}) and {} versions", name, is_dry_run ? "would delete" : "deleted",
+            report.deleted_object_count, FormatByteCount(report.deleted_bytes),
+            report.expired_version_count);
+}
+
+Status CleanUpAllDatabases(Engine& engine, bool is_dry_run) {
+  CleanupReport total;
+  uint64_t database_count = 0;
+  uint64_t failed_count = 0;
+  Status last_error;
+  const auto add_report = [&](const std::string& name, const Result<CleanupReport>& report) {
+    ++database_count;
+    if (!report.ok()) {
+      ++failed_count;
+      last_error = report.status();
+      fmt::print(stderr, "coldpage: {}: {}\n", name, last_error.ToString());
+    } else if (report->deleted_object_count + report->expired_version_count > 0) {
+      PrintCleanupReport(name, *report, is_dry_run);
+      total.deleted_object_count += report->deleted_object_count;
+      total.deleted_bytes += report->deleted_bytes;
+      total.expired_version_count += report->expired_version_count;
+    }
+    return Status();
+  };
+  RETURN_IF_ERROR(CollectAllGarbage(engine, is_dry_run, add_report));
+  PrintCleanupReport(fmt::format("{} databases", database_count), total, is_dry_run);
+  if (failed_count == 0) return {};
+  return MakeError(last_error.code(), "the cleanup of {} databases failed", failed_count);
+}
+
+Status RunCleanup(Engine& engine, const MaintenanceArguments& arguments) {
+  if (arguments.selects_all) return CleanUpAllDatabases(engine, arguments.is_dry_run);
+  ASSIGN_OR_RETURN(const CleanupReport report,
+                   CollectGarbage(engine, arguments.database_name, arguments.is_dry_run));
+  PrintCleanupReport(arguments.database_name, report, arguments.is_dry_run);
+  return {};
+}
+
+}  // namespace
+
+void AddMaintenanceCommands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<MaintenanceArguments>();
+  CLI::App& compact = command_line.AddCommand(
+      "compact", "Fold recent commits into groups by role", [&command_line, arguments] {
+        return RunWithEngine(command_line, arguments->engine, [&](Engine& engine) {
+          return CompactDatabase(engine, arguments->database_name);
+        });
+      });
+  AddDatabaseArgument(compact, arguments->database_name);
+  AddRetentionOptions(compact, arguments->engine.retention);
+
+  CLI::App& cleanup = command_line.AddCommand(
+      "gc", "Expire old versions and delete unreferenced objects", [&command_line, arguments] {
+        if (arguments->selects_all != arguments->database_name.empty()) {
+          return Status(StatusCode::kInvalidArgument, "expected either NAME or --all");
+        }
+        return RunWithEngine(command_line, arguments->engine,
+                             [&](Engine& engine) { return RunCleanup(engine, *arguments); });
+      });
+  cleanup.add_option("NAME", arguments->database_name, "The database");
+  cleanup.add_flag("--all", arguments->selects_all, "Every database, deleted ones included");
+  cleanup.add_flag("--dry-run", arguments->is_dry_run, "Report, and change nothing");
+  AddRetentionOptions(cleanup, arguments->engine.retention);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,80 @@
+#include "cli/row_printer.h"
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "cli/terminal.h"
+
+namespace coldpage {
+namespace {
+
+std::string GetColumnText(sqlite3_stmt* statement, int column) {
+  const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, column));
+  return text == nullptr ? "" : std::string(text, sqlite3_column_bytes(statement, column));
+}
+
+std::string FormatBlob(sqlite3_stmt* statement, int column) {
+  const auto* bytes = static_cast<const uint8_t*>(sqlite3_column_blob(statement, column));
+  return fmt::format("{:02X}",
+                     fmt::join(bytes, bytes + sqlite3_column_bytes(statement, column), ""));
+}
+
+std::string FormatJsonString(std::string_view text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string FormatJsonValue(sqlite3_stmt* statement, int column) {
+  switch (sqlite3_column_type(statement, column)) {
+    case SQLITE_INTEGER:
+      return std::to_string(sqlite3_column_int64(statement, column));
+    case SQLITE_FLOAT: {
+      const double value = sqlite3_column_double(statement, column);
+      // JSON has no infinity. SQLite's JSON functions write it in the same way.
+      if (std::isinf(value)) return value > 0 ? "9e999" : "-9e999";
+      return nlohmann::json(value).dump();
+    }
+    case SQLITE_TEXT:
+      return FormatJsonString(GetColumnText(statement, column));
+    case SQLITE_BLOB:
+      return fmt::format(R"({{"hex":"{}"}})", FormatBlob(statement, column));
+    default:
+      return "null";
+  }
+}
+
+std::string FormatTextValue(sqlite3_stmt* statement, int column) {
+  if (sqlite3_column_type(statement, column) != SQLITE_BLOB)
+    return GetColumnText(statement, column);
+  return fmt::format("X'{}'", FormatBlob(statement, column));
+}
+
+}  // namespace
+
+std::string RowPrinter::FormatRow(sqlite3_stmt* statement, std::string_view database_name) const {
+  std::vector<std::string> fields;
+  if (!database_name.empty()) {
+    fields.push_back(prints_json_ ? R"("_database":)" + FormatJsonString(database_name)
+                                  : std::string(database_name));
+  }
+  for (int column = 0; column < sqlite3_column_count(statement); ++column) {
+    fields.push_back(prints_json_ ? FormatJsonString(sqlite3_column_name(statement, column)) + ':' +
+                                        FormatJsonValue(statement, column)
+                                  : FormatTextValue(statement, column));
+  }
+  return prints_json_ ? fmt::format("{{{}}}", fmt::join(fields, ","))
+                      : fmt::format("{}\n", fmt::join(fields, "|"));
+}
+
+void RowPrinter::PrintRow(std::string_view row) {
+  const std::lock_guard lock(mutex_);
+  if (prints_json_) PrintText(has_rows_ ? ",\n" : "[");
+  PrintText(row);
+  has_rows_ = true;
+}
+
+void RowPrinter::Finish(bool has_succeeded) {
+  const std::lock_guard lock(mutex_);
+  if (prints_json_ && (has_rows_ || has_succeeded)) PrintText(has_rows_ ? "]\n" : "[]\n");
+}
+
+}  // namespace coldpage

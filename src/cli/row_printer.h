@@ -1,0 +1,28 @@
+#pragma once
+
+#include <mutex>
+#include <string>
+
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+// Prints rows as they arrive: as lines of values separated by '|', or as one JSON array of objects.
+// Thread-safe.
+class RowPrinter {
+ public:
+  explicit RowPrinter(bool prints_json) : prints_json_(prints_json) {}
+
+  // Formats the current row of `statement`. A `database_name` becomes its first column.
+  std::string FormatRow(sqlite3_stmt* statement, std::string_view database_name = {}) const;
+  void PrintRow(std::string_view row);
+  // Ends the JSON array. After a failure with no rows, it prints nothing.
+  void Finish(bool has_succeeded);
+
+ private:
+  const bool prints_json_;
+  std::mutex mutex_;
+  bool has_rows_ = false;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,70 @@
+#include "cli/script.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kBusyTimeoutMilliseconds = 1000;
+
+Status GetConnectionError(Connection& connection) {
+  sqlite3* handle = connection.GetHandle();
+  Status cause = connection.TakeVfsError();
+  switch (sqlite3_errcode(handle) & 0xff) {
+    case SQLITE_IOERR:
+    case SQLITE_BUSY:
+    case SQLITE_FULL:
+    case SQLITE_CANTOPEN:
+      return cause.ok() ? Status(StatusCode::kIoError, sqlite3_errmsg(handle)) : cause;
+    case SQLITE_CORRUPT:
+      return {StatusCode::kCorrupt, sqlite3_errmsg(handle)};
+    default:
+      return {StatusCode::kInvalidArgument, sqlite3_errmsg(handle)};
+  }
+}
+
+}  // namespace
+
+Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row,
+                     bool takes_writer_lock) {
+  if (sql.find('\0') != std::string_view::npos) {
+    return {StatusCode::kInvalidArgument, "the SQL text contains a NUL character"};
+  }
+  // Given a length, SQLite would copy the remaining text for each statement.
+  const std::string text(sql);
+  for (const char* remaining = text.c_str(); *remaining != '\0';) {
+    connection.SetCurrentStatement(0, takes_writer_lock);
+    sqlite3_stmt* prepared = nullptr;
+    if (sqlite3_prepare_v2(connection.GetHandle(), remaining, -1, &prepared, &remaining) !=
+        SQLITE_OK) {
+      return GetConnectionError(connection);
+    }
+    if (prepared == nullptr) continue;
+    const StatementHandle statement(prepared);
+    int result_code = SQLITE_OK;
+    while ((result_code = sqlite3_step(prepared)) == SQLITE_ROW) {
+      if (visit_row) visit_row(prepared);
+    }
+    if (result_code != SQLITE_DONE) return GetConnectionError(connection);
+  }
+  return {};
+}
+
+Status RunRequest(Connection& connection, const std::string& sql, RequestOptions options,
+                  const std::function<Status()>& run) {
+  sqlite3* handle = connection.GetHandle();
+  // Lets SQLite retry a write whose version was replaced while it waited for ownership.
+  sqlite3_busy_timeout(handle, kBusyTimeoutMilliseconds);
+  const BoundStatement statement{.sql = sql};
+  options.statements = {&statement, 1};
+  Status status = connection.BeginRequest(options);
+  if (status.ok()) status = run();
+  if (sqlite3_get_autocommit(handle) == 0) {
+    sqlite3_exec(handle, "ROLLBACK", nullptr, nullptr, nullptr);
+    if (status.ok()) {
+      status = {StatusCode::kInvalidArgument, "the SQL ended without COMMIT; it was rolled back"};
+    }
+  }
+  const Status end_status = connection.EndRequest();
+  return status.ok() ? end_status : status;
+}
+
+}  // namespace coldpage

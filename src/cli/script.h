@@ -1,0 +1,22 @@
+#pragma once
+
+#include <functional>
+
+#include "vfs/connection.h"
+
+namespace coldpage {
+
+// Receives a statement that is positioned on a row.
+using RowVisitor = std::function<void(sqlite3_stmt*)>;
+
+// Runs the statements of `sql` inside a request, and stops at the first error. The error has the
+// VFS's cause if there is one, and kInvalidArgument for an error in the SQL.
+Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row = {},
+                     bool takes_writer_lock = false);
+
+// Calls `run` inside a request that announces `sql`. A transaction that `run` leaves open is rolled
+// back, and is an error.
+Status RunRequest(Connection& connection, const std::string& sql, RequestOptions options,
+                  const std::function<Status()>& run);
+
+}  // namespace coldpage

@@ -1,0 +1,87 @@
+#include <iostream>
+#include <iterator>
+
+#include "cli/command_engine.h"
+#include "cli/commands.h"
+#include "cli/migration.h"
+#include "cli/script.h"
+#include "db/lifecycle.h"
+
+namespace coldpage {
+namespace {
+
+struct SqlArguments {
+  std::optional<std::string> first_positional;
+  std::optional<std::string> second_positional;
+  bool prints_json = false;
+  bool selects_all = false;
+  std::string migration_id;
+  ConnectionOptions connection;
+  BulkOptions bulk;
+};
+
+std::string ReadSql(const std::string& argument) {
+  if (argument != "-") return argument;
+  return {std::istreambuf_iterator<char>(std::cin), {}};
+}
+
+Status RunOnDatabase(Engine& engine, const std::string& database_name, const std::string& sql,
+                     const ConnectionOptions& options, RowPrinter& printer) {
+  ASSIGN_OR_RETURN(const auto connection, Connection::Open(engine, database_name, options));
+  const Status status = RunRequest(*connection, sql, {}, [&] {
+    return RunStatements(*connection, sql,
+                         [&](sqlite3_stmt* row) { printer.PrintRow(printer.FormatRow(row)); });
+  });
+  if (status.ok() || connection->GetSavedCommitCount() == 0) return status;
+  return status.AddContext(
+      fmt::format("after {} saved commits", connection->GetSavedCommitCount()));
+}
+
+Status RunOnAllDatabases(Engine& engine, const Migration& migration, const BulkOptions& options,
+                         RowPrinter& printer) {
+  std::vector<std::string> names;
+  RETURN_IF_ERROR(ListDatabases(engine, [&](const std::string& name) {
+    names.push_back(name);
+    return Status();
+  }));
+  return RunBulkJob(
+      names, options, {"sql", "this migration id is already applied"},
+      [&](const std::string& name) { return ApplyMigration(engine, name, migration, printer); });
+}
+
+Status RunSql(Engine& engine, const SqlArguments& arguments) {
+  const auto& [first, second] = std::tie(arguments.first_positional, arguments.second_positional);
+  if (!first || arguments.selects_all == second.has_value()) {
+    return {StatusCode::kInvalidArgument, "expected 'sql NAME SQL' or 'sql --all SQL'"};
+  }
+  RowPrinter printer(arguments.prints_json);
+  Status status =
+      second ? RunOnDatabase(engine, *first, ReadSql(*second), arguments.connection, printer)
+             : RunOnAllDatabases(engine, {ReadSql(*first), arguments.migration_id}, arguments.bulk,
+                                 printer);
+  printer.Finish(status.ok());
+  return status;
+}
+
+}  // namespace
+
+void AddSqlCommand(CommandLine& command_line) {
+  const auto arguments = std::make_shared<SqlArguments>();
+  CLI::App& command =
+      AddEngineCommand(command_line, "sql", "Run SQL on one database, or on all of them",
+                       [arguments](Engine& engine) { return RunSql(engine, *arguments); });
+  command.add_option("NAME", arguments->first_positional, "The database. Omit it with --all");
+  command.add_option("SQL", arguments->second_positional, "Statements, or - for standard input");
+  command.add_flag("--json", arguments->prints_json, "Print one array of row objects");
+  AddVersionOption(command, arguments->connection.version_selector);
+  CLI::Option* all =
+      command.add_flag("--all", arguments->selects_all, "Run one transaction on each database")
+          ->excludes("--at");
+  command
+      .add_option("--migration-id", arguments->migration_id,
+                  "Writes are applied to each database once for each id. Default: a hash of SQL")
+      ->needs(all);
+  AddBulkOptions(command, arguments->bulk);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <mutex>
+#include <string>
+
+#include "db/lifecycle.h"
+
+namespace coldpage {
+
+// Such as "1.5 MB".
+std::string FormatByteCount(uint64_t byte_count);
+// RFC 3339 in UTC, with milliseconds, rounded up: as a version selector it includes `time`.
+std::string FormatWallTime(WallTime time);
+
+// Writes to standard output. CommandLine reports a write error when the command ends.
+void PrintText(std::string_view text);
+
+template <typename... Args>
+void PrintLine(fmt::format_string<Args...> format, Args&&... args) {
+  PrintText(fmt::format(format, std::forward<Args>(args)...) + '\n');
+}
+
+// Draws progress on standard error if that is a terminal, and erases it on destruction.
+// Thread-safe.
+class ProgressBar {
+ public:
+  enum class Unit { kBytes, kItems };
+
+  ProgressBar(std::string label, Unit unit);
+  ~ProgressBar() { Erase(); }
+
+  void Update(uint64_t finished_count, uint64_t total_count);
+  // The bar must outlive the callback.
+  ProgressCallback GetCallback();
+  // Clears the line for other output. The next Update draws it again.
+  void Erase();
+
+ private:
+  const std::string label_;
+  const Unit unit_;
+  const bool is_terminal_;
+  const TimePoint start_time_;
+  std::mutex mutex_;
+  TimePoint draw_time_;
+  bool is_drawn_ = false;
+};
+
+}  // namespace coldpage
