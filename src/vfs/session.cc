@@ -46,6 +46,11 @@ Status Session::BeginRequest(const RequestOptions& options) {
   return {};
 }
 
+void Session::BeginRequestAt(DatabaseVersion version) {
+  request_ = RequestOptions{.allows_writes = false};
+  request_version_ = std::move(version);
+}
+
 Status Session::EndRequest() {
   ConfirmBases();
   if (writer_ && !is_base_confirmed_ && confirmation_status_.ok()) {

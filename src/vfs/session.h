@@ -30,12 +30,15 @@ class Session {
 
   // See Connection.
   Status BeginRequest(const RequestOptions& options);
+  // Begins a read-only request on a version that ReadCurrentVersion returned earlier.
+  void BeginRequestAt(DatabaseVersion version);
   void SetStatementIndex(size_t statement_index) { statement_index_ = statement_index; }
   Status EndRequest();
-  bool IsInRequest() const { return request_.has_value(); }
   // Zero if the request has no version yet, or the database is empty.
   uint32_t GetRequestPageSize() const;
 
+  // Returns the version that a transaction would read if it began now.
+  Result<DatabaseVersion> ReadCurrentVersion();
   Status BeginRead();
   // Waits up to `lock_timeout` for the writer lock, and reads the newest state.
   Status BeginWrite(Duration lock_timeout);
@@ -63,7 +66,6 @@ class Session {
 
  private:
   ReadOptions MakeReadOptions();
-  Result<DatabaseVersion> ReadCurrentVersion();
   void SetVersion(DatabaseVersion version);
   Status CreateMissingDatabase(Duration lock_timeout);
   void RetireWriter();

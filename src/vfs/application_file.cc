@@ -1,0 +1,43 @@
+#include "vfs/application_file.h"
+
+#include "util/log.h"
+
+namespace coldpage {
+
+Result<std::unique_ptr<DatabaseFile>> ApplicationFile::Open(Engine& engine,
+                                                            const std::string& database_name,
+                                                            const ConnectionOptions& options) {
+  ASSIGN_OR_RETURN(std::shared_ptr<Database> database, engine.OpenDatabase(database_name));
+  auto file = std::make_unique<ApplicationFile>(engine, std::move(database), options);
+  ASSIGN_OR_RETURN(file->opening_version_, file->GetSession().ReadCurrentVersion());
+  return file;
+}
+
+void ApplicationFile::LoadSchema(sqlite3* connection) {
+  auto* file = dynamic_cast<ApplicationFile*>(FindSchemaFile(connection, "main"));
+  if (file == nullptr || !file->opening_version_) return;
+  // No row reaches the application, and each statement checks the schema against its own version.
+  file->GetSession().BeginRequestAt(*file->opening_version_);
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, "SELECT 1 FROM sqlite_schema", -1, &statement, nullptr);
+  sqlite3_finalize(statement);
+  (void)file->EndRequest();
+  // Clears an error, which would fail the open. The first statement reports it again.
+  sqlite3_exec(connection, "", nullptr, nullptr, nullptr);
+}
+
+ApplicationFile::~ApplicationFile() {
+  GetSession().EndTransaction();
+  if (GetSession().GetSavedCommitCount() == 0) return;
+  // The process may end with _exit, and leave the next reader a long log.
+  if (const Status status = GetSession().GetDatabase().FinishBackgroundWork(); !status.ok()) {
+    GetLogger().info("background work at close: {}", status.ToString());
+  }
+}
+
+int ApplicationFile::Lock(int level) {
+  opening_version_.reset();
+  return DatabaseFile::Lock(level);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "vfs/database_file.h"
+
+namespace coldpage {
+
+// A database that an application opens with sqlite3_open and uses without announcing its requests.
+//
+// The open is round 1 of the cold path, and the schema is parsed from its result. The first
+// statement then validates its own version and fetches its leaves together, in round 2.
+class ApplicationFile final : public DatabaseFile {
+ public:
+  // Blocks for one read of the manifest.
+  static Result<std::unique_ptr<DatabaseFile>> Open(Engine& engine,
+                                                    const std::string& database_name,
+                                                    const ConnectionOptions& options);
+  // If the main database of the new `connection` is an ApplicationFile, parses its schema with no
+  // store request. Call it before sqlite3_open returns.
+  static void LoadSchema(sqlite3* connection);
+
+  using DatabaseFile::DatabaseFile;
+  ~ApplicationFile() override;
+
+  int Lock(int level) override;
+
+ private:
+  std::optional<DatabaseVersion> opening_version_;
+};
+
+}  // namespace coldpage

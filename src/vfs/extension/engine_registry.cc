@@ -1,0 +1,108 @@
+#include "vfs/extension/engine_registry.h"
+
+#include <cstdlib>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "util/log.h"
+#include "vfs/fork_guard.h"
+#include "vfs/http_peer_client.h"
+
+namespace coldpage {
+namespace {
+
+struct RegisteredEngine {
+  StoreSettings settings;  // With every default filled in.
+  std::unique_ptr<Engine> engine;
+};
+
+struct Registry {
+  std::mutex mutex;
+  std::map<std::string, RegisteredEngine> engines;
+};
+
+Registry& GetRegistry() {
+  static auto* const registry = new Registry;
+  return *registry;
+}
+
+void ShutDownEngines() {
+  if (IsForkedChild()) return;
+  // The thread-local objects of the exiting thread are already destroyed.
+  std::thread([] {
+    const std::lock_guard lock(GetRegistry().mutex);
+    for (const auto& [url, registered] : GetRegistry().engines) {
+      if (const Status status = registered.engine->Shutdown(); !status.ok()) {
+        GetLogger().warn("shutdown: {}", status.ToString());
+      }
+      registered.engine->GetScheduler().Shutdown();
+    }
+  }).join();
+}
+
+template <typename T>
+T ApplyDefault(std::optional<T>& setting, T default_value) {
+  if (!setting) setting = std::move(default_value);
+  return *setting;
+}
+
+Result<std::unique_ptr<Engine>> CreateEngine(StoreSettings& settings) {
+  EngineOptions options;
+  ASSIGN_OR_RETURN(options.store, OpenObjectStore(settings.url));
+  options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
+  CacheOptions& cache = options.cache;
+  cache.memory_bytes = ApplyDefault(settings.memory_cache_bytes, cache.memory_bytes);
+  cache.disk_directory = ApplyDefault(settings.disk_cache_directory, cache.disk_directory);
+  cache.disk_bytes = ApplyDefault(settings.disk_cache_bytes, cache.disk_bytes);
+  if (ApplyDefault(settings.holds_lease, false)) {
+    const std::string random_id =
+        fmt::format("embedded-{:016x}", options.runtime->GenerateRandom());
+    options.lease = LeaseOptions{.node_id = ApplyDefault(settings.node_id, random_id)};
+  }
+  return Engine::Create(std::move(options));
+}
+
+template <typename T>
+Status CheckSetting(std::string_view name, const std::optional<T>& requested,
+                    const std::optional<T>& current) {
+  if (!requested || requested == current) return {};
+  return MakeError(StatusCode::kInvalidArgument,
+                   "URI parameter {} differs from the first open of this store in this process",
+                   name);
+}
+
+Status CheckSettings(const StoreSettings& requested, const StoreSettings& current) {
+  RETURN_IF_ERROR(
+      CheckSetting("memory_cache_size", requested.memory_cache_bytes, current.memory_cache_bytes));
+  RETURN_IF_ERROR(
+      CheckSetting("cache_dir", requested.disk_cache_directory, current.disk_cache_directory));
+  RETURN_IF_ERROR(CheckSetting("cache_size", requested.disk_cache_bytes, current.disk_cache_bytes));
+  RETURN_IF_ERROR(CheckSetting("lease", requested.holds_lease, current.holds_lease));
+  return CheckSetting("node_id", requested.node_id, current.node_id);
+}
+
+}  // namespace
+
+Result<Engine*> GetProcessEngine(StoreSettings settings) {
+  if (IsForkedChild()) return MakeForkError();
+  if (const char* url = std::getenv("COLDPAGE_STORE"); settings.url.empty() && url != nullptr) {
+    settings.url = url;
+  }
+  const std::string key = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
+  EnableForkGuard();
+  Registry& registry = GetRegistry();
+  const std::lock_guard lock(registry.mutex);
+  if (const auto found = registry.engines.find(key); found != registry.engines.end()) {
+    RETURN_IF_ERROR(CheckSettings(settings, found->second.settings));
+    return found->second.engine.get();
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(settings));
+  // Handlers run in reverse order, so this one runs before the cleanup of the libraries that the
+  // store has just initialized.
+  std::atexit(ShutDownEngines);
+  registry.engines[key] = {std::move(settings), std::move(engine)};
+  return registry.engines[key].engine.get();
+}
+
+}  // namespace coldpage
