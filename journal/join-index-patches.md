@@ -32,7 +32,9 @@ The randomized test that compares summaries with real leaves exposed the first t
   the new image of a page are now separate members.
 - **Following overflow chains within the commit.** A rewritten cell can keep overflow pages that the
   commit does not contain. SQLite does this for every update that keeps a row's size. Such a literal
-  now names the old cell as the source of its chain.
+  now names the old cell as the source of its chain. With `secure_delete` off, a merge also moves
+  rows out of a leaf that it frees and never writes; 50 of 96 random runs lost a chain that way. The
+  old interior pages name that leaf.
 - **No sections for resident trees.** After such a tree grows, its runs refer to cells that no section
   has. Resident trees of several leaves now get their essential sections, within 24 KiB. A tree of one
   leaf needs none, because a root that splits is described with literals only.

@@ -198,7 +198,8 @@ TEST(PageSourceConnectionTest, ToleratesUnknownCollationsAndModules) {
     CREATE TABLE t(a TEXT COLLATE NOCASE); CREATE INDEX t_a ON t(a); INSERT INTO t VALUES('x');
     PRAGMA writable_schema=ON;
     UPDATE sqlite_schema SET sql = replace(sql, 'NOCASE', 'german');
-    INSERT INTO sqlite_schema VALUES('table', 'v', 'v', 0, 'CREATE VIRTUAL TABLE v USING vec(a)');)"));
+    INSERT INTO sqlite_schema VALUES('table', 'v', 'v', 0, 'CREATE VIRTUAL TABLE v USING vec(a)');
+  )"));
   const SqliteHandle connection = GetValueOrThrow(OpenPageSourceConnection(pages));
   EXPECT_EQ(QueryText(connection.get(), "SELECT a FROM t WHERE a = 'x'"), "x");
   EXPECT_EQ(QueryText(connection.get(), "SELECT coll FROM pragma_index_xinfo('t_a')"), "german");

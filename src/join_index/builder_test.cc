@@ -35,9 +35,9 @@ TEST(BuilderTest, InfersJoinAndFilterColumns) {
                        team_id REFERENCES teams, body);)" +
       RepeatSql(90, "INSERT INTO teams SELECT i") +
       RepeatSql(2000, "INSERT INTO people SELECT i, filler(90)") +
-      RepeatSql(
-          2000,
-          R"(INSERT INTO tasks SELECT i, 1 + rand(2000), 1 + rand(2000), rand(1 << 30), 'state ' || rand(3),
+      RepeatSql(2000,
+                R"(INSERT INTO tasks SELECT i, 1 + rand(2000), 1 + rand(2000), rand(1 << 30),
+        'state ' || rand(3),
         iif(rand(9) = 0, i, NULL), filler(30), 1 + rand(90), filler(300))"));
   database.options.resident_roots = {database.GetRoot("teams")};
   database.Build();

@@ -17,7 +17,8 @@ std::string InsertAccounts(int count) {
 
 std::string InsertOrders(int count) {
   return RepeatSql(count, R"(INSERT OR REPLACE INTO orders(id, account_id, state, deleted_at, body)
-      SELECT rand(6000) - 1000, (SELECT id FROM accounts WHERE rowid = 1 + (i * 7919) % 300), 'state ' || rand(4),
+      SELECT rand(6000) - 1000, (SELECT id FROM accounts WHERE rowid = 1 + (i * 7919) % 300),
+        'state ' || rand(4),
         iif(rand(10) = 0, rand(1 << 40), NULL), filler(iif(rand(25) = 0, rand(9000), rand(90))))");
 }
 
@@ -138,6 +139,17 @@ TEST(JoinIndexTest, RowKeepsItsChainWhenOverwrittenInPlace) {
     database.patches = {Bytes(ComposeJoinIndexPatches(database.patches))};
     ExpectExactSummaries(database);
   }
+}
+
+TEST(JoinIndexTest, RowKeepsItsChainWhenItsLeafIsFreed) {
+  IndexedDatabase database(
+      "PRAGMA secure_delete=OFF; CREATE TABLE posts(id INTEGER PRIMARY KEY, body);" +
+      RepeatSql(80, "INSERT INTO posts SELECT i, filler(8700)"));
+  database.Build();
+  for (int id = 1; id <= 80; ++id) {
+    if (id % 4 != 0) database.Commit(fmt::format("DELETE FROM posts WHERE id = {}", id));
+  }
+  ExpectExactSummaries(database);
 }
 
 TEST(JoinIndexTest, ResidentTreesKeepSummariesWhenTheyGrow) {

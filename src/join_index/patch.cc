@@ -9,6 +9,7 @@
 #include "btree/page.h"
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
+#include "btree/tree.h"
 #include "join_index/key_prefix.h"
 #include "join_index/patch_set.h"
 
@@ -161,8 +162,12 @@ class PatchBuilder {
     CommitPage& page = pages_[page_index];
     const bool is_leaf = page.new_page && page.new_page->IsLeaf();
     if (is_leaf) page.is_malformed = !ListCells(*page.new_page, page.new_cells);
-    if (!page.old_page || !page.old_page->IsLeaf()) return;
+    if (!page.old_page) return;
     const size_t group = FindGroup(page_index, kOldImage);
+    if (!page.old_page->IsLeaf()) {
+      if (!page.has_changed_parent) top_pages_[group] = GetPageNumber(page);
+      return;
+    }
     if (!ListCells(*page.old_page, page.old_cells)) return page.old_cells.clear();
     const auto& old_cells = page.old_cells;
     const auto& new_cells = page.new_cells;
@@ -224,6 +229,23 @@ class PatchBuilder {
                : CellSource{};
   }
 
+  // Returns the leaf that held `rowid` before, in the table of `page`, if its old image is not part
+  // of this commit. SQLite does not always write a leaf that a merge frees. Returns zero otherwise.
+  PageNumber FindUnseenLeaf(const CommitPage& page, int64_t rowid) {
+    const auto top = top_pages_.find(FindGroup(&page - pages_.data(), kNewImage));
+    if (top == top_pages_.end()) return 0;
+    PageNumber page_number = top->second;
+    for (size_t depth = 0; depth < kMaxTreeDepth; ++depth) {
+      const std::optional<size_t> index = FindPageIndex(page_number);
+      if (!index) return page_number;
+      const std::optional<BtreePage>& old_page = pages_[*index].old_page;
+      if (!old_page) return page_number;
+      if (old_page->GetType() != PageType::kTableInterior) break;
+      page_number = old_page->GetChild(old_page->FindRowidLowerBound(rowid));
+    }
+    return 0;
+  }
+
   LeafPiece CreateLiteral(const CommitPage& page, bool is_table, size_t cell_index) {
     const Cell cell = GetCellOrEmpty(page.new_page, cell_index);
     std::vector<Value> values;
@@ -239,9 +261,12 @@ class PatchBuilder {
     if (const CellSource source = FindChainSource(cell); source.page != nullptr) {
       piece.source_page = GetPageNumber(*source.page);
       if (!is_table) piece.first = piece.last = static_cast<int64_t>(source.cell_index);
-    } else {
-      piece.chain = literals_.emplace_back(EncodeLiteralChain(FollowChain(cell)));
+      return piece;
     }
+    const OverflowChain chain = FollowChain(cell);
+    if (is_table && chain.pages.size() < cell.overflow_page_count)
+      piece.source_page = FindUnseenLeaf(page, cell.rowid);
+    if (!piece.HasSource()) piece.chain = literals_.emplace_back(EncodeLiteralChain(chain));
     return piece;
   }
 
@@ -271,6 +296,7 @@ class PatchBuilder {
   std::vector<size_t> group_parents_;        // A disjoint-set forest over both images of `pages_`.
   std::map<size_t, CellSourceMap> sources_;  // By group.
   std::map<PageNumber, CellSource> chain_sources_;  // By first overflow page.
+  std::map<size_t, PageNumber> top_pages_;          // The highest old interior page of each group.
   std::deque<std::string> literals_;
 };
 

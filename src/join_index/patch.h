@@ -16,7 +16,9 @@ struct ChangedPage {
   Bytes new_image;
 };
 
-// Returns the patch of one commit. `usable_size` is the page size less the reserved bytes.
+// Returns the patch of one commit. `pages` has every written page, also those whose bytes did not
+// change: the rowid bounds of such a leaf can have widened over deleted rows. `usable_size` is the
+// page size less the reserved bytes.
 std::string ComputeJoinIndexPatch(std::span<const ChangedPage> pages, uint32_t usable_size);
 
 // Returns a patch that marks the summaries of `page_numbers` as unknown, for a commit that is too

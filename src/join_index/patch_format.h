@@ -11,8 +11,8 @@
 
 namespace coldpage {
 
-// A run of unchanged cells from an earlier leaf, or one literal cell. A literal with a source is a
-// cell that was overwritten in place: it has new values and the overflow chain of the source cell.
+// A run of unchanged cells from an earlier leaf, or one literal cell. A literal with a source has
+// its own values and the overflow chain of the source cell, which the commit did not rewrite.
 struct LeafPiece {
   PageNumber source_page = 0;  // Zero if there is no source.
   // Inclusive. Table leaves: rowids. Index leaves: cell indexes in the source.

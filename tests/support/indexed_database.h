@@ -14,6 +14,7 @@
 #include "join_index/source_tree.h"
 #include "tests/support/assertions.h"
 #include "tests/support/memory_page_source.h"
+#include "tests/support/test_files.h"
 #include "util/checksum.h"
 #include "util/sqlite_api.h"
 
@@ -42,12 +43,12 @@ class MemorySectionStore : public SectionSource {
   std::mutex mutex_;
 };
 
-// An in-memory SQLite database with a join index and the patches of its commits.
+// A SQLite database with a join index and the patches of its commits.
 class IndexedDatabase {
  public:
   explicit IndexedDatabase(const std::string& sql) {
     sqlite3* connection = nullptr;
-    sqlite3_open(":memory:", &connection);
+    sqlite3_open(temporary_directory_.GetPath("test.db").c_str(), &connection);
     connection_.reset(connection);
     // Replaces SQLite's random source, so that every run has the same data.
     sqlite3_create_function(
@@ -67,19 +68,27 @@ class IndexedDatabase {
           sqlite3_result_text(context, text.c_str(), -1, SQLITE_TRANSIENT);
         },
         nullptr, nullptr);
-    RunSql(sql);
+    RunSql("PRAGMA synchronous=OFF;" + sql +
+           "; PRAGMA journal_mode=WAL; PRAGMA wal_autocheckpoint=0");
   }
 
   void Commit(const std::string& sql) {
     const std::unique_ptr<MemoryPageSource> old_pages = std::move(pages);
     RunSql(sql);
+    // The log names the written pages, which include some whose bytes did not change.
+    const std::string log = ReadTestFile(temporary_directory_.GetPath("test.db-wal"));
+    std::set<PageNumber> written_pages;
+    for (size_t offset = kWalHeaderSize; offset < log.size();
+         offset += kWalFrameHeaderSize + pages->GetPageSize()) {
+      written_pages.insert(LoadBigEndian32(log.data() + offset));
+    }
+    sqlite3_wal_checkpoint_v2(connection_.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr,
+                              nullptr);
     std::vector<ChangedPage> changes;
-    for (PageNumber page_number = 1; page_number <= pages->GetPageCount(); ++page_number) {
-      const Bytes old_image =
-          page_number <= old_pages->GetPageCount() ? *old_pages->ReadPage(page_number) : Bytes();
-      const Bytes new_image = *pages->ReadPage(page_number);
-      if (old_image.view() != new_image.view())
-        changes.push_back({page_number, old_image, new_image});
+    for (const PageNumber page_number : written_pages) {
+      const bool is_new = page_number > old_pages->GetPageCount();
+      changes.push_back({page_number, is_new ? Bytes() : *old_pages->ReadPage(page_number),
+                         *pages->ReadPage(page_number)});
     }
     patches.emplace_back(ComputeJoinIndexPatch(changes, pages->GetPageSize()));
   }
@@ -141,6 +150,9 @@ class IndexedDatabase {
   std::vector<Bytes> patches;
 
  private:
+  static constexpr size_t kWalHeaderSize = 32;
+  static constexpr size_t kWalFrameHeaderSize = 24;
+
   void RunSql(const std::string& sql) {
     if (sqlite3_exec(connection_.get(), sql.c_str(), nullptr, nullptr, nullptr) != SQLITE_OK) {
       throw std::runtime_error(sqlite3_errmsg(connection_.get()));
@@ -151,6 +163,7 @@ class IndexedDatabase {
     sqlite3_free(file);
   }
 
+  TemporaryDirectory temporary_directory_;
   std::mt19937_64 random_{1};
   SqliteHandle connection_;
 };
