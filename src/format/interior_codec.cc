@@ -40,14 +40,14 @@ size_t GetVarintSize(uint64_t value) {
   return std::min<size_t>((std::bit_width(value | 1) + 6) / 7, kMaxVarintSize);
 }
 
-void StoreBigEndian(char*& position, uint64_t value, size_t size) {
-  for (size_t index = size; index > 0; --index, value >>= 8) {
-    position[index - 1] = static_cast<char>(value);
-  }
+inline void StoreBigEndian(char*& position, uint64_t value, size_t size) {
+  const uint64_t swapped = __builtin_bswap64(value);
+  std::memcpy(position, reinterpret_cast<const char*>(&swapped) + sizeof(swapped) - size, size);
   position += size;
 }
 
-void StoreVarint(char*& position, uint64_t value) {
+inline void StoreVarint(char*& output, uint64_t value) {
+  char* const position = output;
   const size_t size = GetVarintSize(value);
   const bool is_longest = size == kMaxVarintSize;
   position[size - 1] = static_cast<char>(is_longest ? value : value & 0x7f);
@@ -55,7 +55,7 @@ void StoreVarint(char*& position, uint64_t value) {
   for (size_t index = size - 1; index > 0; --index, value >>= 7) {
     position[index - 1] = static_cast<char>(value | 0x80);
   }
-  position += size;
+  output += size;
 }
 
 // One record field of every cell of an index page.

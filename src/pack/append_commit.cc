@@ -159,9 +159,12 @@ Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLim
                    EncodePageDiffs(base.GetView(), pages, header, max_diff_bytes));
   if (page_diffs) {
     record.set_page_diffs(std::move(*page_diffs));
+    record.set_inline_page_count(pages.size());
     record.set_join_index_patch(std::move(patch));
     return content;
   }
+  // VACUUM and CREATE INDEX leave trees that the boot segment does not know.
+  if (ChangesSchema(pages, header)) record.set_needs_compaction(true);
   std::vector<PageNumber> page_numbers(pages.size());
   std::ranges::transform(pages, page_numbers.begin(), &ChangedPage::page_number);
   RETURN_IF_ERROR(

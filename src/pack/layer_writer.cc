@@ -10,7 +10,7 @@ namespace coldpage {
 namespace {
 
 // Bounds the object bodies in memory.
-constexpr size_t kMaxConcurrentGroupCount = 10;
+constexpr size_t kMaxConcurrentGroupCount = 12;
 // The unit of parallel compression when there are fewer groups than tasks.
 constexpr size_t kMinFramesPerTask = 128;
 

@@ -22,9 +22,9 @@ class ObjectUploader {
 
 // Sizes before compression. journal/frame-size.md has the measurements behind the defaults.
 struct LayoutOptions {
-  uint64_t frame_bytes = 16 * kKiB;
+  uint64_t frame_bytes = 8 * kKiB;
   uint64_t group_bytes = 32 * kMiB;
-  int compression_level = 1;
+  int compression_level = 4;
 };
 
 struct PackContext {

@@ -73,6 +73,7 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
 
 // Returns null if the join index has to be rebuilt from the pages.
 std::unique_ptr<JoinIndexReader> LoadJoinIndex(Snapshot& snapshot, const SnapshotLoader& loader) {
+  if (snapshot.GetView().GetValidBootPageCount() == 0) return nullptr;
   const std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
   const Future<Status> fetched =
       snapshot.FetchSections(sections, CreateFetchContext("compaction: join index"));

@@ -11,6 +11,10 @@ namespace coldpage {
 // applied, a hot journal is rolled back, and other processes may keep writing. None of the user's
 // files changes. Page 1 is presented in rollback-journal mode (header bytes 18 and 19 are 1).
 //
+// Writers of a rollback-journal database wait until the source is destroyed. A WAL database or a
+// hot journal needs room for one copy in TMPDIR. This process must have no connection to the file,
+// because closing a descriptor releases the POSIX locks that SQLite holds on it.
+//
 // Returns kNotFound, or kInvalidArgument with the cause for a file that is not SQLite, encrypted or
 // truncated, or kBusy if a writer holds an exclusive lock for too long. Blocks.
 Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path);
