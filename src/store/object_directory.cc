@@ -9,6 +9,7 @@
 #include <array>
 
 #include "store/object_semantics.h"
+#include "util/file_descriptor.h"
 
 namespace coldpage {
 namespace {
@@ -43,47 +44,35 @@ Status MakeNotFoundError(const fs::path& path) {
   return MakeError(StatusCode::kNotFound, "the object {} does not exist", path.native());
 }
 
-class OpenFile {
- public:
-  OpenFile(const fs::path& path, int flags)
-      : descriptor_(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
-  OpenFile(const OpenFile&) = delete;
-  OpenFile& operator=(const OpenFile&) = delete;
-  ~OpenFile() {
-    if (IsOpen()) close(descriptor_);
+FileDescriptor OpenFile(const fs::path& path, int flags) {
+  return FileDescriptor(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+}
+
+// Transfers `size` bytes with pread or pwrite. Returns false and sets errno on failure.
+template <typename Function, typename Byte>
+bool TransferAll(const FileDescriptor& file, Function transfer, Byte* buffer, size_t size,
+                 uint64_t offset) {
+  for (size_t done = 0; done < size;) {
+    const ssize_t count = transfer(file.get(), buffer + done, size - done, offset + done);
+    if (count == 0) errno = ENODATA;
+    if (count <= 0 && errno != EINTR) return false;
+    done += std::max<ssize_t>(count, 0);
   }
-
-  bool IsOpen() const { return descriptor_ >= 0; }
-  int GetDescriptor() const { return descriptor_; }
-
-  // Transfers `size` bytes with pread or pwrite. Returns false and sets errno on failure.
-  template <typename Function, typename Byte>
-  bool TransferAll(Function transfer, Byte* buffer, size_t size, uint64_t offset) const {
-    for (size_t done = 0; done < size;) {
-      const ssize_t count = transfer(descriptor_, buffer + done, size - done, offset + done);
-      if (count == 0) errno = ENODATA;
-      if (count <= 0 && errno != EINTR) return false;
-      done += std::max<ssize_t>(count, 0);
-    }
-    return true;
-  }
-
- private:
-  const int descriptor_;
-};
+  return true;
+}
 
 // Reads the metadata of the object in `file`, which was opened from `path` by the previous call.
-Result<ListedObject> ReadMetadata(const OpenFile& file, const fs::path& path) {
+Result<ListedObject> ReadMetadata(const FileDescriptor& file, const fs::path& path) {
   if (!file.IsOpen()) {
     return IsMissingFileError(errno) ? MakeNotFoundError(path) : MakeFileError("open", path);
   }
   struct stat attributes {};
-  if (fstat(file.GetDescriptor(), &attributes) != 0) return MakeFileError("stat", path);
+  if (fstat(file.get(), &attributes) != 0) return MakeFileError("stat", path);
   if (!S_ISREG(attributes.st_mode)) return MakeNotFoundError(path);
   // A file that was truncated inside its header is an empty object, so that it can be replaced.
   FileHeader header{};
   const uint64_t header_size = std::min<uint64_t>(sizeof(header), attributes.st_size);
-  if (!file.TransferAll(pread, reinterpret_cast<char*>(&header), header_size, 0)) {
+  if (!TransferAll(file, pread, reinterpret_cast<char*>(&header), header_size, 0)) {
     return MakeFileError("read", path);
   }
   const Duration time =
@@ -96,8 +85,8 @@ Result<ListedObject> ReadMetadata(const fs::path& path) {
 }
 
 Status SyncDirectory(const fs::path& path) {
-  const OpenFile directory(path, O_RDONLY | O_DIRECTORY);
-  if (directory.IsOpen() && fsync(directory.GetDescriptor()) == 0) return {};
+  const FileDescriptor directory = OpenFile(path, O_RDONLY | O_DIRECTORY);
+  if (directory.IsOpen() && fsync(directory.get()) == 0) return {};
   return MakeFileError("sync", path);
 }
 
@@ -111,11 +100,11 @@ Status CreateDirectories(const fs::path& path) {
 Status WriteNewFile(const fs::path& path, std::string_view body) {
   Runtime& runtime = GetSystemRuntime();
   const FileHeader header{runtime.GenerateRandom(), runtime.GenerateRandom()};
-  const OpenFile file(path, O_WRONLY | O_CREAT | O_EXCL);
+  const FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
   if (file.IsOpen() &&
-      file.TransferAll(pwrite, reinterpret_cast<const char*>(&header), sizeof(header), 0) &&
-      file.TransferAll(pwrite, body.data(), body.size(), sizeof(header)) &&
-      fsync(file.GetDescriptor()) == 0) {
+      TransferAll(file, pwrite, reinterpret_cast<const char*>(&header), sizeof(header), 0) &&
+      TransferAll(file, pwrite, body.data(), body.size(), sizeof(header)) &&
+      fsync(file.get()) == 0) {
     return {};
   }
   return MakeFileError("write", path);
@@ -123,11 +112,11 @@ Status WriteNewFile(const fs::path& path, std::string_view body) {
 
 // Runs `operation` while no other thread or process changes an entry of the directory `path`.
 Status RunWithDirectoryLock(const fs::path& path, const std::function<Status()>& operation) {
-  const OpenFile directory(path, O_RDONLY | O_DIRECTORY);
+  const FileDescriptor directory = OpenFile(path, O_RDONLY | O_DIRECTORY);
   if (!directory.IsOpen()) return MakeFileError("open", path);
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = runtime.GetTime() + kLockTimeout;
-  while (flock(directory.GetDescriptor(), LOCK_EX | LOCK_NB) != 0) {
+  while (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK && errno != EINTR) return MakeFileError("lock", path);
     if (runtime.GetTime() > deadline) {
       return MakeError(StatusCode::kUnavailable, "another process holds the lock on {}",
@@ -137,7 +126,7 @@ Status RunWithDirectoryLock(const fs::path& path, const std::function<Status()>&
   }
   Status status = operation();
   // Closing would not release the lock while a forked child has a copy of the descriptor.
-  flock(directory.GetDescriptor(), LOCK_UN);
+  flock(directory.get(), LOCK_UN);
   return status;
 }
 
@@ -188,7 +177,7 @@ Result<StoreResponse> ObjectDirectory::ApplyRequest(const StoreRequest& request)
 
 Result<StoreResponse> ObjectDirectory::ReadObject(const StoreRequest& request) const {
   const fs::path path = root_path_ / request.key;
-  const OpenFile file(path, O_RDONLY | O_NONBLOCK);
+  const FileDescriptor file = OpenFile(path, O_RDONLY | O_NONBLOCK);
   ASSIGN_OR_RETURN(const ListedObject object, ReadMetadata(file, path));
   if (request.if_none_match == object.etag) {
     return StoreResponse{.etag = object.etag, .is_not_modified = true};
@@ -199,7 +188,7 @@ Result<StoreResponse> ObjectDirectory::ReadObject(const StoreRequest& request) c
                      request.key, range.length, kMaxResponseBytes);
   }
   std::string body(range.length, '\0');
-  if (!file.TransferAll(pread, body.data(), body.size(), sizeof(FileHeader) + range.offset)) {
+  if (!TransferAll(file, pread, body.data(), body.size(), sizeof(FileHeader) + range.offset)) {
     return MakeFileError("read", path);
   }
   return StoreResponse{Bytes(std::move(body)), object.etag, object.size};

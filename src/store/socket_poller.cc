@@ -21,12 +21,7 @@ SocketPoller::SocketPoller()
     : epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)),
       interrupt_descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   Socket interrupt_socket;
-  if (IsValid()) SetEvents(interrupt_descriptor_, interrupt_socket, EPOLLIN);
-}
-
-SocketPoller::~SocketPoller() {
-  if (epoll_descriptor_ >= 0) close(epoll_descriptor_);
-  if (interrupt_descriptor_ >= 0) close(interrupt_descriptor_);
+  if (IsValid()) SetEvents(interrupt_descriptor_.get(), interrupt_socket, EPOLLIN);
 }
 
 void SocketPoller::AttachMultiHandle(CURLM* multi_handle) {
@@ -49,7 +44,7 @@ void SocketPoller::ProcessEvents(TimePoint deadline) {
       std::clamp(std::min(deadline, timer_deadline_) - GetTime(), Duration::zero(), kMaxWaitTime);
   epoll_event events[kMaxEventCount];
   const int event_count =
-      epoll_wait(epoll_descriptor_, events, kMaxEventCount,
+      epoll_wait(epoll_descriptor_.get(), events, kMaxEventCount,
                  std::chrono::ceil<std::chrono::milliseconds>(wait_time).count());
   for (int index = 0; index < event_count; ++index) {
     HandleEvent(events[index].data.fd, events[index].events);
@@ -65,7 +60,7 @@ void SocketPoller::ProcessEvents(TimePoint deadline) {
   }
 }
 
-void SocketPoller::Interrupt() const { eventfd_write(interrupt_descriptor_, 1); }
+void SocketPoller::Interrupt() const { eventfd_write(interrupt_descriptor_.get(), 1); }
 
 size_t SocketPoller::CountIdleConnections(Duration max_idle_time) const {
   const TimePoint oldest_time = GetTime() - max_idle_time;
@@ -77,9 +72,9 @@ size_t SocketPoller::CountIdleConnections(Duration max_idle_time) const {
 }
 
 void SocketPoller::HandleEvent(int descriptor, uint32_t events) {
-  if (descriptor == interrupt_descriptor_) {
+  if (descriptor == interrupt_descriptor_.get()) {
     eventfd_t interrupt_count = 0;
-    eventfd_read(interrupt_descriptor_, &interrupt_count);
+    eventfd_read(interrupt_descriptor_.get(), &interrupt_count);
     return;
   }
   const auto entry = sockets_.find(descriptor);
@@ -101,7 +96,7 @@ void SocketPoller::HandleEvent(int descriptor, uint32_t events) {
 void SocketPoller::SetEvents(int descriptor, Socket& socket, uint32_t events) const {
   epoll_event event{.events = events, .data = {.fd = descriptor}};
   const int operation = socket.is_registered ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
-  epoll_ctl(epoll_descriptor_, events == 0 ? EPOLL_CTL_DEL : operation, descriptor, &event);
+  epoll_ctl(epoll_descriptor_.get(), events == 0 ? EPOLL_CTL_DEL : operation, descriptor, &event);
   socket.is_registered = events != 0;
 }
 

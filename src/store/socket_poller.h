@@ -4,6 +4,7 @@
 
 #include <unordered_map>
 
+#include "util/file_descriptor.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -15,10 +16,9 @@ class SocketPoller {
   SocketPoller();
   SocketPoller(const SocketPoller&) = delete;
   SocketPoller& operator=(const SocketPoller&) = delete;
-  ~SocketPoller();
 
   // Returns false if the process could not open the poller's file descriptors.
-  bool IsValid() const { return epoll_descriptor_ >= 0 && interrupt_descriptor_ >= 0; }
+  bool IsValid() const { return epoll_descriptor_.IsOpen() && interrupt_descriptor_.IsOpen(); }
   void AttachMultiHandle(CURLM* multi_handle);
   void AttachEasyHandle(CURL* easy_handle);
 
@@ -45,8 +45,8 @@ class SocketPoller {
   void SetEvents(int descriptor, Socket& socket, uint32_t events) const;
   void HandleEvent(int descriptor, uint32_t events);
 
-  const int epoll_descriptor_;
-  const int interrupt_descriptor_;
+  const FileDescriptor epoll_descriptor_;
+  const FileDescriptor interrupt_descriptor_;
   CURLM* multi_handle_ = nullptr;
   TimePoint timer_deadline_ = kNoDeadline;
   std::unordered_map<int, Socket> sockets_;

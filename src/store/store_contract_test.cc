@@ -4,11 +4,13 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <nlohmann/json.hpp>
 
-#include "store/environment.h"
 #include "store/memory_store.h"
+#include "store/s3_store.h"
 #include "tests/support/store_requests.h"
 #include "tests/support/test_files.h"
+#include "tools/store/rig_server.h"
 
 namespace coldpage {
 namespace {
@@ -18,6 +20,7 @@ using testing::ElementsAre;
 class StoreContractTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
+    if (GetParam() == "Rig") return OpenRigStore();
     std::string url = "file://" + directory_.GetPath("store");
     if (GetParam() == "External") {
       url = fmt::format("{}/contract-{:016x}", GetProcessVariable("COLDPAGE_TEST_STORE"),
@@ -25,6 +28,18 @@ class StoreContractTest : public testing::TestWithParam<std::string> {
     }
     store_ = GetParam() == "Memory" ? std::make_shared<MemoryStore>()
                                     : GetValueOrThrow(OpenObjectStore(url));
+  }
+
+  void OpenRigStore() {
+    rig_ = GetValueOrThrow(
+        rig::RigServer::Start({.data_directory = directory_.GetPath("rig"),
+                               .profile = GetValueOrThrow(rig::ParseProfile({{"name", "instant"}})),
+                               .credentials = {"key", "secret", "token"}}));
+    store_ = GetValueOrThrow(OpenS3Store("s3://bucket/a prefix/", {},
+                                         MakeEnvironment({{"AWS_ENDPOINT_URL", rig_->GetUrl()},
+                                                          {"AWS_ACCESS_KEY_ID", "key"},
+                                                          {"AWS_SECRET_ACCESS_KEY", "secret"},
+                                                          {"AWS_SESSION_TOKEN", "token"}})));
   }
 
   // A server may close its connection after a refusal, which makes the next outcome unknown.
@@ -56,6 +71,7 @@ class StoreContractTest : public testing::TestWithParam<std::string> {
   }
 
   TemporaryDirectory directory_;
+  std::unique_ptr<rig::RigServer> rig_;
   std::shared_ptr<ObjectStore> store_;
 };
 
@@ -179,8 +195,8 @@ TEST_P(StoreContractTest, CompletesEachRequestDespiteCancellationAndDestruction)
 }
 
 std::vector<std::string> GetStoreNames() {
-  if (GetProcessVariable("COLDPAGE_TEST_STORE").empty()) return {"Memory", "File"};
-  return {"Memory", "File", "External"};
+  if (GetProcessVariable("COLDPAGE_TEST_STORE").empty()) return {"Memory", "File", "Rig"};
+  return {"Memory", "File", "Rig", "External"};
 }
 
 INSTANTIATE_TEST_SUITE_P(Stores, StoreContractTest, testing::ValuesIn(GetStoreNames()),

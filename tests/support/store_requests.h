@@ -1,10 +1,21 @@
 #pragma once
 
+#include <map>
+
+#include "store/environment.h"
 #include "store/object_store.h"
 #include "tests/support/assertions.h"
 #include "util/future.h"
 
 namespace coldpage {
+
+// Returns an environment that holds only `variables`.
+inline Environment MakeEnvironment(std::map<std::string, std::string> variables) {
+  return [variables](const char* name) {
+    const auto variable = variables.find(name);
+    return variable == variables.end() ? "" : variable->second;
+  };
+}
 
 inline StoreRequest MakePutRequest(std::string key, std::string body, std::string if_match = "",
                                    std::string if_none_match = "") {
