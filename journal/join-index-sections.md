@@ -15,7 +15,7 @@ that, an idle tenant may store 0.45 times its file, of which frames take about 0
 | Index keys and declared foreign keys (simulation) | 1.0 to 1.6% of the file; no help without declarations |
 | Also inferred, filter and further key columns, by priority within 2.5% | 2.45% at 2 GB. Chosen. |
 | The same 2.5% for an embedded index | Every wake would download it, and it would make 30 MB tenants external. Embedded indexes get 1.3%. |
-| 2.5% as a limit on essential sections too | A 112 MB test schema with text UUID keys and no declarations needs 4.0%, so it would lose join hops. Essential sections may take 8%. |
+| 2.5% as a limit on essential sections too | A 112 MB test schema with text UUID keys and no declarations needs about 3%, so it would lose join hops. Essential sections may take 8%. |
 
 ## Details
 
@@ -31,8 +31,9 @@ that, an idle tenant may store 0.45 times its file, of which frames take about 0
   character. The length is measured on the unique indexes with keys of the same size, since random
   and time-ordered ids need very different lengths. A random UUID takes 3.8 bytes in place of 16.
 - **Repeated text keys stay whole**, so that equality can be decided and the next key column
-  compared. This is the largest cost in the UUID schema: 1.1 MB for a foreign-key index against
-  0.53 MB for a unique index of as many rows.
+  compared. For foreign-key indexes this was the largest cost: the index of comments by issue UUID in
+  the 2 GB tracker workload took 8.4 MB. Join keys now stay whole only from 16 repeats, since their
+  prefix already identifies the parent, and that section takes 4.4 MB.
 - **Prefixes depend on one leaf only.** A rebuild can then copy an unchanged leaf from the old section
   and still produce the bytes of a full build. After 2,300 commits on the 600 MB template, it made
   3,860 page reads for 147,025 pages, took 91 ms and stored 6.3 MB.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMinSavedBytes = 3;
 constexpr size_t kShortKeyBytes = 8;
+// The prefix of a join key already identifies it, so it stays whole only where that is cheap.
+constexpr size_t kMinWholeJoinKeyRepeatCount = 16;
 // The outer neighbor of a leaf's first and last key is on an interior page and is not seen here.
 constexpr size_t kEdgeMarginBytes = 4;
 
@@ -41,14 +43,19 @@ size_t ComputeDistinguishingLength(const Value& key, const Value& neighbor) {
 
 void TruncateKeys(std::span<Value> keys, size_t min_prefix_bytes) {
   Value previous;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const Value key = keys[index];
+  for (size_t begin = 0, end = 0; begin < keys.size(); begin = end) {
+    const Value key = keys[begin];
+    end = begin + 1;
     if (key.bytes.size() > kShortKeyBytes) {
-      const bool is_last = index + 1 == keys.size();
+      while (end < keys.size() && keys[end] == key) ++end;
+      const bool is_last = end == keys.size();
       size_t length = std::max(ComputeDistinguishingLength(key, previous),
-                               is_last ? 0 : ComputeDistinguishingLength(key, keys[index + 1]));
-      if (index == 0 || is_last) length += kEdgeMarginBytes;
-      keys[index] = TruncateValue(key, std::max(length, min_prefix_bytes));
+                               is_last ? 0 : ComputeDistinguishingLength(key, keys[end]));
+      if (begin == 0 || is_last) length += kEdgeMarginBytes;
+      if (end - begin >= (min_prefix_bytes == 0 ? 2 : kMinWholeJoinKeyRepeatCount))
+        length = key.bytes.size();
+      std::ranges::fill(keys.subspan(begin, end - begin),
+                        TruncateValue(key, std::max(length, min_prefix_bytes)));
     }
     previous = key;
   }

@@ -16,8 +16,9 @@ Value TruncateValue(const Value& value, size_t prefix_bytes);
 size_t ComputeDistinguishingLength(const Value& key, const Value& neighbor);
 
 // Cuts the values of one key column of one leaf, so that each has at least `min_prefix_bytes` and
-// differs from its neighbors. Short keys and repeated keys stay whole. The result depends only on
-// the leaf, which lets a rebuild copy it.
+// differs from its unequal neighbors. Short keys and repeated keys stay whole; with a nonzero
+// `min_prefix_bytes`, only keys that are repeated often. The result depends only on the leaf, which
+// lets a rebuild copy it.
 void TruncateKeys(std::span<Value> keys, size_t min_prefix_bytes);
 
 }  // namespace coldpage
