@@ -50,6 +50,10 @@ class PackedDatabase final : private ObjectUploader {
   MemoryStore& GetStore() { return *store_; }
   FetchScheduler& GetScheduler() { return scheduler_; }
   const PackContext& GetContext() const { return context_; }
+  // Applies to later imports and compactions.
+  void SetObservedJoinColumns(std::vector<JoinColumn> columns) {
+    context_.observed_join_columns = std::move(columns);
+  }
 
  private:
   Result<ObjectName> UploadObject(Bytes body) override;

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "prefetch/page_view.h"
+
+namespace coldpage {
+
+struct SeekRequest {
+  Key key;  // Empty for the first or last row.
+  bool is_backward = false;
+  bool is_inclusive = true;
+  bool is_equality = false;    // The loop ends at the first row that differs from `key`.
+  bool is_single_row = false;  // No loop follows, so the first row must cover all candidates.
+};
+
+// A cursor of the interpreter. A function that moves it returns whether it is on a row, or kUnknown
+// if it is on a row that may not exist. This base class stands for data that cannot be followed: it
+// has one row of unknown values.
+class Cursor {
+ public:
+  virtual ~Cursor() = default;
+
+  virtual Truth Seek(const SeekRequest& /*request*/) { return Truth::kUnknown; }
+  // Moves to the row with the rowid or key prefix `key`.
+  virtual Truth Find(Key /*key*/) { return Truth::kUnknown; }
+  virtual Truth Advance(bool /*is_backward*/) { return Truth::kFalse; }
+  // Orders the row's leading columns against `key`.
+  virtual std::partial_ordering CompareRow(Key /*key*/) { return std::partial_ordering::unordered; }
+
+  // Returns a value without predicting overflow pages. `column` can be kRowidColumn.
+  virtual Register ReadColumn(int /*column*/) { return Register::CreateUnknown(1); }
+  // Returns the row as a record.
+  virtual Register ReadRow() { return Register::CreateUnknown(1); }
+  // Predicts the pages that reading `column` needs besides the leaf.
+  virtual void PredictColumn(int /*column*/) {}
+
+  // `rowid` is null for an index. An uncertain row exists on some execution paths only.
+  virtual void Insert(const Register* /*rowid*/, Key /*fields*/, bool /*is_uncertain*/) {}
+  virtual void Delete() {}
+  virtual void Clear() {}
+  virtual Register CreateRowid() { return Register::CreateUnknown(1); }
+  // False if the rows are not returned in key order, because some key is not known.
+  virtual bool IsOrdered() const { return true; }
+
+  // The rows that the current one stands for: more than one in an absent leaf without a summary,
+  // and less than one if it may precede the start of the range.
+  double row_count = 1;
+  bool is_row_uncertain = false;  // It may not be one of the rows that SQLite sees.
+  bool is_null_row = false;
+  bool has_equality_seeks = false;
+  int record_register = 0;  // Of a pseudo-table: the register that holds its one row.
+  int64_t sequence_number = 0;
+  // Set by DeferredSeek: the index cursor whose row this table cursor moves to on the next read.
+  int deferred_cursor = -1;
+  const std::vector<int>* deferred_columns = nullptr;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,339 @@
+// Builds a graph from each value to those that it is computed from, by reading the instructions in
+// address order, and marks what the seeks and the conditions can reach.
+
+#include "prefetch/data_flow.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+using enum Opcode;
+
+constexpr size_t kMaxNodeCount = 200'000;
+constexpr size_t kMaxTrackedColumnCount = 2048;
+
+enum Mark : uint8_t { kEmbeddedSeekMark = 1, kRelevantMark = 2, kConditionMark = 4, kKeyMark = 8 };
+
+struct Node {
+  std::vector<int> inputs;
+  Instruction* instruction = nullptr;
+  TreeColumn column;           // Root page zero for a computed value.
+  bool is_row_choice = false;  // Its inputs only select a row, and are not part of a key.
+  uint8_t marks = 0;
+};
+
+struct RegisterState {
+  int node = 0;  // Node 0 stands for constants.
+  bool is_read = true;
+  std::vector<int> fields;  // Of a record.
+};
+
+struct CursorState {
+  PageNumber root_page = 0;  // Zero for an ephemeral or virtual table.
+  bool is_index = false;
+  int position = 0;          // The node for what decides the current row.
+  bool is_deferred = false;  // Its leaves are read at its first Column.
+  int alias = -1;            // The cursor that OpenDup copied.
+  int record_register = 0;
+  size_t key_column_count = 0;
+  std::vector<int> columns;  // Of an ephemeral table. The first is the rowid.
+};
+
+class DataFlowGraph {
+ public:
+  DataFlowGraph(Program& program, PageView& view) : program_(program), view_(view), nodes_(1) {}
+
+  void Analyze(std::map<TreeColumn, ColumnUse>& uses);
+
+ private:
+  void VisitRoutine(size_t routine_index);
+  void VisitValue(Instruction& instruction);
+  void VisitCursor(Instruction& instruction);
+  void VisitSeek(const Instruction& instruction, CursorState& cursor, const std::vector<int>& key);
+  void VisitRead(Instruction& instruction, CursorState& cursor);
+  void MarkReachable(int start, uint8_t mark);
+
+  int AddNode(Node node) {
+    if (nodes_.size() >= kMaxNodeCount) return 0;
+    nodes_.push_back(std::move(node));
+    return static_cast<int>(nodes_.size()) - 1;
+  }
+  void AddInput(int node, int input) {
+    if (node != 0 && input != 0) nodes_[node].inputs.push_back(input);
+  }
+  int AddColumnNode(const CursorState& cursor, int column) {
+    return AddNode({.inputs = {cursor.position}, .column = {cursor.root_page, column}});
+  }
+  int GetEphemeralColumn(CursorState& cursor, int column) {
+    const size_t index = std::min<size_t>(column + 1, kMaxTrackedColumnCount);
+    while (cursor.columns.size() <= index) cursor.columns.push_back(AddNode({{cursor.position}}));
+    return cursor.columns[index];
+  }
+  int Read(int index) {
+    registers_[index].is_read = true;
+    return registers_[index].node;
+  }
+  std::vector<int> ReadRange(int first, int count) {
+    std::vector<int> nodes;
+    for (int index = first; index < std::min<int>(first + count, registers_.size()); ++index) {
+      nodes.push_back(Read(index));
+    }
+    return nodes;
+  }
+  // A value that nothing has read yet belongs to another branch of a CASE, so it stays an input.
+  void Write(int index, int node) {
+    RegisterState& state = registers_[index];
+    if (!state.is_read && state.node != 0) node = AddNode({{state.node, node}});
+    state = {.node = node, .is_read = false};
+  }
+
+  Program& program_;
+  PageView& view_;
+  std::vector<Node> nodes_;
+  std::vector<RegisterState> registers_;
+  std::vector<CursorState> cursors_;
+  size_t routine_index_ = 0;
+  // The nodes of the callers' registers, by trigger and offset.
+  std::map<std::pair<size_t, int>, int> parameters_;
+  std::vector<std::pair<int, uint8_t>> sinks_;
+  std::vector<int> conditions_;
+  size_t guarding_condition_count_ = 0;  // The conditions that precede some page read.
+  bool has_limit_ = false;
+};
+
+void DataFlowGraph::VisitValue(Instruction& instruction) {
+  const auto [p1, p2, p3] = std::tuple(instruction.p1, instruction.p2, instruction.p3);
+  const Opcode opcode = instruction.opcode;
+  std::vector<int> inputs;
+  if (opcode == kCopy || opcode == kMove) {
+    for (int offset = 0; offset <= p3; ++offset) {
+      std::vector<int> fields = registers_[p1 + offset].fields;
+      Write(p2 + offset, Read(p1 + offset));
+      registers_[p2 + offset].fields = std::move(fields);
+    }
+    return;
+  }
+  if (opcode == kNotNull) {
+    // coalesce() tests a register and overwrites it, so the test does not count as a read.
+    return conditions_.push_back(registers_[p1].node);
+  }
+  if (opcode == kFunction || opcode == kAggStep) inputs = ReadRange(p2, instruction.count);
+  if (opcode == kMakeRecord || opcode == kResultRow) inputs = ReadRange(p1, p2);
+  if (opcode == kParam) inputs = {parameters_[{routine_index_, p1}]};
+  if (opcode == kCompare) {
+    inputs = ReadRange(p1, p3);
+    for (const int node : ReadRange(p2, p3)) inputs.push_back(node);
+  }
+  for (const auto& [use, index] : {std::pair(kReadsP1, p1), {kReadsP2, p2}, {kReadsP3, p3}}) {
+    if ((instruction.operand_uses & use) != 0) inputs.push_back(Read(index));
+  }
+  if (opcode == kDecrJumpZero || opcode == kIfNotZero) {
+    has_limit_ = has_limit_ || opcode == kDecrJumpZero;
+    sinks_.emplace_back(inputs[0], kConditionMark);
+  }
+  if ((instruction.operand_uses & kTestsInputs) != 0 || opcode == kCompare ||
+      opcode == kRowSetTest) {
+    conditions_.insert(conditions_.end(), inputs.begin(), inputs.end());
+  }
+  if (const int output = instruction.GetOutputRegister(); output != 0) {
+    const bool is_constant =
+        opcode != kFunction && std::ranges::count(inputs, 0) == std::ssize(inputs);
+    Write(output, is_constant ? 0 : AddNode({inputs, &instruction}));
+    if (opcode == kMakeRecord) registers_[output].fields = std::move(inputs);
+  }
+}
+
+void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& cursor,
+                              const std::vector<int>& key) {
+  const bool is_write = instruction.opcode >= kInsert;
+  const bool is_tree = cursor.root_page != 0;
+  const bool is_fetched = is_tree
+                              ? !view_.IsTreeEmbedded(cursor.root_page)
+                              : instruction.opcode == kVFilter || instruction.opcode == kVUpdate;
+  if (is_fetched) guarding_condition_count_ = conditions_.size();
+  for (size_t column = 0; column < key.size(); ++column) {
+    if (is_tree || is_fetched) {
+      sinks_.emplace_back(key[column], is_fetched ? kKeyMark : kEmbeddedSeekMark);
+    }
+    if (is_write) continue;
+    AddInput(cursor.position, key[column]);
+    if (cursor.is_index || !is_tree) {
+      const int index = static_cast<int>(column);
+      AddInput(cursor.position,
+               is_tree ? AddColumnNode(cursor, index) : GetEphemeralColumn(cursor, index));
+    }
+  }
+  if (instruction.opcode >= kFound && instruction.opcode <= kNoConflict) {
+    conditions_.push_back(cursor.position);
+  }
+}
+
+void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
+  const bool is_column = instruction.opcode == kColumn || instruction.opcode == kVColumn;
+  const int column = is_column ? instruction.p2 : kRowidColumn;
+  Node node{.inputs = {cursor.position}, .instruction = &instruction};
+  if (cursor.record_register > 0) {
+    const std::vector<int>& fields = registers_[cursor.record_register].fields;
+    node.inputs = {std::cmp_less(column, fields.size()) && is_column
+                       ? fields[column]
+                       : registers_[cursor.record_register].node};
+  } else if (cursor.root_page == 0) {
+    node.inputs = {GetEphemeralColumn(cursor, column)};
+    if (instruction.opcode == kVColumn) guarding_condition_count_ = conditions_.size();
+  } else if (is_column || cursor.is_index || instruction.loop_end != 0) {
+    // The rowid of a table row that a seek found is the key of that seek.
+    node.column = {cursor.root_page, column};
+  }
+  if (is_column && cursor.root_page != 0 && cursor.is_deferred &&
+      !view_.IsTreeEmbedded(cursor.root_page)) {
+    guarding_condition_count_ = conditions_.size();
+  }
+  Write(instruction.GetOutputRegister(), AddNode(std::move(node)));
+}
+
+void DataFlowGraph::VisitCursor(Instruction& instruction) {
+  const auto [p1, p2, p3] = std::tuple(instruction.p1, instruction.p2, instruction.p3);
+  const Opcode opcode = instruction.opcode;
+  if (opcode == kOpenDup) cursors_[p1].alias = p2;
+  CursorState& cursor = cursors_[cursors_[p1].alias >= 0 ? cursors_[p1].alias : p1];
+  if (opcode == kOpenTree) {
+    cursor.root_page = p3 == 0 ? p2 : 0;
+    cursor.is_index = !instruction.key_info.empty();
+  } else if (opcode == kOpenEphemeral) {
+    cursor.key_column_count = instruction.key_info.size();
+  } else if (opcode == kOpenPseudo) {
+    cursor.record_register = p2;
+  } else if (opcode == kColumn || opcode == kVColumn || opcode == kRowid) {
+    VisitRead(instruction, cursor);
+  } else if (opcode == kRowData || opcode == kSorterData) {
+    Write(p2, AddNode({cursor.columns}));
+    if (!cursor.columns.empty()) {
+      registers_[p2].fields.assign(cursor.columns.begin() + 1, cursor.columns.end());
+    }
+  } else if (opcode == kDeferredSeek) {
+    cursors_[p3].is_deferred = true;
+    VisitSeek(instruction, cursors_[p3], {AddColumnNode(cursor, kRowidColumn)});
+  } else if ((opcode == kInsert || opcode == kIdxInsert) && cursor.root_page == 0) {
+    const std::vector<int> fields = registers_[p2].fields;
+    if (opcode == kInsert) AddInput(GetEphemeralColumn(cursor, kRowidColumn), Read(p3));
+    for (size_t column = 0; column < fields.size(); ++column) {
+      AddInput(GetEphemeralColumn(cursor, static_cast<int>(column)), fields[column]);
+      if (column < cursor.key_column_count) AddInput(cursor.position, fields[column]);
+    }
+    Read(p2);
+  } else if (opcode == kIdxInsert) {
+    VisitSeek(instruction, cursor, registers_[p2].fields);
+    Read(p2);
+  } else if (opcode == kIdxDelete) {
+    VisitSeek(instruction, cursor, ReadRange(p2, instruction.count));
+  } else if (opcode == kInsert) {
+    VisitSeek(instruction, cursor, {Read(p3)});
+    // Later statements can read the written row.
+    sinks_.emplace_back(Read(p2), kRelevantMark);
+  } else if (opcode == kVFilter) {
+    // The instruction before it loads the argument count.
+    VisitSeek(instruction, cursor, ReadRange(p3 + 2, (&instruction - 1)->p1));
+  } else if (opcode == kRewind || opcode == kLast) {
+    VisitSeek(instruction, cursor, {});
+  } else if ((opcode >= kSeekLT && opcode <= kNoConflict) ||
+             (opcode >= kIdxLE && opcode <= kIdxGE)) {
+    const bool is_record = opcode >= kFound && opcode <= kNoConflict && instruction.count == 0;
+    VisitSeek(instruction, cursor,
+              is_record ? registers_[p3].fields : ReadRange(p3, std::max(instruction.count, 1)));
+    // The key of a top-N sorter decides for which rows the result columns are read.
+    if (opcode >= kIdxLE && cursor.root_page == 0)
+      sinks_.emplace_back(cursor.position, kRelevantMark);
+  } else if (const int output = instruction.GetOutputRegister(); output != 0) {
+    Write(output, 0);
+  }
+}
+
+void DataFlowGraph::VisitRoutine(size_t routine_index) {
+  Routine& routine = program_.routines[routine_index];
+  routine_index_ = routine_index;
+  registers_.assign(routine.register_count, {});
+  cursors_.assign(routine.cursor_count, {});
+  for (CursorState& cursor : cursors_) cursor.position = AddNode({.is_row_choice = true});
+  // The second pass sees the values that flow backward: constants, coroutines and subroutines.
+  for (int pass = 0; pass < 2; ++pass) {
+    const size_t first_condition = conditions_.size();
+    const size_t guarding_count = guarding_condition_count_;
+    for (Instruction& instruction : routine.instructions) {
+      if ((instruction.operand_uses & kCursorInP1) != 0) {
+        VisitCursor(instruction);
+      } else if (instruction.opcode == kVUpdate) {
+        CursorState table;
+        VisitSeek(instruction, table, ReadRange(instruction.p3, std::min(instruction.p2, 2)));
+      } else if (instruction.opcode == kProgram) {
+        guarding_condition_count_ = conditions_.size();
+        for (const Instruction& callee : program_.routines[instruction.count].instructions) {
+          if (callee.opcode != kParam) continue;
+          int& parameter = parameters_[{instruction.count, callee.p1}];
+          if (parameter == 0) parameter = AddNode({});
+          for (const int node : ReadRange(instruction.p1 + callee.p1, 1)) AddInput(parameter, node);
+        }
+      } else {
+        VisitValue(instruction);
+      }
+    }
+    for (RegisterState& state : registers_) state.is_read = true;
+    if (pass == 0) {
+      conditions_.resize(first_condition);
+      guarding_condition_count_ = guarding_count;
+    }
+  }
+}
+
+void DataFlowGraph::MarkReachable(int start, uint8_t mark) {
+  std::vector<std::pair<int, uint8_t>> stack = {{start, mark}};
+  while (!stack.empty()) {
+    const auto [index, node_mark] = stack.back();
+    stack.pop_back();
+    Node& node = nodes_[index];
+    if ((node.marks & node_mark) != 0) continue;
+    node.marks |= node_mark;
+    const bool weakens_key = node.is_row_choice && node_mark == kKeyMark;
+    for (const int input : node.inputs) {
+      stack.emplace_back(input, weakens_key ? uint8_t{kConditionMark} : node_mark);
+    }
+  }
+}
+
+void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
+  for (size_t index = 0; index < program_.routines.size(); ++index) VisitRoutine(index);
+  for (const auto& [node, mark] : sinks_) MarkReachable(node, mark);
+  for (size_t index = 0; index < conditions_.size(); ++index) {
+    if (has_limit_ || index < guarding_condition_count_) {
+      MarkReachable(conditions_[index], has_limit_ ? kConditionMark : kRelevantMark);
+    }
+  }
+  std::set<PageNumber> relevant_trees;
+  for (const Node& node : nodes_) {
+    if (node.marks >= kRelevantMark && node.instruction != nullptr) {
+      node.instruction->is_relevant = true;
+    }
+    if (node.column.first == 0 || node.marks == 0) continue;
+    if (node.marks >= kRelevantMark) relevant_trees.insert(node.column.first);
+    if (node.marks == kRelevantMark) continue;
+    const ColumnUse use = node.marks >= kKeyMark         ? ColumnUse::kSeekKey
+                          : node.marks >= kConditionMark ? ColumnUse::kCondition
+                                                         : ColumnUse::kEmbeddedSeek;
+    uses[node.column] = std::max(uses[node.column], use);
+  }
+  for (Routine& routine : program_.routines) {
+    for (Instruction& instruction : routine.instructions) {
+      if (instruction.opcode == kOpenTree) {
+        instruction.is_relevant = relevant_trees.contains(instruction.p2);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void AnalyzeDataFlow(Program& program, PageView& view, std::map<TreeColumn, ColumnUse>& uses) {
+  DataFlowGraph(program, view).Analyze(uses);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+
+#include "prefetch/page_view.h"
+#include "prefetch/program.h"
+
+namespace coldpage {
+
+// How a column affects the pages that a program reads, from the weakest use to the strongest.
+enum class ColumnUse : uint8_t {
+  kEmbeddedSeek,  // It leads only to a seek into a tree that is embedded in this database.
+  kCondition,     // It bounds an index range, or filters or orders rows under a LIMIT.
+  kSeekKey,       // It is part of the key of a seek into a tree that has to be fetched.
+};
+
+using TreeColumn = std::pair<PageNumber, int>;  // The root page and the column.
+
+// Sets Instruction::is_relevant, and adds to `uses` the columns whose join index sections would
+// let the interpreter name more leaves.
+void AnalyzeDataFlow(Program& program, PageView& view, std::map<TreeColumn, ColumnUse>& uses);
+
+}  // namespace coldpage

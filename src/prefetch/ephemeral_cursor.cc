@@ -1,0 +1,143 @@
+#include "prefetch/ephemeral_cursor.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxRowCount = 20'000;
+// Longer searches among rows of unknown order return an unknown result.
+constexpr size_t kMaxLinearSearchRowCount = 256;
+
+}  // namespace
+
+EphemeralCursor::EphemeralCursor(PageView& view, KeyInfo key_info, bool is_unique)
+    : EphemeralCursor(view, std::make_shared<Table>(Table{std::move(key_info), is_unique})) {}
+
+EphemeralCursor::EphemeralCursor(PageView& view, std::shared_ptr<Table> table)
+    : view_(view), table_(std::move(table)) {
+  std::erase_if(table_->positions, [](const auto& position) { return position.expired(); });
+  table_->positions.push_back(position_);
+}
+
+std::unique_ptr<EphemeralCursor> EphemeralCursor::Duplicate() const {
+  return std::unique_ptr<EphemeralCursor>(new EphemeralCursor(view_, table_));
+}
+
+size_t EphemeralCursor::FindBound(Key key, bool is_after_equal) const {
+  const auto bound = std::ranges::partition_point(table_->rows, [&](const StoredRow& row) {
+    view_.AddSteps(1);
+    const auto order = view_.GetValues().CompareKeys(row.key, key, table_->key_info);
+    return std::is_lt(order) || (is_after_equal && std::is_eq(order));
+  });
+  return bound - table_->rows.begin();
+}
+
+Truth EphemeralCursor::LoadRow() {
+  position_->is_deleted = false;
+  if (position_->index >= table_->rows.size()) return Truth::kFalse;
+  row_ = table_->rows[position_->index];
+  is_row_uncertain = row_.is_uncertain || is_seek_inexact_;
+  // Any row of a sorter whose order is unknown can be among the first.
+  row_count = table_->is_ordered ? 1 : 0;
+  return Truth::kTrue;
+}
+
+Truth EphemeralCursor::Seek(const SeekRequest& request) {
+  is_seek_inexact_ = !request.key.empty() && (!table_->is_ordered || !IsExactKey(request.key));
+  size_t index = request.is_backward ? table_->rows.size() : 0;
+  if (!request.key.empty() && !is_seek_inexact_) {
+    index = FindBound(request.key, request.is_backward == request.is_inclusive);
+  }
+  position_->index = request.is_backward ? index - 1 : index;
+  return LoadRow();
+}
+
+Truth EphemeralCursor::Find(Key key) {
+  is_seek_inexact_ = false;
+  const std::deque<StoredRow>& rows = table_->rows;
+  const bool is_binary_search = table_->is_ordered && IsExactKey(key);
+  const size_t first = is_binary_search ? FindBound(key, false) : 0;
+  const size_t end = std::min(rows.size(), is_binary_search ? first + 1 : kMaxLinearSearchRowCount);
+  bool is_possible = table_->is_truncated || (!is_binary_search && end < rows.size());
+  for (size_t index = first; index < end; ++index) {
+    view_.AddSteps(1);
+    const auto order = view_.GetValues().CompareKeys(rows[index].key, key, table_->key_info);
+    is_possible = is_possible || order == std::partial_ordering::unordered;
+    if (std::is_neq(order)) continue;
+    position_->index = index;
+    LoadRow();
+    return row_.is_uncertain ? Truth::kUnknown : Truth::kTrue;
+  }
+  row_ = {};
+  position_->index = rows.size();
+  return is_possible ? Truth::kUnknown : Truth::kFalse;
+}
+
+Truth EphemeralCursor::Advance(bool is_backward) {
+  if (is_backward || !position_->is_deleted) position_->index += is_backward ? -1 : 1;
+  return LoadRow();
+}
+
+std::partial_ordering EphemeralCursor::CompareRow(Key key) {
+  return view_.GetValues().CompareKeys(row_.fields, key, table_->key_info);
+}
+
+Register EphemeralCursor::ReadColumn(int column) {
+  if (row_.key.empty()) return Register::CreateUnknown(1);
+  if (column == kRowidColumn) return table_->key_info.empty() ? row_.key[0] : row_.fields.back();
+  if (static_cast<size_t>(column) < row_.fields.size()) return row_.fields[column];
+  return Register::CreateUnknown(1);
+}
+
+Register EphemeralCursor::ReadRow() { return Register::CreateRecord(row_.fields); }
+
+void EphemeralCursor::Insert(const Register* rowid, Key fields, bool is_uncertain) {
+  Table& table = *table_;
+  if (table.rows.size() >= kMaxRowCount) table.is_truncated = true;
+  if (table.is_truncated || (rowid == nullptr && (fields.empty() || table.key_info.empty())))
+    return;
+  view_.AddSteps(fields.size() / 4 + table.rows.size() / 256);
+  StoredRow row{.fields = view_.GetValues().CopyRecord(fields), .is_uncertain = is_uncertain};
+  row.key = rowid != nullptr ? view_.GetValues().CopyRecord(Key(rowid, 1))
+                             : row.fields.first(std::min(fields.size(), table.key_info.size()));
+  table.is_ordered = table.is_ordered && IsExactKey(row.key);
+  const size_t index = table.is_ordered ? FindBound(row.key, true) : table.rows.size();
+  // The sequence number of a top-N sorter follows its key, so whole rows are compared.
+  if (table.is_unique && table.is_ordered && index > 0) {
+    StoredRow& previous = table.rows[index - 1];
+    const auto order = rowid != nullptr
+                           ? view_.GetValues().CompareKeys(previous.key, row.key, {})
+                           : view_.GetValues().CompareKeys(previous.fields, fields, table.key_info);
+    if (std::is_eq(order)) {
+      row.is_uncertain = row.is_uncertain && previous.is_uncertain;
+      previous = row;
+      return;
+    }
+  }
+  table.rows.insert(table.rows.begin() + static_cast<ptrdiff_t>(index), row);
+  for (const auto& weak_position : table.positions) {
+    const auto position = weak_position.lock();
+    if (position && position->index + (position->is_deleted ? 0 : 1) > index) ++position->index;
+  }
+}
+
+void EphemeralCursor::Delete() {
+  const size_t index = position_->index;
+  if (index >= table_->rows.size() || position_->is_deleted) return;
+  table_->rows.erase(table_->rows.begin() + static_cast<ptrdiff_t>(index));
+  for (const auto& weak_position : table_->positions) {
+    const auto position = weak_position.lock();
+    if (position && position->index == index) position->is_deleted = true;
+    if (position && position->index > index) --position->index;
+  }
+}
+
+void EphemeralCursor::Clear() {
+  table_->rows.clear();
+  table_->is_ordered = true;
+  table_->is_truncated = false;
+  table_->last_rowid = 0;
+}
+
+}  // namespace coldpage

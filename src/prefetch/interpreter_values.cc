@@ -1,0 +1,210 @@
+// The opcodes that compute values.
+
+#include <algorithm>
+
+#include "btree/text_encoding.h"
+#include "prefetch/interpreter.h"
+#include "prefetch/virtual_tables.h"
+
+namespace coldpage {
+namespace {
+
+using enum Opcode;
+
+constexpr size_t kFunctionStepCount = 40;
+constexpr size_t kMaxRowSetSize = 100'000;
+
+Register CreateInteger(int64_t integer) { return Value::CreateInteger(integer); }
+
+}  // namespace
+
+Register Interpreter::ConvertConstant(const SqlValue& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) return CreateInteger(*integer);
+  if (const auto* real = std::get_if<double>(&value)) return Value::CreateReal(*real);
+  if (const auto* blob = std::get_if<Blob>(&value)) return Value::CreateBlob(blob->bytes);
+  const auto* text = std::get_if<std::string>(&value);
+  if (text == nullptr) return Value::CreateNull();
+  if (values_.GetEncoding() == TextEncoding::kUtf8) return Value::CreateText(*text);
+  return values_.CreateText(*text);
+}
+
+void Interpreter::ExecuteValue(const Instruction& instruction) {
+  const auto [p1, p2, p3] = std::tuple(instruction.p1, instruction.p2, instruction.p3);
+  const Opcode opcode = instruction.opcode;
+  Register* const registers = GetPath().registers.data();
+  Register& output = registers[instruction.GetOutputRegister()];
+  switch (opcode) {
+    case kInteger:
+      output = CreateInteger(p1);
+      break;
+    case kConstant:
+      output = ConvertConstant(instruction.constant);
+      break;
+    case kVariable:
+      output = p1 >= 1 && std::cmp_less_equal(p1, program_.arguments.size())
+                   ? ConvertConstant(program_.arguments[p1 - 1])
+                   : Register(Value::CreateNull());
+      break;
+    case kBeginSubrtn:
+      frame_->return_locations.erase(p2);
+      [[fallthrough]];
+    case kNull:
+      std::fill(registers + p2, registers + std::max(p2, p3) + 1, Value::CreateNull());
+      break;
+    case kSoftNull:
+      output = Value::CreateNull();
+      break;
+    case kMove:
+    case kCopy:
+      for (int offset = 0; offset <= p3; ++offset) registers[p2 + offset] = registers[p1 + offset];
+      break;
+    case kAddImm:
+      registers[p1] = values_.ComputeBinary(kAdd, registers[p1], CreateInteger(p2));
+      break;
+    case kRealAffinity:
+      if (registers[p1].IsInteger()) registers[p1] = values_.Cast(registers[p1], 'E');
+      break;
+    case kCast:
+      registers[p1] = values_.Cast(registers[p1], static_cast<char>(p2));
+      break;
+    case kIsTrue:
+    case kNot: {
+      const Truth truth = values_.TestValue(registers[p1]);
+      const int inversion = opcode == kNot ? 1 : instruction.count;
+      if (truth == Truth::kUnknown) {
+        output = Register::CreateUnknown(registers[p1].round_count);
+      } else if (registers[p1].IsNull()) {
+        output = opcode == kNot ? registers[p1] : CreateInteger(p3 ^ inversion);
+      } else {
+        output = CreateInteger((truth == Truth::kTrue ? 1 : 0) ^ inversion);
+      }
+      break;
+    }
+    case kBitNot:
+      output =
+          values_.ComputeBinary(kSubtract, CreateInteger(-1), values_.Cast(registers[p1], 'D'));
+      break;
+    case kZeroOrNull:
+      output = registers[p1].IsNull() || registers[p3].IsNull() ? Value::CreateNull()
+                                                                : Value::CreateInteger(0);
+      break;
+    case kAffinity:
+      for (int offset = 0; offset < std::min<int>(p2, instruction.text.size()); ++offset) {
+        values_.ApplyAffinity(registers[p1 + offset], instruction.text[offset]);
+      }
+      break;
+    case kMakeRecord:
+      return MakeRecord(instruction);
+    case kOffsetLimit: {
+      const bool is_limited = registers[p1].IsInteger() && registers[p1].integer > 0;
+      const bool is_negative = registers[p3].IsInteger() && registers[p3].integer < 0;
+      output = !is_limited   ? CreateInteger(-1)
+               : is_negative ? registers[p1]
+                             : values_.ComputeBinary(kAdd, registers[p1], registers[p3]);
+      break;
+    }
+    case kFunction:
+      return ExecuteFunction(instruction);
+    case kCollSeq:
+      // min() and max() report in P1 whether the current row replaced their value.
+      if (p1 != 0) registers[p1] = Register::CreateUnknown(1);
+      break;
+    case kAggStep:
+    case kAggValue:
+    case kAggFinal:
+      return ExecuteAggregate(instruction);
+    case kUnknownToP2:
+    case kUnknownToP3:
+      output = Register::CreateUnknown(1);
+      break;
+    default:
+      if (opcode >= kRowSetAdd) return ExecuteRowSet(instruction);
+      output = values_.ComputeBinary(opcode, registers[p2], registers[p1]);
+  }
+}
+
+void Interpreter::MakeRecord(const Instruction& instruction) {
+  std::vector<Register>& fields = frame_->records[GetPath().address];
+  const Key inputs = GetRegisters(instruction.p1, instruction.p2);
+  fields.assign(inputs.begin(), inputs.end());
+  for (size_t index = 0; index < std::min(fields.size(), instruction.text.size()); ++index) {
+    values_.ApplyAffinity(fields[index], instruction.text[index]);
+  }
+  view_.AddSteps(fields.size() / 8);
+  GetRegister(instruction.p3) = Register::CreateRecord(fields);
+}
+
+void Interpreter::ExecuteFunction(const Instruction& instruction) {
+  const Key arguments = GetRegisters(instruction.p2, instruction.count);
+  Register result = Register::CreateUnknown(GetRoundCount(arguments));
+  if (instruction.text == "last_insert_rowid") {
+    result = pass_.last_insert_rowid;
+  } else if (const auto value = pass_.virtual_tables.CallFunction(instruction.text, arguments)) {
+    result = *value;
+  } else if (instruction.is_relevant && IsExactKey(arguments)) {
+    view_.AddSteps(kFunctionStepCount);
+    for (const Register& argument : arguments) view_.AddSteps(argument.bytes.size());
+    result = pass_.connection.EvaluateFunction(instruction.text, arguments, values_);
+  }
+  GetRegister(instruction.p3) = result;
+}
+
+// The accumulator holds the value so far of count(), sum(), min() and max(), and is NULL at first.
+void Interpreter::ExecuteAggregate(const Instruction& instruction) {
+  const std::string& name = instruction.text;
+  if (instruction.opcode != kAggStep) {
+    Register value = GetRegister(instruction.p1);
+    if (name == "count" && value.IsNull()) value = CreateInteger(0);
+    const bool is_final = instruction.opcode == kAggFinal;
+    if (!is_final || (name == "count" && value.is_nullable)) {
+      value = Register::CreateUnknown(std::max<int>(value.round_count, 1));
+    }
+    GetRegister(is_final ? instruction.p1 : instruction.p3) = value;
+    return;
+  }
+  const Key arguments = GetRegisters(instruction.p2, instruction.count);
+  Register& total = GetRegister(instruction.p3);
+  if (!total.is_assigned) total = Value::CreateNull();
+  const Register argument = arguments.empty() ? CreateInteger(1) : arguments[0];
+  const bool is_extremum = name == "min" || name == "max";
+  if (!argument.IsExact() || !total.IsExact() || GetLoopRowCount(instruction) != 1 ||
+      !(is_extremum || name == "count" || name == "sum")) {
+    total = Register::CreateUnknown(std::max({GetRoundCount(arguments), 1, +total.round_count}));
+  } else if (!argument.IsNull()) {
+    const Register value = name == "count" ? CreateInteger(1) : argument;
+    const auto order = values_.Compare(value, total, Collation::kBinary);
+    if (total.IsNull() ||
+        (is_extremum && (name == "min" ? std::is_lt(order) : std::is_gt(order)))) {
+      total = value;
+    } else if (!is_extremum) {
+      total = values_.ComputeBinary(kAdd, total, value);
+    }
+  }
+}
+
+void Interpreter::ExecuteRowSet(const Instruction& instruction) {
+  RowSet& row_set = frame_->row_sets[instruction.p1];
+  if (GetRegister(instruction.p1).IsNull()) row_set = {};
+  GetRegister(instruction.p1) = Register::CreateUnknown(0);
+  if (instruction.opcode == kRowSetRead) {
+    Register& output = GetRegister(instruction.p3);
+    if (!row_set.rowids.empty()) {
+      output = CreateInteger(row_set.rowids.extract(row_set.rowids.begin()).value());
+    } else if (row_set.unknown_rowid) {
+      output = *row_set.unknown_rowid;
+      row_set.unknown_rowid.reset();
+    } else {
+      JumpIf(Truth::kTrue, instruction.p2);
+    }
+    return;
+  }
+  const bool is_test = instruction.opcode == kRowSetTest;
+  const Register& rowid = GetRegister(is_test ? instruction.p3 : instruction.p2);
+  if (!rowid.IsInteger() || row_set.rowids.size() >= kMaxRowSetSize) {
+    row_set.unknown_rowid = Register::CreateUnknown(std::max<int>(rowid.round_count, 1));
+  } else if (!row_set.rowids.insert(rowid.integer).second && is_test) {
+    JumpIf(Truth::kTrue, instruction.p2);
+  }
+}
+
+}  // namespace coldpage

@@ -1,0 +1,123 @@
+#include "prefetch/page_view.h"
+
+#include "btree/sqlite_coding.h"
+#include "btree/tree.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kPageLoadStepCount = 20;
+constexpr size_t kMaxEmbeddedLeafCount = 256;
+constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
+constexpr size_t kPointerMapEntryBytes = 5;
+
+}  // namespace
+
+PageView::PageView(Snapshot& snapshot, const DatabaseHeader& header, const PageViewOptions& options)
+    : snapshot_(snapshot),
+      header_(header),
+      options_(options),
+      values_(header.encoding),
+      join_index_(snapshot.OpenJoinIndex()) {}
+
+const BtreePage* PageView::FindPage(PageNumber page_number) {
+  if (page_number == 0 || page_number > snapshot_.GetPageCount()) return nullptr;
+  const auto [entry, is_new] = pages_.try_emplace(page_number);
+  ResidentPage& resident = entry->second;
+  if (is_new) {
+    resident.image = snapshot_.FindResidentPage(page_number);
+    memory_bytes_ += sizeof(ResidentPage) + resident.image.size();
+    if (!resident.image.empty()) {
+      AddSteps(kPageLoadStepCount);
+      resident.page = BtreePage::Parse(resident.image.view(), page_number, header_.usable_size);
+    }
+  }
+  return resident.page ? &*resident.page : nullptr;
+}
+
+LeafSummary* PageView::FindLeafSummary(const LeafAddress& leaf) {
+  if (!options_.uses_join_index) return nullptr;
+  const auto [entry, is_new] = summaries_.try_emplace(leaf.leaf_page);
+  if (is_new) {
+    entry->second = join_index_->FindLeafSummary(leaf);
+    if (entry->second != nullptr) {
+      AddSteps(kPageLoadStepCount);
+      memory_bytes_ += header_.page_size;
+    }
+  }
+  return entry->second;
+}
+
+int PageView::GetTreeHeight(PageNumber root_page) {
+  const auto [entry, is_new] = tree_heights_.try_emplace(root_page, 0);
+  if (!is_new) return entry->second;
+  // Interior pages are always resident, so an absent page is a leaf.
+  for (const BtreePage* page = FindPage(root_page);
+       page != nullptr && !page->IsLeaf() && entry->second < static_cast<int>(kMaxTreeDepth);
+       page = FindPage(page->GetChild(0))) {
+    ++entry->second;
+  }
+  return entry->second;
+}
+
+bool PageView::IsTreeEmbedded(PageNumber root_page) {
+  const auto [entry, is_new] = embedded_trees_.try_emplace(root_page, false);
+  if (!is_new) return entry->second;
+  const auto is_embedded = [&](PageNumber page_number) {
+    const auto frame = snapshot_.GetView().FindFrame(page_number);
+    return frame.ok() && !frame->has_value();
+  };
+  const BtreePage* root = FindPage(root_page);
+  if (root == nullptr || root->IsLeaf()) return entry->second = is_embedded(root_page);
+  if (root->GetCellCount() > kMaxEmbeddedLeafCount || GetTreeHeight(root_page) > 1) return false;
+  for (size_t index = 0; index <= root->GetCellCount(); ++index) {
+    if (!is_embedded(root->GetChild(index))) return false;
+  }
+  return entry->second = true;
+}
+
+void PageView::PredictPage(PageNumber root_page, PageNumber page_number) {
+  if (page_number == 0 || page_number > snapshot_.GetPageCount()) return;
+  if (!predicted_pages_.insert(page_number).second) return;
+  AddSteps(4);
+  if (snapshot_.IsPageRequested(page_number)) return;
+  new_pages_.push_back(page_number);
+  new_root_pages_.insert(root_page);
+}
+
+void PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column) {
+  for (const OverflowChain& chain : join_index_->FindOverflowChains(leaf, rowid)) {
+    if (column < chain.first_column) continue;
+    AddSteps(chain.pages.size());
+    for (const PageNumber page_number : chain.pages) PredictPage(leaf.root_page, page_number);
+  }
+}
+
+void PageView::PredictCellOverflow(PageNumber root_page, const Cell& cell) {
+  PageNumber page_number = cell.first_overflow_page;
+  const uint32_t page_count = std::min(cell.overflow_page_count, kMaxGuessedOverflowPageCount);
+  for (uint32_t index = 0; index < page_count; ++index) {
+    if (page_number == 0 || page_number > snapshot_.GetPageCount()) return;
+    AddSteps(kPageLoadStepCount);
+    PredictPage(root_page, page_number);
+    const Bytes page = index + 1 < page_count ? snapshot_.FindResidentPage(page_number) : Bytes();
+    page_number = page.empty() ? page_number + 1 : LoadBigEndian32(page.data());
+  }
+}
+
+void PageView::PredictAllocation(PageNumber root_page, PageNumber page_number) {
+  PredictPage(root_page, header_.first_freelist_trunk);
+  if (!header_.is_auto_vacuum) return;
+  const PageNumber interval = header_.usable_size / kPointerMapEntryBytes + 1;
+  for (const PageNumber mapped_page : {page_number, snapshot_.GetPageCount()}) {
+    if (mapped_page >= 2) PredictPage(root_page, (mapped_page - 2) / interval * interval + 2);
+  }
+}
+
+std::vector<PageNumber> PageView::TakeNewPages(std::set<PageNumber>& root_pages) {
+  root_pages.merge(new_root_pages_);
+  new_root_pages_.clear();
+  return std::exchange(new_pages_, {});
+}
+
+}  // namespace coldpage

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+#include <vector>
+
+#include "btree/database_header.h"
+#include "btree/page.h"
+#include "prefetch/register.h"
+#include "snapshot/snapshot.h"
+
+namespace coldpage {
+
+// The seeks into one tree whose keys become known after the same number of rounds.
+struct UnknownSeeks {
+  std::vector<LeafAddress> leaves;  // Those that a seek can reach and that are not requested.
+  bool covers_whole_tree = false;
+  bool is_too_large = false;  // `leaves` is incomplete.
+  int max_column = -1;        // The last column that is read from their rows.
+};
+
+struct PageViewOptions {
+  bool uses_join_index = true;
+  size_t max_speculative_leaf_count = 0;  // For each UnknownSeeks.
+  double assumed_selectivity = 1;  // The share of rows that is taken to pass an unknown filter.
+};
+
+// What one planning pass can read without I/O, and the pages that it predicts. Never blocks.
+class PageView {
+ public:
+  using SeekGroup = std::pair<int, PageNumber>;  // Rounds until the keys are known, and the root.
+
+  PageView(Snapshot& snapshot, const DatabaseHeader& header, const PageViewOptions& options);
+
+  Snapshot& GetSnapshot() const { return snapshot_; }
+  const DatabaseHeader& GetHeader() const { return header_; }
+  const PageViewOptions& GetOptions() const { return options_; }
+  ValueContext& GetValues() { return values_; }
+  JoinIndexReader& GetJoinIndex() { return *join_index_; }
+  size_t GetMemoryBytes() const { return memory_bytes_ + values_.GetMemoryBytes(); }
+
+  // Returns null if the page is absent or malformed. The page lives as long as this view.
+  const BtreePage* FindPage(PageNumber page_number);
+  LeafSummary* FindLeafSummary(const LeafAddress& leaf);
+  // Returns the number of interior levels.
+  int GetTreeHeight(PageNumber root_page);
+  // Returns whether the tree's leaves arrive with the boot segment.
+  bool IsTreeEmbedded(PageNumber root_page);
+
+  // Records that SQLite will read the page.
+  void PredictPage(PageNumber root_page, PageNumber page_number);
+  // Records the overflow pages that a read of `column` follows, in one row or in all rows.
+  void PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column);
+  // Records the overflow pages of a resident cell. Absent ones are taken to be consecutive.
+  void PredictCellOverflow(PageNumber root_page, const Cell& cell);
+  // Records the pages that allocating or freeing a page near `page_number` reads.
+  void PredictAllocation(PageNumber root_page, PageNumber page_number);
+
+  const std::unordered_set<PageNumber>& GetPredictedPages() const { return predicted_pages_; }
+  size_t GetNewPageCount() const { return new_pages_.size(); }
+  // Returns the pages that were predicted since the last call and are not requested, in the order
+  // of their first read, and adds their trees to `root_pages`.
+  std::vector<PageNumber> TakeNewPages(std::set<PageNumber>& root_pages);
+  std::map<SeekGroup, UnknownSeeks>& GetUnknownSeeks() { return unknown_seeks_; }
+
+  // The rows that the planned statements wrote, by root page and rowid.
+  std::map<std::pair<PageNumber, int64_t>, Key>& GetWrittenRows() { return written_rows_; }
+  // Charges work that takes about as long as `step_count` instructions.
+  void AddSteps(size_t step_count) { step_count_ += step_count; }
+  uint64_t GetStepCount() const { return step_count_; }
+
+ private:
+  struct ResidentPage {
+    Bytes image;
+    std::optional<BtreePage> page;
+  };
+
+  Snapshot& snapshot_;
+  DatabaseHeader header_;
+  PageViewOptions options_;
+  ValueContext values_;
+  std::unique_ptr<JoinIndexReader> join_index_;
+  std::unordered_map<PageNumber, ResidentPage> pages_;
+  std::unordered_map<PageNumber, LeafSummary*> summaries_;
+  std::unordered_map<PageNumber, int> tree_heights_;
+  std::unordered_map<PageNumber, bool> embedded_trees_;
+  std::unordered_set<PageNumber> predicted_pages_;
+  std::vector<PageNumber> new_pages_;
+  std::set<PageNumber> new_root_pages_;
+  std::map<SeekGroup, UnknownSeeks> unknown_seeks_;
+  std::map<std::pair<PageNumber, int64_t>, Key> written_rows_;
+  size_t memory_bytes_ = 0;
+  uint64_t step_count_ = 0;
+};
+
+}  // namespace coldpage

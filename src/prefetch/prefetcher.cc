@@ -1,0 +1,264 @@
+#include "prefetch/prefetcher.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "prefetch/compile_statements.h"
+#include "prefetch/miss_history.h"
+#include "prefetch/plan.h"
+#include "prefetch/read_ahead.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+constexpr uint64_t kMaxInteractiveBytes = kMiB;  // Stored bytes.
+constexpr uint64_t kFirstBatchPageBytes = 8 * kMiB;
+constexpr uint64_t kPlannedWindowBytes = 8 * kMiB;
+constexpr uint64_t kUnplannedWindowBytes = 512 * kKiB;
+constexpr uint64_t kMaxSectionBytes = 32 * kMiB;
+// Leaves are taken to compress at most this well when a range is compared with the byte budget.
+constexpr uint64_t kMaxCompressionRatio = 6;
+// A row that passes an unknown filter counts as this much of a row against a LIMIT in the first
+// pass, and as a quarter of the previous share in each further pass.
+constexpr double kFirstSelectivity = 0.25;
+constexpr int kMaxBudgetFactor = 4;
+constexpr int kMaxReplayedBatchCount = 64;
+
+uint64_t ComputeFingerprint(const BoundStatement& statement) {
+  uint64_t fingerprint = ComputeChecksum(statement.sql);
+  const auto add_value = [&](const SqlValue& value) {
+    std::visit(
+        [&]<typename T>(const T& content) {
+          if constexpr (std::is_same_v<T, Blob>) {
+            fingerprint = ComputeChecksum(content.bytes, fingerprint);
+          } else {
+            fingerprint = fingerprint * 31 + std::hash<T>()(content);
+          }
+        },
+        value);
+  };
+  for (const SqlValue& value : statement.arguments) add_value(value);
+  for (const NamedArgument& argument : statement.named_arguments) add_value(argument.value);
+  return fingerprint;
+}
+
+class PlanningPrefetcher final : public Prefetcher {
+ public:
+  PlanningPrefetcher(FetchScheduler& scheduler, FleetState& fleet_state,
+                     const PrefetchOptions& options)
+      : scheduler_(scheduler),
+        fleet_state_(fleet_state),
+        options_(options),
+        read_ahead_(scheduler) {}
+
+  void PrefetchStatements(const std::shared_ptr<Snapshot>& snapshot,
+                          std::span<const BoundStatement> statements,
+                          const FetchContext& context) override {
+    if (statements.empty() || !SelectSnapshot(snapshot, context)) return;
+    StartRequest(statements);
+    RunPass(statements, 0, context);
+  }
+
+  void HandleMiss(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
+                  std::span<const BoundStatement> statements, const FetchContext& context) override;
+
+  void HandleRead(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
+                  const FetchContext& context) override {
+    if (read_ahead_.IsRunning() && snapshot == snapshot_) {
+      read_ahead_.HandleRead(page_number, context);
+    }
+  }
+
+  void Reset() override {
+    if (!snapshot_) return;
+    StartRequest({});
+    connection_.Detach();
+    snapshot_.reset();
+  }
+
+ private:
+  // The state of the statements that were planned together.
+  struct Request {
+    std::vector<uint64_t> fingerprints;
+    int pass_count = 0;
+    unsigned unpredicted_miss_count = 0;
+    uint64_t speculated_bytes = 0;
+    std::vector<Future<Status>> round;
+    MissHistory miss_history;
+  };
+
+  // Returns false if nothing can be planned on `snapshot`.
+  bool SelectSnapshot(const std::shared_ptr<Snapshot>& snapshot, const FetchContext& context);
+  void StartRequest(std::span<const BoundStatement> statements);
+  // Plans and starts one round. Returns whether it predicted `missed_page`, which can be zero.
+  bool RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
+               const FetchContext& context);
+  // Waits for `sections` if they save rounds, and returns whether it did.
+  bool AwaitSections(std::vector<SectionInfo> sections, const PageBatch& exact_batch,
+                     int further_round_count, const FetchContext& context);
+  // Returns the stored bytes that it requested.
+  uint64_t FetchBatch(const PageBatch& batch, Priority priority, bool is_last_round,
+                      const FetchContext& context);
+  uint64_t GetSpeculationBudget() const;
+
+  FetchScheduler& scheduler_;
+  FleetState& fleet_state_;
+  const PrefetchOptions options_;
+  std::shared_ptr<Snapshot> snapshot_;
+  SideConnection connection_;
+  ReadAhead read_ahead_;  // Its stream refers to `connection_`.
+  Request request_;
+};
+
+bool PlanningPrefetcher::SelectSnapshot(const std::shared_ptr<Snapshot>& snapshot,
+                                        const FetchContext& context) {
+  if (options_.mode == PrefetchMode::kOff) return false;
+  if (snapshot != snapshot_) read_ahead_.Stop();
+  snapshot_ = snapshot;
+  return connection_.Attach(snapshot, context);
+}
+
+void PlanningPrefetcher::StartRequest(std::span<const BoundStatement> statements) {
+  read_ahead_.Stop();
+  request_ = {};
+  for (const BoundStatement& statement : statements) {
+    request_.fingerprints.push_back(ComputeFingerprint(statement));
+  }
+}
+
+uint64_t PlanningPrefetcher::GetSpeculationBudget() const {
+  const double budget_bytes = static_cast<double>(options_.whole_tree_budget_bytes) *
+                              std::min(request_.pass_count + 1, kMaxBudgetFactor) *
+                              scheduler_.GetSpeculationFactor();
+  return static_cast<uint64_t>(
+      std::max(budget_bytes - static_cast<double>(request_.speculated_bytes), 0.0));
+}
+
+uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority priority,
+                                        bool is_last_round, const FetchContext& context) {
+  if (batch.pages.empty()) return 0;
+  const uint64_t byte_count = snapshot_->EstimateFetchBytes(batch.pages);
+  if (byte_count > kMaxInteractiveBytes) priority = std::max(priority, Priority::kLarge);
+  request_.round.push_back(snapshot_->FetchPages(
+      batch.pages, {std::max(priority, context.priority), context.trace, batch.reason},
+      is_last_round));
+  return byte_count;
+}
+
+bool PlanningPrefetcher::AwaitSections(std::vector<SectionInfo> sections,
+                                       const PageBatch& exact_batch, int further_round_count,
+                                       const FetchContext& context) {
+  uint64_t unrequested_bytes = 0;
+  const auto is_unrequested = [&](const SectionInfo& section) {
+    return !snapshot_->IsSectionRequested(section);
+  };
+  for (const SectionInfo& section : sections) {
+    if (is_unrequested(section)) unrequested_bytes += section.size;
+  }
+  // Sections that are not in flight cost a round of their own.
+  if (further_round_count < 2 || unrequested_bytes > kMaxSectionBytes) {
+    std::erase_if(sections, is_unrequested);
+    unrequested_bytes = 0;
+  }
+  if (sections.empty()) return false;
+  const Future<Status> arrival =
+      snapshot_->FetchSections(sections, {context.priority, context.trace, "join index"});
+  if (unrequested_bytes > 0 && exact_batch.is_last) {
+    FetchBatch(exact_batch, Priority::kInteractive, false, context);
+  }
+  arrival.WaitUntil(kNoDeadline);
+  return true;
+}
+
+bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
+                                 const FetchContext& context) {
+  read_ahead_.Stop();
+  const uint64_t budget_bytes = GetSpeculationBudget();
+  const uint32_t page_size = snapshot_->GetPageSize();
+  const PageViewOptions view_options{
+      .uses_join_index = options_.uses_join_index,
+      .max_speculative_leaf_count = budget_bytes * kMaxCompressionRatio / page_size,
+      .assumed_selectivity = kFirstSelectivity / std::pow(4.0, std::min(request_.pass_count, 8))};
+  const auto programs = std::make_shared<std::vector<Program>>();
+  auto plan = std::make_shared<Plan>(connection_, programs, view_options);
+  std::vector<SectionInfo> sections;
+  *programs = CompileStatements(connection_, plan->GetView(), statements,
+                                request_.pass_count++ == 0 ? &fleet_state_ : nullptr, sections);
+  if (!options_.uses_join_index) sections.clear();
+  // If they are resident already, the first attempt has used them.
+  std::erase_if(sections, [&](const SectionInfo& section) {
+    return snapshot_->IsSectionRequested(section) &&
+           snapshot_->FetchSections({&section, 1}, context).IsReady();
+  });
+
+  PageBatch batch = plan->PredictBatch(kFirstBatchPageBytes / page_size);
+  Speculation speculation = plan->ChooseSpeculation(budget_bytes);
+  const bool is_resident = batch.is_last && batch.pages.empty() &&
+                           speculation.batch.pages.empty() && speculation.further_round_count == 0;
+  if (!is_resident && AwaitSections(sections, batch, speculation.further_round_count, context)) {
+    plan = std::make_shared<Plan>(connection_, programs, view_options);
+    batch = plan->PredictBatch(kFirstBatchPageBytes / page_size);
+    speculation = plan->ChooseSpeculation(budget_bytes);
+  }
+  // A long statement first repeats the part that SQLite has already run.
+  const auto is_predicted = [&] {
+    return plan->GetView().GetPredictedPages().contains(missed_page);
+  };
+  for (int count = 0;
+       missed_page != 0 && !batch.is_last && batch.pages.empty() && count < kMaxReplayedBatchCount;
+       ++count) {
+    batch = plan->PredictBatch(kFirstBatchPageBytes / page_size);
+  }
+  const bool has_predicted_miss = is_predicted();
+  if (missed_page != 0 && !has_predicted_miss) batch.pages.push_back(missed_page);
+
+  const bool is_last_round = speculation.further_round_count == 0;
+  const bool is_scan = batch.pages.size() >= kFirstBatchPageBytes / page_size;
+  const uint64_t requested_bytes = FetchBatch(
+      batch, is_scan ? Priority::kSpeculative : Priority::kInteractive, is_last_round, context);
+  request_.speculated_bytes +=
+      FetchBatch(speculation.batch, Priority::kSpeculative, is_last_round, context);
+  if (!batch.is_last) {
+    read_ahead_.Start(snapshot_, plan, batch, requested_bytes, kPlannedWindowBytes, context);
+  }
+  return has_predicted_miss;
+}
+
+void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
+                                    PageNumber page_number,
+                                    std::span<const BoundStatement> statements,
+                                    const FetchContext& context) {
+  if (options_.mode == PrefetchMode::kOff) return;
+  const bool is_planned =
+      statements.empty() ||
+      std::ranges::count(request_.fingerprints, ComputeFingerprint(statements[0])) != 0;
+  if (is_planned && snapshot->IsPageRequested(page_number)) return;
+  if (!SelectSnapshot(snapshot, context)) return;
+  if (!is_planned) StartRequest(statements);
+  // A pass that keeps failing to predict the misses is repeated less and less often.
+  const unsigned miss_count = request_.unpredicted_miss_count;
+  if (!statements.empty() && (miss_count == 0 || std::has_single_bit(miss_count))) {
+    // The next hop's keys can be in any page of the previous round.
+    for (const Future<Status>& part : std::exchange(request_.round, {}))
+      part.WaitUntil(kNoDeadline);
+    if (RunPass(statements, page_number, context)) return;
+  }
+  if (++request_.unpredicted_miss_count == 1 && !statements.empty()) return;
+  // The request overlaps the search for the page's tree.
+  snapshot->FetchPages({&page_number, 1}, {context.priority, context.trace, "page not predicted"});
+  if (auto stream = request_.miss_history.RecordMiss(connection_, page_number,
+                                                     options_.whole_tree_budget_bytes)) {
+    read_ahead_.Start(snapshot, std::move(stream), {}, 0, kUnplannedWindowBytes, context);
+  }
+}
+
+}  // namespace
+
+std::unique_ptr<Prefetcher> Prefetcher::Create(FetchScheduler& scheduler, FleetState& fleet_state,
+                                               const PrefetchOptions& options) {
+  return std::make_unique<PlanningPrefetcher>(scheduler, fleet_state, options);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,271 @@
+#include "prefetch/program.h"
+
+#include <algorithm>
+#include <bit>
+#include <charconv>
+
+namespace coldpage {
+namespace {
+
+using enum Opcode;
+
+// How far before a call the instructions that compute its arguments are searched.
+constexpr int kMaxArgumentInstructionCount = 256;
+
+template <typename T>
+std::optional<T> ParseWholeNumber(std::string_view text) {
+  T number{};
+  const auto result = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (result.ec != std::errc() || result.ptr != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+// Splits "k(2,-B,NOCASE)" or "[3,1]" at its commas, without the brackets.
+std::vector<std::string_view> SplitList(std::string_view text) {
+  std::vector<std::string_view> items;
+  for (size_t start = text.find_first_of("(["); start < text.size() - 1 && !text.empty();) {
+    const size_t end = std::min(text.find(',', start + 1), text.size() - 1);
+    items.push_back(text.substr(start + 1, end - start - 1));
+    start = end;
+  }
+  return items;
+}
+
+KeyInfo ParseKeyInfo(std::string_view text) {
+  KeyInfo key_info;
+  const std::vector<std::string_view> items = SplitList(text);
+  for (size_t index = 1; index < items.size(); ++index) {
+    std::string_view name = items[index];
+    KeyColumn& column = key_info.emplace_back();
+    column.is_descending = name.starts_with('-');
+    name.remove_prefix(column.is_descending ? 1 : 0);
+    column.sorts_null_high = name.starts_with("N.");
+    name.remove_prefix(column.sorts_null_high ? 2 : 0);
+    if (!name.empty() && name != "B") column.collation = ParseCollation(name);
+  }
+  return key_info;
+}
+
+// Returns the first literal in `sql` with `size` bytes that starts with `prefix`, or else `prefix`.
+std::string FindBlobLiteral(std::string_view sql, std::string_view prefix, size_t size) {
+  if (prefix.size() >= size) return std::string(prefix.substr(0, size));
+  for (size_t quote = sql.find('\'', 1); quote < sql.size(); quote = sql.find('\'', quote + 1)) {
+    const size_t end = quote + 1 + 2 * size;
+    if ((sql[quote - 1] | 0x20) != 'x' || end >= sql.size() || sql[end] != '\'') continue;
+    std::string bytes;
+    for (size_t offset = quote + 1; offset < end; offset += 2) {
+      uint8_t byte = 0;
+      if (std::from_chars(&sql[offset], &sql[offset + 2], byte, 16).ec != std::errc()) break;
+      bytes.push_back(static_cast<char>(byte));
+    }
+    if (bytes.size() == size && bytes.starts_with(prefix) && bytes[prefix.size()] == 0)
+      return bytes;
+  }
+  return std::string(prefix);
+}
+
+SqlValue ParseConstant(const ExplainRow& row, std::string_view sql) {
+  const std::string text = row.p4.value_or("");
+  if (row.opcode_name == "Blob") return Blob{FindBlobLiteral(sql, text, row.p1)};
+  if (row.opcode_name.starts_with("String")) return text;
+  if (!row.p4 || text == "NULL") return {};
+  if (const auto integer = ParseWholeNumber<int64_t>(text); integer && row.opcode_name != "Real") {
+    return *integer;
+  }
+  if (const auto real = ParseWholeNumber<double>(text)) return *real;
+  return text;
+}
+
+Instruction DecodeInstruction(const ExplainRow& row, std::string_view sql) {
+  Instruction instruction{FindOpcode(row.opcode_name), row.p1, row.p2, row.p3, row.p5};
+  const Opcode opcode = instruction.opcode;
+  std::string& text = instruction.text = row.p4.value_or("");
+  instruction.count = ParseWholeNumber<int>(text).value_or(0);
+  if (opcode == kConstant || opcode == kColumn) {
+    instruction.constant = ParseConstant(row, sql);
+  } else if (opcode >= kEq && opcode <= kGe && !text.empty()) {
+    instruction.key_info = {{ParseCollation(text.substr(0, text.rfind('-')))}};
+  } else if (opcode == kPermutation || opcode == kDeferredSeek || opcode == kReadAllTrees) {
+    for (const std::string_view item : SplitList(text)) {
+      instruction.integers.push_back(std::max(ParseWholeNumber<int>(item).value_or(0), 0));
+    }
+  } else if (opcode == kFunction || (opcode >= kAggStep && opcode <= kAggFinal)) {
+    const std::vector<std::string_view> items = SplitList(text);
+    instruction.count = items.empty() ? 0 : ParseWholeNumber<int>(items[0]).value_or(0);
+    if (opcode == kAggStep) instruction.count = row.p5;
+    text = text.substr(0, text.find('('));
+  } else if (text.starts_with("k(")) {
+    instruction.key_info = ParseKeyInfo(text);
+  } else if (opcode == kIdxDelete) {
+    // Older releases have the length of the key in P3, and newer ones in P5.
+    instruction.count = text.empty() ? row.p3 : row.p5;
+  }
+  instruction.is_sorter = row.opcode_name == "SorterOpen";
+  if (opcode == kMove) instruction.p3 -= 1;  // Like Copy, whose P3 is the count less one.
+  return instruction;
+}
+
+// EXPLAIN does not show the argument count of a variadic function. P1 has a bit for each constant
+// argument, and the others are computed in order just before the call.
+int InferArgumentCount(const std::vector<Instruction>& instructions, int address) {
+  const Instruction& call = instructions[address];
+  if (call.p2 == 0) return 0;
+  const auto constant_mask = static_cast<uint32_t>(call.p1);
+  int count = std::max<int>(std::bit_width(constant_mask), 1);
+  int last_index = -1;
+  int missing_index = -1;
+  for (int earlier = address - 1; earlier >= std::max(0, address - kMaxArgumentInstructionCount);
+       --earlier) {
+    const Instruction& instruction = instructions[earlier];
+    if (instruction.GetOutputRegister() == 0) continue;
+    const int index = instruction.GetOutputRegister() - call.p2 +
+                      (instruction.opcode == kCopy ? instruction.p3 : 0);
+    if (last_index < 0) missing_index = last_index = index;
+    if (last_index < count) break;
+    if (index == missing_index) missing_index = instruction.GetOutputRegister() - call.p2 - 1;
+    while (missing_index >= 0 && missing_index < 32 && (constant_mask >> missing_index & 1) != 0) {
+      --missing_index;
+    }
+    if (missing_index < 0) return last_index + 1;
+  }
+  return count;
+}
+
+// Returns one more than the highest register that `instruction` uses.
+int64_t GetRegisterLimit(const Instruction& instruction) {
+  const int64_t p1 = instruction.p1, p2 = instruction.p2, p3 = instruction.p3;
+  const int uses = instruction.operand_uses;
+  int64_t limit = std::max({(uses & (kReadsP1 | kWritesP1)) != 0 ? p1 : 0,
+                            (uses & (kReadsP2 | kWritesP2)) != 0 ? p2 : 0,
+                            (uses & (kReadsP3 | kWritesP3)) != 0 ? p3 : 0});
+  // clang-format off
+  switch (instruction.opcode) {
+    case kGosub: case kReturn: case kInitCoroutine: case kEndCoroutine: case kYield:
+    case kMustBeInt: case kAddImm: case kRealAffinity: case kCast: case kCollSeq: case kAggFinal:
+    case kRowSetTest:
+      return std::max(limit, p1) + 1;
+    case kNull: case kBeginSubrtn: case kInsert: case kOpenPseudo: case kIdxInsert:
+      return std::max(p2, p3) + 1;
+    case kMove: case kCopy: case kCompare:
+      return std::max(p1, p2) + p3 + 1;
+    case kAffinity: case kMakeRecord: case kResultRow:
+      return std::max(limit + 1, p1 + p2);
+    case kFunction: case kAggStep: case kIdxDelete:
+      return std::max(limit, p2 + instruction.count) + 1;
+    case kVUpdate:
+      return p3 + p2;
+    case kIfNullRow: case kVFilter:
+      return p3 + 2;
+    default:
+      const bool has_key = instruction.opcode >= kSeekLT && instruction.opcode <= kIdxGE;
+      return std::max(limit, has_key ? p3 + instruction.count : 0) + 1;
+  }
+  // clang-format on
+}
+
+bool IsCounter(const Instruction& instruction) {
+  return instruction.opcode == kDecrJumpZero || instruction.opcode == kIfNotZero ||
+         (instruction.opcode == kIfPos && instruction.p3 > 0);
+}
+
+void ResolveLoops(Routine& routine) {
+  std::vector<Instruction>& instructions = routine.instructions;
+  std::vector<int> loop_ends(routine.cursor_count);
+  std::vector<int> enclosing_loops;  // Addresses of Next and Prev, outermost first.
+  for (int address = static_cast<int>(instructions.size()) - 1; address >= 0; --address) {
+    Instruction& instruction = instructions[address];
+    const Opcode opcode = instruction.opcode;
+    std::erase_if(enclosing_loops, [&](int end) { return instructions[end].p2 > address; });
+    if (opcode == kNext || opcode == kPrev) {
+      loop_ends[instruction.p1] = address;
+      if (instruction.p2 <= address) enclosing_loops.push_back(address);
+    }
+    if ((instruction.operand_uses & kCursorInP1) != 0) {
+      instruction.loop_end = loop_ends[instruction.p1];
+    }
+    if (!IsCounter(instruction) && opcode != kAggStep) continue;
+    const int counter = opcode == kAggStep ? instruction.p3 : instruction.p1;
+    int reset_address = address - 1;
+    for (; reset_address > 0; --reset_address) {
+      const Instruction& earlier = instructions[reset_address];
+      if (earlier.opcode != kAggStep && earlier.GetOutputRegister() == counter) break;
+      if (earlier.opcode == kNull && earlier.p2 <= counter && counter <= earlier.p3) break;
+    }
+    for (const int end : enclosing_loops) {
+      if (instructions[end].p2 > reset_address) {
+        instruction.loop_cursors.push_back(instructions[end].p1);
+      }
+    }
+  }
+}
+
+// Returns false if an operand is out of range.
+bool ResolveOperands(Routine& routine) {
+  int64_t register_count = 1;
+  int64_t cursor_count = 0;
+  for (int address = 0; address < static_cast<int>(routine.instructions.size()); ++address) {
+    Instruction& instruction = routine.instructions[address];
+    const Opcode opcode = instruction.opcode;
+    if (opcode == kFunction && instruction.count < 0) {
+      instruction.count = InferArgumentCount(routine.instructions, address);
+    }
+    register_count = std::max(register_count, GetRegisterLimit(instruction));
+    if ((instruction.operand_uses & kCursorInP1) != 0) {
+      if (instruction.p1 < 0) return false;
+      const int other = opcode == kDeferredSeek ? instruction.p3
+                        : opcode == kOpenDup    ? instruction.p2
+                                                : 0;
+      cursor_count = std::max<int64_t>(cursor_count, int64_t{1} + std::max(instruction.p1, other));
+    }
+    if (IsCounter(instruction) || (opcode >= kRowSetAdd && opcode <= kRowSetTest)) {
+      routine.shared_registers.push_back(instruction.p1);
+    }
+  }
+  if (std::max(register_count, cursor_count) > kMaxRegisterCount) return false;
+  routine.register_count = static_cast<int>(register_count);
+  routine.cursor_count = static_cast<int>(cursor_count);
+  ResolveLoops(routine);
+  return true;
+}
+
+// EXPLAIN lists each trigger once, in the order of the first calls, and does not say which one a
+// call refers to. Surplus calls are taken to be repeated or recursive ones.
+void ResolveTriggers(Program& program) {
+  const int trigger_count = static_cast<int>(program.routines.size()) - 1;
+  int call_count = 0;
+  for (int index = 0; index <= trigger_count; ++index) {
+    for (Instruction& instruction : program.routines[index].instructions) {
+      if (instruction.opcode != kProgram) continue;
+      if (trigger_count == 0) {
+        instruction.opcode = kNoop;
+      } else {
+        const bool is_recursive = call_count >= trigger_count && index > 0;
+        instruction.count = is_recursive ? index : 1 + call_count++ % trigger_count;
+      }
+    }
+  }
+}
+
+}  // namespace
+
+int Instruction::GetOutputRegister() const {
+  if ((operand_uses & kWritesP1) != 0) return p1;
+  if ((operand_uses & kWritesP2) != 0) return p2;
+  return (operand_uses & kWritesP3) != 0 ? p3 : 0;
+}
+
+Program DecodeProgram(const std::vector<std::vector<ExplainRow>>& rows, std::string_view sql) {
+  Program program;
+  for (const std::vector<ExplainRow>& routine_rows : rows) {
+    Routine& routine = program.routines.emplace_back();
+    routine.instructions.reserve(routine_rows.size());
+    for (const ExplainRow& row : routine_rows) {
+      routine.instructions.push_back(DecodeInstruction(row, sql));
+    }
+    if (!ResolveOperands(routine)) return {};
+  }
+  ResolveTriggers(program);
+  return program;
+}
+
+}  // namespace coldpage

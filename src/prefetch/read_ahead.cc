@@ -1,0 +1,82 @@
+#include "prefetch/read_ahead.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+// Stored bytes. At 150 ms a request this sustains 200 MB/s, or about 550 MB/s of pages.
+constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
+constexpr uint64_t kMinWindowBytes = 256 * kKiB;
+constexpr uint64_t kBatchesPerWindow = 4;
+constexpr uint64_t kMaxBatchPageBytes = 8 * kMiB;
+// Pages that compress better than this count as if they did not, which bounds their number.
+constexpr uint64_t kMaxCompressionRatio = 4;
+// A stream that predicts nothing new for this long is resident, or loops on unknown values.
+constexpr int kMaxEmptyBatchCount = 4;
+
+}  // namespace
+
+void ReadAhead::Start(std::shared_ptr<Snapshot> snapshot, std::shared_ptr<PageStream> stream,
+                      const PageBatch& requested_batch, uint64_t requested_bytes,
+                      uint64_t window_bytes, const FetchContext& context) {
+  Stop();
+  snapshot_ = std::move(snapshot);
+  stream_ = std::move(stream);
+  window_bytes_ = window_bytes;
+  AddBatch(requested_batch.pages, requested_bytes);
+  FillWindow(context);
+}
+
+void ReadAhead::Stop() {
+  stream_.reset();
+  snapshot_.reset();
+  batches_.clear();
+  batch_numbers_ = {};
+  requested_bytes_ = 0;
+}
+
+void ReadAhead::AddBatch(std::vector<PageNumber> pages, uint64_t byte_count) {
+  if (pages.empty()) return;
+  for (const PageNumber page_number : pages) {
+    batch_numbers_[page_number] = first_batch_number_ + batches_.size();
+  }
+  byte_count = std::max(byte_count, pages.size() * snapshot_->GetPageSize() / kMaxCompressionRatio);
+  requested_bytes_ += byte_count;
+  batches_.push_back({std::move(pages), byte_count});
+}
+
+void ReadAhead::FillWindow(const FetchContext& context) {
+  const auto window_bytes = std::max(
+      static_cast<uint64_t>(static_cast<double>(window_bytes_) * scheduler_.GetSpeculationFactor()),
+      kMinWindowBytes);
+  const size_t page_count = std::max<size_t>(
+      std::min(window_bytes / kBatchesPerWindow, kMaxBatchPageBytes) / snapshot_->GetPageSize(), 4);
+  for (int empty_count = 0; requested_bytes_ < window_bytes;) {
+    PageBatch batch = stream_->PredictBatch(page_count);
+    empty_count = batch.pages.empty() ? empty_count + 1 : 0;
+    if (!batch.pages.empty()) {
+      const uint64_t byte_count = snapshot_->EstimateFetchBytes(batch.pages);
+      snapshot_->FetchPages(batch.pages, {Priority::kSpeculative, context.trace, batch.reason});
+      AddBatch(std::move(batch.pages), byte_count);
+    }
+    if (batch.is_last || (empty_count >= kMaxEmptyBatchCount && batches_.empty())) return Stop();
+    if (empty_count >= kMaxEmptyBatchCount) return;
+  }
+}
+
+void ReadAhead::HandleRead(PageNumber page_number, const FetchContext& context) {
+  const auto entry = batch_numbers_.find(page_number);
+  if (entry == batch_numbers_.end()) return;
+  for (const uint64_t reached = entry->second; first_batch_number_ <= reached;
+       ++first_batch_number_) {
+    const RequestedBatch& batch = batches_.front();
+    for (const PageNumber page : batch.pages) batch_numbers_.erase(page);
+    requested_bytes_ -= batch.byte_count;
+    window_bytes_ = std::min(window_bytes_ + 2 * batch.byte_count, kMaxWindowBytes);
+    batches_.pop_front();
+  }
+  FillWindow(context);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,317 @@
+#include "prefetch/side_connection.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "btree/page_source_connection.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kExplainPrefix = "EXPLAIN ";
+constexpr size_t kMaxSqlBytes = kMiB;
+constexpr int kMaxValueBytes = 2 * kMiB;
+constexpr int kMaxInstructionCount = 50'000;
+constexpr int kMaxUnknownFunctionCount = 16;
+// Some text functions take quadratic time.
+constexpr size_t kMaxFunctionArgumentBytes = 16 * kKiB;
+constexpr size_t kMaxCachedQueryCount = 64;
+constexpr size_t kMaxQueryRowCount = 10'000;
+constexpr int kStepsPerProgressCall = 1000;
+constexpr int kMaxProgressCallCount = 500;
+
+// An allow list, because automatic extensions can add functions with effects to any connection.
+bool IsPureFunction(const std::string& name) {
+  static constexpr std::string_view kNames =
+      " -> ->> abs ceil ceiling char concat concat_ws current_date current_time current_timestamp "
+      "date datetime exp floor format glob hex instr json json_array json_array_length "
+      "json_extract json_object json_quote json_type json_valid julianday length like ln log log10 "
+      "log2 lower ltrim max min mod nullif octet_length pow power printf quote replace round rtrim "
+      "sign soundex sqrt strftime substr substring time timediff trim trunc typeof unhex unicode "
+      "unixepoch upper ";
+  return name.find(' ') == std::string::npos &&
+         kNames.find(" " + name + " ") != std::string_view::npos;
+}
+
+std::optional<std::string> ReadText(sqlite3_stmt* statement, int column) {
+  const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, column));
+  if (text == nullptr) return std::nullopt;
+  return std::string(text, sqlite3_column_bytes(statement, column));
+}
+
+void BindValue(sqlite3_stmt* statement, int index, const SqlValue& value) {
+  if (const auto* integer = std::get_if<int64_t>(&value)) {
+    sqlite3_bind_int64(statement, index, *integer);
+  } else if (const auto* real = std::get_if<double>(&value)) {
+    sqlite3_bind_double(statement, index, *real);
+  } else if (const auto* text = std::get_if<std::string>(&value)) {
+    sqlite3_bind_text64(statement, index, text->data(), text->size(), SQLITE_TRANSIENT,
+                        SQLITE_UTF8);
+  } else if (const auto* blob = std::get_if<Blob>(&value)) {
+    sqlite3_bind_blob64(statement, index, blob->bytes.data(), blob->bytes.size(), SQLITE_TRANSIENT);
+  } else {
+    sqlite3_bind_null(statement, index);
+  }
+}
+
+SqlValue ConvertToSqlValue(const Register& value, const ValueContext& values) {
+  if (value.IsInteger()) return value.integer;
+  if (value.type == ValueType::kReal) return value.real;
+  if (value.type == ValueType::kText) return values.ConvertToUtf8Text(value);
+  if (value.type == ValueType::kBlob) return Blob{std::string(value.bytes)};
+  return {};
+}
+
+Register ReadRegister(sqlite3_stmt* statement, int column, ValueContext& values) {
+  switch (sqlite3_column_type(statement, column)) {
+    case SQLITE_INTEGER:
+      return Value::CreateInteger(sqlite3_column_int64(statement, column));
+    case SQLITE_FLOAT:
+      return Value::CreateReal(sqlite3_column_double(statement, column));
+    case SQLITE_TEXT:
+      return values.CreateText(ReadText(statement, column).value_or(""));
+    case SQLITE_BLOB: {
+      const auto* bytes = static_cast<const char*>(sqlite3_column_blob(statement, column));
+      return values.CreateBlob(std::string_view(bytes, sqlite3_column_bytes(statement, column)));
+    }
+    default:
+      return Value::CreateNull();
+  }
+}
+
+std::vector<std::vector<ExplainRow>> ReadExplainRows(sqlite3_stmt* handle) {
+  std::vector<std::vector<ExplainRow>> routines;
+  // EXPLAIN QUERY PLAN has other columns.
+  while (sqlite3_stmt_isexplain(handle) == 1 && sqlite3_step(handle) == SQLITE_ROW) {
+    if (routines.empty() || sqlite3_column_int(handle, 0) == 0) routines.emplace_back();
+    routines.back().push_back({ReadText(handle, 1).value_or(""), sqlite3_column_int(handle, 2),
+                               sqlite3_column_int(handle, 3), sqlite3_column_int(handle, 4),
+                               ReadText(handle, 5), sqlite3_column_int(handle, 6)});
+  }
+  return routines;
+}
+
+}  // namespace
+
+std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& statement) {
+  std::vector<SqlValue> arguments(sqlite3_bind_parameter_count(handle));
+  std::copy_n(statement.arguments.begin(), std::min(arguments.size(), statement.arguments.size()),
+              arguments.begin());
+  for (const NamedArgument& argument : statement.named_arguments) {
+    for (const char* prefix : {"", ":", "@", "$"}) {
+      const int index = sqlite3_bind_parameter_index(handle, (prefix + argument.name).c_str());
+      if (index > 0) arguments[index - 1] = argument.value;
+    }
+  }
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    BindValue(handle, static_cast<int>(index) + 1, arguments[index]);
+  }
+  return arguments;
+}
+
+std::string QuoteIdentifier(std::string_view name) {
+  std::string quoted = "\"";
+  for (const char character : name) quoted.append(character == '"' ? 2 : 1, character);
+  return quoted + '"';
+}
+
+Result<Bytes> SideConnection::ReadPage(PageNumber page_number) {
+  if (can_block_) return snapshot_->ReadPage(page_number, context_);
+  if (Bytes page = snapshot_->FindResidentPage(page_number); !page.empty()) return page;
+  absent_page_ = page_number;
+  return MakeError(StatusCode::kNotFound, "page {} is not resident", page_number);
+}
+
+bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchContext& context) {
+  context_ = context;
+  context_.reason = "schema";
+  if (snapshot == snapshot_ && connection_) return true;
+  snapshot_ = std::move(snapshot);
+  if (snapshot_->GetPageCount() == 0) return false;
+  const Result<DatabaseHeader> header = ReadDatabaseHeader(*this);
+  if (!header.ok()) return false;
+  // The connection is immutable and caches pages, so it serves one version only.
+  const bool is_same_version = header->schema_cookie == header_.schema_cookie &&
+                               header->change_counter == header_.change_counter;
+  header_ = *header;
+  if (connection_ && is_same_version) return true;
+  queries_.clear();
+  connection_.reset();
+  return OpenConnection();
+}
+
+void SideConnection::Detach() {
+  snapshot_.reset();
+  context_ = {};
+}
+
+bool SideConnection::OpenConnection() {
+  Result<std::vector<SchemaEntry>> schema = ReadSchema(*this, header_);
+  Result<SqliteHandle> connection = OpenPageSourceConnection(*this);
+  if (!schema.ok() || !connection.ok()) return false;
+  schema_ = *std::move(schema);
+  connection_ = *std::move(connection);
+  sqlite3* handle = connection_.get();
+  sqlite3_limit(handle, SQLITE_LIMIT_LENGTH, kMaxValueBytes);
+  sqlite3_limit(handle, SQLITE_LIMIT_VDBE_OP, kMaxInstructionCount);
+  // The application's setting is not known, and this one reads the larger set of pages.
+  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 1, nullptr);
+  sqlite3_set_authorizer(
+      handle,
+      [](void* self, int action, const char* name, const char*, const char*, const char*) {
+        return static_cast<SideConnection*>(self)->AuthorizeAction(action, name);
+      },
+      this);
+  sqlite3_progress_handler(
+      handle, kStepsPerProgressCall,
+      [](void* self) -> int {
+        return --static_cast<SideConnection*>(self)->remaining_progress_count_ < 0;
+      },
+      this);
+  return true;
+}
+
+int SideConnection::AuthorizeAction(int action, const char* name) {
+  if (action == SQLITE_READ || action == SQLITE_INSERT || action == SQLITE_UPDATE ||
+      action == SQLITE_DELETE) {
+    if (name != nullptr) referenced_tables_.emplace(name);
+  }
+  if (action != SQLITE_PRAGMA) return action == SQLITE_ATTACH ? SQLITE_DENY : SQLITE_OK;
+  // Most pragmas take effect when they are compiled. FTS5 itself runs data_version.
+  for (const char* pragma :
+       {"integrity_check", "quick_check", "foreign_key_check", "data_version"}) {
+    if (sqlite3_stricmp(name, pragma) == 0) return SQLITE_OK;
+  }
+  return SQLITE_DENY;
+}
+
+const SchemaEntry* SideConnection::FindSchemaEntry(PageNumber root_page) const {
+  const auto entry = std::ranges::find(schema_, root_page, &SchemaEntry::root_page);
+  return entry == schema_.end() ? nullptr : &*entry;
+}
+
+const SchemaEntry* SideConnection::FindSchemaEntry(const std::string& name) const {
+  const auto entry = std::ranges::find_if(schema_, [&](const SchemaEntry& candidate) {
+    return candidate.type == "table" && sqlite3_stricmp(candidate.name.c_str(), name.c_str()) == 0;
+  });
+  return entry == schema_.end() ? nullptr : &*entry;
+}
+
+StatementHandle SideConnection::Prepare(const char* sql, const char** tail) {
+  constexpr std::string_view kUnknownFunction = "no such function: ";
+  remaining_progress_count_ = kMaxProgressCallCount;
+  sqlite3_stmt* statement = nullptr;
+  for (int attempt = 0; attempt <= kMaxUnknownFunctionCount; ++attempt) {
+    if (sqlite3_prepare_v2(connection_.get(), sql, -1, &statement, tail) == SQLITE_OK) break;
+    const std::string message = sqlite3_errmsg(connection_.get());
+    if (message.starts_with("foreign key mismatch")) {
+      sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
+    } else if (const size_t start = message.find(kUnknownFunction); start != std::string::npos) {
+      sqlite3_create_function(
+          connection_.get(), message.c_str() + start + kUnknownFunction.size(), -1,
+          SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, nullptr,
+          [](sqlite3_context*, int, sqlite3_value**) {}, nullptr, nullptr);
+    } else {
+      break;
+    }
+  }
+  return StatementHandle(statement);
+}
+
+// VOpen shows only the address of its virtual table, so each candidate is compiled for comparison.
+void SideConnection::ResolveVirtualTables(Program& program) {
+  const auto is_virtual = [](const Instruction& instruction) {
+    return instruction.opcode == Opcode::kVOpen || instruction.opcode == Opcode::kVUpdate;
+  };
+  if (std::ranges::none_of(program.routines, [&](const Routine& routine) {
+        return std::ranges::any_of(routine.instructions, is_virtual);
+      })) {
+    return;
+  }
+  for (const std::string& name : std::exchange(referenced_tables_, {})) {
+    const SchemaEntry* entry = FindSchemaEntry(name);
+    if (entry != nullptr && entry->root_page != 0) continue;
+    const auto handle = Prepare(("EXPLAIN SELECT 1 FROM " + QuoteIdentifier(name)).c_str());
+    for (const std::vector<ExplainRow>& rows : ReadExplainRows(handle.get())) {
+      const auto row = std::ranges::find(rows, "VOpen", &ExplainRow::opcode_name);
+      // A view compiles to the VOpen of the table that it reads.
+      if (row == rows.end() || (entry == nullptr && !name.starts_with("json"))) continue;
+      program.virtual_table_names[row->p4.value_or("")] = name;
+    }
+  }
+}
+
+std::vector<Program> SideConnection::ExplainStatement(const BoundStatement& statement,
+                                                      size_t max_count) {
+  std::vector<Program> programs;
+  // Each statement's prefix overwrites the end of the one before it.
+  std::string buffer = std::string(kExplainPrefix) + statement.sql.substr(0, kMaxSqlBytes);
+  size_t start = kExplainPrefix.size();
+  for (size_t attempt = 0; attempt < max_count; ++attempt) {
+    start = buffer.find_first_not_of(" \t\r\n;", start);
+    if (start == std::string::npos) break;
+    char* sql = &buffer[start - kExplainPrefix.size()];
+    kExplainPrefix.copy(sql, kExplainPrefix.size());
+    const char* tail = nullptr;
+    referenced_tables_.clear();
+    const StatementHandle handle = Prepare(sql, &tail);
+    if (!handle) {
+      start = buffer.find(';', start);
+      continue;
+    }
+    // Bound values can change the plan.
+    std::vector<SqlValue> arguments = BindArguments(handle.get(), statement);
+    Program program = DecodeProgram(ReadExplainRows(handle.get()), std::string_view(sql, tail));
+    start = std::max<size_t>(tail - buffer.data(), start + 1);
+    if (program.routines.empty()) continue;
+    program.arguments = std::move(arguments);
+    ResolveVirtualTables(program);
+    programs.push_back(std::move(program));
+  }
+  return programs;
+}
+
+std::optional<std::vector<Row>> SideConnection::RunQuery(const std::string& sql, Key arguments,
+                                                         ValueContext& values) {
+  absent_page_ = 0;
+  if (queries_.size() >= kMaxCachedQueryCount) queries_.clear();
+  StatementHandle& handle = queries_[sql];
+  if (!handle) handle = Prepare(sql.c_str());
+  if (!handle) return std::nullopt;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    BindValue(handle.get(), static_cast<int>(index) + 1,
+              ConvertToSqlValue(arguments[index], values));
+  }
+  remaining_progress_count_ = kMaxProgressCallCount;
+  can_block_ = false;
+  std::vector<Row> rows;
+  const size_t max_memory_bytes = values.GetMemoryBytes() + 2 * size_t{kMaxValueBytes};
+  int code = SQLITE_DONE;
+  while ((code = sqlite3_step(handle.get())) == SQLITE_ROW && rows.size() < kMaxQueryRowCount &&
+         values.GetMemoryBytes() < max_memory_bytes) {
+    Row& row = rows.emplace_back();
+    for (int column = 0; column < sqlite3_column_count(handle.get()); ++column) {
+      row.push_back(ReadRegister(handle.get(), column, values));
+    }
+  }
+  sqlite3_reset(handle.get());
+  can_block_ = true;
+  if (code != SQLITE_DONE && code != SQLITE_ROW) return std::nullopt;
+  return rows;
+}
+
+Register SideConnection::EvaluateFunction(const std::string& name, Key arguments,
+                                          ValueContext& values) {
+  const Register unknown = Register::CreateUnknown(GetRoundCount(arguments));
+  size_t byte_count = 0;
+  for (const Register& argument : arguments) byte_count += argument.bytes.size();
+  if (!IsExactKey(arguments) || byte_count > kMaxFunctionArgumentBytes || !IsPureFunction(name)) {
+    return unknown;
+  }
+  std::string sql = "SELECT " + QuoteIdentifier(name) + "(";
+  for (size_t index = 0; index < arguments.size(); ++index) sql += index == 0 ? "?" : ",?";
+  const auto rows = RunQuery(sql + ")", arguments, values);
+  return rows && !rows->empty() ? rows->front().front() : unknown;
+}
+
+}  // namespace coldpage

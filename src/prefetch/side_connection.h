@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "btree/tree.h"
+#include "prefetch/program.h"
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+using Row = std::vector<Register>;
+
+// A read-only SQLite connection over a snapshot, for the planner's own use. It compiles a tenant's
+// SQL and never runs it. Not thread-safe.
+class SideConnection : private PageSource {
+ public:
+  SideConnection() = default;
+  SideConnection(const SideConnection&) = delete;
+  SideConnection& operator=(const SideConnection&) = delete;
+
+  // Points the connection at `snapshot`, and keeps the parsed schema if the version is unchanged.
+  // Returns false if the database is empty or its schema cannot be read.
+  bool Attach(std::shared_ptr<Snapshot> snapshot, const FetchContext& context);
+  void Detach();
+
+  // The functions below require a successful Attach.
+  Snapshot& GetSnapshot() const { return *snapshot_; }
+  const DatabaseHeader& GetHeader() const { return header_; }
+  const std::vector<SchemaEntry>& GetSchema() const { return schema_; }
+  const SchemaEntry* FindSchemaEntry(PageNumber root_page) const;
+  const SchemaEntry* FindSchemaEntry(const std::string& name) const;
+  sqlite3* GetHandle() const { return connection_.get(); }
+
+  // Returns the programs of the statements in `statement` that compile, at most `max_count`.
+  std::vector<Program> ExplainStatement(const BoundStatement& statement, size_t max_count);
+  // Returns an unknown value unless `name` is a built-in function without effects.
+  Register EvaluateFunction(const std::string& name, Key arguments, ValueContext& values);
+  // Runs the planner's own `sql` with exact `arguments`, over resident pages only and for a bounded
+  // number of steps. Returns nullopt if that is not enough.
+  std::optional<std::vector<Row>> RunQuery(const std::string& sql, Key arguments,
+                                           ValueContext& values);
+  // Returns the absent page that ended the last RunQuery, or zero.
+  PageNumber GetAbsentPage() const { return absent_page_; }
+
+ private:
+  uint32_t GetPageSize() const override { return snapshot_->GetPageSize(); }
+  uint32_t GetPageCount() const override { return snapshot_->GetPageCount(); }
+  Result<Bytes> ReadPage(PageNumber page_number) override;
+
+  bool OpenConnection();
+  StatementHandle Prepare(const char* sql, const char** tail = nullptr);
+  void ResolveVirtualTables(Program& program);
+  int AuthorizeAction(int action, const char* name);
+
+  std::shared_ptr<Snapshot> snapshot_;
+  FetchContext context_;
+  DatabaseHeader header_;
+  std::vector<SchemaEntry> schema_;
+  bool can_block_ = true;
+  PageNumber absent_page_ = 0;
+  int remaining_progress_count_ = 0;
+  std::set<std::string> referenced_tables_;  // By the statement that was prepared last.
+  SqliteHandle connection_;
+  std::map<std::string, StatementHandle> queries_;
+};
+
+// Binds the arguments of `statement` to `handle`, and returns them by parameter index.
+std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& statement);
+// Returns `name` as a quoted SQL identifier.
+std::string QuoteIdentifier(std::string_view name);
+
+}  // namespace coldpage

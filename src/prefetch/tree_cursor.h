@@ -1,0 +1,81 @@
+#pragma once
+
+#include "prefetch/cursor.h"
+#include "prefetch/tree_path.h"
+
+namespace coldpage {
+
+// A cursor on a B-tree of the database. It predicts each leaf that it enters, and reads the cells
+// from the leaf if it is resident, or else from its join index summary. A leaf with neither is one
+// row of unknown values.
+class TreeCursor : public Cursor {
+ public:
+  // `key_info` is empty for a table. Without `needs_cells` no value of the tree affects the pages
+  // that are read, so leaves are decoded only to count the first rows of a loop.
+  TreeCursor(PageView& view, PageNumber root_page, KeyInfo key_info, bool needs_cells);
+
+  Truth Seek(const SeekRequest& request) override;
+  Truth Find(Key key) override;
+  Truth Advance(bool is_backward) override;
+  std::partial_ordering CompareRow(Key key) override;
+  Register ReadColumn(int column) override;
+  void PredictColumn(int column) override;
+  void Insert(const Register* rowid, Key fields, bool is_uncertain) override;
+  void Delete() override;
+  Register CreateRowid() override;
+
+  PageNumber GetRootPage() const { return root_page_; }
+  // Predicts the leaves from `first_key` to `last_key` with their overflow pages, at most
+  // `max_leaf_count` of them. Both keys are exact.
+  void PredictRange(Key first_key, Key last_key, size_t max_leaf_count);
+
+ private:
+  enum class Position : uint8_t {
+    kNoRow,
+    kCell,         // Cell `cell_index_` of a resident or summarized leaf.
+    kSeparator,    // The index entry `separator_`, which follows the path's leaf.
+    kOpaqueLeaf,   // The rows of the path's leaf.
+    kUnknownLeaf,  // A row of a seek with an unknown key.
+    kWrittenRow,
+  };
+
+  bool IsTable() const { return key_info_.empty(); }
+  // Requires that `payload` is an index entry.
+  std::partial_ordering ComparePayload(std::string_view payload, Key key) const;
+  // Moves `path` to the first leaf that can hold an entry at or after `key`, or strictly after it.
+  // With `is_upper_bound`, it moves to the last leaf that can hold the first such entry.
+  void DescendToKey(TreePath& path, Key key, bool is_after_equal, bool is_upper_bound);
+  void EnterLeaf(bool decodes_cells);
+  Truth EnterAdjacentLeaf(bool is_backward);
+  Truth SeekInLeaf(const SeekRequest& request);
+  Truth SeekUnknownKey(const SeekRequest& request);
+  void RecordUnknownSeek(TreePath first, const TreePath& last, int round_count);
+  // Sets `row_count` for a row that may precede the start of the range.
+  void CheckRangeStart();
+  double EstimateLeafRowCount() const;
+  Register ReadOpaqueColumn(int column) const;
+  void PredictRebalance();
+
+  PageView& view_;
+  PageNumber root_page_;
+  KeyInfo key_info_;
+  bool needs_cells_;
+  TreePath path_;
+  Position position_ = Position::kNoRow;
+  const BtreePage* page_ = nullptr;
+  LeafSummary* summary_ = nullptr;
+  size_t cell_count_ = 0;
+  size_t cell_index_ = 0;
+  Cell separator_;
+  Key written_row_;
+  std::vector<Register> key_;  // Of the last seek.
+  bool is_equality_ = false;
+  bool is_key_known_ = false;      // The current row has the columns of `key_`.
+  bool is_start_pending_ = false;  // No row has been certain to lie after `key_`.
+  size_t entered_leaf_count_ = 0;  // Since the last seek.
+  int predicted_column_ = -1;      // The last column of the row that was predicted.
+  int row_round_count_ = 1;
+  UnknownSeeks* unknown_seeks_ = nullptr;
+};
+
+}  // namespace coldpage

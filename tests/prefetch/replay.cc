@@ -1,0 +1,180 @@
+#include "tests/prefetch/replay.h"
+
+#include <chrono>
+#include <unordered_map>
+
+#include "format/keys.h"
+#include "tests/prefetch/page_trace.h"
+
+namespace coldpage {
+namespace {
+
+class RecordingFleetState final : public FleetState {
+ public:
+  explicit RecordingFleetState(ReplayResult& result) : result_(result) {}
+
+  Status Refresh() override { return {}; }
+  Status StoreChanges() override { return {}; }
+  ColdStartHint PredictColdStart(const std::string&,
+                                 std::span<const std::string_view>) const override {
+    return {};
+  }
+  std::vector<JoinColumn> GetObservedJoinColumns() const override { return {}; }
+  void RecordSizeClass(const std::string&, const SizeClass&) override {}
+  void RecordStatement(std::string_view, uint64_t, std::span<const SectionUse> sections) override {
+    result_.sections.insert(result_.sections.end(), sections.begin(), sections.end());
+  }
+  void RecordJoinColumn(const JoinColumn& column) override { result_.join_columns.insert(column); }
+
+ private:
+  ReplayResult& result_;
+};
+
+class RoundCountingSnapshot final : public Snapshot, private SectionSource {
+ public:
+  RoundCountingSnapshot(PackedDatabase& database, bool has_sections, ReplayResult& result)
+      : database_(database),
+        cold_(database.LoadColdSnapshot()),
+        has_sections_(has_sections),
+        result_(result) {}
+
+  const std::string& GetDatabaseName() const override { return cold_->GetDatabaseName(); }
+  const ContentView& GetView() const override { return cold_->GetView(); }
+
+  bool IsEmbedded(PageNumber page_number) { return cold_->IsPageRequested(page_number); }
+  // Returns the round that delivers a requested page.
+  int GetPageRound(PageNumber page_number) const { return page_rounds_.at(page_number); }
+
+  Bytes FindResidentPage(PageNumber page_number) override {
+    if (IsEmbedded(page_number)) return cold_->FindResidentPage(page_number);
+    const auto entry = page_rounds_.find(page_number);
+    if (entry == page_rounds_.end() || entry->second > result_.round_count) return {};
+    return *database_.GetSnapshot()->ReadPage(page_number, {});
+  }
+  bool IsPageRequested(PageNumber page_number) override {
+    return IsEmbedded(page_number) || page_rounds_.contains(page_number);
+  }
+  Result<Bytes> ReadPage(PageNumber page_number, const FetchContext& context) override {
+    if (!IsPageRequested(page_number)) FetchPages({&page_number, 1}, context, true);
+    if (FindResidentPage(page_number).empty()) FinishRound();
+    return FindResidentPage(page_number);
+  }
+  Future<Status> FetchPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
+                            bool /*is_last_round*/) override {
+    result_.requested_bytes += EstimateFetchBytes(page_numbers);
+    result_.reasons.push_back(context.reason);
+    for (const PageNumber page_number : page_numbers) {
+      if (IsPageRequested(page_number)) continue;
+      page_rounds_[page_number] = result_.round_count + 1;
+      ++result_.requested_page_count;
+      has_requests_in_flight_ = true;
+    }
+    return CreateReadyFuture();
+  }
+  uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override {
+    std::vector<PageNumber> pages(page_numbers.begin(), page_numbers.end());
+    std::erase_if(pages,
+                  [&](PageNumber page_number) { return page_rounds_.contains(page_number); });
+    return cold_->EstimateFetchBytes(pages);
+  }
+
+  std::unique_ptr<JoinIndexReader> OpenJoinIndex() override {
+    return JoinIndexReader::Create(GetView().GetJoinIndexDirectory(),
+                                   GetView().GetJoinIndexPatches(), *this);
+  }
+  // Round 1 delivers the sections that the statement recorded, and no others.
+  bool IsSectionRequested(const SectionInfo& section) override {
+    return section.is_embedded || fetched_sections_.contains(section.name) ||
+           (has_sections_ && std::ranges::any_of(result_.sections, [&](const SectionUse& use) {
+              return use.is_needed && use.section.name == section.name;
+            }));
+  }
+  Future<Status> FetchSections(std::span<const SectionInfo> sections,
+                               const FetchContext& context) override {
+    bool is_new = false;
+    for (const SectionInfo& section : sections) {
+      if (!IsSectionRequested(section)) is_new = fetched_sections_.insert(section.name).second;
+    }
+    if (is_new) {
+      result_.reasons.push_back(context.reason);
+      has_requests_in_flight_ = true;
+      FinishRound();
+    }
+    return CreateReadyFuture();
+  }
+
+  void FinishRound() {
+    result_.round_count += std::exchange(has_requests_in_flight_, false) ? 1 : 0;
+  }
+
+ private:
+  Bytes FindSection(const SectionInfo& section) override {
+    if (!IsSectionRequested(section)) return {};
+    return database_.GetStore()
+        .GetObject(GetSectionKey(GetDatabaseName(), section.name))
+        .value_or(Bytes());
+  }
+
+  static Future<Status> CreateReadyFuture() {
+    Future<Status> future(GetSystemRuntime());
+    future.SetValue({});
+    return future;
+  }
+
+  PackedDatabase& database_;
+  std::shared_ptr<Snapshot> cold_;  // Nothing is fetched through it.
+  bool has_sections_;
+  ReplayResult& result_;
+  std::unordered_map<PageNumber, int> page_rounds_;
+  std::set<std::string> fetched_sections_;
+  bool has_requests_in_flight_ = false;
+};
+
+double Divide(size_t part, size_t whole) {
+  return whole == 0 ? 1 : static_cast<double>(part) / static_cast<double>(whole);
+}
+
+}  // namespace
+
+double ReplayResult::GetRecall() const { return Divide(first_round_hit_count, read_page_count); }
+double ReplayResult::GetPrecision() const { return Divide(read_page_count, requested_page_count); }
+
+ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
+                              const std::vector<BoundStatement>& statements,
+                              const ReplayOptions& options) {
+  const std::vector<PageRead> reads = TracePageReads(path, statements);
+  ReplayResult result;
+  RecordingFleetState fleet_state(result);
+  const auto counter =
+      std::make_shared<RoundCountingSnapshot>(database, options.has_sections, result);
+  const std::shared_ptr<Snapshot> snapshot = counter;
+  const auto known_statements =
+      std::span(statements).first(options.knows_statements ? statements.size() : 0);
+  const auto prefetcher =
+      Prefetcher::Create(database.GetScheduler(), fleet_state, options.prefetch);
+  const auto start_time = std::chrono::steady_clock::now();
+  prefetcher->PrefetchStatements(snapshot, known_statements, {});
+  result.planning_milliseconds = ToMilliseconds(std::chrono::steady_clock::now() - start_time);
+
+  std::set<PageNumber> read_pages;
+  for (const auto& [page_number, statement_index] : reads) {
+    if (page_number > snapshot->GetPageCount()) continue;
+    prefetcher->HandleRead(snapshot, page_number, {});
+    if (counter->IsEmbedded(page_number) || !read_pages.insert(page_number).second) continue;
+    if (snapshot->FindResidentPage(page_number).empty()) {
+      // The prefetcher waits for the round in flight before it plans the next one.
+      if (!snapshot->IsPageRequested(page_number)) counter->FinishRound();
+      prefetcher->HandleMiss(
+          snapshot, page_number,
+          known_statements.subspan(std::min(statement_index, known_statements.size())), {});
+      COLDPAGE_CHECK(snapshot->ReadPage(page_number, {}).ok());
+    }
+    result.first_round_hit_count += counter->GetPageRound(page_number) == 2 ? 1 : 0;
+    result.max_unread_page_count =
+        std::max(result.max_unread_page_count, result.requested_page_count - read_pages.size());
+  }
+  result.read_page_count = read_pages.size();
+  return result;
+}
+
+}  // namespace coldpage

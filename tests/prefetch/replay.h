@@ -1,0 +1,42 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "prefetch/prefetcher.h"
+#include "tests/support/packed_database.h"
+
+namespace coldpage {
+
+struct ReplayOptions {
+  PrefetchOptions prefetch;
+  bool has_sections = true;  // Round 1 has delivered the join index sections.
+  bool knows_statements = true;
+};
+
+struct ReplayResult {
+  int round_count = 1;  // With round 1.
+  // Of the pages that are not embedded.
+  size_t read_page_count = 0;
+  size_t requested_page_count = 0;
+  size_t first_round_hit_count = 0;  // Read pages that the round after round 1 delivered.
+  size_t max_unread_page_count = 0;  // The most pages that were requested and not yet read.
+  uint64_t requested_bytes = 0;
+  double planning_milliseconds = 0;  // Of the first pass.
+  std::vector<std::string> reasons;
+  std::vector<SectionUse> sections;
+  std::set<JoinColumn> join_columns;
+
+  double GetRecall() const;
+  double GetPrecision() const;
+};
+
+// Replays the page reads of SQLite against a Prefetcher on a cold `database`, which was imported
+// from `path`. A request delivers only the pages that it names, and all requests in flight complete
+// together when SQLite waits, so the result does not depend on timing or on the frame layout.
+ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
+                              const std::vector<BoundStatement>& statements,
+                              const ReplayOptions& options = {});
+
+}  // namespace coldpage
