@@ -1,0 +1,40 @@
+#pragma once
+
+// Experiments that take their statements from a workload, and set their own timing.
+
+#include "tools/bench/benchmark.h"
+
+namespace coldpage::bench {
+
+struct WarmReadOptions {
+  size_t tenant_count = 16;
+  size_t client_count = 64;
+  double duration_s = 5;
+};
+
+// Closed-loop reads of cached pages.
+Status RunWarmReads(Benchmark& benchmark, const WarmReadOptions& options);
+
+struct CommitOptions {
+  size_t commit_count = 500;  // For each template.
+  size_t client_count = 1;    // For each template.
+};
+
+// Closed-loop writes to one tenant of each template, with flush and compaction counted.
+Status RunCommits(Benchmark& benchmark, const CommitOptions& options);
+
+// One cold read at a time: `sql`, or else one query of each class, on each template.
+Status RunColdScans(Benchmark& benchmark, const std::string& sql);
+
+struct OverloadOptions {
+  double capacity = 0;  // Cold wakes a second. Zero to measure it in a closed loop.
+  size_t client_count = 256;
+  std::vector<double> multiples = {2, 5, 10};
+  double duration_s = 5;
+  double recovery_s = 8;
+};
+
+// Cold wakes at each multiple of the capacity, each followed by wakes at a quarter of it.
+Status RunOverload(Benchmark& benchmark, const OverloadOptions& options);
+
+}  // namespace coldpage::bench

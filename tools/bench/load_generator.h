@@ -1,0 +1,25 @@
+#pragma once
+
+#include <span>
+
+#include "tools/bench/session.h"
+#include "util/runtime.h"
+
+namespace coldpage::bench {
+
+struct LoadOptions {
+  std::vector<std::string> node_urls;  // Each call goes to a random one.
+  std::string token;
+  size_t thread_count = 4;
+  Duration timeout = std::chrono::minutes(2);  // Of one request.
+  std::optional<WallTime> start_time;          // Default: as soon as the threads are ready.
+  // If not zero, each session repeats its calls until this much time has passed.
+  Duration repeat_duration{0};
+  // If not zero, a session starts only when fewer than this many are running.
+  size_t max_session_count = 0;
+};
+
+// Runs `sessions` concurrently, and sets their outcomes. Returns the elapsed time.
+Result<Duration> RunSessions(std::span<Session> sessions, const LoadOptions& options);
+
+}  // namespace coldpage::bench

@@ -1,0 +1,56 @@
+#pragma once
+
+// The open-loop replay of a trace, in three steps that can run in separate processes.
+
+#include "tools/bench/benchmark.h"
+
+namespace coldpage::bench {
+
+struct ReplayOptions {
+  size_t max_wake_count = SIZE_MAX;
+  double speed = 1;  // Divides the times of the trace.
+  size_t warm_up_count = 200;
+  double settle_s = 3;
+  double history_speed = 1;
+  bool repeats_first_requests = false;  // Whether they also run once as history.
+  bool keeps_disk_cache = false;
+
+  size_t aging_commit_count = 0;
+  std::string aging_workload_directory;  // The source of those commits. Default: the workload.
+  bool crashes_after_aging = false;
+
+  size_t baseline_query_count = 0;
+
+  size_t shard_index = 0;
+  size_t shard_count = 1;
+  int64_t start_unix_time = 0;  // Zero for now.
+};
+
+class Replay {
+ public:
+  Replay(Benchmark& benchmark, ReplayOptions options);
+
+  // Imports the templates, ages them, and forks every tenant and the warm-up tenants.
+  Status CreateTenants();
+  // Replays the history and the warm-up wakes, and drops the caches.
+  Status PrepareNodes();
+  // In place of PrepareNodes, if another process has run it: updates only the answer checker.
+  Status AdoptPreparedTenants();
+  // Replays the trace and the baselines, and fills the report.
+  Status MeasureTrace();
+
+ private:
+  Status AgeTemplates();
+  std::vector<Session> BuildSessions(const QueryList& queries, double speed) const;
+  std::vector<Session> BuildWarmUpSessions() const;
+  void ReportSessions(const std::vector<Session>& sessions, const Measurement& measurement);
+  Status CompareWithBaselines(const std::vector<Session>& sessions);
+
+  Benchmark& benchmark_;
+  const ReplayOptions options_;
+  QueryList trace_;
+  QueryList first_queries_;
+  QueryList history_;
+};
+
+}  // namespace coldpage::bench

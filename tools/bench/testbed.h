@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "tools/bench/child_process.h"
+
+namespace coldpage::bench {
+
+struct TestbedOptions {
+  // For processes that the testbed starts.
+  std::string bin_directory;   // Of another build's `coldpage`. Empty for this build.
+  std::string data_directory;  // Empty for a temporary one.
+  std::string profile = "reference";
+  std::optional<double> shared_mb_per_s;
+  std::vector<double> delay_range_ms;  // Empty, or the minimum and the maximum.
+  bool uses_tls = false;
+  size_t node_count = 8;
+  size_t cpus_per_node = 0;  // Zero for no restriction.
+  std::vector<std::string> node_arguments;
+
+  // For processes that are already running.
+  std::string store_url;
+  std::string rig_url;  // Without it, `store_url` has no counters and no profiles.
+  std::vector<std::string> node_urls;
+};
+
+struct Traffic {
+  double request_count = 0;
+  double put_count = 0;
+  double sent_bytes = 0;  // By the store.
+  double received_bytes = 0;
+};
+
+// Counters since the start of each process, or the difference of two readings.
+struct Usage {
+  void Subtract(const Usage& earlier);
+
+  Traffic total;
+  std::map<std::string, Traffic> by_database;
+  double connection_count = 0;
+  double node_cpu_ms = 0;  // Zero for nodes that the testbed did not start.
+  double peak_node_memory_bytes = 0;
+};
+
+// The store and the nodes of a run. It sets the AWS_* variables of this process for its rig.
+class Testbed {
+ public:
+  static Result<std::unique_ptr<Testbed>> Start(TestbedOptions options);
+  explicit Testbed(TestbedOptions options) : options_(std::move(options)) {}
+  ~Testbed();
+
+  // `store_url` and `node_urls` are those in use.
+  const TestbedOptions& GetOptions() const { return options_; }
+  std::string GetColdpagePath() const;
+  std::string GetScratchPath(std::string_view file_name) const;
+  bool OwnsStore() const { return rig_ != nullptr; }
+  bool OwnsNodes() const { return owns_nodes_; }
+  Result<std::string> DescribeProfile() const;
+
+  // Runs `task` while the rig has the `instant` profile.
+  Status RunWithoutDelay(const std::function<Status()>& task) const;
+  // Starts nodes with empty caches, and waits until each knows all. No effect unless OwnsNodes.
+  Status StartNodes(size_t node_count);
+  void StopNodes(int signal_number = SIGTERM);
+  // Makes every node finish its background work and drop its caches.
+  Status DropCaches(bool keeps_disk_cache) const;
+  Result<Usage> ReadUsage() const;
+  Status AddFault(const std::string& rule) const;
+
+ private:
+  Status StartRig();
+  Status WaitForMembership() const;
+  Result<nlohmann::json> CallRig(const char* method, std::string_view path,
+                                 std::string body = "") const;
+
+  TestbedOptions options_;
+  const bool owns_nodes_ = options_.node_urls.empty();
+  std::string scratch_directory_;
+  std::unique_ptr<ChildProcess> rig_;
+  std::vector<std::unique_ptr<ChildProcess>> nodes_;
+  size_t started_node_count_ = 0;
+};
+
+// Returns the value of an environment variable, or an empty string.
+std::string GetEnvironmentValue(const char* name);
+
+}  // namespace coldpage::bench
