@@ -13,6 +13,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.processes import ServerProcess
+from support.programs import Programs
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
 
@@ -75,3 +76,9 @@ def module_cluster(request: pytest.FixtureRequest, build_directory: Path,
                               tmp_path_factory.mktemp("cluster"))
     yield created_cluster
     created_cluster.kill_nodes()
+
+
+@pytest.fixture
+def programs(build_directory: Path, store_url: str) -> Programs:
+    """The CLI and the extension, on `store_url`."""
+    return Programs(build_directory, {"COLDPAGE_STORE": store_url})

@@ -62,9 +62,11 @@ TEST_F(AttachedDatabaseTest, RollbackWithoutJournalOrUnlockRestartsTransaction) 
 
 TEST_F(AttachedDatabaseTest, RollbackInExclusiveModeIsNotPublishedByNextCommit) {
   Attach();
-  RunSql(connection_, std::string("BEGIN;") + kUpdateSql +
-                          "PRAGMA locking_mode=EXCLUSIVE; ROLLBACK; DELETE FROM t WHERE id = 1");
-  EXPECT_EQ(QueryCold(kCheckSql), "99 1000");
+  RunSql(connection_,
+         std::string("BEGIN;") + kUpdateSql + "PRAGMA locking_mode=EXCLUSIVE; ROLLBACK");
+  RunSql(other_.get(), "DELETE FROM t WHERE id = 2");
+  RunSql(connection_, "DELETE FROM t WHERE id = 1");
+  EXPECT_EQ(QueryCold(kCheckSql), "98 1000");
 }
 
 TEST_F(AttachedDatabaseTest, WalRequestDoesNotBypassCommit) {

@@ -8,6 +8,10 @@
 namespace coldpage {
 namespace {
 
+// SQLite's busy handler counts only its own sleeps, so it would repeat a longer wait, such as one
+// for a node that does not release the database, dozens of times.
+constexpr Duration kMaxRetriedWaitTime = std::chrono::seconds(8);
+
 int GetCommitResultCode(StatusCode code) {
   switch (code) {
     case StatusCode::kCommitUnknown:
@@ -21,21 +25,14 @@ int GetCommitResultCode(StatusCode code) {
   }
 }
 
-int ReportLockError(Status status) {
-  const int result_code = GetLockResultCode(status.code());
-  return ReportError(result_code, std::move(status));
-}
-
 bool IsContention(const Status& status) {
   return status.code() == StatusCode::kBusy || status.code() == StatusCode::kStaleSnapshot;
 }
 
-}  // namespace
-
-int GetLockResultCode(StatusCode code) {
+int GetLockResultCode(StatusCode code, Duration wait_time) {
   switch (code) {
     case StatusCode::kBusy:
-      return SQLITE_BUSY;
+      return wait_time < kMaxRetriedWaitTime ? SQLITE_BUSY : SQLITE_IOERR_RDLOCK;
     case StatusCode::kStaleSnapshot:
       return SQLITE_BUSY_SNAPSHOT;
     case StatusCode::kNoSuchDatabase:
@@ -47,6 +44,28 @@ int GetLockResultCode(StatusCode code) {
       return SQLITE_IOERR_RDLOCK;
   }
 }
+
+// In exclusive locking mode, the only call of a rollback can be the one that voids its journal.
+class Journal final : public PrivateFile {
+ public:
+  Journal(std::shared_ptr<TemporarySpace> space, const HostConnection& host)
+      : PrivateFile(std::move(space)), host_(host) {}
+
+  int Write(uint64_t offset, std::string_view bytes) override {
+    if (offset == 0) host_.ResetLockingMode();
+    return PrivateFile::Write(offset, bytes);
+  }
+
+  int Truncate(uint64_t size) override {
+    host_.ResetLockingMode();
+    return PrivateFile::Truncate(size);
+  }
+
+ private:
+  const HostConnection& host_;
+};
+
+}  // namespace
 
 Status MakeMultipleFileError() {
   return {StatusCode::kUnsupported,
@@ -68,6 +87,10 @@ DatabaseFile::DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
   temporary_space_->max_bytes = options.max_temporary_bytes;
 }
 
+std::unique_ptr<File> DatabaseFile::CreateJournal() {
+  return std::make_unique<Journal>(temporary_space_, host_);
+}
+
 std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
   sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
   if (statement == nullptr) return std::nullopt;
@@ -75,17 +98,25 @@ std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
 }
 
 int DatabaseFile::Lock(int level) {
+  if (level >= SQLITE_LOCK_RESERVED && !session_.AllowsWrites()) return SQLITE_READONLY;
+  Runtime& runtime = session_.GetEngine().GetRuntime();
+  const TimePoint start_time = runtime.GetTime();
+  Status status = RaiseLock(level);
+  if (status.ok()) return SQLITE_OK;
+  const int result_code = GetLockResultCode(status.code(), runtime.GetTime() - start_time);
+  return ReportError(result_code, std::move(status));
+}
+
+Status DatabaseFile::RaiseLock(int level) {
   if (lock_level_ < SQLITE_LOCK_RESERVED) host_.ResetLockingMode();
   if (lock_level_ == SQLITE_LOCK_NONE) {
-    if (Status status = BeginTransaction(); !status.ok()) return ReportLockError(std::move(status));
+    RETURN_IF_ERROR(BeginTransaction());
     lock_level_ = SQLITE_LOCK_SHARED;
     expects_cache_check_ = true;
   }
-  if (level >= SQLITE_LOCK_RESERVED) {
-    if (const int result_code = BeginWrite(); result_code != SQLITE_OK) return result_code;
-  }
+  if (level >= SQLITE_LOCK_RESERVED) RETURN_IF_ERROR(BeginWrite());
   lock_level_ = std::max(lock_level_, level);
-  return SQLITE_OK;
+  return {};
 }
 
 Status DatabaseFile::BeginTransaction() {
@@ -105,13 +136,12 @@ Status DatabaseFile::BeginTransaction() {
   return status;
 }
 
-int DatabaseFile::BeginWrite() {
-  if (!session_.AllowsWrites()) return SQLITE_READONLY;
-  if (session_.HoldsWriterLock()) return SQLITE_OK;
+Status DatabaseFile::BeginWrite() {
+  if (session_.HoldsWriterLock()) return {};
   // As in SQLite, a reader does not wait for a writer: that writer's commit would make it stale.
   Status status = session_.UpgradeToWrite(Duration());
   busy_count_ = IsContention(status) ? 1 : 0;
-  return status.ok() ? SQLITE_OK : ReportLockError(std::move(status));
+  return status;
 }
 
 int DatabaseFile::Unlock(int level) {
@@ -185,7 +215,9 @@ int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
                         "to a savepoint undoes nothing; run PRAGMA <schema>.journal_mode=DELETE"});
   }
   // After RestartTransaction, SQLite assumes that it still holds the writer lock.
-  if (lock_level_ == SQLITE_LOCK_NONE || BeginWrite() != SQLITE_OK) return SQLITE_IOERR_WRITE;
+  if (Status status = RaiseLock(SQLITE_LOCK_RESERVED); !status.ok()) {
+    return ReportError(SQLITE_IOERR_WRITE, std::move(status));
+  }
   const uint64_t base_size = session_.GetFileSize();
   write_buffer_.emplace(
       base_size == 0 ? write_length : session_.GetPageSize(), base_size,

@@ -34,6 +34,9 @@ class DatabaseFile : public File {
   int Unlock(int level) override;
   int Control(int opcode, void* argument) override;
 
+  // The journal must not outlive this file.
+  std::unique_ptr<File> CreateJournal();
+
   Session& GetSession() { return session_; }
   const std::shared_ptr<TemporarySpace>& GetTemporarySpace() const { return temporary_space_; }
   // Whether the next transaction that a statement starts takes the writer lock before it reads.
@@ -45,8 +48,9 @@ class DatabaseFile : public File {
   void ResetTransferredBytes() { transferred_bytes_ = 0; }
 
  private:
+  Status RaiseLock(int level);
   Status BeginTransaction();
-  int BeginWrite();
+  Status BeginWrite();
   int RestartTransaction();
   int ReadRange(uint64_t offset, std::span<char> output);
   int PrepareWriteBuffer(uint32_t write_length);
@@ -73,8 +77,5 @@ DatabaseFile* FindDatabaseFile(sqlite3* connection, const char* schema_name);
 
 // The error of a transaction that SQLite commits to several files.
 Status MakeMultipleFileError();
-
-// Returns the SQLite result code for a failure to select a version or to take the writer lock.
-int GetLockResultCode(StatusCode code);
 
 }  // namespace coldpage

@@ -7,7 +7,7 @@ namespace coldpage {
 
 // A journal or temporary file of SQLite. No other connection sees it, and it is gone once closed:
 // the store holds only committed versions, so there is nothing to recover after a crash.
-class PrivateFile final : public File {
+class PrivateFile : public File {
  public:
   explicit PrivateFile(std::shared_ptr<TemporarySpace> space) : file_(std::move(space)) {}
 

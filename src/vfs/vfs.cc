@@ -34,8 +34,7 @@ Result<std::unique_ptr<File>> CreateFile(const VfsOptions& options, const char* 
   if (IsForkedChild()) return MakeForkError();
   if (name == nullptr) return std::make_unique<PrivateFile>(options.get_temporary_space());
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
-    const auto* database = static_cast<DatabaseFile*>(GetFile(sqlite3_database_file_object(name)));
-    return std::make_unique<PrivateFile>(database->GetTemporarySpace());
+    return static_cast<DatabaseFile*>(GetFile(sqlite3_database_file_object(name)))->CreateJournal();
   }
   if ((flags & SQLITE_OPEN_SUPER_JOURNAL) != 0) return MakeMultipleFileError();
   if ((flags & SQLITE_OPEN_MAIN_DB) == 0) {

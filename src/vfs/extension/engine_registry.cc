@@ -86,9 +86,7 @@ Status CheckSettings(const StoreSettings& requested, const StoreSettings& curren
 
 Result<Engine*> GetProcessEngine(StoreSettings settings) {
   if (IsForkedChild()) return MakeForkError();
-  if (const char* url = std::getenv("COLDPAGE_STORE"); settings.url.empty() && url != nullptr) {
-    settings.url = url;
-  }
+  ASSIGN_OR_RETURN(settings.url, ResolveStoreUrl(settings.url));
   const std::string key = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
   EnableForkGuard();
   Registry& registry = GetRegistry();

@@ -1,0 +1,35 @@
+#include "cli/migration.h"
+
+#include "tests/support/vfs_fixture.h"
+
+namespace coldpage {
+namespace {
+
+class MigrationTest : public VfsTest, public testing::WithParamInterface<StoreFault> {};
+
+TEST_P(MigrationTest, IsAppliedOnceAfterUnknownOutcome) {
+  ImportSql("CREATE TABLE counter(value); INSERT INTO counter VALUES (0)");
+  EngineOptions options;
+  options.limits.commit_timeout = std::chrono::milliseconds(200);
+  Engine& engine = CreateEngine(options);
+  // The fault outlasts the commit timeout.
+  const TimePoint end_time = GetSystemRuntime().GetTime() + std::chrono::milliseconds(500);
+  store_->SetFaultHook([end_time, fault = GetParam()](const StoreRequest& request) {
+    const bool is_match =
+        request.method == StoreMethod::kPut && request.key == GetManifestKey(kName);
+    return is_match && GetSystemRuntime().GetTime() < end_time ? fault : StoreFault();
+  });
+
+  RowPrinter printer(/*prints_json=*/false);
+  EXPECT_OK(
+      ApplyMigration(engine, kName, {.sql = "UPDATE counter SET value = value + 1"}, printer));
+  store_->SetFaultHook(nullptr);
+  EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, MigrationTest,
+                         testing::Values(StoreFault::Fail(), StoreFault::LoseReply(),
+                                         StoreFault::ApplyLate(std::chrono::milliseconds(300))));
+
+}  // namespace
+}  // namespace coldpage

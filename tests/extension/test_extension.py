@@ -1,0 +1,168 @@
+"""libcoldpage.so in the stock sqlite3 shell and in Python's sqlite3 module."""
+
+from pathlib import Path
+
+import pytest
+
+from support.programs import Programs
+
+
+@pytest.fixture(autouse=True)
+def tenant(programs: Programs) -> None:
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", "CREATE TABLE t(x); INSERT INTO t VALUES (1)")
+
+
+def test_library_exports_only_its_interface(programs: Programs) -> None:
+    library = f"{programs.extension}.so"
+    symbols = programs.run_process(["nm", "-Dj", "--defined-only", library]).stdout.split()
+    assert {s for s in symbols if not s.startswith("coldpage_")} == {"sqlite3_coldpage_init"}
+    assert "libsqlite3" not in programs.run_process(["readelf", "-d", library]).stdout
+
+
+def test_shell_creates_writes_and_reads(programs: Programs, tmp_path: Path) -> None:
+    output = programs.run_shell(f"""
+.open file:created?vfs=coldpage
+PRAGMA journal_mode=WAL;
+CREATE TABLE notes(body); INSERT INTO notes VALUES ('saved');
+.vfsname
+.backup {tmp_path}/backup.db
+.open {tmp_path}/backup.db
+SELECT body FROM notes;
+""").stdout
+    assert output.split() == ["wal", "coldpage", "saved"]
+    assert programs.run_sql("created", "SELECT body FROM notes") == "saved"
+
+
+def test_shell_shows_cause_of_failed_open(programs: Programs) -> None:
+    completed = programs.run_shell(".open file:missing?vfs=coldpage&mode=rw\n")
+    assert "NO_SUCH_DATABASE" in completed.stderr
+
+
+def test_sql_functions(programs: Programs) -> None:
+    programs.run_python("""
+        import json
+        connection = connect("tenant")
+        def get_value(sql):
+            return connection.execute(sql).fetchone()[0]
+        version = get_value("SELECT coldpage_version()")
+        connection.execute("INSERT INTO t VALUES (?)", (2,))
+        assert get_value("SELECT coldpage_version('main')") > version
+        stats = json.loads(get_value("SELECT coldpage_stats()"))
+        assert stats["saved_commit_count"] == 1 and stats["request_count"] > 0
+        assert get_last_error() is None
+    """)
+
+
+@pytest.mark.parametrize("name, parameters, expected_text", [
+    ("tenant", "&stor=x", "parameter stor"),
+    ("tenant", "&memory_cache_size=much", "512MiB"),
+    ("tenant", "&lease=perhaps", "on or off"),
+    ("tenant", "&store=ftp://x", "ftp"),
+    ("tenant", "&version=missing", "missing"),
+    ("/tmp/tenant", "", "/tmp/tenant"),
+])
+def test_bad_uri_names_cause(programs: Programs, name: str, parameters: str,
+                             expected_text: str) -> None:
+    output = programs.run_python(f"""
+        try:
+            connect({name!r}, {parameters!r})
+        except sqlite3.OperationalError:
+            print(get_last_error())
+    """).stdout
+    assert expected_text in output
+
+
+def test_store_and_cache_parameters(programs: Programs, store_url: str, tmp_path: Path) -> None:
+    programs.run_python(f"""
+        store = "&store={store_url}-other"
+        settings = "&cache_dir={tmp_path}/cache&cache_size=64MiB&memory_cache_size=16MiB"
+        connect("other", store + settings).execute("CREATE TABLE t(x)")
+        connect("other", store).execute("INSERT INTO t VALUES (1)")
+        try:
+            connect("other", store + "&memory_cache_size=1GiB")
+        except sqlite3.OperationalError:
+            pass
+        assert "first open" in get_last_error()
+    """)
+    assert programs.run_command("list", "--store", f"{store_url}-other").stdout == "other\n"
+    assert (tmp_path / "cache").is_dir()
+
+
+def test_past_version_is_read_only(programs: Programs) -> None:
+    programs.run_command("snapshot", "tenant", "before")
+    programs.run_sql("tenant", "DELETE FROM t")
+    completed = programs.run_shell(
+        ".open file:tenant?vfs=coldpage&version=before\nSELECT x FROM t;\nDELETE FROM t;\n", 1)
+    assert completed.stdout == "1\n" and "readonly" in completed.stderr
+
+
+def test_other_process_fences_writer(programs: Programs) -> None:
+    programs.run_python(f"""
+        import subprocess
+        connection = connect("tenant")
+        connection.execute("INSERT INTO t VALUES (2)")
+        subprocess.run(["{programs.executable}", "sql", "tenant", "INSERT INTO t VALUES (3)"])
+        assert connection.execute("SELECT max(x) FROM t").fetchone() == (3,)
+        try:
+            connection.execute("INSERT INTO t VALUES (4)")
+        except sqlite3.OperationalError as error:
+            assert error.sqlite_errorname == "SQLITE_IOERR_LOCK"
+        assert get_last_error().startswith("FENCED")
+        connect("tenant").execute("INSERT INTO t VALUES (5)")
+    """)
+    assert programs.run_sql("tenant", "SELECT group_concat(x) FROM t") == "1,2,3,5"
+
+
+def test_lease_holder_reads_without_validation_and_yields(programs: Programs) -> None:
+    programs.run_python(f"""
+        import json, subprocess
+        connection = connect("tenant", "&lease=on&node_id=program")
+        connection.execute("INSERT INTO t VALUES (2)")
+        for _ in range(20):
+            connection.execute("SELECT * FROM t").fetchall()
+        stats = json.loads(connection.execute("SELECT coldpage_stats()").fetchone()[0])
+        assert stats["lease_read_count"] > 0
+        subprocess.run(["{programs.executable}", "sql", "tenant", "DELETE FROM t"], check=True)
+        assert connection.execute("SELECT * FROM t").fetchall() == []
+    """)
+
+
+def test_fork_gives_error_in_child_and_leaves_parent_working(programs: Programs) -> None:
+    programs.run_python("""
+        def run_in_child(function):
+            if (process_id := os.fork()) == 0:
+                function()
+                sys.exit(0)
+            assert os.waitpid(process_id, 0)[1] == 0
+
+        def expect_errors():
+            for action in (lambda: connection.execute("SELECT * FROM t"), lambda: connect("other")):
+                try:
+                    action()
+                    sys.exit(1)
+                except sqlite3.OperationalError:
+                    assert "forked" in get_last_error()
+            connection.close()
+
+        run_in_child(lambda: connect("tenant").execute("INSERT INTO t VALUES (2)"))
+        connection = connect("tenant")
+        run_in_child(expect_errors)
+        connection.execute("INSERT INTO t VALUES (3)")
+    """)
+    assert programs.run_sql("tenant", "SELECT group_concat(x) FROM t") == "1,2,3"
+
+
+@pytest.mark.parametrize("exit_call", ["sys.exit(0)", "os._exit(0)", "ctypes.CDLL(None).exit(0)"])
+def test_exit_with_open_transaction_and_due_flush(programs: Programs, exit_call: str) -> None:
+    completed = programs.run_python(f"""
+        import ctypes
+        connection = connect("tenant")
+        for _ in range(5):
+            connection.execute("INSERT INTO t VALUES (randomblob(20000))")
+        connection.executescript("BEGIN; DELETE FROM t")
+        {exit_call}
+    """)
+    assert completed.stderr == ""
+    assert programs.run_sql("tenant", "SELECT count(*) FROM t") == "6"
+    programs.run_command("verify", "tenant")

@@ -1,0 +1,68 @@
+"""Runs the `coldpage` executable, and programs that load the extension, on one store."""
+
+import json
+import os
+import sqlite3
+import subprocess
+import sys
+import textwrap
+from contextlib import closing
+from pathlib import Path
+from typing import Any, Mapping, Sequence
+
+COMMAND_TIMEOUT_SECONDS = 120.0
+
+PYTHON_PROLOGUE = """
+import os, sqlite3, sys
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+loader.close()
+def connect(name, parameters=""):
+    return sqlite3.connect(f"file:{name}?vfs=coldpage{parameters}", uri=True, isolation_level=None)
+def get_last_error():
+    return sqlite3.connect(":memory:").execute("SELECT coldpage_last_error()").fetchone()[0]
+"""
+
+Completed = subprocess.CompletedProcess[str]
+
+
+def create_sqlite_file(path: Path, script: str) -> Path:
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript(script)
+    return path
+
+
+class Programs:
+    """Each method asserts the exit code of its process."""
+
+    def __init__(self, build_directory: Path, store_environment: Mapping[str, str]) -> None:
+        self.executable = build_directory / "bin" / "coldpage"
+        self.extension = build_directory / "lib" / "libcoldpage"
+        self.environment = {**os.environ, **store_environment}
+
+    def run_process(self, arguments: Sequence[str | Path], input_text: str = "",
+                    exit_code: int = 0) -> Completed:
+        completed = subprocess.run(arguments, env=self.environment, input=input_text, text=True,
+                                   capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
+        assert completed.returncode == exit_code, completed.stderr
+        return completed
+
+    def run_command(self, *arguments: str | Path, input_text: str = "",
+                    exit_code: int = 0) -> Completed:
+        return self.run_process([self.executable, *arguments], input_text, exit_code)
+
+    def query_json(self, *arguments: str | Path) -> Any:
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def run_sql(self, database_name: str, sql: str) -> str:
+        return self.run_command("sql", database_name, sql).stdout.strip()
+
+    def run_shell(self, script: str, exit_code: int = 0) -> Completed:
+        """Runs `script` in the sqlite3 shell, after loading the extension."""
+        return self.run_process(["sqlite3"], f".load {self.extension}\n{script}", exit_code)
+
+    def run_python(self, program: str) -> Completed:
+        """Runs `program` in a new process, after PYTHON_PROLOGUE."""
+        source = PYTHON_PROLOGUE + textwrap.dedent(program)
+        return self.run_process([sys.executable, "-c", source, self.extension])
