@@ -70,9 +70,8 @@ template <typename T>
 class [[nodiscard]] Result {
  public:
   Result(Status status) : status_(std::move(status)) {}
-  template <typename U = T>
-  requires std::is_convertible_v<U&&, T> Result(U&& value)
-      : value_(std::in_place, std::forward<U>(value)) {}
+  template <typename U = T, typename = std::enable_if_t<std::is_convertible_v<U&&, T>>>
+  Result(U&& value) : value_(std::in_place, std::forward<U>(value)) {}
 
   bool ok() const { return value_.has_value(); }
   const Status& status() const { return status_; }
