@@ -6,8 +6,10 @@ target_compile_definitions(coldpage_library PRIVATE COLDPAGE_VERSION="${PROJECT_
 target_include_directories(coldpage_library INTERFACE $<INSTALL_INTERFACE:include>)
 # SQLite unloads an extension with the connection that loaded it, but the VFS must stay.
 target_link_options(coldpage_library PRIVATE
-  -Wl,-z,nodelete -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
-  $<$<NOT:$<BOOL:${COLDPAGE_SANITIZERS}>>:-Wl,--no-undefined>)
+  -Wl,-z,nodelete -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+if(NOT COLDPAGE_SANITIZERS)
+  target_link_options(coldpage_library PRIVATE -Wl,--no-undefined)
+endif()
 set_target_properties(coldpage_library PROPERTIES
   OUTPUT_NAME coldpage LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
