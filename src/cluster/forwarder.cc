@@ -1,0 +1,75 @@
+#include "cluster/forwarder.h"
+
+#include "cluster/peer_protocol.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+// Three missed heartbeats. Used where giving up costs only repeated work.
+constexpr Duration kShortTimeout = 3 * kHeartbeatInterval;
+// Used where giving up fails the client's request.
+constexpr Duration kLongTimeout = std::chrono::seconds(2);
+constexpr int kMaxAttemptCount = 8;
+
+bool MayHaveCommitted(const ForwardedRequest& request, const PeerReply& reply) {
+  return request.can_commit && reply.outcome != PeerOutcome::kNotRun;
+}
+
+Status MakeUnknownOutcomeError(const Member& peer, const PeerReply& reply) {
+  return MakeError(StatusCode::kCommitUnknown,
+                   "the request was sent to node {}, and no reply was received ({}); its writes "
+                   "may or may not be saved",
+                   peer.node_id, reply.error.message());
+}
+
+}  // namespace
+
+PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
+                          Duration connect_timeout, Duration silence_timeout) {
+  PeerRequest peer_request{.target = request.target,
+                           .body = request.body,
+                           .connect_timeout = connect_timeout,
+                           .silence_timeout = silence_timeout,
+                           .check_progress = std::cref(request.check_progress)};
+  if (!request.check_progress) peer_request.check_progress = nullptr;
+  if (request.is_read_only) peer_request.fields.Add(kReadOnlyField, "true");
+  PeerReply reply = transport_.Send(peer, std::move(peer_request));
+  const bool has_failed =
+      reply.outcome == PeerOutcome::kNotRun || reply.outcome == PeerOutcome::kNoReply;
+  if (has_failed && membership_.SetSuspected(peer.node_id, true)) {
+    GetLogger().warn("suspecting node {}: {}", peer.node_id, reply.error.message());
+    report_suspicion_(peer.node_id);
+  }
+  return reply;
+}
+
+Result<std::optional<HttpResponse>> Forwarder::ForwardToPlacement(std::string_view database_name,
+                                                                  const ForwardedRequest& request) {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const std::optional<Member> peer = membership_.FindRemotePlacement(database_name);
+    if (!peer) break;
+    PeerReply reply =
+        Send(*peer, request, kShortTimeout, request.can_commit ? kLongTimeout : kShortTimeout);
+    if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
+    if (MayHaveCommitted(request, reply)) return MakeUnknownOutcomeError(*peer, reply);
+    if (reply.outcome == PeerOutcome::kAbandoned) return reply.error;
+    // A read needs no ownership, so it does not risk a second timeout at the next choice.
+    if (!request.can_commit && reply.error.code() == StatusCode::kUnavailable) break;
+  }
+  return std::nullopt;
+}
+
+Result<HttpResponse> Forwarder::ForwardToNode(std::string_view node_id,
+                                              const ForwardedRequest& request) {
+  const std::optional<Member> peer = membership_.FindMember(node_id);
+  if (!peer) return MakeError(StatusCode::kNotFound, "node {:?} is not a member", node_id);
+  PeerReply reply = Send(*peer, request, kLongTimeout, kLongTimeout);
+  if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
+  if (MayHaveCommitted(request, reply)) return MakeUnknownOutcomeError(*peer, reply);
+  if (reply.outcome == PeerOutcome::kAbandoned) return reply.error;
+  return MakeError(StatusCode::kNotFound, "node {} is unreachable: {}", node_id,
+                   reply.error.message());
+}
+
+}  // namespace coldpage

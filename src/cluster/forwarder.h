@@ -1,0 +1,41 @@
+#pragma once
+
+#include "cluster/membership.h"
+
+namespace coldpage {
+
+struct ForwardedRequest {
+  std::string_view target;
+  std::string_view body;
+  bool is_read_only = false;  // The client must not write.
+  bool can_commit = true;     // False if running the request twice has no lasting effect.
+  std::function<Status(uint64_t body_bytes)> check_progress;  // See PeerRequest.
+};
+
+// Sends a client's request to another node. A request that can commit is sent again only if it
+// provably did not run; otherwise its failure is kCommitUnknown. Thread-safe.
+class Forwarder {
+ public:
+  // `report_suspicion` is called with the id of a member that has just become suspected.
+  Forwarder(PeerTransport& transport, Membership& membership,
+            std::function<void(const std::string&)> report_suspicion)
+      : transport_(transport),
+        membership_(membership),
+        report_suspicion_(std::move(report_suspicion)) {}
+
+  // Returns the placement node's response, or nullopt if this node should run the request.
+  Result<std::optional<HttpResponse>> ForwardToPlacement(std::string_view database_name,
+                                                         const ForwardedRequest& request);
+  // Returns kNotFound if the node is unknown or unreachable and the request has no lasting effect.
+  Result<HttpResponse> ForwardToNode(std::string_view node_id, const ForwardedRequest& request);
+
+ private:
+  PeerReply Send(const Member& peer, const ForwardedRequest& request, Duration connect_timeout,
+                 Duration silence_timeout);
+
+  PeerTransport& transport_;
+  Membership& membership_;
+  const std::function<void(const std::string&)> report_suspicion_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,244 @@
+#include "cluster/http_connection.h"
+
+#include <fmt/compile.h>
+
+#include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/status.hpp>
+#include <cstring>
+
+namespace coldpage {
+namespace {
+
+namespace http = boost::beast::http;
+using boost::beast::error_code;
+using BeastString = boost::beast::string_view;
+
+constexpr size_t kInitialInputBytes = 4 * kKiB;
+constexpr size_t kMaxInputBytes = 128 * kKiB;
+constexpr size_t kMaxCopiedBodyBytes = 32 * kKiB;  // A larger body is sent by a second system call.
+constexpr Duration kHeadTimeout = std::chrono::seconds(30);
+
+struct MessageState {
+  HttpHead head;
+  const BodyConsumer* consume_body = nullptr;
+  Status consumer_status;
+};
+
+template <bool kIsRequest>
+class MessageParser final : public http::basic_parser<kIsRequest> {
+ public:
+  explicit MessageParser(MessageState& state) : state_(state) {
+    this->header_limit(kMaxHttpHeadBytes);
+    this->body_limit(UINT64_MAX);
+  }
+
+ private:
+  void on_request_impl(http::verb, BeastString method, BeastString target, int,
+                       error_code&) override {
+    state_.head.method = method;
+    state_.head.target = target;
+  }
+  void on_response_impl(int status_code, BeastString, int, error_code&) override {
+    state_.head.status_code = status_code;
+  }
+  void on_field_impl(http::field, BeastString name, BeastString value, error_code&) override {
+    if (!this->is_header_done()) state_.head.fields.emplace_back(name, value);
+  }
+  void on_header_impl(error_code&) override {
+    state_.head.is_keep_alive = this->keep_alive();
+    if (const auto length = this->content_length()) state_.head.content_length = *length;
+  }
+  size_t on_body_impl(BeastString bytes, error_code&) override {
+    if (state_.consumer_status.ok()) state_.consumer_status = (*state_.consume_body)(bytes);
+    return bytes.size();
+  }
+  size_t on_chunk_body_impl(uint64_t, BeastString bytes, error_code& error) override {
+    return on_body_impl(bytes, error);
+  }
+  void on_body_init_impl(const boost::optional<uint64_t>&, error_code&) override {}
+  void on_chunk_header_impl(uint64_t, BeastString, error_code&) override {}
+  void on_finish_impl(error_code&) override {}
+
+  MessageState& state_;
+};
+
+std::string_view GetReasonPhrase(int status_code) {
+  return http::obsolete_reason(http::int_to_status(status_code));
+}
+
+}  // namespace
+
+class HttpConnection::Parser {
+ public:
+  void StartMessage(bool is_request) {
+    state.head.fields.clear();
+    state.head.content_length.reset();
+    state.consumer_status = {};
+    request_.reset();
+    response_.reset();
+    if (is_request) {
+      request_.emplace(state);
+    } else {
+      response_.emplace(state);
+    }
+  }
+
+  size_t Parse(boost::asio::const_buffer bytes, error_code& error) {
+    return request_ ? request_->put(bytes, error) : response_->put(bytes, error);
+  }
+  bool IsHeadDone() const {
+    return request_ ? request_->is_header_done() : response_->is_header_done();
+  }
+  bool IsDone() const { return request_ ? request_->is_done() : response_->is_done(); }
+
+  MessageState state;
+
+ private:
+  std::optional<MessageParser<true>> request_;
+  std::optional<MessageParser<false>> response_;
+};
+
+std::string_view HttpHead::FindField(std::string_view name) const {
+  for (const auto& [field_name, value] : fields) {
+    if (boost::beast::iequals(field_name, name)) return value;
+  }
+  return {};
+}
+
+void HttpFields::Add(std::string_view name, std::string_view value) {
+  COLDPAGE_CHECK(value.find('\r') == std::string_view::npos &&
+                 value.find('\n') == std::string_view::npos);
+  text_.reserve(text_.size() + name.size() + value.size() + 4);
+  text_.append(name).append(": ").append(value).append("\r\n");
+}
+
+HttpConnection::HttpConnection(std::unique_ptr<Socket> socket)
+    : socket_(std::move(socket)), parser_(std::make_unique<Parser>()) {}
+
+HttpConnection::~HttpConnection() = default;
+
+Status HttpConnection::ReceiveMore() {
+  const size_t pending_size = input_end_ - input_start_;
+  if (pending_size == kMaxInputBytes) {
+    return MakeError(StatusCode::kLimitExceeded, "HTTP framing exceeds {} bytes", kMaxInputBytes);
+  }
+  if (input_end_ == input_.size()) {
+    input_.resize(std::clamp(2 * input_.size(), kInitialInputBytes, kMaxInputBytes));
+  }
+  std::memmove(input_.data(), input_.data() + input_start_, pending_size);
+  input_start_ = 0;
+  input_end_ = pending_size;
+  ASSIGN_OR_RETURN(const size_t size, socket_->Receive(std::span(input_).subspan(input_end_)));
+  if (size == 0) return {StatusCode::kIoError, "connection closed"};
+  input_end_ += size;
+  return {};
+}
+
+Status HttpConnection::WaitForMessage() {
+  return input_start_ == input_end_ ? ReceiveMore() : Status();
+}
+
+bool HttpConnection::HasBufferedInput() const {
+  return input_start_ != input_end_ || socket_->HasBufferedInput();
+}
+
+void HttpConnection::ReleaseBuffer() {
+  input_ = std::vector<char>();
+  input_start_ = input_end_ = 0;
+  output_.clear();
+  output_.shrink_to_fit();
+}
+
+Status HttpConnection::AdvanceParser() {
+  RETURN_IF_ERROR(WaitForMessage());
+  error_code error;
+  input_start_ += parser_->Parse({input_.data() + input_start_, input_end_ - input_start_}, error);
+  if (!error) return parser_->state.consumer_status;
+  if (error == http::error::need_more) return ReceiveMore();
+  if (error == http::error::header_limit) {
+    return MakeError(StatusCode::kLimitExceeded, "HTTP head exceeds {} bytes", kMaxHttpHeadBytes);
+  }
+  return MakeError(StatusCode::kInvalidArgument, "malformed HTTP message: {}", error.message());
+}
+
+Result<const HttpHead*> HttpConnection::ReadHead(bool is_request) {
+  parser_->StartMessage(is_request);
+  RETURN_IF_ERROR(AdvanceParser());
+  if (parser_->IsHeadDone()) return &parser_->state.head;
+  const TimePoint deadline = GetSystemRuntime().GetTime() + kHeadTimeout;
+  while (!parser_->IsHeadDone()) {
+    if (GetSystemRuntime().GetTime() > deadline) {
+      return Status(StatusCode::kUnavailable, "receive HTTP head: timeout");
+    }
+    RETURN_IF_ERROR(AdvanceParser());
+  }
+  return &parser_->state.head;
+}
+
+Result<const HttpHead*> HttpConnection::ReadRequestHead() { return ReadHead(true); }
+
+Result<const HttpHead*> HttpConnection::ReadResponseHead() { return ReadHead(false); }
+
+bool HttpConnection::IsBodyRead() const { return parser_->IsDone(); }
+
+Status HttpConnection::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
+  const auto check_size = [max_bytes](uint64_t size) -> Status {
+    if (size <= max_bytes) return {};
+    return MakeError(StatusCode::kLimitExceeded, "HTTP body exceeds {} bytes", max_bytes);
+  };
+  RETURN_IF_ERROR(check_size(parser_->state.head.content_length.value_or(0)));
+  uint64_t received_bytes = 0;
+  const auto consume_within_limit = [&](std::string_view bytes) -> Status {
+    received_bytes += bytes.size();
+    RETURN_IF_ERROR(check_size(received_bytes));
+    return consume(bytes);
+  };
+  const BodyConsumer consumer = std::cref(consume_within_limit);
+  parser_->state.consume_body = &consumer;
+  while (!parser_->IsDone()) RETURN_IF_ERROR(AdvanceParser());
+  return {};
+}
+
+Status HttpConnection::SendOutput(std::string_view body) {
+  if (body.size() <= kMaxCopiedBodyBytes) return socket_->Send(output_.append(body));
+  RETURN_IF_ERROR(socket_->Send(output_));
+  return socket_->Send(body);
+}
+
+Status HttpConnection::WriteRequest(std::string_view method, std::string_view target,
+                                    const HttpFields& fields, std::string_view body) {
+  output_ = fmt::format(FMT_COMPILE("{} {} HTTP/1.1\r\n{}Content-Length: {}\r\n\r\n"), method,
+                        target, fields.GetText(), body.size());
+  return SendOutput(body);
+}
+
+void HttpConnection::FormatResponseHead(const HttpResponse& response, bool is_keep_alive) {
+  output_.assign("HTTP/1.1 ").append(std::to_string(response.status_code)).append(" ");
+  output_.append(GetReasonPhrase(response.status_code)).append("\r\nContent-Type: ");
+  output_.append(response.content_type);
+  output_.append(is_keep_alive ? "\r\nConnection: keep-alive\r\n" : "\r\nConnection: close\r\n");
+  output_.append(response.fields.GetText());
+}
+
+Status HttpConnection::WriteResponse(const HttpResponse& response, bool is_keep_alive) {
+  FormatResponseHead(response, is_keep_alive);
+  output_.append("Content-Length: ").append(std::to_string(response.body.size()));
+  output_.append("\r\n\r\n");
+  return SendOutput(response.body);
+}
+
+Status HttpConnection::WriteInterimResponse(int status_code) {
+  return socket_->Send(
+      fmt::format("HTTP/1.1 {} {}\r\n\r\n", status_code, GetReasonPhrase(status_code)));
+}
+
+Status HttpConnection::WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive) {
+  FormatResponseHead(response, is_keep_alive);
+  return SendOutput("Transfer-Encoding: chunked\r\n\r\n");
+}
+
+Status HttpConnection::WriteChunk(std::string_view bytes) {
+  return socket_->Send(fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes));
+}
+
+}  // namespace coldpage

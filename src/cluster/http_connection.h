@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "cluster/socket.h"
+#include "util/bytes.h"
+
+namespace coldpage {
+
+inline constexpr uint32_t kMaxHttpHeadBytes = 16 * kKiB;
+
+// The start line and the header fields of a received message.
+struct HttpHead {
+  std::string method;   // Requests only.
+  std::string target;   // Requests only.
+  int status_code = 0;  // Responses only.
+  bool is_keep_alive = false;
+  std::optional<uint64_t> content_length;
+  std::vector<std::pair<std::string, std::string>> fields;
+
+  // Returns the first value of the field, or an empty string. Ignores the case of `name`.
+  std::string_view FindField(std::string_view name) const;
+};
+
+// Header fields to send, already serialized.
+class HttpFields {
+ public:
+  // Requires that `value` holds no line break.
+  void Add(std::string_view name, std::string_view value);
+  const std::string& GetText() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+struct HttpResponse {
+  int status_code = 200;
+  std::string content_type = "application/json";
+  HttpFields fields;
+  std::string body;
+};
+
+using BodyConsumer = std::function<Status(std::string_view)>;
+
+// HTTP/1.1 messages on a blocking socket, for either side. A malformed message is
+// kInvalidArgument, and one that is too large is kLimitExceeded. Not thread-safe.
+class HttpConnection {
+ public:
+  explicit HttpConnection(std::unique_ptr<Socket> socket);
+  ~HttpConnection();
+
+  Socket& GetSocket() { return *socket_; }
+
+  // Blocks until at least one byte of the next message has arrived.
+  Status WaitForMessage();
+  bool HasBufferedInput() const;
+  // Frees the buffers of an idle connection. Requires that no input is buffered.
+  void ReleaseBuffer();
+
+  // The result is valid until the next head is read.
+  Result<const HttpHead*> ReadRequestHead();
+  Result<const HttpHead*> ReadResponseHead();
+  // Passes the body of the current message to `consume`, in pieces.
+  Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
+  bool IsBodyRead() const;
+
+  Status WriteRequest(std::string_view method, std::string_view target, const HttpFields& fields,
+                      std::string_view body);
+  Status WriteResponse(const HttpResponse& response, bool is_keep_alive);
+  // Writes a 1xx response.
+  Status WriteInterimResponse(int status_code);
+  // Writes the head of `response`. WriteChunk sends the body, and an empty chunk ends it.
+  Status WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive);
+  Status WriteChunk(std::string_view bytes);
+
+ private:
+  class Parser;
+
+  Result<const HttpHead*> ReadHead(bool is_request);
+  Status ReceiveMore();
+  // Parses buffered bytes, and receives more if they do not suffice.
+  Status AdvanceParser();
+  // Sends `output_` and then `body`.
+  Status SendOutput(std::string_view body);
+  void FormatResponseHead(const HttpResponse& response, bool is_keep_alive);
+
+  const std::unique_ptr<Socket> socket_;
+  const std::unique_ptr<Parser> parser_;
+  std::vector<char> input_;
+  size_t input_start_ = 0;  // The bytes from here to `input_end_` are received and not parsed.
+  size_t input_end_ = 0;
+  std::string output_;
+};
+
+}  // namespace coldpage

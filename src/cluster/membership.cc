@@ -1,0 +1,101 @@
+#include "cluster/membership.h"
+
+#include <algorithm>
+
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+// All nodes of a cluster must compute the same score, also during a rolling upgrade.
+uint64_t ComputeScore(uint64_t node_hash, uint64_t database_hash) {
+  uint64_t score = node_hash ^ database_hash;  // The SplitMix64 finalizer follows.
+  score = (score ^ (score >> 30)) * 0xbf58476d1ce4e5b9;
+  score = (score ^ (score >> 27)) * 0x94d049bb133111eb;
+  return score ^ (score >> 31);
+}
+
+template <typename Entries>
+auto FindPosition(Entries& entries, std::string_view node_id) {
+  return std::partition_point(entries.begin(), entries.end(),
+                              [&](const auto& entry) { return entry.member.node_id < node_id; });
+}
+
+template <typename Entries>
+auto FindEntry(Entries& entries, std::string_view node_id) {
+  const auto entry = FindPosition(entries, node_id);
+  return entry != entries.end() && entry->member.node_id == node_id ? entry : entries.end();
+}
+
+}  // namespace
+
+Membership::Membership(Member local_member) : local_member_(std::move(local_member)) {
+  AddMember(local_member_);
+}
+
+void Membership::AddMember(const Member& member) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = FindEntry(entries_, member.node_id); entry != entries_.end()) {
+    entry->member.url = member.url;
+    return;
+  }
+  entries_.insert(FindPosition(entries_, member.node_id),
+                  {.node_hash = ComputeChecksum(member.node_id), .member = member});
+}
+
+void Membership::RemoveMember(std::string_view node_id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = FindEntry(entries_, node_id); entry != entries_.end()) {
+    entries_.erase(entry);
+  }
+}
+
+bool Membership::SetSuspected(std::string_view node_id, bool is_suspected) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = FindEntry(entries_, node_id);
+  return entry != entries_.end() &&
+         std::exchange(entry->is_suspected, is_suspected) != is_suspected;
+}
+
+std::optional<Member> Membership::FindMember(std::string_view node_id) const {
+  const std::shared_lock lock(mutex_);
+  const auto entry = FindEntry(entries_, node_id);
+  return entry == entries_.end() ? std::nullopt : std::optional(entry->member);
+}
+
+std::vector<Member> Membership::GetMembers(bool is_suspected) const {
+  const std::shared_lock lock(mutex_);
+  std::vector<Member> members;
+  for (const Entry& entry : entries_) {
+    if (entry.is_suspected == is_suspected) members.push_back(entry.member);
+  }
+  return members;
+}
+
+const Member* Membership::FindPlacement(std::string_view database_name) const {
+  const uint64_t database_hash = ComputeChecksum(database_name);
+  const Member* best_member = nullptr;
+  uint64_t best_score = 0;
+  for (const Entry& entry : entries_) {
+    const uint64_t score = ComputeScore(entry.node_hash, database_hash);
+    if (entry.is_suspected || score < best_score) continue;
+    best_member = &entry.member;
+    best_score = score;
+  }
+  return best_member;
+}
+
+std::optional<Member> Membership::FindRemotePlacement(std::string_view database_name) const {
+  const std::shared_lock lock(mutex_);
+  const Member* member = FindPlacement(database_name);
+  if (member == nullptr || member->node_id == local_member_.node_id) return std::nullopt;
+  return *member;
+}
+
+bool Membership::IsPlacedLocally(std::string_view database_name) const {
+  const std::shared_lock lock(mutex_);
+  const Member* member = FindPlacement(database_name);
+  return member != nullptr && member->node_id == local_member_.node_id;
+}
+
+}  // namespace coldpage

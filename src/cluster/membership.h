@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <shared_mutex>
+#include <vector>
+
+#include "cluster/peer_transport.h"
+
+namespace coldpage {
+
+// This node's view of the cluster, and the placement of databases on it. Thread-safe.
+//
+// A suspected member stays known, and placement skips it. This node suspects itself while it does
+// not serve.
+class Membership {
+ public:
+  explicit Membership(Member local_member);
+
+  const Member& GetLocalMember() const { return local_member_; }
+
+  // Adds `member` or updates its URL. Does not change whether it is suspected.
+  void AddMember(const Member& member);
+  void RemoveMember(std::string_view node_id);
+  // Returns whether that changed the member's state.
+  bool SetSuspected(std::string_view node_id, bool is_suspected);
+
+  std::optional<Member> FindMember(std::string_view node_id) const;
+  // Each is sorted by node id.
+  std::vector<Member> GetActiveMembers() const { return GetMembers(false); }
+  std::vector<Member> GetSuspectedMembers() const { return GetMembers(true); }
+
+  // Returns the active member with the highest rendezvous score for the database. Returns nullopt
+  // if that is this node, or if no member is active.
+  std::optional<Member> FindRemotePlacement(std::string_view database_name) const;
+  // False while this node suspects itself.
+  bool IsPlacedLocally(std::string_view database_name) const;
+
+ private:
+  struct Entry {
+    uint64_t node_hash = 0;
+    bool is_suspected = false;
+    Member member;
+  };
+
+  // Returns null if no member is active. Requires `mutex_`.
+  const Member* FindPlacement(std::string_view database_name) const;
+  std::vector<Member> GetMembers(bool is_suspected) const;
+
+  const Member local_member_;
+  mutable std::shared_mutex mutex_;
+  std::vector<Entry> entries_;  // Sorted by node id.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,30 @@
+#pragma once
+
+// The header fields and timing of requests between nodes. Only a caller with the admin credential
+// may use these fields.
+
+#include <string_view>
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// The id of the node for which the request is meant. That node never forwards the request again.
+inline constexpr std::string_view kTargetNodeField = "Coldpage-Target-Node";
+// Present if the client on whose behalf the request is forwarded must not write.
+inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
+// The sender of an announcement.
+inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";
+inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";
+
+inline constexpr std::string_view kJoinPath = "/internal/join";
+inline constexpr std::string_view kLeavePath = "/internal/leave";
+inline constexpr std::string_view kProbePath = "/internal/probe";
+
+// 421 Misdirected Request: the node did not run the request, and is not serving.
+inline constexpr int kNotServingStatusCode = 421;
+
+// A node sends "102 Processing" at this interval while it runs a forwarded request.
+inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(80);
+
+}  // namespace coldpage

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/address.h"
+#include "cluster/tls_context.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// A blocking TCP connection, with or without TLS. A timeout is kUnavailable, and any other failure
+// is kIoError. The process must ignore SIGPIPE. Not thread-safe.
+class Socket {
+ public:
+  // Takes ownership of a connected `descriptor`.
+  explicit Socket(int descriptor);
+  Socket(const Socket&) = delete;
+  Socket& operator=(const Socket&) = delete;
+  ~Socket();
+
+  // With `tls_context`, the handshake verifies `address.host`.
+  static Result<std::unique_ptr<Socket>> Connect(const Address& address,
+                                                 const TlsContext& tls_context, Duration timeout);
+  // Makes this the server side of a TLS connection. The first Receive runs the handshake.
+  Status AcceptTls(const TlsContext& tls_context);
+
+  // Each limits the time without progress.
+  void SetReceiveTimeout(Duration timeout);
+  void SetSendTimeout(Duration timeout);
+
+  // Returns the number of bytes received, which is zero at the end of the stream.
+  Result<size_t> Receive(std::span<char> buffer);
+  Status Send(std::string_view bytes);
+  void ShutdownSending() const;
+
+  // Returns whether one of the poll(2) `events`, or an error, is pending. Does not block.
+  bool HasEvents(int events) const;
+  // Returns whether received bytes wait in the TLS layer, where poll(2) does not see them.
+  bool HasBufferedInput() const;
+  int GetDescriptor() const { return descriptor_; }
+
+ private:
+  Status ConnectTls(const TlsContext& tls_context, const std::string& host);
+  // Classifies a failed transfer. Returns success if it was interrupted and can be repeated.
+  Status GetTransferError(std::string_view operation, int result) const;
+
+  const int descriptor_;
+  SSL* tls_ = nullptr;
+  Duration receive_timeout_{0};
+  Duration send_timeout_{0};
+};
+
+}  // namespace coldpage

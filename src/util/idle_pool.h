@@ -1,0 +1,78 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// Idle objects that are interchangeable within a key, such as connections. Thread-safe.
+template <typename T>
+class IdlePool {
+ public:
+  explicit IdlePool(Runtime& runtime = GetSystemRuntime()) : runtime_(runtime) {}
+
+  // `cost` must be positive.
+  void Add(const std::string& key, std::unique_ptr<T> object, uint64_t cost) {
+    const std::lock_guard lock(mutex_);
+    entries_.push_back({key, std::move(object), cost, runtime_.GetTime()});
+    entries_by_key_[key].push_back(std::prev(entries_.end()));
+    total_cost_ += cost;
+  }
+
+  // Removes and returns the newest object of `key`, or null.
+  std::unique_ptr<T> Take(const std::string& key) {
+    const std::lock_guard lock(mutex_);
+    const auto group = entries_by_key_.find(key);
+    return group == entries_by_key_.end() ? nullptr : Remove(group, group->second.end() - 1);
+  }
+
+  // Destroys the oldest objects, outside the lock, until both limits hold.
+  void Trim(uint64_t max_total_cost, Duration max_idle_time) {
+    std::vector<std::unique_ptr<T>> removed;
+    const TimePoint oldest_time = runtime_.GetTime() - max_idle_time;
+    const std::lock_guard lock(mutex_);
+    while (total_cost_ > max_total_cost ||
+           (!entries_.empty() && entries_.front().add_time < oldest_time)) {
+      const auto group = entries_by_key_.find(entries_.front().key);
+      removed.push_back(Remove(group, group->second.begin()));
+    }
+  }
+
+  size_t GetSize() const {
+    const std::lock_guard lock(mutex_);
+    return entries_.size();
+  }
+
+ private:
+  struct Entry {
+    std::string key;
+    std::unique_ptr<T> object;
+    uint64_t cost = 0;
+    TimePoint add_time;
+  };
+  using Group = std::vector<typename std::list<Entry>::iterator>;
+  using GroupMap = std::unordered_map<std::string, Group>;
+
+  std::unique_ptr<T> Remove(typename GroupMap::iterator group, typename Group::iterator position) {
+    std::unique_ptr<T> object = std::move((*position)->object);
+    total_cost_ -= (*position)->cost;
+    entries_.erase(*position);
+    group->second.erase(position);
+    if (group->second.empty()) entries_by_key_.erase(group);
+    return object;
+  }
+
+  Runtime& runtime_;
+  mutable std::mutex mutex_;
+  std::list<Entry> entries_;  // Oldest first, as is each group.
+  GroupMap entries_by_key_;
+  uint64_t total_cost_ = 0;
+};
+
+}  // namespace coldpage
