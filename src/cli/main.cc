@@ -1,5 +1,7 @@
+#include "cli/cluster_command.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "cli/serve_command.h"
 #include "util/linked_sqlite.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): only a programming error in an option throws.
@@ -13,5 +15,8 @@ int main(int argc, char** argv) {
   coldpage::AddInspectionCommands(command_line);
   coldpage::AddHistoryCommands(command_line);
   coldpage::AddMaintenanceCommands(command_line);
+  coldpage::AddServeCommand(command_line);
+  coldpage::AddClusterCommand(command_line);
+  coldpage::AddTokenCommand(command_line);
   return command_line.Run(argc, argv);
 }

@@ -1,0 +1,7 @@
+find_package(simdjson REQUIRED)
+find_package(prometheus-cpp REQUIRED)
+pkg_check_modules(libjwt REQUIRED IMPORTED_TARGET libjwt)
+
+coldpage_add_module(server
+  DEPENDENCIES coldpage_cluster coldpage_vfs SQLite::SQLite3 CURL::libcurl simdjson::simdjson
+               nlohmann_json::nlohmann_json prometheus-cpp::core PkgConfig::libjwt)

@@ -1,0 +1,150 @@
+#include "cli/serve_command.h"
+
+#include <csignal>
+
+#include "cli/command_engine.h"
+#include "cli/duration_option.h"
+#include "cli/retention_options.h"
+#include "cli/terminal.h"
+#include "format/keys.h"
+#include "server/node.h"
+#include "server/structured_log.h"
+#include "util/descriptor_table.h"
+
+namespace coldpage {
+namespace {
+
+struct ServeArguments {
+  NodeOptions node;
+  std::string prefetch_mode = "plan";
+  std::string log_level = "warning";
+};
+
+Status RunNode(const ServeArguments& arguments) {
+  // Threads inherit the mask, so only sigwait receives these signals.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  signal(SIGPIPE, SIG_IGN);
+  ReserveDescriptors();
+  InstallSqliteMemoryAccounting();
+  EnableStructuredLog(arguments.node.node_id, spdlog::level::from_str(arguments.log_level));
+
+  NodeOptions options = arguments.node;
+  options.credentials = GetCredentialsFromEnvironment();
+  if (arguments.prefetch_mode == "off") {
+    options.query.session.connection.prefetch.mode = PrefetchMode::kOff;
+  }
+  ASSIGN_OR_RETURN(const std::unique_ptr<Node> node, Node::Start(std::move(options)));
+  PrintLine("listening on {}", node->GetListenUrl());
+  std::fflush(stdout);
+  int received_signal = 0;
+  sigwait(&stop_signals, &received_signal);
+  return node->Shutdown();
+}
+
+void AddSizeOption(CLI::App& command, const std::string& name, uint64_t& byte_count,
+                   const std::string& description) {
+  command.add_option(name, byte_count, description)->transform(CLI::AsSizeValue(true));
+}
+
+void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
+  command.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port")
+      ->required();
+  command.add_option("--node-id", options.node_id, "Unique in the cluster, and kept on restart")
+      ->required();
+  command.add_option("--advertise", options.advertised_url,
+                     "The URL at which other nodes reach this one. Default: from --listen");
+  CLI::Option* certificate =
+      command.add_option("--tls-cert", options.tls_certificate_file, "PEM certificate chain");
+  certificate->needs(
+      command.add_option("--tls-key", options.tls_key_file, "PEM private key")->needs(certificate));
+  command.add_option("--tls-ca", options.tls_ca_file, "PEM authorities that verify other nodes")
+      ->envname("COLDPAGE_CA_FILE");
+  AddDurationOption(command, "--drain-time", options.drain_time,
+                    "On SIGTERM, how long /health fails before the port closes. Default: 2s");
+  AddDurationOption(command, "--drain-timeout", options.drain_timeout,
+                    "On SIGTERM, how long to wait for open transactions. Default: 15s");
+}
+
+void AddResourceOptions(CLI::App& command, NodeOptions& options) {
+  command.add_option("--cache-dir", options.cache_directory, "For the disk cache of this node")
+      ->required();
+  AddSizeOption(command, "--cache-size", options.cache_bytes, "Of the disk cache. Default: 1GiB");
+  AddSizeOption(command, "--memory-limit", options.memory_limit_bytes, "Default: 2GiB");
+  AddSizeOption(command, "--temporary-limit", options.query.session.connection.max_temporary_bytes,
+                "The temporary files of one stream. Default: 16GiB");
+  command.add_option("--threads", options.thread_count, "CPUs for queries. Default: all")
+      ->check(CLI::Range(1, 1024));
+  AddDurationOption(command, "--query-timeout", options.query.query_timeout, "Default: 10m");
+  AddDurationOption(command, "--transaction-idle-timeout", options.query.transaction_idle_timeout,
+                    "After it, an abandoned transaction is rolled back. Default: 10s");
+}
+
+void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {
+  NodeOptions& options = arguments.node;
+  command
+      .add_option("--max-copies", options.engine.fetch.max_copy_count,
+                  "Copies of a hedged store request; 1 turns hedging off. Default: 3")
+      ->check(CLI::Range(1, 3));
+  command.add_option("--prefetch", arguments.prefetch_mode, "Default: plan")
+      ->check(CLI::IsMember({"plan", "off"}));
+  command.add_flag_callback(
+      "--no-join-index",
+      [&options] { options.query.session.connection.prefetch.uses_join_index = false; },
+      "Plan without the join index");
+  command.add_flag_callback(
+      "--no-fleet-state", [&options] { options.engine.loads_fleet_state = false; },
+      "Do not load the size classes and statements that other nodes recorded");
+}
+
+}  // namespace
+
+void AddServeCommand(CommandLine& command_line) {
+  const auto arguments = std::make_shared<ServeArguments>();
+  CLI::App& command = command_line.AddCommand("serve", "Run one query node", [&, arguments] {
+    arguments->node.store_url = command_line.GetStoreUrl();
+    return RunNode(*arguments);
+  });
+  AddNetworkOptions(command, arguments->node);
+  AddResourceOptions(command, arguments->node);
+  AddPrefetchOptions(command, *arguments);
+  AddRetentionOptions(command, arguments->node.engine.retention);
+  AddDurationOption(command, "--cleanup-interval",
+                    arguments->node.engine.retention.cleanup_interval,
+                    "How often the node looks for due cleanups. Default: 5m");
+  AddDurationOption(command, "--slow-query-time", arguments->node.query.slow_query_threshold,
+                    "Requests that take this long are logged. Default: 500ms");
+  command.add_option("--log-level", arguments->log_level, "Default: warning")
+      ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+}
+
+void AddTokenCommand(CommandLine& command_line) {
+  struct Arguments {
+    std::string database_name;
+    bool is_read_only = false;
+    Duration lifetime = std::chrono::hours(24);
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  const auto print_token = [arguments]() -> Status {
+    RETURN_IF_ERROR(ValidateDatabaseName(arguments->database_name));
+    const WallTime expiry_time = GetSystemRuntime().GetWallTime() + arguments->lifetime;
+    ASSIGN_OR_RETURN(
+        const std::string token,
+        CreateDatabaseToken(GetCredentialsFromEnvironment().jwt_key,
+                            {.database_name = arguments->database_name,
+                             .allows_writes = !arguments->is_read_only,
+                             .expiry_seconds = std::chrono::system_clock::to_time_t(expiry_time)}));
+    PrintLine("{}", token);
+    return {};
+  };
+  CLI::App& command = command_line.AddCommand(
+      "token", "Print a token for one database, signed with COLDPAGE_JWT_KEY", print_token);
+  AddDatabaseArgument(command, arguments->database_name);
+  command.add_flag("--read-only", arguments->is_read_only, "The token allows no writes");
+  AddDurationOption(command, "--expires-in", arguments->lifetime, "Default: 1d");
+}
+
+}  // namespace coldpage

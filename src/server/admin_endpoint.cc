@@ -1,0 +1,168 @@
+#include "server/admin_endpoint.h"
+
+#include <fmt/chrono.h>
+
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "db/lifecycle.h"
+#include "format/keys.h"
+#include "server/api_error.h"
+
+namespace coldpage {
+
+// NOLINTBEGIN(readability-identifier-naming): the macros name their parameters.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleSummary, role, object_count, stored_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatabaseInfo, format_version, version, epoch, owner, page_size,
+                                   page_count, manifest_bytes, retained_version_count, roles,
+                                   stored_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CleanupReport, deleted_object_count, deleted_bytes,
+                                   expired_version_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerifyReport, version_count, object_count, checked_bytes,
+                                   problems)
+// NOLINTEND(readability-identifier-naming)
+
+static void to_json(nlohmann::json& json, const VersionInfo& version) {
+  const std::time_t time = std::chrono::system_clock::to_time_t(version.time);
+  json = {{"version", version.version},
+          {"time", fmt::format("{:%FT%TZ}", fmt::gmtime(time))},
+          {"label", version.label},
+          {"database_bytes", version.database_bytes},
+          {"is_current", version.is_current}};
+}
+
+namespace {
+
+constexpr size_t kReadBufferBytes = kMiB;
+
+// A directory for one transfer, which is removed with its contents on destruction.
+class TransferDirectory {
+ public:
+  explicit TransferDirectory(const std::string& parent)
+      : path_(fmt::format("{}/{}{:016x}", parent, AdminEndpoint::kTransferPrefix,
+                          GetSystemRuntime().GenerateRandom())) {
+    std::error_code ignored;  // Opening the file reports the failure.
+    std::filesystem::create_directory(path_, ignored);
+  }
+  TransferDirectory(const TransferDirectory&) = delete;
+  TransferDirectory& operator=(const TransferDirectory&) = delete;
+  ~TransferDirectory() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+
+  std::string GetFilePath() const { return path_ / "database.db"; }
+
+ private:
+  const std::filesystem::path path_;
+};
+
+Result<HttpResponse> MakeJsonResponse(const nlohmann::json& json) {
+  return HttpResponse{.body = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+Result<HttpResponse> MakeResponse(const Status& status) {
+  RETURN_IF_ERROR(status);
+  return HttpResponse{.body = "{}"};
+}
+
+template <typename T>
+Result<HttpResponse> MakeResponse(const Result<T>& result) {
+  RETURN_IF_ERROR(result);
+  return MakeJsonResponse(*result);
+}
+
+Result<bool> ParseFlag(const HttpExchange& exchange, std::string_view name) {
+  const std::string value = exchange.GetQueryParameter(name);
+  if (value.empty() || value == "false" || value == "true") return value == "true";
+  return MakeError(StatusCode::kInvalidArgument, "{} is {:?}, not true or false", name, value);
+}
+
+Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
+  return exchange.StreamResponse("application/x-ndjson", [&](const BodyConsumer& send) {
+    return ListDatabases(engine, [&](const std::string& name) {
+      return send(nlohmann::json({{"name", name}}).dump() + "\n");
+    });
+  });
+}
+
+}  // namespace
+
+HttpResponse AdminEndpoint::HandleRequest(HttpExchange& exchange) {
+  Result<HttpResponse> response = RouteRequest(exchange);
+  return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
+}
+
+Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
+  const std::string& method = exchange.GetHead().method;
+  std::string_view path = exchange.GetPath().substr(kPathPrefix.size());
+  if (method == "GET" && path.empty()) return MakeResponse(StreamDatabaseNames(engine_, exchange));
+  if (!path.starts_with('/')) return Status(StatusCode::kNotFound, "no such endpoint");
+  path.remove_prefix(1);
+  const std::string name(path.substr(0, path.find('/')));
+  RETURN_IF_ERROR(ValidateDatabaseName(name));
+  const std::string route = fmt::format("{} NAME{}", method, path.substr(name.size()));
+  const std::string label = exchange.GetQueryParameter("label");
+  ASSIGN_OR_RETURN(const bool is_dry_run, ParseFlag(exchange, "dry_run"));
+  TransferOptions transfer{.version_selector = exchange.GetQueryParameter("version")};
+  ASSIGN_OR_RETURN(transfer.should_overwrite, ParseFlag(exchange, "force"));
+
+  if (route == "PUT NAME") return MakeResponse(CreateDatabase(engine_, name));
+  if (route == "DELETE NAME") return MakeResponse(DeleteDatabase(engine_, name));
+  if (route == "GET NAME") return MakeResponse(InspectDatabase(engine_, name));
+  if (route == "PUT NAME/file") return MakeResponse(ImportFile(exchange, name, transfer));
+  if (route == "GET NAME/file") return MakeResponse(ExportFile(exchange, name, transfer));
+  if (route == "GET NAME/versions") return MakeResponse(ListVersions(engine_, name));
+  if (route == "PUT NAME/snapshot") return MakeResponse(CreateSnapshotLabel(engine_, name, label));
+  if (route == "DELETE NAME/snapshot") {
+    return MakeResponse(DeleteSnapshotLabel(engine_, name, label));
+  }
+  if (route == "POST NAME/fork") {
+    return MakeResponse(
+        ForkDatabase(engine_, exchange.GetQueryParameter("source"), name, transfer));
+  }
+  if (route == "POST NAME/restore") {
+    return MakeResponse(RestoreDatabase(engine_, name, transfer.version_selector));
+  }
+  if (route == "POST NAME/compact") return MakeResponse(CompactDatabase(engine_, name));
+  if (route == "POST NAME/gc") return MakeResponse(CollectGarbage(engine_, name, is_dry_run));
+  if (route == "POST NAME/verify") return MakeResponse(VerifyDatabase(engine_, name));
+  if (route == "GET NAME/placement") {
+    const Member member =
+        membership_.FindRemotePlacement(name).value_or(membership_.GetLocalMember());
+    return MakeJsonResponse({{"node_id", member.node_id}, {"url", member.url}});
+  }
+  return MakeError(StatusCode::kNotFound, "no such endpoint: {:.200}", route);
+}
+
+Status AdminEndpoint::ImportFile(HttpExchange& exchange, const std::string& database_name,
+                                 const TransferOptions& options) {
+  // Import reads pages in B-tree order, so the body is written to a file first.
+  const TransferDirectory directory(temporary_directory_);
+  std::ofstream file(directory.GetFilePath(), std::ios::binary);
+  const auto get_file_status = [&] { return file ? Status() : MakeErrnoError("write the upload"); };
+  RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, [&](std::string_view bytes) {
+    file.write(bytes.data(), static_cast<std::streamsize>(bytes.size()));
+    return get_file_status();
+  }));
+  file.close();
+  RETURN_IF_ERROR(get_file_status());
+  return ImportDatabase(engine_, directory.GetFilePath(), database_name, options);
+}
+
+Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& database_name,
+                                 const TransferOptions& options) {
+  const TransferDirectory directory(temporary_directory_);
+  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), options));
+  return exchange.StreamResponse("application/vnd.sqlite3", [&](const BodyConsumer& send) {
+    std::ifstream file(directory.GetFilePath(), std::ios::binary);
+    std::string buffer(kReadBufferBytes, '\0');
+    while (file.read(buffer.data(), kReadBufferBytes).gcount() > 0) {
+      RETURN_IF_ERROR(send(std::string_view(buffer).substr(0, file.gcount())));
+    }
+    return file.eof() ? Status() : MakeErrnoError("read the exported file");
+  });
+}
+
+}  // namespace coldpage

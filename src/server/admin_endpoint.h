@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cluster/membership.h"
+#include "db/lifecycle.h"
+#include "server/http_exchange.h"
+
+namespace coldpage {
+
+// Handles /admin/databases: the lifecycle operations. The caller has authenticated an admin.
+// Thread-safe.
+class AdminEndpoint {
+ public:
+  static constexpr std::string_view kPathPrefix = "/admin/databases";
+  // Of the entries that this class makes in the temporary directory.
+  static constexpr std::string_view kTransferPrefix = "transfer-";
+
+  // Imported and exported files pass through `temporary_directory`.
+  AdminEndpoint(Engine& engine, Membership& membership, std::string temporary_directory)
+      : engine_(engine),
+        membership_(membership),
+        temporary_directory_(std::move(temporary_directory)) {}
+
+  HttpResponse HandleRequest(HttpExchange& exchange);
+
+ private:
+  Result<HttpResponse> RouteRequest(HttpExchange& exchange);
+  Status ImportFile(HttpExchange& exchange, const std::string& database_name,
+                    const TransferOptions& options);
+  Status ExportFile(HttpExchange& exchange, const std::string& database_name,
+                    const TransferOptions& options);
+
+  Engine& engine_;
+  Membership& membership_;
+  const std::string temporary_directory_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <mutex>
+#include <unordered_map>
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+struct Credentials {
+  std::string admin_token;  // For the admin API and for peers. Empty turns authentication off.
+  std::string jwt_key;      // The HS256 key of database tokens. Empty for none.
+};
+
+// Reads COLDPAGE_TOKEN and COLDPAGE_JWT_KEY.
+Credentials GetCredentialsFromEnvironment();
+Status ValidateCredentials(const Credentials& credentials);
+
+// The claims of a database token.
+struct DatabaseGrant {
+  std::string database_name;
+  bool allows_writes = false;
+  int64_t expiry_seconds = 0;  // Since 1970.
+  int64_t start_seconds = 0;
+};
+
+Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant);
+
+// What a caller may do.
+struct Access {
+  bool is_admin = false;
+  DatabaseGrant grant;  // Unless `is_admin`.
+};
+
+// Thread-safe.
+class Authenticator {
+ public:
+  explicit Authenticator(Credentials credentials) : credentials_(std::move(credentials)) {}
+
+  bool IsEnabled() const { return !credentials_.admin_token.empty(); }
+  // `authorization` is the value of the header field. The error is kPermissionDenied.
+  Result<Access> Authenticate(std::string_view authorization, WallTime now);
+
+ private:
+  Result<DatabaseGrant> VerifyToken(std::string_view token);
+
+  const Credentials credentials_;
+  std::mutex mutex_;
+  // Decoding a token costs as much as a warm query.
+  std::unordered_map<std::string, DatabaseGrant> verified_tokens_;
+};
+
+}  // namespace coldpage

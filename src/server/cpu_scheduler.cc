@@ -1,0 +1,184 @@
+#include "server/cpu_scheduler.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kLongRunningCpuTime = milliseconds(20);
+// Long-running requests get at least one slice in this time.
+constexpr Duration kMaxStarvationTime = milliseconds(20);
+// Some SQLite instructions, such as an integrity check, never call the progress handler.
+constexpr Duration kMaxSliceTime = milliseconds(20);
+// A burst may queue for long. A backlog that persists is overload, and its queue is kept short.
+constexpr Duration kMaxBurstDelay = milliseconds(1500);
+constexpr Duration kMaxBurstDuration = milliseconds(2000);
+constexpr Duration kMaxSustainedDelay = milliseconds(200);
+constexpr int kMeanWindowCount = 32;
+
+thread_local CpuScheduler::Ticket* current_ticket = nullptr;
+
+}  // namespace
+
+CpuScheduler::Ticket* CpuScheduler::Ticket::FindCurrent() { return current_ticket; }
+
+Status CpuScheduler::Ticket::Admit(const std::string& tenant_name, bool can_be_refused) {
+  std::unique_lock lock(scheduler_.mutex_);
+  const TimePoint now = scheduler_.runtime_.GetTime();
+  Tenant& tenant = scheduler_.tenants_[tenant_name];
+  if (Status status = scheduler_.CheckAdmission(tenant, now); !status.ok() && can_be_refused) {
+    if (tenant.request_count == 0) scheduler_.tenants_.erase(tenant_name);
+    return status;
+  }
+  if (tenant.request_count++ == 0) tenant.name = tenant_name;
+  ++scheduler_.request_count_;
+  tenant_ = &tenant;
+  current_ticket = this;
+  if (scheduler_.queues_[kNewQueue].ticket_count == 0) scheduler_.backlog_start_time_ = now;
+  WaitForSlot(lock, kNewQueue);
+  return {};
+}
+
+CpuScheduler::Ticket::~Ticket() {
+  if (tenant_ == nullptr) return;
+  current_ticket = nullptr;
+  const std::lock_guard lock(scheduler_.mutex_);
+  const TimePoint now = scheduler_.runtime_.GetTime();
+  scheduler_.StopRunning(*this, now);
+  scheduler_.mean_service_time_ +=
+      (std::min(service_time_, kLongRunningCpuTime) - scheduler_.mean_service_time_) /
+      kMeanWindowCount;
+  --scheduler_.request_count_;
+  if (--tenant_->request_count == 0) {
+    scheduler_.tenants_.erase(scheduler_.tenants_.find(tenant_->name));
+  }
+  scheduler_.GrantSlots(now);
+}
+
+void CpuScheduler::Ticket::WaitForSlot(std::unique_lock<std::mutex>& lock, size_t queue_index) {
+  Queue& queue = scheduler_.queues_[queue_index];
+  if (tenant_->waiting_tickets[queue_index].empty()) queue.tenants.push_back(tenant_);
+  tenant_->waiting_tickets[queue_index].push_back(this);
+  ++queue.ticket_count;
+  scheduler_.GrantSlots(scheduler_.runtime_.GetTime());
+  slot_granted_.wait(lock, [this] { return is_running_; });
+}
+
+void CpuScheduler::Ticket::Yield(Duration used_cpu_time) {
+  std::unique_lock lock(scheduler_.mutex_);
+  const TimePoint now = scheduler_.runtime_.GetTime();
+  scheduler_.StopRunning(*this, now);
+  if (used_cpu_time < kLongRunningCpuTime) {
+    scheduler_.StartRunning(*this, now);
+  } else {
+    WaitForSlot(lock, kLongRunningQueue);
+  }
+}
+
+void CpuScheduler::Ticket::Suspend() {
+  const std::lock_guard lock(scheduler_.mutex_);
+  const TimePoint now = scheduler_.runtime_.GetTime();
+  scheduler_.StopRunning(*this, now);
+  scheduler_.GrantSlots(now);
+}
+
+void CpuScheduler::Ticket::Resume() {
+  const std::lock_guard lock(scheduler_.mutex_);
+  scheduler_.StartRunning(*this, scheduler_.runtime_.GetTime());
+}
+
+CpuScheduler::CpuScheduler(Runtime& runtime, CpuSchedulerOptions options)
+    : runtime_(runtime), options_(options) {}
+
+CpuScheduler::~CpuScheduler() {
+  std::unique_lock lock(mutex_);
+  timer_ended_.wait(lock, [this] { return !is_timer_started_; });
+}
+
+CpuSchedulerStats CpuScheduler::GetStats() const {
+  const std::lock_guard lock(mutex_);
+  return {request_count_, GetWaitingCount()};
+}
+
+Status CpuScheduler::CheckAdmission(const Tenant& tenant, TimePoint now) const {
+  if (tenant.request_count >= options_.max_request_count / 2) {
+    return MakeError(StatusCode::kOverloaded, "the database has {} running requests",
+                     tenant.request_count);
+  }
+  if (request_count_ >= options_.max_request_count) {
+    return MakeError(StatusCode::kOverloaded, "the node has {} running requests", request_count_);
+  }
+  // Under round robin, each waiting tenant gets one turn for each waiting request of this tenant.
+  const Queue& queue = queues_[kNewQueue];
+  const size_t preceding_count = std::min(
+      queue.ticket_count, (tenant.waiting_tickets[kNewQueue].size() + 1) * queue.tenants.size());
+  const Duration delay =
+      mean_service_time_ * static_cast<int64_t>(preceding_count / options_.slot_count);
+  const bool is_sustained = now - backlog_start_time_ > kMaxBurstDuration;
+  if (delay <= (is_sustained ? kMaxSustainedDelay : kMaxBurstDelay)) return {};
+  return MakeError(StatusCode::kOverloaded, "the request would wait {:.0f} ms for a CPU",
+                   ToMilliseconds(delay));
+}
+
+void CpuScheduler::StartRunning(Ticket& ticket, TimePoint now) {
+  ticket.is_running_ = ticket.holds_slot_ = true;
+  ticket.slice_start_time_ = now;
+  ticket.slot_ = slot_holders_.insert(slot_holders_.end(), &ticket);
+  ++ticket.tenant_->running_count;
+}
+
+void CpuScheduler::StopRunning(Ticket& ticket, TimePoint now) {
+  if (ticket.holds_slot_) slot_holders_.erase(ticket.slot_);
+  ticket.is_running_ = ticket.holds_slot_ = false;
+  ticket.service_time_ += now - ticket.slice_start_time_;
+  --ticket.tenant_->running_count;
+}
+
+bool CpuScheduler::GrantSlot(size_t queue_index, TimePoint now) {
+  Queue& queue = queues_[queue_index];
+  // Requests that lost their slot still count here, so one tenant cannot accumulate them.
+  const auto position = std::find_if(
+      queue.tenants.begin(), queue.tenants.end(),
+      [this](const Tenant* tenant) { return tenant->running_count <= options_.slot_count; });
+  if (position == queue.tenants.end()) return false;
+  std::list<Ticket*>& tickets = (*position)->waiting_tickets[queue_index];
+  Ticket& ticket = *tickets.front();
+  tickets.pop_front();
+  if (tickets.empty()) {
+    queue.tenants.erase(position);
+  } else {
+    queue.tenants.splice(queue.tenants.end(), queue.tenants, position);
+  }
+  --queue.ticket_count;
+  queue.last_grant_time = now;
+  StartRunning(ticket, now);
+  ticket.slot_granted_.notify_one();
+  return true;
+}
+
+void CpuScheduler::GrantSlots(TimePoint now) {
+  while (slot_holders_.size() < options_.slot_count && GetWaitingCount() != 0) {
+    const bool is_starved = now - queues_[kLongRunningQueue].last_grant_time > kMaxStarvationTime;
+    const size_t first_index = is_starved ? kLongRunningQueue : kNewQueue;
+    if (!GrantSlot(first_index, now) && !GrantSlot(1 - first_index, now)) break;
+  }
+  if (GetWaitingCount() != 0 && !std::exchange(is_timer_started_, true)) {
+    runtime_.StartTimer(kMaxSliceTime / 2, [this] { ReclaimStalledSlots(); });
+  }
+}
+
+void CpuScheduler::ReclaimStalledSlots() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = runtime_.GetTime();
+  while (!slot_holders_.empty() && now - slot_holders_.front()->slice_start_time_ > kMaxSliceTime) {
+    slot_holders_.front()->holds_slot_ = false;
+    slot_holders_.pop_front();
+  }
+  is_timer_started_ = false;
+  GrantSlots(now);
+  timer_ended_.notify_all();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <unordered_map>
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+struct CpuSchedulerOptions {
+  size_t slot_count = 2;            // Requests that may use a CPU at once.
+  size_t max_request_count = 1024;  // Admitted requests. One tenant may have half of them.
+};
+
+struct CpuSchedulerStats {
+  size_t request_count = 0;
+  size_t waiting_count = 0;
+};
+
+// Admits requests and shares the CPUs among tenants (journal/admission-control.md). Thread-safe.
+//
+// A request needs a slot to start, and gives it up while it blocks. Waiting tenants take turns.
+// A request that has used much CPU time yields to newer ones. Refusal happens only on arrival, so
+// it is immediate, and admitted work is never wasted.
+class CpuScheduler {
+ private:
+  struct Tenant;
+
+ public:
+  // One admitted request. All calls are on the thread that created it.
+  class Ticket {
+   public:
+    explicit Ticket(CpuScheduler& scheduler) : scheduler_(scheduler) {}
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    ~Ticket();
+
+    // Returns this thread's admitted ticket, or null.
+    static Ticket* FindCurrent();
+
+    // Blocks until the request has a slot, or returns kOverloaded at once. Call it once.
+    Status Admit(const std::string& tenant_name, bool can_be_refused = true);
+    // Call it every few milliseconds of computation. Blocks while other requests take precedence.
+    void Yield(Duration used_cpu_time);
+    // These enclose a wait. Neither blocks: a request that is under way precedes new ones.
+    void Suspend();
+    void Resume();
+
+   private:
+    friend class CpuScheduler;
+
+    void WaitForSlot(std::unique_lock<std::mutex>& lock, size_t queue_index);
+
+    CpuScheduler& scheduler_;
+    Tenant* tenant_ = nullptr;
+    std::condition_variable slot_granted_;
+    bool is_running_ = false;
+    bool holds_slot_ = false;  // False for a running request that does not yield in time.
+    TimePoint slice_start_time_;
+    Duration service_time_{0};
+    std::list<Ticket*>::iterator slot_;
+  };
+
+  CpuScheduler(Runtime& runtime, CpuSchedulerOptions options);
+  // Requires that no ticket exists.
+  ~CpuScheduler();
+
+  CpuSchedulerStats GetStats() const;
+
+ private:
+  static constexpr size_t kNewQueue = 0;
+  static constexpr size_t kLongRunningQueue = 1;
+
+  struct Tenant {
+    std::string name;
+    size_t request_count = 0;
+    size_t running_count = 0;
+    std::array<std::list<Ticket*>, 2> waiting_tickets;
+  };
+
+  struct Queue {
+    std::list<Tenant*> tenants;  // In round-robin order.
+    size_t ticket_count = 0;
+    TimePoint last_grant_time;
+  };
+
+  // These require `mutex_`.
+  Status CheckAdmission(const Tenant& tenant, TimePoint now) const;
+  void StartRunning(Ticket& ticket, TimePoint now);
+  void StopRunning(Ticket& ticket, TimePoint now);
+  void GrantSlots(TimePoint now);
+  bool GrantSlot(size_t queue_index, TimePoint now);
+  void ReclaimStalledSlots();
+  size_t GetWaitingCount() const { return queues_[0].ticket_count + queues_[1].ticket_count; }
+
+  Runtime& runtime_;
+  const CpuSchedulerOptions options_;
+  mutable std::mutex mutex_;
+  std::unordered_map<std::string, Tenant> tenants_;
+  std::list<Ticket*> slot_holders_;  // By the start of their slice.
+  std::array<Queue, 2> queues_;
+  size_t request_count_ = 0;
+  Duration mean_service_time_ = std::chrono::milliseconds(1);
+  TimePoint backlog_start_time_;  // When the queue of new requests was last empty.
+  bool is_timer_started_ = false;
+  std::condition_variable timer_ended_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,145 @@
+#include "server/hrana_endpoint.h"
+
+#include "cluster/peer_protocol.h"
+#include "format/keys.h"
+#include "server/limits.h"
+#include "server/pipeline_parser.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kPathPrefix = "/db/";
+// The body, the parser's index and the parsed statements.
+constexpr uint64_t kMemoryBytesPerBodyByte = 4;
+// A write that races with a change of ownership is fenced, and certainly not saved.
+constexpr int kMaxFencedAttemptCount = 3;
+
+HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
+  return MakeErrorResponse(
+      400, {"STREAM_EXPIRED", fmt::format("the stream is closed, and its transaction is rolled "
+                                          "back: {}",
+                                          reason)});
+}
+
+HttpResponse MakeUnknownPathResponse(std::string_view database_name, std::string_view endpoint) {
+  // A client resolves "v2/pipeline" against its base URL, which drops a last segment.
+  if (endpoint == "/pipeline" || endpoint == "/cursor" ||
+      (endpoint.empty() && database_name.starts_with("v3"))) {
+    return MakeErrorResponse(404, {"NOT_FOUND",
+                                   "the path names no database; a database URL needs "
+                                   "its trailing slash, as in /db/NAME/"});
+  }
+  return MakeErrorResponse(404, {"NOT_FOUND",
+                                 "the endpoints of a database are /db/NAME/v2/pipeline,"
+                                 " /db/NAME/v3/pipeline and /db/NAME/v3/cursor"});
+}
+
+Result<std::string> ReadRequestBody(HttpExchange& exchange, MemoryAccount& account) {
+  std::string body;
+  const uint64_t announced_size = exchange.GetHead().content_length.value_or(0);
+  body.reserve(std::min<uint64_t>(announced_size, kMiB) + kJsonPaddingBytes);
+  RETURN_IF_ERROR(exchange.ReadBody(kMaxRequestBodyBytes, [&](std::string_view bytes) {
+    body.append(bytes);
+    return account.Add(kMemoryBytesPerBodyByte * bytes.size());
+  }));
+  return body;
+}
+
+}  // namespace
+
+HttpResponse MakeNotServingResponse() {
+  return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node is not serving"});
+}
+
+HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& access) {
+  const HttpHead& head = exchange.GetHead();
+  const std::string_view path = exchange.GetPath().substr(kPathPrefix.size());
+  const std::string_view database_name = path.substr(0, path.find('/'));
+  const std::string_view endpoint = path.substr(database_name.size());
+  const bool is_cursor = endpoint == "/v3/cursor";
+  const bool is_query = head.method == "POST" &&
+                        (endpoint == "/v2/pipeline" || endpoint == "/v3/pipeline" || is_cursor);
+  const bool is_version_probe = head.method == "GET" && (endpoint == "/v2" || endpoint == "/v3");
+  if (!is_query && !is_version_probe) return MakeUnknownPathResponse(database_name, endpoint);
+  if (!access.is_admin && access.grant.database_name != database_name) {
+    return MakeErrorResponse(403, {"FORBIDDEN", "the token is for another database"});
+  }
+  if (is_version_probe) return {.body = "{}"};
+
+  const auto account = std::make_shared<MemoryAccount>(node_.budget);
+  exchange.KeepUntilSent(account);
+  Query query{.database_name = std::string(database_name),
+              .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
+                                               : access.grant.allows_writes,
+              .start_time = GetSystemRuntime().GetTime(),
+              .start_cpu_time = GetThreadCpuTime(),
+              .account = account.get(),
+              .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
+  const bool is_forwarded = access.is_admin && !head.FindField(kTargetNodeField).empty();
+  Result<HttpResponse> response = HandleQuery(exchange, query, is_cursor, is_forwarded);
+  return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
+}
+
+Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& query,
+                                                bool is_cursor, bool is_forwarded) {
+  RETURN_IF_ERROR(ValidateDatabaseName(query.database_name));
+  ASSIGN_OR_RETURN(std::string body, ReadRequestBody(exchange, *query.account));
+  std::optional<HeartbeatSender::Registration> heartbeat;
+  if (is_forwarded) heartbeat.emplace(heartbeats_, exchange.GetConnection());
+  ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor));
+
+  const auto check_progress = [&](uint64_t body_bytes) -> Status {
+    if (body_bytes == 0 && exchange.IsClientDisconnected()) {
+      return {StatusCode::kCancelled, "the client disconnected"};
+    }
+    // The reply to a write is accepted regardless, or else its outcome would become unknown.
+    Status charged = query.account->Add(body_bytes);
+    return query.pipeline.baton || !IsRepeatable(query.pipeline) ? Status() : charged;
+  };
+  ForwardedRequest request{.target = exchange.GetPath(),
+                           .body = body,
+                           .is_read_only = !query.allows_writes,
+                           .check_progress = std::cref(check_progress)};
+  ForwardedRequest* const forwardable_request = is_forwarded ? nullptr : &request;
+  return query.pipeline.baton ? ContinueStream(query, *query.pipeline.baton, forwardable_request)
+                              : StartStream(query, forwardable_request);
+}
+
+Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::string& baton,
+                                                   const ForwardedRequest* request) {
+  const std::optional<std::string_view> node_id = FindBatonNode(baton, query.database_name);
+  if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
+  const bool is_local = request == nullptr || *node_id == node_.membership.GetLocalMember().node_id;
+  Result<HttpResponse> response =
+      is_local ? node_.runner.RunQuery(query) : node_.forwarder.ForwardToNode(*node_id, *request);
+  if (!is_local) RecordForwarding(query);
+  if (response.status().code() != StatusCode::kNotFound) return response;
+  return MakeStreamExpiredResponse(response.status().message());
+}
+
+Result<HttpResponse> HranaEndpoint::StartStream(Query& query, ForwardedRequest* request) {
+  RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
+  for (int attempt = 1;; ++attempt) {
+    if (request == nullptr && !node_.is_serving()) return MakeNotServingResponse();
+    if (request != nullptr) {
+      request->can_commit = query.allows_writes && !IsRepeatable(query.pipeline);
+      ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,
+                       node_.forwarder.ForwardToPlacement(query.database_name, *request));
+      if (forwarded_response) {
+        RecordForwarding(query);
+        return *std::move(forwarded_response);
+      }
+    }
+    Result<HttpResponse> response = node_.runner.RunQuery(query);
+    if (response.status().code() != StatusCode::kFenced || attempt == kMaxFencedAttemptCount) {
+      return response;
+    }
+  }
+}
+
+void HranaEndpoint::RecordForwarding(const Query& query) {
+  node_.metrics.RecordQuery(QueryPath::kForwarded, GetSystemRuntime().GetTime() - query.start_time,
+                            0);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,26 @@
+#pragma once
+
+// The fixed limits of a node. docs/http-api.md lists them.
+
+#include "util/bytes.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+inline constexpr uint64_t kMaxRequestBodyBytes = 32 * kMiB;
+inline constexpr int kMaxJsonDepth = 64;
+inline constexpr size_t kMaxStatementCount = 100'000;  // Also limits a pipeline's requests.
+// The SQL of one pipeline, after each sql_id is replaced by its text.
+inline constexpr uint64_t kMaxPipelineSqlBytes = 64 * kMiB;
+inline constexpr uint64_t kMaxResultBytes = 64 * kMiB;  // The JSON of one pipeline's results.
+
+inline constexpr size_t kMaxStoredSqlCount = kMaxStatementCount;  // In one stream.
+inline constexpr uint64_t kMaxStoredSqlBytes = kMaxRequestBodyBytes;
+inline constexpr size_t kMaxOpenStreamCount = 4096;
+inline constexpr size_t kMaxOpenStreamCountPerDatabase = 512;
+inline constexpr Duration kStreamIdleTimeout = std::chrono::seconds(60);
+
+inline constexpr size_t kMaxClientConnectionCount = 20'000;
+inline constexpr Duration kConnectionIdleTimeout = std::chrono::minutes(5);
+
+}  // namespace coldpage

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/family.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include "db/engine.h"
+
+namespace coldpage {
+
+// How a node answered a query.
+enum class QueryPath { kWarm, kStore, kForwarded };
+
+// Values that are sampled when the metrics are read.
+struct NodeGauges {
+  size_t member_count = 0;
+  size_t suspected_member_count = 0;
+  size_t connection_count = 0;
+  size_t running_request_count = 0;
+  size_t waiting_request_count = 0;
+  size_t open_stream_count = 0;
+  size_t idle_session_count = 0;
+  uint64_t resident_bytes = 0;
+};
+
+// Thread-safe.
+class Metrics {
+ public:
+  Metrics();
+
+  void RecordQuery(QueryPath path, Duration duration, int round_count);
+
+  void RecordStatementError(std::string_view code);
+  void RecordErrorResponse(int status_code);
+
+  // Returns the Prometheus text format.
+  std::string Serialize(Engine& engine, const NodeGauges& gauges) const;
+
+ private:
+  prometheus::Registry registry_;
+  prometheus::Family<prometheus::Counter>& statement_errors_;
+  prometheus::Family<prometheus::Counter>& error_responses_;
+  prometheus::Histogram& rounds_;
+  std::vector<prometheus::Histogram*> durations_;  // By QueryPath.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,202 @@
+#include "server/node.h"
+
+#include <malloc.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "server/slot_releasing_runtime.h"
+#include "util/log.h"
+#include "vfs/http_peer_client.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kIdleStoreConnectionCount = 64;
+constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
+constexpr Duration kProbeInterval = std::chrono::seconds(1);
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
+// A restarted node serves while it waits for its earlier incarnation's lease to expire.
+constexpr Duration kLeaseAcquisitionTime = std::chrono::seconds(6);
+constexpr double kMemoryPressureFraction = 0.85;
+
+// Excludes file-backed pages, which the kernel can reclaim.
+uint64_t ReadAnonymousResidentBytes() {
+  uint64_t total_count = 0;
+  uint64_t resident_count = 0;
+  uint64_t shared_count = 0;
+  std::ifstream("/proc/self/statm") >> total_count >> resident_count >> shared_count;
+  return (resident_count - shared_count) * sysconf(_SC_PAGESIZE);
+}
+
+// Removes the transfers that a killed node left behind. Requires the cache directory's lock.
+Status PrepareTemporaryDirectory(const std::string& path) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  if (fs::create_directory(path, error)) fs::permissions(path, fs::perms::owner_all, error);
+  for (fs::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().filename().string().starts_with(AdminEndpoint::kTransferPrefix)) {
+      fs::remove_all(entry->path(), error);
+    }
+  }
+  if (!error) return {};
+  return MakeError(StatusCode::kIoError, "prepare directory {}: {}", path, error.message());
+}
+
+void WaitUntil(TimePoint deadline, const std::function<bool()>& is_finished) {
+  Runtime& runtime = GetSystemRuntime();
+  while (!is_finished() && runtime.GetTime() < deadline) runtime.SleepFor(kDrainPollInterval);
+}
+
+}  // namespace
+
+Status Node::BindServer(const NodeOptions& options, Resources& resources) {
+  ASSIGN_OR_RETURN(Address address, ParseAddress(options.listen_address));
+  TlsContext tls_context;
+  if (!options.tls_certificate_file.empty()) {
+    ASSIGN_OR_RETURN(tls_context,
+                     CreateServerTlsContext(options.tls_certificate_file, options.tls_key_file));
+  }
+  ASSIGN_OR_RETURN(resources.client_tls_context, CreateClientTlsContext(options.tls_ca_file));
+  ASSIGN_OR_RETURN(resources.server, HttpServer::Bind(address, tls_context));
+  if (!resources.server->IsLoopback() && options.credentials.admin_token.empty()) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "--listen {} is not a loopback address, so COLDPAGE_TOKEN must be set",
+                     options.listen_address);
+  }
+  address.port = resources.server->GetPort();
+  const std::string_view scheme = tls_context ? "https" : "http";
+  resources.listen_url = fmt::format("{}://{}", scheme, address.ToString());
+
+  std::string url = options.advertised_url;
+  if (url.empty() && resources.server->IsWildcard()) {
+    std::array<char, HOST_NAME_MAX + 1> host_name{};
+    gethostname(host_name.data(), HOST_NAME_MAX);
+    url = fmt::format("{}://{}:{}", scheme, host_name.data(), address.port);
+  }
+  if (url.empty()) url = resources.listen_url;
+  if (url.ends_with('/')) url.pop_back();
+  RETURN_IF_ERROR(ParseNodeUrl(url));
+  resources.membership = std::make_unique<Membership>(Member{options.node_id, url});
+  return {};
+}
+
+Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
+  EngineOptions engine_options = options.engine;
+  engine_options.runtime = &GetSlotReleasingRuntime();
+  ASSIGN_OR_RETURN(
+      engine_options.store,
+      OpenObjectStore(options.store_url, {.user_agent = "coldpage/" + options.node_id,
+                                          .idle_connection_count = kIdleStoreConnectionCount}));
+  engine_options.peer_client =
+      CreateHttpPeerClient({options.credentials.admin_token, options.tls_ca_file});
+  const Membership* membership = resources.membership.get();
+  engine_options.lease = {.node_id = options.node_id,
+                          .url = membership->GetLocalMember().url,
+                          .is_placement_node = [membership](const std::string& database_name) {
+                            return membership->IsPlacedLocally(database_name);
+                          }};
+  ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
+  return PrepareTemporaryDirectory(options.query.session.connection.temporary_directory);
+}
+
+Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
+  RETURN_IF_ERROR(CompleteNodeOptions(options));
+  Resources resources;
+  RETURN_IF_ERROR(BindServer(options, resources));
+  RETURN_IF_ERROR(CreateEngine(options, resources));
+  std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
+  Node* const self = node.get();
+  RETURN_IF_ERROR(self->discovery_.Refresh().AddContext("list the members"));
+  RETURN_IF_ERROR(self->server_->Start(std::bind_front(&Node::HandleRequest, self)));
+  self->discovery_.AnnounceJoin();
+  self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
+                                     [self] { self->RefreshMembers(); });
+  self->periodic_tasks_.emplace_back(kProbeInterval,
+                                     [self] { self->discovery_.ProbeSuspectedMembers(); });
+  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
+  return node;
+}
+
+Node::Node(NodeOptions options, Resources resources)
+    : options_(std::move(options)),
+      listen_url_(std::move(resources.listen_url)),
+      membership_(std::move(resources.membership)),
+      engine_(std::move(resources.engine)),
+      authenticator_(options_.credentials),
+      memory_budget_(GetRequestMemoryBytes(options_)),
+      transport_(options_.credentials.admin_token, std::move(resources.client_tls_context)),
+      discovery_(engine_->GetScheduler(), transport_, *membership_),
+      forwarder_(transport_, *membership_,
+                 [this](const std::string& node_id) { engine_->SuspectNode(node_id); }),
+      runner_(*engine_, options_.node_id, options_.query, memory_budget_, metrics_),
+      hrana_endpoint_({*membership_, forwarder_, runner_, memory_budget_, metrics_,
+                       [this] { return is_serving_.load(); }}),
+      admin_endpoint_(*engine_, *membership_,
+                      options_.query.session.connection.temporary_directory),
+      server_(std::move(resources.server)) {}
+
+Node::~Node() { server_->Stop(); }
+
+void Node::RefreshMembers() {
+  const Status status = discovery_.Refresh();
+  if (!status.ok()) GetLogger().warn("the members were not listed: {}", status.ToString());
+}
+
+void Node::RunMaintenance() {
+  UpdateServingState();
+  runner_.GetStreams().CloseExpiredStreams();
+  runner_.GetSessions().CloseExpiredSessions();
+  const auto has_memory_pressure = [this] {
+    resident_bytes_ = ReadAnonymousResidentBytes();
+    return resident_bytes_ > kMemoryPressureFraction * options_.memory_limit_bytes;
+  };
+  bool is_near_limit = has_memory_pressure();
+  if (is_near_limit) {
+    malloc_trim(0);
+    is_near_limit = has_memory_pressure();
+  }
+  if (is_near_limit) runner_.GetSessions().CloseAllSessions();
+  runner_.SetMemoryPressure(is_near_limit);
+}
+
+void Node::UpdateServingState() {
+  const bool can_own_databases = engine_->GetStats().has_valid_lease ||
+                                 GetSystemRuntime().GetTime() < start_time_ + kLeaseAcquisitionTime;
+  const std::lock_guard lock(state_mutex_);
+  is_serving_ = can_own_databases && !is_draining_;
+  if (membership_->SetSuspected(options_.node_id, !is_serving_) && !is_draining_) {
+    GetLogger().warn(is_serving_ ? "the lease is valid again" : "the lease has expired");
+  }
+}
+
+Status Node::Shutdown() {
+  const TimePoint start_time = GetSystemRuntime().GetTime();
+  {
+    const std::lock_guard lock(state_mutex_);
+    is_draining_ = true;
+  }
+  UpdateServingState();
+  server_->DisableKeepAlive();
+  discovery_.AnnounceLeave();
+  // A request adds its stream before it ends, and starts before it takes its stream.
+  WaitUntil(start_time + options_.drain_timeout, [this] {
+    const auto has_requests = [this] { return runner_.GetCpuStats().request_count != 0; };
+    return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
+  });
+  runner_.GetStreams().CloseAllStreams();
+  // A node with no peer runs queries itself, so it needs its lease until the port has closed.
+  const bool has_peers = !membership_->GetActiveMembers().empty();
+  Status status = has_peers ? engine_->Shutdown() : Status();
+
+  WaitUntil(start_time + options_.drain_time, [] { return false; });
+  server_->StopAccepting();
+  WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout,
+            [this] { return server_->GetRunningRequestCount() == 0; });
+  server_->Stop();
+  runner_.GetStreams().CloseAllStreams();
+  return has_peers ? status : engine_->Shutdown();
+}
+
+}  // namespace coldpage

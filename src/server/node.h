@@ -1,0 +1,76 @@
+#pragma once
+
+#include "cluster/member_discovery.h"
+#include "server/admin_endpoint.h"
+#include "server/hrana_endpoint.h"
+#include "server/http_server.h"
+#include "server/node_options.h"
+#include "server/periodic_task.h"
+
+namespace coldpage {
+
+// One query node: its engine, its view of the cluster and its HTTP API.
+class Node {
+ public:
+  // Returns when the node serves, and every reachable member knows it.
+  static Result<std::unique_ptr<Node>> Start(NodeOptions options);
+  ~Node();
+
+  const std::string& GetListenUrl() const { return listen_url_; }
+
+  // Leaves the cluster without failing a request. Blocks. Call it at most once.
+  Status Shutdown();
+
+ private:
+  // The parts that a node needs before its constructor can run.
+  struct Resources {
+    std::unique_ptr<HttpServer> server;
+    std::string listen_url;
+    TlsContext client_tls_context;
+    std::unique_ptr<Membership> membership;
+    std::unique_ptr<Engine> engine;
+  };
+
+  static Status BindServer(const NodeOptions& options, Resources& resources);
+  static Status CreateEngine(const NodeOptions& options, Resources& resources);
+  Node(NodeOptions options, Resources resources);
+
+  // Defined in node_routes.cc.
+  HttpResponse HandleRequest(HttpExchange& exchange);
+  HttpResponse RouteRequest(HttpExchange& exchange);
+  HttpResponse RouteAdminRequest(HttpExchange& exchange);
+  Status HandlePeerRequest(HttpExchange& exchange);
+  Status DropCaches(const HttpExchange& exchange);
+  HttpResponse MakeMetricsResponse();
+
+  void RefreshMembers();
+  void RunMaintenance();
+  void UpdateServingState();
+
+  const NodeOptions options_;
+  const std::string listen_url_;
+  const TimePoint start_time_ = GetSystemRuntime().GetTime();
+  const std::unique_ptr<Membership> membership_;
+  const std::unique_ptr<Engine> engine_;
+  Authenticator authenticator_;
+  Metrics metrics_;
+  MemoryBudget memory_budget_;
+  PeerTransport transport_;
+  MemberDiscovery discovery_;
+  Forwarder forwarder_;
+  QueryRunner runner_;
+  HranaEndpoint hrana_endpoint_;
+  AdminEndpoint admin_endpoint_;
+
+  std::mutex state_mutex_;
+  bool is_draining_ = false;
+  // False while the node drains or has lost its lease. Other nodes then take its databases.
+  std::atomic<bool> is_serving_ = true;
+  std::atomic<uint64_t> resident_bytes_ = 0;
+
+  // These call into everything above, so they are destroyed first.
+  const std::unique_ptr<HttpServer> server_;
+  std::list<PeriodicTask> periodic_tasks_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "db/engine.h"
+#include "server/authenticator.h"
+#include "server/query_runner.h"
+
+namespace coldpage {
+
+struct NodeOptions {
+  std::string store_url;
+  std::string listen_address;
+  std::string node_id;
+  std::string advertised_url;  // Default: the listen address.
+  std::string cache_directory;
+  uint64_t cache_bytes = kGiB;
+  uint64_t memory_limit_bytes = 2 * kGiB;
+  size_t thread_count = 0;  // The CPUs to use. Zero for all that the process may use.
+
+  Credentials credentials;
+  std::string tls_certificate_file;
+  std::string tls_key_file;
+  std::string tls_ca_file;  // Verifies peers. Default: the system's authorities.
+
+  // Node::Start derives the other fields of these two from the fields above.
+  EngineOptions engine{.loads_fleet_state = true};
+  QueryOptions query{.session = {.connection = {.max_temporary_bytes = 16 * kGiB}}};
+
+  // On shutdown: how long /health fails before the port closes, and how long running requests and
+  // open transactions may take.
+  Duration drain_time = std::chrono::seconds(2);
+  Duration drain_timeout = std::chrono::seconds(15);
+};
+
+// Checks `options`, and divides the memory limit and the CPUs among the node's parts.
+Status CompleteNodeOptions(NodeOptions& options);
+
+// The memory that running requests share.
+uint64_t GetRequestMemoryBytes(const NodeOptions& options);
+
+}  // namespace coldpage

@@ -1,0 +1,120 @@
+// The top level of a node's HTTP API: authentication, and the endpoints about the node itself.
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/peer_protocol.h"
+#include "format/keys.h"
+#include "server/node.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kReleasePathPrefix = "/internal/release/";
+
+HttpResponse MakeStatusResponse(const Status& status) {
+  return status.ok() ? HttpResponse{.body = "{}"} : MakeErrorResponse(status);
+}
+
+HttpResponse MakeMembersResponse(const Membership& membership) {
+  auto members = nlohmann::json::array();
+  for (const Member& member : membership.GetActiveMembers()) {
+    members.push_back({{"node_id", member.node_id}, {"url", member.url}});
+  }
+  return {.body = nlohmann::json({{"members", members}}).dump()};
+}
+
+}  // namespace
+
+HttpResponse Node::HandleRequest(HttpExchange& exchange) {
+  HttpResponse response = RouteRequest(exchange);
+  if (response.status_code >= 400) metrics_.RecordErrorResponse(response.status_code);
+  return response;
+}
+
+HttpResponse Node::RouteRequest(HttpExchange& exchange) {
+  const HttpHead& head = exchange.GetHead();
+  const std::string_view path = exchange.GetPath();
+  if (path == "/health") {
+    if (is_serving_) return {.body = "{}"};
+    return MakeErrorResponse(503, {"NOT_SERVING", "the node is draining, or has lost its lease"});
+  }
+  // Any web page can make a browser on this machine send requests to a loopback address.
+  if (!authenticator_.IsEnabled() && !head.FindField("Origin").empty()) {
+    return MakeErrorResponse(403, {"FORBIDDEN", "requests from browsers need COLDPAGE_TOKEN"});
+  }
+  const Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
+                                                            GetSystemRuntime().GetWallTime());
+  if (!access.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", access.status().message()});
+  // Another node can have taken over the address that the sender knows.
+  const std::string_view target_node_id = head.FindField(kTargetNodeField);
+  if (access->is_admin && !target_node_id.empty() && target_node_id != options_.node_id) {
+    return MakeNotServingResponse();
+  }
+  if (path.starts_with("/db/")) return hrana_endpoint_.HandleRequest(exchange, *access);
+  if (!access->is_admin) {
+    return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
+  }
+  return RouteAdminRequest(exchange);
+}
+
+HttpResponse Node::RouteAdminRequest(HttpExchange& exchange) {
+  const std::string_view path = exchange.GetPath();
+  const bool is_get = exchange.GetHead().method == "GET";
+  const bool is_post = exchange.GetHead().method == "POST";
+  if (path.starts_with(AdminEndpoint::kPathPrefix)) return admin_endpoint_.HandleRequest(exchange);
+  if (is_get && path == "/metrics") return MakeMetricsResponse();
+  if (is_get && path == "/admin/members") return MakeMembersResponse(*membership_);
+  if (is_post && path == "/admin/caches/drop") return MakeStatusResponse(DropCaches(exchange));
+  if (is_post && path.starts_with("/internal/")) {
+    const Status status = HandlePeerRequest(exchange);
+    const bool reports_state = path == kJoinPath || path == kProbePath;
+    return reports_state && !is_serving_ ? MakeNotServingResponse() : MakeStatusResponse(status);
+  }
+  return MakeErrorResponse(404, {"NOT_FOUND", "no such endpoint; a database's URL is /db/NAME/"});
+}
+
+Status Node::HandlePeerRequest(HttpExchange& exchange) {
+  const std::string_view path = exchange.GetPath();
+  if (path == kProbePath) return {};
+  if (path.starts_with(kReleasePathPrefix)) {
+    const std::string database_name(path.substr(kReleasePathPrefix.size()));
+    RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+    return engine_->ReleaseDatabase(database_name);
+  }
+  if (path != kJoinPath && path != kLeavePath) return {StatusCode::kNotFound, "no such endpoint"};
+  const Member sender{std::string(exchange.GetHead().FindField(kNodeIdField)),
+                      std::string(exchange.GetHead().FindField(kNodeUrlField))};
+  RETURN_IF_ERROR(ValidateDatabaseName(sender.node_id).AddContext(kNodeIdField));
+  RETURN_IF_ERROR(ParseNodeUrl(sender.url));
+  if (path == kJoinPath) {
+    discovery_.HandleJoin(sender);
+  } else {
+    membership_->SetSuspected(sender.node_id, true);
+  }
+  return {};
+}
+
+Status Node::DropCaches(const HttpExchange& exchange) {
+  const std::string kept_cache = exchange.GetQueryParameter("keep");
+  if (!kept_cache.empty() && kept_cache != "disk") {
+    return MakeError(StatusCode::kInvalidArgument, "keep is {:?}, not disk", kept_cache);
+  }
+  runner_.GetSessions().CloseAllSessions();
+  return engine_->DropCaches(kept_cache == "disk");
+}
+
+HttpResponse Node::MakeMetricsResponse() {
+  const CpuSchedulerStats cpu = runner_.GetCpuStats();
+  const NodeGauges gauges{.member_count = membership_->GetActiveMembers().size(),
+                          .suspected_member_count = membership_->GetSuspectedMembers().size(),
+                          .connection_count = server_->GetConnectionCount(),
+                          .running_request_count = cpu.request_count,
+                          .waiting_request_count = cpu.waiting_count,
+                          .open_stream_count = runner_.GetStreams().GetStreamCount(),
+                          .idle_session_count = runner_.GetSessions().GetIdleCount(),
+                          .resident_bytes = resident_bytes_};
+  return {.content_type = "text/plain; version=0.0.4",
+          .body = metrics_.Serialize(*engine_, gauges)};
+}
+
+}  // namespace coldpage

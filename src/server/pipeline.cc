@@ -1,0 +1,69 @@
+#include "server/pipeline.h"
+
+#include <algorithm>
+#include <array>
+
+#include "server/limits.h"
+#include "server/sql_text.h"
+
+namespace coldpage {
+namespace {
+
+std::optional<ApiError> StoreSqlText(StreamRequest& request, StoredSql& stored_sql) {
+  if (stored_sql.texts.contains(request.sql_id)) {
+    return ToApiError(
+        MakeError(StatusCode::kInvalidArgument, "sql_id {} is already in use", request.sql_id));
+  }
+  if (stored_sql.texts.size() >= kMaxStoredSqlCount ||
+      stored_sql.byte_count + request.sql.size() > kMaxStoredSqlBytes) {
+    return ToApiError(MakeError(StatusCode::kLimitExceeded,
+                                "a stream stores at most {} SQL texts and {} bytes",
+                                kMaxStoredSqlCount, kMaxStoredSqlBytes));
+  }
+  stored_sql.byte_count += request.sql.size();
+  stored_sql.texts.emplace(request.sql_id, std::move(request.sql));
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string_view GetRequestTypeName(RequestType type) {
+  constexpr std::array<std::string_view, 8> kNames = {"close",     "execute",       "batch",
+                                                      "sequence",  "describe",      "store_sql",
+                                                      "close_sql", "get_autocommit"};
+  return kNames.at(static_cast<size_t>(type));
+}
+
+Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql) {
+  uint64_t copied_bytes = 0;
+  for (StreamRequest& request : pipeline.requests) {
+    if (request.type == RequestType::kStoreSql) request.error = StoreSqlText(request, stored_sql);
+    if (request.type == RequestType::kCloseSql) {
+      const auto closed = stored_sql.texts.extract(request.sql_id);
+      if (closed) stored_sql.byte_count -= closed.mapped().size();
+    }
+    for (size_t step = 0; step < request.statement_count; ++step) {
+      const size_t index = request.first_statement_index + step;
+      StatementSettings& settings = pipeline.settings[index];
+      const auto text =
+          settings.sql_id ? stored_sql.texts.find(*settings.sql_id) : stored_sql.texts.end();
+      if (text == stored_sql.texts.end()) continue;
+      copied_bytes += text->second.size();
+      if (copied_bytes > kMaxPipelineSqlBytes) {
+        return MakeError(StatusCode::kLimitExceeded, "the pipeline's stored SQL exceeds {} bytes",
+                         kMaxPipelineSqlBytes);
+      }
+      pipeline.statements[index].sql = text->second;
+      settings.is_resolved = true;
+    }
+  }
+  return {};
+}
+
+bool IsRepeatable(const Pipeline& pipeline) {
+  return std::all_of(
+      pipeline.statements.begin(), pipeline.statements.end(),
+      [](const BoundStatement& statement) { return ClassifySql(statement.sql).is_repeatable; });
+}
+
+}  // namespace coldpage

@@ -1,0 +1,74 @@
+#pragma once
+
+// A Hrana pipeline or cursor request. The statements of all its requests form one array, so that
+// they can be planned together.
+
+#include <optional>
+#include <unordered_map>
+
+#include "prefetch/prefetcher.h"
+#include "server/api_error.h"
+
+namespace coldpage {
+
+struct BatchCondition {
+  enum class Type { kOk, kError, kNot, kAnd, kOr, kIsAutocommit };
+
+  Type type = Type::kAnd;  // With no operands it is true.
+  uint32_t step = 0;
+  std::vector<BatchCondition> operands;
+};
+
+// What Hrana adds to a BoundStatement.
+struct StatementSettings {
+  std::optional<int32_t> sql_id;
+  bool wants_rows = true;
+  bool is_resolved = true;  // False while `sql_id` has no text.
+  BatchCondition condition;
+};
+
+enum class RequestType {
+  kClose,
+  kExecute,
+  kBatch,
+  kSequence,
+  kDescribe,
+  kStoreSql,
+  kCloseSql,
+  kGetAutocommit,
+};
+
+// Returns the value of Hrana's "type" field.
+std::string_view GetRequestTypeName(RequestType type);
+
+struct StreamRequest {
+  RequestType type = RequestType::kClose;
+  size_t first_statement_index = 0;
+  size_t statement_count = 0;
+  int32_t sql_id = 0;  // kStoreSql and kCloseSql.
+  std::string sql;     // kStoreSql.
+  std::optional<ApiError> error;
+};
+
+struct Pipeline {
+  std::optional<std::string> baton;
+  bool is_cursor = false;  // If so, the only request is a batch.
+  std::vector<StreamRequest> requests;
+  std::vector<BoundStatement> statements;
+  std::vector<StatementSettings> settings;  // Parallel to `statements`.
+};
+
+// The SQL texts that a stream has stored.
+struct StoredSql {
+  std::unordered_map<int32_t, std::string> texts;
+  uint64_t byte_count = 0;
+};
+
+// Applies the store_sql and close_sql requests to `stored_sql` in order, and copies the stored
+// texts into the statements that refer to them. Call it once.
+Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql);
+
+// Returns whether the pipeline, resolved and on a new stream, certainly changes no database.
+bool IsRepeatable(const Pipeline& pipeline);
+
+}  // namespace coldpage

@@ -1,0 +1,143 @@
+#include "server/query_runner.h"
+
+#include <fmt/compile.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "server/pipeline_encoder.h"
+#include "server/structured_log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
+
+bool ClosesStream(const Pipeline& pipeline) {
+  return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
+}
+
+// Returns the error with which a new stream that changed nothing fails as a whole, if any.
+Status FindRetryableError(const PipelineOutcome& outcome) {
+  if (outcome.may_have_committed) return {};
+  for (const StatusCode code : {StatusCode::kFenced, StatusCode::kOverloaded}) {
+    if (const ApiError* error = outcome.FindError(code)) return {code, error->message};
+  }
+  return {};
+}
+
+}  // namespace
+
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
+                         MemoryBudget& budget, Metrics& metrics)
+    : engine_(engine),
+      options_(options),
+      metrics_(metrics),
+      cpu_scheduler_(GetSystemRuntime(), options.cpu),
+      sessions_(engine, options.session, budget, options.max_idle_session_bytes),
+      streams_(node_id, options.transaction_idle_timeout) {}
+
+Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
+  const bool is_new_stream = !query.pipeline.baton;
+  if (is_new_stream) RETURN_IF_ERROR(CheckNewStream(query));
+  CpuScheduler::Ticket ticket(cpu_scheduler_);
+  // A stream that is under way may hold a writer lock, so it is never refused.
+  RETURN_IF_ERROR(ticket.Admit(query.database_name, /*can_be_refused=*/is_new_stream));
+  ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
+
+  const auto trace = std::make_shared<QueryTrace>(query.start_time);
+  ASSIGN_OR_RETURN(const PipelineOutcome outcome, Execute(query, *stream.session, ticket, trace));
+  if (is_new_stream) RETURN_IF_ERROR(FindRetryableError(outcome));
+  for (const StatementOutcome& statement : outcome.statements) {
+    if (statement.error) metrics_.RecordStatementError(statement.error->code);
+  }
+
+  std::string baton;
+  if (outcome.is_stream_closed) {
+    sessions_.ReleaseSession(std::move(stream.session));
+  } else {
+    if (is_new_stream) stream.stored_sql = std::move(query.stored_sql);
+    baton = streams_.AddStream(std::move(stream));
+  }
+  HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
+  RecordTiming(query, *trace, response);
+  return response;
+}
+
+Status QueryRunner::CheckNewStream(const Query& query) {
+  if (has_memory_pressure_ && GetCpuStats().request_count >= options_.cpu.slot_count) {
+    return {StatusCode::kOverloaded, "the node is near its memory limit"};
+  }
+  return ClosesStream(query.pipeline) ? Status() : streams_.CheckCapacity(query.database_name);
+}
+
+Result<Stream> QueryRunner::OpenStream(Query& query) {
+  if (query.pipeline.baton) {
+    std::optional<Stream> stream = streams_.TakeStream(*query.pipeline.baton);
+    if (!stream) return Status(StatusCode::kNotFound, "the baton has expired or was already used");
+    RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, stream->stored_sql));
+    return *std::move(stream);
+  }
+  if (std::unique_ptr<SqlSession> session = sessions_.TakeIdleSession(query.database_name)) {
+    return Stream{std::move(session)};
+  }
+  if (engine_.GetScheduler().IsOverloaded()) {
+    return Status(StatusCode::kOverloaded, "the node's queue of store requests is full");
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<SqlSession> session, sessions_.OpenSession(query.database_name));
+  return Stream{std::move(session)};
+}
+
+Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& session,
+                                             CpuScheduler::Ticket& ticket,
+                                             const std::shared_ptr<QueryTrace>& trace) {
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = query.start_time + options_.query_timeout;
+  TimePoint next_check_time = query.start_time + kYieldInterval;
+  const auto check_progress = [&]() -> Status {
+    if (runtime.GetTime() < next_check_time) return {};
+    if (query.is_client_disconnected()) return {StatusCode::kCancelled, "the client disconnected"};
+    if (runtime.GetTime() > deadline) {
+      return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
+                       ToMilliseconds(options_.query_timeout));
+    }
+    ticket.Yield(GetThreadCpuTime() - query.start_cpu_time);
+    next_check_time = runtime.GetTime() + kYieldInterval;
+    return {};
+  };
+  RETURN_IF_ERROR(check_progress());  // The client may have given up while the request waited.
+  return ExecutePipeline(query.pipeline, session,
+                         {.allows_writes = query.allows_writes,
+                          .trace = trace,
+                          .check_progress = std::cref(check_progress),
+                          .result_account = query.account});
+}
+
+void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace,
+                               HttpResponse& response) {
+  const Duration duration = GetSystemRuntime().GetTime() - query.start_time;
+  const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
+  const TraceTotals totals = trace.GetTotals();
+  const int64_t total_microseconds = duration.count() / 1000;
+  const int64_t cpu_microseconds = cpu_time.count() / 1000;
+  response.fields.Add(
+      "Server-Timing",
+      fmt::format(FMT_COMPILE("total;dur={}.{:03}, cpu;dur={}.{:03}, rounds;desc={}, "
+                              "requests;desc={}, bytes;desc={}"),
+                  total_microseconds / 1000, total_microseconds % 1000, cpu_microseconds / 1000,
+                  cpu_microseconds % 1000, totals.round_count, totals.request_count,
+                  totals.byte_count));
+  metrics_.RecordQuery(totals.round_count == 0 ? QueryPath::kWarm : QueryPath::kStore, duration,
+                       totals.round_count);
+  if (duration >= options_.slow_query_threshold) {
+    LogSlowQuery(query.database_name, query.pipeline, trace, duration, cpu_time);
+  }
+}
+
+}  // namespace coldpage

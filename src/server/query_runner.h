@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+
+#include "server/cpu_scheduler.h"
+#include "server/metrics.h"
+#include "server/pipeline_executor.h"
+#include "server/session_pool.h"
+#include "server/stream_registry.h"
+
+namespace coldpage {
+
+struct QueryOptions {
+  SessionOptions session;
+  CpuSchedulerOptions cpu;
+  uint64_t max_idle_session_bytes = 512 * kMiB;
+  Duration query_timeout = std::chrono::minutes(10);
+  Duration transaction_idle_timeout = std::chrono::seconds(10);
+  Duration slow_query_threshold = std::chrono::milliseconds(500);
+};
+
+// A client's request, as far as it has been checked.
+struct Query {
+  std::string database_name;
+  bool allows_writes = true;
+  Pipeline pipeline;
+  StoredSql stored_sql;  // Of a new stream, whose pipeline is already resolved.
+  TimePoint start_time;
+  Duration start_cpu_time{0};
+  MemoryAccount* account = nullptr;
+  std::function<bool()> is_client_disconnected;
+};
+
+// Returns the CPU time that the calling thread has used.
+Duration GetThreadCpuTime();
+
+// Runs Hrana pipelines on this node. Thread-safe.
+class QueryRunner {
+ public:
+  QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
+              MemoryBudget& budget, Metrics& metrics);
+
+  // An error means that the query changed nothing, and that its stream, if any, is closed. An
+  // unknown baton is kNotFound. After kFenced, a query without a baton can run again.
+  Result<HttpResponse> RunQuery(Query& query);
+
+  // While true, new streams are refused unless the node is almost idle.
+  void SetMemoryPressure(bool has_pressure) { has_memory_pressure_ = has_pressure; }
+  SessionPool& GetSessions() { return sessions_; }
+  StreamRegistry& GetStreams() { return streams_; }
+  CpuSchedulerStats GetCpuStats() const { return cpu_scheduler_.GetStats(); }
+
+ private:
+  Status CheckNewStream(const Query& query);
+  Result<Stream> OpenStream(Query& query);
+  Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
+                                  CpuScheduler::Ticket& ticket,
+                                  const std::shared_ptr<QueryTrace>& trace);
+  // Adds the Server-Timing field, and updates the metrics and the slow-query log.
+  void RecordTiming(const Query& query, const QueryTrace& trace, HttpResponse& response);
+
+  Engine& engine_;
+  const QueryOptions options_;
+  Metrics& metrics_;
+  CpuScheduler cpu_scheduler_;
+  SessionPool sessions_;
+  StreamRegistry streams_;
+  std::atomic<bool> has_memory_pressure_ = false;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,144 @@
+#include "server/sandbox.h"
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "server/limits.h"
+
+namespace coldpage {
+namespace {
+
+using NameList = std::initializer_list<const char*>;
+
+// Pragmas whose argument leaves nothing on the connection.
+constexpr NameList kStatelessPragmas = {
+    "application_id", "foreign_key_check", "foreign_key_list", "incremental_vacuum",
+    "index_info",     "index_list",        "index_xinfo",      "integrity_check",
+    "optimize",       "quick_check",       "table_info",       "table_list",
+    "table_xinfo",    "user_version",      "wal_checkpoint"};
+
+// Settings of one connection.
+constexpr NameList kSessionPragmas = {"analysis_limit",
+                                      "auto_vacuum",
+                                      "automatic_index",
+                                      "cache_size",
+                                      "cache_spill",
+                                      "case_sensitive_like",
+                                      "cell_size_check",
+                                      "count_changes",
+                                      "defer_foreign_keys",
+                                      "encoding",
+                                      "foreign_keys",
+                                      "full_column_names",
+                                      "ignore_check_constraints",
+                                      "journal_mode",
+                                      "legacy_alter_table",
+                                      "max_page_count",
+                                      "page_size",
+                                      "query_only",
+                                      "recursive_triggers",
+                                      "reverse_unordered_selects",
+                                      "secure_delete",
+                                      "short_column_names",
+                                      "temp_store"};
+
+// Tuning of local files and locks. Applications set these at start-up, so they succeed and do
+// nothing.
+constexpr NameList kIgnoredPragmas = {"busy_timeout",       "checkpoint_fullfsync", "fullfsync",
+                                      "journal_size_limit", "locking_mode",         "mmap_size",
+                                      "read_uncommitted",   "synchronous",          "threads",
+                                      "trusted_schema",     "wal_autocheckpoint"};
+
+// Pragmas that are allowed only without an argument.
+constexpr NameList kReadOnlyPragmas = {"collation_list", "compile_options", "data_version",
+                                       "database_list",  "freelist_count",  "function_list",
+                                       "module_list",    "page_count",      "pragma_list",
+                                       "schema_version", "shrink_memory",   "writable_schema"};
+
+constexpr NameList kDeniedFunctions = {"load_extension", "fts3_tokenizer"};
+
+bool ContainsName(NameList names, const char* name) {
+  return std::any_of(names.begin(), names.end(),
+                     [&](const char* listed) { return sqlite3_stricmp(listed, name) == 0; });
+}
+
+}  // namespace
+
+Status Sandbox::Install(sqlite3* connection) {
+  connection_ = connection;
+  sqlite3_limit(connection, SQLITE_LIMIT_LENGTH, kMaxResultBytes);
+  sqlite3_limit(connection, SQLITE_LIMIT_WORKER_THREADS, 0);
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_DEFENSIVE, 1, nullptr);
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0, nullptr);
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, 0, nullptr);
+
+  const auto get_total_changes = [](sqlite3_context* context, int, sqlite3_value**) {
+    sqlite3_result_int64(context,
+                         static_cast<Sandbox*>(sqlite3_user_data(context))->GetTotalChanges());
+  };
+  const auto get_changes = [](sqlite3_context* context, int, sqlite3_value**) {
+    const auto& self = *static_cast<Sandbox*>(sqlite3_user_data(context));
+    sqlite3_result_int64(context,
+                         self.GetTotalChanges() == 0 ? 0 : sqlite3_changes64(self.connection_));
+  };
+  const auto authorize = [](void* self, int action, const char* first, const char* second,
+                            const char* schema_name, const char*) {
+    return static_cast<Sandbox*>(self)->Authorize(action, first, second, schema_name);
+  };
+  constexpr int kFlags = SQLITE_UTF8 | SQLITE_INNOCUOUS;
+  // The virtual table sqlite_stmt would show the cached statements of earlier streams.
+  if (sqlite3_create_module(connection, "sqlite_stmt", nullptr, nullptr) != SQLITE_OK ||
+      sqlite3_create_function(connection, "total_changes", 0, kFlags, this, get_total_changes,
+                              nullptr, nullptr) != SQLITE_OK ||
+      sqlite3_create_function(connection, "changes", 0, kFlags, this, get_changes, nullptr,
+                              nullptr) != SQLITE_OK ||
+      sqlite3_set_authorizer(connection, authorize, this) != SQLITE_OK) {
+    return MakeError(StatusCode::kInternal, "install sandbox: {}", sqlite3_errmsg(connection));
+  }
+  return {};
+}
+
+int64_t Sandbox::GetTotalChanges() const {
+  return sqlite3_total_changes64(connection_) - earlier_change_count_;
+}
+
+void Sandbox::ResetCounters() {
+  earlier_change_count_ = sqlite3_total_changes64(connection_);
+  sqlite3_set_last_insert_rowid(connection_, 0);
+}
+
+int Sandbox::Deny(std::string reason) {
+  denial_reason_ = std::move(reason);
+  return SQLITE_DENY;
+}
+
+int Sandbox::Authorize(int action, const char* first, const char* second, const char* schema_name) {
+  switch (action) {
+    case SQLITE_ATTACH:
+      if (is_vacuum_running_ && first != nullptr && *first == '\0') return SQLITE_OK;
+      return Deny("ATTACH and VACUUM INTO are not allowed on a node");
+    case SQLITE_PRAGMA:
+      return AuthorizePragma(first, second);
+    case SQLITE_FUNCTION:
+      if (!ContainsName(kDeniedFunctions, second)) return SQLITE_OK;
+      return Deny(fmt::format("function {} is not allowed on a node", second));
+    case SQLITE_INSERT:  // Every temporary object is a row of the temporary schema table.
+      has_session_state_ |= schema_name != nullptr && sqlite3_stricmp(schema_name, "temp") == 0;
+      return SQLITE_OK;
+    default:
+      return SQLITE_OK;
+  }
+}
+
+int Sandbox::AuthorizePragma(const char* name, const char* argument) {
+  if (ContainsName(kStatelessPragmas, name)) return SQLITE_OK;
+  if (ContainsName(kSessionPragmas, name)) {
+    has_session_state_ |= argument != nullptr;
+    return SQLITE_OK;
+  }
+  if (ContainsName(kIgnoredPragmas, name)) return argument == nullptr ? SQLITE_OK : SQLITE_IGNORE;
+  if (argument == nullptr && ContainsName(kReadOnlyPragmas, name)) return SQLITE_OK;
+  return Deny(fmt::format("PRAGMA {:.64} is not allowed on a node", name));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <unordered_map>
+
+#include "server/memory_budget.h"
+#include "server/pipeline.h"
+#include "server/sandbox.h"
+#include "server/sql_text.h"
+#include "vfs/connection.h"
+
+namespace coldpage {
+
+struct SessionOptions {
+  ConnectionOptions connection;
+  uint64_t max_memory_bytes = 256 * kMiB;  // Of SQLite's allocations for one connection.
+};
+
+// Called for each row. After an error the statement is aborted, and its changes are rolled back.
+using RowConsumer = std::function<Status(sqlite3_stmt*)>;
+
+struct StatementCall {
+  size_t index = 0;             // In RequestOptions::statements.
+  bool precedes_write = false;  // A later statement of the same transaction writes.
+  RowConsumer consume_row;      // Optional.
+};
+
+struct StatementSummary {
+  std::string columns_json;
+  int64_t affected_row_count = 0;
+  std::optional<int64_t> last_insert_rowid;
+};
+
+// A sandboxed connection with a cache of prepared statements. Not thread-safe. Between
+// BeginRequest and EndRequest it stays on one thread.
+class SqlSession {
+ public:
+  static Result<std::unique_ptr<SqlSession>> Open(Engine& engine, const std::string& database_name,
+                                                  const SessionOptions& options,
+                                                  MemoryBudget& budget);
+
+  // `check_progress` is called periodically while SQL runs, and may block. After its first error,
+  // the running statement and all later ones fail. Both arguments must be valid until EndRequest.
+  Status BeginRequest(const RequestOptions& options, const std::function<Status()>& check_progress);
+  // Required after every BeginRequest, also a failed one. See Connection::EndRequest.
+  Status EndRequest();
+
+  // Each returns its error, if any. A statement that saved a commit has none.
+  std::optional<ApiError> Execute(const StatementCall& call, StatementSummary& summary);
+  std::optional<ApiError> ExecuteSequence(const StatementCall& call);
+  std::optional<ApiError> Describe(size_t statement_index, std::string& description_json);
+
+  bool IsAutocommit() const { return sqlite3_get_autocommit(handle_) != 0; }
+  bool IsInterrupted() const { return !interruption_.ok(); }
+  uint64_t GetSavedCommitCount() const { return connection_->GetSavedCommitCount(); }
+  const std::string& GetDatabaseName() const { return database_name_; }
+  uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
+
+  // Removes what the last stream left behind. Returns false if the session cannot be reused.
+  bool ResetForNextStream();
+
+ private:
+  struct PreparedStatement {
+    StatementHandle handle;  // Null if the text holds no statement.
+    StatementKind kind = StatementKind::kOther;
+    std::string columns_json;
+    int columns_prepare_count = -1;  // SQLITE_STMTSTATUS_REPREPARE when the columns were encoded.
+    uint64_t last_use_number = 0;
+  };
+
+  SqlSession(std::string database_name, const SessionOptions& options, MemoryBudget& budget);
+
+  // Prepares the first statement of `sql`, which must end in a NUL byte, and removes it from `sql`.
+  std::optional<ApiError> PrepareFirst(std::string_view& sql, PreparedStatement& prepared);
+  std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
+  void CacheStatement(const std::string& sql, PreparedStatement prepared);
+  std::optional<ApiError> RunStatement(const StatementCall& call, PreparedStatement& prepared,
+                                       StatementSummary* summary);
+  std::optional<ApiError> StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);
+  ApiError MakeSqliteError(int result_code);
+  // Returns whether SQLite should interrupt the running statement.
+  bool HandleProgress();
+
+  const std::string database_name_;
+  MemoryAccount account_;
+  Sandbox sandbox_;
+  std::unique_ptr<Connection> connection_;
+  sqlite3* handle_ = nullptr;
+  std::unordered_map<std::string, PreparedStatement> cached_statements_;
+  uint64_t use_count_ = 0;
+  bool is_read_only_transaction_ = false;
+
+  // The state of the current request.
+  std::optional<ScopedSqliteAccount> account_scope_;
+  const RequestOptions* request_ = nullptr;
+  const std::function<Status()>* check_progress_ = nullptr;
+  sqlite3_stmt* running_statement_ = nullptr;
+  Status interruption_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,24 @@
+#pragma once
+
+// Converts between a prepared SQLite statement and Hrana's values.
+
+#include "server/pipeline.h"
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+// Requires exactly one argument for each parameter. The arguments must outlive the bindings.
+Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source);
+
+// Appends a JSON array of Hrana's Col structures.
+void AppendColumns(std::string& output, sqlite3_stmt* statement);
+// Appends Hrana's DescribeResult.
+void AppendDescription(std::string& output, sqlite3_stmt* statement);
+// Appends the current row as a JSON array of values. Returns false, with part of the row appended,
+// if `output` would exceed `max_size` or SQLite is out of memory.
+bool AppendRow(std::string& output, sqlite3_stmt* statement, size_t max_size);
+
+// Returns the name of the primary result code, such as "SQLITE_CONSTRAINT".
+std::string_view GetSqliteCodeName(int result_code);
+
+}  // namespace coldpage
