@@ -21,8 +21,9 @@ constexpr seconds kMaxIdleTime(15);
 // A pooled connection is replaced this long before it expires.
 constexpr seconds kReplacementLeadTime(1);
 constexpr long kMaxCachedConnectionCount = 2048;
-// Handshakes share the thread with transfers, so the pool grows in small steps.
-constexpr size_t kMaxPoolHandshakeCount = 8;
+// A TLS handshake occupies the thread for milliseconds, so the pool starts one at each check.
+constexpr size_t kMaxTlsHandshakesPerCheck = 1;
+constexpr size_t kMaxPoolHandshakeCount = 32;
 constexpr milliseconds kBusyPoolCheckInterval(10);
 constexpr milliseconds kIdlePoolCheckInterval(250);
 constexpr seconds kFailedHandshakeBackoff(1);
@@ -117,6 +118,9 @@ class CurlHttpClient final : public HttpClient {
   void StartRequest(Command command) {
     Result<HttpRequest> request = command.build_request();
     if (!request.ok()) return command.callback(request.status());
+    if (std::exchange(is_pool_idle_, false)) {
+      pool_check_time_ = runtime_.GetTime() + kBusyPoolCheckInterval;
+    }
     AddTransfer(command.request_id, {std::make_unique<HttpTransfer>(*std::move(request), options_),
                                      std::move(command.callback)});
   }
@@ -167,9 +171,12 @@ class CurlHttpClient final : public HttpClient {
         poller_.CountIdleConnections(kMaxIdleTime - kReplacementLeadTime) + pool_handshake_count_;
     size_t missing_count =
         options_.idle_connection_count - std::min(ready_count, options_.idle_connection_count);
-    const bool is_busy = missing_count > 0 || !transfers_.empty();
+    if (options_.pool_url.starts_with("https://")) {
+      missing_count = std::min(missing_count, kMaxTlsHandshakesPerCheck);
+    }
+    is_pool_idle_ = missing_count == 0 && transfers_.empty();
     pool_check_time_ =
-        runtime_.GetTime() + (is_busy ? kBusyPoolCheckInterval : kIdlePoolCheckInterval);
+        runtime_.GetTime() + (is_pool_idle_ ? kIdlePoolCheckInterval : kBusyPoolCheckInterval);
     for (; missing_count > 0 && pool_handshake_count_ < kMaxPoolHandshakeCount; --missing_count) {
       auto transfer =
           std::make_unique<HttpTransfer>(HttpRequest{.url = options_.pool_url}, options_);
@@ -192,6 +199,7 @@ class CurlHttpClient final : public HttpClient {
   std::unordered_map<uint64_t, ActiveTransfer> transfers_;
   size_t pool_handshake_count_ = 0;
   TimePoint pool_check_time_ = kNoDeadline;
+  bool is_pool_idle_ = false;
   bool is_stopping_ = false;
   std::thread thread_;
 };

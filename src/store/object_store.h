@@ -53,7 +53,7 @@ struct ListedObject {
 
 struct StoreResponse {
   Bytes body;
-  std::string etag;              // Opaque.
+  std::string etag;              // kGet and kPut. Opaque.
   uint64_t object_size = 0;      // kGet: the size of the whole object.
   bool is_not_modified = false;  // kGet: `if_none_match` matched, and `body` is empty.
   std::vector<ListedObject> objects;

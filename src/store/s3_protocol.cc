@@ -160,7 +160,7 @@ Result<StoreResponse> ParseCopyResponse(const S3Config& config, const StoreReque
   const bool is_parsed = document.load_buffer(body.data(), body.size());
   const pugi::xml_node root = document.child("CopyObjectResult");
   if (!is_parsed || !root) return ParseError(config, request, response);
-  return StoreResponse{.etag = NormalizeEtag(config, root.child_value("ETag"))};
+  return StoreResponse{};
 }
 
 }  // namespace

@@ -11,8 +11,8 @@ namespace {
 
 // Hashing or encrypting a larger upload would delay the thread that queries wait for.
 constexpr uint64_t kMaxInteractiveUploadBytes = 256 * kKiB;
-// A new TLS connection costs about as much CPU as receiving 1 MB; bytes are a cost too.
-constexpr uint64_t kMaxTlsDrainBytes = 64 * kKiB;
+// A new TLS connection costs more CPU than receiving this. See journal/connection-pool.md.
+constexpr uint64_t kMaxTlsDrainBytes = 512 * kKiB;
 
 // Sends interactive and bulk requests through separate clients, each with its own thread.
 class S3Store final : public ObjectStore {
