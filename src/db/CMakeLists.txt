@@ -1,1 +1,2 @@
-coldpage_add_module(db DEPENDENCIES coldpage_pack coldpage_fleet)
+coldpage_add_module(db DEPENDENCIES coldpage_pack coldpage_fleet
+  TEST_DEPENDENCIES coldpage_test_packed_database)

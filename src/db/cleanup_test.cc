@@ -1,0 +1,220 @@
+#include "tests/support/engine_fixture.h"
+
+namespace coldpage {
+namespace {
+
+// More than an inline commit holds.
+constexpr uint32_t kLargePageCount = 400;
+
+class CleanupTest : public EngineFixture {
+ protected:
+  CleanupReport Collect(bool is_dry_run = false) {
+    return GetValueOrThrow(CollectGarbage(*tool_->engine, kTenant, is_dry_run));
+  }
+  void RewriteAllPages(TestProcess& process) {
+    ASSERT_OK(process.Increment(kLargePageCount));
+    ASSERT_OK(CompactDatabase(*process.engine, kTenant));
+  }
+  void PassRetention() { runtime_.AdvanceWallTime(8 * 24h); }
+  std::vector<std::string> ListObjects() {
+    return store_.ListKeys(GetDatabasePrefix(kTenant) + "objects/");
+  }
+  void ExpectIntact() {
+    EXPECT_THAT(GetValueOrThrow(VerifyDatabase(*tool_->engine, kTenant)).problems,
+                testing::IsEmpty());
+  }
+  void ExpectNoGarbage() {
+    EXPECT_EQ(ListObjects().size(), GetManifest().content().objects_size());
+    ExpectIntact();
+  }
+};
+
+TEST_F(CleanupTest, ExpiredVersionsAreDeletedAndDryRunPredictsIt) {
+  for (int index = 0; index < 3; ++index) RewriteAllPages(*tool_);
+  EXPECT_EQ(Collect().deleted_object_count, 0);
+  PassRetention();
+  const std::vector<std::string> keys = store_.ListKeys();
+  const CleanupReport predicted = Collect(true);
+  EXPECT_EQ(store_.ListKeys(), keys);
+  EXPECT_EQ(predicted.expired_version_count, 3);
+  EXPECT_EQ(Collect().deleted_bytes, predicted.deleted_bytes);
+  ExpectNoGarbage();
+  EXPECT_EQ(ReadCold(), 3);
+}
+
+TEST_F(CleanupTest, LabelOutlivesRetention) {
+  ASSERT_OK(tool_->Increment(kLargePageCount));
+  ASSERT_OK(CreateSnapshotLabel(*tool_->engine, kTenant, "first"));
+  for (int index = 0; index < 2; ++index) RewriteAllPages(*tool_);
+  PassRetention();
+  EXPECT_GT(Collect().deleted_object_count, 0);
+  EXPECT_VALUE(StartProcess().ReadAt("first"), 1);
+  ASSERT_OK(DeleteSnapshotLabel(*tool_->engine, kTenant, "first"));
+  Collect();
+  ExpectNoGarbage();
+}
+
+TEST_F(CleanupTest, ReaderFinishesWithinTheGracePeriodAndExpiresAfterIt) {
+  options_.retention.restore_window = 0s;
+  tool_ = &StartProcess();
+  RewriteAllPages(*tool_);
+  // This version has no retained copy of its own.
+  RewriteAllPages(*tool_);
+  const auto snapshot = GetValueOrThrow(StartProcess().Open()->BeginRead({})).snapshot;
+  RewriteAllPages(*tool_);
+  RewriteAllPages(*tool_);
+  EXPECT_EQ(GetManifest().grace_periods_size(), 1);
+  runtime_.AdvanceWallTime(9min);
+  Collect();
+  EXPECT_OK(snapshot->ReadPage(10, {}));
+  runtime_.AdvanceWallTime(7min);
+  Collect();
+  EXPECT_STATUS(snapshot->ReadPage(kLargePageCount, {}), kSnapshotExpired);
+  ExpectNoGarbage();
+}
+
+TEST_F(CleanupTest, ReplacedWriterIsRefusedAfterEveryRetentionPeriod) {
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment());
+  const auto transaction = GetValueOrThrow(writer.BeginWrite());
+  RewriteAllPages(*tool_);
+  PassRetention();
+  Collect();
+  EXPECT_STATUS(CommitIncrement(*transaction), kFenced);
+}
+
+TEST_F(CleanupTest, UnpublishedUploadIsKeptOrItsCommitIsRefused) {
+  for (const bool is_abandoned : {false, true}) {
+    TestProcess& writer = StartProcess();
+    ASSERT_OK(writer.Increment());
+    writer.FailManifestWrites(StoreFault::HoldRequest(), 1000);
+    const auto result = StartTask([&] { return writer.Increment(kLargePageCount); });
+    runtime_.SleepFor(500ms);
+    if (is_abandoned) runtime_.AdvanceWallTime(11min);
+    EXPECT_EQ(Collect().deleted_object_count > 0, is_abandoned);
+    writer.Reconnect();
+    writer.store->ReleaseHeldRequests();
+    EXPECT_EQ(result.WaitForValue().status().code(),
+              is_abandoned ? StatusCode::kFenced : StatusCode::kOk);
+    ASSERT_OK(writer.engine->Shutdown());
+    ExpectIntact();
+  }
+  EXPECT_EQ(ReadCold(), 3);
+}
+
+TEST_F(CleanupTest, CommitsDoNotSealTheUploadsOfARunningCompaction) {
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment(10));
+  writer.store->SetFaultHook([](const StoreRequest& request) {
+    return StoreFault{.reply_delay = request.key.find("/objects/") != std::string::npos ? 5s : 0s};
+  });
+  const auto compaction = StartTask([&] { return CompactDatabase(*writer.engine, kTenant); });
+  runtime_.SleepFor(1s);
+  ASSERT_OK(writer.Increment());
+  ASSERT_FALSE(ListObjects().empty());
+  EXPECT_EQ(Collect().deleted_object_count, 0);
+  ASSERT_OK(compaction.WaitForValue());
+  ExpectIntact();
+  EXPECT_EQ(ReadCold(), 2);
+}
+
+TEST_F(CleanupTest, UploadsOfAnUnpublishedTakeoverAreCollected) {
+  TestProcess& writer = StartProcess();
+  writer.FailManifestWrites(StoreFault::Fail(StatusCode::kPermissionDenied));
+  EXPECT_STATUS(writer.Increment(kLargePageCount), kPermissionDenied);
+  ASSERT_FALSE(ListObjects().empty());
+  PassRetention();
+  Collect();
+  ExpectNoGarbage();
+}
+
+TEST_F(CleanupTest, UnreadableRetainedManifestAbortsTheRun) {
+  for (int index = 0; index < 2; ++index) RewriteAllPages(*tool_);
+  store_.PutObject(GetObjectKey(kTenant, GetManifest().retained(1).manifest_copy()), "damaged");
+  runtime_.AdvanceWallTime(1h);
+  EXPECT_STATUS(CollectGarbage(*tool_->engine, kTenant, false), kCorrupt);
+  EXPECT_EQ(tool_->CountRequests(StoreMethod::kDelete, "/objects/"), 0);
+}
+
+TEST_F(CleanupTest, ObjectsWithoutAManifestAreKept) {
+  RewriteAllPages(*tool_);
+  store_.DeleteObject(GetManifestKey(kTenant));
+  PassRetention();
+  EXPECT_STATUS(CollectGarbage(*StartProcess().engine, kTenant, false), kCorrupt);
+  EXPECT_FALSE(ListObjects().empty());
+}
+
+TEST_F(CleanupTest, DeletedDatabaseKeepsOnlyItsTombstone) {
+  RewriteAllPages(*tool_);
+  store_.PutObject(GetSectionKey(kTenant, "section"), "bytes");
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  ASSERT_OK(CollectAllGarbage(*tool_->engine, false,
+                              [](const auto&, const auto& report) { return report.status(); }));
+  EXPECT_THAT(store_.ListKeys(GetDatabasePrefix(kTenant)),
+              testing::ElementsAre(GetManifestKey(kTenant)));
+}
+
+TEST_F(CleanupTest, UnusedSectionIsDeletedAfterTheGracePeriod) {
+  store_.PutObject(GetSectionKey(kTenant, "unused"), "bytes");
+  EXPECT_EQ(Collect().deleted_object_count, 0);
+  runtime_.AdvanceWallTime(11min);
+  EXPECT_EQ(Collect().deleted_object_count, 1);
+}
+
+TEST_F(CleanupTest, NodesCollectIdleAndDeletedDatabasesThroughMarkers) {
+  for (const std::string name : {"deleted", "untouched"}) {
+    ASSERT_OK(CreateDatabase(*tool_->engine, name));
+  }
+  for (int index = 0; index < 3; ++index) RewriteAllPages(*tool_);
+  ASSERT_OK(tool_->Increment(kLargePageCount, "deleted"));
+  ASSERT_OK(DeleteDatabase(*tool_->engine, "deleted"));
+  options_.retention.cleanup_interval = 5s;
+  TestProcess& node = StartNode("a");
+  for (int day = 0; day < 10; ++day) {
+    runtime_.AdvanceWallTime(24h);
+    runtime_.SleepFor(10s);
+  }
+  ExpectNoGarbage();
+  EXPECT_EQ(store_.ListKeys(GetDatabasePrefix("deleted")).size(), 1);
+  EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "untouched"), 0);
+}
+
+TEST_F(CleanupTest, NoKeyIsWrittenTwiceAcrossEvictions) {
+  TestProcess& node = StartNode("a");
+  for (int index = 0; index < 4; ++index) {
+    ASSERT_OK(node.Increment(kLargePageCount));
+    node.connections.clear();
+    ASSERT_OK(node.engine->DropCaches(false));
+  }
+  EXPECT_EQ(GetManifest().epoch(), 2);
+  EXPECT_EQ(ListObjects().size(), node.CountRequests(StoreMethod::kPut, "/objects/"));
+  EXPECT_EQ(ReadCold(), 4);
+}
+
+// Lists two keys a page.
+class SmallPageStore final : public ObjectStore {
+ public:
+  explicit SmallPageStore(ObjectStore& store) : store_(store) {}
+  StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
+    request.max_key_count = 2;
+    return store_.Submit(std::move(request), std::move(callback));
+  }
+  void Cancel(StoreRequestId request_id) override { store_.Cancel(request_id); }
+
+ private:
+  ObjectStore& store_;
+};
+
+TEST_F(CleanupTest, SmallListingPagesGiveTheSameResult) {
+  for (int index = 0; index < 3; ++index) RewriteAllPages(*tool_);
+  PassRetention();
+  const uint64_t expected_bytes = Collect(true).deleted_bytes;
+  options_.store = std::make_shared<SmallPageStore>(store_);
+  const auto engine = GetValueOrThrow(Engine::Create(options_));
+  EXPECT_EQ(GetValueOrThrow(CollectGarbage(*engine, kTenant, false)).deleted_bytes, expected_bytes);
+  ExpectNoGarbage();
+}
+
+}  // namespace
+}  // namespace coldpage

@@ -1,0 +1,187 @@
+#include "tests/support/engine_fixture.h"
+
+namespace coldpage {
+namespace {
+
+class LeaseTest : public EngineFixture {
+ protected:
+  LeaseTest() : owner_(StartNode("owner")), contender_(StartNode("contender")) {
+    EXPECT_OK(owner_.Increment());
+  }
+
+  LeaseRecord GetLease(const std::string& node_id) {
+    const Bytes bytes = store_.GetObject("nodes/" + node_id).value_or(Bytes());
+    return GetValueOrThrow(DecodeLeaseRecord(bytes.view()));
+  }
+
+  TestProcess& owner_;
+  TestProcess& contender_;
+};
+
+TEST_F(LeaseTest, OwnerReadsWithoutRequests) {
+  owner_.store->ResetCounters();
+  EXPECT_VALUE(owner_.Read(), 1);
+  EXPECT_EQ(owner_.store->GetCounters().request_count, 0);
+  EXPECT_FALSE(contender_.Open()->CanReadUnderLease());
+}
+
+TEST_F(LeaseTest, LiveOwnerIsAskedToRelease) {
+  ASSERT_OK(contender_.Increment());
+  EXPECT_FALSE(GetLease("owner").is_revoked);
+  EXPECT_FALSE(owner_.Open()->CanReadUnderLease());
+  EXPECT_VALUE(owner_.Read(), 2);
+  ASSERT_OK(owner_.Increment());
+  ASSERT_OK(tool_->Increment());
+  EXPECT_EQ(ReadCold(), 4);
+}
+
+TEST_F(LeaseTest, LiveOwnerThatCannotBeAskedKeepsTheDatabase) {
+  owner_.is_reachable = false;
+  EXPECT_STATUS(contender_.Increment(), kBusy);
+  EXPECT_STATUS(DeleteDatabase(*tool_->engine, kTenant), kBusy);
+  EXPECT_TRUE(owner_.Open()->CanReadUnderLease());
+}
+
+TEST_F(LeaseTest, LeaseReadsStopBeforeTheReleaseIsWritten) {
+  owner_.FailManifestWrites({.reply_delay = 1500ms});
+  const auto release = StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant); });
+  runtime_.SleepFor(kStoreDelay);
+  ASSERT_OK(contender_.Increment());
+  ASSERT_FALSE(release.IsReady());
+  EXPECT_VALUE(owner_.Read(), 2);
+  EXPECT_OK(release.WaitForValue());
+}
+
+TEST_F(LeaseTest, FailoverTakesLessThanSixSecondsAtEveryRenewalPhase) {
+  TestProcess* owner = &owner_;
+  for (int phase = 0; phase < 10; ++phase) {
+    TestProcess& contender = StartNode(fmt::format("node{}", phase));
+    contender.store->SetDelay(150ms);
+    runtime_.SleepFor(phase * 110ms);
+    owner->Disconnect();
+    const TimePoint start_time = runtime_.GetTime();
+    ASSERT_OK(contender.Increment());
+    EXPECT_LT(runtime_.GetTime() - start_time, 4500ms);
+    EXPECT_FALSE(owner->Open()->CanReadUnderLease());
+    owner = &contender;
+  }
+  EXPECT_EQ(ReadCold(), 11);
+}
+
+TEST_F(LeaseTest, DatabasesOfADeadNodeShareOneRevocation) {
+  for (int index = 0; index < 11; ++index) {
+    ASSERT_OK(CreateDatabase(*tool_->engine, std::to_string(index)));
+    ASSERT_OK(owner_.Increment(0, std::to_string(index)));
+  }
+  owner_.Disconnect();
+  ASSERT_OK(RunInParallel(runtime_, 10, 10, [&](size_t index) {
+    return contender_.Increment(0, std::to_string(index)).status();
+  }));
+  EXPECT_EQ(contender_.CountRequests(StoreMethod::kPut, "nodes/owner"), 1);
+  contender_.store->ResetCounters();
+  ASSERT_OK(contender_.Increment(0, "10"));
+  EXPECT_EQ(contender_.CountRequests(StoreMethod::kGet, "nodes/owner"), 0);
+}
+
+TEST_F(LeaseTest, SuspicionRevokesOnlyADeadNode) {
+  contender_.engine->SuspectNode("owner");
+  runtime_.SleepFor(6s);
+  EXPECT_FALSE(GetLease("owner").is_revoked);
+  owner_.Disconnect();
+  contender_.engine->SuspectNode("owner");
+  runtime_.SleepFor(6s);
+  EXPECT_TRUE(GetLease("owner").is_revoked);
+}
+
+TEST_F(LeaseTest, RevokedNodeIsFencedAndStartsANewIncarnation) {
+  const uint64_t incarnation = GetLease("owner").incarnation;
+  const auto transaction = GetValueOrThrow(owner_.BeginWrite());
+  owner_.Disconnect();
+  ASSERT_OK(contender_.Increment());
+  owner_.Reconnect();
+  runtime_.SleepFor(2s);
+  EXPECT_TRUE(owner_.engine->GetStats().has_valid_lease);
+  EXPECT_NE(GetLease("owner").incarnation, incarnation);
+  EXPECT_FALSE(owner_.Open()->CanReadUnderLease());
+  EXPECT_STATUS(CommitIncrement(*transaction), kFenced);
+  ASSERT_OK(owner_.Increment());
+  EXPECT_EQ(ReadCold(), 3);
+}
+
+TEST_F(LeaseTest, LeaseCountsFromTheFirstSend) {
+  // One renewal applies at once, the node learns that 2 s later, and every later renewal fails.
+  TimePoint send_time;
+  Bytes body;
+  owner_.store->SetFaultHook([&](const StoreRequest& request) {
+    if (request.key != "nodes/owner" || request.method != StoreMethod::kPut) return StoreFault();
+    if (body.empty()) std::tie(body, send_time) = std::pair(request.body, runtime_.GetTime());
+    if (request.body.view() != body.view()) return StoreFault::Fail();
+    return runtime_.GetTime() < send_time + 2s ? StoreFault::LoseReply() : StoreFault();
+  });
+  runtime_.SleepFor(1100ms);
+  runtime_.SleepFor(send_time + 3s - runtime_.GetTime());
+  EXPECT_TRUE(owner_.Open()->CanReadUnderLease());
+  runtime_.SleepFor(200ms);
+  EXPECT_FALSE(owner_.Open()->CanReadUnderLease());
+  owner_.Reconnect();
+}
+
+TEST_F(LeaseTest, RestartedNodeReadsAtOnceAndWritesAfterRevocation) {
+  owner_.Disconnect();
+  TestProcess& restarted = StartNode("owner");
+  EXPECT_VALUE(restarted.Read(), 1);
+  EXPECT_FALSE(restarted.engine->GetStats().has_valid_lease);
+  ASSERT_OK(restarted.Increment());
+  EXPECT_FALSE(owner_.Open()->CanReadUnderLease());
+  EXPECT_TRUE(restarted.Open()->CanReadUnderLease());
+}
+
+TEST_F(LeaseTest, DuplicateNodeIdDoesNotDisplaceTheLiveNode) {
+  EXPECT_STATUS(StartNode("owner").Increment(), kOverloaded);
+  EXPECT_TRUE(owner_.Open()->CanReadUnderLease());
+}
+
+TEST_F(LeaseTest, ShutdownHandsOverAtOnce) {
+  const auto commit = StartTask([&] { return owner_.Increment(); });
+  runtime_.SleepFor(1ms);
+  ASSERT_OK(owner_.engine->Shutdown());
+  EXPECT_OK(commit.WaitForValue());
+  const TimePoint start_time = runtime_.GetTime();
+  ASSERT_OK(contender_.Increment());
+  EXPECT_LE(runtime_.GetTime() - start_time, 4 * kStoreDelay);
+  EXPECT_VALUE(owner_.Read(), 3);
+  EXPECT_STATUS(owner_.Increment(), kOverloaded);
+}
+
+TEST_F(LeaseTest, SecondReadTakesOverOnThePlacementNodeOnly) {
+  TestProcess& other = StartProcess(LeaseOptions{
+      .node_id = "other", .is_placement_node = [](const std::string&) { return false; }});
+  for (TestProcess* reader : {&other, &other, &other, &contender_}) ASSERT_OK(reader->Read());
+  runtime_.SleepFor(2s);
+  EXPECT_EQ(GetManifest().owner().node_id(), "owner");
+  ASSERT_OK(contender_.Read());
+  runtime_.SleepFor(2s);
+  EXPECT_TRUE(contender_.Open()->CanReadUnderLease());
+}
+
+TEST_F(LeaseTest, ReadsDoNotFenceAnActiveUnleasedWriter) {
+  is_short_lived_ = false;
+  TestProcess& extension = StartProcess();
+  for (uint64_t counter = 2; counter < 6; ++counter) {
+    ASSERT_OK(extension.Increment());
+    EXPECT_VALUE(contender_.Read(), counter);
+    runtime_.SleepFor(1s);
+  }
+}
+
+TEST_F(LeaseTest, HolderWithoutUrlReleasesThroughTheStore) {
+  TestProcess& program = StartProcess(LeaseOptions{.node_id = "program"});
+  ASSERT_OK(program.Increment());
+  EXPECT_TRUE(program.Open()->CanReadUnderLease());
+  ASSERT_OK(tool_->Increment());
+  EXPECT_FALSE(GetLease("program").is_revoked);
+  EXPECT_VALUE(program.Read(), 3);
+}
+
+}  // namespace
+}  // namespace coldpage
