@@ -43,6 +43,8 @@ class CleanupRun {
            engine_.GetUnixMilliseconds();
   }
 
+  // Sets `objects_` and `manifest_`.
+  Status ReadState();
   PendingUploads FindPendingUploads() const;
   // Replaces `manifest_` by a successor without expired entries and abandoned uploads.
   Status ExpireAndSeal(const PendingUploads& pending);
@@ -59,7 +61,7 @@ class CleanupRun {
   CleanupReport report_;
 };
 
-Result<CleanupResult> CleanupRun::Run() {
+Status CleanupRun::ReadState() {
   ASSIGN_OR_RETURN(objects_, ListDatabaseObjects(engine_.scheduler, database_.GetName()));
   if (objects_.empty()) {
     return MakeError(StatusCode::kNoSuchDatabase, "database {:?} does not exist",
@@ -72,6 +74,17 @@ Result<CleanupResult> CleanupRun::Run() {
   if (manifest_.state() == Manifest::ABSENT) {
     return MakeError(StatusCode::kCorrupt, "database {:?} has objects but no manifest",
                      database_.GetName());
+  }
+  return {};
+}
+
+Result<CleanupResult> CleanupRun::Run() {
+  RETURN_IF_ERROR(ReadState());
+  // The last writer ended before it could compact the garbage inside the current version.
+  if (!is_dry_run_ && IsIdleCompactionDue(manifest_.content()) &&
+      IsOlderThanGracePeriod(manifest_.write_time())) {
+    RETURN_IF_ERROR(RunCompaction(database_));
+    RETURN_IF_ERROR(ReadState());
   }
   const PendingUploads pending = FindPendingUploads();
   RETURN_IF_ERROR(ExpireAndSeal(pending));
@@ -230,6 +243,11 @@ Result<std::vector<ListedObject>> ListDatabaseObjects(FetchScheduler& scheduler,
 
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run) {
   return CleanupRun(database, is_dry_run).Run();
+}
+
+Status CompactDatabase(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  return RunCompaction(*database);
 }
 
 Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,

@@ -90,7 +90,7 @@ TEST_F(CleanupTest, UnpublishedUploadIsKeptOrItsCommitIsRefused) {
     writer.FailManifestWrites(StoreFault::HoldRequest(), 1000);
     const auto result = StartTask([&] { return writer.Increment(kLargePageCount); });
     runtime_.SleepFor(500ms);
-    if (is_abandoned) runtime_.AdvanceWallTime(11min);
+    if (is_abandoned) runtime_.AdvanceWallTime(16min);
     EXPECT_EQ(Collect().deleted_object_count > 0, is_abandoned);
     writer.Reconnect();
     writer.store->ReleaseHeldRequests();

@@ -48,7 +48,8 @@ TEST_F(CommitTest, LostReplyWithoutStoreAccessIsUnknownAndDeletesNothing) {
   });
   EXPECT_STATUS(owner.Increment(1000), kCommitUnknown);
   EXPECT_EQ(owner.store->GetCounters().delete_count, 0);
-  EXPECT_THAT(GetValueOrThrow(VerifyDatabase(*tool_->engine, kTenant)).problems, testing::IsEmpty());
+  EXPECT_THAT(GetValueOrThrow(VerifyDatabase(*tool_->engine, kTenant)).problems,
+              testing::IsEmpty());
   EXPECT_EQ(ReadCold(), 2);
 }
 
@@ -154,6 +155,17 @@ TEST_F(CommitTest, WriterLockTimesOut) {
   EXPECT_STATUS(owner.BeginWrite(), kBusy);
 }
 
+TEST_F(CommitTest, BackgroundWorkNeverMakesTheOnlyConnectionBusy) {
+  TestProcess& owner = StartOwner();
+  auto transaction = GetValueOrThrow(owner.BeginWrite());
+  ASSERT_OK(CommitIncrement(*transaction, 100));
+  transaction = GetValueOrThrow(owner.BeginWrite());
+  const DatabaseVersion version = transaction->GetBase();
+  runtime_.SleepFor(1s);  // The flush now waits for the writer lock.
+  transaction.reset();
+  EXPECT_OK(owner.Open()->UpgradeToWrite(version, {}, owner.connections[kTenant].session, 0s));
+}
+
 TEST_F(CommitTest, OneWritePerSecondLosesNothing) {
   TestProcess& node = StartNode("a");
   node.store->SetFaultHook([&, next_time = TimePoint()](const StoreRequest& request) mutable {
@@ -208,7 +220,8 @@ TEST_F(CommitTest, FullLogRefusesWritersWhileFlushesFail) {
   options_.pack_limits = {.flush_log_bytes = 2 * kKiB, .max_log_bytes = 4 * kKiB};
   TestProcess& owner = StartOwner();
   owner.store->SetFaultHook([](const StoreRequest& request) {
-    return IsManifestWrite(request) ? StoreFault() : StoreFault::Fail(StatusCode::kPermissionDenied);
+    return IsManifestWrite(request) ? StoreFault()
+                                    : StoreFault::Fail(StatusCode::kPermissionDenied);
   });
   ASSERT_OK(owner.Increment(10));
   EXPECT_STATUS(owner.Increment(), kOverloaded);

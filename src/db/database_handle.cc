@@ -121,7 +121,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
       return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
                                                  std::move(head), is_validated, context, session);
     }
-    access.writer_lock.reset();
+    access.writer_lock.Release();
     const Status status = engine_.runtime.GetTime() < deadline
                               ? maintenance_.FlushFullLog(access.queue)
                               : Status(StatusCode::kOverloaded, "flushes do not keep up");
@@ -151,20 +151,20 @@ Status DatabaseHandle::DrainQueue() {
 
 Status DatabaseHandle::FinishBackgroundWork() {
   RETURN_IF_ERROR(DrainQueue());
-  return maintenance_.RunDueRewrite(true);
+  return maintenance_.RunDueRewrite();
 }
 
 void DatabaseHandle::RecordWrite() {
   RecordUse();
   has_idle_work_ = true;
-  StartRewriteIfDue();
+  StartRewriteIfDue(false);
 }
 
-void DatabaseHandle::StartRewriteIfDue() {
-  if (engine_.shutdown.IsSet() || !maintenance_.TryStartBackgroundRun()) return;
-  SpawnTask([this] {
-    maintenance_.RunInBackground();
-    StartRewriteIfDue();
+void DatabaseHandle::StartRewriteIfDue(bool is_idle) {
+  if (engine_.shutdown.IsSet() || !maintenance_.TryStartBackgroundRun(is_idle)) return;
+  SpawnTask([this, is_idle] {
+    maintenance_.RunInBackground(is_idle);
+    StartRewriteIfDue(false);
   });
 }
 
@@ -177,7 +177,7 @@ void DatabaseHandle::StartTakeoverIfDue() {
   if (engine_.runtime.GetTime() < due_time ||
       engine_.GetUnixMilliseconds() < manifest.read_takeover_time() ||
       !engine_.lease->IsValid(engine_.lease->GetIncarnation()) ||
-      ownership_.IsYieldingAfterRelease(manifest) || !engine_.IsPlacementNode(name_) ||
+      ownership_.IsYieldingAfterRelease(manifest, true) || !engine_.IsPlacementNode(name_) ||
       !next_takeover_time_.compare_exchange_strong(due_time, kNoDeadline)) {
     return;
   }
@@ -190,28 +190,25 @@ void DatabaseHandle::StartTakeoverIfDue() {
 }
 
 Status DatabaseHandle::TakeOver() {
+  const auto check_manifest = [&](const Manifest& manifest) {
+    return engine_.GetUnixMilliseconds() >= manifest.read_takeover_time()
+               ? CheckIsLive(manifest)
+               : Status(StatusCode::kBusy, "an unleased writer is active");
+  };
   ASSIGN_OR_RETURN(WriteAccess access,
-                   ownership_.Acquire({.check_manifest = [&](const Manifest& manifest) {
-                     if (engine_.GetUnixMilliseconds() >= manifest.read_takeover_time()) {
-                       return CheckIsLive(manifest);
-                     }
-                     return Status(StatusCode::kBusy, "an unleased writer is active");
-                   }}));
+                   ownership_.Acquire({.is_background = true, .check_manifest = check_manifest}));
   if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
   // With a loaded head, the saved manifest is installed together with its snapshot.
   RETURN_IF_ERROR(access.queue->LoadHead({.priority = Priority::kBackground}));
   const PublishOutcome outcome = access.queue->Enqueue({});
-  access.writer_lock.reset();
+  access.writer_lock.Release();
   RETURN_IF_ERROR(access.queue->WaitForOutcome(outcome));
-  StartRewriteIfDue();
+  StartRewriteIfDue(false);
   return {};
 }
 
 void DatabaseHandle::RunIdleWork() {
-  const Status status = maintenance_.RunDueRewrite(true);
-  if (!status.ok() && !engine_.shutdown.IsSet()) {
-    GetLogger().warn("flush or compaction of database {} failed: {}", name_, status.ToString());
-  }
+  StartRewriteIfDue(true);
   // A snapshot that is known to be outdated would replace a better hint.
   if (reader_->IsLatestLoaded()) maintenance_.StoreHints();
 }

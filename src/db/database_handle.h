@@ -55,7 +55,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Status CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const;
   void StartTakeoverIfDue();
   Status TakeOver();
-  void StartRewriteIfDue();
+  void StartRewriteIfDue(bool is_idle);
 
   EngineContext& engine_;
   const std::string name_;

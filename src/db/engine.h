@@ -72,7 +72,7 @@ struct EngineOptions {
   // True for a process that exits after its work, such as the CLI. Otherwise, without a lease,
   // reads on a node do not replace this writer for a minute after each of its commits.
   bool is_short_lived = false;
-  size_t transfer_concurrency = 16;  // Tasks of one import, export, compaction or verification.
+  size_t transfer_concurrency = 12;  // Tasks of one import, export or large commit.
   // Whether to load fleet-wide state at start-up and keep it current. Size classes are stored
   // either way.
   bool loads_fleet_state = false;

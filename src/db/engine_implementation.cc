@@ -78,11 +78,8 @@ Status EngineImplementation::Start() {
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
       registry_.RunIdleWork(context_.runtime.GetTime() - limits.boot_hint_delay);
+      registry_.Evict(context_.runtime.GetTime() - limits.idle_timeout);
     }
-    return Status();
-  });
-  StartPeriodicTask("eviction", kIdleCheckInterval, [this, &limits] {
-    registry_.Evict(context_.runtime.GetTime() - limits.idle_timeout);
     return Status();
   });
   return {};

@@ -8,6 +8,16 @@ namespace {
 constexpr int kMaxAttemptCount = 5;
 constexpr Duration kLongOperationDuration = std::chrono::minutes(10);
 
+// A flush must always find room for its grace period, since commits depend on it.
+Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
+  ExpireRetainedVersions(manifest, engine.options.retention, engine.GetUnixMilliseconds());
+  if (manifest.grace_periods_size() < kMaxGracePeriodCount / 2) return {};
+  return MakeError(StatusCode::kLimitExceeded,
+                   "database {:?} was restored or replaced too often within the reader grace "
+                   "period; try again later",
+                   manifest.database_name());
+}
+
 }  // namespace
 
 Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
@@ -20,6 +30,12 @@ Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                          const std::function<Status(WriteAccess&)>& write) {
   database.GetEngine().probe.Start();
   RETURN_IF_ERROR(database.GetReader().GetTracker().Refresh());
+  return RunValidatedExclusiveWrite(database, starts_new_epoch, check_manifest, write);
+}
+
+Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
+                                  const ManifestCheck& check_manifest,
+                                  const std::function<Status(WriteAccess&)>& write) {
   for (int attempt_count = 1;; ++attempt_count) {
     ASSIGN_OR_RETURN(WriteAccess access,
                      database.GetOwnership().Acquire({.is_exclusive = true,
@@ -49,6 +65,7 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
   const ManifestPointer base = queue.GetBase();
   std::optional<ObjectName> copy;
   if (base->manifest.state() == Manifest::LIVE) {
+    RETURN_IF_ERROR(CheckGracePeriodCount(engine, base->manifest));
     ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(base->manifest));
     database.GetMaintenance().ScheduleCleanup();
   }
@@ -63,6 +80,14 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                             },
                         .uploads = std::move(uploads),
                         .is_final = true});
+}
+
+Status RunCompaction(DatabaseHandle& database) {
+  return RunExclusiveWrite(database, false, CheckIsLive, [&](WriteAccess& access) -> Status {
+    if (!access.queue->IsOwner()) RETURN_IF_ERROR(PublishTakeover(database, *access.queue));
+    access.writer_lock.Release();
+    return database.GetMaintenance().Compact(access.queue);
+  });
 }
 
 Status CheckIsNotLive(const Manifest& manifest) {

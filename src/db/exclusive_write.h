@@ -17,6 +17,11 @@ Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                          const ManifestCheck& check_manifest,
                          const std::function<Status(WriteAccess&)>& write);
 
+// As RunExclusiveWrite, for a caller that has just read the manifest.
+Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
+                                  const ManifestCheck& check_manifest,
+                                  const std::function<Status(WriteAccess&)>& write);
+
 // Publishes the takeover of `queue` before a long operation, so that reads do not make a node take
 // the database back. A database that does not exist becomes CREATING.
 Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue);
@@ -25,6 +30,9 @@ Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue);
 // Requires exclusive access in a new epoch.
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
                                            Content content, std::shared_ptr<UploadBatch> uploads);
+
+// Takes the database over if necessary, and compacts it. Commits continue meanwhile.
+Status RunCompaction(DatabaseHandle& database);
 
 // Returns kAlreadyExists if the state is LIVE.
 Status CheckIsNotLive(const Manifest& manifest);

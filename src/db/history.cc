@@ -130,13 +130,4 @@ Result<VersionInfo> RestoreDatabase(Engine& engine, const std::string& database_
   return DescribeVersion(saved->manifest, DescribeCurrentVersion(saved->manifest));
 }
 
-Status CompactDatabase(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  return RunExclusiveWrite(*database, false, CheckIsLive, [&](WriteAccess& access) -> Status {
-    if (!access.queue->IsOwner()) RETURN_IF_ERROR(PublishTakeover(*database, *access.queue));
-    access.writer_lock.reset();
-    return database->GetMaintenance().Compact(access.queue);
-  });
-}
-
 }  // namespace coldpage

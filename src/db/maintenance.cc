@@ -6,6 +6,8 @@
 namespace coldpage {
 namespace {
 
+// Tasks of one rewrite in a process that also answers queries.
+constexpr size_t kBackgroundConcurrency = 4;
 constexpr Duration kRetryDelay = std::chrono::seconds(5);
 // Damaged sections cause at most one compaction in this time.
 constexpr Duration kRepairInterval = std::chrono::minutes(10);
@@ -39,19 +41,19 @@ std::shared_ptr<CommitQueue> Maintenance::GetOwnedQueue() const {
   return queue && queue->IsOpen() && queue->IsOwner() ? queue : nullptr;
 }
 
-bool Maintenance::TryStartBackgroundRun() {
+bool Maintenance::TryStartBackgroundRun(bool is_idle) {
   if (is_running_in_background_ || engine_.runtime.GetTime() < next_attempt_time_.load()) {
     return false;
   }
   const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
-  return queue && GetDueKind(queue->GetBase()->manifest.content(), false) != RewriteKind::kNone &&
+  return queue && GetDueKind(queue->GetBase()->manifest.content(), is_idle) != RewriteKind::kNone &&
          !is_running_in_background_.exchange(true);
 }
 
-void Maintenance::RunInBackground() {
+void Maintenance::RunInBackground(bool is_idle) {
   if (const std::shared_ptr<CommitQueue> queue = GetOwnedQueue()) {
     const Status status =
-        RunRewrite(*queue, [&](const Content& content) { return GetDueKind(content, false); });
+        RunRewrite(*queue, [&](const Content& content) { return GetDueKind(content, is_idle); });
     if (!status.ok() && queue->IsOpen() && !engine_.shutdown.IsSet()) {
       GetLogger().warn("flush or compaction of database {} failed: {}", database_name_,
                        status.ToString());
@@ -61,11 +63,11 @@ void Maintenance::RunInBackground() {
   is_running_in_background_ = false;
 }
 
-Status Maintenance::RunDueRewrite(bool is_idle) {
+Status Maintenance::RunDueRewrite() {
   const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
   if (!queue) return {};
   const Status status =
-      RunUrgently(queue, [&](const Content& content) { return GetDueKind(content, is_idle); });
+      RunUrgently(queue, [&](const Content& content) { return GetDueKind(content, true); });
   // The writer that replaced this one finds the same work due.
   return queue->IsOpen() ? status : Status();
 }
@@ -133,14 +135,16 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   if (!permit) return MakeBusyError();
   ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
   std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context);
+  const size_t concurrency = engine_.options.is_short_lived ? engine_.options.transfer_concurrency
+                                                            : kBackgroundConcurrency;
   Content rewritten;
   ObjectName copy;
   RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
     if (index == 0) {
-      ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, kind,
-                                                 {engine_.runtime, *uploads, reader_->GetLoader(),
-                                                  engine_.options.transfer_concurrency,
-                                                  engine_.fleet_state->GetObservedJoinColumns()}));
+      ASSIGN_OR_RETURN(rewritten,
+                       RewriteContent(snapshot, kind,
+                                      {engine_.runtime, *uploads, reader_->GetLoader(), concurrency,
+                                       engine_.fleet_state->GetObservedJoinColumns()}));
     } else {
       ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(source->manifest));
       ScheduleCleanup();
@@ -149,7 +153,7 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   }));
   permit.reset();
 
-  ASSIGN_OR_RETURN(const auto writer_lock, ownership_.LockWriter(kLockTimeout));
+  ASSIGN_OR_RETURN(const auto writer_lock, ownership_.LockWriter(kLockTimeout, true));
   ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
   ASSIGN_OR_RETURN(auto rebased,
                    reader_->GetLoader().LoadSnapshot(

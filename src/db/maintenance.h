@@ -19,11 +19,11 @@ class Maintenance {
               std::shared_ptr<VersionReader> reader, Ownership& ownership);
 
   // Returns true if a rewrite is due and the caller has to call RunInBackground on another task.
-  bool TryStartBackgroundRun();
-  void RunInBackground();
+  bool TryStartBackgroundRun(bool is_idle);
+  void RunInBackground(bool is_idle);
 
   // These block, and publish their result at once.
-  Status RunDueRewrite(bool is_idle);
+  Status RunDueRewrite();
   Status FlushFullLog(const std::shared_ptr<CommitQueue>& queue);
   Status Compact(const std::shared_ptr<CommitQueue>& queue);
 

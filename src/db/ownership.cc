@@ -5,8 +5,9 @@
 namespace coldpage {
 namespace {
 
-// After a release, this process leaves the database to the requester for this long.
-constexpr Duration kYieldDuration = std::chrono::milliseconds(1500);
+// After a release, writes and reads leave the database to the requester for this long.
+constexpr Duration kWriteYieldDuration = std::chrono::milliseconds(1500);
+constexpr Duration kReadYieldDuration = std::chrono::seconds(30);
 constexpr Duration kManifestPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
 // An owner that wrote this recently may have written again before it ended.
@@ -18,7 +19,8 @@ Ownership::Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reade
     : engine_(engine),
       reader_(std::move(reader)),
       unleased_writer_id_(engine.lease ? 0 : engine.runtime.GenerateRandom() | 1),
-      writer_lock_(engine.runtime, 1) {}
+      transaction_lock_(engine.runtime, 1),
+      head_lock_(engine.runtime, 1) {}
 
 std::shared_ptr<CommitQueue> Ownership::GetQueue() const {
   const std::lock_guard lock(mutex_);
@@ -30,10 +32,11 @@ bool Ownership::IsOwner(const Manifest& manifest) const {
   return own_id != 0 && manifest.owner().id() == own_id;
 }
 
-bool Ownership::IsYieldingAfterRelease(const Manifest& manifest) const {
+bool Ownership::IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const {
   const std::lock_guard lock(mutex_);
   return released_version_ != 0 && manifest.version() == released_version_ &&
-         engine_.runtime.GetTime() < yield_end_time_;
+         engine_.runtime.GetTime() - release_time_ <
+             (is_background ? kReadYieldDuration : kWriteYieldDuration);
 }
 
 Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
@@ -47,8 +50,15 @@ Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
   return identity;
 }
 
-Result<FifoSemaphore::Permit> Ownership::LockWriter(Duration timeout) {
-  if (FifoSemaphore::Permit permit = writer_lock_.Acquire(timeout)) return permit;
+Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
+  WriterLock lock;
+  if (is_background) {
+    lock.head = head_lock_.Acquire(timeout);
+  } else {
+    lock.transaction = transaction_lock_.Acquire(timeout);
+    if (lock.transaction) lock.head = head_lock_.Acquire(engine_.options.limits.commit_timeout);
+  }
+  if (lock.head) return lock;
   return MakeError(StatusCode::kBusy, "another transaction held the writer lock for {:.0f} ms",
                    ToMilliseconds(timeout));
 }
@@ -61,11 +71,12 @@ Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
       return Status(StatusCode::kOverloaded, "this process is shutting down");
     }
     ASSIGN_OR_RETURN(const Owner identity, GetIdentity(deadline));
-    ASSIGN_OR_RETURN(FifoSemaphore::Permit writer_lock, LockWriter(request.lock_timeout));
+    ASSIGN_OR_RETURN(WriterLock writer_lock,
+                     LockWriter(request.lock_timeout, request.is_background));
     ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> queue, PrepareQueue(request, identity));
     if (queue) return WriteAccess{std::move(writer_lock), std::move(queue)};
     const ManifestPointer latest = reader_->GetTracker().GetLatest();
-    writer_lock.reset();
+    writer_lock.Release();
     RETURN_IF_ERROR(
         WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(), deadline));
     awaited_epoch = latest->manifest.epoch();
@@ -93,7 +104,7 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
   const bool is_owner = owner.id() == identity.id();
   if (!is_owner && !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id()))
     return nullptr;
-  if (IsYieldingAfterRelease(manifest)) return nullptr;
+  if (IsYieldingAfterRelease(manifest, request.is_background)) return nullptr;
   if (queue) queue->Close({StatusCode::kFenced, "the database has started a new epoch"});
   engine_.probe.Start();
   const uint64_t epoch = manifest.epoch() + (is_owner && !request.starts_new_epoch ? 0 : 1);
@@ -159,7 +170,7 @@ Status Ownership::Release() {
   RETURN_IF_ERROR(saved);
   const std::lock_guard lock(mutex_);
   released_version_ = (*saved)->manifest.version();
-  yield_end_time_ = engine_.runtime.GetTime() + kYieldDuration;
+  release_time_ = engine_.runtime.GetTime();
   return {};
 }
 

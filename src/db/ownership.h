@@ -13,8 +13,21 @@
 
 namespace coldpage {
 
+// A transaction holds both permits. Background work takes only the second, and briefly, so that it
+// never makes a transaction fail as busy.
+struct WriterLock {
+  void Release() {
+    head.reset();
+    transaction.reset();
+  }
+
+  FifoSemaphore::Permit transaction;
+  FifoSemaphore::Permit head;
+};
+
 struct AccessRequest {
   Duration lock_timeout = std::chrono::seconds(30);
+  bool is_background = false;
   // Whether every queued change is resolved first, so that the queue's base is the newest state.
   bool is_exclusive = false;
   // Whether the owner also starts a new epoch. Requires `is_exclusive`.
@@ -25,7 +38,7 @@ struct AccessRequest {
 };
 
 struct WriteAccess {
-  FifoSemaphore::Permit writer_lock;
+  WriterLock writer_lock;
   std::shared_ptr<CommitQueue> queue;
 };
 
@@ -38,7 +51,7 @@ class Ownership {
   // must have been read before. Blocks.
   Result<WriteAccess> Acquire(const AccessRequest& request);
   // Returns kBusy after `timeout`.
-  Result<FifoSemaphore::Permit> LockWriter(Duration timeout);
+  Result<WriterLock> LockWriter(Duration timeout, bool is_background);
   // Writes `owner = none` if this process is the owner. Blocks.
   Status Release();
 
@@ -46,7 +59,7 @@ class Ownership {
   std::shared_ptr<CommitQueue> GetQueue() const;
   bool IsOwner(const Manifest& manifest) const;
   // Returns whether the last release was so recent that its requester may still be taking over.
-  bool IsYieldingAfterRelease(const Manifest& manifest) const;
+  bool IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const;
 
  private:
   Result<Owner> GetIdentity(TimePoint deadline) const;
@@ -59,11 +72,12 @@ class Ownership {
   EngineContext& engine_;
   const std::shared_ptr<VersionReader> reader_;
   const uint64_t unleased_writer_id_;
-  FifoSemaphore writer_lock_;
+  FifoSemaphore transaction_lock_;
+  FifoSemaphore head_lock_;
   mutable std::mutex mutex_;
   std::shared_ptr<CommitQueue> queue_;
   uint64_t released_version_ = 0;
-  TimePoint yield_end_time_;
+  TimePoint release_time_;
 };
 
 }  // namespace coldpage

@@ -37,7 +37,7 @@ Status QueuedTransaction::WaitUntilBaseIsPublished() {
 }
 
 Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
-  COLDPAGE_CHECK(access_.writer_lock != nullptr);
+  COLDPAGE_CHECK(access_.writer_lock.head != nullptr);
   EngineContext& engine = database_->GetEngine();
   const std::shared_ptr<UploadBatch> uploads =
       access_.queue->StartUploads({Priority::kLarge, context_.trace, "commit"});

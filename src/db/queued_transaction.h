@@ -20,7 +20,7 @@ class QueuedTransaction final : public WriteTransaction {
 
   const DatabaseVersion& GetBase() const override { return base_.version; }
   Status WaitUntilBaseIsPublished() override;
-  void ReleaseLock() override { access_.writer_lock.reset(); }
+  void ReleaseLock() override { access_.writer_lock.Release(); }
   Result<DatabaseVersion> Commit(PageChanges& changes) override;
 
  private:

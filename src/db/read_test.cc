@@ -45,8 +45,9 @@ TEST_F(ReadTest, ConcurrentReadsShareOnlyLaterRequests) {
   ASSERT_OK(tool_->Increment());
   reader.store->ResetCounters();
   reader.store->SetFaultHook([](const StoreRequest&) { return StoreFault{.reply_delay = 500ms}; });
-  const auto early = StartTask(
-      [&] { return RunInParallel(runtime_, 50, 50, [&](size_t) { return reader.Read().status(); }); });
+  const auto early = StartTask([&] {
+    return RunInParallel(runtime_, 50, 50, [&](size_t) { return reader.Read().status(); });
+  });
   runtime_.SleepFor(kStoreDelay);
   ASSERT_OK(tool_->Increment());
   EXPECT_VALUE(reader.Read(), 2);

@@ -23,18 +23,23 @@ const FetchContext& GetTransferContext() {
   return context;
 }
 
-// Publishes the Content that `upload_content` stores.
+Status PrepareDestination(DatabaseHandle& database) {
+  database.GetEngine().probe.Start();
+  return database.GetReader().GetTracker().Refresh().status();
+}
+
+// Publishes the Content that `upload_content` stores. Requires PrepareDestination.
 Status ReplaceDatabase(
     DatabaseHandle& database, bool should_overwrite,
     const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
   WriteAccess access;
-  RETURN_IF_ERROR(RunExclusiveWrite(database, true,
-                                    should_overwrite ? ManifestCheck() : CheckIsNotLive,
-                                    [&](WriteAccess& granted) -> Status {
-                                      RETURN_IF_ERROR(PublishTakeover(database, *granted.queue));
-                                      access = std::move(granted);
-                                      return {};
-                                    }));
+  RETURN_IF_ERROR(RunValidatedExclusiveWrite(
+      database, true, should_overwrite ? ManifestCheck() : CheckIsNotLive,
+      [&](WriteAccess& granted) -> Status {
+        RETURN_IF_ERROR(PublishTakeover(database, *granted.queue));
+        access = std::move(granted);
+        return {};
+      }));
   const std::shared_ptr<UploadBatch> uploads = access.queue->StartUploads(GetTransferContext());
   Result<Content> content = upload_content(*access.queue, *uploads);
   Status status =
@@ -109,6 +114,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
                       const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   ASSIGN_OR_RETURN(const std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
+  RETURN_IF_ERROR(PrepareDestination(*database));
   EngineContext& context = database->GetEngine();
   SnapshotLoader& loader = database->GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
@@ -136,8 +142,12 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
     return MakeError(StatusCode::kInvalidArgument, "cannot fork database {:?} onto itself",
                      source_name);
   }
-  database->GetEngine().probe.Start();
-  ASSIGN_OR_RETURN(const auto snapshot, ReadSource(*source, options.version_selector));
+  std::shared_ptr<Snapshot> snapshot;
+  RETURN_IF_ERROR(RunInParallel(engine.GetRuntime(), 2, 2, [&](size_t index) -> Status {
+    if (index == 1) return PrepareDestination(*database);
+    ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector));
+    return {};
+  }));
   RETURN_IF_ERROR(ReplaceDatabase(*database, options.should_overwrite,
                                   [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
                                     Content content = RenameObjects(snapshot->GetContent(), queue);

@@ -6,7 +6,8 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kUploadTimeout = std::chrono::seconds(60);
+constexpr Duration kBaseUploadTimeout = std::chrono::seconds(60);
+constexpr uint64_t kMinUploadBytesPerSecond = 256 * kKiB;
 
 }  // namespace
 
@@ -59,9 +60,11 @@ Status UploadBatch::CopyObject(const std::string& source_key, const ObjectName& 
 
 Status UploadBatch::SendRequest(StoreRequest request, const ObjectName& name) {
   request.key = GetObjectKey(database_name_, name);
+  const Duration timeout =
+      kBaseUploadTimeout + std::chrono::seconds(request.body.size() / kMinUploadBytesPerSecond);
   return engine_.scheduler
       .Execute(std::move(request),
-               {.context = context_, .tenant = database_name_, .timeout = kUploadTimeout})
+               {.context = context_, .tenant = database_name_, .timeout = timeout})
       .status();
 }
 
