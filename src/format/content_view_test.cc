@@ -30,6 +30,7 @@ class ContentViewTest : public testing::Test {
     for (PageNumber page_number = 2; page_number <= kPageCount; page_number += 2) {
       builder.AddFrame(GetExpectedFrame(page_number), std::array{page_number, page_number + 1});
     }
+    builder.SetJoinIndexData(Bytes(MakePage('j')));
     boot_ = GetValueOrThrow(std::move(builder).Build());
     content_.set_page_size(kPageSize);
     content_.set_page_count(kPageCount);
@@ -63,6 +64,7 @@ TEST_F(ContentViewTest, LocatesEveryPage) {
   for (PageNumber page_number = 2; page_number <= kPageCount; ++page_number) {
     ASSERT_EQ(GetValueOrThrow(view->FindFrame(page_number)), GetExpectedFrame(page_number));
   }
+  EXPECT_EQ(view->GetJoinIndexDirectory().view(), MakePage('j'));
   EXPECT_STATUS(view->FindFrame(0), kInvalidArgument);
   EXPECT_STATUS(view->ReadPage(kPageCount + 1, nullptr), kInvalidArgument);
   const Frame other_frame{{7}, Bytes(MakePage('x'))};

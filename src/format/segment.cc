@@ -5,13 +5,26 @@
 #include "format/bit_packing.h"
 #include "format/page_codec.h"
 #include "util/checksum.h"
+#include "util/compression.h"
 
 namespace coldpage {
 namespace {
 
 constexpr unsigned kOffsetBitWidth = 32;
+constexpr int kJoinIndexCompressionLevel = 3;
+constexpr uint64_t kMaxCompressedJoinIndexBytes = 64 * kMiB;  // Before compression.
 
 Status MakeMalformedError() { return {StatusCode::kCorrupt, "malformed segment"}; }
+
+// Patches compress to about 60%. Most directories are already entropy coded, and are stored as they
+// are so that a cold query does not decompress them.
+void AppendJoinIndexData(std::string& output, std::string_view data) {
+  const std::string compressed = Compress(data, kJoinIndexCompressionLevel);
+  const bool is_compressed =
+      data.size() <= kMaxCompressedJoinIndexBytes && compressed.size() < data.size() * 3 / 4;
+  AppendLengthPrefixed(output, is_compressed ? compressed : data);
+  AppendFixed<uint8_t>(output, is_compressed ? 1 : 0);
+}
 
 }  // namespace
 
@@ -65,7 +78,7 @@ Result<std::string> SegmentBuilder::Build() && {
   AppendLengthPrefixed(encoded, EncodeFrameTable(frames_));
   AppendLengthPrefixed(encoded, end_offsets);
   AppendLengthPrefixed(encoded, embedded_data);
-  AppendLengthPrefixed(encoded, join_index_data_.view());
+  AppendJoinIndexData(encoded, join_index_data_.view());
   return encoded;
 }
 
@@ -89,9 +102,15 @@ Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
   segment->embedded_end_offsets_ = reader.ReadLengthPrefixed();
   segment->embedded_data_ = reader.ReadLengthPrefixed();
   segment->join_index_data_ = bytes.Slice(reader.ReadLengthPrefixed());
+  segment->is_join_index_compressed_ = reader.ReadFixed<uint8_t>() != 0;
   if (!reader.ok() || !reader.IsAtEnd() || !IsValidPageSize(segment->page_size_) ||
       segment->positions_per_frame_ == 0) {
     return MakeMalformedError();
+  }
+  if (segment->is_join_index_compressed_) {
+    ASSIGN_OR_RETURN(std::string data,
+                     Decompress(segment->join_index_data_.view(), kMaxCompressedJoinIndexBytes));
+    segment->join_index_data_ = Bytes(std::move(data));
   }
   segment->bytes_ = std::move(bytes);
   return segment;
@@ -99,7 +118,8 @@ Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
 
 size_t Segment::GetMemoryBytes() const {
   const std::lock_guard lock(mutex_);
-  return bytes_.size() + page_map_.GetMemoryBytes() + frame_table_.GetMemoryBytes() +
+  return bytes_.size() + (is_join_index_compressed_ ? join_index_data_.size() : 0) +
+         page_map_.GetMemoryBytes() + frame_table_.GetMemoryBytes() +
          decoded_pages_.size() * page_size_;
 }
 

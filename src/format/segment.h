@@ -70,6 +70,7 @@ class Segment {
   std::string_view embedded_end_offsets_;  // 32 bits for each embedded page.
   std::string_view embedded_data_;
   Bytes join_index_data_;
+  bool is_join_index_compressed_ = false;  // `join_index_data_` is then not part of `bytes_`.
 
   mutable std::mutex mutex_;
   mutable std::unordered_map<PageNumber, Bytes> decoded_pages_;  // Guarded by `mutex_`.

@@ -55,7 +55,8 @@ class LayoutPlanner {
     EmbedInteriorLevels(trees);
     RETURN_IF_ERROR(EmbedTinyTrees(trees));
     // Writes scatter over indexes and cluster in tables, so groups of one role age alike.
-    std::ranges::stable_partition(trees, [](const Tree& tree) { return !tree.is_table; });
+    std::stable_partition(trees.begin(), trees.end(),
+                          [](const Tree& tree) { return !tree.is_table; });
     for (const Tree& tree : trees) {
       std::vector<PageNumber>& output =
           AddSequence(tree.is_table ? GROUP_ROLE_TABLE : GROUP_ROLE_INDEX);

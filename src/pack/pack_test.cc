@@ -123,6 +123,18 @@ TEST_F(PackTest, LeavesAreInKeyOrderWithOverflowPagesBesideThem) {
   }
 }
 
+TEST_F(PackTest, TinyTreesShareOneBudget) {
+  std::string sql = "BEGIN;";
+  for (int index = 0; index < 300; ++index) {
+    sql += fmt::format("CREATE TABLE t{} AS SELECT randomblob(900) AS a;", index);
+  }
+  RunSql(sql + "COMMIT");
+  database_.ImportFile(path_);
+  EXPECT_GT(database_.GetContent().boot().length(), 100 * kKiB);
+  EXPECT_LT(database_.GetContent().boot().length(), 200 * kKiB);
+  EXPECT_TRUE(ReadAllPages(database_.LoadColdSnapshot()) == file_);
+}
+
 TEST_F(PackTest, SmallCommitIsInlineAndFlushIsOneObject) {
   CommitSql("UPDATE note SET author = 5 WHERE id = 777");
   EXPECT_EQ(database_.GetStore().GetCounters().put_count, 0);

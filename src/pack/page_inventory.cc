@@ -1,6 +1,7 @@
 #include "pack/page_inventory.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "btree/page.h"
 #include "btree/sqlite_coding.h"
@@ -43,7 +44,9 @@ Result<PageInventory> PageInventory::Scan(Runtime& runtime, PageSource& source,
   };
   RETURN_IF_ERROR(
       ProcessPageBatches(runtime, page_numbers, source.GetPageSize(), concurrency, scan_batch));
-  std::ranges::sort(inventory.links_);
+  std::ranges::sort(inventory.links_, {}, [](const OverflowLink& link) {
+    return std::tuple(link.owner_page, link.first_page, link.page_count);
+  });
   inventory.page_numbers_ = std::move(page_numbers);
   return inventory;
 }
@@ -72,8 +75,8 @@ bool PageInventory::IsAvailable(PageNumber page_number) const {
 
 std::span<const PageInventory::OverflowLink> PageInventory::FindLinks(
     PageNumber page_number) const {
-  const auto range = std::ranges::equal_range(links_, page_number, {}, &OverflowLink::owner_page);
-  return {range.begin(), range.end()};
+  return {std::ranges::lower_bound(links_, page_number, {}, &OverflowLink::owner_page),
+          std::ranges::upper_bound(links_, page_number, {}, &OverflowLink::owner_page)};
 }
 
 uint64_t PageInventory::CountOverflowPages(PageNumber page_number) const {

@@ -41,8 +41,6 @@ class PageInventory {
     PageNumber owner_page = 0;
     PageNumber first_page = 0;
     uint32_t page_count = 0;
-
-    auto operator<=>(const OverflowLink&) const = default;
   };
 
   void RecordPage(PageNumber page_number, std::string_view page, std::vector<OverflowLink>& links);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 #include <unordered_map>
 
 namespace coldpage {
@@ -76,7 +77,9 @@ Result<StoredPages> LocatePages(const ContentView& view, std::span<const PageNum
     stored.frame_pages.push_back(
         {static_cast<uint32_t>(found->second), static_cast<uint32_t>(frame.offset), page_number});
   }
-  std::ranges::sort(stored.frame_pages);
+  std::ranges::sort(stored.frame_pages, {}, [](const FramePage& page) {
+    return std::tuple(page.object_index, page.frame_offset, page.page_number);
+  });
   return stored;
 }
 

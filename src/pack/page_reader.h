@@ -25,8 +25,6 @@ struct FramePage {
   uint32_t object_index = 0;  // In Content::objects.
   uint32_t frame_offset = 0;
   PageNumber page_number = 0;
-
-  auto operator<=>(const FramePage&) const = default;
 };
 
 // Pages by where they are stored. Holes are in neither list.

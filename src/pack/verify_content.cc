@@ -43,7 +43,7 @@ Status ContentVerifier::VerifyContent(const Content& content) {
   RETURN_IF_ERROR(VerifyObjects(content));
   // A damaged object is reported once, and not again for each version that needs it.
   if (!problems_.empty()) return {};
-  const Status status = VerifyPages(content);
+  Status status = VerifyPages(content);
   if (status.ok()) return status;
   return RecordProblem(status.AddContext(fmt::format("commit {}", content.commit_number())));
 }

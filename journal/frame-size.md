@@ -1,0 +1,54 @@
+# Frame size and compression level
+
+## Problem
+
+A frame is the unit of transfer and decompression. Small frames make a scattered query cheap, and
+large frames compress better and shrink the frame table. Two preliminary studies disagreed: one chose
+4 KiB for bytes per query, the other 64 KiB for metadata size. The limits are stored bytes of at most
+0.45 times the file, hints included, and an import of 300 MB/s on 8 cores.
+
+## Measurements
+
+The 2 GB CRM template with 4 KiB pages, zstd 1.5.4, 8 tasks on a shared AMD EPYC machine, into a store
+in memory. The query reads 200 random leaves; times are medians of 21 and vary by about 30% with load.
+
+| Frame, level | Stored / file | Import MB/s | Query kB | Query decode ms | Frame table kB |
+|---|---|---|---|---|---|
+| 4 KiB, 4 | 0.464 | 430 | 424 | 2.3 | 683 |
+| 4 KiB, 6 | 0.459 | 332 | 420 | 2.1 | 683 |
+| 8 KiB, 1 | 0.452 | 736 | 836 | 3.1 | 347 |
+| **8 KiB, 4** | **0.445** | 472 | 807 | 3.4 | 347 |
+| 8 KiB, 5 | 0.440 | 367 | 801 | 3.5 | 347 |
+| 8 KiB, 6 | 0.436 | 304 | 796 | 3.4 | 348 |
+| 16 KiB, 1 | 0.438 | 781 | 1,622 | 5.6 | 185 |
+| 16 KiB, 3 (a) | 0.443 | 624 | 1,601 | 6.5 | 186 |
+| 32 KiB, 1 (a) | 0.433 | 783 | 3,172 | 9.1 | 96 |
+| 64 KiB, 3 (a) | 0.416 | 659 | 6,003 | 17.0 | 51 |
+
+(a) Before the columnar interior pages, which lower the ratio by 0.003.
+
+With 8 KiB at level 4, the 5, 30 and 200 MB templates store 0.438, 0.442 and 0.444.
+
+## Choice
+
+8 KiB at level 4: the smallest frame that meets the storage limit. The first guess, 16 KiB at level 3,
+was wrong twice. Level 1 is both smaller and faster than level 3 on these frames, and level 4, where
+zstd switches to greedy matching for small inputs, gains enough to halve the frame. Level 5 would
+leave no import margin once uploads take time.
+
+With uploads delayed by 95 ms plus 90 MB/s, 8 cores import 2 GB at 284 MB/s on 8 tasks and 378 MB/s
+on 12, with 347 MB resident. A 20 GB source (the template repeated, so its join index is that of 2 GB)
+ran at 442 MB/s with 447 MB resident. Export ran at 341 to 372 MB/s, and once at 188, on a shared disk
+on which `dd conv=fsync` reached 312 MB/s.
+
+Groups are 32 MiB before compression, about 14 MB stored: 61 objects and 2.1 kB of object table at 2 GB.
+
+## Not built
+
+- LZ4 saves about 10 µs a page but transfers 50% more table bytes (study figure).
+- In the study, a 16 KiB dictionary for each role gave 4 KiB frames a better ratio than 16 KiB frames
+  without one (2.59 against 2.44 for table leaves). It would halve query bytes again, but it doubles
+  the frame table, took 1 to 2 s to train, and ties every frame to a boot segment. A dictionary from
+  another tenant made table frames larger.
+- File order in place of key order costs only 4 to 6% in size, but a query on 30 MB then touches 35
+  frames of 16 KiB in place of 24 (study figure).
