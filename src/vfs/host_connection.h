@@ -19,7 +19,8 @@ class HostConnection {
 
   // Handles SQLITE_FCNTL_PDB. With a shared cache, `*location` changes between calls.
   void SetLocation(sqlite3** location) { location_ = location; }
-  sqlite3* GetHandle() const { return *location_; }
+  // Null while the file is being opened.
+  sqlite3* GetHandle() const { return location_ == nullptr ? nullptr : *location_; }
 
   // Makes sure that SQLite unlocks the file when its transaction ends.
   void ResetLockingMode() const;
