@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "prefetch/virtual_tables.h"
+
 namespace coldpage {
 namespace {
 
@@ -47,6 +49,7 @@ std::vector<Program> CompileStatements(SideConnection& connection, PageView& vie
     for (Program& program :
          connection.ExplainStatement(statement, kMaxProgramCount - programs.size())) {
       AnalyzeDataFlow(program, view, uses);
+      AddVirtualTableUses(program, connection, uses);
       for (const Routine& routine : program.routines)
         instruction_count += routine.instructions.size();
       programs.push_back(std::move(program));

@@ -22,6 +22,10 @@ class Cursor {
   virtual Truth Seek(const SeekRequest& /*request*/) { return Truth::kUnknown; }
   // Moves to the row with the rowid or key prefix `key`.
   virtual Truth Find(Key /*key*/) { return Truth::kUnknown; }
+  // Starts a loop over a virtual table. The parameters are those of xFilter.
+  virtual Truth Filter(int /*plan_flags*/, std::string_view /*plan*/, Key /*arguments*/) {
+    return Truth::kUnknown;
+  }
   virtual Truth Advance(bool /*is_backward*/) { return Truth::kFalse; }
   // Orders the row's leading columns against `key`.
   virtual std::partial_ordering CompareRow(Key /*key*/) { return std::partial_ordering::unordered; }
@@ -32,6 +36,11 @@ class Cursor {
   virtual Register ReadRow() { return Register::CreateUnknown(1); }
   // Predicts the pages that reading `column` needs besides the leaf.
   virtual void PredictColumn(int /*column*/) {}
+
+  // Returns the result of a function, such as bm25(), whose first argument is this virtual table.
+  virtual Register CallFunction(std::string_view /*name*/, Key arguments) {
+    return Register::CreateUnknown(GetRoundCount(arguments));
+  }
 
   // `rowid` is null for an index. An uncertain row exists on some execution paths only.
   virtual void Insert(const Register* /*rowid*/, Key /*fields*/, bool /*is_uncertain*/) {}

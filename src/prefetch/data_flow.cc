@@ -98,8 +98,11 @@ class DataFlowGraph {
   std::map<std::pair<size_t, int>, int> parameters_;
   std::vector<std::pair<int, uint8_t>> sinks_;
   std::vector<int> conditions_;
+  std::vector<int> written_values_;
   size_t guarding_condition_count_ = 0;  // The conditions that precede some page read.
   bool has_limit_ = false;
+  bool has_calls_ = false;  // Address order is then not the order of execution.
+  std::set<PageNumber> scanned_trees_;
 };
 
 void DataFlowGraph::VisitValue(Instruction& instruction) {
@@ -128,6 +131,12 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
   for (const auto& [use, index] : {std::pair(kReadsP1, p1), {kReadsP2, p2}, {kReadsP3, p3}}) {
     if ((instruction.operand_uses & use) != 0) inputs.push_back(Read(index));
   }
+  if (opcode >= kEq && opcode <= kGe && (&instruction - 1)->opcode == kRowid) {
+    // The end of a rowid range. The separators bound the rowid, so it needs no section.
+    (&instruction - 1)->is_relevant = true;
+    sinks_.emplace_back(inputs[0], kConditionMark);
+  }
+  has_calls_ = has_calls_ || opcode == kGosub || opcode == kYield;
   if (opcode == kDecrJumpZero || opcode == kIfNotZero) {
     has_limit_ = has_limit_ || opcode == kDecrJumpZero;
     sinks_.emplace_back(inputs[0], kConditionMark);
@@ -230,12 +239,14 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
   } else if (opcode == kInsert) {
     VisitSeek(instruction, cursor, {Read(p3)});
     // Later statements can read the written row.
-    sinks_.emplace_back(Read(p2), kRelevantMark);
+    for (const int field : registers_[p2].fields) written_values_.push_back(field);
+    Read(p2);
   } else if (opcode == kVFilter) {
     // The instruction before it loads the argument count.
     VisitSeek(instruction, cursor, ReadRange(p3 + 2, (&instruction - 1)->p1));
   } else if (opcode == kRewind || opcode == kLast) {
     VisitSeek(instruction, cursor, {});
+    scanned_trees_.insert(cursor.root_page);
   } else if ((opcode >= kSeekLT && opcode <= kNoConflict) ||
              (opcode >= kIdxLE && opcode <= kIdxGE)) {
     const bool is_record = opcode >= kFound && opcode <= kNoConflict && instruction.count == 0;
@@ -304,9 +315,12 @@ void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
   for (size_t index = 0; index < program_.routines.size(); ++index) VisitRoutine(index);
   for (const auto& [node, mark] : sinks_) MarkReachable(node, mark);
   for (size_t index = 0; index < conditions_.size(); ++index) {
-    if (has_limit_ || index < guarding_condition_count_) {
+    if (has_limit_ || has_calls_ || index < guarding_condition_count_) {
       MarkReachable(conditions_[index], has_limit_ ? kConditionMark : kRelevantMark);
     }
+  }
+  for (const int node : written_values_) {
+    if (nodes_[node].instruction != nullptr) nodes_[node].instruction->is_relevant = true;
   }
   std::set<PageNumber> relevant_trees;
   for (const Node& node : nodes_) {
@@ -315,10 +329,11 @@ void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
     }
     if (node.column.first == 0 || node.marks == 0) continue;
     if (node.marks >= kRelevantMark) relevant_trees.insert(node.column.first);
-    if (node.marks == kRelevantMark) continue;
-    const ColumnUse use = node.marks >= kKeyMark         ? ColumnUse::kSeekKey
-                          : node.marks >= kConditionMark ? ColumnUse::kCondition
-                                                         : ColumnUse::kEmbeddedSeek;
+    // Without a LIMIT, a filter is worth its section only in a full scan, which reads far more.
+    if (node.marks == kRelevantMark && !scanned_trees_.contains(node.column.first)) continue;
+    const ColumnUse use = node.marks >= kKeyMark        ? ColumnUse::kSeekKey
+                          : node.marks >= kRelevantMark ? ColumnUse::kCondition
+                                                        : ColumnUse::kEmbeddedSeek;
     uses[node.column] = std::max(uses[node.column], use);
   }
   for (Routine& routine : program_.routines) {

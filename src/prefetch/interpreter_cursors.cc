@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cmath>
 
 #include "prefetch/ephemeral_cursor.h"
 #include "prefetch/interpreter.h"
@@ -94,9 +95,13 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
       return JumpIf(ToTruth(cursor.sequence_number++ == 0), p2);
     case kResetSorter:
       return cursor.Clear();
-    case kVFilter:
-      return StartLoop(instruction, pass_.virtual_tables.Filter(
-                                        cursor, instruction, Key(GetPath().registers).subspan(p3)));
+    case kVFilter: {
+      // The plan number and the argument count precede the arguments.
+      const Key rest = Key(GetPath().registers).subspan(p3 + 2);
+      const Key arguments = rest.first(std::min<size_t>(GetRegister(p3 + 1).integer, rest.size()));
+      return StartLoop(instruction, cursor.Filter(static_cast<int>(GetRegister(p3).integer),
+                                                  instruction.text, arguments));
+    }
     default:
       return IsRangeTest(instruction) ? ExecuteRangeTest(instruction) : ExecuteSeek(instruction);
   }
@@ -151,6 +156,11 @@ void Interpreter::ExecuteSeek(const Instruction& instruction) {
       rowid = request.key[0];
       values_.ApplyAffinity(rowid, 'C');
       if (rowid.IsNull()) return StartLoop(instruction, Truth::kFalse);
+      if (rowid.type == ValueType::kReal && std::abs(rowid.real) < 1e18) {
+        // SQLite seeks the truncated value, and adjusts the comparison.
+        request.is_inclusive = (rowid.real > 0) == request.is_backward;
+        rowid = values_.Cast(rowid, 'D');
+      }
       request.key = Key(&rowid, 1);
     }
   }
@@ -229,7 +239,8 @@ Register Interpreter::ReadColumn(const Instruction& instruction) {
     cursor.PredictColumn(column);
   }
   if (!instruction.is_relevant && instruction.opcode == kColumn) return Register::CreateUnknown(1);
-  const Register value = cursor.ReadColumn(column);
+  Register value = cursor.ReadColumn(column);
+  if (instruction.opcode == kVColumn) value.virtual_cursor = static_cast<int16_t>(cursor_number);
   return value.is_missing ? ConvertConstant(instruction.constant) : value;
 }
 

@@ -4,7 +4,6 @@
 
 #include "btree/text_encoding.h"
 #include "prefetch/interpreter.h"
-#include "prefetch/virtual_tables.h"
 
 namespace coldpage {
 namespace {
@@ -139,8 +138,9 @@ void Interpreter::ExecuteFunction(const Instruction& instruction) {
   Register result = Register::CreateUnknown(GetRoundCount(arguments));
   if (instruction.text == "last_insert_rowid") {
     result = pass_.last_insert_rowid;
-  } else if (const auto value = pass_.virtual_tables.CallFunction(instruction.text, arguments)) {
-    result = *value;
+  } else if (!arguments.empty() && arguments[0].IsUnknown() && arguments[0].virtual_cursor >= 0 &&
+             arguments[0].virtual_cursor < frame_->routine.cursor_count) {
+    result = GetCursor(arguments[0].virtual_cursor).CallFunction(instruction.text, arguments);
   } else if (instruction.is_relevant && IsExactKey(arguments)) {
     view_.AddSteps(kFunctionStepCount);
     for (const Register& argument : arguments) view_.AddSteps(argument.bytes.size());

@@ -36,7 +36,7 @@ std::string Plan::DescribeTrees(const std::set<PageNumber>& root_pages,
     if (++name_count > kMaxNamedTreeCount) return fmt::format("{}...: {}", names, cause);
     names += entry != nullptr ? entry->name : "sqlite_schema";
   }
-  return fmt::format("{}: {}", names, cause);
+  return names.empty() ? std::string(cause) : fmt::format("{}: {}", names, cause);
 }
 
 PageBatch Plan::PredictBatch(size_t page_count) {

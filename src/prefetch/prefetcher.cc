@@ -212,7 +212,10 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
     batch = plan->PredictBatch(kFirstBatchPageBytes / page_size);
   }
   const bool has_predicted_miss = is_predicted();
-  if (missed_page != 0 && !has_predicted_miss) batch.pages.push_back(missed_page);
+  if (missed_page != 0 && !has_predicted_miss) {
+    batch.pages.push_back(missed_page);
+    batch.reason += fmt::format(", and page {} that was not predicted", missed_page);
+  }
 
   const bool is_last_round = speculation.further_round_count == 0;
   const bool is_scan = batch.pages.size() >= kFirstBatchPageBytes / page_size;

@@ -28,6 +28,7 @@ struct Register : Value {
   const Register* fields = nullptr;
   // Values that are not exact: the fetch rounds after which the value is known.
   uint8_t round_count = 0;
+  int16_t virtual_cursor = -1;  // The cursor of the virtual table that it was read from.
   bool is_bounded = false;
   bool is_nullable = false;  // NULL on another execution path.
   bool is_assigned = true;

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kCountedLeafCount = 8;
 // A key that is not exact but confined to this many leaves has them predicted as exact.
 constexpr double kMaxCandidateLeafCount = 3;
+// A loop whose key is a prefix is followed if the prefix matches at most this many leaves.
+constexpr double kMaxPrefixLeafCount = 256;
 // Ends a recursive query whose keys are all unknown.
 constexpr int kMaxRoundCount = 12;
 constexpr size_t kMaxWrittenRowCount = 1000;
@@ -132,6 +134,7 @@ Truth TreeCursor::Seek(const SeekRequest& request) {
   is_key_known_ = false;
   is_start_pending_ = !key_.empty();
   entered_leaf_count_ = 0;
+  last_candidate_.reset();
   row_count = 1;
   if (key_.empty()) {
     path_.DescendToEnd(request.is_backward);
@@ -179,12 +182,14 @@ Truth TreeCursor::SeekUnknownKey(const SeekRequest& request) {
   const int round_count = std::max(GetRoundCount(key_), 1);
   position_ = Position::kNoRow;
   if (round_count > kMaxRoundCount) return Truth::kFalse;
-  TreePath last = path_;
+  TreePath& last = last_candidate_.emplace(path_);
   DescendToKey(path_, key_, false, false);
   DescendToKey(last, key_, true, true);
-  const bool is_narrow = path_.EstimateDistance(last) < kMaxCandidateLeafCount;
-  if (is_narrow && std::ranges::none_of(key_, &Register::IsUnknown)) {
-    // The key has a prefix, which few entries match.
+  const double max_distance = request.is_single_row ? kMaxCandidateLeafCount : kMaxPrefixLeafCount;
+  if (path_.EstimateDistance(last) < max_distance &&
+      std::ranges::none_of(key_, &Register::IsUnknown)) {
+    // The key has a prefix, which the join index chose to single out one value.
+    if (request.is_single_row && key_.size() > 1) RecordUnknownSeek(path_, last, round_count);
     if (request.is_backward) path_ = last;
     return SeekInLeaf(request);
   }
@@ -205,7 +210,7 @@ void TreeCursor::RecordUnknownSeek(TreePath first, const TreePath& last, int rou
   seeks.covers_whole_tree = !first.GetSeparator(true) && !last.GetSeparator(false);
   const size_t max_count = view_.GetOptions().max_speculative_leaf_count;
   const double distance = first.EstimateDistance(last);
-  const bool is_narrow = distance < kMaxCandidateLeafCount && seeks.leaves.empty();
+  const bool is_narrow = distance < kMaxCandidateLeafCount;
   seeks.is_too_large = !is_narrow && distance > 2.0 * static_cast<double>(max_count);
   for (size_t count = 0; !seeks.is_too_large; ++count) {
     const LeafAddress& leaf = first.GetLeaf();
@@ -363,8 +368,13 @@ void TreeCursor::PredictColumn(int column) {
 // The free space of an absent leaf is not known, so any write can split or merge it.
 void TreeCursor::PredictRebalance() {
   view_.PredictAllocation(root_page_, path_.GetLeaf().leaf_page);
-  if (position_ == Position::kUnknownLeaf) return;
+  const bool has_candidates =
+      last_candidate_ && path_.EstimateDistance(*last_candidate_) < kMaxCandidateLeafCount;
+  if (position_ == Position::kUnknownLeaf && !has_candidates) return;
   for (const PageNumber sibling : path_.ListSiblings()) view_.PredictPage(root_page_, sibling);
+  if (!has_candidates) return;
+  for (const PageNumber sibling : last_candidate_->ListSiblings())
+    view_.PredictPage(root_page_, sibling);
 }
 
 void TreeCursor::Insert(const Register* rowid, Key fields, bool is_uncertain) {

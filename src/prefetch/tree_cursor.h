@@ -26,7 +26,7 @@ class TreeCursor : public Cursor {
 
   PageNumber GetRootPage() const { return root_page_; }
   // Predicts the leaves from `first_key` to `last_key` with their overflow pages, at most
-  // `max_leaf_count` of them. Both keys are exact.
+  // `max_leaf_count` of them. Both keys are exact, and in an index they can be empty.
   void PredictRange(Key first_key, Key last_key, size_t max_leaf_count);
 
  private:
@@ -61,6 +61,7 @@ class TreeCursor : public Cursor {
   KeyInfo key_info_;
   bool needs_cells_;
   TreePath path_;
+  std::optional<TreePath> last_candidate_;  // The last leaf that a key that is not exact can reach.
   Position position_ = Position::kNoRow;
   const BtreePage* page_ = nullptr;
   LeafSummary* summary_ = nullptr;

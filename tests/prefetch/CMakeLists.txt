@@ -3,7 +3,7 @@ target_link_libraries(coldpage_prefetch_replay PUBLIC coldpage_prefetch coldpage
                                                       coldpage_test_packed_database)
 
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-coldpage_add_test(prefetch_replay_test SOURCES ${test_sources}
+coldpage_add_test(prefetch_replay_test SOURCES ${test_sources} shop_database.cc
                   DEPENDENCIES coldpage_prefetch_replay)
 
 add_executable(prefetch-report report_main.cc)
