@@ -109,7 +109,7 @@ std::optional<Content> BootHintStore::InstallResponse(const Result<StoreResponse
   if (response.status().code() == StatusCode::kNotFound) {
     stores_.access->cache->Erase(GetDiskKey());
     const std::lock_guard lock(mutex_);
-    stored_hint_.emplace();
+    stored_hint_ = StoredHint();
   }
   return std::nullopt;
 }
