@@ -45,7 +45,7 @@ unusual page costs bytes only.
 | Template | Boot segment | Of which join index | Checksum and parse | Interior pages and lookups of 200 leaves |
 |---|---|---|---|---|
 | 5 MB | 115 kB | 68 kB | 0.02 ms | 0.14 ms |
-| 30 MB | 413 kB | 390 kB | 0.04 ms | 0.33 ms |
+| 30 MB | 415 kB | 392 kB | 0.04 ms | 0.33 ms |
 | 2 GB | 1,581 kB | 63 kB | 0.2 ms | 1.0 to 1.3 ms |
 
 The goal of 1.2 MB at 2 GB is missed. Moving from 16 to 8 KiB frames added 162 kB, and saves 4 kB for

@@ -1,0 +1,52 @@
+# Flush and compaction
+
+## Problem
+
+Every manifest repeats the log, every flush repeats the overlay (in its object and in the boot hint),
+and every compaction repeats the boot segment and the changed join index sections. Folding a layer
+more often shrinks its own cost and raises that of the next. The budget is 1.2 PUTs and 64 kB for each
+commit at 5 MB and at 2 GB, and the overlay has to stay small enough for round 1.
+
+## Measurements
+
+Reference write transactions against a store in memory, with hints. A manifest is counted as its
+`Content` plus 300 bytes, so its history and retained versions come on top.
+
+| Template, commits | PUTs | kB a commit | Manifest | Flush | Compaction | Largest overlay | Stored / fresh import, after a compaction |
+|---|---|---|---|---|---|---|---|
+| 5 MB, 10,000 | 1.063 | 30.2 | 18.5 | 10.5 | 1.2 | 71 kB | 1.06 |
+| 200 MB, 10,000 | 1.077 | 41.1 | 18.7 | 19.0 | 3.4 | 119 kB | 1.03 |
+| 2 GB, 10,000 | 1.082 | 54.9 | 20.8 | 17.2 | 16.9 | 169 kB | 1.05 |
+| 30 MB, 100,000 | 1.081 | 36.2 | 18.7 | 14.2 | 3.2 | 94 kB | 1.14 |
+| 2 GB, 100,000, patches not compressed | 1.085 | 63.9 | 21.0 | 20.7 | 22.2 | 259 kB | 1.08 |
+
+Each change alone:
+
+| Change | Before | After |
+|---|---|---|
+| Columnar interior pages and 8 KiB frames, 2 GB | 60.6 kB | 57.8 kB |
+| Compressing the overlay's join index patch, 2 GB | 57.8 kB, overlay 250 kB | 54.9 kB, overlay 169 kB |
+| Flush at 16 KiB in place of 32, 5 MB | 31.6 kB, 1.063 PUTs | 31.0 kB, 1.123 PUTs |
+| Flush at 64 KiB in place of 32, 5 MB | 31.6 kB, 1.063 PUTs | 42.5 kB, 1.032 PUTs |
+
+Decompressing a patch of 180 kB takes 0.3 ms, and the 75 kB that it saves take 0.8 ms to transfer.
+
+## Choices
+
+- Flush at 32 KiB. Half of that saves almost no bytes and doubles the extra PUTs.
+- The overlay is cumulative, so a cold start needs two segments however many flushes there were.
+  Its embedded pages are diffs against the boot segment: 50 changed pages take 7 kB.
+- The overlay's size was expected to trigger most compactions. At 2 GB it is the limit of 64 delta
+  objects, about every 1,700 commits. Raising it would trade compaction bytes for flush bytes about
+  one for one.
+- A compaction rewrites groups in order of garbage for each live byte, until garbage is 12% of the
+  live bytes. Another 10% of delta objects makes an idle database compact, which keeps the total
+  below 1.3 times a fresh import.
+- A group below a quarter of the target size joins the output unless it is larger than that output.
+  After 100,000 commits and 59 compactions, the 2 GB database had 71 objects in place of 61.
+
+## Limits
+
+- One rewrite runs at a time. A compaction of 2 GB takes about 1 s of processing plus its transfers,
+  and commits wait once the log reaches 2 MiB, after about 1,600 reference commits.
+- A compaction uploads each changed join index section whole. Those are most of its 34 MB at 2 GB.
