@@ -11,7 +11,8 @@ from typing import Iterator
 
 import pytest
 
-from support.cluster import Cluster
+from support.cluster import Cluster, Node
+from support.hrana import HranaClient
 from support.processes import ServerProcess
 from support.programs import Programs
 
@@ -82,3 +83,15 @@ def module_cluster(request: pytest.FixtureRequest, build_directory: Path,
 def programs(build_directory: Path, store_url: str) -> Programs:
     """The CLI and the extension, on `store_url`."""
     return Programs(build_directory, {"COLDPAGE_STORE": store_url})
+
+
+@pytest.fixture(scope="module")
+def node(module_cluster: Cluster) -> Node:
+    """One node with default settings, shared by the tests of one file."""
+    return module_cluster.start_node()
+
+
+@pytest.fixture
+def client(node: Node) -> HranaClient:
+    """A client of a new database on `node`. See Node.create_items_database."""
+    return node.create_items_database(f"db-{uuid.uuid4().hex}")

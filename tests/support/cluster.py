@@ -23,6 +23,19 @@ class Node(ServerProcess):
                                 token=self.token)
         assert response.status == 200, response.body
 
+    def create_items_database(self, database_name: str) -> HranaClient:
+        """Creates a database with the table items(id, name) and the row (1, 'first')."""
+        self.create_database(database_name)
+        client = self.connect(database_name)
+        client.execute_script("CREATE TABLE items(id INTEGER PRIMARY KEY, name TEXT);"
+                              "INSERT INTO items VALUES (1, 'first')")
+        return client
+
+    def read_metric(self, name: str) -> float:
+        response = send_request("GET", f"{self.url}/metrics", token=self.token)
+        samples = (line.rpartition(" ") for line in response.body.decode().splitlines())
+        return next((float(value) for key, _, value in samples if key == name), 0.0)
+
     def get_member_ids(self) -> set[str]:
         response = send_request("GET", f"{self.url}/admin/members", token=self.token)
         return {member["node_id"] for member in response.parse_json()["members"]}

@@ -1,12 +1,13 @@
 """A small client for a node's HTTP API and for Hrana over HTTP."""
 
 import base64
+import contextlib
 import http.client
 import json
 import ssl
 import urllib.parse
 from dataclasses import dataclass
-from typing import Any, Mapping, Sequence
+from typing import Any, Iterator, Mapping, Sequence
 
 Json = dict[str, Any]
 SqlValue = int | float | str | bytes | None
@@ -54,6 +55,17 @@ class HranaError(Exception):
         super().__init__(f"{error['code']}: {error['message']}")
         self.code: str = error["code"]
         self.status = status
+
+
+@contextlib.contextmanager
+def expect_error(code: str) -> Iterator[None]:
+    """Asserts that the block raises HranaError with `code`."""
+    try:
+        yield
+    except HranaError as error:
+        assert error.code == code, str(error)
+    else:
+        raise AssertionError(f"expected error {code}")
 
 
 def encode_value(value: SqlValue) -> Json:

@@ -1,0 +1,142 @@
+"""Forwarding, failover and hand-over between node processes."""
+
+import itertools
+import os
+import re
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster, Node
+from support.hrana import HranaClient, expect_error, send_request
+from support.processes import wait_until
+
+
+def start_tenant_cluster(cluster: Cluster) -> tuple[Node, list[Node]]:
+    """Starts three nodes. Returns the node that owns the database "tenant", and the other nodes."""
+    nodes = cluster.start_nodes(3, "--drain-time", "0s")
+    nodes[0].create_items_database("tenant")
+    owner = cluster.find_placement_node("tenant", nodes[0])
+    return owner, [node for node in nodes if node is not owner]
+
+
+def test_any_node_reads_and_writes(cluster: Cluster) -> None:
+    owner, other_nodes = start_tenant_cluster(cluster)
+    for node in cluster.nodes:
+        assert node.get_member_ids() == {"node-0", "node-1", "node-2"}
+        assert cluster.find_placement_node("tenant", node) is owner
+        node.connect("tenant").execute("INSERT INTO items(name) VALUES (?)", [node.node_id])
+    client = other_nodes[0].connect("tenant")
+    assert client.execute("SELECT count(*) FROM items") == [(4,)]
+    assert "total;dur=" in client.last_headers["Server-Timing"]
+    assert other_nodes[0].read_metric('coldpage_query_duration_seconds_count{path="forwarded"}')
+
+
+def test_transaction_continues_through_any_node(cluster: Cluster) -> None:
+    owner, other_nodes = start_tenant_cluster(cluster)
+    client = other_nodes[0].connect("tenant")
+    client.execute("BEGIN IMMEDIATE", keeps_open=True)
+    for node in cluster.nodes:
+        client.node_url = node.url
+        client.execute("INSERT INTO items(name) VALUES ('x')", keeps_open=True)
+    client.execute("COMMIT")
+    assert owner.connect("tenant").execute("SELECT count(*) FROM items") == [(4,)]
+
+
+def test_killed_node_loses_no_commit(cluster: Cluster) -> None:
+    owner, other_nodes = start_tenant_cluster(cluster)
+    client = other_nodes[0].connect("tenant")
+    client.send({"type": "sequence", "sql": "BEGIN; DELETE FROM items"}, keeps_open=True)
+    owner.kill()
+    with expect_error("STREAM_EXPIRED"):
+        client.execute("COMMIT")
+    for node in other_nodes:
+        node.connect("tenant").execute("INSERT INTO items(name) VALUES ('x')")
+    restarted_node = cluster.start_node(node_id=owner.node_id)
+    assert cluster.find_placement_node("tenant", other_nodes[0]) is restarted_node
+    client.execute("INSERT INTO items(name) VALUES ('y')")
+    assert client.execute("SELECT group_concat(name) FROM items") == [("first,x,x,y",)]
+
+
+def test_paused_node_is_replaced_and_rejoins(cluster: Cluster) -> None:
+    owner, (reading_node, writing_node) = start_tenant_cluster(cluster)
+    owner.pause()
+    assert reading_node.connect("tenant").execute("SELECT name FROM items") == [("first",)]
+    client = writing_node.connect("tenant")
+    with expect_error("COMMIT_OUTCOME_UNKNOWN"):
+        client.execute("INSERT INTO items(name) VALUES ('unknown')")
+    client.execute("UPDATE items SET name = 'changed' WHERE id = 1")
+    assert client.execute("SELECT name FROM items") == [("changed",)]
+    owner.resume()
+    assert owner.connect("tenant").execute("SELECT name FROM items WHERE id = 1") == [("changed",)]
+    wait_until(lambda: owner.node_id in writing_node.get_member_ids())
+    client.execute("INSERT INTO items(name) VALUES ('last')")
+    assert client.execute("SELECT count(*) <= 1 FROM items WHERE name = 'unknown'") == [(1,)]
+
+
+def test_sigterm_fails_no_request(cluster: Cluster) -> None:
+    owner, other_nodes = start_tenant_cluster(cluster)
+    should_stop = threading.Event()
+
+    def write_until_stopped(node: Node) -> int:
+        client = node.connect("tenant")
+        write_count = 0
+        while not should_stop.is_set():
+            client.execute("BEGIN IMMEDIATE", keeps_open=True)
+            client.execute("INSERT INTO items(name) VALUES ('transaction')", keeps_open=True)
+            client.execute("COMMIT")
+            client.execute("INSERT INTO items(name) VALUES ('statement')")
+            write_count += 2
+        return write_count
+
+    def count_rows() -> int:
+        return len(other_nodes[0].connect("tenant").execute("SELECT id FROM items"))
+
+    with ThreadPoolExecutor(4) as executor:
+        writers = [executor.submit(write_until_stopped, node) for node in other_nodes * 2]
+        try:
+            wait_until(lambda: count_rows() > 20)
+            assert owner.terminate() == 0
+            row_count = count_rows()
+            wait_until(lambda: count_rows() > row_count + 20 or writers[0].done())
+        finally:
+            should_stop.set()
+    assert count_rows() == 1 + sum(writer.result() for writer in writers)
+
+
+def test_node_without_the_store_forwards_its_databases(cluster: Cluster,
+                                                       request: pytest.FixtureRequest) -> None:
+    if not cluster.environment["COLDPAGE_STORE"].startswith("s3://tests/"):
+        pytest.skip("needs the fault injection of coldpage-store")
+    faults_url = cluster.environment["AWS_ENDPOINT_URL"] + "/_rig/faults"
+    owner, other_nodes = start_tenant_cluster(cluster)
+    request.addfinalizer(lambda: send_request("DELETE", faults_url))
+    fault = f'{{"action": "reset", "user_agent": "coldpage/{owner.node_id}"}}'
+    assert send_request("POST", faults_url, fault.encode()).status == 200
+    wait_until(lambda: send_request("GET", f"{owner.url}/health").status == 503)
+    for node in (other_nodes[0], owner):
+        node.connect("tenant").execute("INSERT INTO items(name) VALUES ('x')")
+    assert owner.connect("tenant").execute("SELECT count(*) FROM items") == [(3,)]
+
+
+def test_cluster_command_survives_a_killed_node(cluster: Cluster, tmp_path: Path) -> None:
+    arguments: list[str | Path] = [cluster.executable, "cluster", "--nodes", "2", "--profile",
+                                   "instant", "--data", tmp_path / "data"]
+    with subprocess.Popen(arguments, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout is not None
+        try:
+            output = "".join(itertools.takewhile(lambda line: "Ctrl-C" not in line, process.stdout))
+            assert "export COLDPAGE_STORE=s3://" in output
+            nodes = re.findall(r"^node-\d (\S+) pid (\d+)$", output, re.MULTILINE)
+            assert send_request("PUT", f"{nodes[1][0]}/admin/databases/tenant").status == 200
+            os.kill(int(nodes[0][1]), signal.SIGKILL)
+            assert process.stdout.readline() == "node-0 exited\n"
+            assert HranaClient(nodes[1][0], "tenant").execute("SELECT 1") == [(1,)]
+        finally:
+            process.send_signal(signal.SIGINT)
+    assert process.returncode == 0
+    assert not any(Path(f"/proc/{pid}").exists() for pid in re.findall(r"pid (\d+)", output))

@@ -1,0 +1,135 @@
+"""A tenant's SQL stays inside its database and its stream, and within the node's limits."""
+
+import json
+import socket
+import urllib.parse
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster, Node
+from support.hrana import HranaClient, expect_error, make_execute_request, send_request
+from support.processes import wait_until
+
+COUNTER = "WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter)"
+ENDLESS_QUERY = f"{COUNTER} SELECT count(*) FROM counter"
+
+
+@pytest.mark.parametrize("sql", [
+    "ATTACH '{path}' AS other", "ATTACH 'file:other?vfs=coldpage' AS other",
+    "ATTACH '' AS other", "VACUUM INTO '{path}'", "SELECT load_extension('{path}')",
+    "SELECT fts3_tokenizer('simple')", "PRAGMA writable_schema = ON", "PRAGMA schema_version = 9",
+    "PRAGMA temp_store_directory = '{path}'", "PRAGMA HARD_HEAP_LIMIT = 1",
+    "SELECT * FROM pragma_soft_heap_limit"])
+def test_statement_is_denied(client: HranaClient, tmp_path: Path, sql: str) -> None:
+    with expect_error("SQLITE_AUTH"):
+        client.execute(sql.format(path=tmp_path / "target"))
+    assert not (tmp_path / "target").exists()
+
+
+def test_ordinary_statements_work(client: HranaClient) -> None:
+    client.execute_script(
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA busy_timeout = 5000;"
+        "PRAGMA foreign_keys = ON; PRAGMA user_version = 7; VACUUM; ANALYZE;"
+        "CREATE VIRTUAL TABLE search USING fts5(body); INSERT INTO search VALUES ('two words')")
+    assert client.execute("PRAGMA user_version") == [(7,)]
+    assert client.execute("SELECT rowid FROM search('words')") == [(1,)]
+    assert client.execute("SELECT name FROM pragma_table_info('items')") == [("id",), ("name",)]
+    assert client.execute("PRAGMA integrity_check") == [("ok",)]
+
+
+@pytest.mark.parametrize("change, probe", [
+    ("CREATE TEMP TABLE t(x)", "SELECT count(*) FROM temp.sqlite_schema"),
+    ("CREATE VIEW temp.v AS SELECT 1", "SELECT count(*) FROM temp.sqlite_schema"),
+    ("PRAGMA foreign_keys = ON", "PRAGMA foreign_keys"),
+    ("PRAGMA journal_mode = WAL", "PRAGMA journal_mode"),
+    ("INSERT INTO items VALUES (5, 'x')", "SELECT last_insert_rowid(), changes(), total_changes()"),
+    ("BEGIN; DELETE FROM items", "SELECT count(*) FROM items")])
+def test_stream_leaves_no_state(client: HranaClient, change: str, probe: str) -> None:
+    initial_rows = client.execute(probe)
+    client.send({"type": "sequence", "sql": change}, keeps_open=True)
+    assert client.execute(probe) != initial_rows
+    assert client.execute(probe) == initial_rows
+
+
+def test_statements_of_earlier_streams_are_not_visible(client: HranaClient) -> None:
+    with expect_error("SQLITE_ERROR"):
+        client.execute("SELECT sql FROM sqlite_stmt")
+
+
+def test_result_size_is_limited(client: HranaClient) -> None:
+    with expect_error("LIMIT_EXCEEDED"):
+        client.execute(f"{COUNTER} SELECT zeroblob(1000000) FROM counter")
+
+
+def test_write_with_too_large_result_is_rolled_back(client: HranaClient) -> None:
+    with expect_error("LIMIT_EXCEEDED"):
+        client.execute("INSERT INTO items(name) VALUES ('a'), ('b') RETURNING zeroblob(40000000)")
+    assert client.execute("SELECT count(*) FROM items") == [(1,)]
+
+
+def test_memory_and_temporary_files_are_limited(cluster: Cluster) -> None:
+    node = cluster.start_node("--memory-limit", "256MiB", "--temporary-limit", "8MiB")
+    client = node.create_items_database("tenant")
+    fill = f"CREATE TEMP TABLE t AS {COUNTER} SELECT zeroblob(100000) FROM counter"
+    with expect_error("LIMIT_EXCEEDED"):
+        client.execute_script(f"PRAGMA temp_store = MEMORY; {fill}")
+    with expect_error("LIMIT_EXCEEDED"):
+        client.execute_script(fill)
+    assert client.execute("SELECT count(*) FROM items") == [(1,)]
+
+
+def test_timeout_ends_the_pipeline(cluster: Cluster) -> None:
+    client = cluster.start_node("--query-timeout", "2s").create_items_database("tenant")
+    statements = ["BEGIN", "DELETE FROM items", ENDLESS_QUERY, "COMMIT"]
+    results = client.send_pipeline([make_execute_request(sql) for sql in statements],
+                                   keeps_open=True)
+    assert [result["error"]["code"] for result in results[2:]] == ["LIMIT_EXCEEDED"] * 2
+    assert client.baton is None
+    assert client.execute("SELECT count(*) FROM items") == [(1,)]
+
+
+def test_abandoned_transaction_expires(cluster: Cluster) -> None:
+    node = cluster.start_node("--transaction-idle-timeout", "100ms")
+    client = node.create_items_database("tenant")
+    client.send({"type": "sequence", "sql": "BEGIN; DELETE FROM items"}, keeps_open=True)
+    assert node.connect("tenant").execute("UPDATE items SET id = 2 RETURNING name") == [("first",)]
+    with expect_error("STREAM_EXPIRED"):
+        client.execute("COMMIT")
+
+
+def test_endless_queries_starve_nobody_and_end_with_their_clients(cluster: Cluster) -> None:
+    entry_node, _ = cluster.start_nodes(2, "--threads", "1")
+    client = entry_node.create_items_database("tenant")
+    placement_node = cluster.find_placement_node("tenant", entry_node)
+    forwarding_node = next(node for node in cluster.nodes if node is not placement_node)
+    address = urllib.parse.urlsplit(forwarding_node.url)
+    body = json.dumps({"requests": [make_execute_request(ENDLESS_QUERY)]})
+    connections = [socket.create_connection((address.hostname, address.port or 0))
+                   for _ in range(8)]
+    for connection in connections:
+        connection.sendall(f"POST /db/tenant/v2/pipeline HTTP/1.1\r\n"
+                           f"Content-Length: {len(body)}\r\n\r\n{body}".encode())
+
+    def count_running_requests() -> float:
+        return sum(node.read_metric("coldpage_running_requests") for node in cluster.nodes)
+
+    wait_until(lambda: count_running_requests() == len(connections))
+    assert client.execute("SELECT name FROM items") == [("first",)]
+    for connection in connections:
+        connection.close()
+    wait_until(lambda: count_running_requests() == 0)
+
+
+@pytest.mark.parametrize("body, status", [(b"", 400), (b"[" * 100_000, 400), (b" " * 2**26, 413)],
+                         ids=["empty", "nested", "large"])
+def test_bad_body_is_refused(node: Node, body: bytes, status: int) -> None:
+    assert send_request("POST", f"{node.url}/db/name/v2/pipeline", body).status == status
+
+
+def test_open_streams_are_limited(node: Node, client: HranaClient) -> None:
+    url = f"{node.url}/db/{client.database_name}/v2/pipeline"
+    responses = [send_request("POST", url, b'{"requests": []}') for _ in range(513)]
+    assert [response.status for response in responses] == [200] * 512 + [503]
+    assert responses[-1].headers["Retry-After"] == "1"
+    assert client.execute("SELECT 1") == [(1,)]
