@@ -3,7 +3,7 @@
 
 #include "tools/bench/experiments.h"
 #include "tools/bench/replay.h"
-#include "tools/store/rig_server.h"
+#include "util/descriptor_table.h"
 #include "util/linked_sqlite.h"
 
 namespace coldpage::bench {
@@ -252,7 +252,7 @@ class CommandLine {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a programmer error.
 int main(int argc, char** argv) {
-  coldpage::rig::ReserveDescriptors();
+  coldpage::ReserveDescriptors();
   coldpage::InitializeLinkedSqlite();
   return coldpage::bench::CommandLine().Run(argc, argv);
 }

@@ -182,6 +182,7 @@ Status Testbed::StartNodes(size_t node_count) {
     std::vector<std::string> arguments = {GetColdpagePath(),
                                           "serve",
                                           "--listen=127.0.0.1:0",
+                                          "--drain-time=0s",
                                           "--node-id=" + node_id,
                                           "--cache-dir=" + GetScratchPath(node_id),
                                           "--store=" + options_.store_url};

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "tools/store/rig_server.h"
+#include "util/descriptor_table.h"
 
 namespace coldpage::rig {
 namespace {

@@ -1,8 +1,5 @@
 #include "tools/store/rig_server.h"
 
-#include <fcntl.h>
-#include <sys/resource.h>
-
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <thread>
@@ -16,7 +13,6 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay(5);
-constexpr rlim_t kMaxReservedDescriptorCount = 65'536;
 
 class AsioRigServer final : public RigServer {
  public:
@@ -106,16 +102,6 @@ Result<std::unique_ptr<RigServer>> RigServer::Start(const RigOptions& options) {
   } catch (const boost::system::system_error& error) {
     return MakeError(StatusCode::kIoError, "cannot listen on {}: {}", address, error.what());
   }
-}
-
-void ReserveDescriptors() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  const auto last_descriptor =
-      static_cast<int>(std::min(limit.rlim_cur, kMaxReservedDescriptorCount) - 1);
-  close(fcntl(STDERR_FILENO, F_DUPFD, last_descriptor));
 }
 
 }  // namespace coldpage::rig

@@ -28,8 +28,4 @@ class RigServer {
   virtual std::string GetUrl() const = 0;
 };
 
-// Raises the descriptor limit to its maximum, and grows the descriptor table. Call it before any
-// thread starts: later, each growth of the table stalls the process for an RCU grace period.
-void ReserveDescriptors();
-
 }  // namespace coldpage::rig
