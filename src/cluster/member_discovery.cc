@@ -3,7 +3,7 @@
 #include <set>
 
 #include "cluster/peer_protocol.h"
-#include "db/engine.h"
+#include "db/lease_store.h"
 #include "format/keys.h"
 
 namespace coldpage {
@@ -34,7 +34,7 @@ Status MemberDiscovery::Refresh() {
   const std::vector<std::string> node_ids = ApplyListing(leases, start_time);
   return RunInParallel(scheduler_.GetRuntime(), node_ids.size(), kRequestConcurrency,
                        [&](size_t index) {
-                         ReadLease(node_ids[index], start_time);
+                         UpdateMember(node_ids[index], start_time);
                          return Status();
                        });
 }
@@ -69,16 +69,16 @@ std::vector<std::string> MemberDiscovery::ApplyListing(const std::vector<ListedO
   return node_ids_to_read;
 }
 
-void MemberDiscovery::ReadLease(const std::string& node_id, TimePoint start_time) {
-  const Result<StoreResponse> response =
-      scheduler_.Execute({.key = std::string(kLeasePrefix) + node_id}, MakeFetchOptions());
-  if (!response.ok()) return;  // The next refresh reads it again.
-  const Result<LeaseRecord> record = DecodeLeaseRecord(response->body.view());
+void MemberDiscovery::UpdateMember(const std::string& node_id, TimePoint start_time) {
+  const Result<ObservedLease> lease = ReadLease(scheduler_, node_id);
+  if (!lease.ok()) return;  // The next refresh reads it again.
+  const std::optional<LeaseRecord>& record = lease->record;
   const std::lock_guard lock(mutex_);
   LeaseState& state = leases_[node_id];
   if (state.join_time > start_time) return;
-  state.is_read = record.ok() && !record->is_revoked;
-  if (state.is_read && ValidateDatabaseName(node_id).ok() && ParseNodeUrl(record->url).ok()) {
+  state.is_read = record && !record->is_revoked;
+  if (record && state.is_read && ValidateDatabaseName(node_id).ok() &&
+      ParseNodeUrl(record->url).ok()) {
     membership_.AddMember({node_id, record->url});
   } else {
     membership_.RemoveMember(node_id);

@@ -42,7 +42,8 @@ class MemberDiscovery {
   // Applies a listing that started at `start_time`, and returns the node ids whose leases to read.
   std::vector<std::string> ApplyListing(const std::vector<ListedObject>& leases,
                                         TimePoint start_time);
-  void ReadLease(const std::string& node_id, TimePoint start_time);
+  // Reads the node's lease, and adds or removes the member.
+  void UpdateMember(const std::string& node_id, TimePoint start_time);
   // Sends a request without a body to each other member of `members`, and passes on its success.
   void SendToMembers(const std::vector<Member>& members, std::string_view path,
                      const std::function<void(const Member&, bool)>& handle_result);

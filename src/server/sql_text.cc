@@ -44,6 +44,7 @@ class Tokenizer {
     // A doubled quote reads as two adjacent tokens, which is equivalent here.
     if (first == '\'' || first == '"' || first == '`') return ConsumeThrough(rest_.substr(0, 1), 1);
     if (first == '[') return ConsumeThrough("]", 1);
+    if (first == '$' || first == '@' || first == ':' || first == '#') return ConsumeParameter();
     if (!IsWordCharacter(first)) return Consume(1);
     return Consume(std::find_if_not(rest_.begin(), rest_.end(), IsWordCharacter) - rest_.begin());
   }
@@ -60,6 +61,13 @@ class Tokenizer {
     const std::string_view consumed = rest_.substr(0, length);
     rest_.remove_prefix(consumed.size());
     return consumed;
+  }
+
+  // A parameter name can end in a Tcl array index, in which quotes and semicolons mean nothing.
+  std::string_view ConsumeParameter() {
+    const size_t length =
+        std::find_if_not(rest_.begin() + 1, rest_.end(), IsWordCharacter) - rest_.begin();
+    return rest_.substr(length).starts_with('(') ? ConsumeThrough(")", length) : Consume(length);
   }
 
   std::string_view ConsumeThrough(std::string_view terminator, size_t search_start) {
