@@ -16,7 +16,7 @@ configure:
 	cmake --preset $(PRESET) --log-level=WARNING
 
 demo: all
-	$(PYTHON) -m tools.demo.demo
+	PYTHONPATH=tools/workload:tests $(PYTHON) -u tools/demo/demo.py
 
 test: configure
 	scripts/install_packages.sh test
