@@ -28,7 +28,7 @@ std::string ReadSql(const std::string& argument) {
 Status RunOnDatabase(Engine& engine, const std::string& database_name, const std::string& sql,
                      const ConnectionOptions& options, RowPrinter& printer) {
   ASSIGN_OR_RETURN(const auto connection, Connection::Open(engine, database_name, options));
-  const Status status = RunRequest(*connection, sql, {}, [&] {
+  Status status = RunRequest(*connection, sql, {}, [&] {
     return RunStatements(*connection, sql,
                          [&](sqlite3_stmt* row) { printer.PrintRow(printer.FormatRow(row)); });
   });

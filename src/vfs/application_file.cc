@@ -1,8 +1,27 @@
 #include "vfs/application_file.h"
 
+#include <mutex>
+#include <unordered_map>
+
 #include "util/log.h"
 
 namespace coldpage {
+namespace {
+
+// Adds `change` to the number of open files of `database`, and returns the new number.
+int ChangeOpenFileCount(const Database& database, int change) {
+  struct Counts {
+    std::mutex mutex;
+    std::unordered_map<const Database*, int> by_database;
+  };
+  static auto* const counts = new Counts;  // Files can be closed while the process exits.
+  const std::lock_guard lock(counts->mutex);
+  const int count = counts->by_database[&database] += change;
+  if (count == 0) counts->by_database.erase(&database);
+  return count;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<DatabaseFile>> ApplicationFile::Open(Engine& engine,
                                                             const std::string& database_name,
@@ -26,8 +45,16 @@ void ApplicationFile::LoadSchema(sqlite3* connection) {
   sqlite3_exec(connection, "", nullptr, nullptr, nullptr);
 }
 
+ApplicationFile::ApplicationFile(Engine& engine, std::shared_ptr<Database> database,
+                                 const ConnectionOptions& options)
+    : DatabaseFile(engine, std::move(database), options) {
+  ChangeOpenFileCount(GetSession().GetDatabase(), 1);
+}
+
 ApplicationFile::~ApplicationFile() {
   GetSession().EndTransaction();
+  // A flush would wait for the write transaction of another connection.
+  if (ChangeOpenFileCount(GetSession().GetDatabase(), -1) > 0) return;
   if (GetSession().GetSavedCommitCount() == 0) return;
   // The process may end with _exit, and leave the next reader a long log.
   if (const Status status = GetSession().GetDatabase().FinishBackgroundWork(); !status.ok()) {

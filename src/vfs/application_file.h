@@ -18,7 +18,8 @@ class ApplicationFile final : public DatabaseFile {
   // store request. Call it before sqlite3_open returns.
   static void LoadSchema(sqlite3* connection);
 
-  using DatabaseFile::DatabaseFile;
+  ApplicationFile(Engine& engine, std::shared_ptr<Database> database,
+                  const ConnectionOptions& options);
   ~ApplicationFile() override;
 
   int Lock(int level) override;

@@ -127,11 +127,22 @@ TEST_F(CommitTest, SecondWriterIsBusy) {
   EXPECT_EQ(TrySql(Open().get(), "BEGIN IMMEDIATE"), SQLITE_BUSY);
 }
 
+TEST_F(CommitTest, BackgroundWorkNeitherBlocksCloseNorMakesWriterBusy) {
+  for (int count = 0; count < 20; ++count) {
+    const SqliteHandle closed = Open();
+    RunSql(connection_, "INSERT INTO t(body) VALUES (randomblob(40000))");
+    RunSql(closed.get(), "INSERT INTO t(body) VALUES (randomblob(40000))");
+    RunSql(connection_, count < 19 ? "BEGIN IMMEDIATE; COMMIT" : "BEGIN IMMEDIATE");
+  }
+  EXPECT_EQ(RunSql(connection_, "COMMIT; SELECT count(*) FROM t"), "90");
+}
+
 TEST_F(CommitTest, ConcurrentWritersLoseNoIncrement) {
   constexpr int kThreadCount = 4;
   constexpr int kIncrementCount = 25;
   RunSql(connection_, "UPDATE t SET body = 0 WHERE id = 1");
   std::vector<std::jthread> threads;
+  threads.reserve(kThreadCount);
   for (int index = 0; index < kThreadCount; ++index) {
     threads.emplace_back([connection = Open()] {
       sqlite3_busy_timeout(connection.get(), 60'000);

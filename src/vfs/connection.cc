@@ -61,7 +61,10 @@ class SqliteConnection final : public Connection {
 
   Status EndRequest() override {
     Status status = file_.EndRequest();
-    if (!status.ok()) RollBack();
+    if (!status.ok()) {
+      RollBack();
+      (void)file_.EndRequest();  // The next request must not inherit that transaction's error.
+    }
     if (file_.GetTransferredBytes() > kMaxIdlePageCacheBytes) {
       sqlite3_db_release_memory(handle_.get());
       file_.ResetTransferredBytes();
