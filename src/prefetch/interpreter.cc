@@ -100,6 +100,11 @@ void Interpreter::ExecuteControl(const Instruction& instruction) {
       return JumpIf(Truth::kTrue, p2);
     case kUnknownBranch:
       return JumpIf(Truth::kUnknown, p2);
+    case kFkCounter:
+      has_key_violation_ = has_key_violation_ || (p2 > 0 && GetPath().probability > 0);
+      return;
+    case kFkIfZero:
+      return JumpIf(ToTruth(!has_key_violation_), p2);
     case kHalt:
       return Halt();
     case kOnce: {
@@ -261,6 +266,8 @@ void Interpreter::ExecuteCounter(const Instruction& instruction) {
     return JumpIf(skips_null_row ? Truth::kTrue : Truth::kUnknown, target, 1);
   }
   if (instruction.opcode == kIfNotZero) {
+    // A row that may not exist must not displace another from a top-N sorter.
+    if (GetPath().probability < kCertainProbability) return JumpIf(Truth::kTrue, target);
     JumpIf(ToTruth(!counter.IsInteger() || counter.integer != 0), target);
   }
   if (!counter.IsInteger() || counter.integer <= 0) return;

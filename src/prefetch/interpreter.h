@@ -112,6 +112,7 @@ class Interpreter {
   // Rows that OFFSET skipped although they may not exist. LIMIT lasts that much longer.
   double uncounted_row_count_ = 0;
   int nested_null_row_count_ = 0;
+  bool has_key_violation_ = false;  // A foreign key violation may be outstanding.
   std::deque<TreeRead> tree_reads_;
   std::optional<TreePath> tree_read_path_;
 };

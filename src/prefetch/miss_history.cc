@@ -93,19 +93,21 @@ std::shared_ptr<PageStream> MissHistory::RecordMiss(SideConnection& connection,
   for (const SchemaEntry& tree : connection.GetSchema()) {
     is_leaf = is_leaf || (&tree != last_tree && scan->FindLeaf(tree, page_number));
   }
-  const PageNumber root_page = is_leaf ? scan->GetRootPage() : 0;
-  const double leaf_index = is_leaf ? scan->EstimateLeafCount(false) : 0;
-  const bool is_same_tree = std::exchange(last_root_page_, root_page) == root_page && is_leaf;
-  const double leaf_stride = leaf_index - std::exchange(last_leaf_index_, leaf_index);
   const PageNumber previous_page = std::exchange(last_page_, page_number);
+  std::shared_ptr<PageStream> file_scan;
+  if (previous_page != 0 && page_number - previous_page <= kMaxScanStride) {
+    file_scan = std::make_shared<FileScan>(connection.GetSnapshot(), page_number);
+  }
+  if (!is_leaf) return file_scan;
+  const PageNumber root_page = scan->GetRootPage();
+  const double leaf_index = scan->EstimateLeafCount(false);
+  const bool is_same_tree = std::exchange(last_root_page_, root_page) == root_page;
+  const double leaf_stride = leaf_index - std::exchange(last_leaf_index_, leaf_index);
   if (is_same_tree && std::abs(leaf_stride) <= kMaxScanStride) {
     if (leaf_stride < 0) scan->Reverse();
     return scan;
   }
-  if (previous_page != 0 && page_number - previous_page <= kMaxScanStride) {
-    return std::make_shared<FileScan>(connection.GetSnapshot(), page_number);
-  }
-  if (!is_leaf) return nullptr;
+  if (file_scan) return file_scan;
   // The budget grows with the time that single misses have already cost.
   const uint64_t budget_bytes =
       ++miss_counts_[root_page] / kMissesPerTreeBudget * tree_budget_bytes;

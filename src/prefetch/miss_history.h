@@ -20,7 +20,7 @@ class MissHistory {
 
  private:
   PageNumber last_page_ = 0;
-  PageNumber last_root_page_ = 0;  // Zero if the last miss was not on a leaf.
+  PageNumber last_root_page_ = 0;  // Of the last miss on a leaf.
   double last_leaf_index_ = 0;
   std::map<PageNumber, int> miss_counts_;  // By root page.
 };

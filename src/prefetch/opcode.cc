@@ -20,9 +20,9 @@ const OpcodeTable& GetOpcodeTable() {
       {"Init", {kGoto}}, {"Goto", {kGoto}}, {"Gosub", {kGosub}}, {"Return", {kReturn}},
       {"InitCoroutine", {kInitCoroutine}}, {"EndCoroutine", {kEndCoroutine}}, {"Yield", {kYield}},
       {"Halt", {kHalt}}, {"Once", {kOnce}}, {"Program", {kProgram}}, {"Param", {kParam, kWritesP2}},
-      // Assumes that no foreign key violation is outstanding, and that sorted keys are distinct.
-      {"FkIfZero", {kGoto}}, {"SorterCompare", {kGoto}},
-      {"IsType", {kUnknownBranch}},
+      {"IsType", {kUnknownBranch}}, {"FkCounter", {kFkCounter}}, {"FkIfZero", {kFkIfZero}},
+      // Assumes that the keys of a new unique index are distinct.
+      {"SorterCompare", {kGoto}},
       {"Eq", {kEq, kComparison}}, {"Ne", {kNe, kComparison}}, {"Lt", {kLt, kComparison}},
       {"Le", {kLe, kComparison}}, {"Gt", {kGt, kComparison}}, {"Ge", {kGe, kComparison}},
       {"ElseEq", {kElseEq}}, {"Permutation", {kPermutation}}, {"Compare", {kCompare}},

@@ -12,7 +12,8 @@ enum class Opcode : uint8_t {
   // Control flow.
   kGoto, kGosub, kReturn, kInitCoroutine, kEndCoroutine, kYield, kHalt, kOnce, kProgram, kParam,
   kEq, kNe, kLt, kLe, kGt, kGe, kElseEq, kPermutation, kCompare, kJump, kIf, kIfNot, kIsNull,
-  kNotNull, kMustBeInt, kIfPos, kIfNotZero, kDecrJumpZero, kUnknownBranch,
+  kNotNull, kMustBeInt, kIfPos, kIfNotZero, kDecrJumpZero, kUnknownBranch, kFkCounter,
+  kFkIfZero,
   // Values.
   kInteger, kConstant, kNull, kSoftNull, kBeginSubrtn, kVariable, kMove, kCopy, kConcat, kAdd,
   kSubtract, kMultiply, kDivide, kRemainder, kBitAnd, kBitOr, kShiftLeft, kShiftRight, kAddImm,

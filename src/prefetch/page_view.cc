@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kPageLoadStepCount = 20;
 constexpr size_t kMaxEmbeddedLeafCount = 256;
 constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
+constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
 constexpr size_t kPointerMapEntryBytes = 5;
 
 }  // namespace
@@ -33,6 +34,24 @@ const BtreePage* PageView::FindPage(PageNumber page_number) {
     }
   }
   return resident.page ? &*resident.page : nullptr;
+}
+
+std::string_view PageView::FindPayload(const Cell& cell) {
+  if (cell.payload_size > kMaxPayloadBytes) return {};
+  const auto [entry, is_new] = payloads_.try_emplace(cell.first_overflow_page);
+  if (!is_new) return entry->second;
+  std::string payload(cell.local_payload);
+  for (PageNumber page_number = cell.first_overflow_page; payload.size() < cell.payload_size;) {
+    AddSteps(kPageLoadStepCount);
+    const Bytes page = snapshot_.FindResidentPage(page_number);
+    if (page.empty()) return {};
+    const size_t size = std::min<size_t>(header_.usable_size - sizeof(PageNumber),
+                                         cell.payload_size - payload.size());
+    payload += page.view().substr(sizeof(PageNumber), size);
+    page_number = LoadBigEndian32(page.data());
+  }
+  memory_bytes_ += payload.size();
+  return entry->second = std::move(payload);
 }
 
 LeafSummary* PageView::FindLeafSummary(const LeafAddress& leaf) {

@@ -43,6 +43,9 @@ class PageView {
 
   // Returns null if the page is absent or malformed. The page lives as long as this view.
   const BtreePage* FindPage(PageNumber page_number);
+  // Returns the whole payload of a cell if it is small and its overflow pages are resident, or else
+  // an empty range. It lives as long as this view.
+  std::string_view FindPayload(const Cell& cell);
   LeafSummary* FindLeafSummary(const LeafAddress& leaf);
   // Returns the number of interior levels.
   int GetTreeHeight(PageNumber root_page);
@@ -84,6 +87,7 @@ class PageView {
   std::unique_ptr<JoinIndexReader> join_index_;
   std::unordered_map<PageNumber, ResidentPage> pages_;
   std::unordered_map<PageNumber, LeafSummary*> summaries_;
+  std::unordered_map<PageNumber, std::string> payloads_;  // By first overflow page.
   std::unordered_map<PageNumber, int> tree_heights_;
   std::unordered_map<PageNumber, bool> embedded_trees_;
   std::unordered_set<PageNumber> predicted_pages_;

@@ -1,8 +1,8 @@
 #include "prefetch/prefetcher.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <cmath>
 
 #include "prefetch/compile_statements.h"
 #include "prefetch/miss_history.h"
@@ -20,9 +20,8 @@ constexpr uint64_t kUnplannedWindowBytes = 512 * kKiB;
 constexpr uint64_t kMaxSectionBytes = 32 * kMiB;
 // Leaves are taken to compress at most this well when a range is compared with the byte budget.
 constexpr uint64_t kMaxCompressionRatio = 6;
-// A row that passes an unknown filter counts as this much of a row against a LIMIT in the first
-// pass, and as a quarter of the previous share in each further pass.
-constexpr double kFirstSelectivity = 0.25;
+// How much a row that passes an unknown filter counts against a LIMIT, in each pass.
+constexpr std::array kAssumedSelectivities = {1.0 / 4, 1.0 / 32, 1.0 / 1024, 0.0};
 constexpr int kMaxBudgetFactor = 4;
 constexpr int kMaxReplayedBatchCount = 64;
 
@@ -180,7 +179,8 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
   const PageViewOptions view_options{
       .uses_join_index = options_.uses_join_index,
       .max_speculative_leaf_count = budget_bytes * kMaxCompressionRatio / page_size,
-      .assumed_selectivity = kFirstSelectivity / std::pow(4.0, std::min(request_.pass_count, 8))};
+      .assumed_selectivity = kAssumedSelectivities[std::min<size_t>(
+          request_.pass_count, kAssumedSelectivities.size() - 1)]};
   const auto programs = std::make_shared<std::vector<Program>>();
   auto plan = std::make_shared<Plan>(connection_, programs, view_options);
   std::vector<SectionInfo> sections;

@@ -13,7 +13,8 @@ constexpr uint64_t kMaxBatchPageBytes = 8 * kMiB;
 // Pages that compress better than this count as if they did not, which bounds their number.
 constexpr uint64_t kMaxCompressionRatio = 4;
 // A stream that predicts nothing new for this long is resident, or loops on unknown values.
-constexpr int kMaxEmptyBatchCount = 4;
+constexpr uint64_t kMinEmptyBatchLimit = 4;
+constexpr uint64_t kMaxEmptyBatchLimit = 32;
 
 }  // namespace
 
@@ -33,6 +34,7 @@ void ReadAhead::Stop() {
   snapshot_.reset();
   batches_.clear();
   batch_numbers_ = {};
+  first_batch_number_ = 0;
   requested_bytes_ = 0;
 }
 
@@ -52,7 +54,7 @@ void ReadAhead::FillWindow(const FetchContext& context) {
       kMinWindowBytes);
   const size_t page_count = std::max<size_t>(
       std::min(window_bytes / kBatchesPerWindow, kMaxBatchPageBytes) / snapshot_->GetPageSize(), 4);
-  for (int empty_count = 0; requested_bytes_ < window_bytes;) {
+  for (uint64_t empty_count = 0; requested_bytes_ < window_bytes;) {
     PageBatch batch = stream_->PredictBatch(page_count);
     empty_count = batch.pages.empty() ? empty_count + 1 : 0;
     if (!batch.pages.empty()) {
@@ -60,8 +62,11 @@ void ReadAhead::FillWindow(const FetchContext& context) {
       snapshot_->FetchPages(batch.pages, {Priority::kSpeculative, context.trace, batch.reason});
       AddBatch(std::move(batch.pages), byte_count);
     }
-    if (batch.is_last || (empty_count >= kMaxEmptyBatchCount && batches_.empty())) return Stop();
-    if (empty_count >= kMaxEmptyBatchCount) return;
+    const uint64_t batch_count = first_batch_number_ + batches_.size();
+    const bool is_stalled =
+        empty_count >= std::min(kMinEmptyBatchLimit + 4 * batch_count, kMaxEmptyBatchLimit);
+    if (batch.is_last || (is_stalled && batches_.empty())) return Stop();
+    if (is_stalled) return;
   }
 }
 

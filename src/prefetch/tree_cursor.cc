@@ -313,6 +313,13 @@ Register TreeCursor::ReadOpaqueColumn(int column) const {
   return unknown;
 }
 
+Register TreeCursor::ReadCellColumn(const Cell& cell, int column) {
+  const Register value = ReadPayloadColumn(cell.local_payload, column);
+  if (value.IsExact() || cell.first_overflow_page == 0) return value;
+  const std::string_view payload = view_.FindPayload(cell);
+  return payload.empty() ? value : ReadPayloadColumn(payload, column);
+}
+
 Register TreeCursor::ReadColumn(int column) {
   const int key_index = IsTable() ? (column == kRowidColumn ? 0 : -1) : column;
   if (is_key_known_ && key_index >= 0 && static_cast<size_t>(key_index) < key_.size()) {
@@ -324,10 +331,10 @@ Register TreeCursor::ReadColumn(int column) {
       const std::optional<Cell> cell = page_->GetCell(cell_index_);
       if (!cell) return Register::CreateUnknown(1);
       if (IsTable() && column == kRowidColumn) return Value::CreateInteger(cell->rowid);
-      return ReadPayloadColumn(cell->local_payload, column);
+      return ReadCellColumn(*cell, column);
     }
     case Position::kSeparator:
-      return ReadPayloadColumn(separator_.local_payload, column);
+      return ReadCellColumn(separator_, column);
     case Position::kOpaqueLeaf:
       return ReadOpaqueColumn(column);
     case Position::kWrittenRow:

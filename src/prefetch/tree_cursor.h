@@ -53,6 +53,7 @@ class TreeCursor : public Cursor {
   // Sets `row_count` for a row that may precede the start of the range.
   void CheckRangeStart();
   double EstimateLeafRowCount() const;
+  Register ReadCellColumn(const Cell& cell, int column);
   Register ReadOpaqueColumn(int column) const;
   void PredictRebalance();
 

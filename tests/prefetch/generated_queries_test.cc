@@ -98,7 +98,7 @@ class QueryGenerator {
       case 4:
         return {fmt::format("r0.b BETWEEN 'b{0}' AND 'b{0}9'", 50 + number), "r0.b"};
       case 5:
-        return {fmt::format("r0.a = {0} OR r0.b = 'b{0}'", number), "r0.id"};
+        return {fmt::format("r0.a = {0} OR r0.b = 'b{0}'", number), "r0.c"};
       default:
         return {"r0.parent = " + DrawKey((table + 1) % kTableCount), "r0.a"};
     }
@@ -115,13 +115,14 @@ TEST_P(GeneratedQueriesTest, NamesThePagesAfterRoundOne) {
   const std::string schema = generator.GenerateSchema();
   TestDatabase database(schema);
   ReplayResult total;
+  double mean_precision = 0;
   int slow_query_count = 0;
   std::string slow_queries;
   for (int index = 0; index < kQueryCount; ++index) {
     const std::string sql = generator.GenerateQuery();
     const ReplayResult result = database.Replay({{sql}});
     total.read_page_count += result.read_page_count;
-    total.requested_page_count += result.requested_page_count;
+    mean_precision += result.GetPrecision() / kQueryCount;
     total.first_round_hit_count += result.first_round_hit_count;
     if (result.round_count <= 2) continue;
     ++slow_query_count;
@@ -129,10 +130,10 @@ TEST_P(GeneratedQueriesTest, NamesThePagesAfterRoundOne) {
   }
   RecordProperty("figures",
                  fmt::format("recall {:.4f}, precision {:.3f}, {} queries above 2 rounds",
-                             total.GetRecall(), total.GetPrecision(), slow_query_count));
+                             total.GetRecall(), mean_precision, slow_query_count));
   EXPECT_LE(slow_query_count, 1) << schema << "\n" << slow_queries;
   EXPECT_GE(total.GetRecall(), 0.995);
-  EXPECT_GE(total.GetPrecision(), 0.7);
+  EXPECT_GE(mean_precision, 0.7);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedQueriesTest, testing::Range(1U, 9U));

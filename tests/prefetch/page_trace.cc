@@ -16,12 +16,13 @@ struct Tracer {
   sqlite3_io_methods methods{};
   std::vector<PageRead> reads;
   size_t statement_index = 0;
+  uint32_t page_size = 0;
 } tracer;
 
 int ReadFile(sqlite3_file* file, void* buffer, int length, sqlite3_int64 offset) {
-  if (length >= 512) {
-    tracer.reads.push_back({static_cast<PageNumber>(offset / length + 1), tracer.statement_index});
-  }
+  // Newer releases read overflow pages in parts.
+  tracer.reads.push_back(
+      {static_cast<PageNumber>(offset / tracer.page_size + 1), tracer.statement_index});
   return tracer.base_methods->xRead(file, buffer, length, offset);
 }
 
@@ -62,7 +63,7 @@ void RunStatement(sqlite3* connection, const BoundStatement& statement) {
 
 }  // namespace
 
-std::vector<PageRead> TracePageReads(const std::string& path,
+std::vector<PageRead> TracePageReads(const std::string& path, uint32_t page_size,
                                      std::span<const BoundStatement> statements) {
   static sqlite3_vfs vfs;
   if (tracer.base_vfs == nullptr) {
@@ -72,6 +73,7 @@ std::vector<PageRead> TracePageReads(const std::string& path,
     sqlite3_vfs_register(&vfs, 0);
   }
   tracer.reads.clear();
+  tracer.page_size = page_size;
   tracer.statement_index = 0;
   sqlite3* connection = nullptr;
   sqlite3_open_v2(path.c_str(), &connection, SQLITE_OPEN_READWRITE, kVfsName);

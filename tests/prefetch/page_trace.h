@@ -16,7 +16,7 @@ struct PageRead {
 // Returns the pages that SQLite reads for `statements` on a new connection, in order. The file at
 // `path` is never written. The connection enforces foreign keys, and has the function
 // app_identity(x) and the collation APP_ORDER. Throws std::runtime_error if a statement fails.
-std::vector<PageRead> TracePageReads(const std::string& path,
+std::vector<PageRead> TracePageReads(const std::string& path, uint32_t page_size,
                                      std::span<const BoundStatement> statements);
 
 }  // namespace coldpage

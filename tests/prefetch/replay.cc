@@ -142,7 +142,8 @@ double ReplayResult::GetPrecision() const { return Divide(read_page_count, reque
 ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
                               const std::vector<BoundStatement>& statements,
                               const ReplayOptions& options) {
-  const std::vector<PageRead> reads = TracePageReads(path, statements);
+  const std::vector<PageRead> reads =
+      TracePageReads(path, database.GetContent().page_size(), statements);
   ReplayResult result;
   RecordingFleetState fleet_state(result);
   const auto counter =

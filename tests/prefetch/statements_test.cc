@@ -93,7 +93,8 @@ const StatementCase kQueryCases[] = {
     {"UnknownFilterUnderLimit", "SELECT id FROM orders WHERE memo < 'memo 5' ORDER BY created_at LIMIT 20",
      {}, 0.4},
     {"SelectiveFilterUnderLimit", "SELECT id FROM orders WHERE memo = 'memo 5' ORDER BY created_at LIMIT 20",
-     {}, 0.4, 3},
+     {}, 0.25, 3},
+    {"FilterThatNoRowPasses", "SELECT id FROM orders WHERE memo = '' ORDER BY id DESC LIMIT 20", {}, 0.9, 4},
     {"TopNWithUnknownKey", "SELECT c.name FROM orders o JOIN customers c ON c.id = o.customer_id "
                            "WHERE o.created_at < 1700030000 ORDER BY o.memo LIMIT 5", {}, 0.8},
     {"JoinAfterTopN", "SELECT c.name FROM (SELECT customer_id FROM orders WHERE id BETWEEN 1 AND 30 "
@@ -102,7 +103,8 @@ const StatementCase kQueryCases[] = {
     {"GroupByUnknownKey", "SELECT memo, count(*) FROM orders WHERE customer_id < 30 GROUP BY memo"},
     {"Distinct", "SELECT DISTINCT memo FROM orders WHERE customer_id < 30"},
     {"Window", "SELECT (SELECT name FROM customers WHERE id = customer_id), sum(id) OVER "
-               "(PARTITION BY customer_id ORDER BY id ROWS 1 PRECEDING) FROM orders WHERE created_at < 1700020000"},
+               "(PARTITION BY customer_id ORDER BY id ROWS 1 PRECEDING) FROM orders "
+               "INDEXED BY orders_time WHERE created_at < 1700020000"},
     {"Compound", "SELECT id, memo FROM orders WHERE customer_id = 4 UNION SELECT id, memo FROM items "
                  "WHERE order_id = 4442 EXCEPT SELECT id, name FROM customers WHERE id = 7 ORDER BY 1"},
     {"AutomaticIndex", "SELECT o.memo FROM orders o JOIN (SELECT id, name FROM customers WHERE id < 300 LIMIT 200) c "

@@ -1,0 +1,199 @@
+// Sections, fallbacks, read-ahead, full-text search, and statements that must have no effect.
+
+#include <gmock/gmock.h>
+
+#include "prefetch/side_connection.h"
+#include "tests/prefetch/shop_database.h"
+
+namespace coldpage {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr char kJoinSql[] =
+    "SELECT c.name, r.name, i.memo FROM orders o JOIN customers c ON c.id = o.customer_id "
+    "JOIN regions r ON r.id = c.region_id JOIN items i ON i.order_id = o.id "
+    "WHERE o.created_at > 1703000000 ORDER BY o.created_at LIMIT 10";
+
+// Its keys do not compress, so its sections are too large to be embedded.
+TestDatabase& GetLargeDatabase() {
+  static TestDatabase database(R"(
+    CREATE TABLE nodes(id INTEGER PRIMARY KEY, next_id REFERENCES nodes, other_id REFERENCES nodes,
+                       undeclared INTEGER, body TEXT);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 150000)
+    INSERT INTO nodes SELECT n, n * n % 149993 + 1, n * n * 7 % 149971 + 1, n * n * 3 % 149969 + 1,
+                             printf('%.*c', 300, 'x') FROM series;)");
+  return database;
+}
+
+constexpr char kChainSql[] =
+    "SELECT d.body FROM nodes a JOIN nodes b ON b.id = a.next_id JOIN nodes c ON c.id = b.next_id "
+    "JOIN nodes d ON d.id = c.next_id WHERE a.id = 4242";
+
+TEST(SectionTest, RecordsOnlyTheSectionsThatLeadToFetchedTrees) {
+  const ReplayResult result = GetLargeDatabase().Replay({{kChainSql}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  ASSERT_EQ(result.sections.size(), 1U);
+  EXPECT_TRUE(result.sections[0].is_needed);
+  EXPECT_FALSE(result.sections[0].section.is_embedded);
+  EXPECT_TRUE(GetLargeDatabase().Replay({{"SELECT * FROM nodes WHERE id = 5"}}).sections.empty());
+}
+
+TEST(SectionTest, FetchesUnpredictedSectionsOnlyIfTheySaveRounds) {
+  const ReplayOptions options{.prefetch = {.whole_tree_budget_bytes = 0}, .has_sections = false};
+  const ReplayResult chain = GetLargeDatabase().Replay({{kChainSql}}, options);
+  EXPECT_EQ(chain.round_count, 3) << chain;
+  EXPECT_THAT(chain.reasons, Contains("join index"));
+  const ReplayResult hop = GetLargeDatabase().Replay(
+      {{"SELECT b.body FROM nodes a JOIN nodes b ON b.id = a.next_id WHERE a.id = 4242"}}, options);
+  EXPECT_EQ(hop.round_count, 3) << hop;
+  EXPECT_THAT(hop.reasons, testing::Not(Contains("join index")));
+}
+
+TEST(SectionTest, RecordsASeekKeyThatHasNoSection) {
+  const ReplayResult result = GetShopDatabase().Replay(
+      {{"SELECT c.name FROM orders o JOIN customers c ON c.email = o.body WHERE o.id = 7"}});
+  EXPECT_THAT(result.join_columns, testing::ElementsAre(JoinColumn{"orders", 6}));
+}
+
+TEST(FallbackTest, TakesOneRoundForEachHopWithoutTheJoinIndex) {
+  const ReplayResult result = GetShopDatabase().Replay(
+      {{kJoinSql}}, {{.uses_join_index = false, .whole_tree_budget_bytes = 0}});
+  // The time index, the orders with the index of their items, then the customers and items.
+  EXPECT_EQ(result.round_count, 4) << result;
+}
+
+TEST(FallbackTest, FetchesWholeTreesWithinTheBudget) {
+  const ReplayResult result = GetShopDatabase().Replay({{kJoinSql}}, {{.uses_join_index = false}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_THAT(result.reasons, Contains(HasSubstr("whole range")));
+  constexpr uint64_t kBudgetBytes = 64 * kKiB;
+  const ReplayResult bounded = GetShopDatabase().Replay(
+      {{kJoinSql}}, {{.uses_join_index = false, .whole_tree_budget_bytes = kBudgetBytes}});
+  EXPECT_LT(bounded.requested_page_count, result.requested_page_count / 2) << bounded;
+}
+
+TEST(FallbackTest, RequestsNothingWhenOff) {
+  const ReplayResult result =
+      GetShopDatabase().Replay({{kJoinSql}}, {{.mode = PrefetchMode::kOff}});
+  EXPECT_EQ(result.round_count, 1 + static_cast<int>(result.read_page_count));
+  EXPECT_EQ(result.GetPrecision(), 1);
+}
+
+TEST(FallbackTest, BoundsTheMissesOfKeysFromAnApplicationFunction) {
+  const ReplayResult result = GetLargeDatabase().Replay(
+      {{"SELECT b.body FROM nodes a CROSS JOIN nodes b ON b.id = app_identity(a.next_id) "
+        "WHERE a.id BETWEEN 5000 AND 6000"}},
+      {});
+  EXPECT_GT(result.read_page_count, 900U);
+  EXPECT_LE(result.round_count, 40) << result;
+}
+
+class ScanTest : public testing::TestWithParam<std::tuple<const char*, bool>> {};
+
+TEST_P(ScanTest, KeepsABoundedWindowInFront) {
+  const auto [sql, knows_statements] = GetParam();
+  const ReplayResult result =
+      GetLargeDatabase().Replay({{sql}}, {.knows_statements = knows_statements});
+  EXPECT_GT(result.read_page_count, 10'000U);
+  EXPECT_LE(result.round_count, knows_statements ? 4 : 10) << result;
+  EXPECT_GE(result.GetPrecision(), 0.99);
+  EXPECT_LT(result.max_unread_page_count, result.read_page_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Statements, ScanTest,
+    testing::Combine(testing::Values("SELECT count(*) FROM nodes", "PRAGMA quick_check",
+                                     "SELECT body FROM nodes ORDER BY id DESC", "VACUUM"),
+                     testing::Bool()));
+
+TestDatabase& GetSearchDatabase() {
+  static TestDatabase database(R"(
+    PRAGMA page_size = 1024;
+    BEGIN;
+    CREATE TABLE documents(id INTEGER PRIMARY KEY, title TEXT, body TEXT);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 8000)
+    INSERT INTO documents SELECT n, 'Title' || n % 400, printf('common running w%d x%d %.*c',
+                                 n * 31 % 900, n * 17 % 700, 200, '.') FROM series;
+    CREATE VIRTUAL TABLE external USING fts5(title, body, content = documents, content_rowid = id);
+    CREATE VIRTUAL TABLE "own text" USING fts5(title, body, tokenize = 'porter ascii', prefix = '3');
+    INSERT INTO external(external, rank) VALUES ('pgsz', 200), ('hashsize', 60000);
+    INSERT INTO external(external) VALUES ('rebuild');
+    INSERT INTO "own text"(rowid, title, body) SELECT * FROM documents;
+    COMMIT;)");
+  return database;
+}
+
+class SearchTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(SearchTest, TakesAtMostThreeRounds) {
+  const ReplayResult result =
+      GetSearchDatabase().Replay({{GetParam()}}, {{.whole_tree_budget_bytes = 48 * kKiB}});
+  EXPECT_GT(result.read_page_count, 0U);
+  EXPECT_LE(result.round_count, 3) << result;
+  EXPECT_LT(result.requested_page_count, 1200U) << result;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Statements, SearchTest,
+    testing::Values(
+        "SELECT title FROM external WHERE external MATCH 'w123'",
+        "SELECT snippet(external, 1, '[', ']', '', 8) FROM external('w5 OR X77') ORDER BY rank "
+        "LIMIT 5",
+        "SELECT title FROM external('common') ORDER BY rank LIMIT 5",
+        "SELECT title FROM external('common AND title: title7') ORDER BY bm25(external) LIMIT 5",
+        "SELECT d.body FROM external e JOIN documents d ON d.id = e.rowid WHERE e.body MATCH "
+        "'w12*'",
+        "SELECT body FROM \"own text\"('\"runs w123\"') ORDER BY rowid DESC LIMIT 3",
+        "SELECT body FROM \"own text\"('x45*')",
+        "INSERT INTO \"own text\" VALUES ('new', 'document')",
+        "DELETE FROM \"own text\" WHERE rowid = 4000"));
+
+// Plans `sql` on a real snapshot, and returns the store requests that this sends.
+size_t CountPlanningRequests(const std::string& sql, bool is_resident = false) {
+  PackedDatabase& database = GetShopDatabase().GetPacked();
+  const auto snapshot = database.LoadColdSnapshot();
+  if (is_resident) ReadAllPages(snapshot);
+  const auto fleet_state = FleetState::Create(database.GetScheduler());
+  const FetchContext context{.trace = std::make_shared<QueryTrace>(GetSystemRuntime().GetTime())};
+  const BoundStatement statements[] = {{sql}};
+  Prefetcher::Create(database.GetScheduler(), *fleet_state, {})
+      ->PrefetchStatements(snapshot, statements, context);
+  return context.trace->GetEvents().size();
+}
+
+TEST(UntrustedSqlTest, HasNoEffects) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.GetPath("other.db");
+  const int64_t heap_limit = sqlite3_soft_heap_limit64(-1);
+  CountPlanningRequests("ATTACH '" + path + "' AS other; VACUUM INTO '" + path +
+                        "'; PRAGMA soft_heap_limit = 12345");
+  EXPECT_FALSE(std::filesystem::exists(path));
+  EXPECT_EQ(sqlite3_soft_heap_limit64(-1), heap_limit);
+}
+
+TEST(UntrustedSqlTest, ContinuesAfterAnInvalidStatement) {
+  EXPECT_EQ(CountPlanningRequests("SELEC 1; ; EXPLAIN SELECT 1; SELECT * FROM missing"), 0U);
+  EXPECT_EQ(CountPlanningRequests("SELEC 1; SELECT memo FROM orders WHERE id = 5"), 1U);
+}
+
+TEST(UntrustedSqlTest, StopsOnEndlessAndGrowingComputations) {
+  EXPECT_EQ(CountPlanningRequests(
+                "WITH RECURSIVE r(n, t) AS (SELECT 1, 'x' UNION ALL SELECT n + 1, "
+                "t || t || printf('%.*c', 1e9, 'y') FROM r) SELECT n FROM r WHERE t = ''"),
+            0U);
+}
+
+TEST(ResidentPagesTest, SendNoRequest) { EXPECT_EQ(CountPlanningRequests(kJoinSql, true), 0U); }
+
+TEST(OpcodeTest, IgnoresAnUnknownName) {
+  const Program program =
+      DecodeProgram({{{"Init", 0, 1}, {"FutureOpcode", 1 << 30, -5, 7}, {"Halt"}}}, "");
+  ASSERT_EQ(program.routines.size(), 1U);
+  EXPECT_EQ(program.routines[0].instructions[1].opcode, Opcode::kNoop);
+  EXPECT_EQ(program.routines[0].register_count, 1);
+}
+
+}  // namespace
+}  // namespace coldpage
