@@ -98,7 +98,7 @@ Instruction DecodeInstruction(const ExplainRow& row, std::string_view sql) {
     instruction.key_info = ParseKeyInfo(text);
   } else if (opcode == kIdxDelete) {
     // Older releases have the length of the key in P3, and newer ones in P5.
-    instruction.count = text.empty() ? row.p3 : row.p5;
+    instruction.count = text.empty() || row.p5 == 0 ? row.p3 : row.p5;
   }
   instruction.is_sorter = row.opcode_name == "SorterOpen";
   if (opcode == kMove) instruction.p3 -= 1;  // Like Copy, whose P3 is the count less one.

@@ -120,6 +120,7 @@ TestDatabase& GetSearchDatabase() {
     CREATE VIRTUAL TABLE "own text" USING fts5(title, body, tokenize = 'porter ascii', prefix = '3');
     INSERT INTO external(external, rank) VALUES ('pgsz', 200), ('hashsize', 60000);
     INSERT INTO external(external) VALUES ('rebuild');
+    INSERT INTO "own text"("own text", rank) VALUES ('pgsz', 900);
     INSERT INTO "own text"(rowid, title, body) SELECT * FROM documents;
     COMMIT;)");
   return database;

@@ -49,7 +49,8 @@ const StatementCase kKeyCases[] = {
      {" user01234@example.com"}},
     {"VariadicFunction", "SELECT * FROM customers WHERE email = printf('user%05d@%s', ? + 1, ?)",
      {int64_t{99}, "example.com"}},
-    {"DateFunction", "SELECT memo FROM orders WHERE created_at > unixepoch(?, '+1 day') LIMIT 30",
+    {"DateFunction", "SELECT memo FROM orders WHERE created_at > unixepoch(?, '+1 day') "
+                     "ORDER BY created_at LIMIT 30",
      {"2023-12-20"}},
     {"PartialIndex", "SELECT body FROM orders INDEXED BY orders_open "
                      "WHERE customer_id BETWEEN 100 AND 130 AND status = 'open'"},
@@ -133,7 +134,7 @@ const StatementCase kWriteCases[] = {
     {"UpdateRange", "UPDATE orders SET memo = memo || '!' WHERE customer_id = 77", {}, 0.25},
     {"Upsert", "INSERT INTO customers(email, name) VALUES ('user02000@example.com', 'x') "
                "ON CONFLICT(email) DO UPDATE SET notes = 'again'", {}, 0.1},
-    {"DeleteWithOverflow", "DELETE FROM items WHERE order_id = 4442", {}, 0.25},
+    {"Delete", "DELETE FROM items WHERE order_id = 4442", {}, 0.25},
     {"CascadeWithUnknownKeys", "DELETE FROM orders WHERE id = 4400", {}, 0.25, 3},
     {"InsertThenRead", "INSERT INTO orders(customer_id) VALUES (5); UPDATE orders SET created_at = 1703000000 "
                        "WHERE id = last_insert_rowid()", {}, 0.25},
