@@ -203,7 +203,7 @@ Status DatabaseHandle::TakeOver() {
   const PublishOutcome outcome = access.queue->Enqueue({});
   access.writer_lock.Release();
   RETURN_IF_ERROR(access.queue->WaitForOutcome(outcome));
-  StartRewriteIfDue(false);
+  StartRewriteIfDue(true);
   return {};
 }
 

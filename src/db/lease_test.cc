@@ -164,6 +164,15 @@ TEST_F(LeaseTest, SecondReadTakesOverOnThePlacementNodeOnly) {
   EXPECT_TRUE(contender_.Open()->CanReadUnderLease());
 }
 
+TEST_F(LeaseTest, TwoReadingLeaseHoldersDoNotAlternate) {
+  const uint64_t epoch = GetManifest().epoch();
+  for (int index = 0; index < 20; ++index) {
+    for (TestProcess* reader : {&contender_, &owner_}) ASSERT_OK(reader->Read());
+    runtime_.SleepFor(1s);
+  }
+  EXPECT_EQ(GetManifest().epoch(), epoch + 1);
+}
+
 TEST_F(LeaseTest, ReadsDoNotFenceAnActiveUnleasedWriter) {
   is_short_lived_ = false;
   TestProcess& extension = StartProcess();

@@ -28,9 +28,10 @@ Maintenance::Maintenance(EngineContext& engine, std::string database_name,
       rewrite_lock_(engine.runtime, 1) {}
 
 RewriteKind Maintenance::GetDueKind(const Content& content, bool is_idle) const {
-  if ((is_idle && IsIdleCompactionDue(content)) ||
-      (reader_->GetLoader().HasDamagedSections() &&
-       engine_.runtime.GetTime() >= next_repair_time_.load())) {
+  // Looking for damaged sections is too slow to follow every commit.
+  if (is_idle &&
+      (IsIdleCompactionDue(content) || (engine_.runtime.GetTime() >= next_repair_time_.load() &&
+                                        reader_->GetLoader().HasDamagedSections()))) {
     return RewriteKind::kCompaction;
   }
   return GetDueRewrite(content, engine_.options.pack_limits);

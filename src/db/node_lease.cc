@@ -73,7 +73,7 @@ Status NodeLease::RunIncarnation() {
   ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(scheduler_, options_.node_id));
   if (!lease.etag.empty() && !(lease.record && lease.record->is_revoked)) {
     start_result_.SetValue({});
-    const Status status = revoker_.StartWatch(options_.node_id, lease).result.WaitForValue();
+    Status status = revoker_.StartWatch(options_.node_id, lease).result.WaitForValue();
     if (status.code() != StatusCode::kBusy) return status;
     return status.AddContext("another process uses the same node id");
   }

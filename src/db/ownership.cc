@@ -34,9 +34,13 @@ bool Ownership::IsOwner(const Manifest& manifest) const {
 
 bool Ownership::IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const {
   const std::lock_guard lock(mutex_);
-  return released_version_ != 0 && manifest.version() == released_version_ &&
-         engine_.runtime.GetTime() - release_time_ <
-             (is_background ? kReadYieldDuration : kWriteYieldDuration);
+  if (released_version_ == 0) return false;
+  const Duration elapsed_time = engine_.runtime.GetTime() - release_time_;
+  const bool is_still_released = manifest.version() == released_version_;
+  if (!is_background) return is_still_released && elapsed_time < kWriteYieldDuration;
+  // Two lease holders that both read would otherwise pass the database back and forth.
+  const bool has_leased_owner = !manifest.owner().node_id().empty();
+  return (is_still_released || has_leased_owner) && elapsed_time < kReadYieldDuration;
 }
 
 Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
@@ -104,7 +108,7 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
   const bool is_owner = owner.id() == identity.id();
   if (!is_owner && !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id()))
     return nullptr;
-  if (IsYieldingAfterRelease(manifest, request.is_background)) return nullptr;
+  if (!is_owner && IsYieldingAfterRelease(manifest, request.is_background)) return nullptr;
   if (queue) queue->Close({StatusCode::kFenced, "the database has started a new epoch"});
   engine_.probe.Start();
   const uint64_t epoch = manifest.epoch() + (is_owner && !request.starts_new_epoch ? 0 : 1);

@@ -65,7 +65,7 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
   ASSIGN_OR_RETURN(
-      const Content content,
+      Content content,
       AppendCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
                    {engine.runtime, *uploads, loader, engine.options.transfer_concurrency}));
   DatabaseVersion version{.state_id = engine.runtime.GenerateRandom(),

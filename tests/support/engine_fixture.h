@@ -145,7 +145,7 @@ class EngineFixture : public testing::Test {
 
   template <typename Function>
   auto StartTask(Function function) {
-    const Future<decltype(function())> result(runtime_);
+    Future<decltype(function())> result(runtime_);
     runtime_.Spawn([=] { result.SetValue(function()); });
     return result;
   }
