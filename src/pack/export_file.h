@@ -9,7 +9,7 @@ namespace coldpage {
 
 struct ExportOptions {
   bool should_overwrite = false;
-  size_t concurrency = 16;  // Each task waits one round trip for each batch of pages.
+  size_t concurrency = 12;
   std::function<void(uint64_t finished_bytes, uint64_t total_bytes)> report_progress;  // Optional.
 };
 
