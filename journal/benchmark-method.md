@@ -24,3 +24,14 @@ page baseline fetches page 1 once, although SQLite reads its header separately. 
 baseline fetches 2 MiB parts, compressed with zstd level 3, 192 at a time, and decompresses them in
 parallel into memory. The sample is taken at even intervals from the first requests sorted by size
 and class, and the ratios compare the same requests.
+
+First run, on 60 of the first 750 wakes of `steady`, which include no 2 GB tenant:
+
+| Design | p50 ms | Maximum ms | Requests | MB |
+|---|---|---|---|---|
+| One page per request | 1,830 | 31,839 | 49 | 0.2 |
+| Whole download | 155 | 293 | 22 | 16.9 |
+| Coldpage, all 750 wakes | 169 | 307 | 17 | 1.0 |
+
+The download was expected to lose at every size, and does not: up to 200 MB it is one round. It
+pays with 17 times the bytes, and here it had a node's whole bandwidth and 32 cores for two queries.

@@ -94,6 +94,7 @@ def test_replay_with_history_and_baselines_over_tls(bench: Bench) -> None:
 def test_replay_of_aged_tenants_with_another_build(bench: Bench) -> None:
     report = bench.get_report("replay", "--nodes", "1", "--age-commits", "30", "--floats",
                               "--bin-dir", bench.executable.parent, *FAST_STORE, *SHORT_WARM_UP)
+    assert report["figures"]["shop: commits saved while aging"] == 30
     assert count_correct_samples(report, "first requests") == TENANT_COUNT
 
 
@@ -121,7 +122,7 @@ def test_invalid_trace_line_is_named(bench: Bench) -> None:
 
 @pytest.mark.parametrize("arguments, series, minimum_count", [
     (["warm-reads", "--tenants", "2", "--clients", "2", "--duration-s", "0.5"], "warm reads", 2),
-    (["commits", "--commits", "10"], "commits", 10),
+    (["commits", "--commits", "10", "--warm"], "commits", 10),
     (["hot-tenant", "--commits", "64", "--clients", "16"], "commits", 64),
     (["scan", "--sql", "SELECT sum(length(data)) FROM items"], "cold scans", 1),
     (["overload", "--capacity", "10", "--multiples", "2", "--duration-s", "0.5",

@@ -33,6 +33,7 @@ class DatabaseReplay {
       return RecordFailure(outcome, false);
     }
     if (actual->error.empty()) {
+      outcome.has_succeeded = true;
       if (!is_unknown_) CompareAnswer(outcome, *actual);
       return;
     }

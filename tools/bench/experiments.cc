@@ -55,11 +55,12 @@ void AddCommitFigures(Benchmark& benchmark, std::span<const Session> sessions, c
   double end_ms = 0;
   for (const Session& session : sessions) {
     for (const Outcome& outcome : session.outcomes) {
-      commit_count += outcome.verdict <= Verdict::kUnchecked;
+      commit_count += outcome.has_succeeded;
       end_ms = std::max(end_ms, outcome.start_ms + outcome.latency_ms);
     }
   }
   const std::string& name = sessions.front().calls.front().query->template_name;
+  benchmark.AddFigure(name + ": commits saved", commit_count);
   benchmark.AddFigure(name + ": commits a second", commit_count / end_ms * 1000);
   const auto traffic = usage.by_database.find(sessions.front().database_name);
   if (traffic == usage.by_database.end()) return;
@@ -160,7 +161,12 @@ Status RunCommits(Benchmark& benchmark, const CommitOptions& options) {
   for (const auto& [template_name, queries] : writes) {
     const size_t tenant_index = first_writes.size();
     const std::string name = benchmark.GetDatabaseName(fmt::format("commits.{}", tenant_index));
-    first_writes.push_back({name, {{queries.front()}}});
+    first_writes.push_back({name});
+    const size_t first_write_count =
+        options.warms_pages ? std::min(queries.size(), options.commit_count + 1) : 1;
+    for (size_t index = 0; index < first_write_count; ++index) {
+      first_writes.back().calls.push_back({queries[index]});
+    }
     for (size_t index = 0; index < options.commit_count; ++index) {
       Session& session = sessions[tenant_index * client_count + index % client_count];
       session.database_name = name;
@@ -173,7 +179,8 @@ Status RunCommits(Benchmark& benchmark, const CommitOptions& options) {
   }
   RETURN_IF_ERROR(ProvisionSessions(benchmark, first_writes));
   const LoadOptions load_options = benchmark.GetLoadOptions();
-  RETURN_IF_ERROR(benchmark.RunPreparation("first writes", first_writes, load_options));
+  RETURN_IF_ERROR(benchmark.GetTestbed().RunWithoutDelay(
+      [&] { return benchmark.RunPreparation("first writes", first_writes, load_options); }));
   ASSIGN_OR_RETURN(const Measurement measurement, benchmark.Measure(sessions, load_options, [&] {
     return benchmark.GetTestbed().DropCaches(false);
   }));

@@ -18,6 +18,7 @@ Status RunWarmReads(Benchmark& benchmark, const WarmReadOptions& options);
 struct CommitOptions {
   size_t commit_count = 500;  // For each template.
   size_t client_count = 1;    // For each template.
+  bool warms_pages = false;   // Whether each write runs once beforehand, which caches its pages.
 };
 
 // Closed-loop writes to one tenant of each template, with flush and compaction counted.

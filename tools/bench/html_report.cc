@@ -14,7 +14,7 @@ body { font: 15px/1.45 system-ui, sans-serif; color: #1c2733; max-width: 1180px;
        margin: 2em auto; padding: 0 1em; }
 h2 { margin: 1.6em 0 .4em; font-size: 1.15em; }
 table { border-collapse: collapse; font-variant-numeric: tabular-nums; }
-th, td { padding: .15em .7em; text-align: right; white-space: nowrap; }
+th, td { padding: .15em .5em; text-align: right; white-space: nowrap; }
 th { border-bottom: 1px solid #8795a3; }
 td:first-child, .settings td { text-align: left; white-space: normal; }
 tr.all { font-weight: 600; }

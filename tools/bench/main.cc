@@ -174,6 +174,7 @@ class CommandLine {
           [options = options](Benchmark& benchmark) { return RunCommits(benchmark, *options); });
       command.add_option("--commits", options->commit_count, "For each template")
           ->check(CLI::PositiveNumber);
+      command.add_flag("--warm", options->warms_pages, "Run each write once beforehand");
       command.add_option("--clients", options->client_count, "For each template")
           ->check(CLI::PositiveNumber);
     }

@@ -101,8 +101,12 @@ Status Replay::AgeTemplates() {
     testbed.StopNodes(options_.crashes_after_aging ? SIGKILL : SIGTERM);
     return benchmark_.RequireCorrectAnswers("aging", sessions);
   }));
-  for (const auto& [database_name, name] : template_names) {
-    benchmark_.ReplaceTemplate(name, database_name);
+  for (const Session& session : sessions) {
+    const std::string& name = template_names[session.database_name];
+    benchmark_.ReplaceTemplate(name, session.database_name);
+    // A repeated write can violate a constraint.
+    benchmark_.AddFigure(name + ": commits saved while aging",
+                         std::ranges::count(session.outcomes, true, &Outcome::has_succeeded));
   }
   return {};
 }
@@ -190,7 +194,7 @@ void Replay::ReportSessions(const std::vector<Session>& sessions, const Measurem
     }
   }
   // The rig's totals include the traffic of all shards.
-  const double wake_count = std::max<size_t>(first_queries_.size(), 1);
+  const double wake_count = std::max(first_queries_.size(), std::max<size_t>(sessions.size(), 1));
   benchmark_.AddFigure("wakes", wake_count);
   benchmark_.AddFigure("seconds", ToMilliseconds(measurement.elapsed_time) / 1000);
   benchmark_.AddUsageFigures("wake", wake_count, usage);

@@ -37,6 +37,7 @@ struct Outcome {
   // Set by CheckAnswers, which also releases `body`.
   Verdict verdict = Verdict::kUnchecked;
   std::string problem;
+  bool has_succeeded = false;  // False also for an SQL error that is the correct answer.
 };
 
 // One client, which has at most one request in flight.
