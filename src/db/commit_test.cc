@@ -166,6 +166,15 @@ TEST_F(CommitTest, BackgroundWorkNeverMakesTheOnlyConnectionBusy) {
   EXPECT_OK(owner.Open()->UpgradeToWrite(version, {}, owner.connections[kTenant].session, 0s));
 }
 
+TEST_F(CommitTest, ShutdownDoesNotWaitForAnOpenTransaction) {
+  TestProcess& owner = StartOwner();
+  ASSERT_OK(owner.Increment(100));
+  const auto transaction = GetValueOrThrow(owner.BeginWrite());
+  const TimePoint start_time = runtime_.GetTime();
+  EXPECT_OK(owner.engine->Shutdown());
+  EXPECT_LT(runtime_.GetTime() - start_time, 2s);
+}
+
 TEST_F(CommitTest, OneWritePerSecondLosesNothing) {
   TestProcess& node = StartNode("a");
   node.store->SetFaultHook([&, next_time = TimePoint()](const StoreRequest& request) mutable {

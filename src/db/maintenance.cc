@@ -12,6 +12,8 @@ constexpr Duration kRetryDelay = std::chrono::seconds(5);
 // Damaged sections cause at most one compaction in this time.
 constexpr Duration kRepairInterval = std::chrono::minutes(10);
 constexpr Duration kLockTimeout = std::chrono::minutes(10);
+// A program can exit inside a transaction, which then never releases the writer lock.
+constexpr Duration kShutdownLockTimeout = std::chrono::milliseconds(500);
 
 Status MakeBusyError() {
   return {StatusCode::kOverloaded, "timeout while waiting for a flush or compaction"};
@@ -69,8 +71,8 @@ Status Maintenance::RunDueRewrite() {
   if (!queue) return {};
   const Status status =
       RunUrgently(queue, [&](const Content& content) { return GetDueKind(content, true); });
-  // The writer that replaced this one finds the same work due.
-  return queue->IsOpen() ? status : Status();
+  // The next writer finds the same work due.
+  return queue->IsOpen() && status.code() != StatusCode::kCancelled ? status : Status();
 }
 
 Status Maintenance::FlushFullLog(const std::shared_ptr<CommitQueue>& queue) {
@@ -154,7 +156,7 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   }));
   permit.reset();
 
-  ASSIGN_OR_RETURN(const auto writer_lock, ownership_.LockWriter(kLockTimeout, true));
+  ASSIGN_OR_RETURN(const auto writer_lock, LockWriter());
   ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
   ASSIGN_OR_RETURN(auto rebased,
                    reader_->GetLoader().LoadSnapshot(
@@ -168,6 +170,17 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
            },
        .uploads = std::move(uploads),
        .is_deferred = true});
+}
+
+Result<WriterLock> Maintenance::LockWriter() {
+  const TimePoint deadline = engine_.runtime.GetTime() + kLockTimeout;
+  for (;;) {
+    Result<WriterLock> lock = ownership_.LockWriter(kShutdownLockTimeout, true);
+    if (lock.ok() || engine_.runtime.GetTime() >= deadline) return lock;
+    if (engine_.shutdown.IsSet()) {
+      return Status(StatusCode::kCancelled, "a transaction was still open at shutdown");
+    }
+  }
 }
 
 void Maintenance::StoreHints() {

@@ -43,6 +43,8 @@ class Maintenance {
   Result<PublishOutcome> EnqueueRewrite(CommitQueue& queue, const ManifestPointer& source,
                                         RewriteKind kind);
 
+  Result<WriterLock> LockWriter();
+
   EngineContext& engine_;
   const std::string database_name_;
   const std::shared_ptr<VersionReader> reader_;
