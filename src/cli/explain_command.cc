@@ -5,6 +5,7 @@
 #include "cli/script.h"
 #include "cli/terminal.h"
 #include "cli/waterfall.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -83,6 +84,10 @@ Status RunExplain(const CommandLine& command_line, const ExplainArguments& argum
       PrintAsJson(explanation);
     } else {
       PrintAsText(explanation, arguments.max_line_count);
+    }
+    // As on a node, the next cold run of this statement fetches its join index sections in round 1.
+    if (const Status status = engine.GetFleetState().StoreChanges(); !status.ok()) {
+      GetLogger().info("store fleet state: {}", status.ToString());
     }
     return {};
   });
