@@ -12,7 +12,7 @@ a second for each open tenant.
 
 A contender needs a manifest read, a lease read, 3.5 s, the revocation, a second manifest read and
 its commit: 4.25 s at 150 ms a request. `lease_test.cc` asserts less than 4.5 s at ten phases of the
-renewal cycle. The holder counts 3.15 s from each first send, so it survives two lost renewals.
+renewal cycle. The holder counts 3.15 s from each first send, so one lost renewal does not end lease reads.
 
 - The release request to a paused owner times out after 1 s. It runs during the watch, not before.
 - A watch continues after one new ETag, because that can be the last write of a dead node. Ending

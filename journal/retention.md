@@ -41,6 +41,10 @@ Commits that stay in the log leave no garbage and write no marker. Neither do a 
 or fork: a marker before each would add 2 million PUTs and cleanups to a migration. The price is that
 only `gc` finds an import that crashed.
 
+After 10,000 single-row updates within 11 s, the 5 MB and 30 MB CRM tenants stored 11.3 and 4.7
+times the bytes of a fresh import, since nothing had left the grace period. After one cleanup with
+both retention periods at zero, both stored 1.00 times as much.
+
 ## Fork
 
 A fork takes four rounds: both manifests, the `CREATING` manifest, all copies and hints, and the
