@@ -65,12 +65,13 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
   ASSIGN_OR_RETURN(
-      Content content,
-      AppendCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
+      Content commit,
+      EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
                    {engine.runtime, *uploads, loader, engine.options.transfer_concurrency}));
   DatabaseVersion version{.state_id = engine.runtime.GenerateRandom(),
                           .lineage_id = base_.version.lineage_id};
-  ASSIGN_OR_RETURN(version.snapshot, loader.LoadSnapshot(content, context_));
+  ASSIGN_OR_RETURN(version.snapshot,
+                   loader.ExtendSnapshot(*base_.version.snapshot, std::move(commit), context_));
   const PublishOutcome outcome =
       access_.queue->Enqueue({.snapshot = version.snapshot,
                               .state_id = version.state_id,

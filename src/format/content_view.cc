@@ -16,6 +16,7 @@
 
 #include "format/commit_log.h"
 #include "format/segment.h"
+#include "format/shared_content.h"
 
 namespace coldpage {
 namespace {
@@ -41,8 +42,8 @@ bool IsExtensionOf(const Content& content, const Content& earlier) {
 
 class LayeredView final : public ContentView {
  public:
-  explicit LayeredView(Content content)
-      : content_owner_(std::make_shared<Content>(std::move(content))) {}
+  explicit LayeredView(std::shared_ptr<const SharedContent> content)
+      : content_owner_(std::move(content)) {}
 
   Status Initialize(const std::vector<std::shared_ptr<const Segment>>& segments,
                     const LayeredView* previous) {
@@ -54,9 +55,25 @@ class LayeredView final : public ContentView {
       if (content_.has_boot()) RETURN_IF_ERROR(AddLayer(segments[0]));
       if (content_.has_overlay()) RETURN_IF_ERROR(AddLayer(segments[state_.layers.size()]));
     }
-    for (; record_index < content_.log_size(); ++record_index) {
+    return ApplyRecords(record_index, std::span(segments).subspan(state_.layers.size()));
+  }
+
+  Result<std::shared_ptr<const ContentView>> Extend(
+      Content commit, const std::vector<std::shared_ptr<const Segment>>& segments) const override {
+    COLDPAGE_CHECK(commit.commit_number() == content_.commit_number() + commit.log_size());
+    COLDPAGE_CHECK(segments.size() == ListSegments(commit).size());
+    auto view = std::make_shared<LayeredView>(
+        std::make_shared<SharedContent>(*content_owner_, std::move(commit)));
+    view->state_ = state_;
+    RETURN_IF_ERROR(view->ApplyRecords(content_.log_size(), segments));
+    return view;
+  }
+
+  // Applies the log from `record_index` on. `segments` are those of these records.
+  Status ApplyRecords(int record_index, std::span<const std::shared_ptr<const Segment>> segments) {
+    for (auto segment = segments.begin(); record_index < content_.log_size(); ++record_index) {
       const CommitRecord& record = content_.log(record_index);
-      if (record.has_segment()) RETURN_IF_ERROR(AddLayer(segments[state_.layers.size()]));
+      if (record.has_segment()) RETURN_IF_ERROR(AddLayer(*segment++));
       SetPageSize(record.page_size());
       Truncate(record.page_count());
       RETURN_IF_ERROR(state_.log.AddPageDiffs(record.page_diffs(), record.page_count()));
@@ -233,8 +250,8 @@ class LayeredView final : public ContentView {
     return Bytes(nullptr, {zeros, content_.page_size()});
   }
 
-  const std::shared_ptr<const Content> content_owner_;
-  const Content& content_ = *content_owner_;
+  const std::shared_ptr<const SharedContent> content_owner_;
+  const Content& content_ = content_owner_->GetContent();
   State state_;
 };
 
@@ -254,7 +271,7 @@ Result<std::shared_ptr<const ContentView>> ContentView::Create(
     Content content, std::vector<std::shared_ptr<const Segment>> segments,
     const ContentView* previous) {
   COLDPAGE_CHECK(segments.size() == ListSegments(content).size());
-  auto view = std::make_shared<LayeredView>(std::move(content));
+  auto view = std::make_shared<LayeredView>(std::make_shared<SharedContent>(std::move(content)));
   RETURN_IF_ERROR(view->Initialize(segments, dynamic_cast<const LayeredView*>(previous)));
   return view;
 }

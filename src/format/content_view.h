@@ -41,6 +41,11 @@ class ContentView {
       const ContentView* previous);
   virtual ~ContentView() = default;
 
+  // Returns this version after `commit`, a result of EncodeCommit, without copying the log.
+  // `segments` corresponds to ListSegments(commit).
+  virtual Result<std::shared_ptr<const ContentView>> Extend(
+      Content commit, const std::vector<std::shared_ptr<const Segment>>& segments) const = 0;
+
   virtual const Content& GetContent() const = 0;
   // Returns the frame that ReadPage needs, or nullopt if it needs none. A page that the log
   // changed needs none once it has been read.

@@ -5,6 +5,7 @@
 
 #include "format/commit_log.h"
 #include "format/page_codec.h"
+#include "format/shared_content.h"
 #include "join_index/patch.h"
 #include "pack/layer_writer.h"
 
@@ -125,12 +126,12 @@ Status UploadPages(Snapshot& base, PageSource& source, std::vector<PageNumber> p
 
 }  // namespace
 
-Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLimits& limits,
+Result<Content> EncodeCommit(Snapshot& base, PageChanges& changes, const PackLimits& limits,
                              const PackContext& context) {
   const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
   RETURN_IF_ERROR(ValidateChanges(changes, changed_pages));
-  Content content = base.GetContent();
-  content.set_commit_number(content.commit_number() + 1);
+  Content content;
+  content.set_commit_number(base.GetContent().commit_number() + 1);
   content.set_page_size(changes.GetPageSize());
   content.set_page_count(changes.GetPageCount());
   CommitRecord& record = *content.add_log();
@@ -138,7 +139,8 @@ Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLim
   record.set_page_size(content.page_size());
   record.set_page_count(content.page_count());
   if (changed_pages.empty()) return content;
-  record.set_needs_compaction(content.has_boot() && base.GetPageSize() != content.page_size());
+  record.set_needs_compaction(base.GetContent().has_boot() &&
+                              base.GetPageSize() != content.page_size());
 
   CommittedPageSource source(base, changes, changed_pages);
   if (changed_pages.size() * content.page_size() > kMaxDescribedCommitBytes) {
@@ -169,6 +171,16 @@ Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLim
   std::ranges::transform(pages, page_numbers.begin(), &ChangedPage::page_number);
   RETURN_IF_ERROR(
       UploadPages(base, source, std::move(page_numbers), std::move(patch), context, content));
+  return content;
+}
+
+Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLimits& limits,
+                             const PackContext& context) {
+  ASSIGN_OR_RETURN(const Content commit, EncodeCommit(base, changes, limits, context));
+  Content content = base.GetContent();
+  content.MergeFrom(commit);
+  // MergeFrom skips a field whose value is zero.
+  CopyDimensions(commit, content);
   return content;
 }
 

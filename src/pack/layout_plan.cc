@@ -16,6 +16,8 @@ constexpr uint64_t kFileBytesPerEmbeddedByte = 100;
 constexpr uint64_t kMaxEmbeddedBytes = 128 * kMiB;
 
 constexpr uint64_t kMaxTinyTreeBytes = 32 * kKiB;
+// With small pages, the first leaf of an FTS5 index has several rows of 4 kB on overflow pages.
+constexpr uint64_t kMaxFullTextLeafBytes = 128 * kKiB;
 // For all tiny trees together, after compression: 1,000 empty tables with 2 indexes each fit.
 constexpr uint64_t kTinyTreeBudgetBytes = 128 * kKiB;
 
@@ -140,7 +142,9 @@ class LayoutPlanner {
     for (const SchemaEntry& entry : schema) {
       if (!shadow_table_names.contains(entry.name)) continue;
       ASSIGN_OR_RETURN(const PageNumber leaf, FindFirstLeaf(entry.root_page));
-      if (IsTiny({&leaf, 1})) EmbedPages({&leaf, 1});
+      if (CountWithOverflow({&leaf, 1}) * source_.GetPageSize() <= kMaxFullTextLeafBytes) {
+        EmbedPages({&leaf, 1});
+      }
     }
     return {};
   }

@@ -46,7 +46,10 @@ class PageArrayModelTest : public testing::TestWithParam<int> {
     for (uint32_t index = 0; changes_page_size && index < page_count; ++index) {
       ChangePage(index + 1, changes);
     }
-    database_.Commit(changes, {.max_inline_commit_bytes = 4 * kKiB});
+    const PackLimits limits{.max_inline_commit_bytes = 4 * kKiB};
+    if (DrawBelow(2) == 0) return database_.Commit(changes, limits);
+    database_.SetContent(GetValueOrThrow(
+        AppendCommit(*database_.GetSnapshot(), changes, limits, database_.GetContext())));
   }
 
   // Rewrites the current version while further commits are appended.

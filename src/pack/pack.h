@@ -48,7 +48,11 @@ struct PackLimits {
 // Packs every page of `pages` by B-tree role, and stores the join index sections.
 Result<Content> PackDatabase(PageSource& pages, const PackContext& context);
 
-// Returns the content of `base` with `changes` appended to its log. Only a large commit uploads.
+// Returns the dimensions after `changes`, with one log record and the objects that it uploaded, for
+// SnapshotLoader::ExtendSnapshot. Only a large commit uploads.
+Result<Content> EncodeCommit(Snapshot& base, PageChanges& changes, const PackLimits& limits,
+                             const PackContext& context);
+// Returns the content of `base` with `changes` appended to its log.
 Result<Content> AppendCommit(Snapshot& base, PageChanges& changes, const PackLimits& limits,
                              const PackContext& context);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "format/shared_content.h"
 #include "join_index/patch.h"
 #include "pack/layer_writer.h"
 #include "pack/page_reader.h"
@@ -16,11 +17,9 @@ FetchContext CreateFetchContext(std::string reason) {
 }
 
 // Returns a Content with the dimensions of `content`, and no pages.
-Content CopyDimensions(const Content& content) {
+Content CreateEmptyContent(const Content& content) {
   Content result;
-  result.set_page_size(content.page_size());
-  result.set_page_count(content.page_count());
-  result.set_commit_number(content.commit_number());
+  CopyDimensions(content, result);
   return result;
 }
 
@@ -106,7 +105,7 @@ Result<BaseLayerInput> KeepGroups(const ContentView& view, const LayoutOptions& 
 
 Result<Content> CompactContent(const std::shared_ptr<Snapshot>& snapshot,
                                const PackContext& context) {
-  Content result = CopyDimensions(snapshot->GetContent());
+  Content result = CreateEmptyContent(snapshot->GetContent());
   ASSIGN_OR_RETURN(BaseLayerInput input, KeepGroups(snapshot->GetView(), context.layout, result));
   const std::unique_ptr<JoinIndexReader> join_index = LoadJoinIndex(*snapshot, context.loader);
   input.previous_join_index = join_index.get();
@@ -146,7 +145,7 @@ Result<std::vector<PageNumber>> KeepFlushedPages(const ContentView& view, Segmen
 Result<Content> FlushContent(const std::shared_ptr<Snapshot>& snapshot,
                              const PackContext& context) {
   const ContentView& view = snapshot->GetView();
-  Content result = CopyDimensions(view.GetContent());
+  Content result = CreateEmptyContent(view.GetContent());
   *result.mutable_boot() = view.GetContent().boot();
   SegmentBuilder segment(result.page_size(), view.GetValidBootPageCount());
   segment.SetJoinIndexData(Bytes(ComposeJoinIndexPatches(view.GetJoinIndexPatches())));
@@ -184,7 +183,7 @@ Result<Content> PackDatabase(PageSource& pages, const PackContext& context) {
 Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, RewriteKind kind,
                                const PackContext& context) {
   const Content& content = snapshot->GetContent();
-  if (content.page_count() == 0) return CopyDimensions(content);
+  if (content.page_count() == 0) return CreateEmptyContent(content);
   if (kind != RewriteKind::kCompaction && content.log().empty()) return content;
   if (kind == RewriteKind::kCompaction || NeedsNewBootSegment(content) ||
       snapshot->GetView().GetValidBootPageCount() == 0) {
@@ -194,7 +193,7 @@ Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, Rewrit
 }
 
 Content RebaseContent(const Content& rewritten, const Content& current) {
-  Content result = CopyDimensions(current);
+  Content result = CreateEmptyContent(current);
   *result.mutable_objects() = rewritten.objects();
   if (rewritten.has_boot()) *result.mutable_boot() = rewritten.boot();
   if (rewritten.has_overlay()) *result.mutable_overlay() = rewritten.overlay();

@@ -34,16 +34,20 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     const std::shared_ptr<CachedSnapshot> previous = GetLastSnapshot();
     ASSIGN_OR_RETURN(std::vector<LoadedSegment> segments,
                      LoadSegments(content, previous.get(), context));
-    std::vector<std::shared_ptr<const Segment>> decoded_segments;
-    decoded_segments.reserve(segments.size());
-    for (const LoadedSegment& segment : segments) decoded_segments.push_back(segment.decoded);
-    ASSIGN_OR_RETURN(auto view, ContentView::Create(content, std::move(decoded_segments),
+    ASSIGN_OR_RETURN(auto view, ContentView::Create(content, ListDecodedSegments(segments),
                                                     previous ? &previous->GetView() : nullptr));
-    const auto snapshot =
-        std::make_shared<CachedSnapshot>(stores_, std::move(segments), std::move(view));
-    const std::lock_guard lock(mutex_);
-    last_snapshot_ = snapshot;
-    return snapshot;
+    return CreateSnapshot(std::move(segments), std::move(view));
+  }
+
+  Result<std::shared_ptr<Snapshot>> ExtendSnapshot(Snapshot& base, Content commit,
+                                                   const FetchContext& context) override {
+    ASSIGN_OR_RETURN(const std::vector<LoadedSegment> new_segments,
+                     LoadSegments(commit, nullptr, context));
+    ASSIGN_OR_RETURN(auto view,
+                     base.GetView().Extend(std::move(commit), ListDecodedSegments(new_segments)));
+    std::vector<LoadedSegment> segments = dynamic_cast<CachedSnapshot&>(base).GetSegments();
+    segments.insert(segments.end(), new_segments.begin(), new_segments.end());
+    return CreateSnapshot(std::move(segments), std::move(view));
   }
 
   void CacheSegment(const SegmentRef& reference, Bytes bytes) override {
@@ -82,6 +86,22 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   }
 
  private:
+  static std::vector<std::shared_ptr<const Segment>> ListDecodedSegments(
+      const std::vector<LoadedSegment>& segments) {
+    std::vector<std::shared_ptr<const Segment>> decoded_segments;
+    decoded_segments.reserve(segments.size());
+    for (const LoadedSegment& segment : segments) decoded_segments.push_back(segment.decoded);
+    return decoded_segments;
+  }
+
+  std::shared_ptr<Snapshot> CreateSnapshot(std::vector<LoadedSegment> segments,
+                                           std::shared_ptr<const ContentView> view) {
+    auto snapshot = std::make_shared<CachedSnapshot>(stores_, std::move(segments), std::move(view));
+    const std::lock_guard lock(mutex_);
+    last_snapshot_ = snapshot;
+    return snapshot;
+  }
+
   std::shared_ptr<CachedSnapshot> GetLastSnapshot() const {
     const std::lock_guard lock(mutex_);
     return last_snapshot_.lock();

@@ -58,7 +58,8 @@ void PackedDatabase::ImportPages(PageSource& pages) {
 }
 
 void PackedDatabase::Commit(PageChanges& changes, const PackLimits& limits) {
-  SetContent(GetValueOrThrow(AppendCommit(*snapshot_, changes, limits, context_)));
+  Content commit = GetValueOrThrow(EncodeCommit(*snapshot_, changes, limits, context_));
+  snapshot_ = GetValueOrThrow(loader_->ExtendSnapshot(*snapshot_, std::move(commit), {}));
 }
 
 void PackedDatabase::Rewrite(RewriteKind kind) {
