@@ -50,10 +50,9 @@ Interpreter::Interpreter(const Program& program, PassContext& pass)
       values_(pass.view.GetValues()),
       frame_(&frames_.emplace_back(program.routines[0], 0)) {}
 
-bool Interpreter::Run(uint64_t max_step_count, size_t max_new_page_count, size_t max_memory_bytes) {
+bool Interpreter::Run(uint64_t max_step_count, size_t max_new_page_count) {
   while (frame_ != nullptr && view_.GetStepCount() < max_step_count &&
-         view_.GetNewPageCount() < max_new_page_count &&
-         view_.GetMemoryBytes() < max_memory_bytes) {
+         view_.GetNewPageCount() < max_new_page_count && !view_.IsFull()) {
     view_.AddSteps(1);
     if (!tree_reads_.empty()) {
       ContinueTreeReads();

@@ -30,9 +30,9 @@ class Interpreter {
   // `program` has been through AnalyzeDataFlow. Both arguments outlive the interpreter.
   Interpreter(const Program& program, PassContext& pass);
 
-  // Continues until the view reaches `max_step_count` or `max_new_page_count`, or its memory
-  // reaches `max_memory_bytes`. Returns true when the program has ended.
-  bool Run(uint64_t max_step_count, size_t max_new_page_count, size_t max_memory_bytes);
+  // Continues until the view reaches `max_step_count` or `max_new_page_count`, or is full.
+  // Returns true when the program has ended.
+  bool Run(uint64_t max_step_count, size_t max_new_page_count);
 
  private:
   struct RowSet {

@@ -45,7 +45,7 @@ class LeafScan : public PageStream {
          ++leaf_count) {
       view_.PredictPage(GetRootPage(), path_.GetLeaf().leaf_page);
       view_.PredictOverflow(path_.GetLeaf(), std::nullopt, INT_MAX);
-      batch.is_last = !path_.Advance(is_backward_);
+      batch.is_last = !path_.Advance(is_backward_) || view_.IsFull();
     }
     std::set<PageNumber> root_pages;
     batch.pages = view_.TakeNewPages(root_pages);

@@ -10,6 +10,7 @@ constexpr size_t kPageLoadStepCount = 20;
 constexpr size_t kMaxEmbeddedLeafCount = 256;
 constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
+constexpr size_t kPredictedPageBytes = 32;  // One entry of a hash set.
 constexpr size_t kPointerMapEntryBytes = 5;
 
 }  // namespace
@@ -99,6 +100,7 @@ void PageView::PredictPage(PageNumber root_page, PageNumber page_number) {
   if (page_number == 0 || page_number > snapshot_.GetPageCount()) return;
   if (!predicted_pages_.insert(page_number).second) return;
   AddSteps(4);
+  memory_bytes_ += kPredictedPageBytes;
   if (snapshot_.IsPageRequested(page_number)) return;
   new_pages_.push_back(page_number);
   new_root_pages_.insert(root_page);

@@ -16,9 +16,9 @@ namespace coldpage {
 // The seeks into one tree whose keys become known after the same number of rounds.
 struct UnknownSeeks {
   std::vector<LeafAddress> leaves;  // Those that a seek can reach and that are not requested.
-  bool covers_whole_tree = false;
-  bool is_too_large = false;  // `leaves` is incomplete.
-  int max_column = -1;        // The last column that is read from their rows.
+  std::set<std::pair<PageNumber, PageNumber>> ranges;  // The first and last leaf of each seek.
+  bool is_too_large = false;                           // `leaves` is incomplete.
+  int max_column = -1;  // The last column that is read from their rows.
 };
 
 struct PageViewOptions {
@@ -39,7 +39,8 @@ class PageView {
   const PageViewOptions& GetOptions() const { return options_; }
   ValueContext& GetValues() { return values_; }
   JoinIndexReader& GetJoinIndex() { return *join_index_; }
-  size_t GetMemoryBytes() const { return memory_bytes_ + values_.GetMemoryBytes(); }
+  // A full view is dropped, and the next miss starts another.
+  bool IsFull() const { return memory_bytes_ + values_.GetMemoryBytes() >= kMaxMemoryBytes; }
 
   // Returns null if the page is absent or malformed. The page lives as long as this view.
   const BtreePage* FindPage(PageNumber page_number);
@@ -75,6 +76,8 @@ class PageView {
   uint64_t GetStepCount() const { return step_count_; }
 
  private:
+  static constexpr size_t kMaxMemoryBytes = 32 * kMiB;
+
   struct ResidentPage {
     Bytes image;
     std::optional<BtreePage> page;

@@ -6,7 +6,7 @@ namespace coldpage {
 namespace {
 
 constexpr uint64_t kStepsPerBatch = 60'000;  // About 2 ms.
-constexpr size_t kMaxMemoryBytes = 32 * kMiB;
+
 constexpr size_t kMaxNamedTreeCount = 8;
 
 // The pages that would save one round.
@@ -43,12 +43,12 @@ PageBatch Plan::PredictBatch(size_t page_count) {
   const uint64_t max_step_count = view_.GetStepCount() + kStepsPerBatch;
   for (; program_index_ < programs_->size(); ++program_index_) {
     if (!interpreter_) interpreter_.emplace((*programs_)[program_index_], pass_);
-    if (!interpreter_->Run(max_step_count, page_count, kMaxMemoryBytes)) break;
+    if (!interpreter_->Run(max_step_count, page_count)) break;
     interpreter_.reset();
   }
   std::set<PageNumber> root_pages;
   PageBatch batch{.pages = view_.TakeNewPages(root_pages)};
-  batch.is_last = !interpreter_ || view_.GetMemoryBytes() >= kMaxMemoryBytes;
+  batch.is_last = !interpreter_ || view_.IsFull();
   batch.reason = DescribeTrees(root_pages, interpreter_ ? "planned scan" : "exact leaves");
   return batch;
 }

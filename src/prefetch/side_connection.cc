@@ -127,17 +127,19 @@ bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchConte
   context_.reason = "schema";
   if (snapshot == snapshot_ && connection_) return true;
   snapshot_ = std::move(snapshot);
-  if (snapshot_->GetPageCount() == 0) return false;
-  const Result<DatabaseHeader> header = ReadDatabaseHeader(*this);
-  if (!header.ok()) return false;
+  const DatabaseHeader previous = std::exchange(header_, {});
+  if (snapshot_->GetPageCount() > 0) {
+    if (const Result<DatabaseHeader> header = ReadDatabaseHeader(*this); header.ok())
+      header_ = *header;
+  }
   // The connection is immutable and caches pages, so it serves one version only.
-  const bool is_same_version = header->schema_cookie == header_.schema_cookie &&
-                               header->change_counter == header_.change_counter;
-  header_ = *header;
+  const bool is_same_version = header_.page_size == previous.page_size &&
+                               header_.schema_cookie == previous.schema_cookie &&
+                               header_.change_counter == previous.change_counter;
   if (connection_ && is_same_version) return true;
   queries_.clear();
   connection_.reset();
-  return OpenConnection();
+  return header_.page_size != 0 && OpenConnection();
 }
 
 void SideConnection::Detach() {

@@ -206,8 +206,9 @@ Truth TreeCursor::SeekUnknownKey(const SeekRequest& request) {
 void TreeCursor::RecordUnknownSeek(TreePath first, const TreePath& last, int round_count) {
   UnknownSeeks& seeks = view_.GetUnknownSeeks()[{round_count, root_page_}];
   unknown_seeks_ = &seeks;
-  if (seeks.is_too_large || seeks.covers_whole_tree) return;
-  seeks.covers_whole_tree = !first.GetSeparator(true) && !last.GetSeparator(false);
+  if (seeks.is_too_large ||
+      !seeks.ranges.emplace(first.GetLeaf().leaf_page, last.GetLeaf().leaf_page).second)
+    return;
   const size_t max_count = view_.GetOptions().max_speculative_leaf_count;
   const double distance = first.EstimateDistance(last);
   const bool is_narrow = distance < kMaxCandidateLeafCount;

@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "prefetch/side_connection.h"
 #include "tests/prefetch/shop_database.h"
+#include "tests/support/memory_page_source.h"
 
 namespace coldpage {
 namespace {
@@ -187,6 +190,37 @@ TEST(UntrustedSqlTest, StopsOnEndlessAndGrowingComputations) {
 }
 
 TEST(ResidentPagesTest, SendNoRequest) { EXPECT_EQ(CountPlanningRequests(kJoinSql, true), 0U); }
+
+TEST(DamagedPagesTest, EndThePlanWithoutACrash) {
+  const std::string file = ReadAllPages(GetShopDatabase().GetPacked().GetSnapshot());
+  const BoundStatement statements[] = {{kJoinSql},
+                                       {"DELETE FROM orders WHERE customer_id < 9"},
+                                       {"SELECT * FROM products WHERE code > 'P02' ORDER BY name"}};
+  std::mt19937 random(1);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    // Changes child pointers, cell pointers and cells of interior pages, whose first byte is 2
+    // or 5.
+    std::string damaged_file = file;
+    for (size_t offset = 1024; offset < file.size(); offset += 1024) {
+      if (file[offset] != 2 && file[offset] != 5) continue;
+      for (const size_t position : {random() % 32, random() % 1024}) {
+        damaged_file[offset + position] = static_cast<char>(random());
+      }
+    }
+    MemoryPageSource pages(damaged_file);
+    PackedDatabase database;
+    database.ImportPages(pages);
+    const auto snapshot = database.LoadColdSnapshot();
+    const auto fleet_state = FleetState::Create(database.GetScheduler());
+    const auto prefetcher = Prefetcher::Create(database.GetScheduler(), *fleet_state, {});
+    prefetcher->PrefetchStatements(snapshot, statements, {});
+    for (int miss_count = 0; miss_count < 20; ++miss_count) {
+      const PageNumber page_number = 1 + random() % pages.GetPageCount();
+      prefetcher->HandleMiss(snapshot, page_number, statements, {});
+      EXPECT_EQ(snapshot->ReadPage(page_number, {})->view(), pages.ReadPage(page_number)->view());
+    }
+  }
+}
 
 TEST(OpcodeTest, IgnoresAnUnknownName) {
   const Program program =
