@@ -1,10 +1,10 @@
-// Usage: prefetch-report WORKLOAD_DIRECTORY TEMPLATE_NAME [MAX_QUERIES_PER_CLASS]
 // Prints rounds, recall, precision and planning time for the first queries of a workload's trace
 // that go to tenants of one template. The database is imported twice, the second time with the join
 // columns that the first replay observed.
 
 #include <fmt/format.h>
 
+#include <CLI/CLI.hpp>
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -17,6 +17,14 @@ namespace {
 
 using QueryClasses = std::map<std::string, std::vector<std::vector<BoundStatement>>>;
 
+struct ReportOptions {
+  std::string directory;
+  std::string template_name;
+  size_t max_query_count = 30;  // For each class.
+  bool uses_observed_columns = true;
+  ReplayOptions replay;
+};
+
 SqlValue ConvertArgument(const nlohmann::json& value) {
   if (value.is_number_integer()) return value.get<int64_t>();
   if (value.is_number()) return value.get<double>();
@@ -24,21 +32,20 @@ SqlValue ConvertArgument(const nlohmann::json& value) {
   return {};
 }
 
-QueryClasses ReadQueries(const std::string& directory, const std::string& template_name,
-                         size_t max_query_count) {
+QueryClasses ReadQueries(const ReportOptions& options) {
   std::set<std::string> tenants;
-  std::ifstream tenant_file(directory + "/tenants.jsonl");
+  std::ifstream tenant_file(options.directory + "/tenants.jsonl");
   for (std::string line; std::getline(tenant_file, line);) {
     const auto tenant = nlohmann::json::parse(line);
-    if (tenant["template"] == template_name) tenants.insert(tenant["tenant"]);
+    if (tenant["template"] == options.template_name) tenants.insert(tenant["tenant"]);
   }
   QueryClasses classes;
-  std::ifstream trace_file(directory + "/trace.jsonl");
+  std::ifstream trace_file(options.directory + "/trace.jsonl");
   for (std::string line; std::getline(trace_file, line);) {
     const auto request = nlohmann::json::parse(line);
     if (!request["first"] || !tenants.contains(request["tenant"])) continue;
     auto& queries = classes[request["class"]];
-    if (queries.size() >= max_query_count) continue;
+    if (queries.size() >= options.max_query_count) continue;
     std::vector<BoundStatement>& statements = queries.emplace_back();
     for (const auto& statement : request["statements"]) {
       statements.push_back({statement["sql"]});
@@ -50,7 +57,7 @@ QueryClasses ReadQueries(const std::string& directory, const std::string& templa
   return classes;
 }
 
-void PrintClass(const std::string& name, const std::vector<ReplayResult>& results) {
+void PrintClass(const std::string& name, std::span<const ReplayResult> results) {
   ReplayResult total{.round_count = 0};
   const ReplayResult* slowest = results.data();
   double max_milliseconds = 0;
@@ -81,10 +88,9 @@ void PrintClass(const std::string& name, const std::vector<ReplayResult>& result
   }
 }
 
-void PrintReport(const std::string& directory, const std::string& template_name,
-                 size_t max_query_count) {
-  const std::string path = directory + "/templates/" + template_name + ".db";
-  const QueryClasses classes = ReadQueries(directory, template_name, max_query_count);
+void PrintReport(const ReportOptions& options) {
+  const std::string path = options.directory + "/templates/" + options.template_name + ".db";
+  const QueryClasses classes = ReadQueries(options);
   PackedDatabase database({}, 8);
   database.ImportFile(path);
   std::set<JoinColumn> join_columns;
@@ -94,24 +100,39 @@ void PrintReport(const std::string& directory, const std::string& template_name,
   for (const JoinColumn& column : join_columns) {
     fmt::print("observed join column {} of {}\n", column.column, column.table_name);
   }
-  if (!join_columns.empty() && std::getenv("WITHOUT_OBSERVED_COLUMNS") == nullptr) {
+  if (!join_columns.empty() && options.uses_observed_columns) {
     database.SetObservedJoinColumns({join_columns.begin(), join_columns.end()});
     database.ImportFile(path);
   }
+  std::vector<ReplayResult> all_results;
   for (const auto& [name, queries] : classes) {
-    std::vector<ReplayResult> results;
-    for (const auto& query : queries) results.push_back(ReplayStatements(database, path, query));
-    PrintClass(name, results);
+    const size_t first_index = all_results.size();
+    for (const auto& query : queries) {
+      all_results.push_back(ReplayStatements(database, path, query, options.replay));
+    }
+    PrintClass(name, std::span(all_results).subspan(first_index));
   }
+  if (!all_results.empty()) PrintClass("all", all_results);
 }
 
 }  // namespace
 }  // namespace coldpage
 
 int main(int argc, char** argv) try {
-  if (argc < 3) throw std::invalid_argument("expected WORKLOAD_DIRECTORY and TEMPLATE_NAME");
+  coldpage::ReportOptions options;
+  CLI::App app("Compares the prefetcher's predictions with the pages that SQLite reads");
+  app.add_option("workload", options.directory, "Workload directory")->required();
+  app.add_option("template", options.template_name, "Template name")->required();
+  app.add_option("--queries", options.max_query_count, "Most queries of each class");
+  app.add_option("--budget-bytes", options.replay.prefetch.whole_tree_budget_bytes,
+                 "For whole trees");
+  app.add_flag("!--no-join-index", options.replay.prefetch.uses_join_index,
+               "Ignore the join index");
+  app.add_flag("!--no-sections", options.replay.has_sections, "Round 1 delivers no sections");
+  app.add_flag("!--no-observed-columns", options.uses_observed_columns, "Import once");
+  CLI11_PARSE(app, argc, argv);
   coldpage::InitializeLinkedSqlite();
-  coldpage::PrintReport(argv[1], argv[2], argc > 3 ? std::stoul(argv[3]) : 30);
+  coldpage::PrintReport(options);
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "prefetch-report: %s\n", error.what());
