@@ -1,1 +1,1 @@
-coldpage_add_module(cache DEPENDENCIES coldpage_util)
+coldpage_add_module(cache DEPENDENCIES coldpage_util Boost::headers)

@@ -54,18 +54,26 @@ std::vector<CacheFile::Record> CacheFile::ScanRecords() const {
   return records;
 }
 
-std::optional<CacheFile::Record> CacheFile::AppendRecord(const CacheKey& key,
-                                                         std::string_view value) {
-  RecordHeader header{key, value.size(), ComputeChecksum(value, kLayoutVersion)};
-  header.header_checksum = ComputeHeaderChecksum(header);
-  const std::array<iovec, 2> parts = {
-      {{&header, sizeof(header)}, {const_cast<char*>(value.data()), value.size()}}};
-  const auto record_bytes = static_cast<ssize_t>(GetRecordBytes(value.size()));
-  if (pwritev(descriptor_.get(), parts.data(), parts.size(), size_) != record_bytes)
-    return std::nullopt;
-  const Record record{key, size_, value.size()};
-  size_ += record_bytes;
-  return record;
+std::vector<CacheFile::Record> CacheFile::AppendRecords(std::span<const KeyedValue> values) {
+  std::vector<RecordHeader> headers;
+  headers.reserve(values.size());
+  std::vector<iovec> parts;
+  std::vector<Record> records;
+  uint64_t end_offset = size_;
+  for (const auto& [key, value] : values) {
+    RecordHeader& header = headers.emplace_back(
+        RecordHeader{key, value.size(), ComputeChecksum(value.view(), kLayoutVersion)});
+    header.header_checksum = ComputeHeaderChecksum(header);
+    parts.push_back({&header, sizeof(header)});
+    parts.push_back({const_cast<char*>(value.data()), value.size()});
+    records.push_back({key, end_offset, value.size()});
+    end_offset += GetRecordBytes(value.size());
+  }
+  if (pwritev(descriptor_.get(), parts.data(), parts.size(), size_) !=
+      static_cast<ssize_t>(end_offset - size_))
+    return {};
+  size_ = end_offset;
+  return records;
 }
 
 std::optional<Bytes> CacheFile::ReadRecord(const Record& record) const {

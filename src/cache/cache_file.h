@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "cache/cache_key.h"
@@ -21,6 +22,10 @@ class CacheFile {
     uint64_t value_bytes = 0;
   };
 
+  using KeyedValue = std::pair<CacheKey, Bytes>;
+
+  static constexpr size_t kMaxAppendCount = 512;  // Half of IOV_MAX.
+
   // Creates the file, private to the user, if it is missing. Returns null on failure.
   static std::shared_ptr<CacheFile> Open(const std::filesystem::path& path);
   static uint64_t GetRecordBytes(uint64_t value_bytes);
@@ -29,7 +34,8 @@ class CacheFile {
 
   // Returns the records before the first damaged header.
   std::vector<Record> ScanRecords() const;
-  std::optional<Record> AppendRecord(const CacheKey& key, std::string_view value);
+  // Appends at most kMaxAppendCount values with one write. Returns no record on failure.
+  std::vector<Record> AppendRecords(std::span<const KeyedValue> values);
   std::optional<Bytes> ReadRecord(const Record& record) const;
   // Reads that have started still succeed.
   void Unlink() const;

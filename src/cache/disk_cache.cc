@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kFileCount = 32;
 constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
+// Writes start after the query that fetched the values has ended, and are batched.
+constexpr Duration kWriteDelay = std::chrono::milliseconds(250);
 constexpr std::string_view kFileExtension = ".coldpage-cache";
 
 }  // namespace
@@ -41,7 +43,7 @@ DiskCache::DiskCache(Runtime& runtime, std::filesystem::path directory,
       directory_(std::move(directory)),
       directory_lock_(std::move(directory_lock)),
       capacity_bytes_(capacity_bytes),
-      writer_stopped_(runtime.CreateCondition()) {
+      writer_changed_(runtime.CreateCondition()) {
   LoadFiles();
 }
 
@@ -80,7 +82,8 @@ void DiskCache::Insert(const CacheKey& key, Bytes value) {
   const std::lock_guard lock(mutex_);
   if (value.size() > capacity_bytes_ / 4 || queued_bytes_ + value.size() > kMaxQueuedBytes) return;
   queued_bytes_ += value.size();
-  write_queue_.emplace_back(key, std::move(value));
+  GetPool(key).write_queue.emplace_back(key, std::move(value));
+  if (queued_bytes_ > kMaxQueuedBytes / 4) writer_changed_->NotifyAll();
   if (!std::exchange(is_writer_running_, true)) runtime_.Spawn([this] { WriteQueuedValues(); });
 }
 
@@ -116,13 +119,13 @@ void DiskCache::Erase(const CacheKey& key) {
 
 void DiskCache::Clear() {
   std::unique_lock lock(mutex_);
-  writer_stopped_->WaitUntil(lock, kNoDeadline, [&] { return !is_writer_running_; });
+  WaitForWrites(lock);
   EvictUntilFree(capacity_bytes_);
 }
 
 void DiskCache::WaitForWrites() {
   std::unique_lock lock(mutex_);
-  writer_stopped_->WaitUntil(lock, kNoDeadline, [&] { return !is_writer_running_; });
+  WaitForWrites(lock);
 }
 
 uint64_t DiskCache::GetUsedBytes() const {
@@ -130,39 +133,53 @@ uint64_t DiskCache::GetUsedBytes() const {
   return frames_.used_bytes + metadata_.used_bytes;
 }
 
-void DiskCache::WriteQueuedValues() {
-  std::unique_lock lock(mutex_);
-  while (!write_queue_.empty()) {
-    const auto [key, value] = std::move(write_queue_.front());
-    write_queue_.pop_front();
-    queued_bytes_ -= value.size();
-    WriteValue(lock, key, value);
-  }
-  is_writer_running_ = false;
-  writer_stopped_->NotifyAll();
+void DiskCache::WaitForWrites(std::unique_lock<std::mutex>& lock) {
+  is_writer_awaited_ = is_writer_running_;
+  writer_changed_->NotifyAll();
+  writer_changed_->WaitUntil(lock, kNoDeadline, [&] { return !is_writer_running_; });
 }
 
-void DiskCache::WriteValue(std::unique_lock<std::mutex>& lock, const CacheKey& key,
-                           const Bytes& value) {
-  EvictUntilFree(CacheFile::GetRecordBytes(value.size()));
-  Pool& pool = GetPool(key);
-  if (!pool.is_last_file_writable || pool.files.back().size >= capacity_bytes_ / kFileCount) {
+void DiskCache::WriteQueuedValues() {
+  std::unique_lock lock(mutex_);
+  writer_changed_->WaitUntil(lock, runtime_.GetTime() + kWriteDelay, [&] {
+    return is_writer_awaited_ || queued_bytes_ > kMaxQueuedBytes / 4;
+  });
+  while (!metadata_.write_queue.empty() || !frames_.write_queue.empty()) {
+    WriteBatch(lock, metadata_.write_queue.empty() ? frames_ : metadata_);
+  }
+  is_writer_running_ = false;
+  is_writer_awaited_ = false;
+  writer_changed_->NotifyAll();
+}
+
+void DiskCache::WriteBatch(std::unique_lock<std::mutex>& lock, Pool& pool) {
+  const uint64_t file_bytes = capacity_bytes_ / kFileCount;
+  std::vector<CacheFile::KeyedValue> values;
+  uint64_t batch_bytes = 0;
+  do {
+    values.push_back(std::move(pool.write_queue.front()));
+    pool.write_queue.pop_front();
+    queued_bytes_ -= values.back().second.size();
+    batch_bytes += CacheFile::GetRecordBytes(values.back().second.size());
+  } while (!pool.write_queue.empty() && batch_bytes < file_bytes / 8 &&
+           values.size() < CacheFile::kMaxAppendCount);
+
+  EvictUntilFree(batch_bytes);
+  if (!pool.is_last_file_writable || pool.files.back().size >= file_bytes) {
     auto file = CacheFile::Open(
         directory_ / fmt::format("{}{}{}", pool.file_prefix, next_file_number_++, kFileExtension));
     if (!file) return;
     pool.files.push_back({.file = std::move(file)});
     pool.is_last_file_writable = true;
   }
-  CacheFile& file = *pool.files.back().file;
+  const std::shared_ptr<CacheFile> file = pool.files.back().file;
   lock.unlock();
-  const std::optional<CacheFile::Record> record = file.AppendRecord(key, value.view());
+  const std::vector<CacheFile::Record> records = file->AppendRecords(values);
+  values.clear();
   lock.lock();
-  if (record) {
-    IndexRecord(pool, *record);
-  } else {
-    // The disk is probably full, so later values need the space of older ones.
-    EvictOldestFile(frames_.files.empty() ? metadata_ : frames_);
-  }
+  for (const CacheFile::Record& record : records) IndexRecord(pool, record);
+  // After a failure the disk is probably full, so later values need the space of older ones.
+  if (records.empty()) EvictOldestFile(frames_.files.empty() ? metadata_ : frames_);
 }
 
 void DiskCache::IndexRecord(Pool& pool, const CacheFile::Record& record) {

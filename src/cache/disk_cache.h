@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <unordered_map>
 
 #include "cache/cache_file.h"
 #include "util/runtime.h"
@@ -48,6 +48,7 @@ class DiskCache {
   struct Pool {
     std::string_view file_prefix;
     std::deque<PoolFile> files;  // Oldest first.
+    std::deque<CacheFile::KeyedValue> write_queue;
     uint64_t used_bytes = 0;
     bool is_last_file_writable = false;
   };
@@ -55,8 +56,9 @@ class DiskCache {
   Pool& GetPool(const CacheKey& key) { return key.kind == EntryKind::kFrame ? frames_ : metadata_; }
   void LoadFiles();
   void WriteQueuedValues();
-  // The functions below require `mutex_`. WriteValue releases it during I/O.
-  void WriteValue(std::unique_lock<std::mutex>& lock, const CacheKey& key, const Bytes& value);
+  // The functions below require `mutex_`. Those that take `lock` release it while they block.
+  void WaitForWrites(std::unique_lock<std::mutex>& lock);
+  void WriteBatch(std::unique_lock<std::mutex>& lock, Pool& pool);
   void IndexRecord(Pool& pool, const CacheFile::Record& record);
   void EvictUntilFree(uint64_t free_bytes);
   void EvictOldestFile(Pool& pool);
@@ -67,14 +69,14 @@ class DiskCache {
   const uint64_t capacity_bytes_;
 
   mutable std::mutex mutex_;
-  const std::unique_ptr<Condition> writer_stopped_;
-  std::unordered_map<CacheKey, IndexEntry, CacheKeyHash> index_;
+  const std::unique_ptr<Condition> writer_changed_;
+  boost::unordered_flat_map<CacheKey, IndexEntry, CacheKeyHash> index_;
   Pool frames_{.file_prefix = "frames"};
   Pool metadata_{.file_prefix = "metadata"};
   uint64_t next_file_number_ = 0;
-  std::deque<std::pair<CacheKey, Bytes>> write_queue_;
   uint64_t queued_bytes_ = 0;
   bool is_writer_running_ = false;
+  bool is_writer_awaited_ = false;
 };
 
 }  // namespace coldpage

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <memory>
 #include <mutex>
-#include <unordered_map>
 
 #include "cache/cache_key.h"
 
@@ -60,7 +60,7 @@ class MemoryCache {
   const uint64_t capacity_bytes_;
   mutable std::mutex mutex_;
   std::array<Queue, 4> queues_;
-  std::unordered_map<CacheKey, std::list<Entry>::iterator, CacheKeyHash> index_;
+  boost::unordered_flat_map<CacheKey, std::list<Entry>::iterator, CacheKeyHash> index_;
   uint64_t used_bytes_ = 0;
 };
 

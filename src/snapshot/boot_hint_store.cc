@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "snapshot/striped_read.h"
-#include "util/coding.h"
 
 namespace coldpage {
 namespace {
@@ -50,11 +49,10 @@ void BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
   if (access.cache->GetOptions().learns_hot_frames) stores_.hot_pages->StartRecording();
   StoreRequest request{.key = GetBootHintKey(access.database_name)};
   std::optional<Content> cached_content;
-  if (const std::optional<Bytes> entry = access.cache->FindOnDisk(GetDiskKey())) {
-    ByteReader reader(entry->view());
-    const std::string etag(reader.ReadLengthPrefixed());
-    cached_content = InstallHint(entry->Slice(reader.GetRemaining()), etag);
-    if (cached_content) request.if_none_match = etag;
+  if (const std::optional<Bytes> etag = access.cache->FindOnDisk(GetEtagKey())) {
+    const std::optional<Bytes> bytes = access.cache->FindOnDisk(GetBytesKey(etag->view()));
+    if (bytes) cached_content = InstallHint(*bytes, std::string(etag->view()));
+    if (cached_content) request.if_none_match = etag->view();
   }
 
   // With a cached hint, the plan is made at once and requests the sections that it lacks.
@@ -107,7 +105,7 @@ std::optional<Content> BootHintStore::InstallResponse(const Result<StoreResponse
     return InstallHint(response->body, response->etag);
   }
   if (response.status().code() == StatusCode::kNotFound) {
-    stores_.access->cache->Erase(GetDiskKey());
+    stores_.access->cache->Erase(GetEtagKey());
     const std::lock_guard lock(mutex_);
     stored_hint_ = StoredHint();
   }
@@ -149,11 +147,8 @@ BootHintStore::StoredHint BootHintStore::DescribeHint(const BootHint& hint, std:
 }
 
 void BootHintStore::SaveOnDisk(const std::string& etag, const Bytes& bytes) {
-  if (stores_.access->cache->GetOptions().disk_directory.empty()) return;
-  std::string entry;
-  AppendLengthPrefixed(entry, etag);
-  entry.append(bytes.view());
-  stores_.access->cache->InsertOnDisk(GetDiskKey(), Bytes(std::move(entry)));
+  stores_.access->cache->InsertOnDisk(GetBytesKey(etag), bytes);
+  stores_.access->cache->InsertOnDisk(GetEtagKey(), Bytes(etag));
 }
 
 std::map<FrameLocation, Bytes> BootHintStore::CollectHotFrames(

@@ -40,7 +40,11 @@ class BootHintStore : public std::enable_shared_from_this<BootHintStore> {
   };
 
   static StoredHint DescribeHint(const BootHint& hint, std::string etag);
-  CacheKey GetDiskKey() const { return {stores_.access->database_id, EntryKind::kBootHint}; }
+  // The disk cache holds the newest known ETag, and the hint that has it.
+  CacheKey GetEtagKey() const { return {stores_.access->database_id, EntryKind::kBootHint}; }
+  CacheKey GetBytesKey(std::string_view etag) const {
+    return {stores_.access->database_id, EntryKind::kBootHint, ComputeChecksum(etag)};
+  }
   void SaveOnDisk(const std::string& etag, const Bytes& bytes);
   // Puts the parts of an encoded hint into the memory cache, and returns its Content.
   std::optional<Content> InstallHint(const Bytes& bytes, std::string etag);
