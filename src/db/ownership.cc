@@ -145,9 +145,12 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
     const Status& watch_status = watch->result.WaitForValue();
     // Only a node that is unreachable or slow is worth another request.
     const StatusCode code = request_status.code();
-    if (!watch_status.ok() &&
-        (code == StatusCode::kUnsupported || code == StatusCode::kPermissionDenied)) {
+    if (!watch_status.ok() && code == StatusCode::kUnsupported) {
       return make_busy_error(request_status);
+    }
+    // Not kBusy, which callers retry.
+    if (!watch_status.ok() && code == StatusCode::kPermissionDenied) {
+      return {code, make_busy_error(request_status).message()};
     }
   } else if (is_repeated) {
     watch->result.WaitUntil(engine_.runtime.GetTime() + 2 * kManifestPollInterval);

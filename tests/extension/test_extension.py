@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.programs import Programs
 
 
@@ -166,3 +167,22 @@ def test_exit_with_open_transaction_and_due_flush(programs: Programs, exit_call:
     assert completed.stderr == ""
     assert programs.run_sql("tenant", "SELECT count(*) FROM t") == "6"
     programs.run_command("verify", "tenant")
+
+
+def test_extension_and_cli_take_database_from_live_node(build_directory: Path,
+                                                        cluster: Cluster) -> None:
+    cluster.environment["COLDPAGE_TOKEN"] = "token-of-this-test-cluster"
+    node = cluster.start_node()
+    node.create_database("shared")
+    programs = Programs(build_directory, cluster.environment)
+    client = node.connect("shared")
+    client.execute("CREATE TABLE t(x)")
+    programs.run_python("""connect("shared").execute("INSERT INTO t VALUES (1)")""")
+    client.execute("INSERT INTO t VALUES (2)")
+    programs.run_sql("shared", "INSERT INTO t VALUES (3)")
+    client.execute("INSERT INTO t VALUES (4)")
+    assert programs.run_sql("shared", "SELECT group_concat(x) FROM t") == "1,2,3,4"
+
+    programs.environment["COLDPAGE_TOKEN"] = "wrong"
+    refused = programs.run_command("sql", "shared", "DELETE FROM t", exit_code=1)
+    assert "COLDPAGE_TOKEN" in refused.stderr

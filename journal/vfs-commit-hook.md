@@ -1,0 +1,62 @@
+# Where the VFS commits, and the modes that bypass it
+
+## Problem
+
+SQLite has no "commit" call for a VFS. It writes pages, syncs and unlocks, and a rollback makes
+nearly the same calls. We need a call that every commit makes, no rollback makes, and whose error
+reaches the application.
+
+## Options
+
+A prototype ran 144 cases for each hook on SQLite 3.40.1: 4 `synchronous` values, 6 journal modes, 3
+kinds of failure, with and without a cache spill.
+
+| Hook | Cases passed | Fault |
+|---|---|---|
+| `xSync` | 18 | Never called with `synchronous=OFF`; called again by the rollback |
+| `FCNTL_SYNC` | 24 | Called again by the rollback; precedes the truncation of auto-vacuum |
+| Batch atomic write | 0 | Not compiled into Debian's SQLite |
+| `xUnlock` | 144 | A rollback makes the same call |
+| `COMMIT_PHASETWO` | 144 | Its error is ignored when there is a super-journal |
+
+We use `COMMIT_PHASETWO`, and fail `FCNTL_SYNC` when it names a super-journal. The error must be
+`SQLITE_IOERR` or `SQLITE_FULL`: after `SQLITE_BUSY` or `SQLITE_READONLY`, the refused pages stayed in
+SQLite's cache and entered the next commit in 24 of 24 cases.
+
+Two cases that the prototype missed. With `synchronous=OFF` there is no super-journal, so two
+Coldpage files would commit separately: phase two now refuses if another has changes. And a
+super-journal named after a Coldpage main database cannot be found by the recovery of an attached
+local file, so opening one is refused.
+
+## WAL, OFF and exclusive locking
+
+| Option | Result |
+|---|---|
+| Refuse the pragmas | Applications that set WAL at start-up fail |
+| Let SQLite ignore WAL | The reply is `delete`, which some check; in exclusive mode WAL is accepted and commits bypass the hook |
+| Implement WAL | The commit is visible in the WAL index before any hook can refuse it. Not built |
+| Answer in `FCNTL_PRAGMA` | Chosen. The reply is right; SQLite names its column after the value |
+
+The filter does not see an unqualified pragma when our file is attached to a local main database.
+
+| Option for that case | Result |
+|---|---|
+| Refuse `ATTACH` | Complete, but `:memory:` plus `ATTACH` is a common way to use an extension |
+| Authorizer or trace hook | They belong to the application, and cannot be chained |
+| Prepare `PRAGMA x.locking_mode=NORMAL` inside the VFS call | Chosen. It acts at prepare time and reads nothing |
+
+That prepare runs at each lock, at phase two and when the journal is voided, for attached files only.
+It resets the busy handler's retry count, which would make a busy timeout endless, so it runs inside
+`sqlite3_file_control`, which restores the count. Three more guards:
+
+- With `journal_mode=OFF`, `ROLLBACK TO` undoes nothing and the VFS cannot see it. A write
+  transaction without an open journal is therefore refused.
+- A full rollback in that mode makes no call, but SQLite then reads the 16 change-counter bytes
+  without a preceding `xLock`. That read discards the write buffer and selects a new version.
+- The WAL flags of a written header are cleared. That also makes the backup API work from a WAL
+  source.
+
+What remains: exclusive mode set inside a transaction that has read an attached database and changes
+nothing. SQLite then makes no VFS call at all, so the connection keeps its version.
+
+The regression tests pass on SQLite 3.40.1 and 3.53.4.
