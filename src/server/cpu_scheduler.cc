@@ -102,6 +102,11 @@ CpuSchedulerStats CpuScheduler::GetStats() const {
   return {request_count_, GetWaitingCount()};
 }
 
+bool CpuScheduler::HasRequests(const std::string& tenant_name) const {
+  const std::lock_guard lock(mutex_);
+  return tenants_.contains(tenant_name);
+}
+
 Status CpuScheduler::CheckAdmission(const Tenant& tenant, TimePoint now) const {
   if (tenant.request_count >= options_.max_request_count / 2) {
     return MakeError(StatusCode::kOverloaded, "the database has {} running requests",

@@ -69,6 +69,7 @@ class CpuScheduler {
   ~CpuScheduler();
 
   CpuSchedulerStats GetStats() const;
+  bool HasRequests(const std::string& tenant_name) const;
 
  private:
   static constexpr size_t kNewQueue = 0;

@@ -15,8 +15,9 @@ constexpr Duration kMinHeartbeatGap = kHeartbeatInterval * 3 / 4;
 HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnection& connection)
     : sender_(sender) {
   const std::lock_guard lock(sender_.mutex_);
-  entry_ =
-      sender_.entries_.insert(sender_.entries_.end(), {&connection, GetSystemRuntime().GetTime()});
+  entry_ = sender_.entries_.emplace(sender_.entries_.end());
+  entry_->connection = &connection;
+  entry_->last_time = GetSystemRuntime().GetTime();
   if (std::exchange(sender_.is_idle_, false)) sender_.state_changed_.notify_one();
 }
 
@@ -25,7 +26,8 @@ HeartbeatSender::Registration::~Registration() {
   sender_.entries_.erase(entry_);
 }
 
-HeartbeatSender::HeartbeatSender() : thread_([this] { SendHeartbeats(); }) {}
+HeartbeatSender::HeartbeatSender(std::function<bool()> is_serving)
+    : is_serving_(std::move(is_serving)), thread_([this] { SendHeartbeats(); }) {}
 
 HeartbeatSender::~HeartbeatSender() {
   {
@@ -44,6 +46,7 @@ void HeartbeatSender::SendHeartbeats() {
     state_changed_.wait_for(lock, kScanInterval, [this] { return is_stopping_; });
     const TimePoint now = GetSystemRuntime().GetTime();
     for (Entry& entry : entries_) {
+      if (entry.can_run_elsewhere && !is_serving_()) continue;
       // A full socket buffer must not block the heartbeats of other connections.
       if (now - entry.last_time < kMinHeartbeatGap ||
           !entry.connection->GetSocket().HasEvents(POLLOUT)) {

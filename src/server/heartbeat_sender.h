@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <thread>
@@ -16,6 +17,7 @@ class HeartbeatSender {
   struct Entry {
     HttpConnection* connection = nullptr;
     TimePoint last_time;
+    std::atomic<bool> can_run_elsewhere = false;
   };
 
  public:
@@ -27,17 +29,22 @@ class HeartbeatSender {
     Registration& operator=(const Registration&) = delete;
     ~Registration();
 
+    // The heartbeats then pause while this node does not serve, so that a read that waits for an
+    // unreachable store is repeated by the forwarding node.
+    void AllowRunningElsewhere() { entry_->can_run_elsewhere = true; }
+
    private:
     HeartbeatSender& sender_;
     std::list<Entry>::iterator entry_;
   };
 
-  HeartbeatSender();
+  explicit HeartbeatSender(std::function<bool()> is_serving);
   ~HeartbeatSender();
 
  private:
   void SendHeartbeats();
 
+  const std::function<bool()> is_serving_;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::list<Entry> entries_;

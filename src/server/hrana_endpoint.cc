@@ -88,21 +88,25 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   if (is_forwarded) heartbeat.emplace(heartbeats_, exchange.GetConnection());
   ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor));
 
+  ForwardedRequest request{
+      .target = exchange.GetPath(), .body = body, .is_read_only = !query.allows_writes};
   const auto check_progress = [&](uint64_t body_bytes) -> Status {
     if (body_bytes == 0 && exchange.IsClientDisconnected()) {
       return {StatusCode::kCancelled, "the client disconnected"};
     }
     // The reply to a write is accepted regardless, or else its outcome would become unknown.
-    Status charged = query.account->Add(body_bytes);
-    return query.pipeline.baton || !IsRepeatable(query.pipeline) ? Status() : charged;
+    const Status charged = query.account->Add(body_bytes);
+    return request.can_commit ? Status() : charged;
   };
-  ForwardedRequest request{.target = exchange.GetPath(),
-                           .body = body,
-                           .is_read_only = !query.allows_writes,
-                           .check_progress = std::cref(check_progress)};
-  ForwardedRequest* const forwardable_request = is_forwarded ? nullptr : &request;
-  return query.pipeline.baton ? ContinueStream(query, *query.pipeline.baton, forwardable_request)
-                              : StartStream(query, forwardable_request);
+  request.check_progress = std::cref(check_progress);
+  const ForwardedRequest* const forwardable_request = is_forwarded ? nullptr : &request;
+  if (query.pipeline.baton)
+    return ContinueStream(query, *query.pipeline.baton, forwardable_request);
+
+  RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
+  request.can_commit = query.allows_writes && !IsRepeatable(query.pipeline);
+  if (heartbeat && !request.can_commit) heartbeat->AllowRunningElsewhere();
+  return StartStream(query, forwardable_request);
 }
 
 Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::string& baton,
@@ -117,12 +121,10 @@ Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::stri
   return MakeStreamExpiredResponse(response.status().message());
 }
 
-Result<HttpResponse> HranaEndpoint::StartStream(Query& query, ForwardedRequest* request) {
-  RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
+Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedRequest* request) {
   for (int attempt = 1;; ++attempt) {
     if (request == nullptr && !node_.is_serving()) return MakeNotServingResponse();
     if (request != nullptr) {
-      request->can_commit = query.allows_writes && !IsRepeatable(query.pipeline);
       ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,
                        node_.forwarder.ForwardToPlacement(query.database_name, *request));
       if (forwarded_response) {

@@ -21,7 +21,8 @@ class HranaEndpoint {
     std::function<bool()> is_serving;  // Whether to accept new streams from other nodes.
   };
 
-  explicit HranaEndpoint(Dependencies dependencies) : node_(std::move(dependencies)) {}
+  explicit HranaEndpoint(Dependencies dependencies)
+      : node_(std::move(dependencies)), heartbeats_(node_.is_serving) {}
 
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
 
@@ -31,7 +32,7 @@ class HranaEndpoint {
   // `request` is null if the query came from another node, and must run here.
   Result<HttpResponse> ContinueStream(Query& query, const std::string& baton,
                                       const ForwardedRequest* request);
-  Result<HttpResponse> StartStream(Query& query, ForwardedRequest* request);
+  Result<HttpResponse> StartStream(Query& query, const ForwardedRequest* request);
   void RecordForwarding(const Query& query);
 
   const Dependencies node_;

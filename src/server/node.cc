@@ -103,6 +103,8 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
 
 Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CompleteNodeOptions(options));
+  // By default glibc makes 8 arenas for each CPU of the machine, and each keeps its free memory.
+  mallopt(M_ARENA_MAX, static_cast<int>(2 * options.thread_count));
   Resources resources;
   RETURN_IF_ERROR(BindServer(options, resources));
   RETURN_IF_ERROR(CreateEngine(options, resources));

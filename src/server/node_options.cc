@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kMinMemoryLimitBytes = 256 * kMiB;
 constexpr uint64_t kMemoryBytesPerRequest = kMiB;
 constexpr uint64_t kMaxRequestCount = 8192;
+// A wake takes up to 300 ms, so this many keep a CPU busy at 4 ms of CPU time each.
+constexpr uint64_t kWakesPerCpu = 80;
+constexpr uint64_t kMemoryBytesPerWake = 4 * kMiB;
 
 size_t GetAvailableCpuCount() {
   cpu_set_t cpus;
@@ -51,6 +54,8 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.query.cpu.slot_count = options.thread_count + 1;
   options.query.cpu.max_request_count =
       std::min(memory_bytes / kMemoryBytesPerRequest, kMaxRequestCount);
+  options.query.max_wake_count =
+      std::min(options.thread_count * kWakesPerCpu, memory_bytes / kMemoryBytesPerWake);
   return {};
 }
 

@@ -40,15 +40,20 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       options_(options),
       metrics_(metrics),
       cpu_scheduler_(GetSystemRuntime(), options.cpu),
+      wake_limiter_(GetSystemRuntime(), options.max_wake_count),
       sessions_(engine, options.session, budget, options.max_idle_session_bytes),
       streams_(node_id, options.transaction_idle_timeout) {}
 
 Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   const bool is_new_stream = !query.pipeline.baton;
-  if (is_new_stream) RETURN_IF_ERROR(CheckNewStream(query));
+  FifoSemaphore::Permit wake_permit;
+  if (is_new_stream) {
+    ASSIGN_OR_RETURN(wake_permit, AdmitNewStream(query));
+  }
   CpuScheduler::Ticket ticket(cpu_scheduler_);
-  // A stream that is under way may hold a writer lock, so it is never refused.
-  RETURN_IF_ERROR(ticket.Admit(query.database_name, /*can_be_refused=*/is_new_stream));
+  // A stream that is under way may hold a writer lock, and a wake has already waited.
+  RETURN_IF_ERROR(
+      ticket.Admit(query.database_name, /*can_be_refused=*/is_new_stream && !wake_permit));
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
 
   const auto trace = std::make_shared<QueryTrace>(query.start_time);
@@ -70,11 +75,19 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   return response;
 }
 
-Status QueryRunner::CheckNewStream(const Query& query) {
+Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
   if (has_memory_pressure_ && GetCpuStats().request_count >= options_.cpu.slot_count) {
-    return {StatusCode::kOverloaded, "the node is near its memory limit"};
+    return Status(StatusCode::kOverloaded, "the node is near its memory limit");
   }
-  return ClosesStream(query.pipeline) ? Status() : streams_.CheckCapacity(query.database_name);
+  if (!ClosesStream(query.pipeline)) RETURN_IF_ERROR(streams_.CheckCapacity(query.database_name));
+  if (sessions_.HasIdleSession(query.database_name) ||
+      cpu_scheduler_.HasRequests(query.database_name)) {
+    return FifoSemaphore::Permit();
+  }
+  if (engine_.GetScheduler().IsOverloaded()) {
+    return Status(StatusCode::kOverloaded, "the node's queue of store requests is full");
+  }
+  return wake_limiter_.AcquirePermit();
 }
 
 Result<Stream> QueryRunner::OpenStream(Query& query) {
@@ -86,9 +99,6 @@ Result<Stream> QueryRunner::OpenStream(Query& query) {
   }
   if (std::unique_ptr<SqlSession> session = sessions_.TakeIdleSession(query.database_name)) {
     return Stream{std::move(session)};
-  }
-  if (engine_.GetScheduler().IsOverloaded()) {
-    return Status(StatusCode::kOverloaded, "the node's queue of store requests is full");
   }
   ASSIGN_OR_RETURN(std::unique_ptr<SqlSession> session, sessions_.OpenSession(query.database_name));
   return Stream{std::move(session)};

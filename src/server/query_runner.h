@@ -7,12 +7,14 @@
 #include "server/pipeline_executor.h"
 #include "server/session_pool.h"
 #include "server/stream_registry.h"
+#include "server/wake_limiter.h"
 
 namespace coldpage {
 
 struct QueryOptions {
   SessionOptions session;
   CpuSchedulerOptions cpu;
+  size_t max_wake_count = 160;
   uint64_t max_idle_session_bytes = 512 * kMiB;
   Duration query_timeout = std::chrono::minutes(10);
   Duration transaction_idle_timeout = std::chrono::seconds(10);
@@ -51,7 +53,8 @@ class QueryRunner {
   CpuSchedulerStats GetCpuStats() const { return cpu_scheduler_.GetStats(); }
 
  private:
-  Status CheckNewStream(const Query& query);
+  // Returns an empty permit for a database that is in use. May block.
+  Result<FifoSemaphore::Permit> AdmitNewStream(const Query& query);
   Result<Stream> OpenStream(Query& query);
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
                                   CpuScheduler::Ticket& ticket,
@@ -63,6 +66,7 @@ class QueryRunner {
   const QueryOptions options_;
   Metrics& metrics_;
   CpuScheduler cpu_scheduler_;
+  WakeLimiter wake_limiter_;
   SessionPool sessions_;
   StreamRegistry streams_;
   std::atomic<bool> has_memory_pressure_ = false;

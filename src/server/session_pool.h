@@ -12,6 +12,9 @@ class SessionPool {
   SessionPool(Engine& engine, SessionOptions options, MemoryBudget& budget, uint64_t max_bytes)
       : engine_(engine), options_(std::move(options)), budget_(budget), max_bytes_(max_bytes) {}
 
+  bool HasIdleSession(const std::string& database_name) const {
+    return sessions_.Contains(database_name);
+  }
   // Returns the database's most recently used idle session, or null.
   std::unique_ptr<SqlSession> TakeIdleSession(const std::string& database_name) {
     return sessions_.Take(database_name);

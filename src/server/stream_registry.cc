@@ -69,9 +69,4 @@ size_t StreamRegistry::GetStreamCount() const {
   return entries_.size();
 }
 
-bool StreamRegistry::HasStreams(const std::string& database_name) const {
-  const std::lock_guard lock(mutex_);
-  return stream_counts_.contains(database_name);
-}
-
 }  // namespace coldpage

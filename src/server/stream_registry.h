@@ -36,7 +36,6 @@ class StreamRegistry {
   void CloseExpiredStreams() { CloseStreams(GetSystemRuntime().GetTime()); }
   void CloseAllStreams() { CloseStreams(kNoDeadline); }
   size_t GetStreamCount() const;
-  bool HasStreams(const std::string& database_name) const;
 
  private:
   struct Entry {

@@ -44,6 +44,11 @@ class IdlePool {
     }
   }
 
+  bool Contains(const std::string& key) const {
+    const std::lock_guard lock(mutex_);
+    return entries_by_key_.contains(key);
+  }
+
   size_t GetSize() const {
     const std::lock_guard lock(mutex_);
     return entries_.size();

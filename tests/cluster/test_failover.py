@@ -114,9 +114,11 @@ def test_node_without_the_store_forwards_its_databases(cluster: Cluster,
         pytest.skip("needs the fault injection of coldpage-store")
     faults_url = cluster.environment["AWS_ENDPOINT_URL"] + "/_rig/faults"
     owner, other_nodes = start_tenant_cluster(cluster)
+    assert send_request("POST", f"{owner.url}/admin/caches/drop").status == 200
     request.addfinalizer(lambda: send_request("DELETE", faults_url))
     fault = f'{{"action": "reset", "user_agent": "coldpage/{owner.node_id}"}}'
     assert send_request("POST", faults_url, fault.encode()).status == 200
+    assert other_nodes[1].connect("tenant").execute("SELECT name FROM items") == [("first",)]
     wait_until(lambda: send_request("GET", f"{owner.url}/health").status == 503)
     for node in (other_nodes[0], owner):
         node.connect("tenant").execute("INSERT INTO items(name) VALUES ('x')")

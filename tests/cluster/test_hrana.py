@@ -39,9 +39,9 @@ def test_arguments_must_match_parameters(client: HranaClient) -> None:
     response = client.send(
         {"type": "execute", "stmt": {"sql": "SELECT :a, @b, $c", "named_args": named_args}})
     assert decode_rows(response["result"]) == [(1, 2, 3)]
-    for arguments in ([], [1, 2]):
+    for argument_count in (0, 2):
         with expect_error("ARGS_INVALID"):
-            client.execute("SELECT ?", arguments)
+            client.execute("SELECT ?", [1] * argument_count)
 
 
 @pytest.mark.parametrize("sql, code", [

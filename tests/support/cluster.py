@@ -55,8 +55,9 @@ class Cluster:
 
     def start_node(self, *options: str | Path, node_id: str | None = None) -> Node:
         node_id = node_id or f"node-{len(self.nodes)}"
-        arguments = [self.executable, "serve", "--listen", "127.0.0.1:0", "--node-id", node_id,
-                     "--cache-dir", self.work_directory / node_id, *options]
+        arguments: list[str | Path] = [
+            self.executable, "serve", "--listen", "127.0.0.1:0", "--node-id", node_id,
+            "--cache-dir", self.work_directory / node_id, *options]
         log_path = self.work_directory / f"{node_id}.log"
         self.nodes.append(Node(node_id, arguments, self.environment, log_path))
         return self.nodes[-1]

@@ -1,0 +1,45 @@
+# Admission control
+
+## Problem
+
+Under 2 to 10 times its capacity a node must keep 90% of its goodput, refuse within 50 ms and stay
+within its memory. It must also accept a herd of 100 cold queries on two cores, and 256 writers of
+one tenant, with no refusal. One tenant's endless query must not starve the others.
+
+## Options
+
+1. **A timeout on the queue** (as in CoDel). Not built: a herd queues for hundreds of milliseconds
+   by design, and a refusal after that wait misses the 50 ms. So every refusal happens on arrival.
+2. **Lower the priority of long queries with `nice`.** Not built: an unprivileged thread cannot raise
+   it again, and a starved thread that holds a cache mutex stops all others.
+3. **CPU slots** (`CpuScheduler`). A request holds one of CPUs + 1 slots while it computes. The
+   engine gets a `Runtime` whose waits release the slot, so no other layer knows about it. Tenants
+   take turns, and a request that has used 20 ms yields from SQLite's progress handler. An arrival is
+   refused if its estimated wait is too long.
+4. **Slots and a bound on concurrent wakes** (`WakeLimiter`). Chosen.
+
+Wrong guess: that slots alone would do. A wake needs a slot only for the 0.3 ms before its first
+request. The rest of its CPU time comes after the reply, partly on the store's threads, so the queue
+stayed empty and the node admitted 2,048 wakes at once.
+
+`coldpage-bench overload WORKLOAD --node-cpus 2 --template crm-5mb-s1 --template crm-30mb-s1
+--multiples 2 10 --duration-s 4`, one run each. The machine was shared; its load average reached 190
+in the first run and 100 in the second.
+
+| | Slots only | With 160 wakes at once |
+|---|---|---|
+| Capacity, wakes a second | 312 | 314 |
+| Goodput at 2 and 10 times | 180, 89 | 295, 286 |
+| p99 of an answer at 10 times | 11.3 s | 2.3 s |
+| p99 of a refusal | 11 ms | 7 ms |
+| Median in the seconds after the burst | 4.3 s | 0.18 s |
+| Peak memory, with a limit of 2 GiB | 1,932 MB | 1,419 MB |
+
+The second column also limits glibc to two malloc arenas for each CPU; that was not measured alone.
+
+## Memory
+
+`sqlite3_hard_heap_limit64` is process-wide, so one tenant could make every other fail, and it needs
+SQLite's statistics mutex on each allocation. Instead an allocator hook charges the connection that
+runs on the thread. The first 4 MiB of an account are free, and the rest comes from a shared budget,
+so large requests compete only with each other.

@@ -1,0 +1,48 @@
+# Forwarding and membership
+
+## Problem
+
+Reads of a paused node's tenants must succeed within 600 ms at p99, and a cold query takes up to
+300 ms of that. A healthy scan can take minutes, so the time without a reply says nothing. Membership
+must cost about the same with 1,000 nodes as with 200, and a LIST costs as much as a PUT.
+
+## Detecting a stopped node
+
+| Option | Verdict |
+|---|---|
+| Run the read locally too after a fixed delay | Duplicates every slow cold query and every scan. |
+| One acknowledgement when the request blocks | Misses a node that stops after sending it. |
+| Ping all peers | Grows with the cluster, and is mostly idle traffic. |
+| `102 Processing` every 80 ms while a forwarded request runs | Chosen. A warm query sends none. |
+
+A read gives up after 240 ms of silence, and a write after 2 s, because giving up on a write makes
+its outcome unknown. A write is sent again only after a failed connect, an incomplete send or a 421
+reply. Whether a request can write is decided from its tokens, and anything unrecognized counts as a
+write. A first version missed the write in `SELECT $a(') ; DELETE FROM t; --'`, since SQLite allows
+quotes inside a parameter's Tcl suffix.
+
+Seconds from the fault to the first success through another node; three nodes, reference profile,
+one run each:
+
+| Fault | Read | Write |
+|---|---|---|
+| SIGKILL | 0.05 | 3.9 |
+| SIGSTOP | 0.35 | 4.2 |
+| SIGTERM | 0.11 | 0.36 |
+| No replies from the store | 0.01 (cached) | 7.5 |
+
+The last case takes two lease durations: the node stops serving when its lease expires, and only then
+does another node start to watch the lease. Stopping at the first late renewal would save about
+1.5 s, and would move tenants whenever one PUT is slow.
+
+## Membership
+
+| Option | Store requests of one node every 6 s, with N nodes |
+|---|---|
+| List, and read every lease | N + 1 |
+| List, and read a lease at the first forward to its node | 1, but that forward waits 100 ms more, and in a large cluster most forwards are first ones |
+| List; a changed ETag means alive; read only new or suspected leases | 1 for each 1,000 leases. Chosen. |
+
+The listing alone would need 6 to 12 s to show a departure, which a rolling restart would pay for
+every node. So a node also announces its start and its SIGTERM to each member directly. That costs
+N small requests once, and nothing depends on their arrival.

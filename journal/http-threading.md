@@ -1,0 +1,36 @@
+# HTTP threading
+
+## Problem
+
+A warm point query has about 60 µs for everything (15,000 a second per core), yet a cold query
+blocks its thread for 100 to 300 ms, and a node holds thousands of idle connections from its peers.
+
+## Options
+
+| Option | System calls and switches for each request | Result |
+|---|---|---|
+| Asio event loop with a worker pool | 4 or more calls, two hand-offs | Not built. A hand-off costs 5 to 10 µs on a virtual machine, and Beast with Asio took 37 s to compile in an earlier experiment. |
+| All threads wait in one epoll set | 4 calls, one switch | Not built. Two more calls than the next, for no gain. |
+| One thread for each connection | 2 calls, one switch | 20,000 idle connections would be 20,000 threads. |
+| The same, parked in epoll after 10 s, or at once above 512 threads | 2 calls, one switch | Chosen. |
+
+Beast supplies only `basic_parser`, in one file. simdjson's On-Demand parser fills the request
+directly. Its DOM parser was rejected: JavaScript prints 1e20 as 21 digits, which that parser refuses
+as an integer overflow. Rows are appended as JSON text, with no document in between.
+
+## Measurements
+
+`SELECT * FROM contacts WHERE id = ?` on the 5 MB reference tenant, `wrk -t1`, the node pinned to one
+CPU of a 32-CPU virtual machine with a load average near 30. Node CPU time for each request, in µs,
+over three to four runs:
+
+| Variant | 1 connection | 16 | 64 |
+|---|---|---|---|
+| As committed | 26 to 44 | 27 to 28 | 40 to 45 |
+| Lend a granted CPU slot to an arrival until its owner wakes | 13 to 39 | 20 to 28 | 38 to 40 |
+| No CPU queue at all (`--threads 100`, one run) | 25 | 27 | 41 |
+
+75% of the time is in the kernel, and 53% in wake-ups and context switches. SQLite takes 2.3%.
+
+Wrong guess: the rise at 64 connections looked like a lock convoy in the CPU scheduler, because the
+profile showed futex waits. Removing the queue changed nothing, so slot lending was dropped.

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <mutex>
+
+#include "db/fifo_semaphore.h"
+
+namespace coldpage {
+
+// Bounds the first requests of cold databases that run at once (journal/admission-control.md). Most
+// of a wake's CPU time and memory is spent after its first wait, where CpuScheduler can no longer
+// refuse it. Thread-safe.
+class WakeLimiter {
+ public:
+  WakeLimiter(Runtime& runtime, size_t max_wake_count)
+      : runtime_(runtime), max_wake_count_(max_wake_count), permits_(runtime, max_wake_count) {}
+
+  // Blocks until the wake may start, or returns kOverloaded at once if too many wait.
+  Result<FifoSemaphore::Permit> AcquirePermit();
+
+ private:
+  Runtime& runtime_;
+  const size_t max_wake_count_;
+  FifoSemaphore permits_;
+  std::mutex mutex_;
+  size_t waiting_count_ = 0;
+  TimePoint backlog_start_time_;  // When the queue was last empty.
+};
+
+}  // namespace coldpage
