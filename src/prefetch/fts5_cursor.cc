@@ -116,8 +116,9 @@ void Fts5Cursor::FindMatches(const std::string& conditions, Key arguments, int p
     auto rows = connection_.RunQuery(fmt::format("SELECT {} FROM {} WHERE 1{} {}", columns,
                                                  QuoteIdentifier(schema_.name), conditions, ending),
                                      arguments, view_.GetValues());
-    if (rows) matches_ = *std::move(rows);
-    return rows.has_value();
+    if (!rows) return false;
+    matches_ = *std::move(rows);
+    return true;
   };
   const bool orders_by_rank = (plan_flags & kOrderByRankFlag) != 0;
   const bool needs_rank = (orders_by_rank || calls_rank_function_) && schema_.docsize_root != 0;

@@ -13,17 +13,25 @@
 
 namespace coldpage {
 
+class TreePath;
+
+// The leaves that a seek can reach, from `first` to `last`.
+struct LeafRange {
+  std::shared_ptr<const TreePath> first;
+  std::shared_ptr<const TreePath> last;
+};
+
 // The seeks into one tree whose keys become known after the same number of rounds.
 struct UnknownSeeks {
-  std::vector<LeafAddress> leaves;  // Those that a seek can reach and that are not requested.
-  std::set<std::pair<PageNumber, PageNumber>> ranges;  // The first and last leaf of each seek.
-  bool is_too_large = false;                           // `leaves` is incomplete.
+  std::map<std::pair<PageNumber, PageNumber>, LeafRange> ranges;  // By first and last leaf.
+  bool is_too_large = false;                                      // `ranges` is incomplete.
   int max_column = -1;  // The last column that is read from their rows.
 };
 
 struct PageViewOptions {
   bool uses_join_index = true;
-  size_t max_speculative_leaf_count = 0;  // For each UnknownSeeks.
+  uint64_t dense_tree_budget_bytes = 0;  // For a tree in which a long statement seeks at random.
+
   double assumed_selectivity = 1;  // The share of rows that is taken to pass an unknown filter.
 };
 
@@ -62,6 +70,10 @@ class PageView {
   // Records the pages that allocating or freeing a page near `page_number` reads.
   void PredictAllocation(PageNumber root_page, PageNumber page_number);
 
+  // Counts a leaf that was predicted for the first time by a seek.
+  void CountSoughtLeaf(PageNumber root_page) { ++sought_leaf_counts_[root_page]; }
+  std::map<PageNumber, size_t>& GetSoughtLeafCounts() { return sought_leaf_counts_; }
+
   const std::unordered_set<PageNumber>& GetPredictedPages() const { return predicted_pages_; }
   size_t GetNewPageCount() const { return new_pages_.size(); }
   // Returns the pages that were predicted since the last call and are not requested, in the order
@@ -96,6 +108,7 @@ class PageView {
   std::unordered_set<PageNumber> predicted_pages_;
   std::vector<PageNumber> new_pages_;
   std::set<PageNumber> new_root_pages_;
+  std::map<PageNumber, size_t> sought_leaf_counts_;
   std::map<SeekGroup, UnknownSeeks> unknown_seeks_;
   std::map<std::pair<PageNumber, int64_t>, Key> written_rows_;
   size_t memory_bytes_ = 0;

@@ -11,6 +11,7 @@ namespace coldpage {
 
 struct Speculation {
   PageBatch batch;
+  uint64_t byte_count = 0;
   // The rounds that the statements need after the one that fetches the batch and the exact pages.
   int further_round_count = 0;
 };
@@ -28,10 +29,18 @@ class Plan : public PageStream {
   Speculation ChooseSpeculation(uint64_t budget_bytes);
 
   PageView& GetView() { return view_; }
+  // Returns whether some seek has an unknown key and many leaves that it can reach.
+  bool HasUnknownSeeks();
 
  private:
   std::string DescribeTrees(const std::set<PageNumber>& root_pages, std::string_view cause) const;
-  std::vector<PageNumber> ListPages(const UnknownSeeks& seeks);
+  // Appends the pages of `range` that are not requested, with the overflow pages up to
+  // `max_column`. Returns their estimated stored bytes, and appends nothing if these exceed
+  // `budget_bytes`.
+  uint64_t AppendPages(const LeafRange& range, int max_column, uint64_t budget_bytes,
+                       std::vector<PageNumber>& pages);
+  // Predicts the rest of each tree in which seeks have already scattered over many leaves.
+  void PredictDenseTrees();
 
   std::shared_ptr<std::vector<Program>> programs_;
   PageView view_;

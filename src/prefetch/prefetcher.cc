@@ -18,8 +18,8 @@ constexpr uint64_t kFirstBatchPageBytes = 8 * kMiB;
 constexpr uint64_t kPlannedWindowBytes = 8 * kMiB;
 constexpr uint64_t kUnplannedWindowBytes = 512 * kKiB;
 constexpr uint64_t kMaxSectionBytes = 32 * kMiB;
-// Leaves are taken to compress at most this well when a range is compared with the byte budget.
-constexpr uint64_t kMaxCompressionRatio = 6;
+// Such a statement would pull most of the tree through the cache anyway, in far more requests.
+constexpr double kDenseTreeBudgetFactor = 24;
 // How much a row that passes an unknown filter counts against a LIMIT, in each pass.
 constexpr std::array kAssumedSelectivities = {1.0 / 4, 1.0 / 32, 1.0 / 1024, 0.0};
 constexpr int kMaxBudgetFactor = 4;
@@ -88,15 +88,22 @@ class PlanningPrefetcher final : public Prefetcher {
     MissHistory miss_history;
   };
 
+  struct Pass {
+    std::shared_ptr<Plan> plan;
+    PageBatch batch;
+    Speculation speculation;
+  };
+
   // Returns false if nothing can be planned on `snapshot`.
   bool SelectSnapshot(const std::shared_ptr<Snapshot>& snapshot, const FetchContext& context);
   void StartRequest(std::span<const BoundStatement> statements);
   // Plans and starts one round. Returns whether it predicted `missed_page`, which can be zero.
   bool RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
                const FetchContext& context);
-  // Waits for `sections` if they save rounds, and returns whether it did.
-  bool AwaitSections(std::vector<SectionInfo> sections, const PageBatch& exact_batch,
-                     int further_round_count, const FetchContext& context);
+  // Waits for the join index sections if they are in flight, or if they are worth a round.
+  Pass PlanRound(std::span<const BoundStatement> statements, const FetchContext& context);
+  PageViewOptions GetViewOptions() const;
+  size_t GetFirstBatchPageCount() const { return kFirstBatchPageBytes / snapshot_->GetPageSize(); }
   // Returns the stored bytes that it requested.
   uint64_t FetchBatch(const PageBatch& batch, Priority priority, bool is_last_round,
                       const FetchContext& context);
@@ -146,79 +153,82 @@ uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority priorit
   return byte_count;
 }
 
-bool PlanningPrefetcher::AwaitSections(std::vector<SectionInfo> sections,
-                                       const PageBatch& exact_batch, int further_round_count,
-                                       const FetchContext& context) {
+PageViewOptions PlanningPrefetcher::GetViewOptions() const {
+  const double budget_bytes =
+      static_cast<double>(options_.whole_tree_budget_bytes) * scheduler_.GetSpeculationFactor();
+  return {.uses_join_index = options_.uses_join_index,
+          .dense_tree_budget_bytes = static_cast<uint64_t>(budget_bytes * kDenseTreeBudgetFactor),
+          .assumed_selectivity = kAssumedSelectivities[std::min<size_t>(
+              request_.pass_count, kAssumedSelectivities.size() - 1)]};
+}
+
+PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,
+                                                       const FetchContext& context) {
+  const auto programs = std::make_shared<std::vector<Program>>();
+  Pass pass{std::make_shared<Plan>(connection_, programs, GetViewOptions())};
+  std::vector<SectionInfo> sections;
+  *programs = CompileStatements(connection_, pass.plan->GetView(), statements,
+                                request_.pass_count == 0 ? &fleet_state_ : nullptr, sections);
+  std::vector<SectionInfo> requested_sections;
   uint64_t unrequested_bytes = 0;
-  const auto is_unrequested = [&](const SectionInfo& section) {
-    return !snapshot_->IsSectionRequested(section);
-  };
+  if (!options_.uses_join_index) sections.clear();
   for (const SectionInfo& section : sections) {
-    if (is_unrequested(section)) unrequested_bytes += section.size;
+    if (snapshot_->IsSectionRequested(section)) {
+      requested_sections.push_back(section);
+    } else {
+      unrequested_bytes += section.size;
+    }
   }
-  // Sections that are not in flight cost a round of their own.
-  if (further_round_count < 2 || unrequested_bytes > kMaxSectionBytes) {
-    std::erase_if(sections, is_unrequested);
-    unrequested_bytes = 0;
+  const FetchContext section_context{context.priority, context.trace, "join index"};
+  const auto run_again = [&] {
+    pass.plan = std::make_shared<Plan>(connection_, programs, GetViewOptions());
+    pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount());
+  };
+
+  const Future<Status> arrival = snapshot_->FetchSections(requested_sections, section_context);
+  const bool has_arrived = arrival.IsReady();
+  pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount());
+  // Learned frames can have made the sections unnecessary.
+  if (!has_arrived &&
+      (!pass.batch.is_last || !pass.batch.pages.empty() || pass.plan->HasUnknownSeeks())) {
+    arrival.WaitUntil(kNoDeadline);
+    run_again();
   }
-  if (sections.empty()) return false;
-  const Future<Status> arrival =
-      snapshot_->FetchSections(sections, {context.priority, context.trace, "join index"});
-  if (unrequested_bytes > 0 && exact_batch.is_last) {
-    FetchBatch(exact_batch, Priority::kInteractive, false, context);
+  pass.speculation = pass.plan->ChooseSpeculation(GetSpeculationBudget());
+  // The other sections cost a round of their own, as one dependent hop does.
+  const bool saves_rounds = pass.speculation.further_round_count >= 2;
+  const bool saves_bytes =
+      pass.speculation.further_round_count == 1 && unrequested_bytes < pass.speculation.byte_count;
+  if (unrequested_bytes > 0 && unrequested_bytes <= kMaxSectionBytes &&
+      (saves_rounds || saves_bytes)) {
+    const Future<Status> late_arrival = snapshot_->FetchSections(sections, section_context);
+    if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kInteractive, false, context);
+    late_arrival.WaitUntil(kNoDeadline);
+    run_again();
+    pass.speculation = pass.plan->ChooseSpeculation(GetSpeculationBudget());
   }
-  arrival.WaitUntil(kNoDeadline);
-  return true;
+  return pass;
 }
 
 bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
                                  const FetchContext& context) {
   read_ahead_.Stop();
-  const uint64_t budget_bytes = GetSpeculationBudget();
-  const uint32_t page_size = snapshot_->GetPageSize();
-  const PageViewOptions view_options{
-      .uses_join_index = options_.uses_join_index,
-      .max_speculative_leaf_count = budget_bytes * kMaxCompressionRatio / page_size,
-      .assumed_selectivity = kAssumedSelectivities[std::min<size_t>(
-          request_.pass_count, kAssumedSelectivities.size() - 1)]};
-  const auto programs = std::make_shared<std::vector<Program>>();
-  auto plan = std::make_shared<Plan>(connection_, programs, view_options);
-  std::vector<SectionInfo> sections;
-  *programs = CompileStatements(connection_, plan->GetView(), statements,
-                                request_.pass_count++ == 0 ? &fleet_state_ : nullptr, sections);
-  if (!options_.uses_join_index) sections.clear();
-  // If they are resident already, the first attempt has used them.
-  std::erase_if(sections, [&](const SectionInfo& section) {
-    return snapshot_->IsSectionRequested(section) &&
-           snapshot_->FetchSections({&section, 1}, context).IsReady();
-  });
-
-  PageBatch batch = plan->PredictBatch(kFirstBatchPageBytes / page_size);
-  Speculation speculation = plan->ChooseSpeculation(budget_bytes);
-  const bool is_resident = batch.is_last && batch.pages.empty() &&
-                           speculation.batch.pages.empty() && speculation.further_round_count == 0;
-  if (!is_resident && AwaitSections(sections, batch, speculation.further_round_count, context)) {
-    plan = std::make_shared<Plan>(connection_, programs, view_options);
-    batch = plan->PredictBatch(kFirstBatchPageBytes / page_size);
-    speculation = plan->ChooseSpeculation(budget_bytes);
-  }
+  auto [plan, batch, speculation] = PlanRound(statements, context);
+  ++request_.pass_count;
   // A long statement first repeats the part that SQLite has already run.
-  const auto is_predicted = [&] {
-    return plan->GetView().GetPredictedPages().contains(missed_page);
-  };
   for (int count = 0;
        missed_page != 0 && !batch.is_last && batch.pages.empty() && count < kMaxReplayedBatchCount;
        ++count) {
-    batch = plan->PredictBatch(kFirstBatchPageBytes / page_size);
+    batch = plan->PredictBatch(GetFirstBatchPageCount());
   }
-  const bool has_predicted_miss = is_predicted();
+  const bool has_predicted_miss = plan->GetView().GetPredictedPages().contains(missed_page);
   if (missed_page != 0 && !has_predicted_miss) {
     batch.pages.push_back(missed_page);
     batch.reason += fmt::format(", and page {} that was not predicted", missed_page);
   }
 
   const bool is_last_round = speculation.further_round_count == 0;
-  const bool is_scan = batch.pages.size() >= kFirstBatchPageBytes / page_size;
+  const bool is_scan = batch.pages.size() >= GetFirstBatchPageCount();
   const uint64_t requested_bytes = FetchBatch(
       batch, is_scan ? Priority::kSpeculative : Priority::kInteractive, is_last_round, context);
   request_.speculated_bytes +=

@@ -207,7 +207,9 @@ std::partial_ordering ValueContext::CompareKeyColumn(const Register& left, const
   const KeyColumn info = column < key_info.size() ? key_info[column] : KeyColumn{};
   const std::partial_ordering order = Compare(left, right, info.collation);
   const bool reverses_null = info.sorts_null_high && (left.IsNull() || right.IsNull());
-  return info.is_descending != reverses_null ? 0 <=> order : order;
+  if (info.is_descending == reverses_null) return order;
+  if (std::is_lt(order)) return std::partial_ordering::greater;
+  return std::is_gt(order) ? std::partial_ordering::less : order;
 }
 
 std::partial_ordering ValueContext::CompareKeys(Key left, Key right,

@@ -17,6 +17,7 @@ constexpr double kMaxCandidateLeafCount = 3;
 constexpr double kMaxPrefixLeafCount = 256;
 // Ends a recursive query whose keys are all unknown.
 constexpr int kMaxRoundCount = 12;
+constexpr size_t kMaxUnknownRangeCount = 1024;
 constexpr size_t kMaxWrittenRowCount = 1000;
 constexpr double kMinTableCellBytes = 32;
 
@@ -85,9 +86,12 @@ void TreeCursor::DescendToKey(TreePath& path, Key key, bool is_after_equal, bool
 
 void TreeCursor::EnterLeaf(bool decodes_cells) {
   const LeafAddress& leaf = path_.GetLeaf();
+  const size_t new_page_count = view_.GetNewPageCount();
   view_.PredictPage(root_page_, leaf.leaf_page);
-  // A search in an index reads the overflow pages of the entries that it compares.
-  if (!IsTable() && entered_leaf_count_ == 0) view_.PredictOverflow(leaf, std::nullopt, INT_MAX);
+  if (entered_leaf_count_ == 0 && view_.GetNewPageCount() > new_page_count)
+    view_.CountSoughtLeaf(root_page_);
+  // A search and a range test read the overflow pages of the index entries that they compare.
+  if (!IsTable() && !key_.empty()) view_.PredictOverflow(leaf, std::nullopt, INT_MAX);
   ++entered_leaf_count_;
   page_ = decodes_cells ? view_.FindPage(leaf.leaf_page) : nullptr;
   summary_ = decodes_cells && page_ == nullptr ? view_.FindLeafSummary(leaf) : nullptr;
@@ -189,40 +193,39 @@ Truth TreeCursor::SeekUnknownKey(const SeekRequest& request) {
   if (path_.EstimateDistance(last) < max_distance &&
       std::ranges::none_of(key_, &Register::IsUnknown)) {
     // The key has a prefix, which the join index chose to single out one value.
-    if (request.is_single_row && key_.size() > 1) RecordUnknownSeek(path_, last, round_count);
+    if (request.is_single_row && key_.size() > 1) RecordUnknownSeek(round_count);
     if (request.is_backward) path_ = last;
     return SeekInLeaf(request);
   }
-  RecordUnknownSeek(path_, last, round_count);
+  const bool needs_round = RecordUnknownSeek(round_count);
   position_ = Position::kUnknownLeaf;
   is_key_known_ = request.is_equality;
   is_row_uncertain = false;
   if (!request.is_single_row) row_count = view_.GetOptions().assumed_selectivity;
-  const bool needs_round = unknown_seeks_->is_too_large || !unknown_seeks_->leaves.empty();
+
   row_round_count_ = round_count + (needs_round ? 1 : 0);
   return Truth::kUnknown;
 }
 
-void TreeCursor::RecordUnknownSeek(TreePath first, const TreePath& last, int round_count) {
+bool TreeCursor::RecordUnknownSeek(int round_count) {
   UnknownSeeks& seeks = view_.GetUnknownSeeks()[{round_count, root_page_}];
   unknown_seeks_ = &seeks;
-  if (seeks.is_too_large ||
-      !seeks.ranges.emplace(first.GetLeaf().leaf_page, last.GetLeaf().leaf_page).second)
-    return;
-  const size_t max_count = view_.GetOptions().max_speculative_leaf_count;
-  const double distance = first.EstimateDistance(last);
-  const bool is_narrow = distance < kMaxCandidateLeafCount;
-  seeks.is_too_large = !is_narrow && distance > 2.0 * static_cast<double>(max_count);
-  for (size_t count = 0; !seeks.is_too_large; ++count) {
-    const LeafAddress& leaf = first.GetLeaf();
-    if (is_narrow) {
-      view_.PredictPage(root_page_, leaf.leaf_page);
-    } else if (!view_.GetSnapshot().IsPageRequested(leaf.leaf_page)) {
-      seeks.leaves.push_back(leaf);
+  if (!last_candidate_ || view_.IsTreeEmbedded(root_page_)) return false;
+  const PageNumber last_page = last_candidate_->GetLeaf().leaf_page;
+  if (path_.EstimateDistance(*last_candidate_) < kMaxCandidateLeafCount) {
+    TreePath path = path_;
+    for (int count = 0; count <= 2 * kMaxCandidateLeafCount; ++count) {
+      view_.PredictPage(root_page_, path.GetLeaf().leaf_page);
+      if (path.GetLeaf().leaf_page == last_page || !path.Advance(false)) break;
     }
-    if (leaf.leaf_page == last.GetLeaf().leaf_page || !first.Advance(false)) break;
-    seeks.is_too_large = seeks.leaves.size() > max_count || count > 4 * max_count + 16;
+    return false;
   }
+  seeks.is_too_large = seeks.is_too_large || seeks.ranges.size() >= kMaxUnknownRangeCount;
+  if (seeks.is_too_large) return true;
+  LeafRange& range = seeks.ranges[{path_.GetLeaf().leaf_page, last_page}];
+  if (!range.first)
+    range = {std::make_shared<TreePath>(path_), std::make_shared<TreePath>(*last_candidate_)};
+  return true;
 }
 
 Truth TreeCursor::Find(Key key) {
@@ -266,6 +269,7 @@ Truth TreeCursor::EnterAdjacentLeaf(bool is_backward) {
     if (is_backward) path_.Advance(true);
     separator_ = *separator;
     position_ = Position::kSeparator;
+    if (!key_.empty()) view_.PredictCellOverflow(root_page_, separator_);
   } else {
     const bool is_on_leaf = position == Position::kSeparator && is_backward;
     if (!is_on_leaf && !path_.Advance(is_backward)) return Truth::kFalse;

@@ -49,7 +49,8 @@ class TreeCursor : public Cursor {
   Truth EnterAdjacentLeaf(bool is_backward);
   Truth SeekInLeaf(const SeekRequest& request);
   Truth SeekUnknownKey(const SeekRequest& request);
-  void RecordUnknownSeek(TreePath first, const TreePath& last, int round_count);
+  // Records the leaves from `path_` to `last_candidate_`. Returns whether they need another round.
+  bool RecordUnknownSeek(int round_count);
   // Sets `row_count` for a row that may precede the start of the range.
   void CheckRangeStart();
   double EstimateLeafRowCount() const;

@@ -13,6 +13,14 @@ constexpr int kTableCount = 3;
 constexpr int kRowCount = 2500;
 constexpr int kQueryCount = 120;
 
+// Formats with its arguments evaluated from left to right, so that compilers agree on the draws.
+struct Format {
+  template <typename... Args>
+  Format(std::string_view format, const Args&... args)
+      : text(fmt::vformat(format, fmt::make_format_args(args...))) {}
+  std::string text;
+};
+
 // Table tN has the key `id`, a reference `parent` to the next table, the indexed columns `a` and
 // `b`, and the unindexed columns `c` and `body`.
 class QueryGenerator {
@@ -23,25 +31,39 @@ class QueryGenerator {
 
   std::string GenerateSchema() {
     std::string sql =
-        fmt::format("PRAGMA page_size = {}; PRAGMA encoding = '{}'; BEGIN;",
-                    Choose({"512", "1024", "2048"}), Choose({"UTF-8", "UTF-16le", "UTF-16be"}));
+        Format{"PRAGMA page_size = {}; PRAGMA encoding = '{}'; BEGIN;",
+               Choose({"512", "1024", "2048"}), Choose({"UTF-8", "UTF-16le", "UTF-16be"})}
+            .text;
     for (int table = 0; table < kTableCount; ++table) {
       const int next = (table + 1) % kTableCount;
-      sql += fmt::format(
-          "CREATE TABLE t{0}(id {1} PRIMARY KEY, parent {2} REFERENCES t{3}, a INTEGER, b TEXT {4},"
-          "  c INTEGER, body TEXT) {5};"
-          "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {6})"
-          "INSERT INTO t{0} SELECT {7}, iif(n % 9 = 0, NULL, {8}), n * 131 % 500, 'b' || n * 17 % "
-          "700,"
-          "  n * 7 % 10, printf('%.*c', iif(n % 50 = 0, 3000, 40), 'x') FROM series;",
-          table, GetKeyType(table), GetKeyType(next), next, Choose({"", "COLLATE NOCASE"}),
-          Choose({"", "", "WITHOUT ROWID"}), kRowCount, FormatKey(table, "n"),
-          FormatKey(next, fmt::format("n * 769 % {} + 1", kRowCount)));
-      sql += fmt::format(
-          "CREATE INDEX t{0}_parent ON t{0}(parent{1}); CREATE INDEX t{0}_a ON t{0}({2});"
-          "CREATE INDEX t{0}_b ON t{0}(b{3});",
-          table, Choose({"", ", a"}), Choose({"a", "a DESC", "a, b", "a, c DESC"}),
-          Choose({"", " DESC"}));
+      sql +=
+          Format{
+              "CREATE TABLE t{0}(id {1} PRIMARY KEY, parent {2} REFERENCES t{3}, a INTEGER, b TEXT "
+              "{4},"
+              "  c INTEGER, body TEXT) {5};"
+              "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < "
+              "{6})"
+              "INSERT INTO t{0} SELECT {7}, iif(n % 9 = 0, NULL, {8}), n * 131 % 500, 'b' || n * "
+              "17 % "
+              "700,"
+              "  n * 7 % 10, printf('%.*c', iif(n % 50 = 0, 3000, 40), 'x') FROM series;",
+              table,
+              GetKeyType(table),
+              GetKeyType(next),
+              next,
+              Choose({"", "COLLATE NOCASE"}),
+              Choose({"", "", "WITHOUT ROWID"}),
+              kRowCount,
+              FormatKey(table, "n"),
+              FormatKey(next, fmt::format("n * 769 % {} + 1", kRowCount))}
+              .text;
+      sql +=
+          Format{
+              "CREATE INDEX t{0}_parent ON t{0}(parent{1}); CREATE INDEX t{0}_a ON t{0}({2});"
+              "CREATE INDEX t{0}_b ON t{0}(b{3});",
+              table, Choose({"", ", a"}), Choose({"a", "a DESC", "a, b", "a, c DESC"}),
+              Choose({"", " DESC"})}
+              .text;
     }
     return sql + Choose({"ANALYZE; COMMIT", "COMMIT"});
   }
@@ -55,17 +77,23 @@ class QueryGenerator {
     for (int alias = 1; alias <= join_count; ++alias) {
       const bool is_parent = Draw(3) != 0;
       table = (table + (is_parent ? 1 : kTableCount - 1)) % kTableCount;
-      source += fmt::format(" {0} t{1} r{2} ON r{2}.{3} = r{4}.{5}",
-                            Choose({"CROSS JOIN", "LEFT JOIN"}), table, alias,
-                            is_parent ? "id" : "parent", alias - 1, is_parent ? "parent" : "id");
-      columns += fmt::format(", r{}.{}", alias, Choose({"c", "body", "a"}));
+      source += Format{" {0} t{1} r{2} ON r{2}.{3} = r{4}.{5}",
+                       Choose({"CROSS JOIN", "LEFT JOIN"}),
+                       table,
+                       alias,
+                       is_parent ? "id" : "parent",
+                       alias - 1,
+                       is_parent ? "parent" : "id"}
+                    .text;
+      columns += Format{", r{}.{}", alias, Choose({"c", "body", "a"})}.text;
     }
     const std::string filter =
-        Draw(4) == 0 ? fmt::format(" AND r{}.c < 7", Draw(join_count + 1)) : "";
+        Draw(4) == 0 ? Format{" AND r{}.c < 7", Draw(join_count + 1)}.text : "";
     const std::string limit =
         Draw(2) == 0 ? ""
-                     : fmt::format(" ORDER BY {} {} LIMIT {} OFFSET {}", order,
-                                   Choose({"ASC", "DESC"}), 1 + Draw(20), Draw(2) * Draw(10));
+                     : Format{" ORDER BY {} {} LIMIT {} OFFSET {}", order, Choose({"ASC", "DESC"}),
+                              1 + Draw(20), Draw(2) * Draw(10)}
+                           .text;
     return fmt::format("SELECT {} FROM {} WHERE ({}){}{}", columns, source, condition, filter,
                        limit);
   }
@@ -94,7 +122,7 @@ class QueryGenerator {
       case 2:
         return {fmt::format("r0.a = {}", number), "r0." + Choose({"a", "b", "c"})};
       case 3:
-        return {fmt::format("r0.a > {} AND r0.a <= {}", number, number + Draw(10)), "r0.a"};
+        return {Format{"r0.a > {} AND r0.a <= {}", number, number + Draw(10)}.text, "r0.a"};
       case 4:
         return {fmt::format("r0.b BETWEEN 'b{0}' AND 'b{0}9'", 50 + number), "r0.b"};
       case 5:

@@ -93,6 +93,14 @@ TEST(FallbackTest, BoundsTheMissesOfKeysFromAnApplicationFunction) {
   EXPECT_LE(result.round_count, 40) << result;
 }
 
+TEST(FallbackTest, FetchesATreeWholeWhenSeeksScatterOverIt) {
+  const ReplayResult result = GetLargeDatabase().Replay(
+      {{"SELECT b.body FROM nodes a CROSS JOIN nodes b ON b.id = a.next_id WHERE a.id < 50000"}},
+      {});
+  EXPECT_GT(result.read_page_count, 10'000U);
+  EXPECT_EQ(result.round_count, 2) << result;
+}
+
 class ScanTest : public testing::TestWithParam<std::tuple<const char*, bool>> {};
 
 TEST_P(ScanTest, KeepsABoundedWindowInFront) {
