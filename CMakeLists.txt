@@ -12,10 +12,12 @@ include(cmake/targets.cmake)
 foreach(directory
     src/util src/store src/btree src/format src/join_index src/cache src/fetch src/snapshot
     src/fleet src/pack src/db src/prefetch src/vfs src/cluster src/server src/cli
-    tools/store tools/bench)
+    tools/store tools/bench tools/vfs_bench)
   add_subdirectory(${directory})
 endforeach()
 
 if(COLDPAGE_BUILD_TESTS)
   add_subdirectory(tests)
 endif()
+
+include(cmake/packaging.cmake)

@@ -5,7 +5,7 @@ BUILD_DIRECTORY := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOB_COUNT ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
-.PHONY: all configure demo test lint clean
+.PHONY: all configure install package demo test lint clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) \
@@ -15,11 +15,19 @@ configure:
 	scripts/install_packages.sh build
 	cmake --preset $(PRESET) --log-level=WARNING
 
+install: all
+	cmake --install $(BUILD_DIRECTORY) --prefix "$(PREFIX)"
+
+package: all
+	scripts/install_packages.sh package
+	cd $(BUILD_DIRECTORY) && cpack
+
 demo: all
 	PYTHONPATH=tools/workload:tests $(PYTHON) -u tools/demo/demo.py
 
 test: configure
-	scripts/install_packages.sh test
+	scripts/install_packages.sh test package
+	scripts/install_npm_packages.sh
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
 	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest --numprocesses=auto --maxprocesses=8

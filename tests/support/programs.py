@@ -60,7 +60,7 @@ class Programs:
 
     def run_shell(self, script: str, exit_code: int = 0) -> Completed:
         """Runs `script` in the sqlite3 shell, after loading the extension."""
-        return self.run_process(["sqlite3"], f".load {self.extension}\n{script}", exit_code)
+        return self.run_process(["sqlite3"], f".load '{self.extension}'\n{script}", exit_code)
 
     def run_python(self, program: str) -> Completed:
         """Runs `program` in a new process, after PYTHON_PROLOGUE."""

@@ -3,7 +3,6 @@ add_library(coldpage_library SHARED
   engine_registry.cc entry_point.cc open_parameters.cc public_api.cc)
 target_link_libraries(coldpage_library PRIVATE coldpage_vfs)
 target_compile_definitions(coldpage_library PRIVATE COLDPAGE_VERSION="${PROJECT_VERSION}")
-target_include_directories(coldpage_library INTERFACE $<INSTALL_INTERFACE:include>)
 # SQLite unloads an extension with the connection that loaded it, but the VFS must stay.
 target_link_options(coldpage_library PRIVATE
   -Wl,-z,nodelete -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
@@ -11,7 +10,8 @@ if(NOT COLDPAGE_SANITIZERS)
   target_link_options(coldpage_library PRIVATE -Wl,--no-undefined)
 endif()
 set_target_properties(coldpage_library PROPERTIES
-  OUTPUT_NAME coldpage LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+  OUTPUT_NAME coldpage EXPORT_NAME coldpage
+  LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 
 # Uses only the public headers and the shared library, as an embedding program does.
 if(COLDPAGE_BUILD_TESTS)
