@@ -1,6 +1,7 @@
 #include "pack/layer_writer.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "format/page_codec.h"
 #include "pack/page_reader.h"
@@ -63,7 +64,6 @@ class LayerWriter {
       : source_(source), segment_(std::move(segment)), options_(options), context_(context) {}
 
   Result<WrittenLayer> Write(const LayoutPlan& plan) && {
-    RETURN_IF_ERROR(AddEmbeddedPages(plan.embedded_pages));
     groups_ = SplitIntoGroups(plan.sequences, source_.GetPageSize(), context_.layout);
     if (groups_.size() > 1) groups_.emplace_back();
     for (Group& group : groups_) {
@@ -72,9 +72,11 @@ class LayerWriter {
       if (options_.is_delta) group.object.set_role(GROUP_ROLE_DELTA);
       total_page_count_ += group.page_numbers.size();
     }
-    RETURN_IF_ERROR(UploadLeadingGroups());
-    WrittenLayer layer;
-    ASSIGN_OR_RETURN(layer.segment, UploadLastGroupAndSegment());
+    remaining_part_count_ = groups_.size() + 1;
+    RETURN_IF_ERROR(RunInParallel(context_.runtime, 2, 2, [&](size_t index) {
+      return index == 0 ? WriteGroups() : EncodeMetadata(plan.embedded_pages);
+    }));
+    WrittenLayer layer{.segment = segment_reference_};
     for (Group& group : groups_) layer.objects.push_back(std::move(group.object));
     return layer;
   }
@@ -158,40 +160,60 @@ class LayerWriter {
     return {};
   }
 
-  Status UploadLeadingGroups() {
-    const size_t group_count = groups_.size() - 1;
-    const auto upload_group = [&](size_t index) -> Status {
-      ASSIGN_OR_RETURN(std::string body,
-                       EncodeGroup(groups_[index], context_.concurrency / group_count));
-      return UploadGroup(groups_[index], Bytes(std::move(body)));
+  Status WriteGroups() {
+    const size_t last_index = groups_.size() - 1;
+    const size_t frame_concurrency = context_.concurrency / std::max<size_t>(last_index, 1);
+    const auto write_group = [&](size_t index) -> Status {
+      ASSIGN_OR_RETURN(std::string body, EncodeGroup(groups_[index], frame_concurrency));
+      if (index == last_index) {
+        last_group_frames_ = std::move(body);
+        return FinishPart();
+      }
+      const Bytes bytes(std::move(body));
+      return RunInParallel(context_.runtime, 2, 2, [&](size_t step) {
+        return step == 0 ? UploadGroup(groups_[index], bytes) : FinishPart();
+      });
     };
-    return RunInParallel(context_.runtime, group_count,
-                         std::min(context_.concurrency, kMaxConcurrentGroupCount), upload_group);
+    return RunInParallel(context_.runtime, groups_.size(),
+                         std::min(context_.concurrency, kMaxConcurrentGroupCount), write_group);
   }
 
-  Result<SegmentRef> UploadLastGroupAndSegment() {
+  Status EncodeMetadata(const std::vector<PageNumber>& embedded_pages) {
+    RETURN_IF_ERROR(AddEmbeddedPages(embedded_pages));
+    if (options_.build_join_index) {
+      ASSIGN_OR_RETURN(Bytes data, options_.build_join_index());
+      segment_.SetJoinIndexData(std::move(data));
+    }
+    return FinishPart();
+  }
+
+  // The segment needs every group encoded but none uploaded, so it adds no round trip.
+  Status FinishPart() {
+    return --remaining_part_count_ == 0 ? UploadLastGroupAndSegment() : Status();
+  }
+
+  Status UploadLastGroupAndSegment() {
     Group& last_group = groups_.back();
-    ASSIGN_OR_RETURN(std::string frames, EncodeGroup(last_group, context_.concurrency));
     for (const Group& group : groups_) {
       for (size_t index = 0; index < group.frames.size(); ++index) {
         segment_.AddFrame(group.frames[index], group.GetPages(index, index + 1));
       }
     }
     ASSIGN_OR_RETURN(std::string segment, std::move(segment_).Build());
-    SegmentRef reference;
+    SegmentRef& reference = segment_reference_;
     reference.set_object_identity(last_group.object.identity());
-    reference.set_offset(frames.size());
+    reference.set_offset(last_group_frames_.size());
     reference.set_length(segment.size());
     reference.set_checksum(ComputeChecksum(segment));
     last_group.object.set_segment_bytes(segment.size());
-    const Bytes body(std::move(frames) + segment);
+    const Bytes body(std::move(last_group_frames_) + segment);
     RETURN_IF_ERROR(UploadGroup(last_group, body));
     context_.loader.CacheSegment(reference, Bytes(std::move(segment)));
-    if (!options_.should_cache_frames) return reference;
+    if (!options_.should_cache_frames) return {};
     for (const FrameLocation& frame : last_group.frames) {
       context_.loader.CacheFrame(frame, body.Slice(frame.offset, frame.length));
     }
-    return reference;
+    return {};
   }
 
   PageSource& source_;
@@ -199,6 +221,9 @@ class LayerWriter {
   const LayerOptions& options_;
   const PackContext& context_;
   std::vector<Group> groups_;  // The last one holds the segment.
+  std::string last_group_frames_;
+  SegmentRef segment_reference_;
+  std::atomic<size_t> remaining_part_count_ = 0;  // The groups and the metadata, until encoded.
   uint64_t total_page_count_ = 0;
   std::mutex progress_mutex_;
   uint64_t finished_page_count_ = 0;  // Guarded by `progress_mutex_`.

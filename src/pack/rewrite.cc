@@ -37,6 +37,39 @@ Status AddExistingFrames(const ContentView& view, std::span<const FramePage> fra
                      });
 }
 
+// Queues join index sections, so that their round trips overlap and block no task of the builder.
+class SectionUploader {
+ public:
+  explicit SectionUploader(const PackContext& context) : context_(context) {}
+
+  // Thread-safe. Uploads the section at once if the queue is full.
+  Status AddSection(const SectionInfo& section, Bytes bytes) {
+    std::unique_lock lock(mutex_);
+    if (queued_bytes_ + bytes.size() > kMaxQueuedBytes) {
+      lock.unlock();
+      return context_.loader.StoreSection(section, std::move(bytes));
+    }
+    queued_bytes_ += bytes.size();
+    queue_.emplace_back(section, std::move(bytes));
+    return {};
+  }
+
+  Status UploadQueuedSections() {
+    return RunInParallel(context_.runtime, queue_.size(), kConcurrency, [&](size_t index) {
+      return context_.loader.StoreSection(queue_[index].first, std::move(queue_[index].second));
+    });
+  }
+
+ private:
+  static constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
+  static constexpr size_t kConcurrency = 32;
+
+  const PackContext& context_;
+  std::mutex mutex_;
+  std::vector<std::pair<SectionInfo, Bytes>> queue_;
+  uint64_t queued_bytes_ = 0;
+};
+
 struct BaseLayerInput {
   SegmentBuilder segment;               // With the frames that are kept.
   std::vector<PageNumber> moved_pages;  // In the order that is cheapest to read.
@@ -51,20 +84,24 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
                    PageInventory::Scan(context.runtime, source, std::move(input.moved_pages),
                                        context.concurrency));
   ASSIGN_OR_RETURN(const LayoutPlan plan, PlanBaseLayout(source, std::move(inventory)));
-  const JoinIndexBuildOptions join_index_options{.previous = input.previous_join_index,
-                                                 .observed_columns = context.observed_join_columns,
-                                                 .concurrency = context.concurrency,
-                                                 .store_section =
-                                                     [&](const SectionInfo& section, Bytes bytes) {
-                                                       return context.loader.StoreSection(
-                                                           section, std::move(bytes));
-                                                     },
-                                                 .resident_roots = plan.embedded_roots};
-  ASSIGN_OR_RETURN(Bytes directory, BuildJoinIndex(context.runtime, source, join_index_options));
-  input.segment.SetJoinIndexData(std::move(directory));
+  SectionUploader sections(context);
+  const auto build_join_index = [&]() -> Result<Bytes> {
+    ASSIGN_OR_RETURN(
+        Bytes directory,
+        BuildJoinIndex(context.runtime, source,
+                       {.previous = input.previous_join_index,
+                        .observed_columns = context.observed_join_columns,
+                        .concurrency = context.concurrency,
+                        .store_section = std::bind_front(&SectionUploader::AddSection, &sections),
+                        .resident_roots = plan.embedded_roots}));
+    RETURN_IF_ERROR(sections.UploadQueuedSections());
+    return directory;
+  };
   ASSIGN_OR_RETURN(const WrittenLayer layer,
                    WriteLayer(source, plan, std::move(input.segment),
-                              {.should_cache_frames = input.should_cache_frames}, context));
+                              {.should_cache_frames = input.should_cache_frames,
+                               .build_join_index = build_join_index},
+                              context));
   AddObjects(layer.objects, content);
   *content.mutable_boot() = layer.segment;
   return {};
@@ -148,16 +185,20 @@ Result<Content> FlushContent(const std::shared_ptr<Snapshot>& snapshot,
   Content result = CreateEmptyContent(view.GetContent());
   *result.mutable_boot() = view.GetContent().boot();
   SegmentBuilder segment(result.page_size(), view.GetValidBootPageCount());
-  segment.SetJoinIndexData(Bytes(ComposeJoinIndexPatches(view.GetJoinIndexPatches())));
   ASSIGN_OR_RETURN(std::vector<PageNumber> logged_pages, KeepFlushedPages(view, segment, result));
   const auto source = CreatePageSource(snapshot, CreateFetchContext("flush"));
   ASSIGN_OR_RETURN(
       PageInventory inventory,
       PageInventory::Scan(context.runtime, *source, std::move(logged_pages), context.concurrency));
   ASSIGN_OR_RETURN(const LayoutPlan plan, PlanDeltaLayout(*source, std::move(inventory), view));
-  ASSIGN_OR_RETURN(const WrittenLayer layer,
-                   WriteLayer(*source, plan, std::move(segment),
-                              {.is_delta = true, .diff_base = &view}, context));
+  const auto compose_patches = [&] {
+    return Bytes(ComposeJoinIndexPatches(view.GetJoinIndexPatches()));
+  };
+  ASSIGN_OR_RETURN(
+      const WrittenLayer layer,
+      WriteLayer(*source, plan, std::move(segment),
+                 {.is_delta = true, .diff_base = &view, .build_join_index = compose_patches},
+                 context));
   AddObjects(layer.objects, result);
   *result.mutable_overlay() = layer.segment;
   return result;
