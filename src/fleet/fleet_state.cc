@@ -71,11 +71,13 @@ class StoredFleetState final : public FleetState {
     const SizeEntry entry = shards_[name_hash % kSizeShardCount].FindEntry(name_hash);
     if (entry == SizeEntry()) return {};
     std::map<std::string, uint64_t> sizes_by_name;
+    bool are_all_known = true;
     for (const std::string_view sql_text :
          sql_texts.first(std::min(sql_texts.size(), kMaxPredictedStatementCount))) {
-      statements_.PredictSections(ComputeStatementFingerprint(sql_text), entry.database_size,
-                                  sizes_by_name);
+      are_all_known &= statements_.PredictSections(ComputeStatementFingerprint(sql_text),
+                                                   entry.database_size, sizes_by_name);
     }
+    if (!are_all_known) statements_.PredictCommonSections(entry.database_size, sizes_by_name);
     ColdStartHint hint;
     if (entry.boot_segment_size != 0) {
       hint.boot_segment_bytes =
@@ -106,7 +108,6 @@ class StoredFleetState final : public FleetState {
 
   void RecordStatement(std::string_view sql_text, uint64_t database_bytes,
                        std::span<const SectionUse> sections) override {
-    if (sections.empty()) return;
     const uint64_t fingerprint = ComputeStatementFingerprint(sql_text);
     const auto day =
         std::chrono::floor<std::chrono::days>(runtime_.GetWallTime().time_since_epoch()).count();

@@ -59,6 +59,18 @@ TEST_F(FleetStateTest, SkipsASectionOnlyUpToTheSizeAtWhichItWasUnneeded) {
   EXPECT_EQ(Predict(*state, "large").sections.size(), 1);
 }
 
+TEST_F(FleetStateTest, GivesAnUnknownStatementTheCommonSectionsThatFit) {
+  const auto state = StartNode();
+  state->RecordSizeClass("large", kLargeSize);
+  const SectionUse uses[] = {{{.name = "small", .size = kMiB}},
+                             {{.name = "huge", .size = 9 * kMiB}}};
+  state->RecordStatement("SELECT a FROM t JOIN u", kLargeSize.database_bytes, uses);
+  EXPECT_THAT(Predict(*state, "large").sections,
+              testing::ElementsAre(testing::Field(&SectionEstimate::name, "small")));
+  state->RecordStatement(kQuery, kLargeSize.database_bytes, {});
+  EXPECT_TRUE(Predict(*state, "large").sections.empty());
+}
+
 TEST_F(FleetStateTest, UnchangedStateCostsOneConditionalRead) {
   const auto state = StartNode();
   const auto record_and_synchronize = [&] {

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxStatementCount = 4096;
 constexpr size_t kMaxSectionsPerStatement = 16;
 constexpr size_t kMaxJoinColumnCount = 4096;
+constexpr uint64_t kMaxCommonSectionBytes = 4 * kMiB;
+constexpr size_t kMaxSampleStatementCount = 256;
 constexpr size_t kMaxNameLength = 128;
 // A statement's day of last use is stored again only after this many days.
 constexpr uint32_t kUseDayResolution = 7;
@@ -71,7 +73,7 @@ bool StatementTable::RecordStatement(uint64_t fingerprint, uint64_t database_byt
     has_changed |=
         MergeSectionSize(use.section.name, {database_size, EncodeSize(use.section.size)});
   }
-  if (statement.sections.empty()) return false;
+  // A statement without sections is recorded too, which tells it from an unknown one.
   has_changed |= MergeStatement(fingerprint, statement);
   EvictOldStatements();
   return has_changed;
@@ -92,23 +94,65 @@ bool StatementTable::Merge(const StatementTable& other) {
   return has_changed;
 }
 
-void StatementTable::PredictSections(uint64_t fingerprint, SizeCode database_size,
-                                     std::map<std::string, uint64_t>& sizes_by_name) const {
-  const auto statement = statements_.find(fingerprint);
-  if (statement == statements_.end()) return;
-  for (const auto& [name, need] : statement->second.sections) {
-    if (database_size <= need.max_unneeded_size && database_size < need.min_needed_size) continue;
-    // Sections grow in proportion to their database.
-    const SectionSize observed = section_sizes_.at(name);
-    const uint64_t section_bytes = DecodeSize(static_cast<SizeCode>(std::clamp(
-        observed.section_size + database_size - observed.database_size, 0, int{database_size})));
-    if (section_bytes > kMaxEmbeddedSectionBytes / 2) sizes_by_name[name] = section_bytes;
+uint64_t StatementTable::EstimateSectionBytes(const std::string& name, const SectionNeed& need,
+                                              SizeCode database_size) const {
+  if (database_size <= need.max_unneeded_size && database_size < need.min_needed_size) return 0;
+  // Sections grow in proportion to their database.
+  const SectionSize observed = section_sizes_.at(name);
+  const uint64_t section_bytes = DecodeSize(static_cast<SizeCode>(std::clamp(
+      observed.section_size + database_size - observed.database_size, 0, int{database_size})));
+  return section_bytes > kMaxEmbeddedSectionBytes / 2 ? section_bytes : 0;
+}
+
+void StatementTable::PredictCommonSections(SizeCode database_size,
+                                           std::map<std::string, uint64_t>& sizes_by_name) const {
+  struct Candidate {
+    std::string_view name;
+    uint64_t size = 0;
+    uint64_t statement_count = 0;
+  };
+  std::map<std::string_view, Candidate> candidates_by_name;
+  // Fingerprints are hashes, so the first statements are a random sample.
+  size_t sample_count = 0;
+  for (const auto& [fingerprint, statement] : statements_) {
+    if (++sample_count > kMaxSampleStatementCount) break;
+    for (const auto& [name, need] : statement.sections) {
+      const uint64_t size = EstimateSectionBytes(name, need, database_size);
+      if (size == 0) continue;
+      ++candidates_by_name.try_emplace(name, Candidate{name, size}).first->second.statement_count;
+    }
+  }
+  std::vector<Candidate> candidates;
+  candidates.reserve(candidates_by_name.size());
+  for (const auto& [name, candidate] : candidates_by_name) candidates.push_back(candidate);
+  std::ranges::stable_sort(candidates, [](const Candidate& left, const Candidate& right) {
+    return left.statement_count * right.size > right.statement_count * left.size;
+  });
+  uint64_t total_bytes = 0;
+  size_t section_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (total_bytes + candidate.size > kMaxCommonSectionBytes) continue;
+    if (++section_count > kMaxSectionsPerStatement) break;
+    total_bytes += candidate.size;
+    sizes_by_name[std::string(candidate.name)] = candidate.size;
   }
 }
 
+bool StatementTable::PredictSections(uint64_t fingerprint, SizeCode database_size,
+                                     std::map<std::string, uint64_t>& sizes_by_name) const {
+  const auto statement = statements_.find(fingerprint);
+  if (statement == statements_.end()) return false;
+  for (const auto& [name, need] : statement->second.sections) {
+    const uint64_t section_bytes = EstimateSectionBytes(name, need, database_size);
+    if (section_bytes > 0) sizes_by_name[name] = section_bytes;
+  }
+  return true;
+}
+
 bool StatementTable::MergeStatement(uint64_t fingerprint, const Statement& statement) {
-  Statement& merged = statements_[fingerprint];
-  bool has_changed = statement.last_use_day > merged.last_use_day;
+  const auto [entry, is_new] = statements_.try_emplace(fingerprint);
+  Statement& merged = entry->second;
+  bool has_changed = is_new || statement.last_use_day > merged.last_use_day;
   merged.last_use_day = std::max(merged.last_use_day, statement.last_use_day);
   for (const auto& [name, need] : statement.sections) {
     if (merged.sections.size() == kMaxSectionsPerStatement && !merged.sections.contains(name))

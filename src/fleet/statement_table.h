@@ -24,8 +24,13 @@ class StatementTable {
   bool Merge(const StatementTable& other);
 
   // Adds the sections that the statement needs in a database of that size to `sizes_by_name`.
-  void PredictSections(uint64_t fingerprint, SizeCode database_size,
+  // Returns false if the statement is unknown.
+  bool PredictSections(uint64_t fingerprint, SizeCode database_size,
                        std::map<std::string, uint64_t>& sizes_by_name) const;
+  // Adds a few MiB of the sections that serve the most statements for each byte. An unknown
+  // statement is usually a variant of known ones.
+  void PredictCommonSections(SizeCode database_size,
+                             std::map<std::string, uint64_t>& sizes_by_name) const;
   const std::set<JoinColumn>& GetJoinColumns() const { return join_columns_; }
 
  private:
@@ -48,6 +53,9 @@ class StatementTable {
     auto operator<=>(const SectionSize&) const = default;
   };
 
+  // Returns zero if a database of that size does not need the section from its hint key.
+  uint64_t EstimateSectionBytes(const std::string& name, const SectionNeed& need,
+                                SizeCode database_size) const;
   bool MergeStatement(uint64_t fingerprint, const Statement& statement);
   bool MergeSectionSize(const std::string& section_name, SectionSize size);
   void EvictOldStatements();
