@@ -9,6 +9,8 @@
 namespace coldpage {
 namespace {
 
+constexpr size_t kCopyBlockBytes = 8;
+
 enum Tag : uint8_t {
   kNull,
   kInteger,
@@ -62,25 +64,44 @@ void AppendDictionary(std::string& output, std::span<const std::string_view> str
   AppendCompressedBytes(output, suffixes);
 }
 
+// Copies whole blocks, so it can read and write up to a block past `size`. For strings this short,
+// that is several times faster than a copy of variable size.
+void CopyBlocks(char* output, const char* input, size_t size) {
+  for (size_t offset = 0; offset < size; offset += kCopyBlockBytes) {
+    std::memmove(output + offset, input + offset, kCopyBlockBytes);
+  }
+}
+
 bool ReadDictionary(ByteReader& reader, size_t max_count, std::string& bytes,
                     std::vector<uint32_t>& offsets) {
   const uint64_t count = reader.ReadVarint();
   if (count > max_count) return false;
   const std::vector<int64_t> shared_sizes = ReadIntegerStream(reader, count);
   const std::vector<int64_t> suffix_sizes = ReadIntegerStream(reader, count);
-  const std::string suffixes = ReadCompressedBytes(reader, count * kMaxSummaryValueBytes);
-  ByteReader suffix_reader(suffixes);
-  std::string current;
-  offsets.push_back(0);
+  std::string suffixes = ReadCompressedBytes(reader, count * kMaxSummaryValueBytes);
+  offsets.resize(count + 1);
+  uint64_t previous_size = 0;
+  uint64_t suffix_bytes = 0;
   for (size_t index = 0; index < count; ++index) {
-    if (static_cast<uint64_t>(shared_sizes[index]) > current.size()) return false;
-    current.resize(shared_sizes[index]);
-    current.append(suffix_reader.ReadBytes(suffix_sizes[index]));
-    if (current.size() > kMaxSummaryValueBytes) return false;
-    bytes.append(current);
-    offsets.push_back(bytes.size());
+    const auto shared_size = static_cast<uint64_t>(shared_sizes[index]);
+    const auto suffix_size = static_cast<uint64_t>(suffix_sizes[index]);
+    if (shared_size > previous_size || suffix_size > kMaxSummaryValueBytes - shared_size)
+      return false;
+    previous_size = shared_size + suffix_size;
+    suffix_bytes += suffix_size;
+    offsets[index + 1] = offsets[index] + previous_size;
   }
-  return suffix_reader.ok();
+  if (suffix_bytes > suffixes.size()) return false;
+  suffixes.append(kCopyBlockBytes, '\0');
+  bytes.resize(offsets.back() + kCopyBlockBytes);
+  const char* suffix = suffixes.data();
+  for (size_t index = 0; index < count; ++index) {
+    char* const output = bytes.data() + offsets[index];
+    if (index > 0) CopyBlocks(output, bytes.data() + offsets[index - 1], shared_sizes[index]);
+    CopyBlocks(output + shared_sizes[index], suffix, suffix_sizes[index]);
+    suffix += suffix_sizes[index];
+  }
+  return true;
 }
 
 }  // namespace
@@ -116,12 +137,13 @@ ColumnChunk::ColumnChunk(std::string_view encoded, size_t row_count) {
 
 bool ColumnChunk::Decode(std::string_view encoded, size_t row_count) {
   ByteReader reader(encoded);
-  const std::vector<int64_t> tags = ReadIntegerStream(reader, row_count);
-  tags_.assign(tags.begin(), tags.end());
   std::array<size_t, kNoStream + 1> counts{};
-  if (std::ranges::count(tags_, kInteger) == std::ssize(tags_)) {
-    counts[kIntegerStream] = row_count;
+  if (const std::optional<int64_t> tag = ReadConstantStream(reader)) {
+    tags_.assign(row_count, *tag);
+    counts[GetStream(*tag)] = row_count;
   } else {
+    const std::vector<int64_t> tags = ReadIntegerStream(reader, row_count);
+    tags_.assign(tags.begin(), tags.end());
     for (const uint8_t tag : tags_) ++counts[GetStream(tag)];
   }
   for (const Stream stream : {kIntegerStream, kRealStream, kStringStream}) {

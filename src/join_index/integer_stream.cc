@@ -109,10 +109,12 @@ std::string ReadSymbols(ByteReader& reader, size_t count) {
   if (symbol_bits == 8) return packed;
   if (symbol_bits == 0 || symbol_bits > 8 || packed.size() * 8 < count * symbol_bits) return {};
   std::string symbols(count, '\0');
+  const auto* const input = reinterpret_cast<const uint8_t*>(packed.data());
+  char* const output = symbols.data();
   for (size_t index = 0; index < count; ++index) {
     const size_t bit_offset = index * symbol_bits;
-    symbols[index] = static_cast<char>(
-        static_cast<uint8_t>(packed[bit_offset / 8]) >> bit_offset % 8 & ((1 << symbol_bits) - 1));
+    output[index] =
+        static_cast<char>(input[bit_offset / 8] >> bit_offset % 8 & ((1 << symbol_bits) - 1));
   }
   return symbols;
 }
@@ -135,38 +137,58 @@ void AppendResiduals(std::string& output, std::span<const int64_t> values, Trans
   AppendLengthPrefixed(output, {reinterpret_cast<const char*>(words.data()), (bit_offset + 7) / 8});
 }
 
-void ReadResiduals(ByteReader& reader, Transform transform, uint64_t base,
-                   std::span<int64_t> values) {
-  const std::string symbols = ReadSymbols(reader, values.size());
-  const std::string_view low_bytes = reader.ReadLengthPrefixed();
-  if (symbols.size() != values.size()) return reader.SetFailed();
-  std::vector<uint64_t> words(low_bytes.size() / 8 + 2);
-  low_bytes.copy(reinterpret_cast<char*>(words.data()), low_bytes.size());
+// Returns false if `low_bytes` is too short. It is followed by 16 readable bytes.
+template <Transform kTransform>
+bool ExpandResiduals(std::string_view symbols, std::string_view low_bytes, uint64_t base,
+                     int64_t* values) {
   size_t bit_offset = 0;
   uint64_t value = base;
   uint64_t run_start = base;
-  for (size_t index = 0; index < values.size(); ++index) {
-    const bool flag = (symbols[index] & kFlagBit) != 0;
-    const int magnitude_class = symbols[index] & (kFlagBit - 1);
+  for (const char symbol : symbols) {
+    const bool flag = (symbol & kFlagBit) != 0;
+    const int magnitude_class = symbol & (kFlagBit - 1);
     const int low_bit_count = std::max(magnitude_class / 2 - 1, 0);
-    const uint64_t bits = words[bit_offset / 64] >> (bit_offset % 64) |
-                          words[bit_offset / 64 + 1] << 1 << (63 - bit_offset % 64);
+    uint64_t words[2];
+    std::memcpy(words, low_bytes.data() + bit_offset / 8, sizeof(words));
+    uint64_t bits = words[0] >> (bit_offset % 8);
+    if (low_bit_count > 56) [[unlikely]]
+      bits |= words[1] << 1 << (63 - bit_offset % 8);
     const uint64_t residual = static_cast<uint64_t>(magnitude_class - 2 * low_bit_count)
                                   << low_bit_count |
                               (bits & ((uint64_t{1} << low_bit_count) - 1));
     bit_offset += low_bit_count;
-    if (bit_offset > 8 * low_bytes.size()) return reader.SetFailed();
-    if (transform == Transform::kAboveMinimum) {
+    if (bit_offset > 8 * low_bytes.size()) return false;
+    if constexpr (kTransform == Transform::kAboveMinimum) {
       value = base + residual;
-    } else if (transform == Transform::kBelowMaximum) {
+    } else if constexpr (kTransform == Transform::kBelowMaximum) {
       value = base - residual;
-    } else if (transform == Transform::kDelta) {
-      value += flag ? 0 - residual : residual;
+    } else if constexpr (kTransform == Transform::kDelta) {
+      // Flags are unpredictable, so they select by masks and not by branches.
+      const uint64_t mask = 0 - static_cast<uint64_t>(flag);
+      value += (residual ^ mask) - mask;
     } else {
-      run_start += flag ? DecodeZigzag(residual) : 0;
-      value = flag ? run_start : value + residual + 1;
+      const uint64_t mask = 0 - static_cast<uint64_t>(flag);
+      run_start += DecodeZigzag(residual) & mask;
+      value = (run_start & mask) | ((value + residual + 1) & ~mask);
     }
-    values[index] = static_cast<int64_t>(value);
+    *values++ = static_cast<int64_t>(value);
+  }
+  return true;
+}
+
+void ReadResiduals(ByteReader& reader, Transform transform, uint64_t base,
+                   std::span<int64_t> values) {
+  static constexpr std::array kExpanders = {
+      ExpandResiduals<Transform::kAboveMinimum>, ExpandResiduals<Transform::kBelowMaximum>,
+      ExpandResiduals<Transform::kDelta>, ExpandResiduals<Transform::kAscendingRuns>};
+  const std::string symbols = ReadSymbols(reader, values.size());
+  const std::string_view low_bytes = reader.ReadLengthPrefixed();
+  std::string padded_bytes(low_bytes.size() + 16, '\0');
+  low_bytes.copy(padded_bytes.data(), low_bytes.size());
+  const auto expand = kExpanders[static_cast<size_t>(transform) - 1];
+  if (symbols.size() != values.size() ||
+      !expand(symbols, {padded_bytes.data(), low_bytes.size()}, base, values.data())) {
+    reader.SetFailed();
   }
 }
 
@@ -205,6 +227,15 @@ std::vector<int64_t> ReadIntegerStream(ByteReader& reader, size_t count) {
     reader.SetFailed();
   }
   return values;
+}
+
+std::optional<int64_t> ReadConstantStream(ByteReader& reader) {
+  ByteReader attempt = reader;
+  if (attempt.ReadFixed<Transform>() != Transform::kArithmetic) return std::nullopt;
+  const int64_t value = DecodeZigzag(attempt.ReadVarint());
+  if (attempt.ReadVarint() != 0 || !attempt.ok()) return std::nullopt;
+  reader = attempt;
+  return value;
 }
 
 void AppendCompressedBytes(std::string& output, std::string_view bytes) {
