@@ -1,0 +1,1 @@
+"""A black-box fault test: see docs/guarantees.md."""

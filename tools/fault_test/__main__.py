@@ -1,0 +1,133 @@
+"""Records what clients see while nodes fail, and checks the record against each promise."""
+
+import argparse
+import contextlib
+import signal
+import sys
+import threading
+from pathlib import Path
+from typing import Sequence
+
+from fault_test import audit, availability, checker, lifecycle, report, workload
+from fault_test.local_clients import CliClient
+from fault_test.local_run import LocalRun
+from fault_test.observations import Violation
+from fault_test.record import Recorder, read_records
+from fault_test.schema import Tenants
+from fault_test.testbed import READER_GRACE_SECONDS
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+
+
+def check_record(arguments: argparse.Namespace, other_violations: Sequence[Violation] = ()) -> int:
+    operations, faults = read_records([arguments.directory])
+    options = checker.CheckOptions(arguments.max_clock_skew_ms / 1000, arguments.reader_grace_s)
+    violations = [*other_violations, *checker.find_violations(operations, options)]
+    recoveries = availability.measure_recoveries(operations, faults)
+    violations += availability.find_missed_targets(operations, recoveries)
+    commit_count = report.count_commits(operations)
+    if commit_count < arguments.min_commits:
+        violations.append(Violation("volume", "", f"{commit_count} commits are fewer than "
+                                                  f"--min-commits {arguments.min_commits}"))
+    report.print_operations(operations)
+    report.print_recoveries(recoveries)
+    print(f"\n{len(operations)} operations, {commit_count} commits, {len(faults)} faults")
+    report.print_violations(violations)
+    return 1 if violations else 0
+
+
+def run_local_test(arguments: argparse.Namespace) -> int:
+    if arguments.directory.exists() and any(arguments.directory.iterdir()):
+        sys.exit(f"{arguments.directory} is not empty")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.ExitStack() as stack:
+        violations = LocalRun(stack, arguments).run_phases()
+    return check_record(arguments, violations)
+
+
+def run_load(arguments: argparse.Namespace) -> int:
+    tenants = Tenants(arguments.prefix, arguments.tenants)
+    stop_event = threading.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGALRM):
+        signal.signal(signal_number, lambda *_: stop_event.set())
+    signal.alarm(arguments.duration_s)
+    workers: Sequence[workload.Runnable]
+    if arguments.role == "nodes":
+        workers = workload.make_node_workers(arguments.node, tenants, arguments.clients)
+    elif arguments.role == "local":
+        workers = workload.make_local_workers(arguments.build_directory, tenants,
+                                              arguments.lease_node_id)
+    else:
+        workers = lifecycle.make_lifecycle_workers(arguments.build_directory, arguments.node,
+                                                   tenants, arguments.retention.split())
+    workload.run_workers(workers, Recorder(arguments.directory), stop_event)
+    return 0
+
+
+def visit_tenants(arguments: argparse.Namespace) -> int:
+    arguments.visit(CliClient(arguments.build_directory), Recorder(arguments.directory),
+                    Tenants(arguments.prefix, arguments.tenants).get_all())
+    return 0
+
+
+def add_check_options(parser: argparse.ArgumentParser, min_commit_count: int,
+                      reader_grace_seconds: float) -> None:
+    parser.add_argument("--min-commits", type=int, default=min_commit_count,
+                        help="fewer acknowledged commits fail the test")
+    parser.add_argument("--max-clock-skew-ms", type=float, default=0,
+                        help="between the machines that wrote the records")
+    parser.add_argument("--reader-grace-s", type=float, default=reader_grace_seconds,
+                        help="the nodes' --reader-grace-period")
+
+
+def add_run_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--nodes", type=int, default=6, help="node processes")
+    parser.add_argument("--clients", type=int, default=240, help="concurrent clients")
+    parser.add_argument("--isolated-rounds", type=int, default=3,
+                        help="pairs of one kill and one pause; 0 also omits the rolling restart")
+    parser.add_argument("--faults", type=int, default=200, help="overlapping faults")
+    parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
+    add_check_options(parser, 100_000, READER_GRACE_SECONDS)
+
+
+def add_load_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--node", nargs="+", required=True, metavar="URL")
+    parser.add_argument("--role", choices=["nodes", "local", "lifecycle"], default="nodes",
+                        help="HTTP clients; the CLI and the extension; or lifecycle commands, "
+                             "which only one process may run")
+    parser.add_argument("--clients", type=int, default=80, help="for the role nodes")
+    parser.add_argument("--lease-node-id", help="for the role local: hold an embedded lease")
+    parser.add_argument("--retention", default="", help="options for `gc` and `compact`")
+    parser.add_argument("--duration-s", type=int, default=0, help="0 runs until SIGTERM")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="fault_test.sh", description=__doc__)
+    subparsers = parser.add_subparsers(required=True)
+
+    def add_command(name: str, description: str, **defaults: object) -> argparse.ArgumentParser:
+        command = subparsers.add_parser(name, help=description, description=description,
+                                        formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+        command.set_defaults(**defaults)
+        command.add_argument("directory", type=Path, help="of the record")
+        if name != "check":
+            command.add_argument("--build-directory", type=Path, help="of the binaries",
+                                 default=REPOSITORY_DIRECTORY / "build")
+            command.add_argument("--prefix", default="tenant", help="of the tenants' names")
+            command.add_argument("--tenants", type=int, default=100, help="with uneven traffic")
+        return command
+
+    add_run_options(add_command("run", "Run the whole test locally", function=run_local_test))
+    add_command("setup", "Import the tenants into COLDPAGE_STORE", function=visit_tenants,
+                visit=audit.create_tenants)
+    add_load_options(add_command("load", "Record load on running nodes", function=run_load))
+    add_command("audit", "Record a cold read and `verify` of every tenant", function=visit_tenants,
+                visit=audit.audit_tenants)
+    add_check_options(add_command("check", "Check all records in the directory",
+                                  function=check_record), 1, 600)
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    sys.exit(parsed_arguments.function(parsed_arguments))

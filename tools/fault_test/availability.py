@@ -1,0 +1,57 @@
+"""Measures recovery from each fault, and checks isolated faults against the targets."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from fault_test.checker import describe_operation
+from fault_test.observations import Violation
+from fault_test.record import OK, Fault, Operation
+
+TARGET_SECONDS_BY_KIND = {"read": 1.0, "write": 6.0}
+
+
+@dataclass
+class Recovery:
+    fault: Fault
+    seconds_by_kind: dict[str, float]  # Until the slowest probed tenant's first success.
+
+
+def measure_recoveries(operations: list[Operation], faults: list[Fault]) -> list[Recovery]:
+    success_times: dict[tuple[str, str], dict[str, float]] = defaultdict(dict)
+    for probe in operations:
+        if probe.fault_id is not None:
+            times = success_times[probe.fault_id, probe.kind]
+            times[probe.tenant] = min(times.get(probe.tenant, math.inf),
+                                      probe.end_time if probe.outcome == OK else math.inf)
+    return [Recovery(fault, {
+        kind: max(success_times[fault.id, kind].values(), default=math.inf) - fault.start_time
+        for kind in TARGET_SECONDS_BY_KIND}) for fault in faults]
+
+
+def is_error_allowed(operation: Operation, fault: Fault) -> bool:
+    if operation.kind == "upgraded_write" and operation.error_code.startswith("SQLITE_BUSY"):
+        return True  # Another writer came first, as it can on a local file.
+    is_sent_to_victim = any(url == fault.target for url, _, _ in operation.requests)
+    if fault.kind == "terminate":
+        return operation.kind == "unbalanced_read" and is_sent_to_victim
+    return is_sent_to_victim or operation.tenant in fault.affected_tenants
+
+
+def find_missed_targets(operations: list[Operation], recoveries: list[Recovery]) -> list[Violation]:
+    errors = [operation for operation in operations if operation.outcome != OK]
+    violations = []
+    for recovery in recoveries:
+        fault = recovery.fault
+        name = f"{fault.kind} of {fault.target or 'the store'} at {fault.start_time:.3f}"
+        for kind, seconds in recovery.seconds_by_kind.items():
+            if seconds == math.inf or fault.is_isolated and seconds > TARGET_SECONDS_BY_KIND[kind]:
+                violations.append(
+                    Violation("recovery", "", f"{name}: the first {kind} took {seconds:.2f} s"))
+        if fault.is_isolated:
+            violations += [
+                Violation("availability", error.tenant,
+                          f"{name}: {describe_operation(error)}: {error.error_message}")
+                for error in errors if fault.start_time < error.end_time < fault.end_time
+                and not is_error_allowed(error, fault)]
+    return violations

@@ -1,0 +1,145 @@
+"""Schedules faults, and probes how soon the affected tenants are served again."""
+
+import contextlib
+import random
+import subprocess
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from typing import Callable, ContextManager, Iterator, TypeVar
+
+from fault_test.faults import NODE_FAULTS, STORE_FAULTS, pause_process
+from fault_test.node_client import LoadBalancer, NodeClient, call_admin_api
+from fault_test.record import Fault, Operation, Recorder
+from fault_test.schema import Tenants
+from fault_test.testbed import Node, Testbed
+from fault_test.workload import run_transaction
+
+PROBE_TIMEOUT_SECONDS = 60.0
+PROBE_RETRY_SECONDS = 0.05
+PROBED_TENANT_COUNT = 2
+ISOLATED_FAULT_SECONDS = 5.0
+SETTLE_SECONDS = 3.0
+FAULT_INTERVAL_SECONDS = 0.85
+MAX_OVERLAPPING_FAULT_COUNT = 64
+
+Victim = TypeVar("Victim")
+
+
+class LoadProcess:
+    """A child that runs the `load` subcommand."""
+
+    def __init__(self, start_process: Callable[[], "subprocess.Popen[str]"]) -> None:
+        self.start_process = start_process
+        self.process = start_process()
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    @contextlib.contextmanager
+    def restart_after_kill(self) -> Iterator[None]:
+        if self.process.poll() is not None:
+            raise RuntimeError(f"a load process exited with code {self.process.returncode}")
+        self.kill()
+        yield
+        self.process = self.start_process()
+
+
+class Injector:
+    def __init__(self, testbed: Testbed, recorder: Recorder, tenants: Tenants, seed: int) -> None:
+        self.testbed = testbed
+        self.recorder = recorder
+        self.tenants = tenants
+        self.random = random.Random(seed)
+        self.balancer = LoadBalancer(testbed.get_urls())
+        url = testbed.get_urls()[0]
+        self.placements = {tenant: call_admin_api(url, "GET", f"{tenant}/placement")["node_id"]
+                           for tenant in [*tenants.get_hot(), *tenants.get_plain()]}
+
+    def make_fault(self, kind: str, node: Node, is_isolated: bool) -> Fault:
+        return Fault(kind, node.url, is_isolated, [
+            tenant for tenant, node_id in self.placements.items() if node_id == node.node_id])
+
+    def probe_tenant(self, fault: Fault, tenant: str, kind: str) -> None:
+        client = NodeClient(self.balancer, excluded_url=fault.target)
+        while (not run_transaction(self.recorder, client,
+                                   Operation(tenant, kind, fault_id=fault.id))
+               and time.time() < fault.start_time + PROBE_TIMEOUT_SECONDS):
+            time.sleep(PROBE_RETRY_SECONDS)
+
+    def run_fault(self, fault: Fault, cause: ContextManager[None], duration_seconds: float,
+                  release_victim: Callable[[], None] = lambda: None) -> None:
+        tenants = (fault.affected_tenants or self.tenants.get_plain())[:PROBED_TENANT_COUNT]
+        fault.start_time = time.time()
+        with ThreadPoolExecutor(2 * PROBED_TENANT_COUNT) as executor:
+            with cause:
+                probes = [executor.submit(self.probe_tenant, fault, tenant, kind)
+                          for tenant in tenants for kind in ("read", "write")]
+                time.sleep(duration_seconds)
+                for probe in probes if fault.is_isolated else []:
+                    probe.result()  # The tenants must recover without the victim.
+            release_victim()
+            time.sleep(SETTLE_SECONDS if fault.is_isolated else 0)
+            fault.end_time = time.time()
+            for probe in probes:
+                probe.result()
+        self.recorder.write_entry(fault)
+
+    def run_isolated_faults(self, round_count: int) -> None:
+        """Ends with a rolling restart, which also puts every node behind its proxy."""
+        for index, kind in enumerate(["kill", "pause"] * round_count):
+            node = self.testbed.nodes[index % len(self.testbed.nodes)]
+            self.run_fault(self.make_fault(kind, node, True),
+                           NODE_FAULTS[kind].apply(self.testbed, node), ISOLATED_FAULT_SECONDS)
+        for node in self.testbed.nodes:
+            self.testbed.add_proxy(node)
+            self.run_fault(self.make_fault("terminate", node, True),
+                           NODE_FAULTS["terminate"].apply(self.testbed, node), 0)
+
+    def generate_kinds(self) -> Iterator[str]:
+        """Yields every kind once, in random order, before any is repeated."""
+        while True:
+            kinds = [*NODE_FAULTS, *STORE_FAULTS, "kill_extension", "pause_extension"]
+            yield from self.random.sample(kinds, len(kinds))
+
+    def run_overlapping_faults(self, fault_count: int, extensions: list[LoadProcess]) -> None:
+        """Each process has one fault at a time, and at least one node has none."""
+        free_nodes = list(self.testbed.nodes)
+        free_extensions = list(extensions)
+        futures: list[Future[None]] = []
+        with ThreadPoolExecutor(MAX_OVERLAPPING_FAULT_COUNT) as executor:
+            for _, kind in zip(range(fault_count), self.generate_kinds()):
+                if kind in STORE_FAULTS:
+                    futures.append(executor.submit(
+                        self.run_fault, Fault(kind),
+                        self.testbed.apply_store_rule(STORE_FAULTS[kind].rule),
+                        self.random.uniform(0.5, STORE_FAULTS[kind].max_seconds)))
+                elif kind in NODE_FAULTS:
+                    node = self.take_victim(free_nodes, 1, futures)
+                    definition = NODE_FAULTS[kind]
+                    futures.append(executor.submit(
+                        self.run_fault, self.make_fault(kind, node, False),
+                        definition.apply(self.testbed, node),
+                        self.random.uniform(definition.min_seconds, definition.max_seconds),
+                        partial(free_nodes.append, node)))
+                else:
+                    extension = self.take_victim(free_extensions, 0, futures)
+                    cause = (extension.restart_after_kill() if kind == "kill_extension"
+                             else pause_process(extension.process))
+                    futures.append(executor.submit(
+                        self.run_fault, Fault(kind, affected_tenants=self.tenants.get_shared()),
+                        cause, self.random.uniform(1, 7),
+                        partial(free_extensions.append, extension)))
+                time.sleep(FAULT_INTERVAL_SECONDS)
+        for future in futures:
+            future.result()
+
+    def take_victim(self, free_victims: list[Victim], reserved_count: int,
+                    futures: list[Future[None]]) -> Victim:
+        """Waits until more than `reserved_count` are free. Raises the error of a failed fault."""
+        while len(free_victims) <= reserved_count:
+            for future in filter(Future.done, futures):
+                future.result()
+            time.sleep(PROBE_RETRY_SECONDS)
+        return free_victims.pop(int(self.random.random() * len(free_victims)))

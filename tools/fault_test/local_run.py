@@ -1,0 +1,100 @@
+"""One whole run on this machine: store, nodes, load, faults, cleanup and audit."""
+
+import argparse
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+from fault_test import audit
+from fault_test.injector import Injector, LoadProcess
+from fault_test.local_clients import CliClient
+from fault_test.observations import Violation
+from fault_test.record import Recorder, RequestError
+from fault_test.schema import Tenants
+from fault_test.storage import check_storage
+from fault_test.testbed import RETENTION_ARGUMENTS, Testbed
+
+WARM_UP_SECONDS = 4.0
+LOAD_STOP_TIMEOUT_SECONDS = 180.0
+CLIENT_COUNT_PER_PROCESS = 80
+
+
+class LocalRun:
+    def __init__(self, stack: contextlib.ExitStack, arguments: argparse.Namespace) -> None:
+        self.stack = stack
+        self.arguments = arguments
+        self.start_time = time.monotonic()
+        self.tenants = Tenants(arguments.prefix, arguments.tenants)
+        self.recorder = Recorder(arguments.directory)
+        self.cli = CliClient(arguments.build_directory)
+        for name in ("store", "caches"):
+            stack.callback(shutil.rmtree, arguments.directory / name, ignore_errors=True)
+        self.testbed = Testbed(stack, arguments.build_directory, arguments.directory,
+                               arguments.nodes)
+        self.loads: list[LoadProcess] = []
+
+    def print_phase(self, name: str) -> None:
+        print(f"{time.monotonic() - self.start_time:4.0f} s, load average "
+              f"{os.getloadavg()[0]:3.0f}: {name}")
+
+    def start_load(self, *options: str) -> LoadProcess:
+        arguments = self.arguments
+        command = [sys.executable, "-m", "fault_test", "load", arguments.directory, "--prefix",
+                   arguments.prefix, "--tenants", str(arguments.tenants), "--build-directory",
+                   arguments.build_directory, "--node", *self.testbed.get_urls(), *options]
+        log_file = self.stack.enter_context((arguments.directory / "load.log").open("ab"))
+        self.loads.append(LoadProcess(
+            lambda: subprocess.Popen(command, stderr=log_file, text=True)))
+        self.stack.callback(self.loads[-1].kill)
+        return self.loads[-1]
+
+    def stop_loads(self) -> None:
+        for load in self.loads:
+            load.process.terminate()
+        for load in self.loads:
+            if (exit_code := load.process.wait(LOAD_STOP_TIMEOUT_SECONDS)) != 0:
+                raise RuntimeError(f"a load process exited with code {exit_code}: see load.log")
+
+    def inject_faults(self) -> None:
+        arguments = self.arguments
+        for first in range(0, arguments.clients, CLIENT_COUNT_PER_PROCESS):
+            client_count = min(CLIENT_COUNT_PER_PROCESS, arguments.clients - first)
+            self.start_load("--clients", str(client_count))
+        injector = Injector(self.testbed, self.recorder, self.tenants, arguments.seed)
+        if arguments.isolated_rounds:
+            time.sleep(WARM_UP_SECONDS)
+            self.print_phase("isolated faults and a rolling restart")
+            injector.run_isolated_faults(arguments.isolated_rounds)
+        self.print_phase("overlapping faults")
+        self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")
+        extensions = [self.start_load("--role", "local"),
+                      self.start_load("--role", "local", "--lease-node-id", "embedded")]
+        injector.run_overlapping_faults(arguments.faults, extensions)
+        time.sleep(WARM_UP_SECONDS)
+        self.stop_loads()
+
+    def run_phases(self) -> list[Violation]:
+        """Returns the violations that the record does not show."""
+        self.print_phase("setup")
+        for node in self.testbed.nodes:
+            if not self.arguments.isolated_rounds:
+                self.testbed.add_proxy(node)
+            self.testbed.start_node(node)
+        audit.create_tenants(self.cli, self.recorder, self.tenants.get_all())
+        self.inject_faults()
+        self.print_phase("cleanup")
+        try:
+            violations = check_storage(self.testbed, self.cli, self.tenants)
+        except RequestError as error:
+            violations = [Violation("storage", "", f"a command failed without a fault: {error}")]
+        self.stack.callback(self.print_phase, "check")
+        self.print_phase("audit")
+        for node in self.testbed.nodes:
+            node.kill()
+        audit.audit_tenants(self.cli, self.recorder, self.tenants.get_all())
+        return violations + [Violation("crash", "", f"{node.node_id} exited with code {exit_code}")
+                             for node in self.testbed.nodes
+                             for exit_code in node.unexpected_exit_codes]

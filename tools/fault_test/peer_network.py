@@ -1,0 +1,95 @@
+"""Loopback proxies between the nodes, which can hold the bytes that a node sends or receives.
+
+Held bytes are delivered when the partition ends, as TCP would retransmit them.
+"""
+
+import asyncio
+import contextlib
+import os
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Callable
+
+HOLD_POLL_SECONDS = 0.05
+CHUNK_BYTES = 1 << 18
+
+
+def list_local_ports(process_id: int) -> set[int]:
+    """Returns the local ports of the TCP sockets that the process has open."""
+    targets = set()
+    for descriptor in Path(f"/proc/{process_id}/fd").glob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            targets.add(os.readlink(descriptor))
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return {int(row[1].partition(":")[2], 16) for row in rows if f"socket:[{row[9]}]" in targets}
+
+
+@dataclass
+class Link:
+    """One proxied connection."""
+
+    source_port: int
+    destination_url: str
+    accept_time: float = field(default_factory=time.monotonic)
+
+
+@dataclass
+class Partition:
+    url: str
+    process_id: int
+    holds_sent: bool
+    holds_received: bool
+    ports: set[int] = field(default_factory=set)
+    listing_time: float = 0.0
+
+    def is_holding(self, link: Link, is_request: bool) -> bool:
+        if link.destination_url == self.url:
+            return self.holds_received if is_request else self.holds_sent
+        if link.accept_time > self.listing_time:
+            self.listing_time = time.monotonic()
+            self.ports = list_local_ports(self.process_id)
+        return link.source_port in self.ports and (
+            self.holds_sent if is_request else self.holds_received)
+
+
+class PeerNetwork:
+    """Runs the proxies on a daemon thread. Other threads may change `partitions`."""
+
+    def __init__(self) -> None:
+        self.partitions: dict[str, Partition] = {}
+        self.loop = asyncio.new_event_loop()
+        self.tasks: set[object] = set()  # The event loop keeps only weak references.
+        threading.Thread(target=self.loop.run_forever, daemon=True).start()
+
+    def add_proxy(self, host: str, get_url: Callable[[], str]) -> str:
+        """Returns the URL of a new proxy on `host` for the node at `get_url()`."""
+        server = asyncio.run_coroutine_threadsafe(asyncio.start_server(
+            lambda reader, writer: self.relay_connection(reader, writer, get_url()),
+            host, 0, backlog=1024), self.loop).result()
+        return f"http://{host}:{server.sockets[0].getsockname()[1]}"
+
+    async def relay_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
+                               url: str) -> None:
+        self.tasks.add(asyncio.current_task())
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            link = Link(writer.get_extra_info("peername")[1], url)
+            host, _, port = url.removeprefix("http://").partition(":")
+            node_reader, node_writer = await asyncio.open_connection(host, port)
+            await asyncio.gather(self.relay_bytes(reader, node_writer, link, True),
+                                 self.relay_bytes(node_reader, writer, link, False))
+        self.tasks.remove(asyncio.current_task())
+
+    async def relay_bytes(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
+                          link: Link, is_request: bool) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while True:
+                data = await reader.read(CHUNK_BYTES)
+                while any(partition.is_holding(link, is_request)
+                          for partition in list(self.partitions.values())):
+                    await asyncio.sleep(HOLD_POLL_SECONDS)
+                if not data:
+                    return
+                writer.write(data)
+                await writer.drain()

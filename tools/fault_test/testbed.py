@@ -1,0 +1,108 @@
+"""The store and the node processes of a local run."""
+
+import contextlib
+import json
+import os
+import random
+import time
+from pathlib import Path
+from typing import Iterator
+
+from fault_test.peer_network import PeerNetwork
+from support.hrana import Json, send_request
+from support.processes import ServerProcess
+
+BUCKET = "faults"
+STORE_PREFIX = "fleet"
+# The only settings that are not defaults: cleanup must run within the test, and within a pause.
+READER_GRACE_SECONDS = 5
+RETENTION_ARGUMENTS = ["--restore-window", "5s",
+                       "--reader-grace-period", f"{READER_GRACE_SECONDS}s"]
+CLEANUP_ARGUMENTS = ["--cleanup-interval", "2s"]
+MAX_START_ATTEMPT_COUNT = 5
+
+
+class Node:
+    """Keeps its id, address and cache directory across restarts."""
+
+    def __init__(self, executable: Path, work_directory: Path, node_id: str, host: str) -> None:
+        self.executable = executable
+        self.node_id = node_id
+        self.host = host
+        self.url = f"http://{host}:0"
+        self.advertise_arguments: list[str] = []
+        self.cache_directory = work_directory / "caches" / node_id
+        self.log_path = work_directory / f"{node_id}.log"
+        self.unexpected_exit_codes: list[int] = []
+
+    def start(self) -> None:
+        """Retries as a supervisor would, because a node cannot start without the store."""
+        # With SIGXFSZ ignored, a write past RLIMIT_FSIZE fails as it does on a full disk.
+        arguments = ["env", "--ignore-signal=XFSZ", str(self.executable), "serve", "--node-id",
+                     self.node_id, "--listen", self.url.removeprefix("http://"), "--cache-dir",
+                     str(self.cache_directory), *self.advertise_arguments, *RETENTION_ARGUMENTS,
+                     *CLEANUP_ARGUMENTS]
+        for attempt in range(1, MAX_START_ATTEMPT_COUNT + 1):
+            try:
+                self.server = ServerProcess(arguments, os.environ, self.log_path)
+                self.url = self.server.url
+                return
+            except RuntimeError:
+                if attempt == MAX_START_ATTEMPT_COUNT:
+                    raise
+                time.sleep(1)
+
+    def kill(self) -> None:
+        if (exit_code := self.server.process.poll()) is not None:
+            self.unexpected_exit_codes.append(exit_code)
+        self.server.kill()
+
+    def terminate(self) -> None:
+        # Exit code 1 reports that the store was unavailable for the hand-over.
+        if (exit_code := self.server.terminate()) not in (0, 1):
+            self.unexpected_exit_codes.append(exit_code)
+        self.server.kill()
+
+
+class Testbed:
+    """Points the environment of this process, and so of its children, at a new store."""
+
+    def __init__(self, stack: contextlib.ExitStack, build_directory: Path, work_directory: Path,
+                 node_count: int) -> None:
+        # Only this run binds these loopback addresses, so a port stays free during a restart.
+        subnet = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        self.rig = ServerProcess([build_directory / "bin" / "coldpage-store", "--listen",
+                                  "127.0.0.1:0", "--data", work_directory / "store"],
+                                 os.environ, work_directory / "store.log")
+        stack.callback(self.rig.kill)
+        for name in [name for name in os.environ if name.startswith(("AWS_", "COLDPAGE_"))]:
+            del os.environ[name]
+        os.environ.update(COLDPAGE_STORE=f"s3://{BUCKET}/{STORE_PREFIX}", AWS_REGION="us-east-1",
+                          AWS_ENDPOINT_URL=self.rig.url, AWS_ACCESS_KEY_ID="test",
+                          AWS_SECRET_ACCESS_KEY="test")
+        self.stack = stack
+        self.network = PeerNetwork()
+        self.nodes = [Node(build_directory / "bin" / "coldpage", work_directory, f"node-{index}",
+                           f"{subnet}.{index + 1}") for index in range(node_count)]
+
+    def start_node(self, node: Node) -> None:
+        node.start()
+        self.stack.callback(node.kill)
+
+    def add_proxy(self, node: Node) -> None:
+        """From its next start, other nodes reach `node` through `network`."""
+        proxy_url = self.network.add_proxy(node.host, lambda: node.url)
+        node.advertise_arguments = ["--advertise", proxy_url]
+
+    def get_urls(self) -> list[str]:
+        return [node.url for node in self.nodes]
+
+    @contextlib.contextmanager
+    def apply_store_rule(self, rule: Json) -> Iterator[None]:
+        response = send_request("POST", f"{self.rig.url}/_rig/faults", json.dumps(rule).encode())
+        if response.status != 200:
+            raise ValueError(f"the store refused the rule {rule}: {response.body!r}")
+        try:
+            yield
+        finally:
+            send_request("DELETE", f"{self.rig.url}/_rig/faults/{response.parse_json()['id']}")
