@@ -14,7 +14,7 @@ one tenant, with no refusal. One tenant's endless query must not starve the othe
    it again, and a starved thread that holds a cache mutex stops all others.
 3. **CPU slots** (`CpuScheduler`). A request holds one of CPUs + 1 slots while it computes. The
    engine gets a `Runtime` whose waits release the slot, so no other layer knows about it. Tenants
-   take turns, and a request that has used 20 ms yields from SQLite's progress handler. An arrival is
+   take turns, and a request that has stepped for 2 ms yields from SQLite's progress handler. An arrival is
    refused if its estimated wait is too long.
 4. **Slots and a bound on concurrent wakes** (`WakeLimiter`). Chosen.
 
@@ -36,6 +36,29 @@ in the first run and 100 in the second.
 | Peak memory, with a limit of 2 GiB | 1,932 MB | 1,419 MB |
 
 The second column also limits glibc to two malloc arenas for each CPU; that was not measured alone.
+
+## Long-running requests
+
+With 64 endless queries of another tenant on a two-CPU node, a point query on a new connection took
+0.96 ms at the median and 5.2 ms at p99, against 0.89 and 4.5 ms alone.
+
+The threshold for yielding was first 20 ms of the request's CPU time. A herd puts about ten scans on a
+node, which is 100 ms on two CPUs before any of them yields. It is now 2 ms of stepping, and during a
+burst long-running requests use one CPU at most. glibc also keeps response buffers mapped.
+
+**The gain of these three changes is not measured.** `coldpage-bench replay HERD --nodes 16
+--node-cpus 2` needs all 32 CPUs, and the machine had a load average of 20 to 47 from other work:
+
+| Build | p99 of `point_id`, ms | Node CPU for each wake, ms |
+|---|---|---|
+| Before, two runs | 830, 2,369 | 16, 27 |
+| Before, without scans, two runs | 781, 2,237 | 10, 11 |
+| After, one run | 2,656 | 26 |
+
+No run had a refusal or a wrong answer. In a profile, a quarter of the samples were the kernel's first
+touch of new pages, which is slow on this virtual machine, and disk cache writes were 9%. Postponing
+those writes during a burst is the next thing to try. At 4 ms for each wake, 94 wakes take 190 ms of
+two CPUs, and two unhedged rounds leave about 100 ms of the 400 ms target.
 
 ## Memory
 

@@ -7,7 +7,11 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kLongRunningCpuTime = milliseconds(20);
+// The time that a request counts for in the estimate of the queueing delay, at most.
+constexpr Duration kMaxServiceTimeSample = milliseconds(20);
+// With this many short requests under way for each slot, long-running ones use only one CPU, and
+// only while no other request does. The replies of the short ones need CPU time that holds no slot.
+constexpr size_t kBurstRequestsPerSlot = 4;
 // Long-running requests get at least one slice in this time.
 constexpr Duration kMaxStarvationTime = milliseconds(20);
 // Some SQLite instructions, such as an integrity check, never call the progress handler.
@@ -48,9 +52,10 @@ CpuScheduler::Ticket::~Ticket() {
   const TimePoint now = scheduler_.runtime_.GetTime();
   scheduler_.StopRunning(*this, now);
   scheduler_.mean_service_time_ +=
-      (std::min(service_time_, kLongRunningCpuTime) - scheduler_.mean_service_time_) /
+      (std::min(service_time_, kMaxServiceTimeSample) - scheduler_.mean_service_time_) /
       kMeanWindowCount;
   --scheduler_.request_count_;
+  scheduler_.long_running_count_ -= is_long_running_;
   if (--tenant_->request_count == 0) {
     scheduler_.tenants_.erase(scheduler_.tenants_.find(tenant_->name));
   }
@@ -66,15 +71,11 @@ void CpuScheduler::Ticket::WaitForSlot(std::unique_lock<std::mutex>& lock, size_
   slot_granted_.wait(lock, [this] { return is_running_; });
 }
 
-void CpuScheduler::Ticket::Yield(Duration used_cpu_time) {
+void CpuScheduler::Ticket::Yield() {
   std::unique_lock lock(scheduler_.mutex_);
-  const TimePoint now = scheduler_.runtime_.GetTime();
-  scheduler_.StopRunning(*this, now);
-  if (used_cpu_time < kLongRunningCpuTime) {
-    scheduler_.StartRunning(*this, now);
-  } else {
-    WaitForSlot(lock, kLongRunningQueue);
-  }
+  scheduler_.StopRunning(*this, scheduler_.runtime_.GetTime());
+  scheduler_.long_running_count_ += !std::exchange(is_long_running_, true);
+  WaitForSlot(lock, kLongRunningQueue);
 }
 
 void CpuScheduler::Ticket::Suspend() {
@@ -166,8 +167,12 @@ bool CpuScheduler::GrantSlot(size_t queue_index, TimePoint now) {
 void CpuScheduler::GrantSlots(TimePoint now) {
   while (slot_holders_.size() < options_.slot_count && GetWaitingCount() != 0) {
     const bool is_starved = now - queues_[kLongRunningQueue].last_grant_time > kMaxStarvationTime;
-    const size_t first_index = is_starved ? kLongRunningQueue : kNewQueue;
-    if (!GrantSlot(first_index, now) && !GrantSlot(1 - first_index, now)) break;
+    if (is_starved && GrantSlot(kLongRunningQueue, now)) continue;
+    if (GrantSlot(kNewQueue, now)) continue;
+    const bool is_burst =
+        request_count_ - long_running_count_ > kBurstRequestsPerSlot * options_.slot_count;
+    const size_t usable_slot_count = is_burst ? 1 : std::max<size_t>(options_.slot_count - 1, 1);
+    if (slot_holders_.size() >= usable_slot_count || !GrantSlot(kLongRunningQueue, now)) break;
   }
   if (GetWaitingCount() != 0 && !std::exchange(is_timer_started_, true)) {
     runtime_.StartTimer(kMaxSliceTime / 2, [this] { ReclaimStalledSlots(); });

@@ -43,8 +43,9 @@ class CpuScheduler {
 
     // Blocks until the request has a slot, or returns kOverloaded at once. Call it once.
     Status Admit(const std::string& tenant_name, bool can_be_refused = true);
-    // Call it every few milliseconds of computation. Blocks while other requests take precedence.
-    void Yield(Duration used_cpu_time);
+    // Marks the request as long-running, and blocks while other requests take precedence. Call it
+    // after every few milliseconds of computation.
+    void Yield();
     // These enclose a wait. Neither blocks: a request that is under way precedes new ones.
     void Suspend();
     void Resume();
@@ -59,6 +60,7 @@ class CpuScheduler {
     std::condition_variable slot_granted_;
     bool is_running_ = false;
     bool holds_slot_ = false;  // False for a running request that does not yield in time.
+    bool is_long_running_ = false;
     TimePoint slice_start_time_;
     Duration service_time_{0};
     std::list<Ticket*>::iterator slot_;
@@ -104,6 +106,7 @@ class CpuScheduler {
   std::list<Ticket*> slot_holders_;  // By the start of their slice.
   std::array<Queue, 2> queues_;
   size_t request_count_ = 0;
+  size_t long_running_count_ = 0;
   Duration mean_service_time_ = std::chrono::milliseconds(1);
   TimePoint backlog_start_time_;  // When the queue of new requests was last empty.
   bool is_timer_started_ = false;

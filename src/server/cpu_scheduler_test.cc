@@ -68,13 +68,12 @@ TEST_F(CpuSchedulerTest, TenantsTakeTurnsWhileARequestIsSuspended) {
   EXPECT_EQ(run_order_, "abcaba");
 }
 
-TEST_F(CpuSchedulerTest, OnlyALongRunningRequestYields) {
+TEST_F(CpuSchedulerTest, LongRunningRequestYieldsToANewOne) {
   CpuScheduler::Ticket ticket(scheduler_);
   ASSERT_OK(ticket.Admit("x"));
   QueueRequest("a");
-  ticket.Yield(std::chrono::milliseconds(1));
   EXPECT_EQ(run_order_, "");
-  ticket.Yield(std::chrono::seconds(1));
+  ticket.Yield();
   EXPECT_EQ(run_order_, "a");
 }
 

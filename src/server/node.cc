@@ -29,6 +29,15 @@ uint64_t ReadAnonymousResidentBytes() {
   return (resident_count - shared_count) * sysconf(_SC_PAGESIZE);
 }
 
+void ConfigureAllocator(const NodeOptions& options) {
+  // By default glibc makes 8 arenas for each CPU of the machine, and each keeps its free memory.
+  mallopt(M_ARENA_MAX, static_cast<int>(2 * options.thread_count));
+  // Response bodies reuse mapped memory: mmap, mprotect and page faults contend for one lock.
+  // RunMaintenance returns free memory when the node nears its limit.
+  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
+  mallopt(M_TOP_PAD, 64 * kMiB);
+}
+
 // Removes the transfers that a killed node left behind. Requires the cache directory's lock.
 Status PrepareTemporaryDirectory(const std::string& path) {
   namespace fs = std::filesystem;
@@ -103,8 +112,7 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
 
 Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CompleteNodeOptions(options));
-  // By default glibc makes 8 arenas for each CPU of the machine, and each keeps its free memory.
-  mallopt(M_ARENA_MAX, static_cast<int>(2 * options.thread_count));
+  ConfigureAllocator(options);
   Resources resources;
   RETURN_IF_ERROR(BindServer(options, resources));
   RETURN_IF_ERROR(CreateEngine(options, resources));

@@ -29,7 +29,7 @@ struct PipelineOutcome {
 struct ExecutionOptions {
   bool allows_writes = true;
   std::shared_ptr<QueryTrace> trace;
-  std::function<Status()> check_progress;  // See SqlSession::BeginRequest.
+  ProgressCheck check_progress;  // See SqlSession::BeginRequest.
   MemoryAccount* result_account = nullptr;
 };
 

@@ -12,6 +12,9 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
+// Of stepping. Opening a cold database and planning its prefetch do not make a request
+// long-running.
+constexpr Duration kLongRunningCpuTime = std::chrono::milliseconds(2);
 
 bool ClosesStream(const Pipeline& pipeline) {
   return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
@@ -110,18 +113,22 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = query.start_time + options_.query_timeout;
   TimePoint next_check_time = query.start_time + kYieldInterval;
-  const auto check_progress = [&]() -> Status {
+  std::optional<Duration> first_cpu_time;
+  const auto check_progress = [&](bool is_stepping) -> Status {
     if (runtime.GetTime() < next_check_time) return {};
     if (query.is_client_disconnected()) return {StatusCode::kCancelled, "the client disconnected"};
     if (runtime.GetTime() > deadline) {
       return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
                        ToMilliseconds(options_.query_timeout));
     }
-    ticket.Yield(GetThreadCpuTime() - query.start_cpu_time);
+    if (!is_stepping) return {};
+    const Duration cpu_time = GetThreadCpuTime();
+    if (!first_cpu_time) first_cpu_time = cpu_time;
+    if (cpu_time - *first_cpu_time >= kLongRunningCpuTime) ticket.Yield();
     next_check_time = runtime.GetTime() + kYieldInterval;
     return {};
   };
-  RETURN_IF_ERROR(check_progress());  // The client may have given up while the request waited.
+  RETURN_IF_ERROR(check_progress(false));  // The client may have given up while the request waited.
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,
                           .trace = trace,

@@ -35,9 +35,10 @@ Result<std::unique_ptr<SqlSession>> SqlSession::Open(Engine& engine,
 }
 
 Status SqlSession::BeginRequest(const RequestOptions& options,
-                                const std::function<Status()>& check_progress) {
+                                const ProgressCheck& check_progress) {
   account_scope_.emplace(account_);
   request_ = &options;
+  has_stepped_ = false;
   check_progress_ = &check_progress;
   return connection_->BeginRequest(options);
 }
@@ -55,7 +56,7 @@ bool SqlSession::HandleProgress() {
   // SQLite also calls the handler after a statement has committed, and would report it as failed.
   const bool has_halted = running_statement_ != nullptr && !sqlite3_stmt_busy(running_statement_);
   if (check_progress_ == nullptr || has_halted) return false;
-  if (interruption_.ok()) interruption_ = (*check_progress_)();
+  if (interruption_.ok()) interruption_ = (*check_progress_)(has_stepped_);
   return !interruption_.ok();
 }
 
@@ -213,6 +214,7 @@ std::optional<ApiError> SqlSession::StepToEnd(sqlite3_stmt* statement,
                                               const RowConsumer& consume_row) {
   const uint64_t earlier_commit_count = GetSavedCommitCount();
   running_statement_ = statement;
+  has_stepped_ = true;
   Status consumed;
   int result = SQLITE_OK;
   while (consumed.ok() && (result = sqlite3_step(statement)) == SQLITE_ROW) {

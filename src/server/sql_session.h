@@ -20,6 +20,9 @@ struct SessionOptions {
 // Called for each row. After an error the statement is aborted, and its changes are rolled back.
 using RowConsumer = std::function<Status(sqlite3_stmt*)>;
 
+// `is_stepping` is false before the first statement of a request has started.
+using ProgressCheck = std::function<Status(bool is_stepping)>;
+
 struct StatementCall {
   size_t index = 0;             // In RequestOptions::statements.
   bool precedes_write = false;  // A later statement of the same transaction writes.
@@ -42,7 +45,7 @@ class SqlSession {
 
   // `check_progress` is called periodically while SQL runs, and may block. After its first error,
   // the running statement and all later ones fail. Both arguments must be valid until EndRequest.
-  Status BeginRequest(const RequestOptions& options, const std::function<Status()>& check_progress);
+  Status BeginRequest(const RequestOptions& options, const ProgressCheck& check_progress);
   // Required after every BeginRequest, also a failed one. See Connection::EndRequest.
   Status EndRequest();
 
@@ -94,8 +97,9 @@ class SqlSession {
   // The state of the current request.
   std::optional<ScopedSqliteAccount> account_scope_;
   const RequestOptions* request_ = nullptr;
-  const std::function<Status()>* check_progress_ = nullptr;
+  const ProgressCheck* check_progress_ = nullptr;
   sqlite3_stmt* running_statement_ = nullptr;
+  bool has_stepped_ = false;
   Status interruption_;
 };
 
