@@ -1,0 +1,131 @@
+#include "tests/simulator/cluster.h"
+
+namespace coldpage::simulator {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array<std::string_view, 3> kKindNames = {"node", "embedded lease", "unleased"};
+
+}  // namespace
+
+// A node's URL is the index of its host.
+class Cluster::SimulatedPeerClient final : public PeerClient {
+ public:
+  SimulatedPeerClient(Cluster& cluster, ProcessId sender) : cluster_(cluster), sender_(sender) {}
+
+  Status RequestRelease(const std::string& node_url, const std::string& database_name,
+                        Duration timeout) override {
+    return cluster_.RequestRelease(cluster_.processes_[sender_], std::stoul(node_url),
+                                   database_name, timeout);
+  }
+
+ private:
+  Cluster& cluster_;
+  const ProcessId sender_;
+};
+
+std::optional<size_t> Cluster::FindHost(ProcessId process) const {
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    if (hosts_[index].back()->GetId() == process) return index;
+  }
+  return std::nullopt;
+}
+
+Process& Cluster::StartHostProcess(size_t host_index) {
+  const ScheduleConfig& config = world_.config;
+  const ProcessKind kind = config.process_kinds[host_index];
+  EngineOptions options = DrawEngineOptions(world_.random, config);
+  if (kind != ProcessKind::kUnleased) options.lease = CreateLeaseOptions(host_index);
+  if (config.has_disk_caches) options.cache.disk_directory = PrepareCacheDirectory(host_index);
+  const ProcessClock clock =
+      DrawProcessClock(world_.random, config.has_bounded_drift || !world_.has_faults);
+  Process& process = StartProcess(std::move(options), clock);
+  world_.recorder.LogEvent("p{} starts on host {}: {}, clock rate {}", process.GetId(), host_index,
+                           kKindNames[static_cast<size_t>(kind)], clock.rate);
+  hosts_[host_index].push_back(&process);
+  return process;
+}
+
+Process& Cluster::StartTool(EngineOptions options) { return StartProcess(std::move(options), {}); }
+
+Process& Cluster::StartProcess(EngineOptions options, const ProcessClock& clock) {
+  const ProcessId id = processes_.size();
+  options.peer_client = std::make_shared<SimulatedPeerClient>(*this, id);
+  Process& process = processes_.emplace_back(world_, id, std::move(options), clock);
+  process.GetStore().SetProcessFaultHook([this, &process] { inject_fault_(process); });
+  return process;
+}
+
+LeaseOptions Cluster::CreateLeaseOptions(size_t host_index) const {
+  const ScheduleConfig& config = world_.config;
+  LeaseOptions lease{.node_id = fmt::format("host{}", host_index),
+                     .duration = config.lease_duration,
+                     .renewal_interval = config.lease_duration * 2 / 7};
+  if (config.process_kinds[host_index] == ProcessKind::kNode) {
+    lease.url = std::to_string(host_index);
+  }
+  if (config.has_single_placement_node) {
+    lease.is_placement_node = [host_index](const std::string& database_name) {
+      return static_cast<size_t>(database_name[0] - 'a') == host_index;
+    };
+  }
+  return lease;
+}
+
+std::string Cluster::PrepareCacheDirectory(size_t host_index) {
+  if (!cache_root_) cache_root_.emplace();
+  const fs::path directory = cache_root_->GetPath(std::to_string(processes_.size()));
+  fs::create_directory(directory);
+  const std::vector<Process*>& predecessors = hosts_[host_index];
+  if (predecessors.empty()) return directory;
+  Random& random = world_.random;
+  if (random.DrawChance(0.25)) {
+    world_.recorder.CountEvent("fault: empty disk cache");
+    return directory;
+  }
+  world_.recorder.CountEvent("fault: old disk cache");
+  const Process& source = *predecessors[random.DrawIndex(predecessors.size())];
+  const std::set<fs::path> paths(fs::directory_iterator(source.GetOptions().cache.disk_directory),
+                                 {});
+  for (const fs::path& path : paths) {
+    std::string bytes = ReadTestFile(path);
+    if (!bytes.empty() && random.DrawChance(0.3)) {
+      world_.recorder.CountEvent("fault: damaged cache file");
+      const size_t offset = random.DrawIndex(bytes.size());
+      bytes[offset] ^= 1;
+      if (random.DrawChance(0.5)) bytes.resize(offset);
+    }
+    WriteTestFile(directory / path.filename(), bytes);
+  }
+  return directory;
+}
+
+Status Cluster::RequestRelease(Process& sender, size_t host_index, const std::string& database_name,
+                               Duration timeout) {
+  Runtime& runtime = sender.GetRuntime();
+  const Future<Status> reply(runtime);
+  const auto deliver_request = [this, host_index, database_name, reply] {
+    Process& receiver = GetHostProcess(host_index);
+    if (!receiver.CanReachPeers()) return;
+    receiver.StartOperation([this, &receiver, database_name, reply] {
+      Status status = receiver.GetEngine().ReleaseDatabase(database_name);
+      if (!receiver.CanReachPeers()) return;
+      world_.recorder.LogEvent("p{} releases {} on request: {}", receiver.GetId(), database_name,
+                               status.ToString());
+      world_.recorder.CountEvent("path: release request served");
+      reply.SetValue(std::move(status));
+    });
+  };
+  if (sender.CanReachPeers()) {
+    const bool is_late = world_.has_faults && world_.random.DrawChance(0.1);
+    if (is_late) world_.recorder.CountEvent("fault: late release request");
+    world_.scheduler.StartTimer(
+        world_.random.DrawUniform(is_late ? world_.config.max_fault_duration : 1ms),
+        deliver_request);
+  }
+  if (reply.WaitUntil(runtime.GetTime() + timeout)) return reply.WaitForValue();
+  return {StatusCode::kUnavailable, "timeout of a peer request"};
+}
+
+}  // namespace coldpage::simulator

@@ -1,0 +1,106 @@
+#include "tests/simulator/fault_injector.h"
+
+#include "format/keys.h"
+
+namespace coldpage::simulator {
+
+FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {
+  cluster.SetProcessFaultHook([this](Process& process) { InjectFault(process); });
+}
+
+void FaultInjector::StartFaults() {
+  const ScheduleConfig& config = world_.config;
+  world_.has_faults = true;
+  world_.scheduler.SetFaults(config.scheduling_faults);
+  const auto schedule = [&](Task task) {
+    world_.scheduler.StartTimer(world_.random.DrawUniform(config.workload_duration),
+                                std::move(task));
+  };
+  for (size_t count = 0; count < config.process_fault_count; ++count) {
+    schedule([this] {
+      // The faults of an owner test the most.
+      Random& random = world_.random;
+      InjectFault(random.DrawChance(0.6)
+                      ? cluster_.GetProcesses()[world_.databases.front().GetLastWriter()]
+                      : cluster_.GetHostProcess(random.DrawIndex(cluster_.GetHostCount())));
+    });
+    if (config.has_damage) schedule([this] { DamageBootHint(); });
+  }
+}
+
+void FaultInjector::StopFaults() {
+  world_.recorder.LogEvent("faults stop");
+  world_.has_faults = false;
+  world_.scheduler.SetFaults({});
+}
+
+void FaultInjector::InjectFault(Process& process) {
+  const std::optional<size_t> host_index = cluster_.FindHost(process.GetId());
+  if (!world_.has_faults || !host_index || process.IsStopping()) return;
+  const Duration duration = world_.random.DrawUniform(world_.config.max_fault_duration);
+  const std::string_view name = ApplyFault(process, *host_index, duration);
+  world_.recorder.CountEvent(name);
+  world_.recorder.LogEvent("p{} {}, {:.3f} ms", process.GetId(), name, ToMilliseconds(duration));
+}
+
+std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, Duration duration) {
+  Random& random = world_.random;
+  const auto start_store_partition = [&] {
+    process.GetStore().StartPartition(static_cast<PartitionKind>(random.DrawIndex(4)), duration);
+  };
+  switch (random.DrawIndex(world_.config.has_bounded_drift ? 10 : 13)) {
+    case 0:
+    case 1:
+      process.Crash();
+      ScheduleRestart(host_index, duration / 4);
+      return "fault: crash";
+    case 2:
+      process.Stop();
+      ScheduleRestart(host_index, duration / 4);
+      return "fault: shutdown";
+    case 3:
+      process.GetRuntime().PauseFor(duration);
+      return "fault: process pause";
+    case 4:
+      start_store_partition();
+      return "fault: store partition";
+    case 5:
+      process.StartPeerPartition(duration);
+      return "fault: peer partition";
+    case 6:
+      // A supervisor restarts the node elsewhere, and the old process still serves its clients.
+      start_store_partition();
+      process.StartPeerPartition(duration);
+      cluster_.StartHostProcess(host_index);
+      world_.scheduler.StartTimer(2 * duration, [&process] { process.Crash(); });
+      return "fault: second process with one node id";
+    case 7:
+    case 8:
+    case 9:
+      start_store_partition();
+      process.StartPeerPartition(duration);
+      return "fault: store and peer partition";
+    default:
+      process.GetRuntime().StepWallClock(random.DrawOneOf<Duration>({-48h, -10s, 10s, 48h}));
+      return "fault: wall clock step";
+  }
+}
+
+void FaultInjector::ScheduleRestart(size_t host_index, Duration delay) {
+  world_.scheduler.StartTimer(delay, [this, host_index] {
+    if (world_.has_faults) cluster_.StartHostProcess(host_index);
+  });
+}
+
+void FaultInjector::DamageBootHint() {
+  const std::vector<std::string>& names = world_.config.database_names;
+  const std::optional<Bytes> hint = world_.bucket.GetObject(GetBootHintKey(names.back()));
+  if (!hint || hint->empty() || !world_.has_faults) return;
+  // With two databases, the first can also receive the intact hint of the second.
+  std::string bytes(hint->view());
+  if (world_.random.DrawChance(0.7)) bytes[world_.random.DrawIndex(bytes.size())] ^= 1;
+  world_.bucket.PutObject(GetBootHintKey(names.front()), std::move(bytes));
+  world_.recorder.CountEvent("fault: damaged or swapped boot hint");
+}
+
+}  // namespace coldpage::simulator

@@ -1,0 +1,126 @@
+#include "tests/simulator/final_checks.h"
+
+#include "tests/simulator/client.h"
+
+namespace coldpage::simulator {
+namespace {
+
+// Covers the longest pause, the timeouts of lost requests, and then the revocation of a lease.
+constexpr Duration kProgressTimeout = 90s;
+constexpr Duration kRetryDelay = 250ms;
+constexpr int kMaxCleanupRunCount = 3;
+
+// Runs `task` as an operation of `process` once its engine has started, and returns its result.
+Status RunInProcess(World& world, Process& process, const std::function<Status()>& task) {
+  const Future<Status> result(world.runtime);
+  const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
+  while (!process.StartOperation([&] { result.SetValue(task()); }) &&
+         world.runtime.GetTime() < deadline) {
+    world.runtime.SleepFor(kRetryDelay);
+  }
+  if (!result.WaitUntil(deadline)) {
+    world.recorder.ReportViolation("progress", "p{} does not finish an operation", process.GetId());
+  }
+  return result.WaitForValue();
+}
+
+// Returns once no process of the past faults is left, and each host has one with a correct clock.
+void ReplaceFailedProcesses(World& world, Cluster& cluster) {
+  for (Process& process : cluster.GetProcesses()) {
+    const bool is_duplicate = !cluster.FindHost(process.GetId()) && !process.IsStopping();
+    if (is_duplicate || !world.config.has_bounded_drift) process.Crash();
+  }
+  for (size_t index = 0; index < cluster.GetHostCount(); ++index) {
+    if (cluster.GetHostProcess(index).IsStopping()) cluster.StartHostProcess(index);
+  }
+}
+
+void CommitWithRetries(World& world, Cluster& cluster, Process& process, DatabaseModel& model) {
+  const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
+  for (;;) {
+    const Status status = RunInProcess(world, process, [&] {
+      return Client(world, cluster, process, model)
+          .RunOperation("final commit", &Client::CommitChanges);
+    });
+    if (status.ok()) return;
+    if (status.code() == StatusCode::kNoSuchDatabase) {
+      // The model accepts no create from a process whose last one has an unknown outcome.
+      Process& tool = cluster.StartTool({.is_short_lived = true});
+      std::ignore = RunInProcess(world, tool, [&] {
+        return Client(world, cluster, tool, model).RunOperation("create", &Client::CreateDatabase);
+      });
+      tool.Stop();
+    }
+    if (world.runtime.GetTime() > deadline) {
+      world.recorder.ReportViolation("progress", "p{} cannot commit to {}: {}", process.GetId(),
+                                     model.GetName(), status.ToString());
+    }
+    world.runtime.SleepFor(kRetryDelay);
+  }
+}
+
+Status CheckRetainedVersions(World& world, Client& client, const DatabaseModel& model) {
+  const Manifest manifest = world.checker.GetManifest(model.GetName());
+  for (const RetainedVersion& retained : manifest.retained()) {
+    RETURN_IF_ERROR(client.ReadSelectedVersion(
+        retained.label().empty() ? std::to_string(retained.version()) : retained.label()));
+  }
+  return client.VerifyDatabase();
+}
+
+Status CheckCleanup(World& world, Client& client, const DatabaseModel& model) {
+  for (int run_count = 1;; ++run_count) {
+    RETURN_IF_ERROR(client.CollectGarbage());
+    const std::vector<std::string> keys = world.checker.ListUnreferencedKeys(model.GetName());
+    if (keys.empty()) return {};
+    if (run_count == kMaxCleanupRunCount) {
+      world.recorder.ReportViolation("progress", "{} cleanups leave {}", run_count, keys.front());
+    }
+  }
+}
+
+}  // namespace
+
+void CheckProgress(World& world, Cluster& cluster) {
+  ReplaceFailedProcesses(world, cluster);
+  const size_t first_index = world.random.DrawIndex(cluster.GetHostCount());
+  for (DatabaseModel& model : world.databases) {
+    for (const size_t index : {first_index, (first_index + 1) % cluster.GetHostCount()}) {
+      CommitWithRetries(world, cluster, cluster.GetHostProcess(index), model);
+    }
+  }
+}
+
+void StopProcesses(World& world, Cluster& cluster) {
+  for (Process& process : cluster.GetProcesses()) {
+    if (world.random.DrawChance(0.5)) process.Crash();
+    process.Stop();
+  }
+  for (const Process& process : cluster.GetProcesses()) process.WaitForExit();
+  world.runtime.SleepFor(world.last_write_time - world.scheduler.GetTime() + 1s);
+}
+
+void CheckStoredDatabases(World& world, Cluster& cluster) {
+  const bool is_thorough = world.random.DrawChance(0.2);
+  Process& tool = cluster.StartTool(
+      {.retention = {.restore_window = 0s, .reader_grace_period = 0s}, .is_short_lived = true});
+  for (DatabaseModel& model : world.databases) {
+    // An operation that outlasted the progress check can have deleted it.
+    if (world.checker.GetManifest(model.GetName()).state() != Manifest::LIVE) continue;
+    const Status status = RunInProcess(world, tool, [&]() -> Status {
+      Client client(world, cluster, tool, model);
+      RETURN_IF_ERROR(client.ReadCurrentVersion());
+      if (!is_thorough) return {};
+      world.recorder.CountEvent("path: final verification and cleanup");
+      RETURN_IF_ERROR(CheckRetainedVersions(world, client, model));
+      return CheckCleanup(world, client, model);
+    });
+    if (!status.ok()) {
+      world.recorder.ReportViolation("progress", "the final check of {} fails with {}",
+                                     model.GetName(), status.ToString());
+    }
+  }
+  tool.Stop();
+}
+
+}  // namespace coldpage::simulator

@@ -1,0 +1,57 @@
+#include "tests/simulator/schedule.h"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+
+#include "tests/simulator/fault_injector.h"
+#include "tests/simulator/final_checks.h"
+#include "tests/simulator/workload.h"
+#include "util/log.h"
+
+namespace coldpage::simulator {
+namespace {
+
+// Adds the engines' log messages to the trace. A mutex here would change a traced schedule.
+class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit TraceSink(const Recorder& recorder) : recorder_(recorder) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    recorder_.LogEvent("  log: {}", message.payload);
+  }
+  void flush_() override {}
+
+  const Recorder& recorder_;
+};
+
+}  // namespace
+
+uint64_t RunSchedule(uint64_t seed, bool is_tracing, const std::string& import_path,
+                     Counters& counters) {
+  Recorder recorder(seed, is_tracing, counters);
+  GetLogger().sinks() = {std::make_shared<TraceSink>(recorder)};
+  GetLogger().set_level(is_tracing ? spdlog::level::debug : spdlog::level::off);
+  World world(seed, recorder, import_path);
+  const ScheduleConfig& config = world.config;
+  recorder.LogEvent("seed {}: lease {} ms, store latency {} ms, {} drift", seed,
+                    ToMilliseconds(config.lease_duration), ToMilliseconds(config.store_latency),
+                    config.has_bounded_drift ? "bounded" : "unbounded");
+  if (!config.has_bounded_drift) recorder.CountEvent("fault: schedule with unbounded drift");
+  Cluster cluster(world);
+  FaultInjector faults(world, cluster);
+  world.runtime.Spawn([&] {
+    faults.StartFaults();
+    for (size_t index = 0; index < cluster.GetHostCount(); ++index) cluster.StartHostProcess(index);
+    RunWorkload(world, cluster);
+    faults.StopFaults();
+    CheckProgress(world, cluster);
+    StopProcesses(world, cluster);
+    CheckStoredDatabases(world, cluster);
+  });
+  world.scheduler.RunEvents();
+  recorder.AddToHash(world.random.DrawBits());
+  return recorder.GetHash();
+}
+
+}  // namespace coldpage::simulator

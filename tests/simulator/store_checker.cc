@@ -1,0 +1,164 @@
+#include "tests/simulator/store_checker.h"
+
+#include "format/keys.h"
+
+namespace coldpage::simulator {
+namespace {
+
+std::vector<std::string> ListContentKeys(const Manifest& manifest) {
+  std::vector<std::string> keys;
+  for (const ObjectRef& object : manifest.content().objects()) {
+    keys.push_back(GetObjectKey(manifest.database_name(), object.name()));
+  }
+  return keys;
+}
+
+}  // namespace
+
+StoreChecker::StoreChecker(MemoryStore& bucket, const PageStates& states,
+                           std::deque<DatabaseModel>& models, Recorder& recorder)
+    : bucket_(bucket), states_(states), recorder_(recorder) {
+  const std::shared_ptr<SharedCache> cache = *SharedCache::Open(runtime_, {});
+  for (DatabaseModel& model : models) {
+    databases_[model.GetName()] = {
+        .model = &model,
+        .loader = SnapshotLoader::Create(model.GetName(), fetch_scheduler_, cache)};
+  }
+}
+
+StoreChecker::~StoreChecker() {
+  runtime_.Spawn([this] { fetch_scheduler_.Shutdown(); });
+  scheduler_.RunEvents();
+}
+
+void StoreChecker::CheckWrite(ProcessId writer, const StoreRequest& request) {
+  const auto prefix = ParseDatabasePrefix(request.key.substr(0, request.key.find('/') + 1));
+  if (!prefix) return;
+  StoredDatabase& database = databases_.at(*prefix);
+  const bool is_manifest = request.key.ends_with("/manifest");
+  if (request.method == StoreMethod::kDelete) {
+    if (is_manifest || database.referenced_keys.contains(request.key)) {
+      recorder_.ReportViolation("P4", "p{} deletes {}, which version {} references", writer,
+                                request.key, database.manifest.version());
+    }
+  } else if (is_manifest) {
+    CheckManifest(database, writer, request.body);
+  } else if (ParseObjectKey(*prefix, request.key)) {
+    const Bytes body = bucket_.GetObject(request.key).value_or(Bytes());
+    if (object_bodies_.try_emplace(request.key, body).first->second.view() != body.view()) {
+      recorder_.ReportViolation("manifest rules", "p{} reuses the name {}", writer, request.key);
+    }
+  }
+}
+
+void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body) {
+  const std::string& name = database.model->GetName();
+  Result<Manifest> next = DecodeManifest(body.view(), name);
+  if (!next.ok()) recorder_.ReportViolation("P2", "{}", next.status().ToString());
+  std::set<std::string> keys = ListReferencedKeys(*next);
+  CheckReferences(database, *next, keys);
+
+  std::string content_bytes = next->content().SerializeAsString();
+  if (next->state() != Manifest::LIVE) {
+    database.state.reset();
+  } else if (!database.state || content_bytes != database.content_bytes) {
+    database.state = ReadState(database, next->content());
+  }
+  recorder_.LogEvent(
+      "  manifest {}: version={} epoch={} sealed={} owner={}:{:x} state={} log={} objects={}", name,
+      next->version(), next->epoch(), next->sealed_sequence(), next->owner().node_id(),
+      next->owner().id(),
+      database.state ? std::to_string(*database.state) : Manifest::State_Name(next->state()),
+      next->content().log_size(), keys.size());
+  recorder_.AddToHash(std::hash<std::string_view>()(body.view()));
+  database.model->RecordPublication(writer, database.state,
+                                    next->lineage_id() != database.manifest.lineage_id());
+  CheckSuccession(database.manifest, *next);
+  for (const RetainedVersion& retained : next->retained()) {
+    if (!retained.label().empty()) database.model->RecordLabel(retained.label());
+  }
+  database.manifest = *std::move(next);
+  database.content_bytes = std::move(content_bytes);
+  database.referenced_keys = std::move(keys);
+}
+
+void StoreChecker::CheckSuccession(const Manifest& previous, const Manifest& next) const {
+  const bool is_same_epoch = next.epoch() == previous.epoch();
+  if (is_same_epoch && (previous.owner().id() == 0 ||
+                        (next.owner().id() != 0 && next.owner().id() != previous.owner().id()))) {
+    recorder_.ReportViolation("P3", "epoch {} has a second writer", next.epoch());
+  }
+  if (next.version() != previous.version() + 1 ||
+      (is_same_epoch ? next.sealed_sequence() < previous.sealed_sequence()
+                     : next.epoch() != previous.epoch() + 1)) {
+    recorder_.ReportViolation("manifest rules",
+                              "version, epoch and sealed_sequence go from {}/{}/{} to {}/{}/{}",
+                              previous.version(), previous.epoch(), previous.sealed_sequence(),
+                              next.version(), next.epoch(), next.sealed_sequence());
+  }
+}
+
+std::set<std::string> StoreChecker::ListReferencedKeys(const Manifest& manifest) {
+  const std::vector<std::string> content_keys = ListContentKeys(manifest);
+  std::set<std::string> keys(content_keys.begin(), content_keys.end());
+  const auto add_copy = [&](const auto& entry) {
+    if (!entry.has_manifest_copy()) return;
+    const std::string key = GetObjectKey(manifest.database_name(), entry.manifest_copy());
+    if (!keys.insert(key).second) return;
+    const auto [copy_keys, is_new] = keys_by_manifest_copy_.try_emplace(key);
+    if (is_new) {
+      const Result<Manifest> copy =
+          DecodeManifest(bucket_.GetObject(key).value_or(Bytes()).view(), manifest.database_name());
+      if (!copy.ok()) recorder_.ReportViolation("P4", "retained manifest {} is missing", key);
+      copy_keys->second = ListContentKeys(*copy);
+    }
+    keys.insert(copy_keys->second.begin(), copy_keys->second.end());
+  };
+  for (const RetainedVersion& retained : manifest.retained()) add_copy(retained);
+  for (const GracePeriod& period : manifest.grace_periods()) add_copy(period);
+  return keys;
+}
+
+void StoreChecker::CheckReferences(const StoredDatabase& database, const Manifest& next,
+                                   const std::set<std::string>& keys) const {
+  const Manifest& previous = database.manifest;
+  const uint64_t sealed_sequence =
+      next.epoch() == previous.epoch() ? previous.sealed_sequence() : 0;
+  for (const std::string& key : keys) {
+    // CheckWrite has seen every delete since the predecessor's check.
+    if (database.referenced_keys.contains(key)) continue;
+    if (!bucket_.GetObject(key)) {
+      recorder_.ReportViolation("P4", "version {} references the missing object {}", next.version(),
+                                key);
+    }
+    const ObjectName name = ParseObjectKey(next.database_name(), key).value_or(ObjectName());
+    if (name.epoch() != next.epoch() || name.sequence() <= sealed_sequence) {
+      recorder_.ReportViolation("manifest rules", "version {} references the dead object {}",
+                                next.version(), key);
+    }
+  }
+}
+
+StateId StoreChecker::ReadState(StoredDatabase& database, const Content& content) {
+  Result<StateId> state = kEmptyState;
+  runtime_.Spawn([&] {
+    const auto snapshot = database.loader->LoadSnapshot(content, {});
+    state = snapshot.ok() ? states_.ReadAllPages(**snapshot) : snapshot.status();
+  });
+  scheduler_.RunEvents();
+  if (!state.ok()) {
+    recorder_.ReportViolation("P2", "a published manifest is unreadable: {}",
+                              state.status().ToString());
+  }
+  return *state;
+}
+
+std::vector<std::string> StoreChecker::ListUnreferencedKeys(const std::string& name) const {
+  std::vector<std::string> keys = bucket_.ListKeys(GetDatabasePrefix(name));
+  std::erase_if(keys, [&](const std::string& key) {
+    return !ParseObjectKey(name, key) || databases_.at(name).referenced_keys.contains(key);
+  });
+  return keys;
+}
+
+}  // namespace coldpage::simulator

@@ -1,0 +1,61 @@
+#pragma once
+
+// Inspects the bucket after each write. It checks P4 and the manifest rules, and passes the pages
+// of each manifest to the database's model.
+
+#include <set>
+
+#include "format/manifest.h"
+#include "store/memory_store.h"
+#include "tests/simulator/database_model.h"
+#include "tests/simulator/process_runtime.h"
+
+namespace coldpage::simulator {
+
+class StoreChecker {
+ public:
+  StoreChecker(MemoryStore& bucket, const PageStates& states, std::deque<DatabaseModel>& models,
+               Recorder& recorder);
+  ~StoreChecker();
+
+  // Called from a timer, after the bucket has applied `request`.
+  void CheckWrite(ProcessId writer, const StoreRequest& request);
+
+  const Manifest& GetManifest(const std::string& name) const {
+    return databases_.at(name).manifest;
+  }
+  // Returns the immutable objects of the database that its manifest does not reference.
+  std::vector<std::string> ListUnreferencedKeys(const std::string& name) const;
+
+ private:
+  struct StoredDatabase {
+    DatabaseModel* model = nullptr;
+    std::shared_ptr<SnapshotLoader> loader;
+    Manifest manifest;
+    std::string content_bytes;
+    std::optional<StateId> state;
+    std::set<std::string> referenced_keys;
+  };
+
+  void CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body);
+  void CheckSuccession(const Manifest& previous, const Manifest& next) const;
+  std::set<std::string> ListReferencedKeys(const Manifest& manifest);
+  void CheckReferences(const StoredDatabase& database, const Manifest& next,
+                       const std::set<std::string>& keys) const;
+  StateId ReadState(StoredDatabase& database, const Content& content);
+
+  MemoryStore& bucket_;
+  const PageStates& states_;
+  Recorder& recorder_;
+  // Pages are read on a second scheduler, so that no other event comes between a write and its
+  // check.
+  Random random_{0};
+  Scheduler scheduler_{random_, recorder_};
+  ProcessRuntime runtime_{scheduler_, random_};
+  FetchScheduler fetch_scheduler_{runtime_, bucket_.CreateClient(runtime_), {.max_copy_count = 1}};
+  std::map<std::string, StoredDatabase> databases_;
+  std::map<std::string, Bytes> object_bodies_;  // Deleted objects too.
+  std::map<std::string, std::vector<std::string>> keys_by_manifest_copy_;
+};
+
+}  // namespace coldpage::simulator

@@ -1,0 +1,169 @@
+#include "tests/simulator/store_connection.h"
+
+namespace coldpage::simulator {
+namespace {
+
+// A connection that carries nothing is reset after this long.
+constexpr Duration kConnectionTimeout = 10s;
+
+bool IsWrite(const StoreRequest& request) {
+  return request.method != StoreMethod::kGet && request.method != StoreMethod::kList;
+}
+
+std::string DescribeResult(const Result<StoreResponse>& result) {
+  if (result.ok() && result->is_not_modified) return "NOT_MODIFIED";
+  return std::string(GetStatusCodeName(result.status().code()));
+}
+
+}  // namespace
+
+StoreRequestId StoreConnection::Submit(StoreRequest request, StoreCallback callback) {
+  const auto call = std::make_shared<Call>(Call{++last_request_id_, std::move(request)});
+  callbacks_.emplace(call->id, std::move(callback));
+  const bool is_write = IsWrite(call->request);
+  const Delivery delivery = DrawDelivery(is_write);
+  if (!is_disconnected_) {
+    if (!delivery.fault_name.empty()) world_.recorder.CountEvent(delivery.fault_name);
+    world_.recorder.LogEvent("  p{} #{} sends {} {} {}", process_, call->id,
+                             GetMethodName(call->request.method), call->request.key,
+                             delivery.fault_name);
+  }
+  if (delivery.apply_delay) ScheduleApply(call, *delivery.apply_delay, false);
+  if (delivery.late_apply_delay) ScheduleApply(call, *delivery.late_apply_delay, true);
+  world_.scheduler.StartTimer(delivery.reply_delay, [this, call, delivery] {
+    runtime_.StartTimer({}, [this, call, delivery] { SendReply(*call, delivery); });
+  });
+  if (is_write && world_.has_faults && !is_disconnected_ &&
+      world_.random.DrawChance(world_.config.store_faults.process_fault)) {
+    world_.scheduler.StartTimer(world_.random.DrawUniform(2 * world_.config.store_latency),
+                                inject_process_fault_);
+  }
+  return call->id;
+}
+
+void StoreConnection::Cancel(StoreRequestId request_id) {
+  auto entry = callbacks_.extract(request_id);
+  if (!entry) return;
+  runtime_.StartTimer({}, [callback = std::move(entry.mapped())] {
+    callback(Status(StatusCode::kCancelled, "the request was cancelled"));
+  });
+}
+
+void StoreConnection::StartPartition(PartitionKind kind, Duration duration) {
+  partition_kind_ = kind;
+  partition_end_time_ = world_.scheduler.GetTime() + duration;
+}
+
+StoreConnection::Delivery StoreConnection::DrawDelivery(bool is_write) {
+  // An error that is not retried ends the tasks of a crashed process soonest.
+  if (is_disconnected_) return {.reply_delay = 1s, .error = StatusCode::kPermissionDenied};
+  const Duration latency = world_.config.store_latency;
+  Delivery delivery{.apply_delay = world_.random.DrawUniform(latency)};
+  delivery.reply_delay = *delivery.apply_delay + world_.random.DrawUniform(latency);
+  if (!world_.has_faults) return delivery;
+  if (world_.scheduler.GetTime() < partition_end_time_) {
+    AddPartitionFault(delivery);
+  } else {
+    AddStoreFault(delivery, is_write);
+  }
+  return delivery;
+}
+
+void StoreConnection::AddPartitionFault(Delivery& delivery) {
+  delivery.fault_name = "fault: request in a store partition";
+  if (partition_kind_ == PartitionKind::kDelayRequests) {
+    const Duration remaining_time = partition_end_time_ - world_.scheduler.GetTime();
+    delivery.apply_delay = remaining_time + delivery.apply_delay.value_or(Duration());
+    delivery.reply_delay += remaining_time;
+    return;
+  }
+  delivery.error = StatusCode::kUnavailable;
+  if (partition_kind_ != PartitionKind::kDropReplies) delivery.apply_delay.reset();
+  if (partition_kind_ != PartitionKind::kResetConnections) {
+    delivery.reply_delay = kConnectionTimeout;
+  }
+}
+
+void StoreConnection::AddStoreFault(Delivery& delivery, bool is_write) {
+  Random& random = world_.random;
+  const StoreFaultRates& rates = world_.config.store_faults;
+  const auto draw_delay = [&] {
+    const Duration max_delay = world_.config.max_fault_duration;
+    return random.DrawChance(0.5) ? random.DrawUniform(max_delay)
+                                  : random.DrawLogUniform(world_.config.store_latency, max_delay);
+  };
+  if (random.DrawChance(rates.rejection)) {
+    const bool is_throttled = random.DrawChance(0.5);
+    delivery.fault_name = is_throttled ? "fault: 429 or 503" : "fault: 409 or 500";
+    delivery.error = is_throttled ? StatusCode::kThrottled : StatusCode::kUnavailable;
+    delivery.apply_delay.reset();
+  } else if (random.DrawChance(rates.lost_reply)) {
+    delivery.fault_name = "fault: lost reply";
+    delivery.error = random.DrawOneOf({StatusCode::kUnavailable, StatusCode::kThrottled});
+    if (random.DrawChance(0.5)) delivery.reply_delay += draw_delay();
+  } else if (is_write && random.DrawChance(rates.late_write)) {
+    delivery.fault_name = "fault: late write";
+    delivery.error = random.DrawOneOf({StatusCode::kUnavailable, StatusCode::kThrottled});
+    delivery.apply_delay.reset();
+    delivery.late_apply_delay = delivery.reply_delay + draw_delay();
+  } else if (is_write && random.DrawChance(rates.duplicate_write)) {
+    // The client receives the reply to the second copy if that one is applied first.
+    delivery.fault_name = "fault: duplicate write";
+    delivery.late_apply_delay =
+        random.DrawChance(0.3) ? Duration::zero() : delivery.reply_delay + draw_delay();
+  } else if (random.DrawChance(rates.slow_request)) {
+    delivery.fault_name = "fault: slow request";
+    delivery.apply_delay = draw_delay();
+    delivery.reply_delay += *delivery.apply_delay;
+  } else if (random.DrawChance(rates.slow_reply)) {
+    delivery.fault_name = "fault: slow reply";
+    delivery.reply_delay += draw_delay();
+  } else if (!is_write && random.DrawChance(rates.damaged_reply)) {
+    delivery.fault_name = "fault: damaged reply";
+    delivery.is_reply_damaged = true;
+  }
+}
+
+void StoreConnection::ScheduleApply(const std::shared_ptr<Call>& call, Duration delay,
+                                    bool is_late) {
+  const bool is_write = IsWrite(call->request);
+  if (is_write) {
+    world_.last_write_time = std::max(world_.last_write_time, world_.scheduler.GetTime() + delay);
+  }
+  world_.scheduler.StartTimer(delay, [this, call, is_late, is_write] {
+    const StoreRequest& request = call->request;
+    Result<StoreResponse> result = world_.bucket.ApplyRequest(request);
+    if (world_.recorder.IsTracing()) {
+      world_.recorder.LogEvent("  p{} #{} applies {} {}: {}", process_, call->id,
+                               GetMethodName(request.method), request.key, DescribeResult(result));
+    }
+    if (is_write && result.ok()) {
+      world_.checker.CheckWrite(process_, request);
+      if (is_late && !request.if_match.empty()) {
+        world_.recorder.CountEvent("path: late conditional write applied");
+      }
+    }
+    if (!is_late) call->result = std::move(result);
+  });
+}
+
+void StoreConnection::SendReply(Call& call, const Delivery& delivery) {
+  const auto entry = callbacks_.extract(call.id);
+  if (!entry) return;
+  Result<StoreResponse> result = std::move(call.result);
+  if (delivery.error != StatusCode::kOk) result = Status(delivery.error, "injected fault");
+  if (delivery.is_reply_damaged && result.ok() && !result->body.empty()) {
+    std::string body(result->body.view());
+    body[world_.random.DrawIndex(body.size())] ^= 1 << world_.random.DrawIndex(8);
+    result->body = Bytes(std::move(body));
+  }
+  if (world_.recorder.IsTracing() && !is_disconnected_) {
+    world_.recorder.LogEvent("  p{} #{} receives {}", process_, call.id, DescribeResult(result));
+  }
+  if (result.ok() && !result->is_not_modified && call.request.on_headers) {
+    call.request.on_headers(result->body.size());
+  }
+  entry.mapped()(std::move(result));
+}
+
+}  // namespace coldpage::simulator

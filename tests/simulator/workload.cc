@@ -1,0 +1,100 @@
+#include "tests/simulator/workload.h"
+
+#include "tests/simulator/client.h"
+
+namespace coldpage::simulator {
+namespace {
+
+struct OperationType {
+  std::string_view name;
+  Client::Operation operation;
+  size_t weight;
+};
+
+constexpr OperationType kCommit = {"commit", &Client::CommitChanges, 30};
+constexpr OperationType kCreate = {"create", &Client::CreateDatabase, 1};
+constexpr OperationType kImport = {"import", &Client::ImportDatabase, 2};
+constexpr OperationType kFork = {"fork", &Client::ForkDatabase, 5};
+constexpr OperationType kOptionalTypes[] = {
+    kCreate,
+    kImport,
+    kFork,
+    {"read", &Client::ReadCurrentVersion, 30},
+    {"read past version", &Client::ReadPastVersion, 4},
+    {"read in write transaction", &Client::ReadInWriteTransaction, 10},
+    {"upgrade and commit", &Client::UpgradeAndCommit, 10},
+    {"delete", &Client::DeleteDatabase, 2},
+    {"restore", &Client::RestoreVersion, 4},
+    {"create label", &Client::CreateLabel, 3},
+    {"delete label", &Client::DeleteLabel, 2},
+    {"compact", &Client::CompactDatabase, 3},
+    {"gc", &Client::CollectGarbage, 12},
+    {"release", &Client::ReleaseDatabase, 3},
+    {"drop caches", &Client::DropCaches, 4},
+    {"suspect node", &Client::SuspectNode, 4},
+};
+
+class Workload {
+ public:
+  Workload(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {
+    for (const OperationType& type : kOptionalTypes) {
+      const bool is_possible = type.name != kFork.name || world.databases.size() > 1;
+      if (is_possible && random_.DrawChance(0.6)) types_.insert(types_.end(), type.weight, &type);
+    }
+  }
+
+  void Run() {
+    const ScheduleConfig& config = world_.config;
+    const Duration mean_interval = config.workload_duration / config.operation_count;
+    for (size_t started_count = 0; started_count < config.operation_count;) {
+      DatabaseModel& model =
+          random_.DrawChance(0.7) ? world_.databases.front() : world_.databases.back();
+      Process& process = DrawProcess(model);
+      // Concurrent operations of one process make group commits.
+      const size_t burst_count = random_.DrawChance(0.25) ? random_.DrawInteger(2, 5) : 1;
+      for (size_t count = 0; count < burst_count; ++count) {
+        StartOperation(random_.DrawChance(0.8) ? process : DrawProcess(model), model);
+        world_.runtime.SleepFor(random_.DrawUniform(config.store_latency));
+      }
+      started_count += burst_count;
+      world_.runtime.SleepFor(random_.DrawUniform(2 * burst_count * mean_interval));
+    }
+  }
+
+ private:
+  Process& DrawProcess(const DatabaseModel& model) {
+    std::deque<Process>& processes = cluster_.GetProcesses();
+    Process& last_writer = processes[model.GetLastWriter()];
+    if (last_writer.IsRunning() && random_.DrawChance(writer_affinity_)) return last_writer;
+    Process& process = processes[random_.DrawIndex(processes.size())];
+    if (process.IsRunning()) return process;
+    return cluster_.GetHostProcess(random_.DrawIndex(cluster_.GetHostCount()));
+  }
+
+  const OperationType& DrawType(const DatabaseModel& model) {
+    const bool exists = world_.checker.GetManifest(model.GetName()).state() == Manifest::LIVE;
+    if (exists || random_.DrawChance(0.3)) return *types_[random_.DrawIndex(types_.size())];
+    if (&model != &world_.databases.front() && random_.DrawChance(0.5)) return kFork;
+    return random_.DrawChance(0.7) ? kCreate : kImport;
+  }
+
+  void StartOperation(Process& process, DatabaseModel& model) {
+    process.StartOperation(
+        [client = Client(world_, cluster_, process, model), &type = DrawType(model)]() mutable {
+          std::ignore = client.RunOperation(type.name, type.operation);
+        });
+  }
+
+  World& world_;
+  Cluster& cluster_;
+  Random& random_ = world_.random;
+  const double writer_affinity_ = random_.DrawOneOf({0.0, 0.5, 0.8});
+  // Each type occurs as often as its weight says.
+  std::vector<const OperationType*> types_{kCommit.weight, &kCommit};
+};
+
+}  // namespace
+
+void RunWorkload(World& world, Cluster& cluster) { Workload(world, cluster).Run(); }
+
+}  // namespace coldpage::simulator
