@@ -19,6 +19,11 @@ Status MakeBusyError() {
   return {StatusCode::kOverloaded, "timeout while waiting for a flush or compaction"};
 }
 
+Status CheckIsOpen(const CommitQueue& queue) {
+  if (queue.IsOpen()) return {};
+  return {StatusCode::kFenced, "another writer took the database over"};
+}
+
 }  // namespace
 
 Maintenance::Maintenance(EngineContext& engine, std::string database_name,
@@ -105,7 +110,7 @@ Status Maintenance::RunRewrite(CommitQueue& queue, const KindSelector& select_ki
   const ManifestPointer source = queue.GetBase();
   const RewriteKind kind = select_kind(source->manifest.content());
   if (kind == RewriteKind::kNone) return {};
-  if (!queue.IsOpen()) return {StatusCode::kFenced, "another writer took the database over"};
+  RETURN_IF_ERROR(CheckIsOpen(queue));
   ASSIGN_OR_RETURN(const PublishOutcome outcome, EnqueueRewrite(queue, source, kind));
   last_outcome_ = outcome;
   if (urgent_caller_count_ == 0) {
@@ -157,6 +162,8 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   permit.reset();
 
   ASSIGN_OR_RETURN(const auto writer_lock, LockWriter());
+  // An import or fork replaces all pages through this queue, and closes it.
+  RETURN_IF_ERROR(CheckIsOpen(queue));
   ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
   ASSIGN_OR_RETURN(auto rebased,
                    reader_->GetLoader().LoadSnapshot(
