@@ -12,3 +12,5 @@ target_link_libraries(coldpage-simulator PRIVATE
 target_link_options(coldpage-simulator PRIVATE
   -Wl,--wrap=pthread_mutex_lock -Wl,--wrap=pthread_mutex_unlock)
 add_test(NAME simulator COMMAND coldpage-simulator --seed 1 --count 2000 --jobs 2)
+add_test(NAME simulator_mutant_edits
+         COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/run_mutants.py --check-edits)

@@ -8,10 +8,11 @@ bool IsExplainedByFaults(StatusCode code, const ScheduleConfig& config) {
     case StatusCode::kCorrupt:
     case StatusCode::kUnsupported:  // A damaged format version.
       return config.store_faults.damaged_reply > 0;
+    case StatusCode::kPermissionDenied:
+      return config.store_faults.denial > 0;
     case StatusCode::kInvalidArgument:
     case StatusCode::kPreconditionFailed:
     case StatusCode::kOutOfRange:
-    case StatusCode::kPermissionDenied:
     case StatusCode::kLimitExceeded:
     case StatusCode::kIoError:
     case StatusCode::kInternal:

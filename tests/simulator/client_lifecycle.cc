@@ -74,7 +74,8 @@ Status Client::CreateLabel() {
 Status Client::DeleteLabel() {
   for (const RetainedVersion& retained : world_.checker.GetManifest(model_.GetName()).retained()) {
     if (retained.label().empty()) continue;
-    return DeleteSnapshotLabel(GetEngine(), model_.GetName(), std::string(retained.label()));
+    model_.StartLabelDeletion(retained.label());
+ return DeleteSnapshotLabel(GetEngine(), model_.GetName(), std::string(retained.label()));
   }
   return {StatusCode::kNotFound, "the database has no label"};
 }

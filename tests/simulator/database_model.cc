@@ -97,8 +97,18 @@ bool DatabaseModel::IsReplacedSince(uint64_t version, ProcessId process) const {
                      });
 }
 
-void DatabaseModel::RecordLabel(const std::string& label) {
-  if (const auto state = publications_.back().state) labels_.try_emplace(label, *state);
+void DatabaseModel::RecordLabels(const std::set<std::string>& labels) {
+  const std::optional<StateId> state = publications_.back().state;
+  if (!state) {
+    required_labels_.clear();
+    return;
+  }
+  if (!std::ranges::includes(labels, required_labels_)) {
+    recorder_.ReportViolation("P1", "version {} of {} drops a label", GetVersion(), name_);
+  }
+  for (const std::string& label : labels) {
+    if (labels_.try_emplace(label, *state).second) required_labels_.insert(label);
+  }
 }
 
 Change& DatabaseModel::StartCommit(StateId state, Change change) {

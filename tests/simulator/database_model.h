@@ -4,6 +4,7 @@
 // applied, and reports violations of P1, P2, P3 and P6.
 
 #include <map>
+#include <set>
 
 #include "db/database.h"
 #include "tests/simulator/page_states.h"
@@ -49,8 +50,9 @@ class DatabaseModel {
 
   // Called for each manifest that the store applies.
   void RecordPublication(ProcessId writer, std::optional<StateId> state, bool is_new_lineage);
-  // Binds a new label to the current state.
-  void RecordLabel(const std::string& label);
+  // Called after RecordPublication. A new label names the current state.
+  void RecordLabels(const std::set<std::string>& labels);
+  void StartLabelDeletion(const std::string& label) { required_labels_.erase(label); }
 
   Change& StartCommit(StateId state, Change change);
   // Returns null while an earlier replacement or delete of `process` can still be published,
@@ -86,7 +88,8 @@ class DatabaseModel {
   std::vector<Publication> publications_{1};  // By version.
   std::map<StateId, Change> commits_;
   std::deque<Change> replacements_;
-  std::map<std::string, StateId> labels_;
+  std::map<std::string, StateId> labels_;  // Deleted ones too.
+ std::set<std::string> required_labels_;
   std::map<uint64_t, StateId> states_by_engine_id_;
   ChangeCount acknowledged_count_ = 0;
 };

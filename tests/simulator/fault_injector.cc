@@ -45,10 +45,11 @@ void FaultInjector::InjectFault(Process& process) {
 
 std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, Duration duration) {
   Random& random = world_.random;
-  const auto start_store_partition = [&] {
-    process.GetStore().StartPartition(static_cast<PartitionKind>(random.DrawIndex(4)), duration);
+  const auto start_store_partition = [&](PartitionScope scope = PartitionScope::kAllRequests) {
+    using enum PartitionKind;
+    process.GetStore().SetPartition({random.DrawOneOf({kResetConnections, kDropRequests, kDropReplies, kDelayRequests}), scope, world_.scheduler.GetTime() + duration});
   };
-  switch (random.DrawIndex(world_.config.has_bounded_drift ? 10 : 13)) {
+  switch (random.DrawIndex(world_.config.has_bounded_drift ? 12 : 15)) {
     case 0:
     case 1:
       process.Crash();
@@ -75,8 +76,14 @@ std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, 
       world_.scheduler.StartTimer(2 * duration, [&process] { process.Crash(); });
       return "fault: second process with one node id";
     case 7:
+      start_store_partition(PartitionScope::kLeaseRequests);
+      return "fault: lease requests fail";
     case 8:
     case 9:
+      start_store_partition(PartitionScope::kManifestWrites);
+      return "fault: manifest writes fail";
+    case 10:
+    case 11:
       start_store_partition();
       process.StartPeerPartition(duration);
       return "fault: store and peer partition";
@@ -96,6 +103,7 @@ void FaultInjector::DamageBootHint() {
   const std::vector<std::string>& names = world_.config.database_names;
   const std::optional<Bytes> hint = world_.bucket.GetObject(GetBootHintKey(names.back()));
   if (!hint || hint->empty() || !world_.has_faults) return;
+  if (!world_.bucket.GetObject(GetManifestKey(names.front()))) return;
   // With two databases, the first can also receive the intact hint of the second.
   std::string bytes(hint->view());
   if (world_.random.DrawChance(0.7)) bytes[world_.random.DrawIndex(bytes.size())] ^= 1;

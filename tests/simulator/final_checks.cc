@@ -104,6 +104,8 @@ void CheckStoredDatabases(World& world, Cluster& cluster) {
   const bool is_thorough = world.random.DrawChance(0.2);
   Process& tool = cluster.StartTool(
       {.retention = {.restore_window = 0s, .reader_grace_period = 0s}, .is_short_lived = true});
+  // Retention has then ended even for the writers whose wall clocks were ahead.
+  tool.GetRuntime().StepWallClock(1000h);
   for (DatabaseModel& model : world.databases) {
     // An operation that outlasted the progress check can have deleted it.
     if (world.checker.GetManifest(model.GetName()).state() != Manifest::LIVE) continue;

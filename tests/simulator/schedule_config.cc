@@ -6,6 +6,7 @@ namespace {
 StoreFaultRates DrawStoreFaultRates(Random& random, bool has_damage) {
   const auto draw_rate = [&] { return random.DrawOneOf({0.0, 0.0, 0.0, 0.01, 0.04, 0.15}); };
   return {.rejection = draw_rate(),
+          .denial = draw_rate() / 2,
           .lost_reply = draw_rate(),
           .late_write = draw_rate(),
           .duplicate_write = draw_rate(),
@@ -77,7 +78,8 @@ EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
                        .reader_grace_period = random.DrawOneOf<Duration>({0s, 0s, 500ms, 3s}),
                        .cleanup_interval = random.DrawOneOf<Duration>({1s, 3s, 5min})};
   options.is_short_lived = random.DrawChance(0.7);
-  options.transfer_concurrency = random.DrawOneOf<size_t>({1, 1, 3});
+  options.loads_fleet_state = random.DrawChance(0.05);
+ options.transfer_concurrency = random.DrawOneOf<size_t>({1, 1, 3});
   return options;
 }
 

@@ -15,6 +15,7 @@ enum class ProcessKind { kNode, kEmbeddedLease, kUnleased };
 // Probabilities for each request.
 struct StoreFaultRates {
   double rejection = 0;  // 409, 429, 500 or 503, and not applied.
+  double denial = 0;     // 403, as with expired credentials. It is not retried.
   double lost_reply = 0;
   double late_write = 0;  // Applied after its error reply.
   double duplicate_write = 0;

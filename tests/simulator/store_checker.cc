@@ -13,6 +13,14 @@ std::vector<std::string> ListContentKeys(const Manifest& manifest) {
   return keys;
 }
 
+std::set<std::string> ListLabels(const Manifest& manifest) {
+  std::set<std::string> labels;
+  for (const RetainedVersion& retained : manifest.retained()) {
+    if (!retained.label().empty()) labels.insert(retained.label());
+  }
+  return labels;
+}
+
 }  // namespace
 
 StoreChecker::StoreChecker(MemoryStore& bucket, const PageStates& states,
@@ -71,20 +79,20 @@ void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, con
       database.state ? std::to_string(*database.state) : Manifest::State_Name(next->state()),
       next->content().log_size(), keys.size());
   recorder_.AddToHash(std::hash<std::string_view>()(body.view()));
+  const bool has_same_writer = writer == database.model->GetLastWriter();
   database.model->RecordPublication(writer, database.state,
                                     next->lineage_id() != database.manifest.lineage_id());
-  CheckSuccession(database.manifest, *next);
-  for (const RetainedVersion& retained : next->retained()) {
-    if (!retained.label().empty()) database.model->RecordLabel(retained.label());
-  }
+  CheckSuccession(database.manifest, *next, has_same_writer);
+  database.model->RecordLabels(ListLabels(*next));
   database.manifest = *std::move(next);
   database.content_bytes = std::move(content_bytes);
   database.referenced_keys = std::move(keys);
 }
 
-void StoreChecker::CheckSuccession(const Manifest& previous, const Manifest& next) const {
+void StoreChecker::CheckSuccession(const Manifest& previous, const Manifest& next,
+                                   bool has_same_writer) const {
   const bool is_same_epoch = next.epoch() == previous.epoch();
-  if (is_same_epoch && (previous.owner().id() == 0 ||
+  if (is_same_epoch && (!has_same_writer || previous.owner().id() == 0 ||
                         (next.owner().id() != 0 && next.owner().id() != previous.owner().id()))) {
     recorder_.ReportViolation("P3", "epoch {} has a second writer", next.epoch());
   }

@@ -38,7 +38,7 @@ class StoreChecker {
   };
 
   void CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body);
-  void CheckSuccession(const Manifest& previous, const Manifest& next) const;
+  void CheckSuccession(const Manifest& previous, const Manifest& next, bool has_same_writer) const;
   std::set<std::string> ListReferencedKeys(const Manifest& manifest);
   void CheckReferences(const StoredDatabase& database, const Manifest& next,
                        const std::set<std::string>& keys) const;

@@ -20,8 +20,7 @@ std::string DescribeResult(const Result<StoreResponse>& result) {
 StoreRequestId StoreConnection::Submit(StoreRequest request, StoreCallback callback) {
   const auto call = std::make_shared<Call>(Call{++last_request_id_, std::move(request)});
   callbacks_.emplace(call->id, std::move(callback));
-  const bool is_write = IsWrite(call->request);
-  const Delivery delivery = DrawDelivery(is_write);
+  const Delivery delivery = DrawDelivery(call->request);
   if (!is_disconnected_) {
     if (!delivery.fault_name.empty()) world_.recorder.CountEvent(delivery.fault_name);
     world_.recorder.LogEvent("  p{} #{} sends {} {} {}", process_, call->id,
@@ -33,7 +32,7 @@ StoreRequestId StoreConnection::Submit(StoreRequest request, StoreCallback callb
   world_.scheduler.StartTimer(delivery.reply_delay, [this, call, delivery] {
     runtime_.StartTimer({}, [this, call, delivery] { SendReply(*call, delivery); });
   });
-  if (is_write && world_.has_faults && !is_disconnected_ &&
+  if (IsWrite(call->request) && world_.has_faults && !is_disconnected_ &&
       world_.random.DrawChance(world_.config.store_faults.process_fault)) {
     world_.scheduler.StartTimer(world_.random.DrawUniform(2 * world_.config.store_latency),
                                 inject_process_fault_);
@@ -49,37 +48,45 @@ void StoreConnection::Cancel(StoreRequestId request_id) {
   });
 }
 
-void StoreConnection::StartPartition(PartitionKind kind, Duration duration) {
-  partition_kind_ = kind;
-  partition_end_time_ = world_.scheduler.GetTime() + duration;
+bool StoreConnection::IsPartitioned(const StoreRequest& request) const {
+  if (world_.scheduler.GetTime() >= partition_.end_time) return false;
+  switch (partition_.scope) {
+    case PartitionScope::kLeaseRequests:
+      return request.key.starts_with(kLeasePrefix);
+    case PartitionScope::kManifestWrites:
+      return IsWrite(request) && request.key.ends_with("/manifest");
+    case PartitionScope::kAllRequests:
+      break;
+  }
+  return true;
 }
 
-StoreConnection::Delivery StoreConnection::DrawDelivery(bool is_write) {
+StoreConnection::Delivery StoreConnection::DrawDelivery(const StoreRequest& request) {
   // An error that is not retried ends the tasks of a crashed process soonest.
   if (is_disconnected_) return {.reply_delay = 1s, .error = StatusCode::kPermissionDenied};
   const Duration latency = world_.config.store_latency;
   Delivery delivery{.apply_delay = world_.random.DrawUniform(latency)};
   delivery.reply_delay = *delivery.apply_delay + world_.random.DrawUniform(latency);
   if (!world_.has_faults) return delivery;
-  if (world_.scheduler.GetTime() < partition_end_time_) {
+  if (IsPartitioned(request)) {
     AddPartitionFault(delivery);
   } else {
-    AddStoreFault(delivery, is_write);
+    AddStoreFault(delivery, IsWrite(request));
   }
   return delivery;
 }
 
 void StoreConnection::AddPartitionFault(Delivery& delivery) {
   delivery.fault_name = "fault: request in a store partition";
-  if (partition_kind_ == PartitionKind::kDelayRequests) {
-    const Duration remaining_time = partition_end_time_ - world_.scheduler.GetTime();
+  if (partition_.kind == PartitionKind::kDelayRequests) {
+    const Duration remaining_time = partition_.end_time - world_.scheduler.GetTime();
     delivery.apply_delay = remaining_time + delivery.apply_delay.value_or(Duration());
     delivery.reply_delay += remaining_time;
     return;
   }
   delivery.error = StatusCode::kUnavailable;
-  if (partition_kind_ != PartitionKind::kDropReplies) delivery.apply_delay.reset();
-  if (partition_kind_ != PartitionKind::kResetConnections) {
+  if (partition_.kind != PartitionKind::kDropReplies) delivery.apply_delay.reset();
+  if (partition_.kind != PartitionKind::kResetConnections) {
     delivery.reply_delay = kConnectionTimeout;
   }
 }
@@ -96,6 +103,10 @@ void StoreConnection::AddStoreFault(Delivery& delivery, bool is_write) {
     const bool is_throttled = random.DrawChance(0.5);
     delivery.fault_name = is_throttled ? "fault: 429 or 503" : "fault: 409 or 500";
     delivery.error = is_throttled ? StatusCode::kThrottled : StatusCode::kUnavailable;
+    delivery.apply_delay.reset();
+  } else if (random.DrawChance(rates.denial)) {
+    delivery.fault_name = "fault: 403";
+    delivery.error = StatusCode::kPermissionDenied;
     delivery.apply_delay.reset();
   } else if (random.DrawChance(rates.lost_reply)) {
     delivery.fault_name = "fault: lost reply";

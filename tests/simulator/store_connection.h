@@ -11,6 +11,15 @@ enum class PartitionKind {
   kDelayRequests,  // They arrive when the partition ends.
 };
 
+// Stores throttle and fail by key prefix, so a partition can affect only some requests.
+enum class PartitionScope { kAllRequests, kLeaseRequests, kManifestWrites };
+
+struct StorePartition {
+  PartitionKind kind = PartitionKind::kResetConnections;
+  PartitionScope scope = PartitionScope::kAllRequests;
+  Duration end_time{0};
+};
+
 // One process's path to the bucket, with the faults of the network and the store. A request that
 // has been sent applies even if its sender is paused, crashes or cancels it.
 class StoreConnection final : public ObjectStore {
@@ -22,7 +31,7 @@ class StoreConnection final : public ObjectStore {
   void Cancel(StoreRequestId request_id) override;
   StoreTraits GetTraits() const override { return {.is_remote = true}; }
 
-  void StartPartition(PartitionKind kind, Duration duration);
+  void SetPartition(const StorePartition& partition) { partition_ = partition; }
   // No later request is sent.
   void Disconnect() { is_disconnected_ = true; }
   // Sets the function that injects StoreFaultRates::process_fault.
@@ -45,7 +54,8 @@ class StoreConnection final : public ObjectStore {
     Result<StoreResponse> result = StoreResponse();
   };
 
-  Delivery DrawDelivery(bool is_write);
+  bool IsPartitioned(const StoreRequest& request) const;
+ Delivery DrawDelivery(const StoreRequest& request);
   void AddPartitionFault(Delivery& delivery);
   void AddStoreFault(Delivery& delivery, bool is_write);
   void ScheduleApply(const std::shared_ptr<Call>& call, Duration delay, bool is_late);
@@ -57,8 +67,7 @@ class StoreConnection final : public ObjectStore {
   Task inject_process_fault_;
   std::map<StoreRequestId, StoreCallback> callbacks_;
   StoreRequestId last_request_id_ = 0;
-  PartitionKind partition_kind_ = PartitionKind::kResetConnections;
-  Duration partition_end_time_{0};
+  StorePartition partition_;
   bool is_disconnected_ = false;
 };
 

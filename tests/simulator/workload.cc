@@ -5,6 +5,8 @@
 namespace coldpage::simulator {
 namespace {
 
+constexpr int kMaxCreationAttemptCount = 10;
+
 struct OperationType {
   std::string_view name;
   Client::Operation operation;
@@ -46,6 +48,8 @@ class Workload {
   void Run() {
     const ScheduleConfig& config = world_.config;
     const Duration mean_interval = config.workload_duration / config.operation_count;
+    // Without this, many operations of a short schedule would find no database.
+    if (random_.DrawChance(0.7)) WaitForCreation(world_.databases.front());
     for (size_t started_count = 0; started_count < config.operation_count;) {
       DatabaseModel& model =
           random_.DrawChance(0.7) ? world_.databases.front() : world_.databases.back();
@@ -62,6 +66,17 @@ class Workload {
   }
 
  private:
+  void WaitForCreation(DatabaseModel& model) {
+    for (int attempt_count = 0; attempt_count < kMaxCreationAttemptCount && !IsLive(model); ++attempt_count) {
+      StartOperation(DrawProcess(model), model);
+      world_.runtime.SleepFor(4 * world_.config.store_latency);
+    }
+  }
+
+  bool IsLive(const DatabaseModel& model) const {
+    return world_.checker.GetManifest(model.GetName()).state() == Manifest::LIVE;
+  }
+
   Process& DrawProcess(const DatabaseModel& model) {
     std::deque<Process>& processes = cluster_.GetProcesses();
     Process& last_writer = processes[model.GetLastWriter()];
@@ -72,8 +87,7 @@ class Workload {
   }
 
   const OperationType& DrawType(const DatabaseModel& model) {
-    const bool exists = world_.checker.GetManifest(model.GetName()).state() == Manifest::LIVE;
-    if (exists || random_.DrawChance(0.3)) return *types_[random_.DrawIndex(types_.size())];
+    if (IsLive(model) || random_.DrawChance(0.3)) return *types_[random_.DrawIndex(types_.size())];
     if (&model != &world_.databases.front() && random_.DrawChance(0.5)) return kFork;
     return random_.DrawChance(0.7) ? kCreate : kImport;
   }
