@@ -111,6 +111,9 @@ int AuthorizeAction(void* /*context*/, int action, const char* name, const char*
 }  // namespace
 
 Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages) {
+  if (sqlite3_api->set_authorizer == nullptr) {
+    return MakeError(StatusCode::kUnsupported, "SQLite was built with SQLITE_OMIT_AUTHORIZATION");
+  }
   static const int registration_code = RegisterVfs();
   sqlite3* raw_connection = nullptr;
   int code = registration_code;

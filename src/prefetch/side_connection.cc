@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "btree/page_source_connection.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -132,14 +133,34 @@ bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchConte
     if (const Result<DatabaseHeader> header = ReadDatabaseHeader(*this); header.ok())
       header_ = *header;
   }
-  // The connection is immutable and caches pages, so it serves one version only.
-  const bool is_same_version = header_.page_size == previous.page_size &&
-                               header_.schema_cookie == previous.schema_cookie &&
-                               header_.change_counter == previous.change_counter;
-  if (connection_ && is_same_version) return true;
+  // The connection is immutable. EXPLAIN reads no pages once the schema is loaded, but a virtual
+  // table does, and caches them.
+  const bool has_virtual_tables = std::ranges::any_of(schema_, [](const SchemaEntry& entry) {
+    return entry.type == "table" && entry.root_page == 0;
+  });
+  if (connection_ && header_.page_size == previous.page_size &&
+      header_.schema_cookie == previous.schema_cookie &&
+      (header_.change_counter == previous.change_counter ||
+       (!has_virtual_tables && ComputeStatisticsChecksum() == statistics_checksum_))) {
+    return true;
+  }
   queries_.clear();
   connection_.reset();
   return header_.page_size != 0 && OpenConnection();
+}
+
+// ANALYZE does not change the schema cookie, and it rewrites sqlite_stat1 together with
+// sqlite_stat4.
+uint64_t SideConnection::ComputeStatisticsChecksum() {
+  const SchemaEntry* table = FindSchemaEntry("sqlite_stat1");
+  if (table == nullptr) return 0;
+  const Result<TreePages> tree = ListTreePages(*this, header_.usable_size, table->root_page);
+  uint64_t checksum = 0;
+  for (size_t index = 0; tree.ok() && index < tree->leaves.size(); ++index) {
+    const Result<Bytes> page = ReadPage(tree->leaves[index].page_number);
+    if (page.ok()) checksum = ComputeChecksum(page->view(), checksum);
+  }
+  return checksum;
 }
 
 void SideConnection::Detach() {
@@ -152,6 +173,7 @@ bool SideConnection::OpenConnection() {
   Result<SqliteHandle> connection = OpenPageSourceConnection(*this);
   if (!schema.ok() || !connection.ok()) return false;
   schema_ = *std::move(schema);
+  statistics_checksum_ = ComputeStatisticsChecksum();
   connection_ = *std::move(connection);
   sqlite3* handle = connection_.get();
   sqlite3_limit(handle, SQLITE_LIMIT_LENGTH, kMaxValueBytes);
@@ -164,6 +186,8 @@ bool SideConnection::OpenConnection() {
         return static_cast<SideConnection*>(self)->AuthorizeAction(action, name);
       },
       this);
+  // Some hosts omit this routine. Queries are then bounded by the resident pages and the row limit.
+  if (sqlite3_api->progress_handler == nullptr) return true;
   sqlite3_progress_handler(
       handle, kStepsPerProgressCall,
       [](void* self) -> int {

@@ -22,8 +22,8 @@ class SideConnection : private PageSource {
   SideConnection(const SideConnection&) = delete;
   SideConnection& operator=(const SideConnection&) = delete;
 
-  // Points the connection at `snapshot`, and keeps the parsed schema if the version is unchanged.
-  // Returns false if the database is empty or its schema cannot be read.
+  // Points the connection at `snapshot`, and keeps the parsed schema while it and the statistics
+  // are unchanged. Returns false if the database is empty or its schema cannot be read.
   bool Attach(std::shared_ptr<Snapshot> snapshot, const FetchContext& context);
   void Detach();
 
@@ -52,6 +52,7 @@ class SideConnection : private PageSource {
   Result<Bytes> ReadPage(PageNumber page_number) override;
 
   bool OpenConnection();
+  uint64_t ComputeStatisticsChecksum();
   StatementHandle Prepare(const char* sql, const char** tail = nullptr);
   void ResolveVirtualTables(Program& program);
   int AuthorizeAction(int action, const char* name);
@@ -60,6 +61,7 @@ class SideConnection : private PageSource {
   FetchContext context_;
   DatabaseHeader header_;
   std::vector<SchemaEntry> schema_;
+  uint64_t statistics_checksum_ = 0;
   bool can_block_ = true;
   PageNumber absent_page_ = 0;
   int remaining_progress_count_ = 0;

@@ -60,6 +60,39 @@ TEST(SectionTest, RecordsASeekKeyThatHasNoSection) {
   EXPECT_THAT(result.join_columns, testing::ElementsAre(JoinColumn{"orders", 6}));
 }
 
+TEST(ReplanningTest, DoesNotHappenForPagesInFlight) {
+  const ReplayResult result = GetShopDatabase().Replay({{kJoinSql}});
+  EXPECT_GT(result.read_page_count, 20U);
+  EXPECT_THAT(result.reasons, testing::ElementsAre(HasSubstr("orders_time")));
+}
+
+TEST(ChangedDatabaseTest, TakesTwoRoundsAfterCommitsAndAFlush) {
+  TestDatabase database(GetShopSql());
+  SideConnection connection;
+  const auto count_table_scans = [&] {
+    EXPECT_TRUE(connection.Attach(database.GetPacked().GetSnapshot(), {}));
+    const auto programs = connection.ExplainStatement(
+        {"SELECT memo FROM items WHERE quantity = 1 AND order_id > 5"}, 1);
+    return std::ranges::count(programs.at(0).routines[0].instructions, Opcode::kRewind,
+                              &Instruction::opcode);
+  };
+  EXPECT_EQ(count_table_scans(), 0);
+  for (int index = 0; index < 5; ++index) {
+    database.Commit(fmt::format(
+        "INSERT INTO orders(customer_id, created_at) VALUES ({0}, 1703000001 + {0});"
+        "INSERT INTO items(order_id) VALUES (last_insert_rowid());"
+        "UPDATE orders SET customer_id = {0} WHERE created_at BETWEEN 1703000600 AND 1703001800",
+        700 * index + 1));
+    EXPECT_EQ(database.Replay({{kJoinSql}}).round_count, 2) << index;
+  }
+  database.GetPacked().Rewrite(RewriteKind::kFlush);
+  EXPECT_EQ(database.Replay({{kJoinSql}}).round_count, 2);
+  // The schema cookie stays, and the plan changes.
+  database.Commit(
+      "UPDATE sqlite_stat1 SET stat = '24000 24000 24000 unordered' WHERE tbl = 'items'");
+  EXPECT_EQ(count_table_scans(), 1);
+}
+
 TEST(FallbackTest, TakesOneRoundForEachHopWithoutTheJoinIndex) {
   const ReplayResult result = GetShopDatabase().Replay(
       {{kJoinSql}}, {{.uses_join_index = false, .whole_tree_budget_bytes = 0}});

@@ -10,6 +10,14 @@ TestDatabase::TestDatabase(const std::string& sql, std::vector<JoinColumn> obser
   packed_.ImportFile(path_);
 }
 
+void TestDatabase::Commit(const std::string& sql) {
+  const std::string old_file = ReadTestFile(path_);
+  RunSqlOnFile(path_, "PRAGMA synchronous=OFF;" + sql);
+  auto changes = MemoryPageChanges::CompareFiles(old_file, ReadTestFile(path_),
+                                                 packed_.GetContent().page_size());
+  packed_.Commit(changes);
+}
+
 ReplayResult TestDatabase::Replay(const std::vector<BoundStatement>& statements,
                                   const ReplayOptions& options) {
   return ReplayStatements(packed_, path_, statements, options);

@@ -15,6 +15,8 @@ class TestDatabase {
   // By default there is no budget for whole trees, so a missed prediction costs a round.
   ReplayResult Replay(const std::vector<BoundStatement>& statements,
                       const ReplayOptions& options = {{.whole_tree_budget_bytes = 0}});
+  // Runs `sql` on the file, and appends the changed pages to the log.
+  void Commit(const std::string& sql);
   PackedDatabase& GetPacked() { return packed_; }
 
  private:

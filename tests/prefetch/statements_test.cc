@@ -124,6 +124,50 @@ const StatementCase kQueryCases[] = {
     {"SeveralStatements", "BEGIN; SELECT * FROM orders WHERE id = 1;; SELECT * FROM items WHERE id = 9000; END"},
 };
 
+// The forms that query builders and object-relational mappers generate.
+const StatementCase kGeneratedSqlCases[] = {
+    {"KeysetWithOr", "SELECT memo FROM orders WHERE created_at > ?1 OR (created_at = ?1 AND id > ?2) "
+                     "ORDER BY created_at, id LIMIT 20", {int64_t{1703000000}, int64_t{5}}, 0.5},
+    {"OptionalFilter", "SELECT memo FROM orders WHERE customer_id = ?1 AND (?2 IS NULL OR status = ?2)",
+     {int64_t{40}, SqlValue()}},
+    {"NoLimit", "SELECT memo FROM orders WHERE customer_id = 40 LIMIT -1 OFFSET 1", {}, 0.6},
+    {"LimitAsText", "SELECT memo FROM orders ORDER BY created_at DESC LIMIT ? OFFSET ?", {"10", "20"}},
+    {"NullsLast", "SELECT name FROM customers ORDER BY referrer_id NULLS LAST LIMIT 10"},
+    {"IsNull", "SELECT name FROM customers WHERE referrer_id IS NULL"},
+    {"NestedJson", "SELECT name, (SELECT json_group_array(json_array(memo, (SELECT json_group_array(memo) "
+        "FROM items WHERE order_id = o.id))) FROM (SELECT * FROM orders WHERE customer_id = c.id "
+        "ORDER BY created_at DESC LIMIT 2) o) FROM customers c WHERE id IN (3, 999)", {}, 0.6},
+    {"RowNumber", "SELECT memo FROM (SELECT *, row_number() OVER (PARTITION BY customer_id ORDER BY "
+        "created_at DESC) AS position FROM orders WHERE customer_id IN (3, 999)) WHERE position <= 2"},
+    {"CountOverPage", "SELECT memo, count(*) OVER () FROM orders WHERE customer_id BETWEEN 5 AND 9 LIMIT 3"},
+    {"DistinctIdsThenJoin", "SELECT o.memo, i.memo FROM orders o LEFT JOIN items i ON i.order_id = o.id WHERE o.id IN "
+        "(SELECT DISTINCT id FROM orders ORDER BY created_at DESC LIMIT 10)"},
+    {"RelationCount", "SELECT c.name, n.total FROM customers c LEFT JOIN (SELECT customer_id, count(*) AS total "
+        "FROM orders GROUP BY 1) n ON n.customer_id = c.id WHERE c.id < 10"},
+    {"Having", "SELECT c.name FROM customers c JOIN orders o ON o.customer_id = c.id WHERE c.id < 200 "
+               "GROUP BY c.id HAVING count(*) > 3 LIMIT 5", {}, 0.3},
+    {"ValuesJoin", "WITH ids(id) AS (VALUES (5), (700), (9000)) SELECT memo FROM ids JOIN orders USING (id)"},
+    {"RowValueIn", "SELECT memo FROM items WHERE (quantity, order_id) IN (VALUES (1, 4442), (2, 8883))", {}, 0.5},
+    {"MaterializedTwice", "WITH recent AS MATERIALIZED (SELECT id, customer_id FROM orders ORDER BY created_at LIMIT 5) "
+        "SELECT name FROM recent JOIN customers c ON c.id = customer_id UNION ALL "
+        "SELECT memo FROM recent JOIN items ON order_id = recent.id"},
+    {"CoalescedKey", "SELECT r.name FROM customers c JOIN customers r ON r.id = coalesce(c.referrer_id, 3000) "
+                     "WHERE c.id IN (1, 2500)"},
+    {"JsonObjects", "SELECT memo FROM json_each(?) j JOIN orders o ON o.id = j.value ->> 'id'",
+     {R"([{"id": 5}, {"id": 8000}])"}},
+    {"Glob", "SELECT name FROM customers WHERE email GLOB 'user012*' LIMIT 5", {}, 0.6},
+    {"CountWithCondition", "SELECT count(*) FROM orders WHERE created_at > 1707000000"},
+    {"DistinctPrefix", "SELECT DISTINCT quantity FROM items"},
+    {"SchemaThenRow", "SELECT name FROM sqlite_schema; PRAGMA table_info(orders); SAVEPOINT a; "
+                      "SELECT memo FROM orders WHERE id = 1"},
+    {"Replace", "REPLACE INTO products VALUES ('P02000', 'x', 1)", {}, 0.3},
+    {"InsertOrIgnore", "INSERT OR IGNORE INTO products VALUES ('P02000', 'x', 1), ('Q', 'y', 2)", {}, 0.3},
+    {"InsertSelect", "INSERT INTO orders(customer_id, memo) SELECT customer_id, memo FROM orders WHERE id = 70", {}, 0.25},
+    {"UpdateFrom", "UPDATE customers SET notes = o.memo FROM orders o WHERE o.customer_id = customers.id "
+                   "AND o.id = 5000 RETURNING name", {}, 0.25},
+    {"ClaimJob", "UPDATE orders SET memo = 'taken' WHERE id = (SELECT id FROM orders ORDER BY created_at LIMIT 1)", {}, 0.3},
+};
+
 // A write also requests the siblings of each leaf, which it reads only if the leaf splits or merges.
 const StatementCase kWriteCases[] = {
     {"Insert", "INSERT INTO orders VALUES (NULL, 5, 1701000000, 'open', x'42', '', '') RETURNING id", {}, 0.3},
@@ -146,6 +190,8 @@ const StatementCase kWriteCases[] = {
 
 INSTANTIATE_TEST_SUITE_P(Keys, StatementTest, testing::ValuesIn(kKeyCases), GetCaseName);
 INSTANTIATE_TEST_SUITE_P(Queries, StatementTest, testing::ValuesIn(kQueryCases), GetCaseName);
+INSTANTIATE_TEST_SUITE_P(GeneratedSql, StatementTest, testing::ValuesIn(kGeneratedSqlCases),
+                         GetCaseName);
 INSTANTIATE_TEST_SUITE_P(Writes, StatementTest, testing::ValuesIn(kWriteCases), GetCaseName);
 
 }  // namespace
