@@ -65,7 +65,8 @@ LoadOptions Benchmark::GetLoadOptions() const {
   return {.node_urls = testbed_->GetOptions().node_urls,
           .token = GetEnvironmentValue("COLDPAGE_TOKEN"),
           .thread_count = options_.client_thread_count,
-          .timeout = rig::FromMilliseconds(options_.timeout_s * 1000)};
+          .timeout = rig::FromMilliseconds(options_.timeout_s * 1000),
+          .checks_health = options_.checks_health};
 }
 
 QueryList Benchmark::SelectQueries(const std::vector<TraceRequest>& requests) {
@@ -173,7 +174,8 @@ Sample& Benchmark::AddSample(const std::string& series, const Session& session,
              .server_cpu_ms = GetServerTiming(outcome.server_timing, "cpu"),
              .round_count = GetServerTiming(outcome.server_timing, "rounds"),
              .store_request_count = GetServerTiming(outcome.server_timing, "requests"),
-             .store_bytes = GetServerTiming(outcome.server_timing, "bytes")});
+             .store_bytes = GetServerTiming(outcome.server_timing, "bytes"),
+             .database_name = session.database_name});
 }
 
 void Benchmark::AddUsageFigures(std::string_view unit, double unit_count, const Usage& usage) {

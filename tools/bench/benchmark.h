@@ -19,6 +19,7 @@ struct BenchmarkOptions {
   std::vector<std::string> fault_rules;  // Added to the rig before the first measurement.
   size_t client_thread_count = 4;
   double timeout_s = 120;
+  bool checks_health = false;
   TestbedOptions testbed;
 };
 

@@ -10,6 +10,7 @@
 #include <regex>
 #include <thread>
 
+#include "tools/bench/health_checker.h"
 #include "tools/store/profile.h"
 #include "util/bytes.h"
 
@@ -51,6 +52,7 @@ struct Run {
   std::vector<Node> nodes;
   TimePoint start_time;
   std::atomic<size_t> started_session_count = 0;
+  std::optional<HealthChecker> health_checker;
 };
 
 // The event loop and the idle connections of one thread.
@@ -96,7 +98,9 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
   }
 
   void StartCall() {
-    node_index_ = worker_.generator() % run_.nodes.size();
+    const uint64_t random_number = worker_.generator();
+    node_index_ = run_.health_checker ? run_.health_checker->SelectNode(random_number)
+                                      : random_number % run_.nodes.size();
     timer_.expires_after(run_.options.timeout);
     timer_.async_wait(
         [self = shared_from_this(), call_index = session_.outcomes.size()](ErrorCode error) {
@@ -186,6 +190,7 @@ Result<Duration> RunSessions(std::span<Session> sessions, const LoadOptions& opt
     ASSIGN_OR_RETURN(run.nodes.emplace_back(), ResolveNode(url));
   }
   if (run.nodes.empty()) return Status(StatusCode::kInvalidArgument, "no node URL is given");
+  if (options.checks_health) run.health_checker.emplace(options.node_urls);
   const Duration start_delay =
       options.start_time ? *options.start_time - std::chrono::system_clock::now()
                          : Duration(kStartDelay + kStartDelayPerSession * std::ssize(sessions));

@@ -12,6 +12,7 @@ struct LoadOptions {
   std::string token;
   size_t thread_count = 4;
   Duration timeout = std::chrono::minutes(2);  // Of one request.
+  bool checks_health = false;                  // Whether calls avoid the nodes whose /health fails.
   std::optional<WallTime> start_time;          // Default: as soon as the threads are ready.
   // If not zero, each session repeats its calls until this much time has passed.
   Duration repeat_duration{0};

@@ -58,6 +58,8 @@ void AddBenchmarkOptions(CLI::App& command, BenchmarkOptions& options) {
       ->check(CLI::Range(1, 256));
   command.add_option("--timeout-s", options.timeout_s, "Of one request")
       ->check(CLI::PositiveNumber);
+  command.add_flag("--check-health", options.checks_health,
+                   "Avoid the nodes whose /health fails, as a load balancer does");
   AddTestbedOptions(command, options.testbed);
 }
 
@@ -84,6 +86,7 @@ class CommandLine {
     AddReplayCommands();
     AddClosedLoopCommands();
     AddColdCommands();
+    AddPopulateCommand();
     CLI::App& merge = *app_.add_subcommand("merge", "Combine the JSON reports of shards");
     merge.add_option("reports", report_paths_, "JSON reports")->required();
     AddOutputOptions(merge);
@@ -200,6 +203,16 @@ class CommandLine {
     overload.add_option("--recovery-s", overload_.recovery_s, "Of light load after each burst");
   }
 
+  void AddPopulateCommand() {
+    CLI::App& command = *app_.add_subcommand("populate", "Fork idle tenants, with no workload");
+    command.add_option("--store", population_.testbed.store_url, "s3://BUCKET/PREFIX")->required();
+    command.add_option("--rig", population_.testbed.rig_url, "URL of its coldpage-store");
+    command.add_option("--run-name", population_.name_prefix, "Prefix of the tenants")->required();
+    command.add_option("--sources", population_.source_names, "Databases to fork")->required();
+    command.add_option("--counts", population_.fork_counts, "Forks of each source")->required();
+    command.callback([this] { status_ = PopulateStore(population_); });
+  }
+
   Status RunExperiment(const std::string& name, const Experiment& experiment) {
     ASSIGN_OR_RETURN(const auto benchmark, Benchmark::Start(options_[name]));
     RETURN_IF_ERROR(experiment(*benchmark));
@@ -240,6 +253,7 @@ class CommandLine {
   CommitOptions commits_;
   CommitOptions hot_tenant_{.commit_count = 10'000, .client_count = 256};
   OverloadOptions overload_;
+  Population population_;
   std::string scan_sql_;
   std::vector<std::string> report_paths_;
   std::string json_path_;

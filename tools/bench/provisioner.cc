@@ -15,6 +15,21 @@ constexpr size_t kForkConcurrency = 32;
 
 }  // namespace
 
+Status PopulateStore(const Population& population) {
+  if (population.source_names.size() != population.fork_counts.size()) {
+    return {StatusCode::kInvalidArgument, "--sources and --counts differ in length"};
+  }
+  std::vector<Fork> forks;
+  for (size_t source_index = 0; source_index < population.source_names.size(); ++source_index) {
+    const std::string& source_name = population.source_names[source_index];
+    for (size_t index = 0; index < population.fork_counts[source_index]; ++index) {
+      forks.push_back({source_name, fmt::format("{}-{:07}", population.name_prefix, forks.size())});
+    }
+  }
+  ASSIGN_OR_RETURN(const auto testbed, Testbed::Start(population.testbed));
+  return Provisioner(*testbed).ForkDatabases(forks);
+}
+
 Status UploadOnce(FetchScheduler& scheduler, const std::string& marker_key,
                   const std::function<Status()>& upload) {
   Status marker_status = scheduler.Execute({.key = marker_key}, {}).status();

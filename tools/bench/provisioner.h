@@ -35,6 +35,15 @@ class Provisioner {
   std::vector<std::string> fork_names_;
 };
 
+struct Population {
+  TestbedOptions testbed;
+  std::string name_prefix;
+  std::vector<std::string> source_names;
+  std::vector<size_t> fork_counts;  // Of each source.
+};
+
+Status PopulateStore(const Population& population);
+
 // Runs `upload` unless the object `marker_key` exists, and then creates that object.
 Status UploadOnce(FetchScheduler& scheduler, const std::string& marker_key,
                   const std::function<Status()>& upload);

@@ -166,13 +166,19 @@ Status Replay::MeasureTrace() {
     load_options.start_time = std::chrono::system_clock::from_time_t(options_.start_unix_time);
   }
   // Dropping the caches finishes the background work that the wakes caused, so that it counts. A
-  // shard must not do that while other shards run.
+  // replay must not do that while others run, which a start time implies.
   const auto finish_background_work = [&] {
-    return options_.shard_count == 1 ? benchmark_.GetTestbed().DropCaches(false) : Status();
+    const bool runs_alone = options_.shard_count == 1 && options_.start_unix_time == 0;
+    return runs_alone ? benchmark_.GetTestbed().DropCaches(false) : Status();
   };
+  ASSIGN_OR_RETURN(const auto membership, benchmark_.GetTestbed().ReadMembership());
   ASSIGN_OR_RETURN(const Measurement measurement,
                    benchmark_.Measure(sessions, load_options, finish_background_work));
   ReportSessions(sessions, measurement);
+  for (Sample& sample : benchmark_.GetReport().samples) {
+    const std::optional<Member> member = membership->FindRemotePlacement(sample.database_name);
+    if (member) sample.placement_node_id = member->node_id;
+  }
   return options_.baseline_query_count > 0 ? CompareWithBaselines(sessions) : Status();
 }
 

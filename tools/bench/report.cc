@@ -14,7 +14,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Verdict, {{Verdict::kWrong, "wrong"},
                                        {Verdict::kCorrect, "correct"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, series, template_name, template_bytes, query_class,
                                    verdict, start_ms, latency_ms, server_cpu_ms, round_count,
-                                   store_request_count, store_bytes)
+                                   store_request_count, store_bytes, database_name,
+                                   placement_node_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, series, grouping, group, request_count, p50_ms, p99_ms,
                                    max_ms, miss_percent, wrong_count, error_count, refusal_count,
                                    unchecked_count, mean_round_count, max_round_count,

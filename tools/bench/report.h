@@ -23,6 +23,8 @@ struct Sample {
   double round_count = 0;
   double store_request_count = 0;
   double store_bytes = 0;
+  std::string database_name;
+  std::string placement_node_id;  // At the start of a replay.
 };
 
 struct Report {

@@ -236,6 +236,16 @@ Status Testbed::DropCaches(bool keeps_disk_cache) const {
                        });
 }
 
+Result<std::unique_ptr<Membership>> Testbed::ReadMembership() const {
+  if (options_.node_urls.empty()) return Status(StatusCode::kInvalidArgument, "--node is missing");
+  ASSIGN_OR_RETURN(const Json reply, CallNode("GET", options_.node_urls.front(), "/admin/members"));
+  // The observer suspects itself, so that placement skips it.
+  auto membership = std::make_unique<Membership>(Member{"coldpage-bench"});
+  membership->SetSuspected("coldpage-bench", true);
+  for (const Json& member : reply.at("members")) membership->AddMember({member.at("node_id")});
+  return membership;
+}
+
 Result<Usage> Testbed::ReadUsage() const {
   Usage usage;
   for (const auto& node : nodes_) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "cluster/membership.h"
 #include "tools/bench/child_process.h"
 
 namespace coldpage::bench {
@@ -65,6 +66,8 @@ class Testbed {
   void StopNodes(int signal_number = SIGTERM);
   // Makes every node finish its background work and drop its caches.
   Status DropCaches(bool keeps_disk_cache) const;
+  // Returns the cluster as the first node sees it.
+  Result<std::unique_ptr<Membership>> ReadMembership() const;
   Result<Usage> ReadUsage() const;
   Status AddFault(const std::string& rule) const;
 

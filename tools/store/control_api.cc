@@ -14,7 +14,8 @@ Result<Json> GetStats(const RigState& state, std::string_view grouping) {
     return MakeError(StatusCode::kInvalidArgument, "by={} is not prefix or user_agent", grouping);
   }
   Json stats = state.counters.FormatStats(grouping);
-  const StorageStats storage = state.storage->GetStats();
+  ASSIGN_OR_RETURN(const StorageStats storage,
+                   state.shards ? state.shards->ReadStats() : state.storage->GetStats());
   stats.update({{"object_count", storage.object_count},
                 {"stored_bytes", storage.stored_bytes},
                 {"disk_bytes", storage.disk_bytes}});

@@ -101,7 +101,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const Duration delay =
         SampleDelay(profile_, request_.GetResource(), std::chrono::system_clock::now()) +
         faults_.extra_delay;
-    effect_time_ = schedule_time_ + FromMilliseconds(ToMilliseconds(delay) * SampleUniform());
+    // A gateway leaves half of the delay for the exchange with the shard.
+    const double effect_window_ms = ToMilliseconds(delay) / (state_.shards ? 2 : 1);
+    effect_time_ = schedule_time_ + FromMilliseconds(effect_window_ms * SampleUniform());
     schedule_time_ += delay;
     if (!request_.body.empty() || IsObjectUpload(request_)) {
       return RunOnWorker(&Exchange::PrepareRequest, &Exchange::ScheduleEffect);
@@ -114,7 +116,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!state_.credentials.access_key_id.empty()) {
       refusal_ = CheckSignature(request_, state_.credentials, time(nullptr));
     }
-    if (refusal_ || !faults_.is_applied || !IsObjectUpload(request_)) return;
+    if (refusal_ || !faults_.is_applied || !IsObjectUpload(request_) || state_.shards) return;
     Result<std::shared_ptr<Blob>> blob = state_.storage->WriteBlob(request_.body);
     std::string().swap(received_.request.body);
     if (blob.ok()) {
@@ -141,21 +143,25 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void TakeEffect() {
-    if (request_.IsWrite() || request_.IsListing()) {
+    if (!request_.IsWrite() && !connection_->IsOpen()) return;
+    if (request_.IsWrite() || request_.IsListing() || state_.shards) {
       return RunOnWorker(&Exchange::ExecuteRequest, &Exchange::ScheduleReply);
     }
     ExecuteRequest();
     ScheduleReply();
   }
 
+  Response ApplyRequest() {
+    if (state_.shards) return state_.shards->ExecuteRequest(request_, faults_.behavior);
+    return ExecuteS3Request(*state_.storage, request_, uploaded_blob_, faults_.behavior);
+  }
+
   void ExecuteRequest() {
-    response_ = ExecuteS3Request(*state_.storage, request_, uploaded_blob_, faults_.behavior);
+    response_ = ApplyRequest();
     ReleaseUpload();
   }
 
-  void ExecuteLateWrite() {
-    ExecuteS3Request(*state_.storage, request_, uploaded_blob_, faults_.behavior);
-  }
+  void ExecuteLateWrite() { ApplyRequest(); }
 
   void ReleaseUpload() { uploaded_blob_.reset(); }
 

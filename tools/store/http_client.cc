@@ -8,6 +8,8 @@
 namespace coldpage::rig {
 namespace {
 
+constexpr long kReceiveBufferBytes = 256L * 1024;
+
 size_t AppendToString(char* data, size_t /*item_size*/, size_t byte_count, void* output) {
   static_cast<std::string*>(output)->append(data, byte_count);
   return byte_count;
@@ -15,14 +17,18 @@ size_t AppendToString(char* data, size_t /*item_size*/, size_t byte_count, void*
 
 }  // namespace
 
-Result<ClientResponse> SendHttpRequest(const ClientRequest& request) {
-  const std::unique_ptr<CURL, void (*)(CURL*)> handle(curl_easy_init(), curl_easy_cleanup);
+HttpClient::HttpClient() : handle_(curl_easy_init(), curl_easy_cleanup) {}
+
+Result<ClientResponse> HttpClient::SendRequest(const ClientRequest& request) {
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers(nullptr, curl_slist_free_all);
   for (const std::string& line : request.header_lines) {
     headers.reset(curl_slist_append(headers.release(), line.c_str()));
   }
   ClientResponse response;
-  CURL* curl = handle.get();
+  CURL* curl = handle_.get();
+  curl_easy_reset(curl);
+  curl_easy_setopt(curl, CURLOPT_BUFFERSIZE, kReceiveBufferBytes);
+  curl_easy_setopt(curl, CURLOPT_PATH_AS_IS, 1L);
   curl_easy_setopt(curl, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(curl, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(curl, CURLOPT_NOBODY, static_cast<long>(request.method == "HEAD"));
@@ -47,6 +53,10 @@ Result<ClientResponse> SendHttpRequest(const ClientRequest& request) {
     response.headers[boost::to_lower_copy(std::string(header->name))] = header->value;
   }
   return response;
+}
+
+Result<ClientResponse> SendHttpRequest(const ClientRequest& request) {
+  return HttpClient().SendRequest(request);
 }
 
 Result<nlohmann::json> CallJsonApi(const ClientRequest& request) {

@@ -22,7 +22,19 @@ struct ClientResponse {
   std::string body;
 };
 
-// Sends one request on a new connection, and blocks. Returns kUnavailable without a whole reply.
+// Keeps its connection open between requests. Not thread-safe.
+class HttpClient {
+ public:
+  HttpClient();
+
+  // Blocks. Returns kUnavailable without a whole reply.
+  Result<ClientResponse> SendRequest(const ClientRequest& request);
+
+ private:
+  const std::unique_ptr<void, void (*)(void*)> handle_;  // A libcurl easy handle.
+};
+
+// Sends one request on a new connection.
 Result<ClientResponse> SendHttpRequest(const ClientRequest& request);
 // As SendHttpRequest, and returns an error unless the status is 2xx. A body that is not JSON gives
 // a discarded value.

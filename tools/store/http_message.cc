@@ -47,6 +47,11 @@ std::string_view Request::GetParameter(std::string_view name) const {
   return FindValue(query, name);
 }
 
+std::string Request::GetCopySource() const {
+  const std::string_view source = GetHeader("x-amz-copy-source");
+  return DecodePercent(source.substr(source.starts_with('/') ? 1 : 0));
+}
+
 std::string Request::GetResource() const {
   return fmt::format("{}/{}", bucket, IsListing() ? GetParameter("prefix") : key);
 }

@@ -25,6 +25,8 @@ struct Request {
   bool IsCopy() const { return method == "PUT" && headers.contains("x-amz-copy-source"); }
   // Returns "BUCKET/KEY", or "BUCKET/PREFIX" for a listing.
   std::string GetResource() const;
+  // Returns the "BUCKET/KEY" that a copy reads.
+  std::string GetCopySource() const;
 
   std::string method;
   StringMap headers;  // Names are in lower case.
@@ -37,7 +39,7 @@ struct Request {
 
 struct Response {
   void AddHeader(std::string_view name, std::string_view value);
-  uint64_t GetContentLength() const { return blob ? blob_length : body.size(); }
+  uint64_t GetContentLength() const { return content_length.value_or(body.size()); }
   // Returns the status line and the headers, with the empty line that ends them.
   std::string FormatHead(bool keeps_alive) const;
 
@@ -46,7 +48,7 @@ struct Response {
   std::string body;
   std::shared_ptr<Blob> blob;  // If set, the content is a range of it, and not `body`.
   uint64_t blob_offset = 0;
-  uint64_t blob_length = 0;
+  std::optional<uint64_t> content_length;  // Default: the size of `body`.
 };
 
 std::string DecodePercent(std::string_view text);

@@ -13,11 +13,14 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay(5);
+// Each waits for one reply of a shard at a time.
+constexpr size_t kGatewayWorkerCount = 96;
 
 class AsioRigServer final : public RigServer {
  public:
   AsioRigServer(const RigOptions& options, std::unique_ptr<ObjectStorage> storage)
-      : workers_(options.thread_count) {
+      : workers_(storage ? options.thread_count : kGatewayWorkerCount) {
+    if (!storage) state_.shards = std::make_unique<ShardRouter>(options.shard_urls);
     state_.storage = std::move(storage);
     state_.credentials = options.credentials;
     state_.SetProfile(options.profile);
@@ -94,7 +97,10 @@ Result<std::unique_ptr<RigServer>> RigServer::Start(const RigOptions& options) {
       ParseUnsigned(port).value_or(UINT64_MAX) > UINT16_MAX) {
     return MakeError(StatusCode::kInvalidArgument, "listen address {:?} is not HOST:PORT", address);
   }
-  ASSIGN_OR_RETURN(auto storage, ObjectStorage::Open(options.data_directory));
+  std::unique_ptr<ObjectStorage> storage;
+  if (options.shard_urls.empty()) {
+    ASSIGN_OR_RETURN(storage, ObjectStorage::Open(options.data_directory));
+  }
   try {
     auto server = std::make_unique<AsioRigServer>(options, std::move(storage));
     server->Listen(options, address.substr(0, colon_index), port);

@@ -17,7 +17,8 @@ using Json = nlohmann::json;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-class RigServerTest : public testing::Test {
+// The parameter is the number of shards behind the rig.
+class RigServerTest : public testing::TestWithParam<int> {
  protected:
   Result<ClientResponse> TrySend(std::string method, const std::string& target,
                                  std::string body = "",
@@ -58,13 +59,29 @@ class RigServerTest : public testing::Test {
     return pages;
   }
 
+  static std::unique_ptr<RigServer> StartRig(RigOptions options) {
+    options.profile = GetValueOrThrow(ParseProfile({{"name", "instant"}}));
+    return GetValueOrThrow(RigServer::Start(options));
+  }
+
+  void SetUp() override {
+    RigOptions options{.data_directory = directory_.GetPath()};
+    for (int index = 0; index < GetParam(); ++index) {
+      shards_.push_back(
+          StartRig({.data_directory = fmt::format("{}/{}", directory_.GetPath(), index)}));
+      options.shard_urls.push_back(shards_.back()->GetUrl());
+    }
+    server_ = StartRig(options);
+  }
+
   TemporaryDirectory directory_;
-  std::unique_ptr<RigServer> server_ = GetValueOrThrow(
-      RigServer::Start({.data_directory = directory_.GetPath(),
-                        .profile = GetValueOrThrow(ParseProfile({{"name", "instant"}}))}));
+  std::vector<std::unique_ptr<RigServer>> shards_;
+  std::unique_ptr<RigServer> server_;
 };
 
-TEST_F(RigServerTest, ServesRanges) {
+INSTANTIATE_TEST_SUITE_P(ShardCount, RigServerTest, testing::Values(0, 3));
+
+TEST_P(RigServerTest, ServesRanges) {
   EXPECT_EQ(Send("PUT", "/b").status, 200);
   EXPECT_EQ(Send("PUT", "/b/key", "0123456789").headers["etag"],
             "\"781e5e245d69b566979b86e28d23f2c7\"");
@@ -88,7 +105,7 @@ TEST_F(RigServerTest, ServesRanges) {
   EXPECT_EQ(Send("POST", "/b/key?uploads").status, 501);
 }
 
-TEST_F(RigServerTest, EnforcesConditions) {
+TEST_P(RigServerTest, EnforcesConditions) {
   EXPECT_EQ(Send("PUT", "/b/key", "0", {"If-Match: \"any\""}).status, 404);
   const std::string etag = Send("PUT", "/b/key", "1", {"If-None-Match: *"}).headers["etag"];
   EXPECT_EQ(Send("PUT", "/b/key", "2", {"If-None-Match: *"}).status, 412);
@@ -102,7 +119,7 @@ TEST_F(RigServerTest, EnforcesConditions) {
   EXPECT_EQ(Send("PUT", "/b/key", "5", {"If-Match: " + etag}).status, 200);
 }
 
-TEST_F(RigServerTest, CopiesAndDeletes) {
+TEST_P(RigServerTest, CopiesAndDeletes) {
   Send("PUT", "/b/a%20%26", "body");
   EXPECT_EQ(Send("PUT", "/b/copy", "", {"x-amz-copy-source: /b/a%20%26"}).status, 200);
   EXPECT_EQ(Send("PUT", "/b/copy", "", {"x-amz-copy-source: /b/missing"}).status, 404);
@@ -117,7 +134,7 @@ TEST_F(RigServerTest, CopiesAndDeletes) {
   EXPECT_THAT(ListPages(""), ElementsAre(""));
 }
 
-TEST_F(RigServerTest, ListsInPages) {
+TEST_P(RigServerTest, ListsInPages) {
   for (const char* target : {"/b/a", "/b/d/1", "/b/d/2", "/b/d0", "/b/e/f/1", "/b/g", "/b2/a"}) {
     Send("PUT", target);
   }
@@ -130,7 +147,7 @@ TEST_F(RigServerTest, ListsInPages) {
   EXPECT_THAT(ListPages("prefix=d/"), ElementsAre("d/1", "d/2"));
 }
 
-TEST_F(RigServerTest, CountsPacedTransfers) {
+TEST_P(RigServerTest, CountsPacedTransfers) {
   CallControl("POST", "profile", R"({"name": "reference", "min_delay_ms": 1, "max_delay_ms": 2})");
   CallControl("POST", "track?parent=b/");
   std::string body;
@@ -147,7 +164,7 @@ TEST_F(RigServerTest, CountsPacedTransfers) {
   EXPECT_EQ(CallControl("GET", "stats?by=user_agent")["groups"]["writer"]["bytes_sent"], 0);
 }
 
-TEST_F(RigServerTest, CancelledRequestCountsAndSendsNoBytes) {
+TEST_P(RigServerTest, CancelledRequestCountsAndSendsNoBytes) {
   Send("PUT", "/b/key", "body");
   AddFault(R"({"action": "delay", "delay_ms": 3600000})");
   while (CallControl("GET", "stats")["requests"]["GET"] == 0) {
@@ -157,7 +174,7 @@ TEST_F(RigServerTest, CancelledRequestCountsAndSendsNoBytes) {
   EXPECT_EQ(CallControl("GET", "stats")["bytes_sent"], 0);
 }
 
-TEST_F(RigServerTest, WriteFaultsApplyOrDropTheWrite) {
+TEST_P(RigServerTest, WriteFaultsApplyOrDropTheWrite) {
   for (const auto& [action, expected_status, is_applied] : {std::tuple("error", 409, false),
                                                             {"error_after_write", 409, true},
                                                             {"reset", 0, false},
@@ -170,7 +187,7 @@ TEST_F(RigServerTest, WriteFaultsApplyOrDropTheWrite) {
   }
 }
 
-TEST_F(RigServerTest, LateWriteLandsAfterItsReply) {
+TEST_P(RigServerTest, LateWriteLandsAfterItsReply) {
   AddFault(R"({"action": "late_write", "key": "slow", "status": 500, "delay_ms": 3600000})");
   AddFault(R"({"action": "late_write", "key": "fast", "delay_ms": 10})");
   EXPECT_EQ(Send("PUT", "/b/slow", "body").status, 500);
@@ -179,7 +196,7 @@ TEST_F(RigServerTest, LateWriteLandsAfterItsReply) {
   EXPECT_EQ(Send("GET", "/b/slow").status, 404);
 }
 
-TEST_F(RigServerTest, ShortensAndDamagesBodies) {
+TEST_P(RigServerTest, ShortensAndDamagesBodies) {
   const std::string body(600'000, 'a');
   Send("PUT", "/b/key", body);
   AddFault(R"({"action": "short_body", "count": 1})");
@@ -189,7 +206,7 @@ TEST_F(RigServerTest, ShortensAndDamagesBodies) {
   EXPECT_EQ(Send("GET", "/b/key").body, body);
 }
 
-TEST_F(RigServerTest, ThrottlesEachPrefixAndKey) {
+TEST_P(RigServerTest, ThrottlesEachPrefixAndKey) {
   AddFault(R"({"action": "slow_down", "method": "GET", "requests_per_second": 0.001})");
   AddFault(R"({"action": "key_write_limit", "requests_per_second": 0.001})");
   EXPECT_EQ(Send("PUT", "/b/one/a", "1").status, 200);
@@ -200,7 +217,7 @@ TEST_F(RigServerTest, ThrottlesEachPrefixAndKey) {
   EXPECT_EQ(Send("GET", "/b/two/a").body, "3");
 }
 
-TEST_F(RigServerTest, BlackholeHoldsOneUserAgentUntilItIsRemoved) {
+TEST_P(RigServerTest, BlackholeHoldsOneUserAgentUntilItIsRemoved) {
   AddFault(R"({"action": "blackhole", "user_agent": "node-1*"})");
   const std::jthread writer([&] {
     EXPECT_STATUS(TrySend("PUT", "/b/key", "body", {"User-Agent: node-10"}), kUnavailable);
@@ -210,7 +227,7 @@ TEST_F(RigServerTest, BlackholeHoldsOneUserAgentUntilItIsRemoved) {
   CallControl("DELETE", "faults/1");
 }
 
-TEST_F(RigServerTest, RefusesInvalidControlRequests) {
+TEST_P(RigServerTest, RefusesInvalidControlRequests) {
   for (const char* rule : {"{", R"({"action": "unknown"})", R"({"action": "error", "keys": "a"})",
                            R"({"action": "error", "probability": 2})"}) {
     EXPECT_EQ(Send("POST", "/_rig/faults", rule).status, 400) << rule;

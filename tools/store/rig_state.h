@@ -3,6 +3,7 @@
 #include "tools/store/bandwidth.h"
 #include "tools/store/counters.h"
 #include "tools/store/faults.h"
+#include "tools/store/shard_router.h"
 #include "tools/store/signature.h"
 
 namespace coldpage::rig {
@@ -20,7 +21,9 @@ class RigState {
     profile_ = profile;
   }
 
+  // A gateway has `shards`, and any other rig has `storage`.
   std::unique_ptr<ObjectStorage> storage;
+  std::unique_ptr<ShardRouter> shards;
   Credentials credentials;
   BandwidthAllocator bandwidth;
   Counters counters;

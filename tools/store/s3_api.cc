@@ -70,14 +70,14 @@ Response GetObject(const ObjectStorage& storage, const Request& request) {
   response.AddHeader("Accept-Ranges", "bytes");
   response.AddHeader("Content-Type", "binary/octet-stream");
   response.blob = object.blob;
-  response.blob_length = size;
+  response.content_length = size;
   if (const std::optional<ContentRange> range = ParseRange(request.GetHeader("range"), size)) {
     if (range->begin >= size) {
       return MakeErrorResponse(416, "InvalidRange", "the range starts past the end of the object");
     }
     response.status = 206;
     response.blob_offset = range->begin;
-    response.blob_length = range->end - range->begin;
+    response.content_length = range->end - range->begin;
     response.AddHeader("Content-Range",
                        fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, size));
   }
@@ -95,9 +95,7 @@ Response PutObject(ObjectStorage& storage, const Request& request,
 
 Response CopyObject(ObjectStorage& storage, const Request& request,
                     const WriteCondition& condition) {
-  std::string_view source = request.GetHeader("x-amz-copy-source");
-  if (source.starts_with('/')) source.remove_prefix(1);
-  const std::shared_ptr<Blob> blob = storage.FindObject(DecodePercent(source)).blob;
+  const std::shared_ptr<Blob> blob = storage.FindObject(request.GetCopySource()).blob;
   if (!blob) return MakeNoSuchKeyResponse();
   const Result<StoredObject> object = storage.SetObject(request.GetResource(), blob, condition);
   if (!object.ok()) return MakeWriteErrorResponse(object.status());

@@ -8,13 +8,23 @@ namespace coldpage::rig {
 namespace {
 
 struct ListingItem {
+  bool IsObject() const { return !etag.empty(); }
+
   std::string name;
-  StoredObject object;  // Without a blob for a common prefix.
+  // These are empty for a common prefix.
+  std::string etag;
+  std::string size;
+  std::string modification_time;
 };
+
+ListingItem MakeObjectItem(std::string name, const StoredObject& object) {
+  return {std::move(name), object.blob->GetEtag(), std::to_string(object.blob->GetSize()),
+          FormatXmlTime(object.modified_at_ms)};
+}
 
 // Returns a string above every key that `item` stands for, and below every later key.
 std::string GetSuccessor(const ListingItem& item) {
-  if (item.object.blob) return item.name + '\0';
+  if (item.IsObject()) return item.name + '\0';
   std::string successor = item.name;
   while (!successor.empty() && successor.back() == '\xff') successor.pop_back();
   if (successor.empty()) return std::string(kMaxKeyBytes + 1, '\xff');
@@ -37,8 +47,8 @@ std::vector<ListingItem> CollectItems(const ObjectStorage& storage, const Reques
       const size_t position = key.find(delimiter, full_prefix.size());
       should_seek = !delimiter.empty() && position != std::string_view::npos;
       if (should_seek) key = key.substr(0, position + delimiter.size());
-      ListingItem item{.name = std::string(key.substr(bucket_prefix.size())),
-                       .object = should_seek ? StoredObject() : object};
+      const std::string name(key.substr(bucket_prefix.size()));
+      ListingItem item = should_seek ? ListingItem{name} : MakeObjectItem(name, object);
       // S3 omits a common prefix that is not above start-after.
       const bool is_listed = item.name >= first_key;
       first_key = GetSuccessor(item);
@@ -68,18 +78,18 @@ Response FormatListing(const Request& request, const std::vector<ListingItem>& i
     AppendTextElement(root, "NextContinuationToken",
                       boost::algorithm::hex(GetSuccessor(items.back())));
   }
-  for (const auto& [name, object] : items) {
-    if (!object.blob) continue;
+  for (const ListingItem& item : items) {
+    if (!item.IsObject()) continue;
     const pugi::xml_node contents = root.append_child("Contents");
-    AppendTextElement(contents, "Key", encode_key(name));
-    AppendTextElement(contents, "LastModified", FormatXmlTime(object.modified_at_ms));
-    AppendTextElement(contents, "ETag", object.blob->GetEtag());
-    AppendTextElement(contents, "Size", std::to_string(object.blob->GetSize()));
+    AppendTextElement(contents, "Key", encode_key(item.name));
+    AppendTextElement(contents, "LastModified", item.modification_time);
+    AppendTextElement(contents, "ETag", item.etag);
+    AppendTextElement(contents, "Size", item.size);
     AppendTextElement(contents, "StorageClass", "STANDARD");
   }
-  for (const auto& [name, object] : items) {
-    if (object.blob) continue;
-    AppendTextElement(root.append_child("CommonPrefixes"), "Prefix", encode_key(name));
+  for (const ListingItem& item : items) {
+    if (item.IsObject()) continue;
+    AppendTextElement(root.append_child("CommonPrefixes"), "Prefix", encode_key(item.name));
   }
   return MakeXmlResponse(document);
 }
@@ -105,6 +115,30 @@ Response ListObjects(const ObjectStorage& storage, const Request& request, uint6
   const bool is_truncated = items.size() > max_key_count && max_key_count > 0;
   items.resize(std::min<size_t>(items.size(), max_key_count));
   return FormatListing(request, items, max_key_count, is_truncated);
+}
+
+Response MergeListings(const Request& request, std::span<const pugi::xml_document> pages,
+                       uint64_t max_key_count) {
+  const bool decodes_keys = request.GetParameter("encoding-type") == "url";
+  std::vector<ListingItem> items;
+  bool is_truncated = false;
+  for (const pugi::xml_document& page : pages) {
+    const pugi::xml_node root = page.first_child();
+    is_truncated |= root.child("IsTruncated").text().as_bool();
+    max_key_count = std::min<uint64_t>(max_key_count, root.child("MaxKeys").text().as_ullong());
+    for (const pugi::xml_node& node : root.children()) {
+      const pugi::xml_node name = node.child("Key") ? node.child("Key") : node.child("Prefix");
+      if (!name) continue;
+      items.push_back({decodes_keys ? DecodePercent(name.child_value()) : name.child_value(),
+                       node.child_value("ETag"), node.child_value("Size"),
+                       node.child_value("LastModified")});
+    }
+  }
+  std::ranges::sort(items, {}, &ListingItem::name);
+  items.erase(std::ranges::unique(items, {}, &ListingItem::name).begin(), items.end());
+  is_truncated |= items.size() > max_key_count;
+  items.resize(std::min<size_t>(items.size(), max_key_count));
+  return FormatListing(request, items, max_key_count, is_truncated && !items.empty());
 }
 
 }  // namespace coldpage::rig

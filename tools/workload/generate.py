@@ -16,6 +16,10 @@ from wiki import WIKI
 
 # Database size in MB -> share of the tenants that wake.
 SIZE_WEIGHTS = {5: 25, 12: 27, 30: 24, 80: 14, 200: 7, 600: 2.3, 2000: 0.7}
+# In the "active" scenario: the mean request interval of the least active tenant, and the highest
+# request rate of any tenant.
+MAX_ACTIVE_INTERVAL_MS = 120_000
+MAX_ACTIVE_RATE_PER_MS = 0.002
 APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI}
 
 
@@ -44,6 +48,25 @@ def build_trace(application: Application, tenants: dict[str, QuerySampler], scen
     return sorted(requests, key=itemgetter("at_ms"))
 
 
+def build_active_trace(application: Application, tenants: dict[str, QuerySampler],
+                       duration_s: int, rng: random.Random) -> list[dict[str, Any]]:
+    """Returns Poisson traffic in which each tenant has its own, Pareto-distributed rate."""
+    session_weights = application.first_query_weights | application.session_weights
+    requests = []
+    for tenant, sampler in tenants.items():
+        rate_per_ms = min(rng.paretovariate(1.2) / MAX_ACTIVE_INTERVAL_MS, MAX_ACTIVE_RATE_PER_MS)
+        at_ms = first_ms = rng.randrange(MAX_ACTIVE_INTERVAL_MS)
+        while at_ms < duration_s * 1000:
+            is_first = at_ms == first_ms
+            query_class = sample_key(
+                rng, application.first_query_weights if is_first else session_weights)
+            requests.append({"at_ms": at_ms, "tenant": tenant, "class": query_class,
+                             "first": is_first,
+                             "statements": sampler.sample_statements(query_class, at_ms)})
+            at_ms += 1 + int(rng.expovariate(rate_per_ms))
+    return sorted(requests, key=itemgetter("at_ms"))
+
+
 def write_jsonl(path: Path, records: list[dict[str, Any]]) -> None:
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
 
@@ -52,13 +75,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--application", choices=list(APPLICATIONS), default="crm")
-    parser.add_argument("--scenario", choices=["steady", "herd", "sessions"], default="steady")
+    parser.add_argument("--scenario", choices=["steady", "herd", "sessions", "active"],
+                        default="steady")
+    parser.add_argument("--duration-s", type=int, default=900, help="of the active scenario")
     parser.add_argument("--tenants", type=int, default=1500)
     parser.add_argument("--wakes-per-minute", type=int, default=1500)
     parser.add_argument("--max-size-mb", type=int, default=2000)
     parser.add_argument("--size-mb", type=int, help="give every tenant this size")
     parser.add_argument("--history-wakes", type=int, default=0, help="earlier wakes of each tenant")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--trace-seed", default="", help="varies the trace, and not the templates")
     args = parser.parse_args()
     application = APPLICATIONS[args.application]
 
@@ -73,7 +99,7 @@ def main() -> None:
                        for size, path in paths.items() if not path.exists()]:
             future.result()
 
-    rng = random.Random(f"{args.seed}-{args.scenario}")
+    rng = random.Random(f"{args.seed}-{args.scenario}{args.trace_seed}")
     samplers = {size: application.sampler_type(path, rng) for size, path in paths.items()}
     sizes = {f"t{index:07}": sample_key(rng, size_weights) for index in range(args.tenants)}
     tenants = {tenant: samplers[size] for tenant, size in sizes.items()}
@@ -81,6 +107,8 @@ def main() -> None:
                 [{"tenant": tenant, "template": paths[size].stem}
                  for tenant, size in sizes.items()])
     write_jsonl(args.output_directory / "trace.jsonl",
+                build_active_trace(application, tenants, args.duration_s, rng)
+                if args.scenario == "active" else
                 build_trace(application, tenants, args.scenario, args.wakes_per_minute, rng))
 
     history: list[dict[str, Any]] = []
