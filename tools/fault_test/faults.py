@@ -43,8 +43,9 @@ def kill_node(testbed: Testbed, node: Node,
 
 @contextlib.contextmanager
 def terminate_node(testbed: Testbed, node: Node) -> Iterator[None]:
-    node.terminate()
+    node.server.process.terminate()
     yield
+    node.wait_for_exit()
     node.start()
 
 

@@ -54,8 +54,9 @@ class Injector:
         self.random = random.Random(seed)
         self.balancer = LoadBalancer(testbed.get_urls())
         url = testbed.get_urls()[0]
+        # Hot tenants come first, so they are among the probed ones.
         self.placements = {tenant: call_admin_api(url, "GET", f"{tenant}/placement")["node_id"]
-                           for tenant in [*tenants.get_hot(), *tenants.get_plain()]}
+                           for tenant in [*tenants.get_hot(), *tenants.get_all()]}
 
     def make_fault(self, kind: str, node: Node, is_isolated: bool) -> Fault:
         return Fault(kind, node.url, is_isolated, [

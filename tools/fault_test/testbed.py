@@ -10,7 +10,7 @@ from typing import Iterator
 
 from fault_test.peer_network import PeerNetwork
 from support.hrana import Json, send_request
-from support.processes import ServerProcess
+from support.processes import STOP_TIMEOUT_SECONDS, ServerProcess
 
 BUCKET = "faults"
 STORE_PREFIX = "fleet"
@@ -57,9 +57,9 @@ class Node:
             self.unexpected_exit_codes.append(exit_code)
         self.server.kill()
 
-    def terminate(self) -> None:
+    def wait_for_exit(self) -> None:
         # Exit code 1 reports that the store was unavailable for the hand-over.
-        if (exit_code := self.server.terminate()) not in (0, 1):
+        if (exit_code := self.server.process.wait(STOP_TIMEOUT_SECONDS)) not in (0, 1):
             self.unexpected_exit_codes.append(exit_code)
         self.server.kill()
 
