@@ -37,6 +37,10 @@ in the first run and 100 in the second.
 
 The second column also limits glibc to two malloc arenas for each CPU; that was not measured alone.
 
+A later run, with the changes of the next section and a load average of 57, was worse: a capacity of
+355, and 301, 244 and 256 answers a second at 2, 5 and 10 times, which is 69 to 85%. The 90% target
+is therefore not shown.
+
 ## Long-running requests
 
 With 64 endless queries of another tenant on a two-CPU node, a point query on a new connection took
