@@ -7,6 +7,9 @@ find_package(CURL REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
+# Debian 12's libspdlog exports functions of an older fmt, in which {:?} aborts on invalid UTF-8.
+# The dynamic linker uses the first definition, so libfmt has to precede it.
+add_link_options($<TARGET_LINKER_FILE:fmt::fmt>)
 find_package(nlohmann_json REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(Boost 1.81 REQUIRED)
