@@ -4,7 +4,7 @@
 
 One node serves point queries and 2 GB scans from one memory limit, and a small disk has to keep the
 metadata that makes a later wake take one round. These choices were made from the byte counts below;
-the rejected options were not built.
+the rejected options were not built unless stated.
 
 ## Memory
 
@@ -12,7 +12,8 @@ the rejected options were not built.
 |---|---|
 | One LRU list | A 2 GB scan passes 2.8 GB through a 256 MiB cache, and evicts every other tenant. |
 | LRU with read-ahead in a second list | Frames that the scan has read are 3.4 times larger once decoded and more recently used, so they evict the read-ahead that it has not reached. |
-| **Four classes with shares: scanned 5%, read-ahead 30%, data 35%, metadata 30%** | Chosen. A class can fill an idle cache; eviction takes from the class furthest above its share. A scanned frame that is read three times for each of its pages moves to the data class. |
+| Four classes with shares, and one entry for a frame's stored and decoded bytes | Built first. A join that probes a 400 MB table at random needed 176 MB stored plus 400 MB decoded, evicted its own prefetch, and took over 60 s at one miss a row. |
+| **Five classes: scanned 5%, read-ahead 25%, data 30%, metadata 30%, and decoded bytes 10%, evicted first** | Chosen. A class can fill an idle cache; eviction takes from the class furthest above its share. A scanned frame that is read three times for each of its pages moves to the data class. |
 | Cache whole range replies | Gaps up to 128 KiB would stay in memory. Frames are copied out instead, about 6 kB each. |
 
 Frames are decompressed on their first read, by the query's thread, so that unread speculation costs
@@ -23,7 +24,7 @@ no CPU and the transfer thread only copies.
 | Option | Outcome |
 |---|---|
 | One file for each entry | An `open`, `write` and `close`, and later an `unlink`, for each 6 kB frame. |
-| **Append-only files, 32 to the capacity, evicted whole** | Chosen: one `pwritev` for each entry, off the query's thread. An entry that is read while it is in the oldest quarter is appended again. |
+| **Append-only files, 32 to the capacity, evicted whole** | Chosen: one `pwritev` for up to 512 entries, 250 ms after the first, so that the query has ended. Writing each entry at once was 7% of a node's CPU. An entry that is read while it is in the oldest quarter is appended again. |
 | Index every file at start-up | One `pread` for each frame: 17 million for a 100 GB cache. Only metadata files are indexed; frame files are deleted. |
 
 Read-ahead is not written to disk, so a scan evicts nothing there.

@@ -5,7 +5,7 @@
 
 namespace coldpage {
 
-enum class EntryKind : uint64_t { kFrame, kSegment, kSection, kBootHint };
+enum class EntryKind : uint64_t { kFrame, kSegment, kSection, kBootHint, kDecodedFrame };
 
 // Every key but that of a boot hint names immutable bytes. Stored as is in disk cache files.
 struct CacheKey {

@@ -4,7 +4,7 @@ namespace coldpage {
 namespace {
 
 // Indexed by RetentionClass.
-constexpr std::array<uint64_t, 4> kSharePercent = {5, 30, 35, 30};
+constexpr std::array<uint64_t, 5> kSharePercent = {5, 25, 30, 30, 10};
 // The list node, the index node and the control blocks of one entry.
 constexpr uint64_t kEntryOverheadBytes = 320;
 
@@ -59,6 +59,10 @@ uint64_t MemoryCache::GetUsedBytes() const {
 }
 
 MemoryCache::Queue& MemoryCache::ChooseEvictionQueue() {
+  constexpr auto kDecodedIndex = static_cast<size_t>(RetentionClass::kDecoded);
+  if (queues_[kDecodedIndex].charged_bytes * 100 > capacity_bytes_ * kSharePercent[kDecodedIndex]) {
+    return queues_[kDecodedIndex];
+  }
   size_t chosen = 0;
   for (size_t index = 1; index < queues_.size(); ++index) {
     if (queues_[index].charged_bytes * kSharePercent[chosen] >

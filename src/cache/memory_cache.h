@@ -17,6 +17,7 @@ enum class RetentionClass {
   kReadAhead,  // Fetched on speculation, and not yet read.
   kData,
   kMetadata,
+  kDecoded,  // Can be recomputed without a request, so it is evicted first, down to its share.
 };
 
 // A least-recently-used cache with a byte limit. Thread-safe.
@@ -59,7 +60,7 @@ class MemoryCache {
 
   const uint64_t capacity_bytes_;
   mutable std::mutex mutex_;
-  std::array<Queue, 4> queues_;
+  std::array<Queue, 5> queues_;
   boost::unordered_flat_map<CacheKey, std::list<Entry>::iterator, CacheKeyHash> index_;
   uint64_t used_bytes_ = 0;
 };

@@ -26,29 +26,29 @@ Bytes CopyFrame(const Bytes& body, uint64_t body_offset, const FrameLocation& lo
 
 struct FrameStore::CachedFrame {
   Bytes stored_bytes;
-  Frame frame;  // Has no pages until the first read.
   RetentionClass retention = RetentionClass::kData;
+  std::weak_ptr<const Frame> decoded;  // Owned by a cache entry of its own.
   mutable std::atomic<uint32_t> read_count = 0;
-
-  uint64_t GetByteCount() const { return stored_bytes.size() + frame.pages.size(); }
 };
 
 std::shared_ptr<const Frame> FrameStore::FindFrame(const FrameLocation& location) {
   TieredCache& cache = *access_->cache;
   const CacheKey key = access_->MakeKey(location);
   const auto cached = cache.GetMemory().Find<CachedFrame>(key);
-  if (cached && !cached->frame.pages.empty()) {
+  if (auto frame = cached ? cached->decoded.lock() : nullptr) {
     cache.CountMemoryHit();
     if (cached->retention == RetentionClass::kScanned &&
-        ++cached->read_count == kPromotionReadsPerPage * cached->frame.page_numbers.size()) {
-      cache.GetMemory().Insert(key, cached, cached->GetByteCount(), RetentionClass::kData);
+        ++cached->read_count == kPromotionReadsPerPage * frame->page_numbers.size()) {
+      InsertFrame(location, cached->stored_bytes, RetentionClass::kData, frame);
     }
-    return {cached, &cached->frame};
+    return frame;
   }
   std::optional<Bytes> stored_bytes = cached ? cached->stored_bytes : cache.FindOnDisk(key);
   if (!stored_bytes) return nullptr;
+  // A frame that is decoded a second time is in regular use too.
+  const bool is_read_ahead = cached && cached->retention == RetentionClass::kReadAhead;
   auto frame = DecodeAndCache(location, *std::move(stored_bytes),
-                              cached ? cached->retention : RetentionClass::kData);
+                              is_read_ahead ? RetentionClass::kReadAhead : RetentionClass::kData);
   return frame.ok() ? *std::move(frame) : nullptr;
 }
 
@@ -100,12 +100,14 @@ Future<Status> FrameStore::FetchFrames(const Content& content,
 }
 
 void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
-                             RetentionClass retention) {
+                             RetentionClass retention,
+                             const std::shared_ptr<const Frame>& decoded) {
   const auto cached = std::make_shared<CachedFrame>();
   cached->stored_bytes = std::move(stored_bytes);
   cached->retention = retention;
-  access_->cache->GetMemory().Insert(access_->MakeKey(location), cached, cached->GetByteCount(),
-                                     retention);
+  cached->decoded = decoded;
+  access_->cache->GetMemory().Insert(access_->MakeKey(location), cached,
+                                     cached->stored_bytes.size(), retention);
 }
 
 FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
@@ -199,13 +201,15 @@ Result<std::shared_ptr<const Frame>> FrameStore::DecodeAndCache(const FrameLocat
     access_->cache->Erase(key);
     return frame.status();
   }
-  const auto cached = std::make_shared<CachedFrame>();
-  cached->stored_bytes = std::move(stored_bytes);
-  cached->frame = *std::move(frame);
-  cached->retention =
-      retention == RetentionClass::kReadAhead ? RetentionClass::kScanned : retention;
-  access_->cache->GetMemory().Insert(key, cached, cached->GetByteCount(), cached->retention);
-  return std::shared_ptr<const Frame>(cached, &cached->frame);
+  const auto decoded = std::make_shared<const Frame>(*std::move(frame));
+  InsertFrame(location, std::move(stored_bytes),
+              retention == RetentionClass::kReadAhead ? RetentionClass::kScanned : retention,
+              decoded);
+  CacheKey decoded_key = key;
+  decoded_key.kind = EntryKind::kDecodedFrame;
+  access_->cache->GetMemory().Insert(decoded_key, decoded, decoded->pages.size(),
+                                     RetentionClass::kDecoded);
+  return decoded;
 }
 
 }  // namespace coldpage

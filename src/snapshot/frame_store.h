@@ -28,7 +28,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
                              const FetchContext& context, bool is_last_round);
 
   // Adds to the memory cache. `stored_bytes` must not be a slice of a larger buffer.
-  void InsertFrame(const FrameLocation& location, Bytes stored_bytes, RetentionClass retention);
+  void InsertFrame(const FrameLocation& location, Bytes stored_bytes, RetentionClass retention,
+                   const std::shared_ptr<const Frame>& decoded = nullptr);
 
  private:
   struct CachedFrame;

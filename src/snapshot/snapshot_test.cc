@@ -109,6 +109,16 @@ TEST_F(SnapshotTest, ReadsEveryPageThroughACacheSmallerThanAFrame) {
   EXPECT_EQ(ReadAllPages(Wake({.memory_bytes = kKiB})).substr(kPageSize), file_.substr(kPageSize));
 }
 
+TEST_F(SnapshotTest, DecodedFramesDoNotEvictStoredOnes) {
+  // Hexadecimal text compresses to about half, so only the stored frames fit.
+  const auto snapshot = Wake({.memory_bytes = file_.size() * 3 / 4});
+  ReadAllPages(snapshot);
+  store_.ResetCounters();
+  for (PageNumber page_number = 2; page_number <= snapshot->GetPageCount(); ++page_number)
+    ExpectPage(*snapshot, page_number);
+  EXPECT_EQ(store_.GetCounters().request_count, 0);
+}
+
 TEST_F(SnapshotTest, DamagedReplyIsFetchedAgainAndDamagedObjectIsAnError) {
   const auto snapshot = Wake();
   store_.SetFaultHook([count = 0](const StoreRequest&) mutable {
