@@ -35,6 +35,10 @@ The last case takes two lease durations: the node stops serving when its lease e
 does another node start to watch the lease. Stopping at the first late renewal would save about
 1.5 s, and would move tenants whenever one PUT is slow.
 
+A transaction whose entry node dies stays open on a healthy owner. With only the 10 s idle timeout
+and a 5 s lock wait, the fault test saw hundreds of `SQLITE_BUSY` errors there. Such a transaction is
+now rolled back after 2 s of idleness if another writer or a release waits.
+
 ## Membership
 
 | Option | Store requests of one node every 6 s, with N nodes |
@@ -46,3 +50,7 @@ does another node start to watch the lease. Stopping at the first late renewal w
 The listing alone would need 6 to 12 s to show a departure, which a rolling restart would pay for
 every node. So a node also announces its start and its SIGTERM to each member directly. That costs
 N small requests once, and nothing depends on their arrival.
+
+The first version announced only at start. A node that was paused and revoked then stayed unknown to
+its peers for up to 6 s after it resumed, and the fault test saw 59 of its batons refused. It now
+announces itself after every pause or loss of its lease, and peers keep the URLs of removed members.

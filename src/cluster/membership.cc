@@ -46,6 +46,7 @@ void Membership::AddMember(const Member& member) {
 void Membership::RemoveMember(std::string_view node_id) {
   const std::lock_guard lock(mutex_);
   if (const auto entry = FindEntry(entries_, node_id); entry != entries_.end()) {
+    removed_members_[entry->member.node_id] = entry->member;
     entries_.erase(entry);
   }
 }
@@ -60,7 +61,9 @@ bool Membership::SetSuspected(std::string_view node_id, bool is_suspected) {
 std::optional<Member> Membership::FindMember(std::string_view node_id) const {
   const std::shared_lock lock(mutex_);
   const auto entry = FindEntry(entries_, node_id);
-  return entry == entries_.end() ? std::nullopt : std::optional(entry->member);
+  if (entry != entries_.end()) return entry->member;
+  const auto removed = removed_members_.find(node_id);
+  return removed == removed_members_.end() ? std::nullopt : std::optional(removed->second);
 }
 
 std::vector<Member> Membership::GetMembers(bool is_suspected) const {

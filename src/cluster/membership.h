@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <shared_mutex>
 #include <vector>
@@ -24,6 +25,7 @@ class Membership {
   // Returns whether that changed the member's state.
   bool SetSuspected(std::string_view node_id, bool is_suspected);
 
+  // Also finds a removed member, which can hold streams before this node sees it return.
   std::optional<Member> FindMember(std::string_view node_id) const;
   // Each is sorted by node id.
   std::vector<Member> GetActiveMembers() const { return GetMembers(false); }
@@ -48,7 +50,8 @@ class Membership {
 
   const Member local_member_;
   mutable std::shared_mutex mutex_;
-  std::vector<Entry> entries_;  // Sorted by node id.
+  std::vector<Entry> entries_;                                  // Sorted by node id.
+  std::map<std::string, Member, std::less<>> removed_members_;  // At most one for each lease.
 };
 
 }  // namespace coldpage

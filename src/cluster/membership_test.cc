@@ -45,6 +45,7 @@ TEST_F(MembershipTest, NodesAgreeWhetherAMemberIsSuspectedOrRemoved) {
   EXPECT_FALSE(membership_.SetSuspected("node-3", true));
   EXPECT_EQ(PlaceDatabases(other), PlaceDatabases(membership_));
   EXPECT_TRUE(membership_.FindMember("node-3").has_value());
+  EXPECT_TRUE(other.FindMember("node-3").has_value());
 }
 
 TEST_F(MembershipTest, DatabasesMoveOnlyToANewMember) {

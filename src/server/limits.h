@@ -19,6 +19,9 @@ inline constexpr uint64_t kMaxStoredSqlBytes = kMaxRequestBodyBytes;
 inline constexpr size_t kMaxOpenStreamCount = 4096;
 inline constexpr size_t kMaxOpenStreamCountPerDatabase = 512;
 inline constexpr Duration kStreamIdleTimeout = std::chrono::seconds(60);
+// For a stream that holds the writer lock while another request waits for it.
+inline constexpr Duration kContendedIdleTimeout = std::chrono::seconds(2);
+inline constexpr Duration kWriterLockTimeout = std::chrono::seconds(20);
 
 inline constexpr size_t kMaxClientConnectionCount = 20'000;
 inline constexpr Duration kConnectionIdleTimeout = std::chrono::minutes(5);

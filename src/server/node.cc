@@ -18,6 +18,7 @@ constexpr Duration kProbeInterval = std::chrono::seconds(1);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
 // A restarted node serves while it waits for its earlier incarnation's lease to expire.
 constexpr Duration kLeaseAcquisitionTime = std::chrono::seconds(6);
+constexpr Duration kMinPauseTime = std::chrono::seconds(2);
 constexpr double kMemoryPressureFraction = 0.85;
 
 // Excludes file-backed pages, which the kernel can reclaim.
@@ -123,8 +124,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->discovery_.AnnounceJoin();
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
                                      [self] { self->RefreshMembers(); });
-  self->periodic_tasks_.emplace_back(kProbeInterval,
-                                     [self] { self->discovery_.ProbeSuspectedMembers(); });
+  self->periodic_tasks_.emplace_back(kProbeInterval, [self] { self->ContactMembers(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   return node;
 }
@@ -154,6 +154,11 @@ void Node::RefreshMembers() {
   if (!status.ok()) GetLogger().warn("the members were not listed: {}", status.ToString());
 }
 
+void Node::ContactMembers() {
+  if (is_serving_ && needs_announcement_.exchange(false)) discovery_.AnnounceJoin();
+  discovery_.ProbeSuspectedMembers();
+}
+
 void Node::RunMaintenance() {
   UpdateServingState();
   runner_.GetStreams().CloseExpiredStreams();
@@ -176,6 +181,11 @@ void Node::UpdateServingState() {
                                  GetSystemRuntime().GetTime() < start_time_ + kLeaseAcquisitionTime;
   const std::lock_guard lock(state_mutex_);
   is_serving_ = can_own_databases && !is_draining_;
+  // After a pause the lease can have been revoked and acquired again between two calls.
+  const TimePoint now = GetSystemRuntime().GetTime();
+  if (now - std::exchange(state_update_time_, now) > kMinPauseTime || !is_serving_) {
+    needs_announcement_ = true;
+  }
   if (membership_->SetSuspected(options_.node_id, !is_serving_) && !is_draining_) {
     GetLogger().warn(is_serving_ ? "the lease is valid again" : "the lease has expired");
   }

@@ -44,6 +44,7 @@ class Node {
   HttpResponse MakeMetricsResponse();
 
   void RefreshMembers();
+  void ContactMembers();
   void RunMaintenance();
   void UpdateServingState();
 
@@ -64,6 +65,8 @@ class Node {
 
   std::mutex state_mutex_;
   bool is_draining_ = false;
+  TimePoint state_update_time_ = start_time_;
+  std::atomic<bool> needs_announcement_ = false;  // Other nodes may have removed this one.
   // False while the node drains or has lost its lease. Other nodes then take its databases.
   std::atomic<bool> is_serving_ = true;
   std::atomic<uint64_t> resident_bytes_ = 0;

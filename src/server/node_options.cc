@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "format/keys.h"
+#include "server/limits.h"
 
 namespace coldpage {
 namespace {
@@ -50,6 +51,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.query.max_idle_session_bytes = memory_bytes / 5;
   options.query.session.max_memory_bytes = GetRequestMemoryBytes(options) / 2;
   options.query.session.connection.temporary_directory = options.cache_directory + "/temporary";
+  options.query.session.connection.writer_lock_timeout = kWriterLockTimeout;
   // The extra slot keeps every CPU busy while a slot passes from one thread to the next.
   options.query.cpu.slot_count = options.thread_count + 1;
   options.query.cpu.max_request_count =

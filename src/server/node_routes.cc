@@ -79,6 +79,7 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
   if (path.starts_with(kReleasePathPrefix)) {
     const std::string database_name(path.substr(kReleasePathPrefix.size()));
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+    const StreamRegistry::LockWaiter lock_waiter(runner_.GetStreams(), database_name);
     return engine_->ReleaseDatabase(database_name);
   }
   if (path != kJoinPath && path != kLeavePath) return {StatusCode::kNotFound, "no such endpoint"};

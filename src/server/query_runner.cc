@@ -20,6 +20,15 @@ bool ClosesStream(const Pipeline& pipeline) {
   return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
 }
 
+bool MayNeedWriterLock(const Query& query) {
+  const auto& statements = query.pipeline.statements;
+  return query.allows_writes &&
+         std::any_of(statements.begin(), statements.end(), [](const auto& statement) {
+           const SqlTextTraits traits = ClassifySql(statement.sql);
+           return !traits.is_repeatable || traits.begins_with_lock;
+         });
+}
+
 // Returns the error with which a new stream that changed nothing fails as a whole, if any.
 Status FindRetryableError(const PipelineOutcome& outcome) {
   if (outcome.may_have_committed) return {};
@@ -59,6 +68,8 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
       ticket.Admit(query.database_name, /*can_be_refused=*/is_new_stream && !wake_permit));
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
 
+  std::optional<StreamRegistry::LockWaiter> lock_waiter;
+  if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
   const auto trace = std::make_shared<QueryTrace>(query.start_time);
   ASSIGN_OR_RETURN(const PipelineOutcome outcome, Execute(query, *stream.session, ticket, trace));
   if (is_new_stream) RETURN_IF_ERROR(FindRetryableError(outcome));
@@ -67,7 +78,9 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   }
 
   std::string baton;
-  if (outcome.is_stream_closed) {
+  // A client that left while it waited for the writer lock never receives the baton.
+  if (outcome.is_stream_closed ||
+      (stream.session->IsInWriteTransaction() && query.is_client_disconnected())) {
     sessions_.ReleaseSession(std::move(stream.session));
   } else {
     if (is_new_stream) stream.stored_sql = std::move(query.stored_sql);

@@ -55,6 +55,9 @@ class SqlSession {
   std::optional<ApiError> Describe(size_t statement_index, std::string& description_json);
 
   bool IsAutocommit() const { return sqlite3_get_autocommit(handle_) != 0; }
+  bool IsInWriteTransaction() const {
+    return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
+  }
   bool IsInterrupted() const { return !interruption_.ok(); }
   uint64_t GetSavedCommitCount() const { return connection_->GetSavedCommitCount(); }
   const std::string& GetDatabaseName() const { return database_name_; }

@@ -95,6 +95,8 @@ SqlTextTraits ClassifySql(std::string_view sql, bool stops_at_transaction_end) {
          token = tokenizer.ReadToken()) {
       // These are reserved words. REPLACE is also a function, but its statement needs INTO.
       is_write |= is_common_table_expression && IsAnyKeyword(token, {"INTO", "UPDATE", "DELETE"});
+      traits.begins_with_lock |=
+          IsAnyKeyword(first, {"BEGIN"}) && IsAnyKeyword(token, {"IMMEDIATE", "EXCLUSIVE"});
       ends_transaction = ends_transaction && !IsAnyKeyword(token, {"TO"});
     }
     traits.is_repeatable &=

@@ -14,6 +14,7 @@ struct SqlTextTraits {
   // A statement changes rows or the schema before the first COMMIT, END or ROLLBACK.
   bool writes_before_transaction_end = false;
   bool ends_transaction = false;
+  bool begins_with_lock = false;  // It holds BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
 };
 
 // `sql` can hold several statements.

@@ -15,6 +15,17 @@ std::optional<std::string_view> FindBatonNode(std::string_view baton,
   return baton.substr(0, first_colon);
 }
 
+StreamRegistry::LockWaiter::LockWaiter(StreamRegistry& registry, const std::string& database_name)
+    : registry_(registry) {
+  const std::lock_guard lock(registry_.mutex_);
+  entry_ = registry_.awaited_database_names_.insert(database_name);
+}
+
+StreamRegistry::LockWaiter::~LockWaiter() {
+  const std::lock_guard lock(registry_.mutex_);
+  registry_.awaited_database_names_.erase(entry_);
+}
+
 Status StreamRegistry::CheckCapacity(const std::string& database_name) const {
   const std::lock_guard lock(mutex_);
   if (entries_.size() >= kMaxOpenStreamCount) {
@@ -34,9 +45,12 @@ std::string StreamRegistry::AddStream(Stream stream) {
                                   runtime.GenerateRandom(), runtime.GenerateRandom());
   const Duration timeout =
       stream.session->IsAutocommit() ? kStreamIdleTimeout : transaction_idle_timeout_;
+  const Duration contended_timeout =
+      stream.session->IsInWriteTransaction() ? std::min(timeout, kContendedIdleTimeout) : timeout;
+  const TimePoint now = runtime.GetTime();
   const std::lock_guard lock(mutex_);
   ++stream_counts_[database_name];
-  entries_.emplace(baton, Entry{std::move(stream), runtime.GetTime() + timeout});
+  entries_.emplace(baton, Entry{std::move(stream), now + timeout, now + contended_timeout});
   return baton;
 }
 
@@ -60,7 +74,12 @@ void StreamRegistry::CloseStreams(TimePoint max_expiry_time) {
   const std::lock_guard lock(mutex_);
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
-    if (entry->second.expiry_time <= max_expiry_time) expired.push_back(RemoveEntry(entry));
+    const Entry& state = entry->second;
+    const bool is_contended =
+        awaited_database_names_.contains(state.stream.session->GetDatabaseName());
+    if ((is_contended ? state.contended_expiry_time : state.expiry_time) <= max_expiry_time) {
+      expired.push_back(RemoveEntry(entry));
+    }
   }
 }
 

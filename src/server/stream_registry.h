@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "server/sql_session.h"
 
@@ -22,6 +23,20 @@ std::optional<std::string_view> FindBatonNode(std::string_view baton,
 // the issued one entirely, so it can be neither guessed nor changed to name another database.
 class StreamRegistry {
  public:
+  // While it exists, a stream that holds the database's writer lock expires after a short idle
+  // time. Its client may have lost the node through which it was connected.
+  class LockWaiter {
+   public:
+    LockWaiter(StreamRegistry& registry, const std::string& database_name);
+    LockWaiter(const LockWaiter&) = delete;
+    LockWaiter& operator=(const LockWaiter&) = delete;
+    ~LockWaiter();
+
+   private:
+    StreamRegistry& registry_;
+    std::multiset<std::string>::iterator entry_;
+  };
+
   // A stream in a transaction expires after `transaction_idle_timeout`.
   StreamRegistry(std::string node_id, Duration transaction_idle_timeout)
       : node_id_(std::move(node_id)), transaction_idle_timeout_(transaction_idle_timeout) {}
@@ -41,6 +56,7 @@ class StreamRegistry {
   struct Entry {
     Stream stream;
     TimePoint expiry_time;
+    TimePoint contended_expiry_time;
   };
   using EntryMap = std::unordered_map<std::string, Entry>;
 
@@ -51,6 +67,7 @@ class StreamRegistry {
   const std::string node_id_;
   const Duration transaction_idle_timeout_;
   mutable std::mutex mutex_;
+  std::multiset<std::string> awaited_database_names_;
   EntryMap entries_;                                       // By baton.
   std::unordered_map<std::string, size_t> stream_counts_;  // By database name.
 };

@@ -89,8 +89,9 @@ def test_timeout_ends_the_pipeline(cluster: Cluster) -> None:
     assert client.execute("SELECT count(*) FROM items") == [(1,)]
 
 
-def test_abandoned_transaction_expires(cluster: Cluster) -> None:
-    node = cluster.start_node("--transaction-idle-timeout", "100ms")
+@pytest.mark.parametrize("idle_timeout", ["100ms", "1h"])
+def test_abandoned_transaction_gives_way_to_a_writer(cluster: Cluster, idle_timeout: str) -> None:
+    node = cluster.start_node("--transaction-idle-timeout", idle_timeout)
     client = node.create_items_database("tenant")
     client.send({"type": "sequence", "sql": "BEGIN; DELETE FROM items"}, keeps_open=True)
     assert node.connect("tenant").execute("UPDATE items SET id = 2 RETURNING name") == [("first",)]
