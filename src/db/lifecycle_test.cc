@@ -114,6 +114,28 @@ TEST_F(LifecycleTest, ForcedImportNeverLosesTheExistingDatabase) {
   EXPECT_VALUE(StartProcess().ReadAt(std::to_string(version)), 1);
 }
 
+TEST_F(LifecycleTest, ImportDiscardsAFlushThatStartedDuringIt) {
+  ASSERT_OK(tool_->Increment());
+  options_.pack_limits.flush_log_bytes = 1;
+  const TestProcess& importer = StartProcess();
+  importer.store->SetFaultHook([](const StoreRequest& request) {
+    return StoreFault{.reply_delay = request.key.find("/objects/") == std::string::npos ? 0s : 5s};
+  });
+  const auto imported = StartTask([&] {
+    return ImportDatabase(*importer.engine, file_path_, kTenant, {.should_overwrite = true});
+  });
+  runtime_.SleepFor(3s);
+  EXPECT_OK(importer.Open()->FinishBackgroundWork());
+  EXPECT_OK(imported.WaitForValue());
+  EXPECT_TRUE(Export(kTenant) == ReadTestFile(file_path_));
+}
+
+TEST_F(LifecycleTest, NamesWithInvalidUtf8AreRefused) {
+  EXPECT_STATUS(CreateDatabase(engine_, "a\xe1"), kInvalidArgument);
+  EXPECT_STATUS(CreateSnapshotLabel(engine_, kTenant, "\xf0"), kInvalidArgument);
+  EXPECT_STATUS(tool_->ReadAt("\xe1"), kInvalidArgument);
+}
+
 TEST_F(LifecycleTest, PastVersionsAreReadableBeforeAndAfterCompaction) {
   for (int index = 0; index < 4; ++index) ASSERT_OK(tool_->Increment(index));
   for (int pass = 0; pass < 2; ++pass) {

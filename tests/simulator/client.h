@@ -16,6 +16,8 @@ class Client {
 
   // Defined in client_transactions.cc.
   Status ReadCurrentVersion();
+  // Reads when the database may have been evicted.
+  Status ReadAfterIdleTime();
   Status ReadPastVersion();
   Status ReadSelectedVersion(const std::string& selector);
   Status CommitChanges();

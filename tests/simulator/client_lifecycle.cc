@@ -75,7 +75,7 @@ Status Client::DeleteLabel() {
   for (const RetainedVersion& retained : world_.checker.GetManifest(model_.GetName()).retained()) {
     if (retained.label().empty()) continue;
     model_.StartLabelDeletion(retained.label());
- return DeleteSnapshotLabel(GetEngine(), model_.GetName(), std::string(retained.label()));
+    return DeleteSnapshotLabel(GetEngine(), model_.GetName(), std::string(retained.label()));
   }
   return {StatusCode::kNotFound, "the database has no label"};
 }

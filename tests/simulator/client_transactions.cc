@@ -4,6 +4,7 @@ namespace coldpage::simulator {
 namespace {
 
 constexpr Duration kLockTimeout = 2s;
+constexpr Duration kMaxIdleDuration = 2s;
 
 }  // namespace
 
@@ -38,6 +39,11 @@ Status Client::ReadCurrentVersion() {
   const Result<DatabaseVersion> version = database->BeginRead(DrawReadOptions());
   RETURN_IF_ERROR(CheckBeginStatus(version.status(), min_count));
   return CheckVersion(*version, min_count);
+}
+
+Status Client::ReadAfterIdleTime() {
+  process_.GetRuntime().SleepFor(world_.random.DrawUniform(kMaxIdleDuration));
+  return ReadCurrentVersion();
 }
 
 Status Client::ReadPastVersion() { return ReadSelectedVersion(DrawSelector(model_)); }

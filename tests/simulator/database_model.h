@@ -89,7 +89,7 @@ class DatabaseModel {
   std::map<StateId, Change> commits_;
   std::deque<Change> replacements_;
   std::map<std::string, StateId> labels_;  // Deleted ones too.
- std::set<std::string> required_labels_;
+  std::set<std::string> required_labels_;
   std::map<uint64_t, StateId> states_by_engine_id_;
   ChangeCount acknowledged_count_ = 0;
 };

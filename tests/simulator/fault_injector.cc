@@ -47,7 +47,9 @@ std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, 
   Random& random = world_.random;
   const auto start_store_partition = [&](PartitionScope scope = PartitionScope::kAllRequests) {
     using enum PartitionKind;
-    process.GetStore().SetPartition({random.DrawOneOf({kResetConnections, kDropRequests, kDropReplies, kDelayRequests}), scope, world_.scheduler.GetTime() + duration});
+    process.GetStore().SetPartition(
+        {random.DrawOneOf({kResetConnections, kDropRequests, kDropReplies, kDelayRequests}), scope,
+         world_.scheduler.GetTime() + duration});
   };
   switch (random.DrawIndex(world_.config.has_bounded_drift ? 12 : 15)) {
     case 0:

@@ -38,6 +38,9 @@ uint64_t RunSchedule(uint64_t seed, bool is_tracing, const std::string& import_p
                     ToMilliseconds(config.lease_duration), ToMilliseconds(config.store_latency),
                     config.has_bounded_drift ? "bounded" : "unbounded");
   if (!config.has_bounded_drift) recorder.CountEvent("fault: schedule with unbounded drift");
+  if (config.reader_grace_period) {
+    world.checker.SetReaderGracePeriod(*config.reader_grace_period - kMaxWallClockSkew);
+  }
   Cluster cluster(world);
   FaultInjector faults(world, cluster);
   world.runtime.Spawn([&] {

@@ -37,6 +37,9 @@ ScheduleConfig DrawScheduleConfig(Random& random) {
   config.process_fault_count = random.DrawInteger(0, 5);
 
   config.has_bounded_drift = random.DrawChance(0.85);
+  if (config.has_bounded_drift && random.DrawChance(0.3)) {
+    config.reader_grace_period = random.DrawOneOf<Duration>({1s, 2s});
+  }
   config.has_damage = random.DrawChance(0.15);
   config.has_disk_caches = random.DrawChance(0.08);
   config.has_single_placement_node = random.DrawChance(0.6);
@@ -54,8 +57,9 @@ ProcessClock DrawProcessClock(Random& random, bool has_bounded_drift) {
   return {.rate = has_bounded_drift ? random.DrawOneOf({0.948, 1.0, 1.052})
                                     : random.DrawOneOf({0.3, 0.7, 1.0, 1.5, 3.0}),
           .boot_offset = random.DrawUniform(1000h),
-          .wall_offset = has_bounded_drift ? random.DrawUniform(200ms) - 100ms
-                                           : random.DrawUniform(60s) - 30s};
+          .wall_offset = has_bounded_drift
+                             ? random.DrawUniform(kMaxWallClockSkew) - kMaxWallClockSkew / 2
+                             : random.DrawUniform(60s) - 30s};
 }
 
 EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
@@ -75,11 +79,12 @@ EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
                     .max_open_database_count = random.DrawOneOf<size_t>({1, 100}),
                     .history_epoch_count = random.DrawOneOf({1, 2, 32})};
   options.retention = {.restore_window = random.DrawOneOf<Duration>({0s, 2s, 1h}),
-                       .reader_grace_period = random.DrawOneOf<Duration>({0s, 0s, 500ms, 3s}),
+                       .reader_grace_period = config.reader_grace_period.value_or(
+                           random.DrawOneOf<Duration>({0s, 0s, 0s, 500ms, 3s})),
                        .cleanup_interval = random.DrawOneOf<Duration>({1s, 3s, 5min})};
   options.is_short_lived = random.DrawChance(0.7);
   options.loads_fleet_state = random.DrawChance(0.05);
- options.transfer_concurrency = random.DrawOneOf<size_t>({1, 1, 3});
+  options.transfer_concurrency = random.DrawOneOf<size_t>({1, 1, 3});
   return options;
 }
 

@@ -10,6 +10,9 @@ namespace coldpage::simulator {
 
 using namespace std::chrono_literals;
 
+// The largest difference between two wall clocks while drift is bounded.
+inline constexpr Duration kMaxWallClockSkew = 200ms;
+
 enum class ProcessKind { kNode, kEmbeddedLease, kUnleased };
 
 // Probabilities for each request.
@@ -39,6 +42,8 @@ struct ScheduleConfig {
   SchedulingFaults scheduling_faults;
   // Without it, P6 is checked only in processes that hold no lease.
   bool has_bounded_drift = true;
+  // If it is set, every process uses it, and the store checks that readers get it.
+  std::optional<Duration> reader_grace_period;
   bool has_damage = false;
   bool has_disk_caches = false;
   bool has_single_placement_node = false;

@@ -39,23 +39,34 @@ StoreChecker::~StoreChecker() {
   scheduler_.RunEvents();
 }
 
-void StoreChecker::CheckWrite(ProcessId writer, const StoreRequest& request) {
+void StoreChecker::CheckWrite(ProcessId writer, const StoreRequest& request, WallTime now) {
   const auto prefix = ParseDatabasePrefix(request.key.substr(0, request.key.find('/') + 1));
   if (!prefix) return;
   StoredDatabase& database = databases_.at(*prefix);
-  const bool is_manifest = request.key.ends_with("/manifest");
   if (request.method == StoreMethod::kDelete) {
-    if (is_manifest || database.referenced_keys.contains(request.key)) {
-      recorder_.ReportViolation("P4", "p{} deletes {}, which version {} references", writer,
-                                request.key, database.manifest.version());
-    }
-  } else if (is_manifest) {
+    CheckDelete(database, writer, request.key, now);
+  } else if (request.key == GetManifestKey(*prefix)) {
     CheckManifest(database, writer, request.body);
   } else if (ParseObjectKey(*prefix, request.key)) {
     const Bytes body = bucket_.GetObject(request.key).value_or(Bytes());
     if (object_bodies_.try_emplace(request.key, body).first->second.view() != body.view()) {
       recorder_.ReportViolation("manifest rules", "p{} reuses the name {}", writer, request.key);
     }
+  }
+}
+
+void StoreChecker::CheckDelete(const StoredDatabase& database, ProcessId writer,
+                               const std::string& key, WallTime now) const {
+  if (key == GetManifestKey(database.model->GetName()) || database.referenced_keys.contains(key)) {
+    recorder_.ReportViolation("P4", "p{} deletes {}, which version {} references", writer, key,
+                              database.manifest.version());
+  }
+  const auto drop_time = database.drop_times.find(key);
+  if (!reader_grace_period_ || drop_time == database.drop_times.end()) return;
+  recorder_.CountEvent("path: delete after a checked grace period");
+  if (now < drop_time->second + *reader_grace_period_) {
+    recorder_.ReportViolation("reader grace period", "p{} deletes {} after {:.0f} ms", writer, key,
+                              ToMilliseconds(now - drop_time->second));
   }
 }
 
@@ -84,6 +95,10 @@ void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, con
                                     next->lineage_id() != database.manifest.lineage_id());
   CheckSuccession(database.manifest, *next, has_same_writer);
   database.model->RecordLabels(ListLabels(*next));
+  for (std::string& key : ListContentKeys(database.manifest)) {
+    database.drop_times[std::move(key)] = WallTime(std::chrono::milliseconds(next->write_time()));
+  }
+  if (next->state() != Manifest::LIVE) database.drop_times.clear();
   database.manifest = *std::move(next);
   database.content_bytes = std::move(content_bytes);
   database.referenced_keys = std::move(keys);

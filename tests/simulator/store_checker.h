@@ -19,7 +19,10 @@ class StoreChecker {
   ~StoreChecker();
 
   // Called from a timer, after the bucket has applied `request`.
-  void CheckWrite(ProcessId writer, const StoreRequest& request);
+  void CheckWrite(ProcessId writer, const StoreRequest& request, WallTime now);
+  // Requires that an object exists for `duration` after the write that drops it from the current
+  // version, unless the database is deleted. Nullopt ends the check.
+  void SetReaderGracePeriod(std::optional<Duration> duration) { reader_grace_period_ = duration; }
 
   const Manifest& GetManifest(const std::string& name) const {
     return databases_.at(name).manifest;
@@ -35,8 +38,11 @@ class StoreChecker {
     std::string content_bytes;
     std::optional<StateId> state;
     std::set<std::string> referenced_keys;
+    std::map<std::string, WallTime> drop_times;  // By key, on the clock of the writer.
   };
 
+  void CheckDelete(const StoredDatabase& database, ProcessId writer, const std::string& key,
+                   WallTime now) const;
   void CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body);
   void CheckSuccession(const Manifest& previous, const Manifest& next, bool has_same_writer) const;
   std::set<std::string> ListReferencedKeys(const Manifest& manifest);
@@ -53,6 +59,7 @@ class StoreChecker {
   Scheduler scheduler_{random_, recorder_};
   ProcessRuntime runtime_{scheduler_, random_};
   FetchScheduler fetch_scheduler_{runtime_, bucket_.CreateClient(runtime_), {.max_copy_count = 1}};
+  std::optional<Duration> reader_grace_period_;
   std::map<std::string, StoredDatabase> databases_;
   std::map<std::string, Bytes> object_bodies_;  // Deleted objects too.
   std::map<std::string, std::vector<std::string>> keys_by_manifest_copy_;

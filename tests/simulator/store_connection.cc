@@ -149,7 +149,7 @@ void StoreConnection::ScheduleApply(const std::shared_ptr<Call>& call, Duration 
                                GetMethodName(request.method), request.key, DescribeResult(result));
     }
     if (is_write && result.ok()) {
-      world_.checker.CheckWrite(process_, request);
+      world_.checker.CheckWrite(process_, request, world_.runtime.GetWallTime());
       if (is_late && !request.if_match.empty()) {
         world_.recorder.CountEvent("path: late conditional write applied");
       }

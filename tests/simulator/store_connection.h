@@ -55,7 +55,7 @@ class StoreConnection final : public ObjectStore {
   };
 
   bool IsPartitioned(const StoreRequest& request) const;
- Delivery DrawDelivery(const StoreRequest& request);
+  Delivery DrawDelivery(const StoreRequest& request);
   void AddPartitionFault(Delivery& delivery);
   void AddStoreFault(Delivery& delivery, bool is_write);
   void ScheduleApply(const std::shared_ptr<Call>& call, Duration delay, bool is_late);

@@ -67,7 +67,8 @@ class Workload {
 
  private:
   void WaitForCreation(DatabaseModel& model) {
-    for (int attempt_count = 0; attempt_count < kMaxCreationAttemptCount && !IsLive(model); ++attempt_count) {
+    for (int attempt_count = 0; attempt_count < kMaxCreationAttemptCount && !IsLive(model);
+         ++attempt_count) {
       StartOperation(DrawProcess(model), model);
       world_.runtime.SleepFor(4 * world_.config.store_latency);
     }
@@ -95,7 +96,9 @@ class Workload {
   void StartOperation(Process& process, DatabaseModel& model) {
     process.StartOperation(
         [client = Client(world_, cluster_, process, model), &type = DrawType(model)]() mutable {
-          std::ignore = client.RunOperation(type.name, type.operation);
+          if (client.RunOperation(type.name, type.operation).code() == StatusCode::kCommitUnknown) {
+            std::ignore = client.RunOperation("read after unknown", &Client::ReadAfterIdleTime);
+          }
         });
   }
 
