@@ -22,7 +22,7 @@ def test_every_fault_kind_keeps_the_promises(build_directory: Path, tmp_path: Pa
     run_script("run", tmp_path, "--build-directory", build_directory, "--nodes", "4", "--clients",
                "16", "--tenants", "6", "--isolated-rounds", "0", "--faults", str(len(kinds)),
                "--min-commits", "1")
-    assert {fault.kind for fault in read_records([tmp_path])[1]} == kinds
+    assert {fault.kind for fault in read_records([tmp_path])[1]} == {*kinds, "kill_all_nodes"}
 
 
 def test_load_and_check_use_running_nodes(cluster: Cluster, build_directory: Path,

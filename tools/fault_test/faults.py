@@ -42,6 +42,17 @@ def kill_node(testbed: Testbed, node: Node,
 
 
 @contextlib.contextmanager
+def kill_all_nodes(testbed: Testbed) -> Iterator[None]:
+    """The nodes return with new advertised URLs, behind proxies."""
+    for node in testbed.nodes:
+        node.kill()
+    yield
+    for node in testbed.nodes:
+        testbed.add_proxy(node)
+        node.start()
+
+
+@contextlib.contextmanager
 def terminate_node(testbed: Testbed, node: Node) -> Iterator[None]:
     node.server.process.terminate()
     yield

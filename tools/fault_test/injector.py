@@ -8,7 +8,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Callable, ContextManager, Iterator, TypeVar
 
-from fault_test.faults import NODE_FAULTS, STORE_FAULTS, pause_process
+from fault_test.faults import NODE_FAULTS, STORE_FAULTS, kill_all_nodes, pause_process
 from fault_test.node_client import LoadBalancer, NodeClient, call_admin_api
 from fault_test.record import Fault, Operation, Recorder
 from fault_test.schema import Tenants
@@ -88,15 +88,17 @@ class Injector:
         self.recorder.write_entry(fault)
 
     def run_isolated_faults(self, round_count: int) -> None:
-        """Ends with a rolling restart, which also puts every node behind its proxy."""
+        """Ends with a rolling restart. The proxies are not in use, since they add delays."""
         for index, kind in enumerate(["kill", "pause"] * round_count):
             node = self.testbed.nodes[index % len(self.testbed.nodes)]
             self.run_fault(self.make_fault(kind, node, True),
                            NODE_FAULTS[kind].apply(self.testbed, node), ISOLATED_FAULT_SECONDS)
         for node in self.testbed.nodes:
-            self.testbed.add_proxy(node)
             self.run_fault(self.make_fault("terminate", node, True),
                            NODE_FAULTS["terminate"].apply(self.testbed, node), 0)
+
+    def restart_behind_proxies(self) -> None:
+        self.run_fault(Fault("kill_all_nodes"), kill_all_nodes(self.testbed), 0)
 
     def generate_kinds(self) -> Iterator[str]:
         """Yields every kind once, in random order, before any is repeated."""

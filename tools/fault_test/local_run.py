@@ -69,6 +69,7 @@ class LocalRun:
             self.print_phase("isolated faults and a rolling restart")
             injector.run_isolated_faults(arguments.isolated_rounds)
         self.print_phase("overlapping faults")
+        injector.restart_behind_proxies()
         self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")
         extensions = [self.start_load("--role", "local"),
                       self.start_load("--role", "local", "--lease-node-id", "embedded")]
@@ -80,8 +81,6 @@ class LocalRun:
         """Returns the violations that the record does not show."""
         self.print_phase("setup")
         for node in self.testbed.nodes:
-            if not self.arguments.isolated_rounds:
-                self.testbed.add_proxy(node)
             self.testbed.start_node(node)
         audit.create_tenants(self.cli, self.recorder, self.tenants.get_all())
         self.inject_faults()
