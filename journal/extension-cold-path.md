@@ -37,7 +37,8 @@ own recent statements; that is not built.
 A statement takes its version first and upgrades, because a statement that writes may write only a
 temporary table, and must not take a database from its node. A write that loses queues for the writer
 lock when it is retried, once: SQLite's busy timeout counts only its own sleeps, so a wait on every
-retry would be multiplied by about 60.
+retry would be multiplied by about 60. The first version waited a fixed 5 s, which stalled a
+single-threaded program with two connections; the wait is now the connection's own busy timeout.
 
 ## Failures found by tests
 
@@ -46,3 +47,7 @@ retry would be multiplied by about 60.
 - `exit()` inside a write transaction hung: a due flush waited for the writer lock. Closing one
   connection while the same thread wrote on another had the same cause, so only the last close
   finishes background work.
+- With a wrong token, the refused release was reported as busy and retried for 40 s. It is now a
+  permission error.
+- better-sqlite3 omits the progress callback, so that entry of the API table is null, and the first
+  prefetch crashed.

@@ -124,7 +124,14 @@ TEST_F(CommitTest, StaleUpgradeFailsAndKeepsSnapshot) {
 
 TEST_F(CommitTest, SecondWriterIsBusy) {
   RunSql(connection_, "BEGIN IMMEDIATE");
-  EXPECT_EQ(TrySql(Open().get(), "BEGIN IMMEDIATE"), SQLITE_BUSY);
+  const SqliteHandle second = Open();
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_EQ(TrySql(second.get(), "BEGIN IMMEDIATE"), SQLITE_BUSY);
+    EXPECT_THAT(GetLastError().message(), HasSubstr("for 0 ms"));
+  }
+  const SqliteHandle attaching = Open(":memory:");
+  RunSql(attaching.get(), fmt::format("ATTACH '{}' AS a; PRAGMA busy_timeout=20", kUri));
+  EXPECT_EQ(TrySql(attaching.get(), "DELETE FROM t"), SQLITE_BUSY);
 }
 
 TEST_F(CommitTest, BackgroundWorkNeitherBlocksCloseNorMakesWriterBusy) {

@@ -120,18 +120,20 @@ Status DatabaseFile::RaiseLock(int level) {
   return {};
 }
 
-Status DatabaseFile::BeginTransaction() {
+std::optional<Duration> DatabaseFile::ChooseWriterLockTimeout() const {
+  if ((!takes_writer_lock_ && busy_count_ == 0) || !session_.AllowsWrites()) return std::nullopt;
+  sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
+  if (statement == nullptr) return std::nullopt;
+  if (takes_writer_lock_) return writer_lock_timeout_;
+  if (sqlite3_stmt_readonly(statement) != 0) return std::nullopt;
   // A write that lost a race queues for the writer lock when it is retried, so it cannot starve.
   // It waits only once, because SQLite's busy timeout does not count time spent in the VFS.
-  bool takes_writer_lock = (takes_writer_lock_ || busy_count_ > 0) && session_.AllowsWrites();
-  if (takes_writer_lock) {
-    sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
-    takes_writer_lock =
-        statement != nullptr && (takes_writer_lock_ || sqlite3_stmt_readonly(statement) == 0);
-  }
-  const Duration timeout =
-      takes_writer_lock_ || busy_count_ == 1 ? writer_lock_timeout_ : Duration();
-  Status status = takes_writer_lock ? session_.BeginWrite(timeout) : session_.BeginRead();
+  return busy_count_ == 1 ? std::min(writer_lock_timeout_, host_.GetBusyTimeout()) : Duration();
+}
+
+Status DatabaseFile::BeginTransaction() {
+  const std::optional<Duration> lock_timeout = ChooseWriterLockTimeout();
+  Status status = lock_timeout ? session_.BeginWrite(*lock_timeout) : session_.BeginRead();
   busy_count_ = IsContention(status) ? busy_count_ + 1 : 0;
   if (status.ok()) invalidator_.SelectVersion(session_.GetVersion());
   return status;
@@ -289,8 +291,8 @@ int DatabaseFile::Control(int opcode, void* argument) {
     case SQLITE_FCNTL_VFSNAME:
       *static_cast<char**>(argument) = sqlite3_mprintf("coldpage");
       return SQLITE_OK;
-    case HostConnection::kLockingModeResetOpcode:
-      return host_.HandleLockingModeReset(static_cast<const char*>(argument));
+    case HostConnection::kCallOpcode:
+      return HostConnection::HandleCall(argument);
     default:
       return SQLITE_NOTFOUND;
   }

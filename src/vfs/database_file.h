@@ -49,6 +49,8 @@ class DatabaseFile : public File {
 
  private:
   Status RaiseLock(int level);
+  // Returns nullopt unless the transaction takes the writer lock before it reads.
+  std::optional<Duration> ChooseWriterLockTimeout() const;
   Status BeginTransaction();
   Status BeginWrite();
   int RestartTransaction();

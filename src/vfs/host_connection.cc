@@ -15,22 +15,41 @@ int HostConnection::FindSchemaIndex() const {
   return -1;
 }
 
+void HostConnection::CallKeepingBusyCount(int schema_index, Task function) const {
+  sqlite3_file_control(GetHandle(), sqlite3_db_name(GetHandle(), schema_index), kCallOpcode,
+                       &function);
+}
+
+int HostConnection::HandleCall(void* argument) {
+  (*static_cast<Task*>(argument))();
+  return SQLITE_OK;
+}
+
 void HostConnection::ResetLockingMode() const {
   const int index = FindSchemaIndex();
   if (index <= 0) return;
-  // A prepare resets the retry count of the busy handler, and sqlite3_file_control restores it.
-  const char* name = sqlite3_db_name(GetHandle(), index);
-  sqlite3_file_control(GetHandle(), name, kLockingModeResetOpcode, const_cast<char*>(name));
+  CallKeepingBusyCount(index, [&] {
+    // This pragma takes effect when it is prepared, and does not read the database.
+    char* sql =
+        sqlite3_mprintf("PRAGMA \"%w\".locking_mode=NORMAL", sqlite3_db_name(GetHandle(), index));
+    sqlite3_stmt* statement = nullptr;
+    sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
+    sqlite3_finalize(statement);
+    sqlite3_free(sql);
+  });
 }
 
-int HostConnection::HandleLockingModeReset(const char* schema_name) const {
-  // This pragma takes effect when it is prepared, and does not read the database.
-  char* sql = sqlite3_mprintf("PRAGMA \"%w\".locking_mode=NORMAL", schema_name);
-  sqlite3_stmt* statement = nullptr;
-  const int result_code = sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
-  sqlite3_finalize(statement);
-  sqlite3_free(sql);
-  return result_code;
+Duration HostConnection::GetBusyTimeout() const {
+  std::chrono::milliseconds timeout(0);
+  CallKeepingBusyCount(FindSchemaIndex(), [&] {
+    sqlite3_stmt* statement = nullptr;
+    sqlite3_prepare_v2(GetHandle(), "PRAGMA busy_timeout", -1, &statement, nullptr);
+    if (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
+      timeout = std::chrono::milliseconds(sqlite3_column_int(statement, 0));
+    }
+    sqlite3_finalize(statement);
+  });
+  return timeout;
 }
 
 bool HostConnection::HasJournal() const {

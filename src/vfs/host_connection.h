@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "util/runtime.h"
 #include "vfs/file.h"
 
 namespace coldpage {
@@ -12,8 +13,8 @@ namespace coldpage {
 // database's PragmaFilter. This class finds and undoes its effects on an attached database.
 class HostConnection {
  public:
-  // The file must pass this opcode to HandleLockingModeReset.
-  static constexpr int kLockingModeResetOpcode = 0x636f6c64;
+  // The file must pass this opcode to HandleCall.
+  static constexpr int kCallOpcode = 0x636f6c64;
 
   explicit HostConnection(const File& file) : file_(file) {}
 
@@ -24,13 +25,18 @@ class HostConnection {
 
   // Makes sure that SQLite unlocks the file when its transaction ends.
   void ResetLockingMode() const;
-  int HandleLockingModeReset(const char* schema_name) const;
+  // Zero if the connection has no busy handler, or its own.
+  Duration GetBusyTimeout() const;
+  static int HandleCall(void* argument);
   // Returns whether the write transaction has a rollback journal. Valid after its first change.
   bool HasJournal() const;
   // Returns whether `predicate` holds for another of the connection's files in a Coldpage VFS.
   bool HasOtherFile(const std::function<bool(File&)>& predicate) const;
 
  private:
+  // Calls `function` inside sqlite3_file_control, which restores the retry count of the busy
+  // handler. A prepare resets that count, and so would make a busy timeout endless.
+  void CallKeepingBusyCount(int schema_index, Task function) const;
   // Returns the index for sqlite3_db_name, or -1 while the file is being attached.
   int FindSchemaIndex() const;
 
