@@ -38,6 +38,9 @@ struct LeaseOptions {
 struct RetentionOptions {
   // A version can be restored for this long after it was replaced. Older ones are kept sparsely.
   Duration restore_window = std::chrono::hours(7 * 24);
+  // If false, a longer window that another writer applied to a database stays in effect, so that a
+  // process with default settings expires no history that the nodes retain.
+  bool can_shorten_restore_window = false;
   // A transaction can read its version for at least this long after it was replaced. Uploads that
   // stay unpublished for this long count as abandoned.
   Duration reader_grace_period = std::chrono::minutes(10);

@@ -18,6 +18,12 @@ uint64_t GetEndTime(const GracePeriod& period, const RetentionOptions& options) 
   return period.start_time() + ToWholeMilliseconds(options.reader_grace_period) * 3 / 2;
 }
 
+uint64_t GetRestoreWindow(const Manifest& manifest, const RetentionOptions& options) {
+  const uint64_t window = ToWholeMilliseconds(options.restore_window);
+  return options.can_shorten_restore_window ? window
+                                            : std::max(window, manifest.extended_restore_window());
+}
+
 void AttachCopy(Manifest& manifest, const ObjectName& copy, uint64_t first_kept_commit_number) {
   for (RetainedVersion& retained : *manifest.mutable_retained()) {
     if (!retained.has_manifest_copy() && retained.commit_number() < first_kept_commit_number) {
@@ -99,14 +105,16 @@ void RetainReplacedContent(Manifest& next, const ObjectName& copy, uint64_t now)
 }
 
 void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options, uint64_t now) {
+  const uint64_t window = GetRestoreWindow(manifest, options);
+  const bool is_extended = window > ToWholeMilliseconds(RetentionOptions().restore_window);
+  manifest.set_extended_restore_window(is_extended ? window : 0);
   const auto erase_if = [](auto& entries, const auto& is_expired) {
     entries.erase(std::remove_if(entries.begin(), entries.end(), is_expired), entries.end());
   };
   erase_if(*manifest.mutable_grace_periods(),
            [&](const GracePeriod& period) { return GetEndTime(period, options) <= now; });
   erase_if(*manifest.mutable_retained(), [&](const RetainedVersion& retained) {
-    return retained.label().empty() && GetElapsedTime(retained.replaced_time(), now) >=
-                                           ToWholeMilliseconds(options.restore_window);
+    return retained.label().empty() && GetElapsedTime(retained.replaced_time(), now) >= window;
   });
   double age_divisor = 2;
   while (ThinRestorePoints(manifest, age_divisor, now) > kMaxRestorePointCount) age_divisor /= 2;
@@ -121,7 +129,7 @@ std::optional<uint64_t> GetNextExpiryTime(const Manifest& manifest,
   std::optional<uint64_t> expiry_time;
   for (const RetainedVersion& retained : manifest.retained()) {
     if (retained.has_manifest_copy() && retained.label().empty()) {
-      expiry_time = retained.replaced_time() + ToWholeMilliseconds(options.restore_window);
+      expiry_time = retained.replaced_time() + GetRestoreWindow(manifest, options);
     }
   }
   return expiry_time;

@@ -33,6 +33,18 @@ TEST(RetentionTest, RestorePointsStayFewAndTheirGapsGrowWithAge) {
   }
 }
 
+TEST(RetentionTest, DefaultSettingsDoNotShortenAnExtendedWindow) {
+  Manifest manifest;
+  AddCommit(manifest, kDay);
+  AddCommit(manifest, 2 * kDay);
+  ExpireRetainedVersions(manifest, {.restore_window = std::chrono::days(30)}, 2 * kDay);
+  AddCommit(manifest, 20 * kDay);
+  EXPECT_EQ(manifest.retained_size(), 2);
+  ExpireRetainedVersions(manifest, {.can_shorten_restore_window = true}, 20 * kDay);
+  EXPECT_EQ(manifest.retained_size(), 1);
+  EXPECT_EQ(manifest.extended_restore_window(), 0);
+}
+
 TEST(RetentionTest, StateBeforeABurstStaysForTheWholeWindow) {
   Manifest manifest;
   AddCommit(manifest, kDay);
