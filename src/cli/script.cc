@@ -26,10 +26,11 @@ Status GetConnectionError(Connection& connection) {
 Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row,
                      bool takes_writer_lock) {
   if (sql.find('\0') != std::string_view::npos) {
-    return {StatusCode::kInvalidArgument, "the SQL text contains a NUL character"};
+    return {StatusCode::kInvalidArgument, "the SQL has a NUL character; it must be UTF-8 text"};
   }
   // Given a length, SQLite would copy the remaining text for each statement.
   const std::string text(sql);
+  bool has_statement = false;
   for (const char* remaining = text.c_str(); *remaining != '\0';) {
     connection.SetCurrentStatement(0, takes_writer_lock);
     sqlite3_stmt* prepared = nullptr;
@@ -38,6 +39,7 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
       return GetConnectionError(connection);
     }
     if (prepared == nullptr) continue;
+    has_statement = true;
     const StatementHandle statement(prepared);
     int result_code = SQLITE_OK;
     while ((result_code = sqlite3_step(prepared)) == SQLITE_ROW) {
@@ -45,7 +47,8 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
     }
     if (result_code != SQLITE_DONE) return GetConnectionError(connection);
   }
-  return {};
+  if (has_statement) return {};
+  return {StatusCode::kInvalidArgument, "the SQL is empty or holds only comments"};
 }
 
 Status RunRequest(Connection& connection, const std::string& sql, RequestOptions options,

@@ -76,8 +76,12 @@ def test_json_has_every_type(programs: Programs) -> None:
 
 def test_sql_from_standard_input(programs: Programs) -> None:
     programs.run_command("create", "tenant")
-    completed = programs.run_command("sql", "tenant", "-", input_text="-- note\nSELECT 1, 'a';\n")
-    assert completed.stdout == "1|a\n"
+    for script in ("-- note\nSELECT 1, 'é';\n", "\ufeff-- note\r\nSELECT 1, 'é'"):
+        assert programs.run_command("sql", "tenant", "-", input_text=script).stdout == "1|é\n"
+    # To SQLite, a carriage return alone does not end a comment.
+    for script in ("", "-- note\rSELECT 1;\r"):
+        failed = programs.run_command("sql", "tenant", "-", input_text=script, exit_code=1)
+        assert "empty or holds only comments" in failed.stderr
 
 
 def test_sql_errors_say_what_was_saved(programs: Programs) -> None:
@@ -129,7 +133,7 @@ def test_snapshot_and_restore(programs: Programs) -> None:
 @pytest.mark.usefixtures("source_path")
 def test_compact_and_gc_free_space(programs: Programs) -> None:
     programs.run_sql("tenant", "DELETE FROM t WHERE id > 10; VACUUM")
-    programs.run_command("compact", "tenant")
+    programs.run_command("compact", "tenant", "--restore-window", "30d")
     stored_bytes = programs.query_json("inspect", "tenant")["stored_bytes"]
     retention = ["--restore-window", "0s", "--reader-grace-period", "0s"]
     programs.run_command("gc", "tenant", "--dry-run", *retention)
