@@ -27,14 +27,14 @@ Result<std::string> ReadTokenFile(const std::string& path) {
   return std::string(TrimWhitespace(content));
 }
 
-Result<std::string> FetchText(const HttpExecutor& execute, HttpRequest request) {
+Result<std::string> FetchText(const HttpExecutor& execute, HttpClientRequest request) {
   const std::string url = request.url;
   for (const auto& [name, value] : request.headers) {
     if (HasControlCharacter(value)) {
       return MakeError(StatusCode::kPermissionDenied, "the {} token has a control character", name);
     }
   }
-  Result<HttpResponse> response = execute(std::move(request));
+  Result<HttpClientResponse> response = execute(std::move(request));
   if (!response.ok()) return response.status().AddContext(url);
   if (response->status_code == 200) return std::move(response->body);
   pugi::xml_document document;
@@ -69,7 +69,8 @@ Result<AwsCredentials> ReadCredentials(const std::function<std::string(const cha
   return CheckCredentials(std::move(credentials));
 }
 
-Result<AwsCredentials> FetchJsonCredentials(const HttpExecutor& execute, HttpRequest request) {
+Result<AwsCredentials> FetchJsonCredentials(const HttpExecutor& execute,
+                                            HttpClientRequest request) {
   ASSIGN_OR_RETURN(const std::string body, FetchText(execute, std::move(request)));
   const auto document = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
   const auto get_field = [&](const char* name) {
@@ -79,7 +80,7 @@ Result<AwsCredentials> FetchJsonCredentials(const HttpExecutor& execute, HttpReq
   return ReadCredentials(get_field, "Token");
 }
 
-HttpRequest MakeMetadataRequest(std::string url, HttpHeaders headers) {
+HttpClientRequest MakeMetadataRequest(std::string url, HttpHeaders headers) {
   return {.url = std::move(url),
           .headers = std::move(headers),
           .should_bypass_proxy = true,
@@ -99,7 +100,7 @@ CredentialSource MakeWebIdentitySource(std::string sts_url, std::string token_pa
       session_name.empty() ? "coldpage" : EncodeUriComponent(session_name));
   return [=](const HttpExecutor& execute) -> Result<AwsCredentials> {
     ASSIGN_OR_RETURN(const std::string token, ReadTokenFile(token_path));
-    const HttpRequest request{
+    const HttpClientRequest request{
         .method = "POST",
         .url = sts_url,
         .headers = {{"content-type", "application/x-www-form-urlencoded"}},
@@ -142,7 +143,7 @@ Result<CredentialSource> MakeContainerSource(const Environment& environment, std
              const HttpExecutor& execute) -> Result<AwsCredentials> {
     ASSIGN_OR_RETURN(const std::string token, token_path.empty() ? Result<std::string>(fixed_token)
                                                                  : ReadTokenFile(token_path));
-    HttpRequest request = MakeMetadataRequest(url, {});
+    HttpClientRequest request = MakeMetadataRequest(url, {});
     if (!token.empty()) request.headers.emplace_back("authorization", token);
     return FetchJsonCredentials(execute, std::move(request));
   };
@@ -151,7 +152,7 @@ Result<CredentialSource> MakeContainerSource(const Environment& environment, std
 CredentialSource MakeInstanceSource(std::string url) {
   if (url.ends_with('/')) url.pop_back();
   return [url](const HttpExecutor& execute) -> Result<AwsCredentials> {
-    HttpRequest token_request = MakeMetadataRequest(
+    HttpClientRequest token_request = MakeMetadataRequest(
         url + "/latest/api/token", {{"x-aws-ec2-metadata-token-ttl-seconds", "60"}});
     token_request.method = "PUT";
     const Result<std::string> token = FetchText(execute, std::move(token_request));

@@ -11,7 +11,7 @@ struct AwsCredentials {
   WallTime expiration_time = WallTime::max();
 };
 
-using HttpExecutor = std::function<Result<HttpResponse>(HttpRequest)>;
+using HttpExecutor = std::function<Result<HttpClientResponse>(HttpClientRequest)>;
 // Obtains credentials, with blocking requests through its argument if the source is a service.
 using CredentialSource = std::function<Result<AwsCredentials>(const HttpExecutor&)>;
 

@@ -27,9 +27,9 @@ class AwsCredentialsTest : public testing::Test {
     ASSIGN_OR_RETURN(const S3Config config, LoadS3Config("s3://bucket", environment, profile));
     ASSIGN_OR_RETURN(const auto source, SelectCredentialSource(environment, profile, config));
     requests_.clear();
-    return source([&](HttpRequest request) {
+    return source([&](HttpClientRequest request) {
       requests_.push_back(std::move(request));
-      return HttpResponse{.status_code = 200, .body = reply_bodies.at(requests_.size() - 1)};
+      return HttpClientResponse{.status_code = 200, .body = reply_bodies.at(requests_.size() - 1)};
     });
   }
   void SetFileVariable(const std::string& name, std::string_view content) {
@@ -39,7 +39,7 @@ class AwsCredentialsTest : public testing::Test {
 
   TemporaryDirectory directory_;
   std::map<std::string, std::string> variables_{{"AWS_ENDPOINT_URL", "http://localhost"}};
-  std::vector<HttpRequest> requests_;
+  std::vector<HttpClientRequest> requests_;
 };
 
 TEST_F(AwsCredentialsTest, ExplicitEndpointWithoutCredentialsIsUnsigned) {

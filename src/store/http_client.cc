@@ -116,7 +116,7 @@ class CurlHttpClient final : public HttpClient {
   }
 
   void StartRequest(Command command) {
-    Result<HttpRequest> request = command.build_request();
+    Result<HttpClientRequest> request = command.build_request();
     if (!request.ok()) return command.callback(request.status());
     if (std::exchange(is_pool_idle_, false)) {
       pool_check_time_ = runtime_.GetTime() + kBusyPoolCheckInterval;
@@ -179,7 +179,7 @@ class CurlHttpClient final : public HttpClient {
         runtime_.GetTime() + (is_pool_idle_ ? kIdlePoolCheckInterval : kBusyPoolCheckInterval);
     for (; missing_count > 0 && pool_handshake_count_ < kMaxPoolHandshakeCount; --missing_count) {
       auto transfer =
-          std::make_unique<HttpTransfer>(HttpRequest{.url = options_.pool_url}, options_);
+          std::make_unique<HttpTransfer>(HttpClientRequest{.url = options_.pool_url}, options_);
       transfer->LimitToHandshake();
       AddTransfer(next_request_id_++, {std::move(transfer)});
       ++pool_handshake_count_;
@@ -217,10 +217,10 @@ Result<std::unique_ptr<HttpClient>> HttpClient::Create(HttpClientOptions options
   return client;
 }
 
-Result<HttpResponse> HttpClient::Execute(HttpRequest request) {
-  const Future<Result<HttpResponse>> future(GetSystemRuntime());
+Result<HttpClientResponse> HttpClient::Execute(HttpClientRequest request) {
+  const Future<Result<HttpClientResponse>> future(GetSystemRuntime());
   Submit([request = std::move(request)] { return request; },
-         [future](Result<HttpResponse> result) { future.SetValue(std::move(result)); });
+         [future](Result<HttpClientResponse> result) { future.SetValue(std::move(result)); });
   return future.WaitForValue();
 }
 

@@ -11,7 +11,7 @@ namespace coldpage {
 
 using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
 
-struct HttpRequest {
+struct HttpClientRequest {
   std::string method = "GET";
   std::string url;
   HttpHeaders headers;  // Names are in lower case.
@@ -21,7 +21,7 @@ struct HttpRequest {
   std::function<void(uint64_t body_size)> on_headers;  // See StoreRequest::on_headers.
 };
 
-struct HttpResponse {
+struct HttpClientResponse {
   // Returns the value of the header `name` (lower case), or an empty string.
   std::string_view GetHeader(std::string_view name) const;
 
@@ -32,7 +32,7 @@ struct HttpResponse {
   bool was_resent = false;
 };
 
-using HttpCallback = std::function<void(Result<HttpResponse>)>;
+using HttpCallback = std::function<void(Result<HttpClientResponse>)>;
 
 struct HttpClientOptions {
   std::string user_agent = "coldpage";
@@ -46,7 +46,7 @@ struct HttpClientOptions {
 // destructor ends outstanding requests with kCancelled.
 class HttpClient {
  public:
-  using RequestBuilder = std::function<Result<HttpRequest>()>;
+  using RequestBuilder = std::function<Result<HttpClientRequest>()>;
 
   static Result<std::unique_ptr<HttpClient>> Create(HttpClientOptions options);
   virtual ~HttpClient() = default;
@@ -58,7 +58,7 @@ class HttpClient {
   virtual void Cancel(uint64_t request_id) = 0;
 
   // Submits `request` and blocks until its result.
-  Result<HttpResponse> Execute(HttpRequest request);
+  Result<HttpClientResponse> Execute(HttpClientRequest request);
 };
 
 }  // namespace coldpage

@@ -16,12 +16,12 @@ constexpr size_t kMaxHeaderCount = 256;
 
 }  // namespace
 
-std::string_view HttpResponse::GetHeader(std::string_view name) const {
+std::string_view HttpClientResponse::GetHeader(std::string_view name) const {
   const auto header = std::ranges::find(headers, name, &HttpHeaders::value_type::first);
   return header == headers.end() ? std::string_view() : header->second;
 }
 
-HttpTransfer::HttpTransfer(HttpRequest request, const HttpClientOptions& options)
+HttpTransfer::HttpTransfer(HttpClientRequest request, const HttpClientOptions& options)
     : request_(std::move(request)) {
   COLDPAGE_CHECK(handle_ != nullptr);
   // An empty value removes libcurl's header. "Expect: 100-continue" would cost a round trip.
@@ -75,7 +75,7 @@ void HttpTransfer::LimitToHandshake() {
   curl_easy_setopt(handle_, CURLOPT_TIMEVALUE_LARGE, std::numeric_limits<curl_off_t>::max());
 }
 
-Result<HttpResponse> HttpTransfer::TakeResult(CURLcode code) {
+Result<HttpClientResponse> HttpTransfer::TakeResult(CURLcode code) {
   if (code == CURLE_OK) {
     response_.was_resent = send_count_ > 1;
     return std::move(response_);

@@ -9,7 +9,7 @@ namespace coldpage {
 // One HTTP request and its response, as a libcurl easy handle.
 class HttpTransfer {
  public:
-  HttpTransfer(HttpRequest request, const HttpClientOptions& options);
+  HttpTransfer(HttpClientRequest request, const HttpClientOptions& options);
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
   ~HttpTransfer();
@@ -21,7 +21,7 @@ class HttpTransfer {
   static bool IsHandshakeComplete(CURLcode code) { return code == CURLE_BAD_FUNCTION_ARGUMENT; }
 
   // Returns the outcome of the transfer, which libcurl ended with `code`.
-  Result<HttpResponse> TakeResult(CURLcode code);
+  Result<HttpClientResponse> TakeResult(CURLcode code);
 
  private:
   static size_t ReceiveHeader(char* data, size_t, size_t size, void* transfer);
@@ -29,10 +29,10 @@ class HttpTransfer {
   static int CountSend(void* transfer, char*, char*, int, int);
   bool FinishHeaders();
 
-  const HttpRequest request_;
+  const HttpClientRequest request_;
   CURL* const handle_ = curl_easy_init();
   curl_slist* header_list_ = nullptr;
-  HttpResponse response_;
+  HttpClientResponse response_;
   int send_count_ = 0;
   bool is_too_large_ = false;
   char error_message_[CURL_ERROR_SIZE] = {};

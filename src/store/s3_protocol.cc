@@ -74,7 +74,7 @@ StatusCode ClassifyError(const StoreRequest& request, int status_code, std::stri
 }
 
 Status ParseError(const S3Config& config, const StoreRequest& request,
-                  const HttpResponse& response) {
+                  const HttpClientResponse& response) {
   auto [code, message] = ParseErrorBody(response.body);
   if (code.empty() && response.status_code == 404 && response.body.empty()) code = "NoSuchKey";
   std::string description = fmt::format("HTTP {} {} {}", response.status_code, code, message);
@@ -95,7 +95,8 @@ std::string NormalizeEtag(const S3Config& config, std::string_view etag) {
 }
 
 // Returns the object size from "bytes FIRST-LAST/SIZE", if the range is the one requested.
-Result<uint64_t> CheckContentRange(const StoreRequest& request, const HttpResponse& response) {
+Result<uint64_t> CheckContentRange(const StoreRequest& request,
+                                   const HttpClientResponse& response) {
   const std::string_view header = response.GetHeader("content-range");
   const std::optional<uint64_t> object_size = ParseUnsigned(header.substr(header.find('/') + 1));
   const Result<ByteRange> range = ResolveRange(request, object_size.value_or(0));
@@ -109,7 +110,7 @@ Result<uint64_t> CheckContentRange(const StoreRequest& request, const HttpRespon
   return object_size.value_or(0);
 }
 
-Result<StoreResponse> ParseGetResponse(const StoreRequest& request, HttpResponse response,
+Result<StoreResponse> ParseGetResponse(const StoreRequest& request, HttpClientResponse response,
                                        std::string etag) {
   if (response.status_code == 206) {
     ASSIGN_OR_RETURN(const uint64_t object_size, CheckContentRange(request, response));
@@ -154,7 +155,7 @@ Result<StoreResponse> ParseListResponse(const S3Config& config, const StoreReque
 
 // S3 sends status 200 before it copies, and reports a failure in the body.
 Result<StoreResponse> ParseCopyResponse(const S3Config& config, const StoreRequest& request,
-                                        const HttpResponse& response) {
+                                        const HttpClientResponse& response) {
   pugi::xml_document document;
   const std::string_view body = TrimWhitespace(response.body);
   const bool is_parsed = document.load_buffer(body.data(), body.size());
@@ -165,14 +166,14 @@ Result<StoreResponse> ParseCopyResponse(const S3Config& config, const StoreReque
 
 }  // namespace
 
-HttpRequest BuildS3Request(const S3Config& config, const StoreRequest& request) {
+HttpClientRequest BuildS3Request(const S3Config& config, const StoreRequest& request) {
   const auto encode_key = [&](const std::string& key) {
     return EncodeUriComponent(config.key_prefix + key, "/");
   };
   if (request.method == StoreMethod::kList) {
     return {.url = fmt::format("{}/{}", config.bucket_url, BuildListQuery(config, request))};
   }
-  HttpRequest http{.url = fmt::format("{}/{}", config.bucket_url, encode_key(request.key))};
+  HttpClientRequest http{.url = fmt::format("{}/{}", config.bucket_url, encode_key(request.key))};
   if (request.method == StoreMethod::kGet) {
     if (request.range) http.headers.emplace_back("range", FormatRange(*request.range));
     http.on_headers = request.on_headers;
@@ -197,7 +198,7 @@ HttpRequest BuildS3Request(const S3Config& config, const StoreRequest& request) 
 }
 
 Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest& request,
-                                      HttpResponse response) {
+                                      HttpClientResponse response) {
   const StoreMethod method = request.method;
   const int status_code = response.status_code;
   if (status_code == 304 && method == StoreMethod::kGet && !request.if_none_match.empty()) {
@@ -223,7 +224,7 @@ Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest
   return ParseGetResponse(request, std::move(response), std::move(etag));
 }
 
-bool IsExpiredTokenResponse(const HttpResponse& response) {
+bool IsExpiredTokenResponse(const HttpClientResponse& response) {
   return response.status_code == 400 && ParseErrorBody(response.body).code == "ExpiredToken";
 }
 

@@ -7,12 +7,12 @@
 namespace coldpage {
 
 // Returns the unsigned HTTP request for the valid `request`, with a canonical URL.
-HttpRequest BuildS3Request(const S3Config& config, const StoreRequest& request);
+HttpClientRequest BuildS3Request(const S3Config& config, const StoreRequest& request);
 
 // Checks `response` against `request`. Error messages do not repeat the request.
 Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest& request,
-                                      HttpResponse response);
+                                      HttpClientResponse response);
 
-bool IsExpiredTokenResponse(const HttpResponse& response);
+bool IsExpiredTokenResponse(const HttpClientResponse& response);
 
 }  // namespace coldpage

@@ -29,7 +29,7 @@ class S3Store final : public ObjectStore {
     const auto call = std::make_shared<Call>(Call{std::move(request), std::move(callback)});
     const uint64_t request_id = clients_[client_index]->Submit(
         [this, call, client_index] { return BuildRequest(*call, signers_[client_index]); },
-        [this, call](Result<HttpResponse> response) {
+        [this, call](Result<HttpClientResponse> response) {
           call->callback(ParseResponse(*call, std::move(response)));
         });
     return request_id * kClientCount + client_index;
@@ -55,11 +55,11 @@ class S3Store final : public ObjectStore {
     bool is_unsigned = false;
   };
 
-  Result<HttpRequest> BuildRequest(Call& call, RequestSigner& signer) const {
+  Result<HttpClientRequest> BuildRequest(Call& call, RequestSigner& signer) const {
     RETURN_IF_ERROR(ValidateRequest(call.request));
     call.is_valid = true;
     ASSIGN_OR_RETURN(const auto credentials, credential_cache_->GetCredentials());
-    HttpRequest request = BuildS3Request(config_, call.request);
+    HttpClientRequest request = BuildS3Request(config_, call.request);
     call.is_unsigned = credentials->access_key_id.empty();
     if (call.is_unsigned) return request;
     // TLS already protects the body.
@@ -70,7 +70,7 @@ class S3Store final : public ObjectStore {
     return request;
   }
 
-  Result<StoreResponse> ParseResponse(const Call& call, Result<HttpResponse> response) const {
+  Result<StoreResponse> ParseResponse(const Call& call, Result<HttpClientResponse> response) const {
     const StoreRequest& request = call.request;
     Status error = response.status();
     if (!call.is_valid) return error;
@@ -97,7 +97,7 @@ class S3Store final : public ObjectStore {
 
 Result<AwsCredentials> LoadCredentials(const CredentialSource& source,
                                        const HttpClientOptions& options) {
-  return source([&](HttpRequest request) -> Result<HttpResponse> {
+  return source([&](HttpClientRequest request) -> Result<HttpClientResponse> {
     ASSIGN_OR_RETURN(const auto client, HttpClient::Create(options));
     return client->Execute(std::move(request));
   });

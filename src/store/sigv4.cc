@@ -39,7 +39,7 @@ std::string ComputeSha256Hex(std::string_view bytes) {
   return EncodeHex(digest);
 }
 
-void RequestSigner::SignRequest(HttpRequest& request, std::string_view payload_hash,
+void RequestSigner::SignRequest(HttpClientRequest& request, std::string_view payload_hash,
                                 const AwsCredentials& credentials, WallTime time) {
   const std::string_view url = request.url;
   const size_t host_start = url.find("://") + 3;

@@ -18,7 +18,7 @@ class RequestSigner {
 
   // Adds the host, date, payload hash, session token and authorization headers, and signs all
   // headers. The path and query of `request.url` must be canonical: encoded, and sorted by name.
-  void SignRequest(HttpRequest& request, std::string_view payload_hash,
+  void SignRequest(HttpClientRequest& request, std::string_view payload_hash,
                    const AwsCredentials& credentials, WallTime time);
 
  private:
