@@ -24,8 +24,9 @@ struct ReadOptions {
   FetchContext context;
   // Called only if the database is cold.
   std::function<ColdStartHint()> get_cold_start_hint;
-  // Called at most once, on the caller's thread, while the manifest request is in flight, with the
-  // last known version. It may prefetch and block. It must not answer from that snapshot.
+  // Called on the caller's thread with the last known version, while the manifest request is in
+  // flight, and before BeginWrite waits for another transaction. It may prefetch and block. It must
+  // not answer from that snapshot.
   std::function<void(const std::shared_ptr<Snapshot>&)> prefetch;
   // BeginWrite only: this client request has already called BeginRead, so the manifest is not read
   // again.

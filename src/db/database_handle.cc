@@ -79,6 +79,10 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
     RETURN_IF_ERROR(ReadCurrentVersion(options));
     is_validated = true;
   }
+  // A miss under the writer lock delays every queued writer by one round trip.
+  if (options.prefetch && ownership_.HasWriteTransaction()) {
+    if (const auto snapshot = reader_->GetLoadedSnapshot()) options.prefetch(snapshot);
+  }
   return StartTransaction(std::nullopt, is_validated, options.context, session, lock_timeout);
 }
 

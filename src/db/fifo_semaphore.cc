@@ -19,6 +19,11 @@ FifoSemaphore::Permit FifoSemaphore::Acquire(Duration timeout) {
   return nullptr;
 }
 
+bool FifoSemaphore::IsExhausted() {
+  const std::lock_guard lock(mutex_);
+  return free_count_ == 0;
+}
+
 void FifoSemaphore::Release() {
   const std::lock_guard lock(mutex_);
   if (waiters_.empty()) {

@@ -22,6 +22,8 @@ class FifoSemaphore {
 
   // Returns null if `timeout` passes first.
   Permit Acquire(Duration timeout);
+  // Returns whether Acquire would wait.
+  bool IsExhausted();
 
  private:
   struct Waiter {

@@ -52,6 +52,7 @@ class Ownership {
   Result<WriteAccess> Acquire(const AccessRequest& request);
   // Returns kBusy after `timeout`.
   Result<WriterLock> LockWriter(Duration timeout, bool is_background);
+  bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
   // Writes `owner = none` if this process is the owner. Blocks.
   Status Release();
 

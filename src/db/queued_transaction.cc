@@ -70,8 +70,8 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
                    {engine.runtime, *uploads, loader, engine.options.transfer_concurrency}));
   DatabaseVersion version{.state_id = engine.runtime.GenerateRandom(),
                           .lineage_id = base_.version.lineage_id};
-  ASSIGN_OR_RETURN(version.snapshot,
-                   loader.ExtendSnapshot(*base_.version.snapshot, std::move(commit), context_));
+  ASSIGN_OR_RETURN(version.snapshot, loader.ExtendSnapshot(*base_.version.snapshot,
+                                                           std::move(commit), changes, context_));
   const PublishOutcome outcome =
       access_.queue->Enqueue({.snapshot = version.snapshot,
                               .state_id = version.state_id,

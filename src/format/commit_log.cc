@@ -51,9 +51,13 @@ Result<Bytes> LoggedPage::Materialize(
                      DecodePage(encoded_page.view(), page_size, state.image.view()));
     state.image = Bytes(std::move(page));
   }
-  const std::lock_guard lock(mutex_);
-  state_ = {.image = state.image};
+  SetImage(state.image);
   return std::move(state.image);
+}
+
+void LoggedPage::SetImage(Bytes image) const {
+  const std::lock_guard lock(mutex_);
+  state_ = {.image = std::move(image)};
 }
 
 size_t LoggedPage::GetMemoryBytes() const {
@@ -78,7 +82,7 @@ Status LogIndex::AddPageDiffs(std::string_view page_diffs, uint32_t page_count) 
   return {};
 }
 
-void LogIndex::MergeQueuedPages() {
+void LogIndex::MergeQueuedPages(PageSource* images) {
   std::ranges::stable_sort(queued_pages_, {}, [](const auto& queued) { return queued.first; });
   std::vector<Entry> merged;
   merged.reserve(entries_.size() + queued_pages_.size());
@@ -95,6 +99,11 @@ void LogIndex::MergeQueuedPages() {
     const bool has_older = entry != entries_.end() && entry->page_number == page_number;
     const LoggedPage* older = has_older ? (entry++)->page.get() : nullptr;
     merged.push_back({page_number, std::make_shared<LoggedPage>(older, std::move(encoded_pages))});
+    if (images == nullptr) continue;
+    // After a failed read, Materialize computes the image.
+    if (Result<Bytes> image = images->ReadPage(page_number); image.ok()) {
+      merged.back().page->SetImage(*std::move(image));
+    }
   }
   std::move(entry, entries_.end(), std::back_inserter(merged));
   entries_ = std::move(merged);

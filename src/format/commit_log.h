@@ -38,6 +38,8 @@ class LoggedPage {
   // Applies the changes once, and keeps the result.
   Result<Bytes> Materialize(uint32_t page_size,
                             const std::function<Result<Bytes>()>& read_stored_page) const;
+  // Keeps `image`, which must be the result of the changes.
+  void SetImage(Bytes image) const;
   size_t GetMemoryBytes() const;
 
  private:
@@ -64,7 +66,8 @@ class LogIndex {
   // Queues the pages of one record. Returns kCorrupt for a page above `page_count`.
   Status AddPageDiffs(std::string_view page_diffs, uint32_t page_count);
   // Applies the queued pages. Merging many records at once keeps a cold load linear in the log.
-  void MergeQueuedPages();
+  // `images` is optional, and has the queued pages as they are afterwards.
+  void MergeQueuedPages(PageSource* images);
   // Removes the pages, queued ones included, for which `should_remove` is true.
   void RemovePages(const std::function<bool(PageNumber)>& should_remove);
 

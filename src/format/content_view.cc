@@ -55,22 +55,24 @@ class LayeredView final : public ContentView {
       if (content_.has_boot()) RETURN_IF_ERROR(AddLayer(segments[0]));
       if (content_.has_overlay()) RETURN_IF_ERROR(AddLayer(segments[state_.layers.size()]));
     }
-    return ApplyRecords(record_index, std::span(segments).subspan(state_.layers.size()));
+    return ApplyRecords(record_index, std::span(segments).subspan(state_.layers.size()), nullptr);
   }
 
   Result<std::shared_ptr<const ContentView>> Extend(
-      Content commit, const std::vector<std::shared_ptr<const Segment>>& segments) const override {
+      Content commit, const std::vector<std::shared_ptr<const Segment>>& segments,
+      PageSource& changed_pages) const override {
     COLDPAGE_CHECK(commit.commit_number() == content_.commit_number() + commit.log_size());
     COLDPAGE_CHECK(segments.size() == ListSegments(commit).size());
     auto view = std::make_shared<LayeredView>(
         std::make_shared<SharedContent>(*content_owner_, std::move(commit)));
     view->state_ = state_;
-    RETURN_IF_ERROR(view->ApplyRecords(content_.log_size(), segments));
+    RETURN_IF_ERROR(view->ApplyRecords(content_.log_size(), segments, &changed_pages));
     return view;
   }
 
   // Applies the log from `record_index` on. `segments` are those of these records.
-  Status ApplyRecords(int record_index, std::span<const std::shared_ptr<const Segment>> segments) {
+  Status ApplyRecords(int record_index, std::span<const std::shared_ptr<const Segment>> segments,
+                      PageSource* changed_pages) {
     for (auto segment = segments.begin(); record_index < content_.log_size(); ++record_index) {
       const CommitRecord& record = content_.log(record_index);
       if (record.has_segment()) RETURN_IF_ERROR(AddLayer(*segment++));
@@ -79,7 +81,7 @@ class LayeredView final : public ContentView {
       RETURN_IF_ERROR(state_.log.AddPageDiffs(record.page_diffs(), record.page_count()));
       state_.max_page_number = record.page_count();
     }
-    state_.log.MergeQueuedPages();
+    state_.log.MergeQueuedPages(changed_pages);
     if (content_.page_count() > 0 &&
         (!IsValidPageSize(content_.page_size()) || content_.page_size() != state_.page_size)) {
       return MakeError(StatusCode::kCorrupt, "content has page_size={}, but its pages have {}",

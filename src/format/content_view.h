@@ -42,9 +42,11 @@ class ContentView {
   virtual ~ContentView() = default;
 
   // Returns this version after `commit`, a result of EncodeCommit, without copying the log.
-  // `segments` corresponds to ListSegments(commit).
+  // `segments` corresponds to ListSegments(commit). The view takes the images of inline pages from
+  // `changed_pages`, so that the next commit does not have to apply their diffs.
   virtual Result<std::shared_ptr<const ContentView>> Extend(
-      Content commit, const std::vector<std::shared_ptr<const Segment>>& segments) const = 0;
+      Content commit, const std::vector<std::shared_ptr<const Segment>>& segments,
+      PageSource& changed_pages) const = 0;
 
   virtual const Content& GetContent() const = 0;
   // Returns the frame that ReadPage needs, or nullopt if it needs none. A page that the log

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxDeltaObjectCount = 64;
 // Delta objects can grow to this multiple of `compaction_overlay_bytes`, or to half of the base.
 constexpr uint64_t kDeltaBytesPerOverlayByte = 32;
+// An estimate. ByteSizeLong writes to each record, which is slow for a log that threads share.
+constexpr uint64_t kRecordOverheadBytes = 24;
 // A view keeps the pages of the log in memory, so a very compressible record counts as larger.
 constexpr uint64_t kMaxLogExpansionFactor = 128;
 // Each segment of a large commit is one more request on a cold start.
@@ -25,7 +27,7 @@ struct ContentSizes {
   explicit ContentSizes(const Content& content) {
     for (const CommitRecord& record : content.log()) {
       log_bytes += std::max<uint64_t>(
-          record.ByteSizeLong(),
+          kRecordOverheadBytes + record.page_diffs().size() + record.join_index_patch().size(),
           uint64_t{record.inline_page_count()} * record.page_size() / kMaxLogExpansionFactor);
       log_segment_count += record.has_segment() ? 1 : 0;
     }

@@ -40,11 +40,13 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   }
 
   Result<std::shared_ptr<Snapshot>> ExtendSnapshot(Snapshot& base, Content commit,
+                                                   PageSource& changed_pages,
                                                    const FetchContext& context) override {
     ASSIGN_OR_RETURN(const std::vector<LoadedSegment> new_segments,
                      LoadSegments(commit, nullptr, context));
-    ASSIGN_OR_RETURN(auto view,
-                     base.GetView().Extend(std::move(commit), ListDecodedSegments(new_segments)));
+    ASSIGN_OR_RETURN(
+        auto view,
+        base.GetView().Extend(std::move(commit), ListDecodedSegments(new_segments), changed_pages));
     std::vector<LoadedSegment> segments = dynamic_cast<CachedSnapshot&>(base).GetSegments();
     segments.insert(segments.end(), new_segments.begin(), new_segments.end());
     return CreateSnapshot(std::move(segments), std::move(view));

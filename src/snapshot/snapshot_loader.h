@@ -87,9 +87,10 @@ class SnapshotLoader {
   // load in flight, and reads the immutable objects if the hints do not match.
   virtual Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
                                                          const FetchContext& context) = 0;
-  // Returns `base`, a snapshot of this loader, after `commit`, a result of EncodeCommit. It shares
-  // the log with `base`.
+  // Returns `base`, a snapshot of this loader, after `commit`, which EncodeCommit made from
+  // `changed_pages`. It shares the log with `base`.
   virtual Result<std::shared_ptr<Snapshot>> ExtendSnapshot(Snapshot& base, Content commit,
+                                                           PageSource& changed_pages,
                                                            const FetchContext& context) = 0;
 
   // Adds bytes that this process produced, so that they are not fetched back.
