@@ -23,6 +23,38 @@ validation, and the leaves follow. Fetching all sections at open would cost 1 to
 every open. A process that opens many databases could predict sections from fleet-wide state and its
 own recent statements; that is not built.
 
+## Against Litestream's VFS
+
+`tools/vfs_bench/cold_open.py WORKLOAD --count 100 --jobs 16`, with one `--vfs` for each, on the same
+`coldpage-store --profile reference`, alternating on each query, each in a new process. All 600
+answers equalled stock SQLite's. The machine's load average was 45 on 32 cores.
+
+| Database | Coldpage p50 / p99, ms | Litestream p50 / p99, ms |
+|---|---|---|
+| 5 MB | 212 / 294 | 3,268 / 13,730 |
+| 30 MB | 217 / 295 | 3,392 / 24,854 |
+| 200 MB | 303 / 410 | 4,346 / 16,055 |
+| All 300 queries | 233 / 379 | 3,695 / 16,055 |
+
+That is 16 times at p50 and 42 times at p99. Litestream was the npm package `litestream-vfs` with its
+defaults and 4 KiB pages, on a replica of one transaction. The rig has no multipart upload, so the
+replica was written to a directory and its one file was stored with a single PUT.
+
+## Cached reads
+
+| Change | Random lookups, relative to stock SQLite |
+|---|---|
+| First version | 1.22 to 1.36 |
+| Open addressing in the memory cache's index | 1.09, 1.11, 1.19 and 1.21 in four runs |
+
+The excess is CPU cache misses in the lookup. A page table for each connection would avoid them, but
+would pin frames outside the cache's limit. `xFetch` would avoid the copy, but SQLite then asks the
+VFS for interior pages too. Neither was built.
+
+With `lease=on`, the second read takes the database over. After that, 300,000 lookups in autocommit
+mode from Python made no request besides the lease's renewal, and took 3.4 to 4.9 µs each. Stock
+SQLite took 10 to 12 µs, since it locks the file for each.
+
 ## Finding the statement
 
 | Option | Result |
