@@ -42,10 +42,9 @@ rounds remain otherwise, or if one remains and they are smaller than the specula
 
 ## Unknown statements
 
-A statement that the fleet has not seen has no sections in round 1. In a replay of 3,000 wakes, that
-was probably the cause of the one read with 3 rounds. Generated SQL has a long tail of variants over
-the same tables, so an unknown statement now gets the sections that serve the most known statements
-for each byte, up to 4 MiB. This requires recording statements that need no section. Its gain was
+A statement that the fleet has not seen has no sections in round 1. Generated SQL has a long tail of
+variants over the same tables, so an unknown statement now gets the sections that serve the most
+known statements for each byte, up to 4 MiB. This requires recording statements that need no section. Its gain was
 not measured, since the workloads have few distinct statements. Matching table names in the SQL text
 was not built: it misses the tables behind views and triggers.
 

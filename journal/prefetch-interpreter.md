@@ -57,8 +57,8 @@ probability so that an uncertain row counts as a fraction against a `LIMIT`.
 | `IdxDelete` has its key length in P3, or in P5 if it has a P4. | Every index update missed on 3.53.4, which has P4 and uses P3. | Use P5 only if it is set. |
 
 The assumed selectivity first fell by a factor of 4 in each pass, from 1/4. Generated queries whose
-filter passed 1 row in 200 took up to 6 rounds. It is now 1/4, 1/32, 1/1,024 and then zero, so there
-are at most 5, and a filter that no row passes takes 4 on a table of 12,000 rows.
+filter passed about 1 row in 300 took up to 6 rounds. It is now 1/4, 1/32, 1/1,024 and then zero, so there
+are at most 5, and a filter that no row passes takes at most 4 on a table of 12,000 rows.
 
 ## CPU
 

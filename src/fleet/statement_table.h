@@ -50,7 +50,7 @@ class StatementTable {
     SizeCode database_size = 0;
     SizeCode section_size = 0;
 
-    auto operator<=>(const SectionSize&) const = default;
+    auto operator<=>(const SectionSize&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
   // Returns zero if a database of that size does not need the section from its hint key.

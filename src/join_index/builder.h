@@ -15,7 +15,8 @@ struct JoinColumn {
   std::string table_name;
   int column = 0;  // The position in the stored record.
 
-  auto operator<=>(const JoinColumn&) const = default;
+  // clang-tidy 14 takes the zeros in a defaulted comparison for null pointers.
+  auto operator<=>(const JoinColumn&) const = default;  // NOLINT(modernize-use-nullptr)
 };
 
 struct JoinIndexBuildOptions {

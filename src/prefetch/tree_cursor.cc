@@ -380,8 +380,9 @@ void TreeCursor::PredictColumn(int column) {
 // The free space of an absent leaf is not known, so any write can split or merge it.
 void TreeCursor::PredictRebalance() {
   view_.PredictAllocation(root_page_, path_.GetLeaf().leaf_page);
+  // Speculation fetches a short range of candidates whole, without the siblings at its ends.
   const bool has_candidates =
-      last_candidate_ && path_.EstimateDistance(*last_candidate_) < kMaxCandidateLeafCount;
+      last_candidate_ && path_.EstimateDistance(*last_candidate_) < kMaxPrefixLeafCount;
   if (position_ == Position::kUnknownLeaf && !has_candidates) return;
   for (const PageNumber sibling : path_.ListSiblings()) view_.PredictPage(root_page_, sibling);
   if (!has_candidates) return;

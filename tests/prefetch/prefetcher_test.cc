@@ -161,7 +161,8 @@ TestDatabase& GetSearchDatabase() {
     INSERT INTO documents SELECT n, 'Title' || n % 400, printf('common running w%d x%d %.*c',
                                  n * 31 % 900, n * 17 % 700, 200, '.') FROM series;
     CREATE VIRTUAL TABLE external USING fts5(title, body, content = documents, content_rowid = id);
-    CREATE VIRTUAL TABLE "own text" USING fts5(title, body, tokenize = 'porter ascii', prefix = '3');
+    CREATE VIRTUAL TABLE "own text" USING fts5(title, body,
+      tokenize = 'porter ascii', prefix = '3');
     INSERT INTO external(external, rank) VALUES ('pgsz', 200), ('hashsize', 60000);
     INSERT INTO external(external) VALUES ('rebuild');
     INSERT INTO "own text"("own text", rank) VALUES ('pgsz', 900);
