@@ -191,7 +191,9 @@ void Replay::ReportSessions(const std::vector<Session>& sessions, const Measurem
       const std::string series(outcome.query->request->is_first ? kFirstSeries : "later requests");
       Sample& sample = benchmark_.AddSample(series, session, outcome);
       const auto traffic = usage.by_database.find(session.database_name);
-      if (session.outcomes.size() == 1 && traffic != usage.by_database.end()) {
+      // A gateway counts none of the traffic of nodes on other machines.
+      if (session.outcomes.size() == 1 && traffic != usage.by_database.end() &&
+          traffic->second.request_count > 0) {
         sample.store_request_count = traffic->second.request_count;
         sample.store_bytes = traffic->second.sent_bytes + traffic->second.received_bytes;
       }

@@ -9,6 +9,7 @@ import subprocess
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 from pathlib import Path
 
 METRICS_TIMEOUT_S = 2
@@ -96,7 +97,7 @@ def sample_nodes(nodes: list[NodeProcess], args: argparse.Namespace) -> None:
     end_time = time.monotonic() + args.duration_s
     with ThreadPoolExecutor(len(nodes)) as executor:
         while True:
-            for sample in executor.map(lambda node: node.read_sample(args.metric), nodes):
+            for sample in executor.map(NodeProcess.read_sample, nodes, repeat(args.metric)):
                 if sample:
                     print(json.dumps(sample), flush=True)
             if time.monotonic() + args.interval_s > end_time:
