@@ -120,8 +120,9 @@ Change* DatabaseModel::StartReplacement(ProcessId process,
   for (const Change& change : replacements_) {
     if (change.process == process && CanBePublished(change)) return nullptr;
   }
+  const bool is_deletion = is_expected_state == nullptr;
   return &replacements_.emplace_back(Change{.process = process,
-                                            .is_deletion = is_expected_state == nullptr,
+                                            .is_deletion = is_deletion,
                                             .is_expected_state = std::move(is_expected_state),
                                             .change_count = publications_.back().change_count});
 }

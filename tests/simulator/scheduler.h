@@ -4,6 +4,7 @@
 // it waits on a Condition. It can also be preempted before it locks a mutex, unless it holds one.
 
 #include <queue>
+#include <tuple>
 #include <vector>
 
 #include "tests/simulator/random.h"
@@ -59,7 +60,9 @@ class Scheduler {
     uint64_t sequence;
     TimerId timer;
 
-    auto operator<=>(const Event&) const = default;
+    bool operator>(const Event& other) const {
+      return std::tie(time, sequence) > std::tie(other.time, other.sequence);
+    }
   };
 
   // Returns null if the timer has run or was cancelled.
