@@ -40,7 +40,8 @@ Result<VerifyReport> VerifyManifest(FetchScheduler& scheduler, const Manifest& m
     const Result<Manifest> copy = ReadManifestCopy(scheduler, manifest.database_name(),
                                                    copies[index], {.priority = Priority::kLarge});
     const StatusCode code = copy.status().code();
-    if (code == StatusCode::kCorrupt || code == StatusCode::kSnapshotExpired) {
+    if (code == StatusCode::kSnapshotExpired) continue;  // Since the manifest was read.
+    if (code == StatusCode::kCorrupt) {
       report.problems.push_back(copy.status().message());
       continue;
     }

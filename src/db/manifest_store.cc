@@ -1,5 +1,8 @@
 #include "db/manifest_store.h"
 
+#include <algorithm>
+#include <set>
+
 #include "format/keys.h"
 
 namespace coldpage {
@@ -45,6 +48,16 @@ void SubmitFetch(const std::shared_ptr<ManifestFetch>& fetch) {
       });
 }
 
+Status ExplainMissingCopy(FetchScheduler& scheduler, const std::string& database_name,
+                          const ObjectName& name, Priority priority) {
+  ASSIGN_OR_RETURN(const ManifestPointer stored, ReadManifest(scheduler, database_name, priority));
+  const bool is_listed = std::ranges::any_of(
+      ListManifestCopies(stored->manifest),
+      [&](const ObjectName& listed) { return GetObjectId(listed) == GetObjectId(name); });
+  return MakeError(is_listed ? StatusCode::kCorrupt : StatusCode::kSnapshotExpired,
+                   "retained manifest {} does not exist", GetObjectKey(database_name, name));
+}
+
 }  // namespace
 
 void FetchManifest(FetchScheduler& scheduler, const std::string& database_name,
@@ -78,6 +91,19 @@ Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name
   return EncodeManifest(manifest);
 }
 
+std::vector<ObjectName> ListManifestCopies(const Manifest& manifest) {
+  std::vector<ObjectName> names;
+  std::set<ObjectId> seen;
+  const auto add_copy = [&](const auto& entry) {
+    if (entry.has_manifest_copy() && seen.insert(GetObjectId(entry.manifest_copy())).second) {
+      names.push_back(entry.manifest_copy());
+    }
+  };
+  for (const RetainedVersion& retained : manifest.retained()) add_copy(retained);
+  for (const GracePeriod& period : manifest.grace_periods()) add_copy(period);
+  return names;
+}
+
 Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& database_name,
                                   const ObjectName& name, const FetchContext& context) {
   const std::string key = GetObjectKey(database_name, name);
@@ -85,7 +111,7 @@ Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& 
     const Result<StoreResponse> response =
         scheduler.Execute({.key = key}, {.context = context, .tenant = database_name});
     if (response.status().code() == StatusCode::kNotFound) {
-      return MakeError(StatusCode::kSnapshotExpired, "retained manifest {} does not exist", key);
+      return ExplainMissingCopy(scheduler, database_name, name, context.priority);
     }
     RETURN_IF_ERROR(response);
     Result<Manifest> copy = DecodeManifest(response->body.view(), database_name);

@@ -34,7 +34,9 @@ Status CheckIsLive(const Manifest& manifest);
 
 // Returns the stored form of `manifest` as the retained copy `name`, without its own retained list.
 Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name);
-// Returns kSnapshotExpired if the copy no longer exists.
+// Returns the distinct copies that the retained versions and grace periods name.
+std::vector<ObjectName> ListManifestCopies(const Manifest& manifest);
+// For a missing copy, returns kCorrupt if the current manifest names it, or else kSnapshotExpired.
 Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& database_name,
                                   const ObjectName& name, const FetchContext& context);
 

@@ -10,19 +10,6 @@ constexpr int kMaxManifestReadCount = 3;
 
 }  // namespace
 
-std::vector<ObjectName> ListManifestCopies(const Manifest& manifest) {
-  std::vector<ObjectName> names;
-  std::set<ObjectId> seen;
-  const auto add_copy = [&](const auto& entry) {
-    if (entry.has_manifest_copy() && seen.insert(GetObjectId(entry.manifest_copy())).second) {
-      names.push_back(entry.manifest_copy());
-    }
-  };
-  for (const RetainedVersion& retained : manifest.retained()) add_copy(retained);
-  for (const GracePeriod& period : manifest.grace_periods()) add_copy(period);
-  return names;
-}
-
 Result<ManifestCopies> ReadManifestCopies(FetchScheduler& scheduler, const Manifest& manifest,
                                           Priority priority) {
   const std::vector<ObjectName> names = ListManifestCopies(manifest);

@@ -11,8 +11,6 @@ namespace coldpage {
 
 using ManifestCopies = std::map<ObjectId, Manifest>;
 
-// Returns the distinct copies that the retained versions and grace periods name.
-std::vector<ObjectName> ListManifestCopies(const Manifest& manifest);
 // Reads all of them. Any failed read fails the call.
 Result<ManifestCopies> ReadManifestCopies(FetchScheduler& scheduler, const Manifest& manifest,
                                           Priority priority);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentObjectCount = 8;
 constexpr size_t kMaxConcurrentFrameCount = 64;
+constexpr int kMaxAttemptCount = 3;
 
 Result<Bytes> ReadObject(FetchScheduler& scheduler, const std::string& database_name,
                          const ObjectRef& object, std::optional<ByteRange> range) {
@@ -31,6 +32,14 @@ Result<Bytes> ReadObject(FetchScheduler& scheduler, const std::string& database_
   return response->body;
 }
 
+// Repeats `verify` while it finds damage, which can be in a reply and not in the stored object.
+Status VerifyWithRefetch(const std::function<Status()>& verify) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = verify();
+    if (status.code() != StatusCode::kCorrupt || attempt_count == kMaxAttemptCount) return status;
+  }
+}
+
 std::string_view GetRoleName(GroupRole role) {
   constexpr std::array<std::string_view, GroupRole_ARRAYSIZE> kNames = {
       "metadata", "index", "table", "other", "mixed", "delta"};
@@ -43,7 +52,7 @@ Status ContentVerifier::VerifyContent(const Content& content) {
   RETURN_IF_ERROR(VerifyObjects(content));
   // A damaged object is reported once, and not again for each version that needs it.
   if (!problems_.empty()) return {};
-  Status status = VerifyPages(content);
+  Status status = VerifyWithRefetch([&] { return VerifyPages(content); });
   if (status.ok()) return status;
   return RecordProblem(status.AddContext(fmt::format("commit {}", content.commit_number())));
 }
@@ -65,10 +74,12 @@ Status ContentVerifier::VerifyObjects(const Content& content) {
   }
   std::mutex mutex;
   const auto verify_object = [&](size_t index) {
-    const Result<Bytes> body = ReadObject(scheduler_, database_name_, *objects[index], {});
+    const ObjectRef& object = *objects[index];
+    const Status status = VerifyWithRefetch(
+        [&] { return ReadObject(scheduler_, database_name_, object, {}).status(); });
     const std::lock_guard lock(mutex);
-    checked_bytes_ += body.ok() ? body->size() : 0;
-    return RecordProblem(body.status());
+    checked_bytes_ += status.ok() ? object.size() : 0;
+    return RecordProblem(status);
   };
   return RunInParallel(scheduler_.GetRuntime(), objects.size(), kMaxConcurrentObjectCount,
                        verify_object);

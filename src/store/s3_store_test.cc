@@ -69,6 +69,20 @@ TEST_F(S3StoreTest, ClassifiesErrors) {
               HasSubstr("AWS_REGION=eu-west-1"));
 }
 
+TEST_F(S3StoreTest, SendsEtagsAsReceivedOrWithoutQuotes) {
+  const std::tuple<Variables, std::string, std::string> cases[] = {
+      {{}, "\"e\"", "\"e\""}, {{}, "e", "e"}, {{{"COLDPAGE_S3_BARE_ETAGS", "1"}}, "\"e\"", "e"}};
+  for (const auto& [variables, received_etag, expected_etag] : cases) {
+    OpenStore(variables);
+    const std::string etag_line = "ETag: " + received_etag + "\r\n";
+    for (const StoreRequest& request : {StoreRequest{.key = "key"}, MakePutRequest("key", "1")}) {
+      const std::string etag = GetValueOrThrow(ExecuteWithReply(request, 200, etag_line, "")).etag;
+      EXPECT_OK(ExecuteWithReply(MakePutRequest("key", "2", etag), 200, etag_line, ""));
+      EXPECT_THAT(server_.GetRequests().back(), HasSubstr("if-match: " + expected_etag + "\r\n"));
+    }
+  }
+}
+
 TEST_F(S3StoreTest, ChecksRangedReplies) {
   const StoreRequest request{.key = "key", .range = ByteRange{2, 3}};
   const auto execute = [&](std::string_view range, std::string_view body) {
