@@ -9,7 +9,7 @@ do not show that an installed copy works.
 
 | Check | Result |
 |---|---|
-| The suite of `@libsql/client` 0.17.4 (`URL=http://NODE/db/NAME/ SERVER=test_v2 npx jest client.test` in its own repository), on three nodes | 140 passed, none failed, 12 skipped by the suite itself (WebSocket, Hrana 3 and replicas) |
+| The suite of `@libsql/client` 0.17.4 (`URL=http://NODE/db/NAME/ SERVER=test_v2 npx jest client.test` in its own repository), on three nodes | 140 passed, none failed, 12 skipped by the suite itself (WebSocket, Hrana 3, replicas, raw error codes) |
 | better-sqlite3 12.11.1 | Crashed on a null API routine; fixed. It needs `SQLITE_USE_URI=1` |
 | The dashboard's and the alerts' 41 expressions, on Prometheus 2.34 scraping three nodes | All parse. Only the alerts and the two error series were empty. Not rendered in Grafana |
 | Three nodes replaced one at a time by a later build, under writes | 4,317 commits, no error, every count right |
