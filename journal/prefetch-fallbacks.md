@@ -11,6 +11,10 @@ do not matter is one row, so a scan costs a few steps for each leaf.
 A cold `sum(length(body))` over 176 MB of stored frames took 2,120 ms and 219 requests on a loaded
 machine, of which the query thread was on a CPU for 1,833 ms: 86% of its CPU limit.
 
+A quadratic join of 2,000 by 2,000 rows took about 1 s cold against 180 ms in stock SQLite, because
+the interpreter resumed at each batch although the loop found no new page. The batches without a new
+page are now limited over the whole statement, to 4 for each batch that had one.
+
 Misses that no plan explains start the same window from 512 KiB, once two of them are close in one
 tree or in the file. The first version forgot the tree at each miss on an overflow page, so a
 backward scan of long rows never started it.

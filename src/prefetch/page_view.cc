@@ -107,6 +107,7 @@ void PageView::PredictPage(PageNumber root_page, PageNumber page_number) {
 }
 
 void PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column) {
+  AddSteps(2);
   for (const OverflowChain& chain : join_index_->FindOverflowChains(leaf, rowid)) {
     if (column < chain.first_column) continue;
     AddSteps(chain.pages.size());

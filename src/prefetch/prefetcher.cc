@@ -23,7 +23,7 @@ constexpr double kDenseTreeBudgetFactor = 24;
 // How much a row that passes an unknown filter counts against a LIMIT, in each pass.
 constexpr std::array kAssumedSelectivities = {1.0 / 4, 1.0 / 32, 1.0 / 1024, 0.0};
 constexpr int kMaxBudgetFactor = 4;
-constexpr int kMaxReplayedBatchCount = 64;
+constexpr int kMaxReplayedBatchCount = 32;  // For all passes of a request.
 
 uint64_t ComputeFingerprint(const BoundStatement& statement) {
   uint64_t fingerprint = ComputeChecksum(statement.sql);
@@ -82,6 +82,7 @@ class PlanningPrefetcher final : public Prefetcher {
   struct Request {
     std::vector<uint64_t> fingerprints;
     int pass_count = 0;
+    int replayed_batch_count = 0;
     unsigned unpredicted_miss_count = 0;
     uint64_t speculated_bytes = 0;
     std::vector<Future<Status>> round;
@@ -216,9 +217,8 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
   auto [plan, batch, speculation] = PlanRound(statements, context);
   ++request_.pass_count;
   // A long statement first repeats the part that SQLite has already run.
-  for (int count = 0;
-       missed_page != 0 && !batch.is_last && batch.pages.empty() && count < kMaxReplayedBatchCount;
-       ++count) {
+  while (missed_page != 0 && !batch.is_last && batch.pages.empty() &&
+         request_.replayed_batch_count++ < kMaxReplayedBatchCount) {
     batch = plan->PredictBatch(GetFirstBatchPageCount());
   }
   const bool has_predicted_miss = plan->GetView().GetPredictedPages().contains(missed_page);

@@ -12,9 +12,10 @@ constexpr uint64_t kBatchesPerWindow = 4;
 constexpr uint64_t kMaxBatchPageBytes = 8 * kMiB;
 // Pages that compress better than this count as if they did not, which bounds their number.
 constexpr uint64_t kMaxCompressionRatio = 4;
-// A stream that predicts nothing new for this long is resident, or loops on unknown values.
-constexpr uint64_t kMinEmptyBatchLimit = 4;
-constexpr uint64_t kMaxEmptyBatchLimit = 32;
+// A stream that predicts nothing new is resident, or in a loop over the same pages. It may produce
+// this many empty batches in all for each one that had pages, and as many at first.
+constexpr uint64_t kEmptyBatchesPerBatch = 4;
+constexpr uint64_t kMaxConsecutiveEmptyBatchCount = 16;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ void ReadAhead::Stop() {
   batches_.clear();
   batch_numbers_ = {};
   first_batch_number_ = 0;
+  empty_batch_count_ = 0;
   requested_bytes_ = 0;
 }
 
@@ -62,11 +64,12 @@ void ReadAhead::FillWindow(const FetchContext& context) {
       snapshot_->FetchPages(batch.pages, {Priority::kSpeculative, context.trace, batch.reason});
       AddBatch(std::move(batch.pages), byte_count);
     }
+    empty_batch_count_ += empty_count > 0 ? 1 : 0;
     const uint64_t batch_count = first_batch_number_ + batches_.size();
-    const bool is_stalled =
-        empty_count >= std::min(kMinEmptyBatchLimit + 4 * batch_count, kMaxEmptyBatchLimit);
-    if (batch.is_last || (is_stalled && batches_.empty())) return Stop();
-    if (is_stalled) return;
+    if (batch.is_last || empty_count >= kMaxConsecutiveEmptyBatchCount ||
+        empty_batch_count_ >= kEmptyBatchesPerBatch * (batch_count + 1)) {
+      return Stop();
+    }
   }
 }
 

@@ -71,8 +71,8 @@ TEST(ChangedDatabaseTest, TakesTwoRoundsAfterCommitsAndAFlush) {
   SideConnection connection;
   const auto count_table_scans = [&] {
     EXPECT_TRUE(connection.Attach(database.GetPacked().GetSnapshot(), {}));
-    const auto programs = connection.ExplainStatement(
-        {"SELECT memo FROM items WHERE quantity = 1 AND order_id > 5"}, 1);
+    const auto programs =
+        connection.ExplainStatement({"SELECT memo FROM items WHERE order_id BETWEEN 5 AND 6"}, 1);
     return std::ranges::count(programs.at(0).routines[0].instructions, Opcode::kRewind,
                               &Instruction::opcode);
   };
