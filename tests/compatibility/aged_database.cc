@@ -7,18 +7,20 @@
 
 namespace coldpage {
 
-void AgedDatabaseTest::CreateAgedDatabase(const std::string& name, int order_count) {
+void AgedDatabaseTest::CreateAgedDatabase(const std::string& name, int order_count,
+                                          uint64_t padding_bytes) {
   const std::string path = directory_.GetPath(name + ".db");
   RunSqlOnFile(path, fmt::format(R"(
       CREATE TABLE customers(id INTEGER PRIMARY KEY, name TEXT);
       CREATE TABLE orders(id INTEGER PRIMARY KEY, customer_id REFERENCES customers, total, note,
                           token UNIQUE, parent_id REFERENCES orders);
+      CREATE TABLE padding AS SELECT zeroblob({2});
       CREATE INDEX orders_by_customer ON orders(customer_id);
       WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {0})
         INSERT INTO orders SELECT i, i * 7919 % ({0} / 5), random() % 1000, '{1}', random(), random()
         FROM n;
       INSERT INTO customers SELECT id, hex(randomblob(60)) FROM orders WHERE id <= {0} / 5;)",
-                                 order_count, name));
+                                 order_count, name, padding_bytes));
   ASSERT_OK(ImportDatabase(*StartProcess(), path, name));
   AgeDatabase(name);
   ASSERT_OK(CreateSnapshotLabel(*StartProcess(), name, kLabel));

@@ -34,8 +34,9 @@ class AgedDatabaseTest : public testing::Test {
   AgedDatabaseTest() { sqlite3_test_control(SQLITE_TESTCTRL_PRNG_SEED, 1, nullptr); }
 
   // Creates a database with a boot segment, an overlay, a log, a labelled version in a manifest
-  // copy, and a boot hint with learned frames. Above some size, it also has external sections.
-  void CreateAgedDatabase(const std::string& name, int order_count);
+  // copy, and a boot hint with learned frames. Only a large file has external sections, so
+  // `padding_bytes` of zeros can be added.
+  void CreateAgedDatabase(const std::string& name, int order_count, uint64_t padding_bytes = 0);
   // Commits until the database has a new overlay and a log.
   void AgeDatabase(const std::string& name);
 

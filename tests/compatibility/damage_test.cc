@@ -7,7 +7,7 @@ namespace coldpage {
 namespace {
 
 constexpr int kSmallOrderCount = 3000;
-constexpr int kLargeOrderCount = 50'000;
+constexpr int kLargeOrderCount = 40'000;
 
 // The description of each damage, and the bytes after it or nullopt for a removal.
 using Damages = std::map<std::string, std::optional<std::string>>;
@@ -60,12 +60,12 @@ class DamageTest : public AgedDatabaseTest {
  protected:
   // The other databases supply valid objects that belong elsewhere. The fork has the same object
   // identities as the original, and then diverges.
-  void CreateDatabases(int order_count) {
-    CreateAgedDatabase(kName, order_count);
+  void CreateDatabases(int order_count, uint64_t padding_bytes = 0) {
+    CreateAgedDatabase(kName, order_count, padding_bytes);
     stale_objects_ = GetObjects(GetDatabasePrefix(kName));
     ASSERT_OK(ForkDatabase(*StartProcess(), kName, "fork"));
     AgeDatabase("fork");
-    CreateAgedDatabase("other", order_count);
+    CreateAgedDatabase("other", order_count, padding_bytes);
     ASSERT_OK(RunRequest(*StartProcess(), kName, {"DELETE FROM orders WHERE id % 97 = 0"}));
     ASSERT_OK(CompactDatabase(*StartProcess(), kName));
     AgeDatabase(kName);
@@ -166,7 +166,7 @@ TEST_F(DamageTest, EachObjectOfSmallDatabase) {
 }
 
 TEST_F(DamageTest, EachHintOfLargeDatabase) {
-  CreateDatabases(kLargeOrderCount);
+  CreateDatabases(kLargeOrderCount, 16 * kMiB);
   ASSERT_THAT(store_->ListKeys(GetSectionKey(kName, "")), testing::Not(testing::IsEmpty()));
   std::vector<std::string> keys = store_->ListKeys(GetDatabasePrefix(kName));
   std::ranges::copy(store_->ListKeys("fleet/"), std::back_inserter(keys));
