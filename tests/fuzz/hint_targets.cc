@@ -1,0 +1,188 @@
+// The decoders of data whose loss costs only time: the boot hint, the join index, fleet-wide state
+// and cache files.
+
+#include "btree/tree.h"
+#include "cache/cache_file.h"
+#include "fleet/size_table.h"
+#include "fleet/statement_table.h"
+#include "format/keys.h"
+#include "join_index/directory.h"
+#include "join_index/patch.h"
+#include "snapshot/boot_hint.h"
+#include "tests/fuzz/sample_database.h"
+#include "tests/support/assertions.h"
+#include "tests/support/test_files.h"
+
+namespace coldpage::fuzz {
+namespace {
+
+Inputs CreateBootHints() {
+  PackedDatabase& database = GetSampleDatabase();
+  BootHint hint{.content = database.GetContent()};
+  hint.segments.push_back({hint.content.overlay(), Bytes(ListSampleSegments().back())});
+  hint.frames[{.object_identity = 1, .offset = 2, .length = 5}] = Bytes("frame");
+  return {std::string(EncodeBootHint(hint).view())};
+}
+
+bool FuzzBootHint(std::string_view input) {
+  const Result<BootHint> hint = DecodeBootHint(Bytes(std::string(input)));
+  COLDPAGE_CHECK(!hint.ok() || DecodeBootHint(EncodeBootHint(*hint)).ok());
+  return hint.ok();
+}
+
+struct SampleJoinIndex {
+  Bytes directory;
+  std::vector<Bytes> patches;
+  std::vector<LeafAddress> leaves;
+};
+
+const SampleJoinIndex& GetSampleJoinIndex() {
+  static const SampleJoinIndex sample = [] {
+    const std::shared_ptr<Snapshot>& snapshot = GetSampleDatabase().GetSnapshot();
+    SampleJoinIndex index{snapshot->GetView().GetJoinIndexDirectory(),
+                          snapshot->GetView().GetJoinIndexPatches()};
+    const auto pages = CreatePageSource(snapshot, {});
+    for (const TreeEntry& tree : DecodeDirectory(index.directory)) {
+      const TreePages listed =
+          GetValueOrThrow(ListTreePages(*pages, kSamplePageSize, tree.root_page));
+      for (const TreeLeaf& leaf : listed.leaves) {
+        index.leaves.push_back({tree.root_page, leaf.page_number, leaf.min_rowid, leaf.max_rowid});
+      }
+    }
+    return index;
+  }();
+  return sample;
+}
+
+class EmptySectionSource final : public SectionSource {
+  Bytes FindSection(const SectionInfo& /*section*/) override { return {}; }
+};
+
+// Returns whether any leaf has a summary.
+bool ReadJoinIndex(const Bytes& directory, const std::vector<Bytes>& patches) {
+  constexpr size_t kMaxReadCellCount = 8;
+  EmptySectionSource sections;
+  const auto reader = JoinIndexReader::Create(directory, patches, sections);
+  std::ignore = reader->ListSections();
+  std::string text;
+  bool has_summary = false;
+  for (const LeafAddress& leaf : GetSampleJoinIndex().leaves) {
+    std::ignore = reader->FindOverflowChains(leaf, std::nullopt);
+    LeafSummary* summary = reader->FindLeafSummary(leaf);
+    if (summary == nullptr) continue;
+    has_summary = true;
+    const size_t cell_count = summary->GetCellCount();
+    for (size_t cell = 0; cell < cell_count; cell += 1 + cell_count / kMaxReadCellCount) {
+      for (int column = kRowidColumn; column < 3; ++column) {
+        text = summary->GetColumn(cell, column).bytes;
+      }
+    }
+  }
+  return has_summary;
+}
+
+bool FuzzDirectory(std::string_view input) {
+  return ReadJoinIndex(Bytes(std::string(input)), GetSampleJoinIndex().patches);
+}
+
+// The first byte of an input selects the section that the rest replaces.
+Inputs CreateSections() {
+  Inputs inputs;
+  for (const TreeEntry& tree : DecodeDirectory(GetSampleJoinIndex().directory)) {
+    for (const SectionEntry& section : tree.sections) {
+      inputs.push_back(static_cast<char>(inputs.size()) + std::string(section.bytes.view()));
+    }
+  }
+  return inputs;
+}
+
+bool FuzzSection(std::string_view input) {
+  if (input.size() < 2) return false;
+  int section_index = 0;
+  for (TreeEntry& tree : DecodeDirectory(GetSampleJoinIndex().directory)) {
+    for (SectionEntry& section : tree.sections) {
+      if (section_index++ != input[0]) continue;
+      section.bytes = Bytes(std::string(input.substr(1)));
+      section.size = section.bytes.size();
+      return ReadJoinIndex(Bytes(EncodeDirectory({tree})), GetSampleJoinIndex().patches);
+    }
+  }
+  return false;
+}
+
+Inputs CreatePatches() {
+  Inputs inputs = {CreateInvalidatingPatch(std::vector<PageNumber>{20, 21, 40})};
+  for (const Bytes& patch : GetSampleJoinIndex().patches) inputs.emplace_back(patch.view());
+  return inputs;
+}
+
+bool FuzzPatch(std::string_view input) {
+  const Bytes patch{std::string(input)};
+  const std::vector<Bytes> patches = {GetSampleJoinIndex().patches.front(), patch, patch,
+                                      GetSampleJoinIndex().patches.back()};
+  ReadJoinIndex(GetSampleJoinIndex().directory, {Bytes(ComposeJoinIndexPatches(patches))});
+  return ReadJoinIndex(GetSampleJoinIndex().directory, patches);
+}
+
+Inputs CreateFleetTables() {
+  SizeTable sizes;
+  StatementTable statements;
+  for (uint64_t index = 1; index <= 3; ++index) {
+    sizes.SetEntry(index << 60, {.database_size = 100, .boot_segment_size = 50});
+    const SectionUse use{.section = {.name = fmt::format("a.{}", index), .size = kMiB}};
+    statements.RecordStatement(index, index * kGiB, {&use, 1}, 20'000);
+  }
+  statements.RecordJoinColumn({"a", 1});
+  return {sizes.Encode(), statements.Encode()};
+}
+
+bool FuzzFleetTables(std::string_view input) {
+  SizeTable sizes = SizeTable::Decode(input);
+  const bool has_size = sizes.FindEntry(uint64_t{1} << 60) != SizeEntry();
+  sizes.SetEntry(5, {.database_size = 1});
+  COLDPAGE_CHECK(SizeTable::Decode(sizes.Encode()).FindEntry(5).database_size == 1);
+
+  StatementTable statements;
+  statements.Merge(StatementTable::Decode(input));
+  std::map<std::string, uint64_t> sizes_by_name;
+  for (const SizeCode size : {0, 100, 255}) statements.PredictSections(1, size, sizes_by_name);
+  std::ignore = statements.Encode();
+  return has_size || !sizes_by_name.empty();
+}
+
+const std::string& GetCachePath() {
+  static const TemporaryDirectory directory;
+  static const std::string path = directory.GetPath("cache");
+  return path;
+}
+
+Inputs CreateCacheFiles() {
+  WriteTestFile(GetCachePath(), "");
+  const std::vector<CacheFile::KeyedValue> values = {{{.identity = 1}, Bytes("first")},
+                                                     {{.identity = 2}, Bytes("second")}};
+  CacheFile::Open(GetCachePath())->AppendRecords(values);
+  return {ReadTestFile(GetCachePath())};
+}
+
+bool FuzzCacheFile(std::string_view input) {
+  WriteTestFile(GetCachePath(), input);
+  const std::shared_ptr<CacheFile> file = CacheFile::Open(GetCachePath());
+  return std::ranges::count_if(file->ScanRecords(), [&](const CacheFile::Record& record) {
+           return file->ReadRecord(record).has_value();
+         }) > 0;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> ListHintTargets() {
+  return {
+      {"boot_hint", CreateBootHints, FuzzBootHint},
+      {"join_index_directory",
+       [] { return Inputs{std::string(GetSampleJoinIndex().directory.view())}; }, FuzzDirectory},
+      {"join_index_section", CreateSections, FuzzSection},
+      {"join_index_patch", CreatePatches, FuzzPatch},
+      {"fleet_tables", CreateFleetTables, FuzzFleetTables},
+      {"cache_file", CreateCacheFiles, FuzzCacheFile}};
+}
+
+}  // namespace coldpage::fuzz

@@ -1,0 +1,113 @@
+// The parsers of what other processes send: leases, Hrana requests and S3 replies.
+
+#include "db/lease_store.h"
+#include "fleet/statement_fingerprint.h"
+#include "server/pipeline_parser.h"
+#include "server/sql_text.h"
+#include "store/s3_protocol.h"
+#include "tests/fuzz/fuzz_target.h"
+
+namespace coldpage::fuzz {
+namespace {
+
+Inputs CreateLeases() {
+  const LeaseRecord record{"node", "http://node", 1, std::chrono::seconds(3)};
+  return {std::string(EncodeLeaseRecord(record, 2).view())};
+}
+
+bool FuzzLease(std::string_view input) {
+  const Result<LeaseRecord> record = DecodeLeaseRecord(input);
+  COLDPAGE_CHECK(!record.ok() || DecodeLeaseRecord(EncodeLeaseRecord(*record, 0).view()).ok());
+  return record.ok();
+}
+
+Inputs CreateHranaBodies() {
+  const std::string batch = R"("batch":{"steps":[{"stmt":{"sql":"BEGIN /* c */ IMMEDIATE"}},
+      {"condition":{"type":"and","conds":[{"type":"ok","step":0},{"type":"not","cond":
+       {"type":"is_autocommit"}}]},"stmt":{"sql_id":1,"want_rows":false}}]})";
+  return {R"({"baton":null,"requests":[{"type":"execute","stmt":{"sql":"SELECT ?, 'a''b', [c], :d",
+          "args":[{"type":"integer","value":"-1"},{"type":"float","value":1e9},{"type":"null"}],
+          "named_args":[{"name":"d","value":{"type":"blob","base64":"AAE="}},
+          {"name":"e","value":{"type":"text","value":"\u00e9"}}]}},{"type":"close"}]})",
+          R"({"baton":"b","requests":[{"type":"store_sql","sql_id":1,"sql":"DELETE FROM t -- c"},
+          {"type":"describe","sql_id":1},{"type":"sequence","sql":"PRAGMA x; COMMIT; VACUUM"},
+          {"type":"batch",)" +
+              batch + R"(},{"type":"close_sql","sql_id":1},{"type":"get_autocommit"}]})",
+          R"({"baton":null,)" + batch + "}"};
+}
+
+bool FuzzHrana(std::string_view input) {
+  bool is_accepted = false;
+  for (const bool is_cursor : {false, true}) {
+    std::string body(input);
+    Result<Pipeline> pipeline = ParsePipeline(body, is_cursor);
+    StoredSql stored_sql;
+    if (!pipeline.ok() || !ResolveStoredSql(*pipeline, stored_sql).ok()) continue;
+    COLDPAGE_CHECK(pipeline->settings.size() == pipeline->statements.size());
+    std::ignore = IsRepeatable(*pipeline);
+    is_accepted = true;
+  }
+  return is_accepted;
+}
+
+bool FuzzSqlText(std::string_view input) {
+  std::ignore = ClassifySql(input);
+  std::ignore = GetStatementKind(input);
+  std::ignore = RedactLiterals(input, 100);
+  std::ignore = ComputeStatementFingerprint(input);
+  return HasStatement(input);
+}
+
+// An input is the lines status code, ETag and Content-Range, and then the body.
+Inputs CreateS3Replies() {
+  return {"206\n\"e\"\nbytes 2-5/10\nbody",
+          "200\ne\n\nthe whole object",
+          "304\ne\n\n",
+          "200\n\n\n<CopyObjectResult><ETag>e</ETag></CopyObjectResult>",
+          "404\n\n\n<Error><Code>NoSuchKey</Code><Message>m</Message></Error>",
+          "200\n\n\n<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>true"
+          "</IsTruncated><NextContinuationToken>t</NextContinuationToken><Contents><Key>p/k%20"
+          "</Key><ETag>e</ETag><Size>1</Size><LastModified>2024-05-01T12:00:00.000Z</LastModified>"
+          "</Contents><CommonPrefixes><Prefix>p/k/</Prefix></CommonPrefixes></ListBucketResult>"};
+}
+
+bool FuzzS3Reply(std::string_view input) {
+  const auto read_line = [&] {
+    const std::string line(input.substr(0, input.find('\n')));
+    input.remove_prefix(std::min(line.size() + 1, input.size()));
+    return line;
+  };
+  HttpClientResponse response{.status_code = std::atoi(read_line().substr(0, 3).c_str())};
+  for (const char* name : {"etag", "content-range"}) {
+    response.headers.emplace_back(name, read_line());
+  }
+  response.body = input;
+  std::ignore = IsExpiredTokenResponse(response);
+  const StoreRequest requests[] = {{.key = "k", .if_none_match = "e"},
+                                   {.key = "k", .range = ByteRange{2, 4}},
+                                   {.method = StoreMethod::kPut, .key = "k", .if_match = "e"},
+                                   {.method = StoreMethod::kCopy, .key = "k", .source_key = "s"},
+                                   {.method = StoreMethod::kDelete, .key = "k"},
+                                   {.method = StoreMethod::kList, .key = "k", .delimiter = "/"}};
+  bool is_accepted = false;
+  for (const StoreRequest& request : requests) {
+    const Result<StoreResponse> parsed = ParseS3Response({.key_prefix = "p/"}, request, response);
+    COLDPAGE_CHECK(!parsed.ok() || !request.range || parsed->body.size() <= request.range->length);
+    is_accepted |= parsed.ok();
+  }
+  return is_accepted;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> ListProtocolTargets() {
+  return {
+      {"lease", CreateLeases, FuzzLease},
+      {"hrana", CreateHranaBodies, FuzzHrana},
+      {"sql_text",
+       [] { return Inputs{"WITH x AS (SELECT 1.e5, x'00', \"a\", ?1, :b) /* c */ DELETE; END"}; },
+       FuzzSqlText},
+      {"s3_reply", CreateS3Replies, FuzzS3Reply}};
+}
+
+}  // namespace coldpage::fuzz

@@ -1,0 +1,120 @@
+// The code that parses SQLite's own formats: B-tree pages, whole files and bytecode.
+
+#include "btree/compare.h"
+#include "btree/record.h"
+#include "btree/tree.h"
+#include "pack/sqlite_file.h"
+#include "tests/fuzz/sample_database.h"
+#include "tests/support/memory_page_source.h"
+#include "tests/support/test_files.h"
+
+namespace coldpage::fuzz {
+namespace {
+
+Inputs CreateSampleFiles() {
+  return {CreateSampleFile(60),
+          CreateSampleFile(20, "PRAGMA encoding = UTF16be; PRAGMA auto_vacuum = INCREMENTAL;")};
+}
+
+void ReadCells(PageSource& pages, const DatabaseHeader& header, PageNumber page_number) {
+  const Bytes image = *pages.ReadPage(page_number);
+  const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
+  if (!page) return;
+  if (page->IsTable()) COLDPAGE_CHECK(page->FindRowidLowerBound(40) <= page->GetCellCount());
+  Value previous;
+  for (size_t index = 0; index <= page->GetCellCount(); ++index) {
+    std::ignore = page->GetChild(index);
+    const std::optional<Cell> cell = page->GetCell(index);
+    if (!cell) continue;
+    std::ignore = ListOverflowPages(pages, *cell);
+    std::ignore = ReadPayload(pages, header.usable_size, *cell);
+    std::ignore = ReadLastRecordColumn(cell->local_payload);
+    std::ignore = CountLocalColumns(cell->local_payload);
+    for (RecordReader reader(cell->local_payload); reader.HasNext();) {
+      const Value value = reader.ReadNext();
+      std::ignore =
+          CompareValues(value, previous, static_cast<Collation>(index % 4), header.encoding);
+      previous = value;
+    }
+  }
+}
+
+bool FuzzBtree(std::string_view input) {
+  const Result<DatabaseHeader> header = ParseDatabaseHeader(input);
+  if (!header.ok() || input.size() < header->page_size) return false;
+  MemoryPageSource pages{std::string(input)};
+  for (PageNumber page_number = 1; page_number <= pages.GetPageCount(); ++page_number) {
+    ReadCells(pages, *header, page_number);
+    std::ignore = ListTreePages(pages, header->usable_size, page_number);
+  }
+  return ReadSchema(pages, *header).ok();
+}
+
+// Whatever import accepts keeps its bytes through a commit, a flush and a compaction.
+bool FuzzImport(std::string_view input) {
+  static const TemporaryDirectory directory;
+  static const std::string valid_file = CreateSampleFiles().front();
+  const std::string path = directory.GetPath("input.db");
+  WriteTestFile(path, input);
+  const Result<std::unique_ptr<PageSource>> pages = OpenSqliteFile(path);
+  if (!pages.ok()) return false;
+  std::string file;
+  for (PageNumber page_number = 1; page_number <= (*pages)->GetPageCount(); ++page_number) {
+    const Result<Bytes> page = (*pages)->ReadPage(page_number);
+    if (!page.ok()) return false;
+    file += page->view();
+  }
+  PackedDatabase database({}, 1);
+  database.ImportPages(**pages);
+  COLDPAGE_CHECK(ReadAllPages(database.LoadColdSnapshot()) == file);
+  if ((*pages)->GetPageSize() != kSamplePageSize) return true;
+
+  auto repair = MemoryPageChanges::CompareFiles(file, valid_file, kSamplePageSize);
+  database.Commit(repair);
+  database.Rewrite(RewriteKind::kFlush);
+  auto damage = MemoryPageChanges::CompareFiles(valid_file, file, kSamplePageSize);
+  database.Commit(damage);
+  database.Rewrite(RewriteKind::kCompaction);
+  COLDPAGE_CHECK(ReadAllPages(database.LoadColdSnapshot()) == file);
+  return true;
+}
+
+// An input is a patch to a file that is too large to be embedded whole: a sequence of a 3-byte
+// offset and a new byte.
+bool FuzzInterpreterPages(std::string_view input) {
+  static const std::string valid_file = CreateSampleFile(900);
+  std::string file = valid_file;
+  for (; input.size() >= 4; input.remove_prefix(4)) {
+    file[(LoadBigEndian32(input.data()) >> 8) % file.size()] = input[3];
+  }
+  if (!ParseDatabaseHeader(file).ok()) return false;
+  MemoryPageSource pages(file);
+  PackedDatabase database({.compression_level = 1}, 1);
+  database.ImportPages(pages);
+  RunInterpreter(database, ListSampleStatements());
+  return true;
+}
+
+Inputs CreateSqlTexts() {
+  Inputs inputs;
+  for (const BoundStatement& statement : ListSampleStatements()) inputs.push_back(statement.sql);
+  return inputs;
+}
+
+bool FuzzInterpreterSql(std::string_view input) {
+  const BoundStatement statement{std::string(input), {int64_t{18}, "name 0", 0.5, Blob{"b"}}};
+  RunInterpreter(GetSampleDatabase(), {&statement, 1});
+  return true;
+}
+
+}  // namespace
+
+std::vector<FuzzTarget> ListSqliteTargets() {
+  return {
+      {"btree", CreateSampleFiles, FuzzBtree},
+      {"import", CreateSampleFiles, FuzzImport},
+      {"interpreter_pages", [] { return Inputs{std::string(64, '\x7f')}; }, FuzzInterpreterPages},
+      {"interpreter_sql", CreateSqlTexts, FuzzInterpreterSql}};
+}
+
+}  // namespace coldpage::fuzz
