@@ -34,6 +34,8 @@ test: configure
 
 lint: configure
 	scripts/install_packages.sh ci
+	scripts/install_npm_packages.sh
+	cmake --build build --parallel $(JOB_COUNT)
 	scripts/lint.sh
 
 clean:

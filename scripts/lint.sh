@@ -1,16 +1,34 @@
 #!/usr/bin/env bash
-# Runs the formatter, linters and type checker. Requires a configured build/ directory.
-set -euo pipefail
-cd "$(dirname "$0")/.."
+# Runs the formatter, linters and type checker, and reports the findings of all of them. Requires a
+# built build/ directory, for the compile commands and the generated protobuf headers.
+set -uo pipefail
+cd "$(dirname "$0")/.." || exit
 
-git ls-files -z '*.c' '*.cc' '*.h' | xargs -0 clang-format --dry-run --Werror
-git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
-git ls-files -z '*.py' | xargs -0 /usr/bin/python3 -m flake8
-git ls-files -z 'tools/*.py' 'examples/*.py' | xargs -0 /usr/bin/python3 -m mypy
+exit_status=0
 
-# clang-tidy needs the generated protobuf headers.
-cmake --build build
-run-clang-tidy -p build -quiet -j "$(nproc)" "^$PWD/(src|tools|tests|examples)/" > build/clang-tidy.log 2>&1 || {
-  grep -A3 -E '(error|warning): ' build/clang-tidy.log
-  exit 1
+# Usage: check 'COMMAND' PATTERN...   Runs COMMAND on the tracked files that match.
+check() {
+  local command
+  read -ra command <<<"$1"
+  git ls-files -z "${@:2}" | xargs -0 "${command[@]}" || exit_status=1
 }
+
+# Prints the types that two headers define in one namespace. That violates the one-definition rule,
+# and the linker does not report it.
+list_duplicate_types() {
+  git ls-files -z '*.h' | xargs -0 awk '
+    /^namespace .* \{/ { scope = $2 }
+    /^(class|struct) [A-Za-z0-9]+ (final )?[:{]/ { print scope "::" $2 }' | sort | uniq -d
+}
+
+check 'clang-format --dry-run --Werror' '*.c' '*.cc' '*.h'
+check shellcheck '*.sh' .ci/run
+check '/usr/bin/python3 -m flake8' '*.py'
+check '/usr/bin/python3 -m mypy' 'tools/*.py' 'examples/*.py'
+check 'npx --yes @biomejs/biome@2.6.12 lint --error-on-warnings' '*.js'
+if list_duplicate_types | sed 's/^/defined in two headers: /' | grep .; then exit_status=1; fi
+
+# The examples are not part of the build, so clang-tidy infers their compile commands.
+check "--max-args=1 --max-procs=${JOB_COUNT:-$(nproc)} clang-tidy -p build --quiet" '*.c' '*.cc' \
+  2> >(grep -v 'warnings\? generated' >&2)
+exit "$exit_status"
