@@ -194,6 +194,22 @@ TEST_F(CommitTest, ConcurrentCommitsShareManifestWrites) {
   EXPECT_EQ(ReadCold(), 2560);
 }
 
+TEST_F(CommitTest, QueuedWritersOfAColdDatabaseDoNotFetchOneByOne) {
+  constexpr size_t kWriterCount = 32;
+  constexpr uint32_t kPageStride = 256;
+  ASSERT_OK(tool_->Increment(kWriterCount * kPageStride));
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  TestProcess& node = StartNode("a");
+  ASSERT_OK(node.Read());
+  ASSERT_OK(RunInParallel(runtime_, kWriterCount, kWriterCount, [&](size_t index) -> Status {
+    ASSIGN_OR_RETURN(const auto transaction, node.BeginWrite());
+    RETURN_IF_ERROR(transaction->GetBase().snapshot->ReadPage((index + 1) * kPageStride, {}));
+    return CommitIncrement(*transaction).status();
+  }));
+  EXPECT_LT(node.CountRequests(StoreMethod::kGet, "/objects/"), kWriterCount / 2);
+  EXPECT_EQ(ReadCold(), kWriterCount + 1);
+}
+
 TEST_F(CommitTest, RefusedManifestFailsEverythingBuiltOnIt) {
   TestProcess& node = StartNode("a");
   ASSERT_OK(node.Read());

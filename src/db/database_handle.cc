@@ -1,5 +1,7 @@
 #include "db/database_handle.h"
 
+#include <numeric>
+
 #include "db/queued_transaction.h"
 #include "db/references.h"
 #include "db/version_selector.h"
@@ -11,6 +13,10 @@ namespace {
 constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
 // The loader's tables and the members of a DatabaseHandle.
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
+// See journal/fault-test.md.
+constexpr size_t kMinPreloadWaiterCount = 8;
+constexpr uint64_t kMaxPreloadDatabaseBytes = 64 * kMiB;
+constexpr Duration kPreloadInterval = std::chrono::minutes(1);
 
 Status MakeStaleError(const std::string& database_name) {
   return MakeError(StatusCode::kStaleSnapshot,
@@ -122,6 +128,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
       return MakeStaleError(name_);
     }
     if (!IsLogFull(head.version.snapshot->GetContent(), engine_.options.pack_limits)) {
+      StartPreloadIfDue(head.version.snapshot);
       return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
                                                  std::move(head), is_validated, context, session);
     }
@@ -169,6 +176,24 @@ void DatabaseHandle::StartRewriteIfDue(bool is_idle) {
   SpawnTask([this, is_idle] {
     maintenance_.RunInBackground(is_idle);
     StartRewriteIfDue(false);
+  });
+}
+
+void DatabaseHandle::StartPreloadIfDue(const std::shared_ptr<Snapshot>& snapshot) {
+  if (ownership_.GetWaitingWriterCount() < kMinPreloadWaiterCount ||
+      engine_.runtime.GetTime() < next_preload_time_ ||
+      uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize() > kMaxPreloadDatabaseBytes) {
+    return;
+  }
+  next_preload_time_ = engine_.runtime.GetTime() + kPreloadInterval;
+  SpawnTask([snapshot] {
+    std::vector<PageNumber> page_numbers(snapshot->GetPageCount());
+    std::iota(page_numbers.begin(), page_numbers.end(), 1);
+    // After a failure, the writers fetch their pages themselves.
+    std::ignore =
+        snapshot
+            ->FetchPages(page_numbers, {.priority = Priority::kSpeculative, .reason = "preload"})
+            .WaitForValue();
   });
 }
 

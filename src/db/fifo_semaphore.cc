@@ -24,6 +24,11 @@ bool FifoSemaphore::IsExhausted() {
   return free_count_ == 0;
 }
 
+size_t FifoSemaphore::GetWaiterCount() {
+  const std::lock_guard lock(mutex_);
+  return waiters_.size();
+}
+
 void FifoSemaphore::Release() {
   const std::lock_guard lock(mutex_);
   if (waiters_.empty()) {

@@ -24,6 +24,7 @@ class FifoSemaphore {
   Permit Acquire(Duration timeout);
   // Returns whether Acquire would wait.
   bool IsExhausted();
+  size_t GetWaiterCount();
 
  private:
   struct Waiter {

@@ -53,6 +53,7 @@ class Ownership {
   // Returns kBusy after `timeout`.
   Result<WriterLock> LockWriter(Duration timeout, bool is_background);
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
+  size_t GetWaitingWriterCount() { return transaction_lock_.GetWaiterCount(); }
   // Writes `owner = none` if this process is the owner. Blocks.
   Status Release();
 
