@@ -33,5 +33,5 @@ From the prefetch simulation:
 | 64 KiB | 128 KiB | 283 | 11.8 | 0.84 |
 | 64 KiB | 512 KiB | 283 | 10.5 | 1.18 |
 
-The gap is what one connection transfers in 1/64 of the observed latency spread, between 32 and
-128 KiB. It doubles for rounds of up to four requests. Requests end at 1 MiB, about 12 ms.
+The gap is what one connection transfers in 1/25 of the observed latency spread, between 32 and
+256 KiB (first 1/64 and 128 KiB; `hedging.md` has the comparison). It doubles for rounds of up to four requests. Requests end at 1 MiB, about 12 ms.

@@ -25,7 +25,7 @@ A miss probability needs a fixed deadline, and gives up on a round that will pro
 
 Each round minimizes its expected time past a target, plus 2% of its expected time, plus a price for
 each duplicate. Expected excess keeps rewarding copies when the target is out of reach. The target is
-the sum of the observed 45th and 95th percentiles, so the code holds no latency of any store. The
+the sum of the observed 25th and 95th percentiles, so the code holds no latency of any store. The
 price doubles for each 200 requests above a budget of 18 a query, up to 32 times.
 
 `hedging_policy_test.cc` runs 4,500 queries on virtual time, with 5 ms of CPU and 1 to 30 ranges:
@@ -42,8 +42,34 @@ price doubles for each 200 requests above a budget of 18 a query, up to 32 times
 The same mix over sockets against `coldpage-store`, 3,000 queries, 20 at a time, one run each on a
 32-core machine with a load average of 22 to 37: p99 was 261 ms (`reference`), 268 ms (`heavy-tail`)
 and 313 ms (`correlated`, 8.1 requests; all rounds read one key). Single requests took about 3 ms
-longer than their configured delay, which explains part of the gap to virtual time. The constants
-have not been tuned, and the gain of late hedges was not measured alone.
+longer than their configured delay, which explains part of the gap to virtual time. These figures are
+for the first version, whose target used the 45th percentile. The gain of late hedges was not
+measured alone.
+
+## Tuning on real nodes
+
+`coldpage-bench replay` on 4,000 reference wakes, 3 nodes, `--speed 3`, four variants at once on a
+32-core machine that ran nothing else, three runs each. The mean of the slowest 3% is steadier than
+p99. The first run of the first four variants came right after the machine started, and paid for
+untouched memory (CPU p99 17 ms against 9 ms).
+
+| Change | p99 ms | Slowest 3%, mean ms | Requests | kB read |
+|---|---|---|---|---|
+| None: 45th percentile, gaps to 128 KiB, 2 manifest copies | 270, 256, 259 | 271, 255, 260 | 17.2 | 745 |
+| 25th percentile | 271, 259, 256 | 269, 256, 257 | 18.3 | 746 |
+| Gaps to 256 KiB | 269, 259, 256 | 266, 256, 254 | 15.6 | 948 |
+| 1 manifest copy | 264, 257, 256 | 266, 256, 258 | 16.2 | 744 |
+| **25th percentile and gaps to 256 KiB** | 254, 253, 255 | 252, 250, 253 | 16.7 | 948 |
+| The same, with requests of at most 512 KiB | 257, 256, 252 | 255, 254, 252 | 17.7 | 880 |
+| 25th percentile, gaps to 384 KiB, 1 manifest copy | 254, 256, 252 | 252, 252, 251 | 15.0 | 1,068 |
+
+No change gains anything alone that exceeds the noise. Wider gaps free requests that the earlier
+target then spends, which gains about 4 ms. The last row is no faster, and with the 325 kB that a
+first wake uploads it comes close to the budget of 1.5 MB. One manifest copy is free only while the
+boot hint is current; after a crash, round 2 waits for the manifest, so two copies stay.
+
+A first attempt on a machine shared with compilers gave p99s of 360 to 410 ms for every variant, and
+was useless.
 
 ## Observing latency
 

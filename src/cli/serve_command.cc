@@ -89,6 +89,14 @@ void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {
       .add_option("--max-copies", options.engine.fetch.max_copy_count,
                   "Copies of a hedged store request; 1 turns hedging off. Default: 3")
       ->check(CLI::Range(1, 3));
+  command
+      .add_option("--request-budget", options.engine.fetch.query_request_budget,
+                  "Mean store reads of a cold query above which hedging is reduced. Default: 18")
+      ->check(CLI::PositiveNumber);
+  command.add_flag_callback(
+      "--no-learning", [&options] { options.engine.cache.learns_hot_frames = false; },
+      "Do not store the pages of a wake's first queries. Saves up to one PUT a wake, and a "
+      "repeated first query takes two rounds instead of one");
   command.add_option("--prefetch", arguments.prefetch_mode, "Default: plan")
       ->check(CLI::IsMember({"plan", "off"}));
   command.add_flag_callback(

@@ -7,7 +7,7 @@ namespace coldpage {
 namespace {
 
 // The target of a two-round query is the sum of these quantiles of a single request.
-constexpr double kFirstRoundQuantile = 0.45;
+constexpr double kFirstRoundQuantile = 0.25;
 constexpr double kLastRoundQuantile = 0.95;
 constexpr double kOnlyRoundQuantile = 0.75;
 // The weight of a round's mean time, relative to time past the target.

@@ -6,9 +6,9 @@ namespace coldpage {
 namespace {
 
 constexpr double kMinGapBytes = 32 * kKiB;
-constexpr double kMaxGapBytes = 128 * kKiB;
-// Another request delays a round of n by about spread / n^2. This is the value for n = 8.
-constexpr double kRequestDelayOfSpread = 1.0 / 64;
+constexpr double kMaxGapBytes = 256 * kKiB;
+// Another request delays a round of n by about spread / n^2. This is the value for n = 5.
+constexpr double kRequestDelayOfSpread = 1.0 / 25;
 constexpr uint64_t kMaxUrgentRequestBytes = kMiB;
 constexpr uint64_t kMaxBulkRequestBytes = 4 * kMiB;
 constexpr size_t kMaxSmallRoundRequestCount = 4;

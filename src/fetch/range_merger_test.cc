@@ -49,7 +49,7 @@ TEST(RangeMergerTest, NarrowsGapsWhenBandwidthIsLow) {
   for (int milliseconds = 50; milliseconds < 178; ++milliseconds) {
     model.AddSample(std::chrono::milliseconds(milliseconds));
   }
-  EXPECT_EQ(ChooseMergeLimits(model, 90e6, Priority::kInteractive).max_gap_bytes, 128 * kKiB);
+  EXPECT_EQ(ChooseMergeLimits(model, 90e6, Priority::kInteractive).max_gap_bytes, 256 * kKiB);
   EXPECT_EQ(ChooseMergeLimits(model, 5e6, Priority::kInteractive).max_gap_bytes, 32 * kKiB);
 }
 

@@ -1,0 +1,39 @@
+# CPU of a cold wake
+
+## Problem
+
+The first end-to-end run had a CPU p99 of 14.8 ms on the query's thread, against a target of 10 ms,
+and 17 ms of node CPU for each wake. The machine was shared with compilers.
+
+A profile (`perf record`, cpu-clock, reference workload) gave these shares of node CPU: the libcurl
+thread 51%, the query's thread 32%, disk cache writes 7%, and the learned boot hint 4% plus its
+upload. `malloc` and `free` were 13% of all, and much of that was the first touch of new memory.
+
+## Attempts
+
+The variants of one table ran at the same time, on 1,500 wakes and 2 nodes, so that they saw the same
+load. Each is one run.
+
+| Variant | CPU p99 ms | Node CPU ms a wake |
+|---|---|---|
+| Before | 19.5 | 13.7 |
+| **Disk writes batched and delayed, flat hash maps, no copy of the boot hint** | 12.0 | 12.9 |
+| The same, with jemalloc | 13.1 | 12.6 |
+| The same, with mimalloc | 12.4 | 12.8 |
+
+| Variant | CPU p99 ms | Node CPU ms a wake |
+|---|---|---|
+| glibc | 12.3 | 12.9 |
+| jemalloc with transparent huge pages | 18.7 | 15.4 |
+| glibc with huge pages, 4 arenas and a 16 MiB top pad | 14.9 | 13.2 |
+
+Another allocator was a wrong guess, and huge pages made the tail worse: on a virtual machine the
+first touch of 2 MiB stalls one query. A 4 MiB top pad alone, against the `mprotect` calls that were
+5% of the query's thread, changed nothing on a quiet machine (8.9 to 9.4 ms, against 8.8 to 9.0).
+
+The profile also showed the prefetcher walking every leaf of a tree for a seek whose section was
+still in flight, 12% of the query's thread. It now lists those leaves lazily.
+
+On a quiet machine the result is a CPU p99 of 8.8 to 9.0 ms and 10 ms of node CPU a wake. That p99
+is an upper bound for the critical path, since the schema parse and most decompression overlap with
+requests in flight.
