@@ -114,6 +114,15 @@ TEST_F(LifecycleTest, ForcedImportNeverLosesTheExistingDatabase) {
   EXPECT_VALUE(StartProcess().ReadAt(std::to_string(version)), 1);
 }
 
+TEST_F(LifecycleTest, ImportOfAFileThatFailsVerificationKeepsTheDatabase) {
+  ASSERT_OK(tool_->Increment());
+  const auto verify_file = [] { return Status(StatusCode::kIoError, "damaged"); };
+  EXPECT_STATUS(ImportDatabase(engine_, file_path_, kTenant,
+                               {.should_overwrite = true, .verify_file = verify_file}),
+                kIoError);
+  EXPECT_EQ(ReadCold(), 1);
+}
+
 TEST_F(LifecycleTest, ImportDiscardsAFlushThatStartedDuringIt) {
   ASSERT_OK(tool_->Increment());
   options_.pack_limits.flush_log_bytes = 1;

@@ -126,6 +126,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
             PackDatabase(*pages,
                          {context.runtime, uploads, loader, context.options.transfer_concurrency,
                           context.fleet_state->GetObservedJoinColumns(), options.report_progress}));
+        if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
         ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
         return content;
       }));

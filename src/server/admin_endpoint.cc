@@ -9,6 +9,7 @@
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "server/api_error.h"
+#include "server/upload_file.h"
 
 namespace coldpage {
 
@@ -140,15 +141,12 @@ Status AdminEndpoint::ImportFile(HttpExchange& exchange, const std::string& data
                                  const TransferOptions& options) {
   // Import reads pages in B-tree order, so the body is written to a file first.
   const TransferDirectory directory(temporary_directory_);
-  std::ofstream file(directory.GetFilePath(), std::ios::binary);
-  const auto get_file_status = [&] { return file ? Status() : MakeErrnoError("write the upload"); };
-  RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, [&](std::string_view bytes) {
-    file.write(bytes.data(), static_cast<std::streamsize>(bytes.size()));
-    return get_file_status();
-  }));
-  file.close();
-  RETURN_IF_ERROR(get_file_status());
-  return ImportDatabase(engine_, directory.GetFilePath(), database_name, options);
+  UploadFile file(directory.GetFilePath());
+  RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, std::bind_front(&UploadFile::Append, &file)));
+  RETURN_IF_ERROR(file.Finish());
+  TransferOptions import_options = options;
+  import_options.verify_file = [&file] { return file.Verify(); };
+  return ImportDatabase(engine_, directory.GetFilePath(), database_name, import_options);
 }
 
 Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& database_name,

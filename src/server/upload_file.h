@@ -1,0 +1,32 @@
+#pragma once
+
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include "util/status.h"
+
+namespace coldpage {
+
+// A request body that is held in a file. The file is under the cache directory, whose contents are
+// not trusted, so its checksums are kept in memory. Not thread-safe.
+class UploadFile {
+ public:
+  explicit UploadFile(std::string path) : path_(std::move(path)), file_(path_, std::ios::binary) {}
+
+  Status Append(std::string_view bytes);
+  // Call once, after the last Append.
+  Status Finish();
+  // Returns kIoError unless the file holds exactly the appended bytes. Blocks.
+  Status Verify() const;
+
+ private:
+  Status WriteBlock();
+
+  const std::string path_;
+  std::ofstream file_;
+  std::string block_;  // Appended, and not yet written.
+  std::vector<uint64_t> block_checksums_;
+};
+
+}  // namespace coldpage
