@@ -81,8 +81,10 @@ Status CleanupRun::ReadState() {
 Result<CleanupResult> CleanupRun::Run() {
   RETURN_IF_ERROR(ReadState());
   // The last writer ended before it could compact the garbage inside the current version.
-  if (!is_dry_run_ && IsIdleCompactionDue(manifest_.content()) &&
-      IsOlderThanGracePeriod(manifest_.write_time())) {
+  const bool is_compaction_due = IsIdleCompactionDue(manifest_.content());
+  const bool is_compaction_deferred =
+      is_compaction_due && !IsOlderThanGracePeriod(manifest_.write_time());
+  if (!is_dry_run_ && is_compaction_due && !is_compaction_deferred) {
     RETURN_IF_ERROR(RunCompaction(database_));
     RETURN_IF_ERROR(ReadState());
   }
@@ -93,9 +95,11 @@ Result<CleanupResult> CleanupRun::Run() {
   ASSIGN_OR_RETURN(const auto outdated_hints, FindOutdatedHints());
   RETURN_IF_ERROR(DeleteObjects(outdated_hints));
 
-  // Late uploads can reappear under a deleted prefix, so it is listed again.
+  // Late uploads can reappear under a deleted prefix, so it is listed again. The writer that a due
+  // compaction was left to can end without running it.
   const bool needs_another_run =
-      (pending.exists && !pending.is_abandoned) || manifest_.state() == Manifest::CREATING ||
+      is_compaction_deferred || (pending.exists && !pending.is_abandoned) ||
+      manifest_.state() == Manifest::CREATING ||
       (manifest_.state() == Manifest::DELETED && report_.deleted_object_count > 0);
   return CleanupResult{report_, needs_another_run
                                     ? GetGarbageDueTime(engine_)

@@ -180,6 +180,25 @@ TEST_F(CleanupTest, NodesCollectIdleAndDeletedDatabasesThroughMarkers) {
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "untouched"), 0);
 }
 
+TEST_F(CleanupTest, CompactionThatWasLeftToACrashedWriterIsRunLater) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 1min, .cleanup_interval = 5s};
+  TestProcess& writer = StartProcess();
+  RewriteAllPages(writer);
+  ASSERT_OK(writer.Increment(kLargePageCount));
+  // The writer is never idle while the markers of its rewrites are processed.
+  StartNode("a");
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_OK(writer.Increment());
+    runtime_.SleepFor(1s);
+  }
+  writer.Disconnect();
+  ASSERT_TRUE(IsIdleCompactionDue(GetManifest().content()));
+  runtime_.SleepFor(10min);
+  EXPECT_FALSE(IsIdleCompactionDue(GetManifest().content()));
+  EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
+  ExpectNoGarbage();
+}
+
 TEST_F(CleanupTest, NoKeyIsWrittenTwiceAcrossEvictions) {
   TestProcess& node = StartNode("a");
   for (int index = 0; index < 4; ++index) {
