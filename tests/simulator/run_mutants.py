@@ -84,7 +84,12 @@ def run_mutant(build: Build, sources: dict[Path, str], schedule_count: int) -> s
             [program, "--count", str(schedule_count)], capture_output=True, text=True
         ).stdout
     failure = FAILURE_PATTERN.search(output)
-    return f"seed {failure[1]}: {failure[2] or 'crash'}" if failure else None
+    if not failure:
+        return None
+    # A seed that also fails without the edits proves nothing about them.
+    original = [str(build.directory / "bin" / TARGET), "--seed", failure[1]]
+    subprocess.run(original, stdout=subprocess.DEVNULL, check=True)
+    return f"seed {failure[1]}: {failure[2] or 'crash'}"
 
 
 def main() -> int:
