@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "fleet/size_table.h"
 #include "fleet/statement_fingerprint.h"
 #include "fleet/statement_table.h"
 #include "store/memory_store.h"
@@ -145,6 +146,12 @@ TEST(StatementFingerprintTest, IgnoresValuesAndFormatting) {
             ComputeStatementFingerprint("SELECT a FROM t2"));
   EXPECT_NE(ComputeStatementFingerprint("SELECT \"1\" FROM t"),
             ComputeStatementFingerprint("SELECT \"2\" FROM t"));
+}
+
+TEST(SizeTableTest, RefusesTwoEntriesForOneHash) {
+  SizeTable table;
+  table.SetEntry(1, {.database_size = 1});
+  EXPECT_EQ(SizeTable::Decode(table.Encode() + table.Encode()).Encode(), "");
 }
 
 }  // namespace

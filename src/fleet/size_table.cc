@@ -16,9 +16,12 @@ SizeTable SizeTable::Decode(std::string_view bytes) {
   table.entries_.resize(bytes.size() / sizeof(uint64_t));
   ByteReader reader(bytes);
   for (uint64_t& entry : table.entries_) entry = reader.ReadFixed<uint64_t>();
-  return reader.IsAtEnd() && std::is_sorted(table.entries_.begin(), table.entries_.end())
-             ? table
-             : SizeTable();
+  const auto is_misordered = [](uint64_t left, uint64_t right) {
+    return (left & kHashMask) >= (right & kHashMask);
+  };
+  const bool is_ordered =
+      std::ranges::adjacent_find(table.entries_, is_misordered) == table.entries_.end();
+  return reader.IsAtEnd() && is_ordered ? table : SizeTable();
 }
 
 std::string SizeTable::Encode() const {
