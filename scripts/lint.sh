@@ -16,6 +16,7 @@ check() {
 # Prints the types that two headers define in one namespace. That violates the one-definition rule,
 # and the linker does not report it.
 list_duplicate_types() {
+  # shellcheck disable=SC2016  # $2 is a field of awk.
   git ls-files -z '*.h' | xargs -0 awk '
     /^namespace .* \{/ { scope = $2 }
     /^(class|struct) [A-Za-z0-9]+ (final )?[:{]/ { print scope "::" $2 }' | sort | uniq -d
@@ -28,7 +29,10 @@ check '/usr/bin/python3 -m mypy' 'tools/*.py' 'examples/*.py'
 check 'npx --yes @biomejs/biome@2.6.12 lint --error-on-warnings' '*.js'
 if list_duplicate_types | sed 's/^/defined in two headers: /' | grep .; then exit_status=1; fi
 
-# The examples are not part of the build, so clang-tidy infers their compile commands.
-check "--max-args=1 --max-procs=${JOB_COUNT:-$(nproc)} clang-tidy -p build --quiet" '*.c' '*.cc' \
-  2> >(grep -v 'warnings\? generated' >&2)
+# The examples are not part of the build, so they have no compile commands.
+{
+  check '-I{} clang-tidy --quiet {} -- -Iinclude' 'examples/*.c' 'examples/*.cc'
+  check "--max-args=1 --max-procs=${JOB_COUNT:-$(nproc)} clang-tidy -p build --quiet" \
+    '*.c' '*.cc' ':!examples'
+} 2> >(grep -v 'warnings\? generated' >&2)
 exit "$exit_status"

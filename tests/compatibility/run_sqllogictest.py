@@ -90,8 +90,8 @@ def main() -> int:
     record_count = shared_failure_count = difference_count = 0
     with tempfile.TemporaryDirectory() as directory:
         for index, path in enumerate(arguments.scripts):
-            count, failed_indexes = run_script(
-                path, f"file:db{index}?vfs=coldpage&store=file://{directory}&memory_cache_size=64KiB")
+            uri = f"file:db{index}?vfs=coldpage&store=file://{directory}&memory_cache_size=64KiB"
+            count, failed_indexes = run_script(path, uri)
             # The recorded results of some scripts do not hold for every SQLite release.
             expected_indexes = run_script(path, f"file:{directory}/{index}.db")[1] \
                 if failed_indexes else set()

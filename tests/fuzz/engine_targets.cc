@@ -1,4 +1,4 @@
-// Replaces one stored object, and runs every operation of an engine on the result. Decoded values
+// Replaces one stored object, and runs an operation of an engine on the result. Decoded values
 // therefore also reach the code that uses them.
 
 #include "db/lifecycle.h"
@@ -34,7 +34,7 @@ struct Process {
 const std::map<std::string, std::string>& GetSampleObjects() {
   static const auto objects = [] {
     const TemporaryDirectory directory;
-    WriteTestFile(directory.GetPath("sample.db"), CreateSampleFile(700));
+    WriteTestFile(directory.GetPath("sample.db"), CreateSampleFile(500));
     Process process({});
     COLDPAGE_CHECK(ImportDatabase(*process.engine, directory.GetPath("sample.db"), kName).ok());
     for (int index = 0; index < 12; ++index) {
@@ -66,17 +66,27 @@ bool RunOperations(const std::string& key, std::string_view bytes) {
   objects[key] = bytes;
   Process process(objects);
   Engine& engine = *process.engine;
-  const BoundStatement query = ListSampleStatements().front();
-  if (!RunRequest(engine, kName, query).ok()) return false;
-  std::ignore = RunRequest(engine, kName, query, {.version_selector = kLabel});
-  std::ignore = ListVersions(engine, kName);
-  std::ignore = InspectDatabase(engine, kName);
-  std::ignore = VerifyDatabase(engine, kName);
-  std::ignore = ForkDatabase(engine, kName, "fork");
-  std::ignore = RunRequest(engine, kName, {"DELETE FROM a WHERE id < 200"});
-  std::ignore = CompactDatabase(engine, kName);
-  std::ignore = CollectGarbage(engine, kName, false);
-  return RestoreDatabase(engine, kName, kLabel).ok();
+  const BoundStatement query{"SELECT * FROM b JOIN a ON a.id = b.a_id LIMIT 3"};
+  // All operations on each input would make the target slow.
+  switch (std::hash<std::string_view>()(bytes) % 8) {
+    case 0:
+      return RunRequest(engine, kName, query).ok();
+    case 1:
+      return RunRequest(engine, kName, query, {.version_selector = kLabel}).ok();
+    case 2:
+      return RunRequest(engine, kName, {"DELETE FROM a WHERE id < 20"}).ok();
+    case 3:
+      return VerifyDatabase(engine, kName).ok() && InspectDatabase(engine, kName).ok();
+    case 4:
+      return ForkDatabase(engine, kName, "fork").ok();
+    case 5:
+      return CompactDatabase(engine, kName).ok();
+    case 6:
+      process.runtime.AdvanceWallTime(std::chrono::hours(24));
+      return ListVersions(engine, kName).ok() && CollectGarbage(engine, kName, false).ok();
+    default:
+      return RestoreDatabase(engine, kName, kLabel).ok();
+  }
 }
 
 // The first byte of an input selects the object that the rest replaces.

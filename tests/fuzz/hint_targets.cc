@@ -41,11 +41,17 @@ const SampleJoinIndex& GetSampleJoinIndex() {
     const std::shared_ptr<Snapshot>& snapshot = GetSampleDatabase().GetSnapshot();
     SampleJoinIndex index{snapshot->GetView().GetJoinIndexDirectory(),
                           snapshot->GetView().GetJoinIndexPatches()};
+    const std::vector<PageNumber> changed_pages =
+        GetValueOrThrow(snapshot->GetView().ListPagesChangedSinceBoot());
     const auto pages = CreatePageSource(snapshot, {});
     for (const TreeEntry& tree : DecodeDirectory(index.directory)) {
       const TreePages listed =
           GetValueOrThrow(ListTreePages(*pages, kSamplePageSize, tree.root_page));
       for (const TreeLeaf& leaf : listed.leaves) {
+        // Reading every leaf would make the targets slow.
+        const PageNumber page_number = leaf.page_number;
+        const bool is_changed = std::ranges::binary_search(changed_pages, page_number);
+        if (!is_changed && page_number % 32 != 0 && &leaf != &listed.leaves.front()) continue;
         index.leaves.push_back({tree.root_page, leaf.page_number, leaf.min_rowid, leaf.max_rowid});
       }
     }

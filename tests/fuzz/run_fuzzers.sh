@@ -17,12 +17,13 @@ run_target() {
   local prefix=build-asan/fuzz/$1 flags
   read -ra flags <<<"${FUZZER_FLAGS:-}"
   mkdir -p "$prefix"
+  # The entropic schedule takes a third of the time in targets with many features.
   if "$fuzzer" --target="$1" --write-seeds="$prefix" -max_total_time="$duration_seconds" \
-    -timeout=60 -rss_limit_mb=4096 -malloc_limit_mb=1024 -artifact_prefix="$prefix-" \
+    -entropic=0 -print_funcs=0 -timeout=60 -rss_limit_mb=4096 -malloc_limit_mb=1024 -artifact_prefix="$prefix-" \
     "${flags[@]}" "$prefix" >"$prefix.log" 2>&1; then
     echo "$1: $(grep DONE "$prefix.log")"
   else
-    echo "$1: FAILED"$'\n'"$(grep -v '^#[0-9]' "$prefix.log" | cut -c-300 | head -60)"
+    echo "$1: FAILED"$'\n'"$(grep -vE '^#[0-9]|^INFO' "$prefix.log" | cut -c-300 | head -60)"
     return 1
   fi
 }
