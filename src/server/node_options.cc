@@ -42,13 +42,14 @@ Status CompleteNodeOptions(NodeOptions& options) {
   }
   if (options.thread_count == 0) options.thread_count = GetAvailableCpuCount();
 
-  // A quarter each for the page cache and for requests, a fifth for idle connections, and an eighth
-  // for open databases. The rest is for threads, transfers and fragmentation.
+  // A quarter each for the page cache and for requests, 3/8 for open databases, and 1/16 for idle
+  // connections. The rest is for threads, transfers and fragmentation. An idle connection keeps its
+  // database open, so a larger share for them would exceed that of the databases.
   options.engine.cache.memory_bytes = memory_bytes / 4;
   options.engine.cache.disk_bytes = options.cache_bytes;
   options.engine.cache.disk_directory = options.cache_directory;
-  options.engine.limits.max_open_database_bytes = memory_bytes / 8;
-  options.query.max_idle_session_bytes = memory_bytes / 5;
+  options.engine.limits.max_open_database_bytes = memory_bytes / 8 * 3;
+  options.query.max_idle_session_bytes = memory_bytes / 16;
   options.query.session.max_memory_bytes = GetRequestMemoryBytes(options) / 2;
   options.query.session.connection.temporary_directory = options.cache_directory + "/temporary";
   options.query.session.connection.writer_lock_timeout = kWriterLockTimeout;
