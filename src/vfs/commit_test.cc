@@ -134,6 +134,18 @@ TEST_F(CommitTest, SecondWriterIsBusy) {
   EXPECT_EQ(TrySql(attaching.get(), "DELETE FROM t"), SQLITE_BUSY);
 }
 
+TEST_F(CommitTest, WriteToOtherDatabaseAfterBusyTakesNoWriterLock) {
+  const SqliteHandle second = Open();
+  RunSql(connection_, "BEGIN IMMEDIATE");
+  EXPECT_EQ(TrySql(second.get(), "DELETE FROM t"), SQLITE_BUSY);
+  EXPECT_EQ(TrySql(second.get(), "CREATE TEMP TABLE copy AS SELECT * FROM t"), SQLITE_OK);
+
+  EXPECT_EQ(TrySql(second.get(), "DELETE FROM t"), SQLITE_BUSY);
+  RunSql(connection_, "COMMIT");
+  RunSql(second.get(), "BEGIN; INSERT INTO copy SELECT * FROM t");
+  EXPECT_EQ(TrySql(connection_, "DELETE FROM t"), SQLITE_OK);
+}
+
 TEST_F(CommitTest, BackgroundWorkNeitherBlocksCloseNorMakesWriterBusy) {
   for (int count = 0; count < 20; ++count) {
     const SqliteHandle closed = Open();

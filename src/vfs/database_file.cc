@@ -29,6 +29,11 @@ bool IsContention(const Status& status) {
   return status.code() == StatusCode::kBusy || status.code() == StatusCode::kStaleSnapshot;
 }
 
+std::string_view GetSqlText(sqlite3_stmt* statement) {
+  const char* text = sqlite3_sql(statement);
+  return text == nullptr ? "" : text;
+}
+
 int GetLockResultCode(StatusCode code, Duration wait_time) {
   switch (code) {
     case StatusCode::kBusy:
@@ -125,7 +130,10 @@ std::optional<Duration> DatabaseFile::ChooseWriterLockTimeout() const {
   sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
   if (statement == nullptr) return std::nullopt;
   if (takes_writer_lock_) return writer_lock_timeout_;
-  if (sqlite3_stmt_readonly(statement) != 0) return std::nullopt;
+  // Any other statement may only read this database, even if it writes another one.
+  if (sqlite3_stmt_readonly(statement) != 0 || GetSqlText(statement) != busy_sql_) {
+    return std::nullopt;
+  }
   // A write that lost a race queues for the writer lock when it is retried, so it cannot starve.
   // It waits only once, because SQLite's busy timeout does not count time spent in the VFS.
   return busy_count_ == 1 ? std::min(writer_lock_timeout_, host_.GetBusyTimeout()) : Duration();
@@ -144,6 +152,7 @@ Status DatabaseFile::BeginWrite() {
   // As in SQLite, a reader does not wait for a writer: that writer's commit would make it stale.
   Status status = session_.UpgradeToWrite(Duration());
   busy_count_ = IsContention(status) ? 1 : 0;
+  if (busy_count_ > 0) busy_sql_ = GetSqlText(FindRunningStatement(host_.GetHandle()));
   return status;
 }
 

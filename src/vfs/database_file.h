@@ -70,7 +70,8 @@ class DatabaseFile : public File {
   int lock_level_ = SQLITE_LOCK_NONE;
   bool expects_cache_check_ = false;  // True between lock SHARED and the first read.
   bool takes_writer_lock_ = false;
-  int busy_count_ = 0;  // Consecutive attempts to write that failed as busy or stale.
+  int busy_count_ = 0;    // Consecutive attempts to write that failed as busy or stale.
+  std::string busy_sql_;  // The statement that made the first of them.
   uint64_t transferred_bytes_ = 0;
 };
 
