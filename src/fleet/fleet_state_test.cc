@@ -44,10 +44,10 @@ TEST_F(FleetStateTest, NewNodeScalesSectionsThatAnotherObservedOnASmallTenant) {
 
   const auto second = StartNode();
   const ColdStartHint hint = Predict(*second, "large");
-  EXPECT_NEAR(hint.boot_segment_bytes, kMiB, kMiB / 8);
+  EXPECT_NEAR(hint.boot_segment_bytes, kMiB, 128 * kKiB);
   ASSERT_EQ(hint.sections.size(), 1);
   EXPECT_EQ(hint.sections[0].name, "orders-customer");
-  EXPECT_NEAR(hint.sections[0].size, 2 * kMiB, kMiB / 4);
+  EXPECT_NEAR(hint.sections[0].size, 2 * kMiB, 256 * kKiB);
   EXPECT_TRUE(Predict(*second, "unlisted").sections.empty());
 }
 

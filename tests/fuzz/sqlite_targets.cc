@@ -1,5 +1,7 @@
 // The code that parses SQLite's own formats: B-tree pages, whole files and bytecode.
 
+#include <random>
+
 #include "btree/compare.h"
 #include "btree/record.h"
 #include "btree/tree.h"
@@ -10,6 +12,8 @@
 
 namespace coldpage::fuzz {
 namespace {
+
+constexpr size_t kMaxPageChangeBytes = 1024;
 
 Inputs CreateSampleFiles() {
   return {CreateSampleFile(60),
@@ -79,20 +83,34 @@ bool FuzzImport(std::string_view input) {
   return true;
 }
 
-// An input is a patch to a file that is too large to be embedded whole: a sequence of a 3-byte
-// offset and a new byte.
+// An input selects a statement with its first byte. The rest changes the sample database, in a
+// commit: it is a sequence of a 3-byte offset and a new byte.
 bool FuzzInterpreterPages(std::string_view input) {
-  static const std::string valid_file = CreateSampleFile(900);
+  static const std::string valid_file = ReadAllPages(GetSampleDatabase().GetSnapshot());
+  static const std::vector<BoundStatement> statements = ListSampleStatements();
+  if (input.empty() || input.size() > kMaxPageChangeBytes) return false;
+  const BoundStatement& statement = statements[static_cast<uint8_t>(input[0]) % statements.size()];
   std::string file = valid_file;
-  for (; input.size() >= 4; input.remove_prefix(4)) {
+  for (input.remove_prefix(1); input.size() >= 4; input.remove_prefix(4)) {
     file[(LoadBigEndian32(input.data()) >> 8) % file.size()] = input[3];
   }
-  if (!ParseDatabaseHeader(file).ok()) return false;
-  MemoryPageSource pages(file);
-  PackedDatabase database({.compression_level = 1}, 1);
-  database.ImportPages(pages);
-  RunInterpreter(database, ListSampleStatements());
+  PackedDatabase& database = GetSampleDatabase();
+  const Content valid_content = database.GetContent();
+  auto changes = MemoryPageChanges::CompareFiles(valid_file, file, kSamplePageSize);
+  database.Commit(changes);
+  RunInterpreter(database, {&statement, 1});
+  database.SetContent(valid_content);
   return true;
+}
+
+Inputs CreatePageChanges() {
+  std::mt19937_64 generator(1);
+  Inputs inputs;
+  for (size_t index = 0; index < ListSampleStatements().size(); ++index) {
+    std::string& input = inputs.emplace_back(1, static_cast<char>(index));
+    while (input.size() < kMaxPageChangeBytes / 4) input += static_cast<char>(generator());
+  }
+  return inputs;
 }
 
 Inputs CreateSqlTexts() {
@@ -110,11 +128,10 @@ bool FuzzInterpreterSql(std::string_view input) {
 }  // namespace
 
 std::vector<FuzzTarget> ListSqliteTargets() {
-  return {
-      {"btree", CreateSampleFiles, FuzzBtree},
-      {"import", CreateSampleFiles, FuzzImport},
-      {"interpreter_pages", [] { return Inputs{std::string(64, '\x7f')}; }, FuzzInterpreterPages},
-      {"interpreter_sql", CreateSqlTexts, FuzzInterpreterSql}};
+  return {{"btree", CreateSampleFiles, FuzzBtree},
+          {"import", CreateSampleFiles, FuzzImport},
+          {"interpreter_pages", CreatePageChanges, FuzzInterpreterPages},
+          {"interpreter_sql", CreateSqlTexts, FuzzInterpreterSql}};
 }
 
 }  // namespace coldpage::fuzz
