@@ -58,8 +58,8 @@ class Node:
         self.server.kill()
 
     def wait_for_exit(self) -> None:
-        # Exit code 1 reports that the store was unavailable for the hand-over.
-        if (exit_code := self.server.process.wait(STOP_TIMEOUT_SECONDS)) not in (0, 1):
+        # Exit code 4 reports that the store was unavailable for the hand-over.
+        if (exit_code := self.server.process.wait(STOP_TIMEOUT_SECONDS)) not in (0, 4):
             self.unexpected_exit_codes.append(exit_code)
         self.server.kill()
 
