@@ -74,9 +74,12 @@ class DataFlowGraph {
     registers_[index].is_read = true;
     return registers_[index].node;
   }
+  // Omits registers that do not exist. P1 of Program is negative for an INSERT, which has no old
+  // row, and ResolveTriggers can pair it with a trigger that reads one.
   std::vector<int> ReadRange(int first, int count) {
     std::vector<int> nodes;
-    for (int index = first; index < std::min<int>(first + count, registers_.size()); ++index) {
+    const int end = std::min<int>(first + count, registers_.size());
+    for (int index = std::max(first, 0); index < end; ++index) {
       nodes.push_back(Read(index));
     }
     return nodes;

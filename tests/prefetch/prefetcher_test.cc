@@ -231,6 +231,15 @@ TEST(UntrustedSqlTest, StopsOnEndlessAndGrowingComputations) {
             0U);
 }
 
+// The two calls of the cascade make the call of the INSERT trigger look like a third one.
+TEST(UntrustedSqlTest, TriggerThatIsPairedWithAnotherCallReadsNoRegisterOutOfRange) {
+  TestDatabase database(R"(
+    CREATE TABLE t(id INTEGER PRIMARY KEY, a UNIQUE, b, c, d, e, f, g, h);
+    CREATE TABLE child(id REFERENCES t ON DELETE CASCADE);
+    CREATE TRIGGER added AFTER INSERT ON t BEGIN INSERT INTO child VALUES (new.id); END;)");
+  EXPECT_EQ(database.Replay({{"REPLACE INTO t(id, a) VALUES (1, 2)"}}).round_count, 1);
+}
+
 TEST(ResidentPagesTest, SendNoRequest) { EXPECT_EQ(CountPlanningRequests(kJoinSql, true), 0U); }
 
 TEST(DamagedPagesTest, EndThePlanWithoutACrash) {
