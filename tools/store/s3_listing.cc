@@ -135,7 +135,8 @@ Response MergeListings(const Request& request, std::span<const pugi::xml_documen
     }
   }
   std::ranges::sort(items, {}, &ListingItem::name);
-  items.erase(std::ranges::unique(items, {}, &ListingItem::name).begin(), items.end());
+  const auto has_same_name = [](auto& left, auto& right) { return left.name == right.name; };
+  items.erase(std::unique(items.begin(), items.end(), has_same_name), items.end());
   is_truncated |= items.size() > max_key_count;
   items.resize(std::min<size_t>(items.size(), max_key_count));
   return FormatListing(request, items, max_key_count, is_truncated && !items.empty());
