@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/beast/core/detail/base64.hpp>
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -22,6 +23,7 @@ struct ReportOptions {
   std::string template_name;
   size_t max_query_count = 30;  // For each class.
   bool uses_observed_columns = true;
+  bool lists_sections = false;
   ReplayOptions replay;
 };
 
@@ -29,7 +31,12 @@ SqlValue ConvertArgument(const nlohmann::json& value) {
   if (value.is_number_integer()) return value.get<int64_t>();
   if (value.is_number()) return value.get<double>();
   if (value.is_string()) return value.get<std::string>();
-  return {};
+  if (!value.is_object()) return {};
+  namespace base64 = boost::beast::detail::base64;
+  const std::string text = value.at("base64");
+  std::string bytes(text.size(), '\0');
+  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
+  return Blob{bytes};
 }
 
 QueryClasses ReadQueries(const ReportOptions& options) {
@@ -49,8 +56,13 @@ QueryClasses ReadQueries(const ReportOptions& options) {
     std::vector<BoundStatement>& statements = queries.emplace_back();
     for (const auto& statement : request["statements"]) {
       statements.push_back({statement["sql"]});
-      for (const auto& argument : statement.value("args", nlohmann::json::array())) {
-        statements.back().arguments.push_back(ConvertArgument(argument));
+      const nlohmann::json arguments = statement.value("args", nlohmann::json::array());
+      for (const auto& [name, argument] : arguments.items()) {
+        if (arguments.is_object()) {
+          statements.back().named_arguments.push_back({name, ConvertArgument(argument)});
+        } else {
+          statements.back().arguments.push_back(ConvertArgument(argument));
+        }
       }
     }
   }
@@ -104,6 +116,12 @@ void PrintReport(const ReportOptions& options) {
     database.SetObservedJoinColumns({join_columns.begin(), join_columns.end()});
     database.ImportFile(path);
   }
+  if (options.lists_sections) {
+    for (const SectionInfo& section : database.GetSnapshot()->OpenJoinIndex()->ListSections()) {
+      fmt::print("section {} bytes={}{}\n", section.name, section.size,
+                 section.is_embedded ? " embedded" : "");
+    }
+  }
   std::vector<ReplayResult> all_results;
   for (const auto& [name, queries] : classes) {
     const size_t first_index = all_results.size();
@@ -130,6 +148,7 @@ int main(int argc, char** argv) try {
                "Ignore the join index");
   app.add_flag("!--no-sections", options.replay.has_sections, "Round 1 delivers no sections");
   app.add_flag("!--no-observed-columns", options.uses_observed_columns, "Import once");
+  app.add_flag("--list-sections", options.lists_sections, "Print the sections and their sizes");
   CLI11_PARSE(app, argc, argv);
   coldpage::InitializeLinkedSqlite();
   coldpage::PrintReport(options);

@@ -1,6 +1,7 @@
 """What the generated applications share: text, row ids, template files and sampling."""
 
 import abc
+import base64
 import itertools
 import random
 import sqlite3
@@ -16,6 +17,12 @@ CORPUS_WORD_COUNT = 2_000_000
 
 def make_statement(sql: str, *args: object) -> Statement:
     return {"sql": sql, "args": list(args)}
+
+
+def make_named_statement(sql: str, **args: object) -> Statement:
+    return {"sql": sql, "args": {
+        name: {"base64": base64.b64encode(value).decode()} if isinstance(value, bytes) else value
+        for name, value in args.items()}}
 
 
 class TemplateBuilder(abc.ABC):
@@ -51,8 +58,25 @@ class TemplateBuilder(abc.ABC):
     def sample_user_id(self) -> int:
         return 1 + int(self.user_count * self.rng.random() ** 2)
 
-    def insert_row(self, table: str, *values: object) -> None:
-        self.connection.execute(f"INSERT INTO {table} VALUES(NULL{', ?' * len(values)})", values)
+    def insert_row(self, table: str, *values: object) -> int:
+        """Inserts a row whose first column is the rowid, and returns the rowid."""
+        sql = f"INSERT INTO {table} VALUES(NULL{', ?' * len(values)})"
+        return self.connection.execute(sql, values).lastrowid or 0
+
+    def insert_values(self, table: str, *values: object) -> None:
+        """Inserts a row with its key, unless the key exists."""
+        sql = f"INSERT OR IGNORE INTO {table} VALUES({', '.join('?' * len(values))})"
+        self.connection.execute(sql, values)
+
+    def create_lookup_tables(self, tables: list[str]) -> None:
+        """Creates configuration tables of 1 to 400 rows."""
+        for table in tables:
+            self.connection.executescript(
+                f"CREATE TABLE {table}(id INTEGER PRIMARY KEY, code TEXT NOT NULL, name TEXT,"
+                f" settings TEXT); CREATE UNIQUE INDEX {table}_code ON {table}(code)")
+            for row_index in range(int(400 ** self.rng.random())):
+                self.insert_row(table, f"{table[:3]}-{row_index}", self.make_name(),
+                                self.make_text(60))
 
     @abc.abstractmethod
     def create_schema(self) -> None:
@@ -77,7 +101,7 @@ class QuerySampler(abc.ABC):
         """Returns `column` of a row of `table`; recent rows are far more likely."""
         row_count = self.connection.execute(f"SELECT max(rowid) FROM {table}").fetchone()[0]
         row_id = row_count - int(row_count * self.rng.random() ** 3)
-        sql = f"SELECT {column} FROM {table} WHERE rowid = ?"
+        sql = f"SELECT {column} FROM {table} WHERE rowid >= ? LIMIT 1"
         return self.connection.execute(sql, [row_id]).fetchone()[0]
 
     @abc.abstractmethod

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes a seeded workload directory; docs/test-rig.md describes its format."""
+"""Writes a seeded workload directory; docs/workloads.md describes the applications."""
 
 import argparse
 import json
@@ -10,7 +10,9 @@ from pathlib import Path
 from typing import Any
 
 from application import Application, QuerySampler
+from chat import CHAT
 from crm import CRM
+from shop import SHOP
 from tracker import TRACKER
 from wiki import WIKI
 
@@ -20,7 +22,7 @@ SIZE_WEIGHTS = {5: 25, 12: 27, 30: 24, 80: 14, 200: 7, 600: 2.3, 2000: 0.7}
 # request rate of any tenant.
 MAX_ACTIVE_INTERVAL_MS = 120_000
 MAX_ACTIVE_RATE_PER_MS = 0.002
-APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI}
+APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI, "shop": SHOP, "chat": CHAT}
 
 
 def sample_key(rng: random.Random, weights: dict[Any, Any]) -> Any:
