@@ -33,6 +33,10 @@ Latency is uniform from 40 to 150 ms. The p99 of the fastest of three copies is 
 - Pages, not frames, are recorded, for one second after a wake's first read. They are mapped to
   frames when the hint is written, so a compaction in between does not matter. A set above 2 MiB is
   a scan, and leaves the earlier set in place.
+- That limit alone was wrong: the fault test found 5 MB tenants that stored twice a fresh import,
+  because a scan of all their 1.8 MB had been learned. A cap of 8% of the stored bytes would lose the
+  one-round repeat, since a 5 MB tenant's first query reads 5% at p90 and 15% at p99. Learned frames
+  now share an allowance of 20% with replaced pages.
 - A reader replaces the hint only with `If-Match`. Otherwise a slow reader could overwrite the hint
   that a flush has just written, and the next wake would take three rounds.
 - A fork keeps each object's sequence and nonce, so its Content usually equals the source's and its

@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kExpectedHintBytes = 256 * kKiB;
 // Every wake downloads the learned frames. Queries that read more are scans, and are not learned.
 constexpr uint64_t kMaxHotFrameBytes = 2 * kMiB;
+// Replaced pages and learned frames together may add this much to a database's live bytes.
+constexpr double kMaxStorageOverheadRatio = 0.2;
 constexpr size_t kMaxWrittenSegmentCount = 8;
 constexpr size_t kCopyConcurrency = 32;
 
@@ -19,6 +21,21 @@ bool HasBootSection(const Content& content) {
 
 uint64_t ComputeContentChecksum(const Content& content) {
   return ComputeChecksum(content.SerializeAsString());
+}
+
+uint64_t GetHotFrameBudgetBytes(const Content& content) {
+  double frame_bytes = 0;
+  double stored_bytes = content.overlay().length();  // The hint holds a copy of it.
+  double stored_page_count = 1;
+  for (const ObjectRef& object : content.objects()) {
+    frame_bytes += object.size() - object.segment_bytes();
+    stored_bytes += object.size();
+    stored_page_count += object.page_count();
+  }
+  const double live_bytes = frame_bytes * std::min(1.0, content.page_count() / stored_page_count) +
+                            content.boot().length();
+  return std::clamp<double>((1 + kMaxStorageOverheadRatio) * live_bytes - stored_bytes, 0,
+                            kMaxHotFrameBytes);
 }
 
 BootHint BuildHint(const CachedSnapshot& snapshot, const Content& content) {
@@ -159,11 +176,14 @@ std::map<FrameLocation, Bytes> BootHintStore::CollectHotFrames(
     const std::optional<FrameLocation> location = snapshot.FindFrameLocation(page_number);
     if (location && locations.insert(*location).second) byte_count += location->length;
   }
-  if (locations.empty() || byte_count > kMaxHotFrameBytes) locations = earlier_frames;
+  uint64_t budget_bytes = GetHotFrameBudgetBytes(snapshot.GetContent());
+  if (locations.empty() || byte_count > budget_bytes) locations = earlier_frames;
   std::map<FrameLocation, Bytes> frames;
   for (const FrameLocation& location : locations) {
     Bytes bytes = stores_.frames->FindStoredBytes(location);
-    if (VerifyFrame(bytes.view(), location).ok()) frames.emplace(location, std::move(bytes));
+    if (bytes.size() > budget_bytes || !VerifyFrame(bytes.view(), location).ok()) continue;
+    budget_bytes -= bytes.size();
+    frames.emplace(location, std::move(bytes));
   }
   return frames;
 }

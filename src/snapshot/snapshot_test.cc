@@ -153,6 +153,14 @@ TEST_F(SnapshotTest, LearnedFramesArriveInRoundOneAndAreStoredOnlyWhenChanged) {
   }
 }
 
+TEST_F(SnapshotTest, DoesNotLearnALargePartOfTheDatabase) {
+  const auto snapshot = Wake();
+  for (PageNumber page_number = 2; page_number < snapshot->GetPageCount() / 4; ++page_number)
+    ExpectPage(*snapshot, page_number);
+  ASSERT_OK(loader_->StoreBootHint(*snapshot));
+  EXPECT_EQ(store_.GetCounters().put_count, 0);
+}
+
 TEST_F(SnapshotTest, ReaderDoesNotReplaceTheHintOfANewerVersion) {
   const auto old_snapshot = Wake();
   ExpectPage(*old_snapshot, 100);

@@ -78,9 +78,9 @@ def main() -> None:
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        reports = dict(zip(arguments.variants,
-                           executor.map(lambda name: run_variant(name, arguments),
-                                        arguments.variants)))
+        futures = {name: executor.submit(run_variant, name, arguments)
+                   for name in arguments.variants}
+    reports = {name: future.result() for name, future in futures.items()}
     print(f"| Variant | p50 ms | p99 ms | CPU p99 ms | {' | '.join(FIGURE_NAMES)} | Failures |")
     for name, report in reports.items():
         print(format_row(name, report))
