@@ -24,10 +24,13 @@ struct ReadOptions {
   FetchContext context;
   // Called only if the database is cold.
   std::function<ColdStartHint()> get_cold_start_hint;
-  // Called on the caller's thread with the last known version, while the manifest request is in
-  // flight, and before BeginWrite waits for another transaction. It may prefetch and block. It must
-  // not answer from that snapshot.
+  // Called at most once, on the caller's thread, while the manifest request is in flight, with the
+  // last known version. It may prefetch and block. It must not answer from that snapshot.
   std::function<void(const std::shared_ptr<Snapshot>&)> prefetch;
+  // BeginWrite only: called like `prefetch` before the writer lock is taken, if other writers are
+  // active and reads have missed recently. It should return once the pages of the transaction are
+  // resident.
+  std::function<void(const std::shared_ptr<Snapshot>&)> load_pages;
   // BeginWrite only: this client request has already called BeginRead, so the manifest is not read
   // again.
   bool is_already_validated = false;

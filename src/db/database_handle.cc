@@ -85,9 +85,12 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
     RETURN_IF_ERROR(ReadCurrentVersion(options));
     is_validated = true;
   }
-  // A miss under the writer lock delays every queued writer by one round trip.
-  if (options.prefetch && ownership_.HasWriteTransaction()) {
-    if (const auto snapshot = reader_->GetLoadedSnapshot()) options.prefetch(snapshot);
+  // A miss under the writer lock delays every queued writer by one round trip. Planning
+  // takes longer than the transaction, so it is skipped while the pages stay resident.
+  const bool has_other_writers =
+      ownership_.HasWriteTransaction() || (queue && queue->HasUnresolvedWrite());
+  if (options.load_pages && has_other_writers && reader_->GetLoader().HasRecentMisses()) {
+    if (const auto snapshot = reader_->GetLoadedSnapshot()) options.load_pages(snapshot);
   }
   return StartTransaction(std::nullopt, is_validated, options.context, session, lock_timeout);
 }
@@ -127,7 +130,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     if (expected_state_id.value_or(head.version.state_id) != head.version.state_id) {
       return MakeStaleError(name_);
     }
-    if (!IsLogFull(head.version.snapshot->GetContent(), engine_.options.pack_limits)) {
+    if (!IsLogFull(head.version.snapshot->GetView().GetLogSize(), engine_.options.pack_limits)) {
       StartPreloadIfDue(head.version.snapshot);
       return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
                                                  std::move(head), is_validated, context, session);

@@ -80,6 +80,7 @@ class LayeredView final : public ContentView {
       Truncate(record.page_count());
       RETURN_IF_ERROR(state_.log.AddPageDiffs(record.page_diffs(), record.page_count()));
       state_.max_page_number = record.page_count();
+      state_.log_size.AddRecord(record);
     }
     state_.log.MergeQueuedPages(changed_pages);
     if (content_.page_count() > 0 &&
@@ -91,6 +92,7 @@ class LayeredView final : public ContentView {
   }
 
   const Content& GetContent() const override { return content_; }
+  LogSize GetLogSize() const override { return state_.log_size; }
 
   Result<std::optional<FrameLocation>> FindFrame(PageNumber page_number) const override {
     RETURN_IF_ERROR(CheckPageNumber(page_number));
@@ -181,6 +183,7 @@ class LayeredView final : public ContentView {
   struct State {
     std::vector<Layer> layers;  // Oldest first.
     LogIndex log;
+    LogSize log_size;
     uint32_t page_size = 0;
     uint32_t max_page_number = 0;  // No layer or inline page supplies a higher page.
   };
@@ -258,6 +261,17 @@ class LayeredView final : public ContentView {
 };
 
 }  // namespace
+
+void LogSize::AddRecord(const CommitRecord& record) {
+  // An estimate. ByteSizeLong writes to the record, which is slow for a log that threads share.
+  constexpr uint64_t kRecordOverheadBytes = 24;
+  // A view keeps the pages of the log in memory, so a very compressible record counts as larger.
+  constexpr uint64_t kMaxExpansionFactor = 128;
+  byte_count +=
+      std::max(kRecordOverheadBytes + record.page_diffs().size() + record.join_index_patch().size(),
+               uint64_t{record.inline_page_count()} * record.page_size() / kMaxExpansionFactor);
+  segment_count += record.has_segment() ? 1 : 0;
+}
 
 std::vector<SegmentRef> ListSegments(const Content& content) {
   std::vector<SegmentRef> references;

@@ -18,6 +18,14 @@ Result<std::shared_ptr<const Segment>> DecodeSegment(const SegmentRef& reference
 // Returns the segments that `content` needs, oldest first.
 std::vector<SegmentRef> ListSegments(const Content& content);
 
+// What the records of a log cost to upload and to keep in memory.
+struct LogSize {
+  uint64_t byte_count = 0;
+  size_t segment_count = 0;
+
+  void AddRecord(const CommitRecord& record);
+};
+
 // Where the segments of a version keep a page. The log may have changed the page since.
 struct PagePlacement {
   std::optional<FrameLocation> frame;
@@ -49,6 +57,7 @@ class ContentView {
       PageSource& changed_pages) const = 0;
 
   virtual const Content& GetContent() const = 0;
+  virtual LogSize GetLogSize() const = 0;
   // Returns the frame that ReadPage needs, or nullopt if it needs none. A page that the log
   // changed needs none once it has been read.
   virtual Result<std::optional<FrameLocation>> FindFrame(PageNumber page_number) const = 0;

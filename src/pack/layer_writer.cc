@@ -12,6 +12,8 @@ namespace {
 
 // Bounds the object bodies in memory.
 constexpr size_t kMaxConcurrentGroupCount = 12;
+// Before compression. Index groups come first, and their pages are the likeliest to be read again.
+constexpr uint64_t kMaxCachedLayerBytes = 128 * kMiB;
 // The unit of parallel compression when there are fewer groups than tasks.
 constexpr size_t kMinFramesPerTask = 128;
 
@@ -152,6 +154,13 @@ class LayerWriter {
     group.object.set_size(body.size());
     group.object.set_checksum(ComputeChecksum(body.view()));
     ASSIGN_OR_RETURN(*group.object.mutable_name(), context_.uploader.UploadObject(body));
+    const uint64_t group_index = &group - groups_.data();
+    if (options_.should_cache_frames &&
+        group_index * context_.layout.group_bytes < kMaxCachedLayerBytes) {
+      for (const FrameLocation& frame : group.frames) {
+        context_.loader.CacheFrame(frame, body.Slice(frame.offset, frame.length));
+      }
+    }
     if (!context_.report_progress) return {};
     const std::lock_guard lock(progress_mutex_);
     finished_page_count_ += group.page_numbers.size();
@@ -209,10 +218,6 @@ class LayerWriter {
     const Bytes body(std::move(last_group_frames_) + segment);
     RETURN_IF_ERROR(UploadGroup(last_group, body));
     context_.loader.CacheSegment(reference, Bytes(std::move(segment)));
-    if (!options_.should_cache_frames) return {};
-    for (const FrameLocation& frame : last_group.frames) {
-      context_.loader.CacheFrame(frame, body.Slice(frame.offset, frame.length));
-    }
     return {};
   }
 

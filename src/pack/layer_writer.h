@@ -8,7 +8,7 @@ namespace coldpage {
 
 struct LayerOptions {
   bool is_delta = false;
-  // Whether the frames of a layer with one group go into the cache.
+  // Whether frames go into the cache, up to a limit, so that moved pages stay resident.
   bool should_cache_frames = true;
   // Optional. Embedded pages can then be diffs against the pages of its boot segment.
   const ContentView* diff_base = nullptr;

@@ -64,6 +64,7 @@ enum class RewriteKind {
 };
 
 RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits);
+bool IsLogFull(const LogSize& log, const PackLimits& limits);
 bool IsLogFull(const Content& content, const PackLimits& limits);
 // Returns whether a database that is about to become idle stores enough garbage to be compacted.
 bool IsIdleCompactionDue(const Content& content);

@@ -193,6 +193,15 @@ TEST_F(PackTest, CompactionKeepsCleanGroupsAndBoundsGarbage) {
   ExpectColdVersionIsComplete();
 }
 
+TEST_F(PackTest, MovedPagesStayResident) {
+  CommitSql("UPDATE note SET body = lower(body)");
+  ReadAllPages(database_.GetSnapshot());
+  database_.Rewrite(RewriteKind::kCompaction);
+  database_.GetStore().ResetCounters();
+  EXPECT_TRUE(ReadAllPages(database_.GetSnapshot()) == file_);
+  EXPECT_EQ(database_.GetStore().GetCounters().get_count, 0);
+}
+
 TEST_F(PackTest, ColdCompactionPrefetches) {
   CommitSql("UPDATE note SET body = lower(body)");
   const std::shared_ptr<Snapshot> snapshot = database_.LoadColdSnapshot();

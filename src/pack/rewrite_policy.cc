@@ -11,10 +11,6 @@ namespace {
 constexpr size_t kMaxDeltaObjectCount = 64;
 // Delta objects can grow to this multiple of `compaction_overlay_bytes`, or to half of the base.
 constexpr uint64_t kDeltaBytesPerOverlayByte = 32;
-// An estimate. ByteSizeLong writes to each record, which is slow for a log that threads share.
-constexpr uint64_t kRecordOverheadBytes = 24;
-// A view keeps the pages of the log in memory, so a very compressible record counts as larger.
-constexpr uint64_t kMaxLogExpansionFactor = 128;
 // Each segment of a large commit is one more request on a cold start.
 constexpr size_t kMaxLogSegmentCount = 64;
 
@@ -25,12 +21,7 @@ constexpr double kIdleStoredPageRatio = 1.25;
 
 struct ContentSizes {
   explicit ContentSizes(const Content& content) {
-    for (const CommitRecord& record : content.log()) {
-      log_bytes += std::max<uint64_t>(
-          kRecordOverheadBytes + record.page_diffs().size() + record.join_index_patch().size(),
-          uint64_t{record.inline_page_count()} * record.page_size() / kMaxLogExpansionFactor);
-      log_segment_count += record.has_segment() ? 1 : 0;
-    }
+    for (const CommitRecord& record : content.log()) log.AddRecord(record);
     for (const ObjectRef& object : content.objects()) {
       const bool is_delta = object.role() == GROUP_ROLE_DELTA;
       (is_delta ? delta_bytes : base_bytes) += object.size();
@@ -39,8 +30,7 @@ struct ContentSizes {
     }
   }
 
-  uint64_t log_bytes = 0;
-  size_t log_segment_count = 0;
+  LogSize log;
   uint64_t base_bytes = 0;
   uint64_t delta_bytes = 0;
   size_t delta_object_count = 0;
@@ -80,16 +70,19 @@ RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits) {
       sizes.delta_bytes > max_delta_bytes || sizes.delta_object_count > kMaxDeltaObjectCount) {
     return RewriteKind::kCompaction;
   }
-  if (sizes.log_segment_count == 0 &&
-      sizes.log_bytes <= std::min(limits.flush_log_bytes, limits.max_log_bytes)) {
+  if (sizes.log.segment_count == 0 &&
+      sizes.log.byte_count <= std::min(limits.flush_log_bytes, limits.max_log_bytes)) {
     return RewriteKind::kNone;
   }
   return NeedsNewBootSegment(content) ? RewriteKind::kCompaction : RewriteKind::kFlush;
 }
 
+bool IsLogFull(const LogSize& log, const PackLimits& limits) {
+  return log.byte_count > limits.max_log_bytes || log.segment_count > kMaxLogSegmentCount;
+}
+
 bool IsLogFull(const Content& content, const PackLimits& limits) {
-  const ContentSizes sizes(content);
-  return sizes.log_bytes > limits.max_log_bytes || sizes.log_segment_count > kMaxLogSegmentCount;
+  return IsLogFull(ContentSizes(content).log, limits);
 }
 
 bool IsIdleCompactionDue(const Content& content) {

@@ -24,6 +24,7 @@ constexpr double kDenseTreeBudgetFactor = 24;
 constexpr std::array kAssumedSelectivities = {1.0 / 4, 1.0 / 32, 1.0 / 1024, 0.0};
 constexpr int kMaxBudgetFactor = 4;
 constexpr int kMaxReplayedBatchCount = 32;  // For all passes of a request.
+constexpr int kMaxLoadPassCount = 4;
 
 uint64_t ComputeFingerprint(const BoundStatement& statement) {
   uint64_t fingerprint = ComputeChecksum(statement.sql);
@@ -60,6 +61,17 @@ class PlanningPrefetcher final : public Prefetcher {
     RunPass(statements, 0, context);
   }
 
+  void LoadStatementPages(const std::shared_ptr<Snapshot>& snapshot,
+                          std::span<const BoundStatement> statements,
+                          const FetchContext& context) override {
+    if (statements.empty() || !SelectSnapshot(snapshot, context)) return;
+    StartRequest(statements);
+    do {
+      RunPass(statements, 0, context);
+    } while (WaitForRound() && request_.has_dependent_round &&
+             request_.pass_count < kMaxLoadPassCount);
+  }
+
   void HandleMiss(const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
                   std::span<const BoundStatement> statements, const FetchContext& context) override;
 
@@ -86,6 +98,7 @@ class PlanningPrefetcher final : public Prefetcher {
     unsigned unpredicted_miss_count = 0;
     uint64_t speculated_bytes = 0;
     std::vector<Future<Status>> round;
+    bool has_dependent_round = false;
     MissHistory miss_history;
   };
 
@@ -101,6 +114,8 @@ class PlanningPrefetcher final : public Prefetcher {
   // Plans and starts one round. Returns whether it predicted `missed_page`, which can be zero.
   bool RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
                const FetchContext& context);
+  // Returns whether the last pass started a round.
+  bool WaitForRound();
   // Waits for the join index sections if they are in flight, or if they are worth a round.
   Pass PlanRound(std::span<const BoundStatement> statements, const FetchContext& context);
   PageViewOptions GetViewOptions() const;
@@ -133,6 +148,12 @@ void PlanningPrefetcher::StartRequest(std::span<const BoundStatement> statements
   for (const BoundStatement& statement : statements) {
     request_.fingerprints.push_back(ComputeFingerprint(statement));
   }
+}
+
+bool PlanningPrefetcher::WaitForRound() {
+  const std::vector<Future<Status>> round = std::exchange(request_.round, {});
+  for (const Future<Status>& part : round) part.WaitUntil(kNoDeadline);
+  return !round.empty();
 }
 
 uint64_t PlanningPrefetcher::GetSpeculationBudget() const {
@@ -228,6 +249,7 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
   }
 
   const bool is_last_round = speculation.further_round_count == 0;
+  request_.has_dependent_round = !is_last_round || plan->HasUnknownSeeks();
   const bool is_scan = batch.pages.size() >= GetFirstBatchPageCount();
   const uint64_t requested_bytes = FetchBatch(
       batch, is_scan ? Priority::kSpeculative : Priority::kInteractive, is_last_round, context);
@@ -254,8 +276,7 @@ void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
   const unsigned miss_count = request_.unpredicted_miss_count;
   if (!statements.empty() && (miss_count == 0 || std::has_single_bit(miss_count))) {
     // The next hop's keys can be in any page of the previous round.
-    for (const Future<Status>& part : std::exchange(request_.round, {}))
-      part.WaitUntil(kNoDeadline);
+    WaitForRound();
     if (RunPass(statements, page_number, context)) return;
   }
   if (++request_.unpredicted_miss_count == 1 && !statements.empty()) return;

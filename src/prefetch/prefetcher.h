@@ -57,6 +57,10 @@ class Prefetcher {
   virtual void PrefetchStatements(const std::shared_ptr<Snapshot>& snapshot,
                                   std::span<const BoundStatement> statements,
                                   const FetchContext& context) = 0;
+  // As PrefetchStatements, but waits for that round and for a few dependent ones.
+  virtual void LoadStatementPages(const std::shared_ptr<Snapshot>& snapshot,
+                                  std::span<const BoundStatement> statements,
+                                  const FetchContext& context) = 0;
   // Called before SQLite blocks on `page_number`, which is not resident. `statements` are the
   // running statement and those that follow it, or empty if they are not known. Starts the next
   // round or read-ahead. Returns at once if the page is in flight and no further round is due.

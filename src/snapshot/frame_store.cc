@@ -7,6 +7,7 @@ namespace {
 
 // A scan reads each page of a frame about once. A frame that is read more often is in regular use.
 constexpr size_t kPromotionReadsPerPage = 3;
+constexpr Duration kRecentMissInterval = std::chrono::seconds(3);
 
 RetentionClass GetRetention(Priority priority) {
   return priority >= Priority::kSpeculative ? RetentionClass::kReadAhead : RetentionClass::kData;
@@ -57,6 +58,10 @@ Bytes FrameStore::FindStoredBytes(const FrameLocation& location) {
   if (const auto cached = access_->cache->GetMemory().Find<CachedFrame>(key))
     return cached->stored_bytes;
   return access_->cache->FindOnDisk(key).value_or(Bytes());
+}
+
+bool FrameStore::HasRecentMisses() const {
+  return access_->GetRuntime().GetTime() < last_miss_time_.load() + kRecentMissInterval;
 }
 
 bool FrameStore::IsFrameRequested(const FrameLocation& location) {
@@ -146,6 +151,7 @@ FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
   lock.unlock();
 
   access_->cache->CountMisses(missing_frames.size());
+  if (context.priority != Priority::kBackground) last_miss_time_ = access_->GetRuntime().GetTime();
   requests.started_count = fetches.size();
   const FetchOptions options =
       access_->MakeRoundOptions(context, fetches.size(), byte_count, is_last_round);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "snapshot/database_access.h"
@@ -30,6 +31,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // Adds to the memory cache. `stored_bytes` must not be a slice of a larger buffer.
   void InsertFrame(const FrameLocation& location, Bytes stored_bytes, RetentionClass retention,
                    const std::shared_ptr<const Frame>& decoded = nullptr);
+  // Returns whether a foreground read requested a frame in the last few seconds.
+  bool HasRecentMisses() const;
 
  private:
   struct CachedFrame;
@@ -55,6 +58,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
                                                       Bytes stored_bytes, RetentionClass retention);
 
   const std::shared_ptr<const DatabaseAccess> access_;
+  std::atomic<TimePoint> last_miss_time_ = TimePoint::min();
   std::mutex mutex_;
   std::map<FrameLocation, std::shared_ptr<SharedRequest>> in_flight_;
 };

@@ -78,6 +78,8 @@ class CachingSnapshotLoader final : public SnapshotLoader {
                              destination_content);
   }
 
+  bool HasRecentMisses() const override { return stores_.frames->HasRecentMisses(); }
+
   bool HasDamagedSections() const override {
     const std::shared_ptr<CachedSnapshot> snapshot = GetLastSnapshot();
     if (!snapshot) return false;

@@ -109,6 +109,8 @@ class SnapshotLoader {
                            const Content& destination_content) = 0;
   // Returns whether a section was found missing or outdated. A compaction repairs it.
   virtual bool HasDamagedSections() const = 0;
+  // Returns whether a foreground read requested a frame in the last few seconds.
+  virtual bool HasRecentMisses() const = 0;
 };
 
 }  // namespace coldpage

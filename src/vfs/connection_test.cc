@@ -98,6 +98,23 @@ TEST_F(ConnectionTest, RowsOfRefusedGroupAreNeverReleased) {
   EXPECT_OK(second->EndRequest());
 }
 
+TEST_F(ConnectionTest, QueuedWriterRequestsItsPagesBeforeItHasTheLock) {
+  Engine& node = CreateNode();
+  const auto first = Connect(node);
+  const auto second = Connect(node);
+  RunRequest(*first, "BEGIN IMMEDIATE; DELETE FROM t WHERE id = 1", true);
+  store_->SetFaultHook([](const StoreRequest& request) {
+    return request.range ? StoreFault::HoldReply() : StoreFault();
+  });
+  std::jthread writer([&] { RunRequest(*second, "UPDATE t SET body = 'new' WHERE id = 200", true); });
+  EXPECT_TRUE(store_->WaitForHeldRequests(1));
+  store_->SetFaultHook(nullptr);
+  RunRequest(*first, "COMMIT");
+  store_->ReleaseHeldRequests();
+  writer.join();
+  EXPECT_EQ(QueryCold("SELECT min(id), (SELECT body FROM t WHERE id = 200) FROM t"), "2 new");
+}
+
 TEST_F(ConnectionTest, WritesCanBeForbidden) {
   const auto connection = Connect(*engine_);
   ASSERT_OK(connection->BeginRequest({.allows_writes = false}));

@@ -128,6 +128,10 @@ Status Session::BeginWrite(Duration lock_timeout) {
   if (may_create_database_) return BeginRead();
   ReadOptions options = MakeReadOptions();
   options.is_already_validated = request_version_.has_value();
+  options.load_pages = [this](const std::shared_ptr<Snapshot>& snapshot) {
+    is_prefetcher_used_ = true;
+    prefetcher_->LoadStatementPages(snapshot, GetRemainingStatements(), context_);
+  };
   ASSIGN_OR_RETURN(auto writer, database_->BeginWrite(options, writer_session_, lock_timeout));
   // Outside a request, rows reach the application as SQLite reads them.
   if (!request_) RETURN_IF_ERROR(writer->WaitUntilBaseIsPublished());
