@@ -14,6 +14,7 @@ constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
 // The loader's tables and the members of a DatabaseHandle.
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
 // See journal/fault-test.md.
+constexpr Duration kContestedWriteAge = std::chrono::seconds(10);
 constexpr size_t kMinPreloadWaiterCount = 8;
 constexpr uint64_t kMaxPreloadDatabaseBytes = 64 * kMiB;
 constexpr Duration kPreloadInterval = std::chrono::minutes(1);
@@ -21,6 +22,19 @@ constexpr Duration kPreloadInterval = std::chrono::minutes(1);
 Status MakeStaleError(const std::string& database_name) {
   return MakeError(StatusCode::kStaleSnapshot,
                    "database {:?} has changed since this transaction began", database_name);
+}
+
+// Returns whether the takeover of `queue` follows a recent release or write of another node. During
+// a hand-over, several nodes can prepare one from the same manifest.
+bool IsTakeoverContested(const EngineContext& engine, const CommitQueue& queue) {
+  if (!engine.lease || queue.IsOwner()) return false;
+  const ManifestPointer base = queue.GetBase();
+  const Manifest& manifest = base->manifest;
+  const bool is_released =
+      manifest.owner().id() == 0 && manifest.version() > manifest.state_version();
+  return (is_released || !manifest.owner().node_id().empty()) &&
+         engine.GetUnixMilliseconds() <
+             manifest.write_time() + ToWholeMilliseconds(kContestedWriteAge);
 }
 
 }  // namespace
@@ -129,6 +143,17 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     ASSIGN_OR_RETURN(QueueHead head, access.queue->LoadHead(context));
     if (expected_state_id.value_or(head.version.state_id) != head.version.state_id) {
       return MakeStaleError(name_);
+    }
+    // A lost race is repeated here, where it fails no transaction.
+    if (IsTakeoverContested(engine_, *access.queue)) {
+      StartPreloadIfDue(head.version.snapshot);
+      const Status status = access.queue->Publish({.trace = context.trace}).status();
+      if (status.code() == StatusCode::kFenced && engine_.runtime.GetTime() < deadline) continue;
+      if (status.code() == StatusCode::kCommitUnknown) {
+        return MakeError(StatusCode::kUnavailable, "the takeover is unresolved: {}",
+                         status.message());
+      }
+      RETURN_IF_ERROR(status);
     }
     if (!IsLogFull(head.version.snapshot->GetView().GetLogSize(), engine_.options.pack_limits)) {
       StartPreloadIfDue(head.version.snapshot);

@@ -148,9 +148,20 @@ TEST_F(LeaseTest, ShutdownHandsOverAtOnce) {
   EXPECT_OK(commit.WaitForValue());
   const TimePoint start_time = runtime_.GetTime();
   ASSERT_OK(contender_.Increment());
-  EXPECT_LE(runtime_.GetTime() - start_time, 4 * kStoreDelay);
+  EXPECT_LE(runtime_.GetTime() - start_time, 5 * kStoreDelay);
   EXPECT_VALUE(owner_.Read(), 3);
   EXPECT_STATUS(owner_.Increment(), kOverloaded);
+}
+
+TEST_F(LeaseTest, TwoSuccessorsOfAStoppedNodeFailNoTransaction) {
+  const std::array<TestProcess*, 2> successors = {&StartNode("first"), &StartNode("second")};
+  ASSERT_OK(owner_.engine->Shutdown());
+  EXPECT_OK(RunInParallel(runtime_, 2, 2, [&](size_t index) -> Status {
+    ASSIGN_OR_RETURN(const auto transaction, successors[index]->BeginWrite());
+    runtime_.SleepFor(500ms);
+    return CommitIncrement(*transaction).status();
+  }));
+  EXPECT_EQ(ReadCold(), 3);
 }
 
 TEST_F(LeaseTest, SecondReadTakesOverOnThePlacementNodeOnly) {
