@@ -47,6 +47,14 @@ Register ReadPayloadColumn(std::string_view payload, int column) {
   return ReadRecordColumn(payload, column).value_or(Value{.is_missing = true});
 }
 
+bool HasOverflowCell(const BtreePage& page) {
+  for (size_t index = 0; index < page.GetCellCount(); ++index) {
+    const std::optional<Cell> cell = page.GetCell(index);
+    if (cell && cell->first_overflow_page != 0) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 TreeCursor::TreeCursor(PageView& view, PageNumber root_page, KeyInfo key_info, bool needs_cells)
@@ -90,10 +98,13 @@ void TreeCursor::EnterLeaf(bool decodes_cells) {
   view_.PredictPage(root_page_, leaf.leaf_page);
   if (entered_leaf_count_ == 0 && view_.GetNewPageCount() > new_page_count)
     view_.CountSoughtLeaf(root_page_);
-  // A search and a range test read the overflow pages of the index entries that they compare.
-  if (!IsTable() && !key_.empty()) view_.PredictOverflow(leaf, std::nullopt, INT_MAX);
   ++entered_leaf_count_;
   page_ = decodes_cells ? view_.FindPage(leaf.leaf_page) : nullptr;
+  // A search and a range test read the overflow pages of the index entries that they compare. The
+  // join index is slow for a leaf that many commits changed, so a resident leaf is checked first.
+  if (!IsTable() && !key_.empty() && (page_ == nullptr || HasOverflowCell(*page_))) {
+    view_.PredictOverflow(leaf, std::nullopt, INT_MAX);
+  }
   summary_ = decodes_cells && page_ == nullptr ? view_.FindLeafSummary(leaf) : nullptr;
   cell_count_ = page_ != nullptr      ? page_->GetCellCount()
                 : summary_ != nullptr ? summary_->GetCellCount()
