@@ -16,6 +16,8 @@ constexpr size_t kMaxLogSegmentCount = 64;
 
 // Replaced bytes that kept groups may hold, relative to all live bytes.
 constexpr double kMaxGarbageRatio = 0.12;
+// A few replaced blobs can be most of a small database's garbage, and its rewrite is cheap.
+constexpr uint64_t kMaxSmallBaseBytes = 4 * kMiB;
 constexpr double kIdleDeltaRatio = 0.1;
 constexpr double kIdleStoredPageRatio = 1.25;
 
@@ -94,6 +96,8 @@ bool IsIdleCompactionDue(const Content& content) {
 std::vector<bool> ChooseObjectsToKeep(const Content& content,
                                       std::span<const uint32_t> live_page_counts,
                                       const LayoutOptions& layout) {
+  const bool assumes_incompressible_garbage =
+      ContentSizes(content).base_bytes <= kMaxSmallBaseBytes;
   std::vector<Candidate> candidates;
   uint64_t moved_page_count = 0;
   double live_bytes = 0;
@@ -102,8 +106,12 @@ std::vector<bool> ChooseObjectsToKeep(const Content& content,
     const ObjectRef& object = content.objects(index);
     const uint32_t live_page_count = live_page_counts[index];
     if (live_page_count == 0) continue;
-    const double object_live_bytes = static_cast<double>(object.size() - object.segment_bytes()) *
-                                     live_page_count / std::max(object.page_count(), 1U);
+    const double frame_bytes = static_cast<double>(object.size() - object.segment_bytes());
+    const double dead_page_count = static_cast<double>(object.page_count()) - live_page_count;
+    const double dead_page_bytes = assumes_incompressible_garbage
+                                       ? content.page_size()
+                                       : frame_bytes / std::max(object.page_count(), 1U);
+    const double object_live_bytes = std::max(frame_bytes - dead_page_count * dead_page_bytes, 0.0);
     live_bytes += object_live_bytes;
     if (object.role() == GROUP_ROLE_DELTA) {
       moved_page_count += live_page_count;
