@@ -31,7 +31,9 @@ class ServerProcess:
             self.process = subprocess.Popen(
                 arguments, env=environment, stdout=subprocess.PIPE, stderr=log_file, text=True)
         assert self.process.stdout is not None
-        is_readable = select.select([self.process.stdout], [], [], START_TIMEOUT_SECONDS)[0]
+        poller = select.poll()
+        poller.register(self.process.stdout, select.POLLIN)
+        is_readable = poller.poll(1000 * START_TIMEOUT_SECONDS)
         first_line = self.process.stdout.readline() if is_readable else ""
         match = re.search(r"listening on (\S+)", first_line)
         if match is None:

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import resource
 import signal
 import sys
 import threading
@@ -40,6 +41,8 @@ def run_local_test(arguments: argparse.Namespace) -> int:
     if arguments.directory.exists() and any(arguments.directory.iterdir()):
         sys.exit(f"{arguments.directory} is not empty")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # For the proxies.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     with contextlib.ExitStack() as stack:
         violations = LocalRun(stack, arguments).run_phases()
     return check_record(arguments, violations)
