@@ -23,6 +23,7 @@ struct FrameLocation {
   uint64_t offset = 0;
   uint32_t length = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 reports the implicit comparison with 0.
   auto operator<=>(const FrameLocation&) const = default;
 };
 
