@@ -188,6 +188,7 @@ std::optional<ApiError> SqlSession::RunStatement(const StatementCall& call,
   }
   const bool will_write = is_write || (call.precedes_write && !IsAutocommit());
   connection_->SetCurrentStatement(call.index, will_write && allows_writes);
+  connection_->SetReadOnly(is_read_only_transaction_);
 
   const int64_t earlier_change_count = sqlite3_total_changes64(handle_);
   sandbox_.SetVacuumRunning(prepared.kind == StatementKind::kVacuum);

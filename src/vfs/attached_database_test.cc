@@ -39,6 +39,105 @@ TEST_F(AttachedDatabaseTest, ExclusiveModeSetInsideWriteTransactionEndsWithCommi
   EXPECT_EQ(RunSql(connection_, "SELECT min(id) FROM t"), "3");
 }
 
+TEST_F(AttachedDatabaseTest, ExclusiveModeSetBeforeAttachServesNoStaleRead) {
+  RunSql(connection_, "PRAGMA locking_mode=EXCLUSIVE");
+  Attach();
+  RunSql(other_.get(), "DELETE FROM t WHERE id = 1; CREATE TABLE u AS SELECT 7");
+  EXPECT_EQ(RunSql(connection_, "SELECT * FROM u; SELECT min(id) FROM t"), "7 2");
+}
+
+TEST_F(AttachedDatabaseTest, ExclusiveModeSetInsideAnyTransactionServesNoStaleRead) {
+  Attach();
+  int row_count = 100;
+  for (const char* journal_mode : {"DELETE", "PERSIST", "MEMORY", "OFF"}) {
+    for (const char* begin_sql : {"BEGIN; SELECT count(*) FROM t", "BEGIN IMMEDIATE",
+                                  "SAVEPOINT s; PRAGMA a.user_version"}) {
+      for (const char* end_sql : {"COMMIT", "ROLLBACK"}) {
+        const std::string sql =
+            fmt::format("PRAGMA journal_mode={}; {}; PRAGMA locking_mode=EXCLUSIVE; {}",
+                        journal_mode, begin_sql, end_sql);
+        RunSql(connection_, sql);
+        row_count += 10;
+        RunSql(Open(CreateEngine()).get(),
+               fmt::format("{} PRAGMA user_version={}", MakeInsertSql(10), row_count));
+        ASSERT_EQ(RunSql(connection_, "PRAGMA a.user_version; SELECT count(*) FROM t"),
+                  fmt::format("{0} {0}", row_count))
+            << sql;
+        // A fenced connection could not begin the next write transaction.
+        RunSql(connection_, "DETACH a; PRAGMA locking_mode=NORMAL");
+        Open(*engine_);  // ATTACH uses the engine of the last Open.
+        Attach();
+      }
+    }
+  }
+}
+
+TEST_F(AttachedDatabaseTest, ExclusiveModeSetDuringPausedQueryKeepsOnlyThatQuerysVersion) {
+  Attach();
+  const StatementHandle query = PrepareSql(connection_, "SELECT id FROM t");
+  ASSERT_EQ(sqlite3_step(query.get()), SQLITE_ROW);
+  RunSql(connection_, "PRAGMA locking_mode=EXCLUSIVE");
+  RunSql(other_.get(), "DELETE FROM t WHERE id > 1");
+  EXPECT_EQ(RunSql(connection_, kCheckSql), "100 1000");
+  sqlite3_reset(query.get());
+  EXPECT_EQ(RunSql(connection_, kCheckSql), "1 1000");
+  EXPECT_EQ(RunSql(connection_, "PRAGMA a.page_size; PRAGMA a.integrity_check"), "4096 ok");
+}
+
+TEST_F(AttachedDatabaseTest, WriterLockKeptByExclusiveModeEndsAtNextRead) {
+  Attach();
+  RunSql(connection_, "BEGIN IMMEDIATE; PRAGMA locking_mode=EXCLUSIVE; ROLLBACK");
+  EXPECT_EQ(RunSql(connection_, kCheckSql), "100 1000");
+  EXPECT_EQ(TrySql(other_.get(), "DELETE FROM t"), SQLITE_OK);
+}
+
+TEST_F(AttachedDatabaseTest, ExclusiveModeThatAuthorizerKeepsIsAnError) {
+  Attach();
+  RunSql(connection_, "BEGIN; SELECT count(*) FROM t; PRAGMA locking_mode=EXCLUSIVE; COMMIT");
+  const auto deny_pragmas = [](void*, int action, const char*, const char*, const char*,
+                               const char*) {
+    return action == SQLITE_PRAGMA ? SQLITE_DENY : SQLITE_OK;
+  };
+  sqlite3_set_authorizer(connection_, deny_pragmas, nullptr);
+  EXPECT_EQ(TrySql(connection_, kCheckSql), SQLITE_IOERR_RDLOCK);
+}
+
+TEST_F(AttachedDatabaseTest, ExclusiveModeOfLocalFileIsNeverUndone) {
+  const TemporaryDirectory directory;
+  handle_ = Open(directory.GetPath("main.db"));
+  connection_ = handle_.get();
+  RunSql(connection_, "PRAGMA locking_mode=EXCLUSIVE");
+  EXPECT_THROW(Attach(), std::runtime_error);
+  EXPECT_THAT(GetLastError().message(), testing::HasSubstr("main.locking_mode"));
+  RunSql(connection_, "PRAGMA locking_mode=NORMAL; PRAGMA main.locking_mode=EXCLUSIVE");
+  Attach();
+  EXPECT_EQ(RunSql(connection_, "SELECT count(*) FROM t; PRAGMA main.locking_mode"),
+            "100 exclusive");
+}
+
+TEST_F(AttachedDatabaseTest, SchemaLoadInExclusiveModeServesNoStaleRead) {
+  // A rollback of DDL discards every schema. PRAGMA user_version then locks without loading one.
+  constexpr const char* kResetSql = "BEGIN; CREATE TABLE main.local(x); ROLLBACK;";
+  int id = 0;
+  for (const char* first_sql : {"", "PRAGMA a.user_version", "SELECT count(*) FROM t"}) {
+    Attach();
+    RunSql(connection_,
+           fmt::format("{0} {1}; {0} PRAGMA locking_mode=EXCLUSIVE", kResetSql, first_sql));
+    const StatementHandle query = PrepareSql(connection_, "SELECT min(id) FROM t");
+    RunSql(other_.get(), fmt::format("DELETE FROM t WHERE id = {}", ++id));
+    ASSERT_EQ(sqlite3_step(query.get()), SQLITE_ROW);
+    EXPECT_EQ(sqlite3_column_int(query.get(), 0), id + 1) << first_sql;
+    sqlite3_reset(query.get());
+    RunSql(connection_, "DETACH a; PRAGMA locking_mode=NORMAL");
+  }
+}
+
+TEST_F(AttachedDatabaseTest, SmallestPageSizeIsRefused) {
+  RunSql(other_.get(), "PRAGMA page_size=512; VACUUM");
+  EXPECT_NE(TrySql(connection_, fmt::format("ATTACH '{}' AS a", kUri)), SQLITE_OK);
+  EXPECT_THAT(GetLastError().message(), testing::HasSubstr("page_size=512"));
+}
+
 TEST_F(AttachedDatabaseTest, WriteWithoutJournalIsRefused) {
   Attach();
   RunSql(connection_, "PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=OFF");

@@ -59,6 +59,8 @@ class SqliteConnection final : public Connection {
     file_.SetTakesWriterLock(takes_writer_lock_);
   }
 
+  void SetReadOnly(bool is_read_only) override { file_.SetReadOnly(is_read_only); }
+
   Status EndRequest() override {
     Status status = file_.EndRequest();
     if (!status.ok()) {

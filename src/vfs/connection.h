@@ -31,6 +31,9 @@ class Connection {
   // Names the statement that runs next. With `takes_writer_lock`, a transaction that it starts
   // takes the writer lock first and reads the newest state, so it never fails as stale.
   virtual void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) = 0;
+  // Refuses writes in the VFS. PRAGMA optimize and the FTS function optimize() write, although
+  // sqlite3_stmt_readonly is true for them.
+  virtual void SetReadOnly(bool is_read_only) = 0;
   // Blocks until everything that the request read is published. After an error, no row of the
   // request's unpublished reads may reach the client, and an open transaction is rolled back.
   virtual Status EndRequest() = 0;

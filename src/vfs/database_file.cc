@@ -11,6 +11,7 @@ namespace {
 // SQLite's busy handler counts only its own sleeps, so it would repeat a longer wait, such as one
 // for a node that does not release the database, dozens of times.
 constexpr Duration kMaxRetriedWaitTime = std::chrono::seconds(8);
+constexpr size_t kPageSizeOffset = 16;  // In the database header.
 
 int GetCommitResultCode(StatusCode code) {
   switch (code) {
@@ -104,7 +105,9 @@ std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
 }
 
 int DatabaseFile::Lock(int level) {
-  if (level >= SQLITE_LOCK_RESERVED && !session_.AllowsWrites()) return SQLITE_READONLY;
+  if (level >= SQLITE_LOCK_RESERVED && !AllowsWrites()) return SQLITE_READONLY;
+  // The pager is inside its own call of Lock, so it cannot load this file's schema now.
+  if (is_disabling_page_cache_) return SQLITE_LOCKED;
   Runtime& runtime = session_.GetEngine().GetRuntime();
   const TimePoint start_time = runtime.GetTime();
   Status status = RaiseLock(level);
@@ -113,9 +116,20 @@ int DatabaseFile::Lock(int level) {
   return ReportError(result_code, std::move(status));
 }
 
+Status DatabaseFile::GuardAgainstExclusiveMode() {
+  if (is_page_cache_disabled_ || !host_.BypassesPragmaFilter()) return {};
+  pragma_filter_.IgnoreCacheSize();
+  if (host_.ResetLockingMode() != SQLITE_OK) return host_.ResetAllLockingModes();
+  is_disabling_page_cache_ = true;
+  is_page_cache_disabled_ = host_.DisablePageCache();
+  is_disabling_page_cache_ = false;
+  return {};
+}
+
 Status DatabaseFile::RaiseLock(int level) {
   if (lock_level_ < SQLITE_LOCK_RESERVED) host_.ResetLockingMode();
   if (lock_level_ == SQLITE_LOCK_NONE) {
+    RETURN_IF_ERROR(GuardAgainstExclusiveMode());
     RETURN_IF_ERROR(BeginTransaction());
     lock_level_ = SQLITE_LOCK_SHARED;
     expects_cache_check_ = true;
@@ -126,7 +140,7 @@ Status DatabaseFile::RaiseLock(int level) {
 }
 
 std::optional<Duration> DatabaseFile::ChooseWriterLockTimeout() const {
-  if ((!takes_writer_lock_ && busy_count_ == 0) || !session_.AllowsWrites()) return std::nullopt;
+  if ((!takes_writer_lock_ && busy_count_ == 0) || !AllowsWrites()) return std::nullopt;
   sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
   if (statement == nullptr) return std::nullopt;
   if (takes_writer_lock_) return writer_lock_timeout_;
@@ -143,8 +157,18 @@ Status DatabaseFile::BeginTransaction() {
   const std::optional<Duration> lock_timeout = ChooseWriterLockTimeout();
   Status status = lock_timeout ? session_.BeginWrite(*lock_timeout) : session_.BeginRead();
   busy_count_ = IsContention(status) ? busy_count_ + 1 : 0;
-  if (status.ok()) invalidator_.SelectVersion(session_.GetVersion());
-  return status;
+  RETURN_IF_ERROR(status);
+  if (session_.GetFileSize() != 0 &&
+      session_.GetPageSize() < HostConnection::kMinUncachedPageSize &&
+      host_.BypassesPragmaFilter()) {
+    session_.EndTransaction();
+    return {StatusCode::kUnsupported,
+            "a Coldpage database with page_size=512 cannot be attached to a local database; open "
+            "it as the main database"};
+  }
+  invalidator_.SelectVersion(session_.GetVersion());
+  has_read_first_page_ = false;
+  return {};
 }
 
 Status DatabaseFile::BeginWrite() {
@@ -181,6 +205,24 @@ int DatabaseFile::RestartTransaction() {
   return SQLITE_OK;
 }
 
+// SQLite reads page 1 for a new transaction under the lock of an earlier one. If the page states
+// another page size, SQLite releases it, which now unlocks the file, and starts again.
+int DatabaseFile::ForceUnlock(std::span<char> first_page) {
+  const int result_code = host_.ResetLockingMode();
+  // A schema that is loaded from the old version is checked by the statement that uses it.
+  if (result_code == SQLITE_ERROR) return SQLITE_OK;
+  if (result_code != SQLITE_OK) {
+    return ReportError(SQLITE_IOERR_RDLOCK,
+                       MakeError(StatusCode::kUnsupported,
+                                 "cannot undo locking_mode=EXCLUSIVE on an attached database: {}",
+                                 sqlite3_errstr(result_code)));
+  }
+  const uint32_t other_page_size = first_page.size() == 2048 ? 4096 : 2048;
+  first_page[kPageSizeOffset] = static_cast<char>(other_page_size >> 8);
+  first_page[kPageSizeOffset + 1] = 0;
+  return SQLITE_OK;
+}
+
 uint64_t DatabaseFile::GetSize() {
   if (write_buffer_) return write_buffer_->GetSize();
   return lock_level_ == SQLITE_LOCK_NONE ? 0 : session_.GetFileSize();
@@ -201,6 +243,10 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
   if (offset == 0 && output.size() >= kDatabaseHeaderSize && GetSize() != 0 &&
       (result_code == SQLITE_OK || result_code == SQLITE_IOERR_SHORT_READ)) {
     invalidator_.TranslateReadHeader(output);
+    if (std::exchange(has_read_first_page_, true) && is_page_cache_disabled_ &&
+        !host_.HasTransaction()) {
+      return ForceUnlock(output);
+    }
   }
   return result_code;
 }
@@ -220,6 +266,10 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
 
 int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
   if (write_buffer_) return SQLITE_OK;
+  if (is_read_only_) {  // The transaction began with an exclusive lock.
+    return ReportError(SQLITE_IOERR_WRITE,
+                       {StatusCode::kPermissionDenied, "the transaction is read-only"});
+  }
   if (!host_.HasJournal()) {
     return ReportError(SQLITE_IOERR_WRITE,
                        {StatusCode::kUnsupported,
@@ -293,6 +343,7 @@ int DatabaseFile::Control(int opcode, void* argument) {
     case SQLITE_FCNTL_COMMIT_PHASETWO:
       return Commit();
     case SQLITE_FCNTL_PRAGMA:
+      if (is_disabling_page_cache_) return SQLITE_NOTFOUND;
       return pragma_filter_.HandlePragma(static_cast<char**>(argument));
     case SQLITE_FCNTL_MMAP_SIZE:
       *static_cast<sqlite3_int64*>(argument) = 0;

@@ -19,6 +19,10 @@ namespace coldpage {
 //   COMMIT_PHASETWO        Publishes the write buffer. It is the one call that a rollback omits.
 //   unlock                 Discards the write buffer, and releases the writer lock.
 //
+// In exclusive locking mode SQLite neither unlocks nor locks between transactions. Where
+// PragmaFilter cannot prevent that mode, SQLite's page cache is disabled, so that each transaction
+// starts with a read of page 1. See journal/vfs-commit-hook.md.
+//
 // A failed commit returns SQLITE_IOERR or SQLITE_FULL. After any other code SQLite would keep the
 // refused pages in its cache, and merge them into its next commit.
 class DatabaseFile : public File {
@@ -41,6 +45,8 @@ class DatabaseFile : public File {
   const std::shared_ptr<TemporarySpace>& GetTemporarySpace() const { return temporary_space_; }
   // Whether the next transaction that a statement starts takes the writer lock before it reads.
   void SetTakesWriterLock(bool takes_writer_lock) { takes_writer_lock_ = takes_writer_lock; }
+  // Refuses writes, also those that a read-only statement makes internally.
+  void SetReadOnly(bool is_read_only) { is_read_only_ = is_read_only; }
   // As Session::EndRequest. After an error, SQLite's caches are invalidated.
   Status EndRequest();
   // Returns an upper bound of the growth of SQLite's page cache since ResetTransferredBytes.
@@ -48,12 +54,15 @@ class DatabaseFile : public File {
   void ResetTransferredBytes() { transferred_bytes_ = 0; }
 
  private:
+  bool AllowsWrites() const { return !is_read_only_ && session_.AllowsWrites(); }
+  Status GuardAgainstExclusiveMode();
   Status RaiseLock(int level);
   // Returns nullopt unless the transaction takes the writer lock before it reads.
   std::optional<Duration> ChooseWriterLockTimeout() const;
   Status BeginTransaction();
   Status BeginWrite();
   int RestartTransaction();
+  int ForceUnlock(std::span<char> first_page);
   int ReadRange(uint64_t offset, std::span<char> output);
   int PrepareWriteBuffer(uint32_t write_length);
   int Commit();
@@ -69,6 +78,10 @@ class DatabaseFile : public File {
   std::optional<WriteBuffer> write_buffer_;
   int lock_level_ = SQLITE_LOCK_NONE;
   bool expects_cache_check_ = false;  // True between lock SHARED and the first read.
+  bool is_disabling_page_cache_ = false;
+  bool is_page_cache_disabled_ = false;
+  bool has_read_first_page_ = false;  // Since the version was selected.
+  bool is_read_only_ = false;
   bool takes_writer_lock_ = false;
   int busy_count_ = 0;    // Consecutive attempts to write that failed as busy or stale.
   std::string busy_sql_;  // The statement that made the first of them.

@@ -25,31 +25,69 @@ int HostConnection::HandleCall(void* argument) {
   return SQLITE_OK;
 }
 
-void HostConnection::ResetLockingMode() const {
+int HostConnection::SetPragma(const char* assignment) const {
   const int index = FindSchemaIndex();
-  if (index <= 0) return;
+  int result_code = SQLITE_OK;
   CallKeepingBusyCount(index, [&] {
-    // This pragma takes effect when it is prepared, and does not read the database.
     char* sql =
-        sqlite3_mprintf("PRAGMA \"%w\".locking_mode=NORMAL", sqlite3_db_name(GetHandle(), index));
+        sqlite3_mprintf("PRAGMA \"%w\".%s", sqlite3_db_name(GetHandle(), index), assignment);
     sqlite3_stmt* statement = nullptr;
-    sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
+    result_code = sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
     sqlite3_finalize(statement);
     sqlite3_free(sql);
   });
+  return result_code;
+}
+
+std::string HostConnection::QueryPragma(const char* sql) const {
+  std::string value;
+  CallKeepingBusyCount(FindSchemaIndex(), [&] {
+    sqlite3_stmt* statement = nullptr;
+    sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
+    const StatementHandle handle(statement);
+    if (statement == nullptr || sqlite3_step(statement) != SQLITE_ROW) return;
+    if (const auto* text = sqlite3_column_text(statement, 0)) {
+      value = reinterpret_cast<const char*>(text);
+    }
+  });
+  return value;
+}
+
+bool HostConnection::BypassesPragmaFilter() const {
+  return FindSchemaIndex() > 0 && FindSchemaFile(GetHandle(), "main") == nullptr;
+}
+
+int HostConnection::ResetLockingMode() const {
+  return FindSchemaIndex() <= 0 ? SQLITE_OK : SetPragma("locking_mode=NORMAL");
+}
+
+bool HostConnection::DisablePageCache() const { return SetPragma("cache_size=-1") == SQLITE_OK; }
+
+bool HostConnection::HasLocalFile() const {
+  for (int index = 0; const char* name = sqlite3_db_name(GetHandle(), index); ++index) {
+    const char* path = sqlite3_db_filename(GetHandle(), name);
+    if (path != nullptr && *path != '\0' && FindSchemaFile(GetHandle(), name) == nullptr)
+      return true;
+  }
+  return false;
+}
+
+Status HostConnection::ResetAllLockingModes() const {
+  if (QueryPragma("PRAGMA locking_mode") != "exclusive") return {};
+  if (!HasLocalFile() && !QueryPragma("PRAGMA locking_mode=NORMAL").empty()) return {};
+  return {StatusCode::kUnsupported,
+          "PRAGMA locking_mode=EXCLUSIVE would also apply to an attached Coldpage database; name "
+          "the local one, as in PRAGMA main.locking_mode=EXCLUSIVE"};
+}
+
+bool HostConnection::HasTransaction() const {
+  return sqlite3_txn_state(GetHandle(), sqlite3_db_name(GetHandle(), FindSchemaIndex())) !=
+         SQLITE_TXN_NONE;
 }
 
 Duration HostConnection::GetBusyTimeout() const {
-  std::chrono::milliseconds timeout(0);
-  CallKeepingBusyCount(FindSchemaIndex(), [&] {
-    sqlite3_stmt* statement = nullptr;
-    sqlite3_prepare_v2(GetHandle(), "PRAGMA busy_timeout", -1, &statement, nullptr);
-    if (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
-      timeout = std::chrono::milliseconds(sqlite3_column_int(statement, 0));
-    }
-    sqlite3_finalize(statement);
-  });
-  return timeout;
+  const std::string text = QueryPragma("PRAGMA busy_timeout");
+  return std::chrono::milliseconds(std::strtol(text.c_str(), nullptr, 10));
 }
 
 bool HostConnection::HasJournal() const {

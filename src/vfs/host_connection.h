@@ -16,6 +16,9 @@ class HostConnection {
   // The file must pass this opcode to HandleCall.
   static constexpr int kCallOpcode = 0x636f6c64;
 
+  // The smallest cache that survives a schema reload is 1 KiB, which holds one smaller page.
+  static constexpr uint32_t kMinUncachedPageSize = 1024;
+
   explicit HostConnection(const File& file) : file_(file) {}
 
   // Handles SQLITE_FCNTL_PDB. With a shared cache, `*location` changes between calls.
@@ -23,8 +26,18 @@ class HostConnection {
   // Null while the file is being opened.
   sqlite3* GetHandle() const { return location_ == nullptr ? nullptr : *location_; }
 
-  // Makes sure that SQLite unlocks the file when its transaction ends.
-  void ResetLockingMode() const;
+  // Returns whether the file is attached to a main database that is not in a Coldpage VFS.
+  bool BypassesPragmaFilter() const;
+  // Makes sure that SQLite unlocks the file when its transaction ends. Returns a result code,
+  // which is SQLITE_ERROR while SQLite loads a schema.
+  int ResetLockingMode() const;
+  // Makes SQLite discard each page of at least kMinUncachedPageSize when it releases the page.
+  // Returns whether it succeeded. It fails while SQLite loads a schema, and can itself load one.
+  bool DisablePageCache() const;
+  // Undoes exclusive locking mode while SQLite loads a schema, when a pragma cannot name one.
+  // Fails if that would also end the exclusive mode of a local file.
+  Status ResetAllLockingModes() const;
+  bool HasTransaction() const;
   // Zero if the connection has no busy handler, or its own.
   Duration GetBusyTimeout() const;
   static int HandleCall(void* argument);
@@ -37,6 +50,11 @@ class HostConnection {
   // Calls `function` inside sqlite3_file_control, which restores the retry count of the busy
   // handler. A prepare resets that count, and so would make a busy timeout endless.
   void CallKeepingBusyCount(int schema_index, Task function) const;
+  // Prepares `assignment` for this file's schema, and returns the result code. It needs no step.
+  int SetPragma(const char* assignment) const;
+  // Returns the first value of `sql`, or an empty string.
+  std::string QueryPragma(const char* sql) const;
+  bool HasLocalFile() const;
   // Returns the index for sqlite3_db_name, or -1 while the file is being attached.
   int FindSchemaIndex() const;
 

@@ -48,6 +48,9 @@ int PragmaFilter::HandlePragma(char** arguments) {
     if (IsKeyword(value, "exclusive")) reported_locking_mode_ = "exclusive";
     if (IsKeyword(value, "normal")) reported_locking_mode_ = nullptr;
     reply = reported_locking_mode_;
+  } else if (ignores_cache_size_ && (IsKeyword(arguments[kNameIndex], "cache_size") ||
+                                     IsKeyword(arguments[kNameIndex], "default_cache_size"))) {
+    reply = value;
   }
   if (reply == nullptr) return SQLITE_NOTFOUND;
   arguments[kReplyIndex] = sqlite3_mprintf("%s", reply);

@@ -9,8 +9,11 @@ class PragmaFilter {
  public:
   // Handles SQLITE_FCNTL_PRAGMA.
   int HandlePragma(char** arguments);
+  // From now on, setting the size of SQLite's page cache succeeds and does nothing.
+  void IgnoreCacheSize() { ignores_cache_size_ = true; }
 
  private:
+  bool ignores_cache_size_ = false;
   // Null while the pager's mode is the one to report.
   const char* reported_journal_mode_ = nullptr;
   const char* reported_locking_mode_ = nullptr;
