@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <pugixml.hpp>
 
+#include "store/aws_endpoint.h"
 #include "store/text_formats.h"
 
 namespace coldpage {
@@ -15,6 +16,7 @@ constexpr std::chrono::seconds kMetadataTimeout(2);
 constexpr std::chrono::seconds kStsTimeout(10);
 constexpr std::string_view kEcsAgentHost = "169.254.170.2";
 constexpr std::string_view kInstanceMetadataUrl = "http://169.254.169.254";
+constexpr std::string_view kIpv6InstanceMetadataUrl = "http://[fd00:ec2::254]";
 
 // Token files are rotated, so they are read for each request.
 Result<std::string> ReadTokenFile(const std::string& path) {
@@ -39,10 +41,12 @@ Result<std::string> FetchText(const HttpExecutor& execute, HttpClientRequest req
   if (response->status_code == 200) return std::move(response->body);
   pugi::xml_document document;
   document.load_string(response->body.c_str());
-  const bool is_transient = response->status_code >= 500 || response->status_code == 429;
+  const std::string_view code = document.child("ErrorResponse").child("Error").child_value("Code");
+  // STS reports throttling and an unreachable identity provider with status 400.
+  const bool is_transient = response->status_code >= 500 || response->status_code == 429 ||
+                            code.starts_with("Throttling") || code == "IDPCommunicationError";
   return MakeError(is_transient ? StatusCode::kUnavailable : StatusCode::kPermissionDenied,
-                   "{} replied with HTTP {} {}", url, response->status_code,
-                   document.child("ErrorResponse").child("Error").child_value("Code"));
+                   "{} replied with HTTP {} {}", url, response->status_code, code);
 }
 
 Result<AwsCredentials> CheckCredentials(AwsCredentials credentials) {
@@ -91,9 +95,13 @@ CredentialSource MakeStaticSource(AwsCredentials credentials) {
   return [credentials](const HttpExecutor&) { return CheckCredentials(credentials); };
 }
 
-CredentialSource MakeWebIdentitySource(std::string sts_url, std::string token_path,
-                                       const std::string& role_arn,
-                                       const std::string& session_name) {
+Result<CredentialSource> MakeWebIdentitySource(std::string sts_url, std::string token_path,
+                                               const std::string& role_arn,
+                                               const std::string& session_name) {
+  if (role_arn.empty()) {
+    return Status(StatusCode::kInvalidArgument,
+                  "a web identity token file also needs AWS_ROLE_ARN, or role_arn in its profile");
+  }
   const std::string form = fmt::format(
       "Action=AssumeRoleWithWebIdentity&Version=2011-06-15&RoleArn={}&RoleSessionName={}",
       EncodeUriComponent(role_arn),
@@ -165,8 +173,26 @@ CredentialSource MakeInstanceSource(std::string url) {
     ASSIGN_OR_RETURN(const std::string role_name,
                      FetchText(execute, MakeMetadataRequest(roles_url, headers)));
     const std::string role_url = roles_url + EncodeUriComponent(TrimWhitespace(role_name), "+=,@");
-    return FetchJsonCredentials(execute, MakeMetadataRequest(role_url, headers));
+    ASSIGN_OR_RETURN(AwsCredentials credentials,
+                     FetchJsonCredentials(execute, MakeMetadataRequest(role_url, headers)));
+    credentials.is_usable_after_expiration = true;
+    return credentials;
   };
+}
+
+// Returns an empty string if no instance role applies.
+std::string GetInstanceMetadataUrl(const Environment& environment, const AwsProfile& profile,
+                                   const S3Config& config) {
+  if (ConvertToLowerCase(environment("AWS_EC2_METADATA_DISABLED")) == "true") return {};
+  std::string url = GetAwsSetting(environment, profile, "AWS_EC2_METADATA_SERVICE_ENDPOINT",
+                                  "ec2_metadata_service_endpoint");
+  // An interface endpoint for S3 is explicit, but accepts no unsigned request.
+  if (!url.empty() || (config.has_explicit_endpoint && !IsAmazonUrl(config.bucket_url))) return url;
+  const std::string mode =
+      GetAwsSetting(environment, profile, "AWS_EC2_METADATA_SERVICE_ENDPOINT_MODE",
+                    "ec2_metadata_service_endpoint_mode");
+  return std::string(ConvertToLowerCase(mode) == "ipv6" ? kIpv6InstanceMetadataUrl
+                                                        : kInstanceMetadataUrl);
 }
 
 // Returns an empty function if the profile configures no credentials.
@@ -200,8 +226,9 @@ Result<CredentialSource> SelectCredentialSource(const Environment& environment,
     return MakeStaticSource({environment("AWS_ACCESS_KEY_ID"), environment("AWS_SECRET_ACCESS_KEY"),
                              environment("AWS_SESSION_TOKEN")});
   }
-  std::string sts_url = GetFirstVariable(environment, {"AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL"});
-  if (sts_url.empty()) sts_url = "https://" + GetAwsHost("sts", config.region);
+  std::string sts_url = GetConfiguredEndpoint(AwsService::kSts, environment, profile);
+  if (sts_url.empty())
+    sts_url = GetPublicEndpoint(AwsService::kSts, config.region, environment, profile);
   if (std::string path = environment("AWS_WEB_IDENTITY_TOKEN_FILE"); !path.empty()) {
     return MakeWebIdentitySource(sts_url, std::move(path), environment("AWS_ROLE_ARN"),
                                  environment("AWS_ROLE_SESSION_NAME"));
@@ -214,11 +241,8 @@ Result<CredentialSource> SelectCredentialSource(const Environment& environment,
   if (std::string url = environment("AWS_CONTAINER_CREDENTIALS_FULL_URI"); !url.empty()) {
     return MakeContainerSource(environment, std::move(url));
   }
-  if (ConvertToLowerCase(environment("AWS_EC2_METADATA_DISABLED")) != "true") {
-    if (std::string url = environment("AWS_EC2_METADATA_SERVICE_ENDPOINT"); !url.empty()) {
-      return MakeInstanceSource(std::move(url));
-    }
-    if (!config.has_explicit_endpoint) return MakeInstanceSource(std::string(kInstanceMetadataUrl));
+  if (std::string url = GetInstanceMetadataUrl(environment, profile, config); !url.empty()) {
+    return MakeInstanceSource(std::move(url));
   }
   if (config.has_explicit_endpoint) return [](const HttpExecutor&) { return AwsCredentials{}; };
   return Status(StatusCode::kPermissionDenied,

@@ -9,6 +9,8 @@ struct AwsCredentials {
   std::string secret_access_key;
   std::string session_token;
   WallTime expiration_time = WallTime::max();
+  // AWS extends the credentials of instance roles while the metadata service cannot renew them.
+  bool is_usable_after_expiration = false;
 };
 
 using HttpExecutor = std::function<Result<HttpClientResponse>(HttpClientRequest)>;
@@ -16,8 +18,8 @@ using HttpExecutor = std::function<Result<HttpClientResponse>(HttpClientRequest)
 using CredentialSource = std::function<Result<AwsCredentials>(const HttpExecutor&)>;
 
 // Returns the first source that is configured: the environment's keys, its web identity, the
-// profile, the container role, and the instance role. With an explicit S3 endpoint, the instance
-// role applies only if its own endpoint is explicit too; otherwise requests are not signed.
+// profile, the container role, and the instance role. With an S3 endpoint outside Amazon, the
+// instance role applies only if its own endpoint is explicit too; otherwise requests are unsigned.
 Result<CredentialSource> SelectCredentialSource(const Environment& environment,
                                                 const AwsProfile& profile, const S3Config& config);
 

@@ -29,7 +29,8 @@ class AwsCredentialsTest : public testing::Test {
     requests_.clear();
     return source([&](HttpClientRequest request) {
       requests_.push_back(std::move(request));
-      return HttpClientResponse{.status_code = 200, .body = reply_bodies.at(requests_.size() - 1)};
+      return HttpClientResponse{.status_code = status_code_,
+                                .body = reply_bodies.at(requests_.size() - 1)};
     });
   }
   void SetFileVariable(const std::string& name, std::string_view content) {
@@ -40,6 +41,7 @@ class AwsCredentialsTest : public testing::Test {
   TemporaryDirectory directory_;
   std::map<std::string, std::string> variables_{{"AWS_ENDPOINT_URL", "http://localhost"}};
   std::vector<HttpClientRequest> requests_;
+  int status_code_ = 200;
 };
 
 TEST_F(AwsCredentialsTest, ExplicitEndpointWithoutCredentialsIsUnsigned) {
@@ -81,6 +83,45 @@ TEST_F(AwsCredentialsTest, ExchangesWebIdentityToken) {
               HasSubstr("RoleArn=arn%3Arole%2Fx&RoleSessionName=coldpage&WebIdentityToken=a%2Bb"));
 }
 
+TEST_F(AwsCredentialsTest, ClassifiesWebIdentityErrors) {
+  SetFileVariable("AWS_WEB_IDENTITY_TOKEN_FILE", "token");
+  EXPECT_THAT(LoadCredentials().status().message(), HasSubstr("AWS_ROLE_ARN"));
+  variables_["AWS_ROLE_ARN"] = "arn:role/x";
+  status_code_ = 400;
+  const auto load_with_error = [&](std::string_view code) {
+    return LoadCredentials(
+        {fmt::format("<ErrorResponse><Error><Code>{}</Code></Error></ErrorResponse>", code)});
+  };
+  EXPECT_STATUS(load_with_error("Throttling"), kUnavailable);
+  EXPECT_STATUS(load_with_error("IDPCommunicationError"), kUnavailable);
+  EXPECT_STATUS(load_with_error("InvalidIdentityToken"), kPermissionDenied);
+}
+
+TEST_F(AwsCredentialsTest, ProfileSelectsEndpointOfEachService) {
+  variables_.clear();
+  SetFileVariable("AWS_CONFIG_FILE",
+                  "[default]\nservices = local\nendpoint_url = http://localhost:1\n"
+                  "s3 =\n  addressing_style = virtual\n"
+                  "[services local]\ns3 =\n  endpoint_url = http://localhost:2\n");
+  const Environment environment = MakeEnvironment(variables_);
+  EXPECT_EQ(LoadS3Config("s3://data", environment, *LoadAwsProfile(environment))->bucket_url,
+            "http://data.localhost:2");
+  SetFileVariable("AWS_WEB_IDENTITY_TOKEN_FILE", "token");
+  variables_["AWS_ROLE_ARN"] = "arn:role/x";
+  EXPECT_FALSE(LoadCredentials({""}).ok());
+  EXPECT_EQ(requests_.at(0).url, "http://localhost:1");
+  SetFileVariable("AWS_CONFIG_FILE", "[default]\nservices = missing\n");
+  EXPECT_STATUS(LoadCredentials(), kInvalidArgument);
+}
+
+TEST_F(AwsCredentialsTest, InterfaceEndpointUsesInstanceRole) {
+  variables_["AWS_ENDPOINT_URL"] = "https://bucket.vpce-1.s3.us-east-1.vpce.amazonaws.com";
+  const AwsCredentials credentials =
+      GetValueOrThrow(LoadCredentials({"session", "name", kRoleReply}));
+  EXPECT_EQ(credentials.access_key_id, "ROLE");
+  EXPECT_TRUE(credentials.is_usable_after_expiration);
+}
+
 TEST_F(AwsCredentialsTest, ReadsContainerRole) {
   variables_["AWS_CONTAINER_CREDENTIALS_FULL_URI"] = "http://localhost/role";
   SetFileVariable("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "pod-token\n");
@@ -100,6 +141,14 @@ TEST_F(AwsCredentialsTest, ReadsInstanceRoleWithSessionToken) {
   EXPECT_EQ(requests_.at(0).method, "PUT");
   EXPECT_EQ(requests_.at(2).url, "http://localhost/latest/meta-data/iam/security-credentials/name");
   EXPECT_THAT(requests_.at(2).headers, ElementsAre(Pair("x-aws-ec2-metadata-token", "session")));
+}
+
+TEST(CredentialCacheTest, KeepsExpiredInstanceRoleCredentials) {
+  ManualRuntime runtime;
+  const AwsCredentials credentials{"A", "s", "t", runtime.GetWallTime() + 1h, true};
+  const auto cache = GetValueOrThrow(CredentialCache::Create(runtime, [=] { return credentials; }));
+  runtime.SleepFor(2h);
+  EXPECT_OK(cache->GetCredentials());
 }
 
 TEST(CredentialCacheTest, RefreshesEarlyAndKeepsValidCredentialsThroughFailures) {

@@ -20,6 +20,7 @@ bool ReadSection(const std::string& path, std::string_view section_name, AwsProf
   bool has_section = false;
   bool is_in_section = false;
   size_t setting_indent = std::string::npos;
+  std::string parent_name;
   for (std::string line; std::getline(file, line);) {
     const std::string_view text = TrimWhitespace(line);
     if (text.empty() || text.starts_with('#') || text.starts_with(';')) continue;
@@ -32,10 +33,15 @@ bool ReadSection(const std::string& path, std::string_view section_name, AwsProf
     // A line that is indented further than the previous setting is nested in that setting.
     const size_t indent = text.data() - line.data();
     const size_t separator = text.find('=');
-    if (!is_in_section || indent > setting_indent || separator == std::string::npos) continue;
-    setting_indent = indent;
-    profile.settings[ConvertToLowerCase(TrimWhitespace(text.substr(0, separator)))] =
-        TrimWhitespace(text.substr(separator + 1));
+    if (!is_in_section || separator == std::string::npos) continue;
+    std::string name = ConvertToLowerCase(TrimWhitespace(text.substr(0, separator)));
+    if (indent > setting_indent) {
+      name = fmt::format("{}.{}", parent_name, name);
+    } else {
+      setting_indent = indent;
+      parent_name = name;
+    }
+    profile.settings[name] = TrimWhitespace(text.substr(separator + 1));
   }
   return has_section;
 }
@@ -62,7 +68,21 @@ Result<AwsProfile> LoadAwsProfile(const Environment& environment) {
                      "the AWS profile '{}' is in neither '{}' nor '{}'", profile.name, config_path,
                      credentials_path);
   }
+  const std::string services_name = profile.GetSetting("services");
+  if (services_name.empty()) return profile;
+  AwsProfile services;
+  if (!ReadSection(config_path, "services " + services_name, services)) {
+    return MakeError(StatusCode::kInvalidArgument, "the section [services {}] is not in '{}'",
+                     services_name, config_path);
+  }
+  for (const auto& [name, value] : services.settings) profile.settings["services." + name] = value;
   return profile;
+}
+
+std::string GetAwsSetting(const Environment& environment, const AwsProfile& profile,
+                          const char* variable_name, const std::string& setting_name) {
+  const std::string value = environment(variable_name);
+  return value.empty() ? profile.GetSetting(setting_name) : value;
 }
 
 }  // namespace coldpage

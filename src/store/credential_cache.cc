@@ -38,7 +38,9 @@ Result<std::shared_ptr<const AwsCredentials>> CredentialCache::GetCredentials() 
       if (!status.ok()) GetLogger().warn("cannot refresh AWS credentials: {}", status.message());
     });
   }
-  if (now < credentials_->expiration_time) return credentials_;
+  if (now < credentials_->expiration_time || credentials_->is_usable_after_expiration) {
+    return credentials_;
+  }
   return MakeError(StatusCode::kUnavailable, "the AWS credentials have expired: {}",
                    refresh_status_.ok() ? "a refresh is pending" : refresh_status_.message());
 }

@@ -30,9 +30,12 @@ Result<std::shared_ptr<ObjectStore>> OpenObjectStore(const std::string& url,
     return OpenFileStore(store_url.substr(std::string_view("file://").size()));
   }
   if (store_url.starts_with("s3://")) return OpenS3Store(store_url, options, GetProcessVariable);
-  return MakeError(StatusCode::kInvalidArgument,
-                   "the store URL '{}' is neither s3://BUCKET/PREFIX nor file:///DIRECTORY",
-                   store_url);
+  // What precedes an '@' may be a secret key.
+  const size_t secret_end = store_url.rfind('@');
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the store URL {:?} is neither s3://BUCKET/PREFIX nor file:///DIRECTORY",
+      secret_end == std::string::npos ? store_url : "..." + store_url.substr(secret_end));
 }
 
 }  // namespace coldpage

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/aws_endpoint.h"
 #include "store/text_formats.h"
 
 namespace coldpage {
@@ -18,6 +19,11 @@ Status ParseStoreUrl(std::string_view url, S3Config& config) {
             "the bucket in the store URL s3://BUCKET/PREFIX must have at least 3 characters, all "
             "letters, digits, '.', '_' or '-'"};
   }
+  // Its listings are unordered and have no start-after, and it needs session authentication.
+  if (config.bucket.ends_with("--x-s3")) {
+    return MakeError(StatusCode::kUnsupported,
+                     "{} is a directory bucket; use a general purpose bucket", config.bucket);
+  }
   path.remove_prefix(std::min(config.bucket.size() + 1, path.size()));
   if (path.ends_with('/')) path.remove_suffix(1);
   if (path.empty()) return {};
@@ -26,15 +32,20 @@ Status ParseStoreUrl(std::string_view url, S3Config& config) {
   return status.ok() ? status : status.AddContext("the prefix of the store URL");
 }
 
-Status SetBucketUrl(std::string endpoint, const std::string& addressing, S3Config& config) {
+Status SetBucketUrl(const Environment& environment, const AwsProfile& profile, S3Config& config) {
+  std::string endpoint = GetConfiguredEndpoint(AwsService::kS3, environment, profile);
   config.has_explicit_endpoint = !endpoint.empty();
-  if (endpoint.empty()) endpoint = "https://" + GetAwsHost("s3", config.region);
+  if (endpoint.empty())
+    endpoint = GetPublicEndpoint(AwsService::kS3, config.region, environment, profile);
   while (endpoint.ends_with('/')) endpoint.pop_back();
   if ((!endpoint.starts_with("http://") && !endpoint.starts_with("https://")) ||
       EncodeUriComponent(endpoint, ":/[]") != endpoint) {
     return {StatusCode::kInvalidArgument,
             "AWS_ENDPOINT_URL must have the form http://HOST[:PORT] or https://HOST[:PORT]"};
   }
+  std::string addressing =
+      GetAwsSetting(environment, profile, "COLDPAGE_S3_ADDRESSING", "s3.addressing_style");
+  if (addressing == "auto") addressing.clear();
   if (!addressing.empty() && addressing != "path" && addressing != "virtual") {
     return MakeError(StatusCode::kInvalidArgument,
                      "COLDPAGE_S3_ADDRESSING is '{}', expected 'path' or 'virtual'", addressing);
@@ -74,30 +85,19 @@ Result<HttpHeaders> GetEncryptionHeaders(const Environment& environment) {
 
 }  // namespace
 
-std::string GetAwsHost(std::string_view service_name, std::string_view region) {
-  return fmt::format("{}.{}.amazonaws.com{}", service_name, region,
-                     region.starts_with("cn-") ? ".cn" : "");
-}
-
 Result<S3Config> LoadS3Config(std::string_view url, const Environment& environment,
                               const AwsProfile& profile) {
-  const auto get_setting = [&](std::initializer_list<const char*> variable_names,
-                               const std::string& setting_name) {
-    const std::string value = GetFirstVariable(environment, variable_names);
-    return value.empty() ? profile.GetSetting(setting_name) : value;
-  };
   S3Config config;
   RETURN_IF_ERROR(ParseStoreUrl(url, config));
-  config.region = get_setting({"AWS_REGION", "AWS_DEFAULT_REGION"}, "region");
+  config.region = GetFirstVariable(environment, {"AWS_REGION", "AWS_DEFAULT_REGION"});
+  if (config.region.empty()) config.region = profile.GetSetting("region");
   if (config.region.empty()) config.region = "us-east-1";
   if (!IsUnreservedText(config.region)) {
     return MakeError(StatusCode::kInvalidArgument, "AWS_REGION '{}' is not a region name",
                      EncodeUriComponent(config.region));
   }
-  RETURN_IF_ERROR(
-      SetBucketUrl(get_setting({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}, "endpoint_url"),
-                   environment("COLDPAGE_S3_ADDRESSING"), config));
-  config.ca_bundle_path = get_setting({"AWS_CA_BUNDLE"}, "ca_bundle");
+  RETURN_IF_ERROR(SetBucketUrl(environment, profile, config));
+  config.ca_bundle_path = GetAwsSetting(environment, profile, "AWS_CA_BUNDLE", "ca_bundle");
   ASSIGN_OR_RETURN(config.encryption_headers, GetEncryptionHeaders(environment));
   config.should_unquote_etags = environment("COLDPAGE_S3_BARE_ETAGS") == "1";
   return config;

@@ -18,9 +18,6 @@ struct S3Config {
   bool should_unquote_etags = false;
 };
 
-// Returns the public endpoint of an AWS service, without its scheme.
-std::string GetAwsHost(std::string_view service_name, std::string_view region);
-
 // Combines the store `url`, s3://BUCKET/PREFIX, with the settings in docs/stores.md.
 Result<S3Config> LoadS3Config(std::string_view url, const Environment& environment,
                               const AwsProfile& profile);

@@ -53,14 +53,23 @@ S3Error ParseErrorBody(const std::string& body) {
   return {error.child_value("Code"), error.child_value("Message")};
 }
 
+bool IsExpiredTokenCode(std::string_view code) {
+  return code == "ExpiredToken" || code == "TokenRefreshRequired";
+}
+
 StatusCode ClassifyError(const StoreRequest& request, int status_code, std::string_view code) {
-  if (status_code == 429 || status_code == 503 || code == "SlowDown") return StatusCode::kThrottled;
+  // KMS, which S3 calls for each request to an encrypted object, throttles with status 400.
+  if (status_code == 429 || status_code == 503 || code == "SlowDown" ||
+      code == "RequestLimitExceeded" || code.find("Throttl") != std::string_view::npos) {
+    return StatusCode::kThrottled;
+  }
   if (status_code == 501) return StatusCode::kUnsupported;
   if (status_code < 300 || status_code >= 500 || status_code == 408 || status_code == 409 ||
-      status_code == 499 || code == "RequestTimeout" || code == "IncompleteBody") {
+      status_code == 499 || code == "RequestTimeout" || code == "IncompleteBody" ||
+      code == "BadDigest" || code == "XAmzContentSHA256Mismatch") {
     return StatusCode::kUnavailable;
   }
-  if (status_code == 401 || status_code == 403 || code == "ExpiredToken" ||
+  if (status_code == 401 || status_code == 403 || IsExpiredTokenCode(code) ||
       code == "InvalidToken") {
     return StatusCode::kPermissionDenied;
   }
@@ -76,7 +85,10 @@ StatusCode ClassifyError(const StoreRequest& request, int status_code, std::stri
 Status ParseError(const S3Config& config, const StoreRequest& request,
                   const HttpClientResponse& response) {
   auto [code, message] = ParseErrorBody(response.body);
-  if (code.empty() && response.status_code == 404 && response.body.empty()) code = "NoSuchKey";
+  // A listing or an unconditional write has no key that could be missing.
+  const bool needs_object = request.method != StoreMethod::kList &&
+                            (request.method != StoreMethod::kPut || !request.if_match.empty());
+  if (needs_object && response.status_code == 404 && response.body.empty()) code = "NoSuchKey";
   std::string description = fmt::format("HTTP {} {} {}", response.status_code, code, message);
   const std::string_view region = response.GetHeader("x-amz-bucket-region");
   if (!region.empty() && region != config.region) {
@@ -225,7 +237,8 @@ Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest
 }
 
 bool IsExpiredTokenResponse(const HttpClientResponse& response) {
-  return response.status_code == 400 && ParseErrorBody(response.body).code == "ExpiredToken";
+  return (response.status_code == 400 || response.status_code == 403) &&
+         IsExpiredTokenCode(ParseErrorBody(response.body).code);
 }
 
 }  // namespace coldpage

@@ -54,6 +54,10 @@ TEST_F(S3StoreTest, ClassifiesErrors) {
       {501, "NotImplemented", StatusCode::kUnsupported},
       {503, "SlowDown", StatusCode::kThrottled},
       {429, "", StatusCode::kThrottled},
+      {400, "KMS.ThrottlingException", StatusCode::kThrottled},
+      {400, "BadDigest", StatusCode::kUnavailable},
+      {400, "TokenRefreshRequired", StatusCode::kPermissionDenied},
+      {403, "RequestTimeTooSkewed", StatusCode::kPermissionDenied},
       {403, "AccessDenied", StatusCode::kPermissionDenied}};
   for (const auto& [status_code, code, expected_code] : cases) {
     const auto result =
@@ -67,6 +71,20 @@ TEST_F(S3StoreTest, ClassifiesErrors) {
                   .status()
                   .message(),
               HasSubstr("AWS_REGION=eu-west-1"));
+}
+
+TEST_F(S3StoreTest, EmptyNotFoundReplyMeansMissingObjectOnlyIfRequestNeedsOne) {
+  EXPECT_STATUS(ExecuteWithReply({.key = "key"}, 404, "", ""), kNotFound);
+  EXPECT_STATUS(ExecuteWithReply({.method = StoreMethod::kList}, 404, "", ""), kInvalidArgument);
+  EXPECT_STATUS(ExecuteWithReply(MakePutRequest("key", "1"), 404, "", ""), kInvalidArgument);
+}
+
+TEST_F(S3StoreTest, ListsKeysWithCharacterReferences) {
+  const StoreResponse page = GetValueOrThrow(
+      ExecuteWithReply({.method = StoreMethod::kList}, 200, "",
+                       "<ListBucketResult><Contents><Key>prefix/a&#x1;&amp;+%20 </Key></Contents>"
+                       "</ListBucketResult>"));
+  EXPECT_EQ(page.objects.at(0).key, "a\x01&+%20 ");
 }
 
 TEST_F(S3StoreTest, SendsEtagsAsReceivedOrWithoutQuotes) {
@@ -176,7 +194,26 @@ TEST(S3ConfigTest, ChoosesAddressingStyle) {
   EXPECT_EQ(LoadConfig("s3://data", variables)->bucket_url, "http://data.localhost:9000");
 }
 
+TEST(S3ConfigTest, SelectsFipsAndDualStackEndpoints) {
+  Variables variables{{"AWS_REGION", "us-west-2"}, {"AWS_USE_FIPS_ENDPOINT", "true"}};
+  EXPECT_EQ(LoadConfig("s3://data", variables)->bucket_url,
+            "https://data.s3-fips.us-west-2.amazonaws.com");
+  variables = {{"AWS_REGION", "eusc-de-east-1"},
+               {"AWS_USE_DUALSTACK_ENDPOINT", "True"},
+               {"AWS_ENDPOINT_URL", "http://localhost"},
+               {"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true"}};
+  EXPECT_EQ(LoadConfig("s3://data", variables)->bucket_url,
+            "https://data.s3.dualstack.eusc-de-east-1.amazonaws.eu");
+}
+
+TEST(S3ConfigTest, ErrorRepeatsNoSecretOfStoreUrl) {
+  for (const char* url : {"s3://key:secret@data", "https://key:secret@localhost/data"}) {
+    EXPECT_THAT(OpenObjectStore(url).status().message(), Not(HasSubstr("secret")));
+  }
+}
+
 TEST(S3ConfigTest, RefusesInvalidSettings) {
+  EXPECT_STATUS(LoadConfig("s3://data--usw2-az1--x-s3"), kUnsupported);
   for (const char* url : {"s3://", "s3://key:secret@data", "s3://data//a", "s3://data/../a"}) {
     EXPECT_STATUS(LoadConfig(url), kInvalidArgument) << url;
   }
