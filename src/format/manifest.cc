@@ -1,5 +1,7 @@
 #include "format/manifest.h"
 
+#include <algorithm>
+
 #include "util/checksum.h"
 #include "util/coding.h"
 
@@ -14,6 +16,22 @@ bool AreListsWithinLimits(const Manifest& manifest) {
   return manifest.history_size() <= kMaxHistoryEpochCount &&
          manifest.retained_size() <= kMaxRestorePointCount + kMaxLabelCount &&
          manifest.grace_periods_size() <= kMaxGracePeriodCount;
+}
+
+// Writers add to the counters, and tell new log records from old ones by their commit numbers.
+bool AreCountersValid(const Manifest& manifest) {
+  constexpr uint64_t kMaxCounter = INT64_MAX;
+  const Content& content = manifest.content();
+  return manifest.version() > 0 && manifest.epoch() > 0 &&
+         std::max({manifest.version(), manifest.epoch(), manifest.sealed_sequence(),
+                   content.commit_number()}) <= kMaxCounter &&
+         std::ranges::all_of(content.log(),
+                             [&](const CommitRecord& record) {
+                               return record.commit_number() <= content.commit_number();
+                             }) &&
+         std::ranges::all_of(manifest.retained(), [](const RetainedVersion& retained) {
+           return retained.commit_number() <= kMaxCounter;
+         });
 }
 
 Status MakeCorruptError(std::string_view database_name, std::string_view cause) {
@@ -60,7 +78,7 @@ Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view databas
   Manifest manifest;
   if (!manifest.ParseFromArray(payload.data(), static_cast<int>(payload.size())) ||
       manifest.state() == Manifest::ABSENT || !Manifest::State_IsValid(manifest.state()) ||
-      manifest.version() == 0 || manifest.epoch() == 0 || !AreListsWithinLimits(manifest)) {
+      !AreCountersValid(manifest) || !AreListsWithinLimits(manifest)) {
     return MakeCorruptError(database_name, "has invalid fields");
   }
   if (manifest.database_name() != database_name) {

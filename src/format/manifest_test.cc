@@ -30,6 +30,15 @@ TEST(ManifestTest, RejectsEveryChangedByteAndTruncation) {
   }
 }
 
+TEST(ManifestTest, RejectsCommitNumbersThatAWriterCannotContinue) {
+  Manifest manifest = MakeManifest();
+  manifest.mutable_content()->add_log()->set_commit_number(5);
+  for (const uint64_t commit_number : {uint64_t{4}, UINT64_MAX}) {
+    manifest.mutable_content()->set_commit_number(commit_number);
+    EXPECT_STATUS(DecodeManifest(GetValueOrThrow(EncodeManifest(manifest)), "tenant"), kCorrupt);
+  }
+}
+
 TEST(ManifestTest, RefusesANewerFormat) {
   std::string bytes = GetValueOrThrow(EncodeManifest(MakeManifest()));
   bytes[4] = 2;

@@ -23,7 +23,7 @@ run_target() {
     "${flags[@]}" "$prefix" >"$prefix.log" 2>&1; then
     echo "$1: $(grep DONE "$prefix.log")"
   else
-    echo "$1: FAILED"$'\n'"$(grep -vE '^#[0-9]|^INFO' "$prefix.log" | cut -c-300 | head -60)"
+    echo "$1: FAILED"$'\n'"$(grep -vE '^#[0-9]|^INFO|^.libprotobuf' "$prefix.log" | cut -c-300 | head -60)"
     return 1
   fi
 }
