@@ -12,6 +12,7 @@ using enum Opcode;
 
 constexpr size_t kMaxNodeCount = 200'000;
 constexpr size_t kMaxTrackedColumnCount = 2048;
+constexpr size_t kMaxJoinedCursorCount = 64;
 
 enum Mark : uint8_t { kEmbeddedSeekMark = 1, kRelevantMark = 2, kConditionMark = 4, kKeyMark = 8 };
 
@@ -21,12 +22,12 @@ struct Node {
   TreeColumn column;           // Root page zero for a computed value.
   bool is_row_choice = false;  // Its inputs only select a row, and are not part of a key.
   uint8_t marks = 0;
+  std::vector<int> fields;  // Of a record, which can itself be a field of a sorter's row.
 };
 
 struct RegisterState {
   int node = 0;  // Node 0 stands for constants.
   bool is_read = true;
-  std::vector<int> fields;  // Of a record.
 };
 
 struct CursorState {
@@ -53,6 +54,12 @@ class DataFlowGraph {
   void VisitSeek(const Instruction& instruction, CursorState& cursor, const std::vector<int>& key);
   void VisitRead(Instruction& instruction, CursorState& cursor);
   void MarkReachable(int start, uint8_t mark);
+  // EXISTS sets its result to 1, and then leaves its loops through an implicit LIMIT 1.
+  bool IsExistsResult(const Instruction& instruction) const {
+    return instruction.opcode == kInteger && instruction.p1 == 1 &&
+           &instruction != &program_.routines[routine_index_].instructions.back() &&
+           (&instruction + 1)->opcode == kDecrJumpZero;
+  }
 
   int AddNode(Node node) {
     if (nodes_.size() >= kMaxNodeCount) return 0;
@@ -76,6 +83,7 @@ class DataFlowGraph {
   }
   // Omits registers that do not exist. P1 of Program is negative for an INSERT, which has no old
   // row, and ResolveTriggers can pair it with a trigger that reads one.
+  std::vector<int> GetFields(int index) const { return nodes_[registers_[index].node].fields; }
   std::vector<int> ReadRange(int first, int count) {
     std::vector<int> nodes;
     const int end = std::min<int>(first + count, registers_.size());
@@ -87,7 +95,9 @@ class DataFlowGraph {
   // A value that nothing has read yet belongs to another branch of a CASE, so it stays an input.
   void Write(int index, int node) {
     RegisterState& state = registers_[index];
-    if (!state.is_read && state.node != 0) node = AddNode({{state.node, node}});
+    if (!state.is_read && state.node != 0) {
+      node = AddNode({.inputs = {state.node, node}, .fields = nodes_[node].fields});
+    }
     state = {.node = node, .is_read = false};
   }
 
@@ -102,6 +112,7 @@ class DataFlowGraph {
   std::vector<std::pair<int, uint8_t>> sinks_;
   std::vector<int> conditions_;
   std::vector<int> written_values_;
+  std::vector<int> sought_positions_;    // Since the start of the last subquery.
   size_t guarding_condition_count_ = 0;  // The conditions that precede some page read.
   bool has_limit_ = false;
   bool has_calls_ = false;  // Address order is then not the order of execution.
@@ -113,11 +124,7 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
   const Opcode opcode = instruction.opcode;
   std::vector<int> inputs;
   if (opcode == kCopy || opcode == kMove) {
-    for (int offset = 0; offset <= p3; ++offset) {
-      std::vector<int> fields = registers_[p1 + offset].fields;
-      Write(p2 + offset, Read(p1 + offset));
-      registers_[p2 + offset].fields = std::move(fields);
-    }
+    for (int offset = 0; offset <= p3; ++offset) Write(p2 + offset, Read(p1 + offset));
     return;
   }
   if (opcode == kNotNull) {
@@ -127,6 +134,12 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
   if (opcode == kFunction || opcode == kAggStep) inputs = ReadRange(p2, instruction.count);
   if (opcode == kMakeRecord || opcode == kResultRow) inputs = ReadRange(p1, p2);
   if (opcode == kParam) inputs = {parameters_[{routine_index_, p1}]};
+  // The results of EXISTS and of an aggregate depend on which rows the loops around them find.
+  if (opcode == kAggStep) {
+    for (const int cursor : instruction.loop_cursors) inputs.push_back(cursors_[cursor].position);
+  }
+  if (IsExistsResult(instruction)) inputs = sought_positions_;
+  if (opcode == kBeginSubrtn) sought_positions_.clear();
   if (opcode == kCompare) {
     inputs = ReadRange(p1, p3);
     for (const int node : ReadRange(p2, p3)) inputs.push_back(node);
@@ -149,10 +162,11 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
     conditions_.insert(conditions_.end(), inputs.begin(), inputs.end());
   }
   if (const int output = instruction.GetOutputRegister(); output != 0) {
-    const bool is_constant =
-        opcode != kFunction && std::ranges::count(inputs, 0) == std::ssize(inputs);
-    Write(output, is_constant ? 0 : AddNode({inputs, &instruction}));
-    if (opcode == kMakeRecord) registers_[output].fields = std::move(inputs);
+    Node node{inputs, &instruction};
+    if (opcode == kMakeRecord) node.fields = inputs;
+    const bool is_constant = opcode != kFunction && opcode != kMakeRecord &&
+                             std::ranges::count(inputs, 0) == std::ssize(inputs);
+    Write(output, is_constant ? 0 : AddNode(std::move(node)));
   }
 }
 
@@ -164,6 +178,9 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
                               ? !view_.IsTreeEmbedded(cursor.root_page)
                               : instruction.opcode == kVFilter || instruction.opcode == kVUpdate;
   if (is_fetched) guarding_condition_count_ = conditions_.size();
+  if (!is_write && sought_positions_.size() < kMaxJoinedCursorCount) {
+    sought_positions_.push_back(cursor.position);
+  }
   for (size_t column = 0; column < key.size(); ++column) {
     if (is_tree || is_fetched) {
       sinks_.emplace_back(key[column], is_fetched ? kKeyMark : kEmbeddedSeekMark);
@@ -186,7 +203,7 @@ void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
   const int column = is_column ? instruction.p2 : kRowidColumn;
   Node node{.inputs = {cursor.position}, .instruction = &instruction};
   if (cursor.record_register > 0) {
-    const std::vector<int>& fields = registers_[cursor.record_register].fields;
+    const std::vector<int> fields = GetFields(cursor.record_register);
     node.inputs = {std::cmp_less(column, fields.size()) && is_column
                        ? fields[column]
                        : registers_[cursor.record_register].node};
@@ -197,6 +214,9 @@ void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
     // The rowid of a table row that a seek found is the key of that seek.
     node.column = {cursor.root_page, column};
   }
+  node.fields = nodes_[node.inputs[0]].fields;
+  // Marks reach the fields of a record directly, and not through its node.
+  if (!node.fields.empty()) instruction.is_relevant = true;
   if (is_column && cursor.root_page != 0 && cursor.is_deferred &&
       !view_.IsTreeEmbedded(cursor.root_page)) {
     guarding_condition_count_ = conditions_.size();
@@ -219,30 +239,31 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
   } else if (opcode == kColumn || opcode == kVColumn || opcode == kRowid) {
     VisitRead(instruction, cursor);
   } else if (opcode == kRowData || opcode == kSorterData) {
-    Write(p2, AddNode({cursor.columns}));
-    if (!cursor.columns.empty()) {
-      registers_[p2].fields.assign(cursor.columns.begin() + 1, cursor.columns.end());
-    }
+    Node row{cursor.columns};
+    if (!row.inputs.empty()) row.fields.assign(row.inputs.begin() + 1, row.inputs.end());
+    Write(p2, AddNode(std::move(row)));
   } else if (opcode == kDeferredSeek) {
     cursors_[p3].is_deferred = true;
     VisitSeek(instruction, cursors_[p3], {AddColumnNode(cursor, kRowidColumn)});
   } else if ((opcode == kInsert || opcode == kIdxInsert) && cursor.root_page == 0) {
-    const std::vector<int> fields = registers_[p2].fields;
+    const std::vector<int> fields = GetFields(p2);
     if (opcode == kInsert) AddInput(GetEphemeralColumn(cursor, kRowidColumn), Read(p3));
     for (size_t column = 0; column < fields.size(); ++column) {
-      AddInput(GetEphemeralColumn(cursor, static_cast<int>(column)), fields[column]);
+      const int node = GetEphemeralColumn(cursor, static_cast<int>(column));
+      AddInput(node, fields[column]);
+      if (node != 0) nodes_[node].fields = nodes_[fields[column]].fields;
       if (column < cursor.key_column_count) AddInput(cursor.position, fields[column]);
     }
     Read(p2);
   } else if (opcode == kIdxInsert) {
-    VisitSeek(instruction, cursor, registers_[p2].fields);
+    VisitSeek(instruction, cursor, GetFields(p2));
     Read(p2);
   } else if (opcode == kIdxDelete) {
     VisitSeek(instruction, cursor, ReadRange(p2, instruction.count));
   } else if (opcode == kInsert) {
     VisitSeek(instruction, cursor, {Read(p3)});
     // Later statements can read the written row.
-    for (const int field : registers_[p2].fields) written_values_.push_back(field);
+    for (const int field : GetFields(p2)) written_values_.push_back(field);
     Read(p2);
   } else if (opcode == kVFilter) {
     // The instruction before it loads the argument count.
@@ -254,7 +275,7 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
              (opcode >= kIdxLE && opcode <= kIdxGE)) {
     const bool is_record = opcode >= kFound && opcode <= kNoConflict && instruction.count == 0;
     VisitSeek(instruction, cursor,
-              is_record ? registers_[p3].fields : ReadRange(p3, std::max(instruction.count, 1)));
+              is_record ? GetFields(p3) : ReadRange(p3, std::max(instruction.count, 1)));
     // The key of a top-N sorter decides for which rows the result columns are read.
     if (opcode >= kIdxLE && cursor.root_page == 0)
       sinks_.emplace_back(cursor.position, kRelevantMark);

@@ -18,6 +18,8 @@ constexpr size_t kMaxTriggerDepth = 8;
 constexpr int kMaxNestedNullRowCount = 256;
 constexpr double kCertainProbability = 1 - 1e-9;
 constexpr size_t kRegistersPerStep = 8;
+// Lookahead covers filters that are up to this many times more selective than assumed.
+constexpr double kLookaheadFactor = 64;
 
 Truth TestOrder(Opcode opcode, std::partial_ordering order) {
   if (order == std::partial_ordering::unordered) return Truth::kUnknown;
@@ -254,6 +256,20 @@ double Interpreter::CountRow(const Instruction& instruction, Register& counter) 
   return row_count > selectivity ? row_count * selectivity : row_count;
 }
 
+// The filter may pass fewer rows than assumed, and more rows cost far less than another round.
+bool Interpreter::ContinuesPastLimit(const Instruction& instruction) {
+  const Register& counter = GetRegister(instruction.p1);
+  if (GetPath().probability >= kCertainProbability) return false;
+  double& remaining_row_count = lookahead_row_counts_[&instruction];
+  const double row_count = GetLoopRowCount(instruction);
+  if (counter.integer > 0) {
+    remaining_row_count += row_count * kLookaheadFactor;
+    return false;
+  }
+  remaining_row_count -= row_count;
+  return remaining_row_count > 0 && view_.ExtendLookahead();
+}
+
 void Interpreter::ExecuteCounter(const Instruction& instruction) {
   Register& counter = GetRegister(instruction.p1);
   const int target = instruction.p2;
@@ -288,6 +304,11 @@ void Interpreter::ExecuteCounter(const Instruction& instruction) {
   const bool can_be_last = counter.integer == 1;
   Decrement(counter, row_count);
   if (instruction.opcode != kDecrJumpZero) return;
+  if (ContinuesPastLimit(instruction)) {
+    // The next row that counts ends the LIMIT again.
+    counter.integer = 1;
+    counter.real = 1 - 1e-6;
+  }
   if (counter.integer == 0) frame_->paths.AbsorbPathsBefore(target);
   JumpIf(counter.integer == 0 ? Truth::kTrue
          : can_be_last        ? Truth::kUnknown

@@ -74,6 +74,8 @@ class Interpreter {
   double GetLoopRowCount(const Instruction& instruction);
   // Returns how many rows the current one counts as against `counter`.
   double CountRow(const Instruction& instruction, Register& counter);
+  // Returns whether to follow a loop beyond the row that is estimated to be the last of its LIMIT.
+  bool ContinuesPastLimit(const Instruction& instruction);
 
   // interpreter_values.cc
   void ExecuteValue(const Instruction& instruction);
@@ -111,6 +113,8 @@ class Interpreter {
   std::partial_ordering last_order_ = std::partial_ordering::unordered;
   // Rows that OFFSET skipped although they may not exist. LIMIT lasts that much longer.
   double uncounted_row_count_ = 0;
+  // By counter: the rows that may still be followed past the estimated end of its LIMIT.
+  std::map<const Instruction*, double> lookahead_row_counts_;
   int nested_null_row_count_ = 0;
   bool has_key_violation_ = false;  // A foreign key violation may be outstanding.
   std::deque<TreeRead> tree_reads_;

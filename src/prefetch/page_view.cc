@@ -12,6 +12,9 @@ constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
 constexpr size_t kPredictedPageBytes = 32;  // One entry of a hash set.
 constexpr size_t kPointerMapEntryBytes = 5;
+// Frames in one extent merge into one request.
+constexpr uint64_t kExtentBytes = 128 * kKiB;
+constexpr uint64_t kMaxLookaheadStepCount = 50'000;
 
 }  // namespace
 
@@ -136,7 +139,25 @@ void PageView::PredictAllocation(PageNumber root_page, PageNumber page_number) {
   }
 }
 
+bool PageView::ExtendLookahead() {
+  const bool is_first_row = !lookahead_;
+  if (is_first_row) lookahead_ = {.max_step_count = step_count_ + kMaxLookaheadStepCount};
+  Lookahead& lookahead = *lookahead_;
+  if (step_count_ >= lookahead.max_step_count) return false;
+  for (; lookahead.page_count < new_pages_.size(); ++lookahead.page_count) {
+    const auto frame = snapshot_.GetView().FindFrame(new_pages_[lookahead.page_count]);
+    if (!frame.ok() || !frame->has_value()) continue;
+    lookahead.extents.emplace((*frame)->object_identity, (*frame)->offset / kExtentBytes);
+  }
+  if (is_first_row) {
+    lookahead.max_extent_count = lookahead.extents.size() + options_.max_lookahead_extent_count;
+  }
+  return lookahead.extents.size() < lookahead.max_extent_count;
+}
+
 std::vector<PageNumber> PageView::TakeNewPages(std::set<PageNumber>& root_pages) {
+  // The step limit ends the lookahead with its batch.
+  if (lookahead_) lookahead_->max_step_count = 0;
   root_pages.merge(new_root_pages_);
   new_root_pages_.clear();
   return std::exchange(new_pages_, {});

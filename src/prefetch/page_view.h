@@ -33,6 +33,7 @@ struct PageViewOptions {
   uint64_t dense_tree_budget_bytes = 0;  // For a tree in which a long statement seeks at random.
 
   double assumed_selectivity = 1;  // The share of rows that is taken to pass an unknown filter.
+  size_t max_lookahead_extent_count = 0;  // See PageView::ExtendLookahead.
 };
 
 // What one planning pass can read without I/O, and the pages that it predicts. Never blocks.
@@ -70,6 +71,10 @@ class PageView {
   // Records the pages that allocating or freeing a page near `page_number` reads.
   void PredictAllocation(PageNumber root_page, PageNumber page_number);
 
+  // Called for each row past the estimated end of a LIMIT. Returns false once such rows have
+  // predicted pages in too many extents of stored objects, or have taken too many steps.
+  bool ExtendLookahead();
+
   // Counts a leaf that was predicted for the first time by a seek.
   void CountSoughtLeaf(PageNumber root_page) { ++sought_leaf_counts_[root_page]; }
   std::map<PageNumber, size_t>& GetSoughtLeafCounts() { return sought_leaf_counts_; }
@@ -95,6 +100,13 @@ class PageView {
     std::optional<BtreePage> page;
   };
 
+  struct Lookahead {
+    std::set<std::pair<uint64_t, uint64_t>> extents;  // By object identity and extent index.
+    size_t page_count = 0;  // The pages of `new_pages_` that `extents` covers.
+    size_t max_extent_count = 0;
+    uint64_t max_step_count = 0;
+  };
+
   Snapshot& snapshot_;
   DatabaseHeader header_;
   PageViewOptions options_;
@@ -111,6 +123,7 @@ class PageView {
   std::map<PageNumber, size_t> sought_leaf_counts_;
   std::map<SeekGroup, UnknownSeeks> unknown_seeks_;
   std::map<std::pair<PageNumber, int64_t>, Key> written_rows_;
+  std::optional<Lookahead> lookahead_;
   size_t memory_bytes_ = 0;
   uint64_t step_count_ = 0;
 };

@@ -22,6 +22,8 @@ constexpr uint64_t kMaxSectionBytes = 32 * kMiB;
 constexpr double kDenseTreeBudgetFactor = 24;
 // How much a row that passes an unknown filter counts against a LIMIT, in each pass.
 constexpr std::array kAssumedSelectivities = {1.0 / 4, 1.0 / 32, 1.0 / 1024, 0.0};
+// The default budget allows 16 more requests past the estimated end of a LIMIT.
+constexpr double kBudgetBytesPerExtent = 512 * kKiB;
 constexpr int kMaxBudgetFactor = 4;
 constexpr int kMaxReplayedBatchCount = 32;  // For all passes of a request.
 constexpr int kMaxLoadPassCount = 4;
@@ -181,7 +183,8 @@ PageViewOptions PlanningPrefetcher::GetViewOptions() const {
   return {.uses_join_index = options_.uses_join_index,
           .dense_tree_budget_bytes = static_cast<uint64_t>(budget_bytes * kDenseTreeBudgetFactor),
           .assumed_selectivity = kAssumedSelectivities[std::min<size_t>(
-              request_.pass_count, kAssumedSelectivities.size() - 1)]};
+              request_.pass_count, kAssumedSelectivities.size() - 1)],
+          .max_lookahead_extent_count = static_cast<size_t>(budget_bytes / kBudgetBytesPerExtent)};
 }
 
 PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,

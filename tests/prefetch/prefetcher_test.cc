@@ -60,6 +60,22 @@ TEST(SectionTest, RecordsASeekKeyThatHasNoSection) {
   EXPECT_THAT(result.join_columns, testing::ElementsAre(JoinColumn{"orders", 6}));
 }
 
+std::vector<std::string> ListNeededSections(TestDatabase& database, const std::string& sql) {
+  std::vector<std::string> names;
+  for (const auto& [section, is_needed] : database.Replay({{sql}}).sections) {
+    if (is_needed) names.push_back(section.name);
+  }
+  return names;
+}
+
+TEST(SectionTest, RecordsTheIndexOfASubqueryThatFiltersUnderALimit) {
+  for (const char* filter : {"NOT EXISTS (SELECT 1 FROM items WHERE order_id = o.id)",
+                             "(SELECT count(*) FROM items WHERE order_id = o.id) > 2"}) {
+    const std::string sql = fmt::format("SELECT memo FROM orders o WHERE {} LIMIT 5", filter);
+    EXPECT_THAT(ListNeededSections(GetShopDatabase(), sql), Contains("items_order-0")) << sql;
+  }
+}
+
 TEST(ReplanningTest, DoesNotHappenForPagesInFlight) {
   const ReplayResult result = GetShopDatabase().Replay({{kJoinSql}});
   EXPECT_GT(result.read_page_count, 20U);
@@ -108,6 +124,26 @@ TEST(FallbackTest, FetchesWholeTreesWithinTheBudget) {
   const ReplayResult bounded = GetShopDatabase().Replay(
       {{kJoinSql}}, {{.uses_join_index = false, .whole_tree_budget_bytes = kBudgetBytes}});
   EXPECT_LT(bounded.requested_page_count, result.requested_page_count / 2) << bounded;
+}
+
+TEST(FallbackTest, LooksPastALimitWhoseFilterIsUnknown) {
+  // One order in 100 has a long body.
+  const ReplayResult result = GetShopDatabase().Replay(
+      {{"SELECT c.name FROM orders o CROSS JOIN customers c ON c.id = o.customer_id "
+        "WHERE length(o.body) > 100 ORDER BY o.id DESC LIMIT 5"}},
+      {});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_LT(result.requested_page_count, 600U) << result;
+}
+
+TEST(FallbackTest, SkipsTheLookaheadWithoutBudget) {
+  const std::vector<BoundStatement> statements = {
+      {"SELECT b.body FROM nodes a CROSS JOIN nodes b ON b.id = a.next_id "
+       "WHERE a.id > 9000 AND a.body LIKE 'x%' LIMIT 5"}};
+  const ReplayResult result =
+      GetLargeDatabase().Replay(statements, {{.whole_tree_budget_bytes = 0}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_LT(result.requested_page_count, 30U) << result;
 }
 
 TEST(FallbackTest, RequestsNothingWhenOff) {

@@ -152,6 +152,9 @@ const StatementCase kQueryCases[] = {
      "ORDER BY memo LIMIT 5) o CROSS JOIN customers c ON c.id = o.customer_id",
      {},
      0.2},
+    {"JoinAfterMaterializedTopN",
+     "WITH top AS MATERIALIZED (SELECT customer_id, count(*) FROM orders WHERE id < 200 GROUP BY 1 "
+     "ORDER BY 2 DESC, 1 LIMIT 5) SELECT name FROM top CROSS JOIN customers ON id = customer_id"},
     {"GroupBy",
      "SELECT customer_id, max(memo) FROM orders WHERE customer_id > 2000 GROUP BY 1 LIMIT 10"},
     {"GroupByUnknownKey", "SELECT memo, count(*) FROM orders WHERE customer_id < 30 GROUP BY memo"},

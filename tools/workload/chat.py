@@ -57,7 +57,7 @@ ATTACHMENTS_SQL = (
 INSERT_SQL = "insert into messages values (:id, :body, :channel, :author, null, :at, 0, null)"
 UPDATE_SQL = "update channels set last_message_id = :id where id = :channel"
 # Query class -> the statement, and the table and expression that supply each parameter.
-QUERIES = {
+QUERIES: dict[str, tuple[str, dict[str, str]]] = {
     "relational_page": (
         f'select "id", "body", {AUTHOR_SQL}, {REACTIONS_SQL}, {ATTACHMENTS_SQL} from "messages" "m"'
         ' where "channel_id" = :channel and "deleted_at" is null order by "sent_at" desc limit 30',

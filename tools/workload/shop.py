@@ -89,7 +89,7 @@ ORDER_PAGE_SQL = [
     "LEFT JOIN postal_areas z ON z.code = a.postal_code JOIN customers c ON c.id = o.customer_id "
     "WHERE o.number = ?1"]
 # Query class -> the statement, and the table and expression that supply each parameter.
-QUERIES = {
+QUERIES: dict[str, tuple[str, list[str]]] = {
     "keyset_orders": (
         "SELECT o.id, o.number, o.total_cents, c.name FROM orders o JOIN customers c "
         "ON c.id = o.customer_id WHERE (o.created_at, o.id) < (?, ?) "
