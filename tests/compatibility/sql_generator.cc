@@ -124,6 +124,7 @@ std::vector<BoundStatement> SqlGenerator::GenerateSetup() {
   return statements;
 }
 
+// NOLINTBEGIN(bugprone-suspicious-missing-comma): long statements span lines.
 BoundStatement SqlGenerator::GenerateSchemaChange() {
   const std::string create_table = std::string("CREATE TABLE $table") + kTableDefinition;
   return ExpandTemplate(DrawChoice({
@@ -204,6 +205,7 @@ BoundStatement SqlGenerator::GenerateQuery() {
       "SELECT * FROM files WHERE id = $digit",
   }));
 }
+// NOLINTEND(bugprone-suspicious-missing-comma)
 
 BoundStatement SqlGenerator::GenerateTransactionControl() {
   return {DrawChoice({"BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE", "COMMIT", "COMMIT", "COMMIT",

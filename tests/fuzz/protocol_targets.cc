@@ -60,20 +60,22 @@ bool FuzzSqlText(std::string_view input) {
 
 // An input is the lines status code, ETag and Content-Range, and then the body.
 Inputs CreateS3Replies() {
+  const std::string listing =
+      "200\n\n\n<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>true"
+      "</IsTruncated><NextContinuationToken>t</NextContinuationToken><Contents><Key>p/k%20"
+      "</Key><ETag>e</ETag><Size>1</Size><LastModified>2024-05-01T12:00:00.000Z</LastModified>"
+      "</Contents><CommonPrefixes><Prefix>p/k/</Prefix></CommonPrefixes></ListBucketResult>";
   return {"206\n\"e\"\nbytes 2-5/10\nbody",
           "200\ne\n\nthe whole object",
           "304\ne\n\n",
           "200\n\n\n<CopyObjectResult><ETag>e</ETag></CopyObjectResult>",
           "404\n\n\n<Error><Code>NoSuchKey</Code><Message>m</Message></Error>",
-          "200\n\n\n<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>true"
-          "</IsTruncated><NextContinuationToken>t</NextContinuationToken><Contents><Key>p/k%20"
-          "</Key><ETag>e</ETag><Size>1</Size><LastModified>2024-05-01T12:00:00.000Z</LastModified>"
-          "</Contents><CommonPrefixes><Prefix>p/k/</Prefix></CommonPrefixes></ListBucketResult>"};
+          listing};
 }
 
 bool FuzzS3Reply(std::string_view input) {
   const auto read_line = [&] {
-    const std::string line(input.substr(0, input.find('\n')));
+    std::string line(input.substr(0, input.find('\n')));
     input.remove_prefix(std::min(line.size() + 1, input.size()));
     return line;
   };
