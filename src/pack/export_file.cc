@@ -8,6 +8,7 @@
 
 #include "pack/file_io.h"
 #include "pack/page_reader.h"
+#include "snapshot/snapshot_loader.h"
 
 namespace coldpage {
 namespace {
@@ -17,41 +18,109 @@ namespace fs = std::filesystem;
 // SQLite would apply a journal or WAL of the replaced file to the new one.
 constexpr std::array<const char*, 3> kJournalSuffixes = {"-journal", "-wal", "-shm"};
 constexpr mode_t kDefaultFileMode = 0644;
+// One request, and the pages that a task holds in memory.
+constexpr uint64_t kBatchStoredBytes = 6 * kMiB;
+constexpr uint64_t kBatchPageBytes = 16 * kMiB;
 
-// Returns the pages that are not holes, in the order of their bytes in the store.
-Result<std::vector<PageNumber>> ListPagesInStorageOrder(const ContentView& view) {
-  ASSIGN_OR_RETURN(StoredPages stored, LocateAllPages(view));
-  std::vector<PageNumber> page_numbers = std::move(stored.other_pages);
-  page_numbers.reserve(page_numbers.size() + stored.frame_pages.size());
-  for (const FramePage& page : stored.frame_pages) page_numbers.push_back(page.page_number);
-  return page_numbers;
-}
+// Writes the pages of a snapshot at their offsets. Frames are read in large ranges and past the
+// caches, since each is needed once. Holes are left to the file system.
+class PageWriter {
+ public:
+  PageWriter(const std::shared_ptr<Snapshot>& snapshot, const FileDescriptor& file,
+             const ExportOptions& options)
+      : snapshot_(snapshot), file_(file), options_(options), page_size_(snapshot->GetPageSize()) {}
 
-Status WritePages(Runtime& runtime, const std::shared_ptr<Snapshot>& snapshot,
-                  const FileDescriptor& file, const ExportOptions& options) {
-  if (snapshot->GetPageCount() == 0) return {};
-  const uint64_t page_size = snapshot->GetPageSize();
-  if (ftruncate(file.get(), page_size * snapshot->GetPageCount()) != 0) {
-    return MakeErrnoError("set file size");
-  }
-  ASSIGN_OR_RETURN(const auto page_numbers, ListPagesInStorageOrder(snapshot->GetView()));
-  const auto source =
-      CreatePageSource(snapshot, {.priority = Priority::kBackground, .reason = "export"});
-  std::mutex mutex;
-  uint64_t finished_bytes = 0;
-  const auto write_batch = [&](std::span<const PageNumber> batch) -> Status {
-    RETURN_IF_ERROR(VisitPages(*source, batch, [&](PageNumber page_number, std::string_view page) {
-      return WriteAt(file, (page_number - 1) * page_size, page);
-    }));
-    const std::lock_guard lock(mutex);
-    finished_bytes += batch.size() * page_size;
-    if (options.report_progress) {
-      options.report_progress(finished_bytes, page_numbers.size() * page_size);
+  Status WritePages(Runtime& runtime) {
+    if (snapshot_->GetPageCount() == 0) return {};
+    if (ftruncate(file_.get(), page_size_ * snapshot_->GetPageCount()) != 0) {
+      return MakeErrnoError("set file size");
     }
+    ASSIGN_OR_RETURN(const StoredPages stored, LocateAllPages(snapshot_->GetView()));
+    total_page_count_ = stored.frame_pages.size() + stored.other_pages.size();
+    const std::vector<std::span<const FramePage>> batches = SplitIntoBatches(stored.frame_pages);
+    return RunInParallel(runtime, batches.size() + 1, options_.concurrency, [&](size_t index) {
+      return index == 0 ? WriteOtherPages(stored.other_pages) : WriteBatch(batches[index - 1]);
+    });
+  }
+
+ private:
+  // Each batch is whole frames of one object.
+  std::vector<std::span<const FramePage>> SplitIntoBatches(std::span<const FramePage> pages) const {
+    std::vector<std::span<const FramePage>> batches;
+    for (size_t start = 0, end = 1; end <= pages.size(); ++end) {
+      if (end == pages.size() || pages[end].object_index != pages[start].object_index ||
+          pages[end].frame_offset - pages[start].frame_offset > kBatchStoredBytes ||
+          (pages[end].frame_offset != pages[end - 1].frame_offset &&
+           (end - start) * page_size_ >= kBatchPageBytes)) {
+        batches.push_back(pages.subspan(start, end - start));
+        start = end;
+      }
+    }
+    return batches;
+  }
+
+  Status WriteOtherPages(std::span<const PageNumber> page_numbers) {
+    RETURN_IF_ERROR(VisitPages(*CreatePageSource(snapshot_, context_), page_numbers,
+                               [&](PageNumber page_number, std::string_view page) {
+                                 return WriteAt(file_, (page_number - 1) * page_size_, page);
+                               }));
+    ReportProgress(page_numbers.size());
     return {};
-  };
-  return ProcessPageBatches(runtime, page_numbers, page_size, options.concurrency, write_batch);
-}
+  }
+
+  Result<Bytes> FetchBatch(std::span<const FramePage> batch) const {
+    ASSIGN_OR_RETURN(const PagePlacement placement,
+                     snapshot_->GetView().GetPlacement(batch.back().page_number));
+    const FrameLocation last = placement.frame.value_or(FrameLocation());
+    const uint64_t offset = batch.front().frame_offset;
+    return ReadObjectRange(*snapshot_, last.object_identity,
+                           {offset, last.offset + last.length - offset}, context_);
+  }
+
+  Status WriteBatch(std::span<const FramePage> batch) {
+    ASSIGN_OR_RETURN(const Bytes body, FetchBatch(batch));
+    const ContentView& view = snapshot_->GetView();
+    std::vector<std::pair<PageNumber, Bytes>> pages;
+    const auto decode_frame = [&](const FrameLocation& location,
+                                  std::span<const PageNumber> page_numbers) -> Status {
+      const size_t offset = std::min(location.offset - batch.front().frame_offset, body.size());
+      const Result<Frame> frame =
+          DecodeFrame(body.view().substr(offset, location.length), location);
+      for (const PageNumber page_number : page_numbers) {
+        // The snapshot fetches a damaged frame again.
+        ASSIGN_OR_RETURN(Bytes page, frame.ok() ? view.ReadPage(page_number, &*frame)
+                                                : snapshot_->ReadPage(page_number, context_));
+        pages.emplace_back(page_number, std::move(page));
+      }
+      return {};
+    };
+    RETURN_IF_ERROR(VisitFrames(view, batch, decode_frame));
+    // The file system serializes the writes to one file, and concurrent writers spin on its lock.
+    const std::lock_guard lock(write_mutex_);
+    for (const auto& [page_number, page] : pages) {
+      RETURN_IF_ERROR(WriteAt(file_, (page_number - 1) * page_size_, page.view()));
+    }
+    ReportProgress(pages.size());
+    return {};
+  }
+
+  void ReportProgress(size_t page_count) {
+    if (!options_.report_progress) return;
+    const std::lock_guard lock(progress_mutex_);
+    finished_page_count_ += page_count;
+    options_.report_progress(finished_page_count_ * page_size_, total_page_count_ * page_size_);
+  }
+
+  const std::shared_ptr<Snapshot>& snapshot_;
+  const FileDescriptor& file_;
+  const ExportOptions& options_;
+  const uint64_t page_size_;
+  const FetchContext context_{.priority = Priority::kBackground, .reason = "export"};
+  uint64_t total_page_count_ = 0;
+  std::mutex write_mutex_;
+  std::mutex progress_mutex_;
+  uint64_t finished_page_count_ = 0;  // Guarded by `progress_mutex_`.
+};
 
 Status CheckPathIsUnused(const std::string& path) {
   for (const char* suffix : {"", "-journal", "-wal"}) {
@@ -105,7 +174,7 @@ Status ExportToResolvedPath(Runtime& runtime, const std::shared_ptr<Snapshot>& s
   const FileDescriptor file(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, replaced.mode));
   if (!file.IsOpen()) return MakeErrnoError("create file");
-  Status status = WritePages(runtime, snapshot, file, options);
+  Status status = PageWriter(snapshot, file, options).WritePages(runtime);
   if (status.ok()) status = PublishFile(file, temporary_path, path, options.should_overwrite);
   if (!status.ok()) unlink(temporary_path.c_str());
   return status;

@@ -54,6 +54,7 @@ class LayoutPlanner {
     for (const SchemaEntry& entry : schema) {
       ASSIGN_OR_RETURN(trees.emplace_back(), WalkTree(entry.root_page));
     }
+    PrefetchFirstLeaves(trees);
     EmbedInteriorLevels(trees);
     RETURN_IF_ERROR(EmbedTinyTrees(trees));
     // Writes scatter over indexes and cluster in tables, so groups of one role age alike.
@@ -205,6 +206,15 @@ class LayoutPlanner {
       if (!interior_pages.empty()) tree.interior_levels.push_back(std::move(interior_pages));
     }
     return tree;
+  }
+
+  // The join index builder reads the first leaf of each tree, which would be a round trip each.
+  void PrefetchFirstLeaves(const std::vector<Tree>& trees) {
+    std::vector<PageNumber> leaves;
+    for (const Tree& tree : trees) {
+      if (!tree.leaves.empty()) leaves.push_back(tree.leaves.front());
+    }
+    source_.PrefetchPages(leaves);
   }
 
   void EmbedInteriorLevels(const std::vector<Tree>& trees) {

@@ -225,6 +225,17 @@ TEST_F(SqliteFileTest, ExportReplacesAFileAndItsWalOnlyOnRequest) {
   EXPECT_EQ(RunSql(OpenConnection(path), "SELECT count(*) FROM item"), "1500");
 }
 
+TEST_F(SqliteFileTest, ExportFetchesDamagedFramesAgain) {
+  RunSqlOnFile(input_path_, kFillSql);
+  database_.ImportFile(input_path_);
+  const auto snapshot = database_.LoadColdSnapshot();
+  database_.GetStore().SetFaultHook([is_first = true](const StoreRequest&) mutable {
+    return std::exchange(is_first, false) ? StoreFault::DamageBody(50) : StoreFault();
+  });
+  ASSERT_OK(ExportSnapshot(GetSystemRuntime(), snapshot, output_path_));
+  EXPECT_TRUE(ReadTestFile(output_path_) == ReadTestFile(input_path_));
+}
+
 TEST_F(SqliteFileTest, FailedExportLeavesTheOldFile) {
   RunSqlOnFile(input_path_, kFillSql);
   database_.ImportFile(input_path_);

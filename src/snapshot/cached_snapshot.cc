@@ -40,6 +40,17 @@ SizeClass GetSizeClass(Snapshot& snapshot) {
                           [](const SectionInfo& section) { return !section.is_embedded; })};
 }
 
+Result<Bytes> ReadObjectRange(Snapshot& snapshot, uint64_t object_identity, ByteRange range,
+                              const FetchContext& context) {
+  const DatabaseAccess& access = dynamic_cast<CachedSnapshot&>(snapshot).GetAccess();
+  ASSIGN_OR_RETURN(const ObjectName name, FindObjectName(snapshot.GetContent(), object_identity));
+  Result<StoreResponse> response =
+      access.scheduler.Execute({.key = GetObjectKey(access.database_name, name), .range = range},
+                               access.MakeRoundOptions(context, 1, range.length, true));
+  if (!response.ok()) return access.ExplainFailedRead(name, response.status());
+  return std::move(response->body);
+}
+
 Bytes CachedSnapshot::FindResidentPage(PageNumber page_number) {
   std::shared_ptr<const Frame> frame;
   if (const std::optional<FrameLocation> location = FindFrameLocation(page_number)) {

@@ -46,6 +46,7 @@ class CachedSnapshot final : public Snapshot {
   const std::vector<LoadedSegment>& GetSegments() const { return segments_; }
   // Returns nullopt if the page needs no frame or does not exist.
   std::optional<FrameLocation> FindFrameLocation(PageNumber page_number) const;
+  const DatabaseAccess& GetAccess() const { return *stores_.access; }
 
  private:
   // Returns the frames of the pages, sorted and without duplicates.

@@ -61,6 +61,11 @@ struct SizeClass {
 
 SizeClass GetSizeClass(Snapshot& snapshot);
 
+// Reads `range` of an object of `snapshot`, which a SnapshotLoader created, past the caches. The
+// bytes are not verified. Blocks.
+Result<Bytes> ReadObjectRange(Snapshot& snapshot, uint64_t object_identity, ByteRange range,
+                              const FetchContext& context);
+
 struct SnapshotLoaderOptions {
   // Returns whether the database's current manifest references the object. Blocks. It is called
   // after the store reported the object missing.
