@@ -1,5 +1,7 @@
 #include "cluster/member_discovery.h"
 
+#include <algorithm>
+#include <random>
 #include <set>
 
 #include "cluster/peer_protocol.h"
@@ -14,10 +16,20 @@ constexpr size_t kRequestConcurrency = 32;
 constexpr Duration kMaxFirstSeenAge = std::chrono::seconds(10);
 // An announced member can be missing from a listing, or not have renewed yet.
 constexpr Duration kJoinGracePeriod = std::chrono::seconds(4);
+// In one round of probes, and in the lease reads of one refresh.
+constexpr size_t kMaxCheckedSuspectCount = 32;
+// The members that an announcement has not reached by then learn of the change from a listing.
+constexpr Duration kMaxAnnouncementTime = std::chrono::seconds(2);
+// Limits a node's announcements to 10 requests a second on average.
+constexpr Duration kAnnouncementIntervalPerMember = std::chrono::milliseconds(100);
 
 FetchOptions MakeFetchOptions() {
   return {.context = {.priority = Priority::kControl, .reason = "membership"},
           .timeout = std::chrono::seconds(4)};
+}
+
+bool IsServing(const PeerReply& reply) {
+  return reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200;
 }
 
 }  // namespace
@@ -44,7 +56,7 @@ std::vector<std::string> MemberDiscovery::ApplyListing(const std::vector<ListedO
   WallTime newest_time;  // This node's own lease makes it the current time on the store's clock.
   for (const ListedObject& lease : leases) newest_time = std::max(newest_time, lease.last_modified);
   std::set<std::string> suspected_ids;
-  for (Member& member : membership_.GetSuspectedMembers()) {
+  for (Member& member : SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount)) {
     suspected_ids.insert(std::move(member.node_id));
   }
 
@@ -95,40 +107,53 @@ void MemberDiscovery::HandleJoin(const Member& member) {
   membership_.SetSuspected(member.node_id, false);
 }
 
-void MemberDiscovery::SendToMembers(const std::vector<Member>& members, std::string_view path,
-                                    const std::function<void(const Member&, bool)>& handle_result) {
+std::vector<Member> MemberDiscovery::SampleMembers(std::vector<Member> members, size_t count) {
+  std::ranges::shuffle(members, std::mt19937_64(scheduler_.GetRuntime().GenerateRandom()));
+  members.resize(std::min(count, members.size()));
+  return members;
+}
+
+void MemberDiscovery::SendToMembers(
+    const std::vector<Member>& members, std::string_view path,
+    const std::function<void(const Member&, const PeerReply&)>& handle_reply) {
+  Runtime& runtime = scheduler_.GetRuntime();
+  const TimePoint deadline = runtime.GetTime() + kMaxAnnouncementTime;
   const Member& local_member = membership_.GetLocalMember();
   PeerRequest request{.target = path, .keeps_connection = false};
   request.fields.Add(kNodeIdField, local_member.node_id);
   request.fields.Add(kNodeUrlField, local_member.url);
   const auto send_request = [&](size_t index) {
-    if (members[index].node_id == local_member.node_id) return Status();
-    const PeerReply reply = transport_.Send(members[index], request);
-    handle_result(members[index],
-                  reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200);
+    if (members[index].node_id != local_member.node_id && runtime.GetTime() < deadline) {
+      handle_reply(members[index], transport_.Send(members[index], request));
+    }
     return Status();
   };
-  COLDPAGE_CHECK(
-      RunInParallel(scheduler_.GetRuntime(), members.size(), kRequestConcurrency, send_request)
-          .ok());
+  COLDPAGE_CHECK(RunInParallel(runtime, members.size(), kRequestConcurrency, send_request).ok());
 }
 
 void MemberDiscovery::ProbeSuspectedMembers() {
-  SendToMembers(membership_.GetSuspectedMembers(), kProbePath,
-                [this](const Member& member, bool is_serving) {
-                  if (is_serving) membership_.SetSuspected(member.node_id, false);
+  SendToMembers(SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount),
+                kProbePath, [this](const Member& member, const PeerReply& reply) {
+                  if (IsServing(reply)) membership_.SetSuspected(member.node_id, false);
                 });
 }
 
 void MemberDiscovery::AnnounceJoin() {
-  SendToMembers(membership_.GetActiveMembers(), kJoinPath,
-                [this](const Member& member, bool is_serving) {
-                  if (!is_serving) membership_.SetSuspected(member.node_id, true);
-                });
+  const TimePoint now = scheduler_.GetRuntime().GetTime();
+  if (now < next_announcement_time_) return;
+  const std::vector<Member> members = SampleMembers(membership_.GetActiveMembers(), SIZE_MAX);
+  const size_t member_count = members.size() + membership_.GetSuspectedMembers().size();
+  next_announcement_time_ = now + kAnnouncementIntervalPerMember * member_count;
+  SendToMembers(members, kJoinPath, [this](const Member& member, const PeerReply& reply) {
+    // A timeout can be the result of many announcements at once.
+    const bool has_timed_out = reply.error.code() == StatusCode::kUnavailable;
+    if (!IsServing(reply) && !has_timed_out) membership_.SetSuspected(member.node_id, true);
+  });
 }
 
 void MemberDiscovery::AnnounceLeave() {
-  SendToMembers(membership_.GetActiveMembers(), kLeavePath, [](const Member&, bool) {});
+  SendToMembers(SampleMembers(membership_.GetActiveMembers(), SIZE_MAX), kLeavePath,
+                [](const Member&, const PeerReply&) {});
 }
 
 }  // namespace coldpage

@@ -40,6 +40,17 @@ TEST_F(MemberDiscoveryTest, UnchangedClusterCostsOneRequest) {
   }
 }
 
+TEST_F(MemberDiscoveryTest, SuspectedMembersCostABoundedNumberOfRequests) {
+  for (int index = 0; index < 500; ++index) RenewLease(fmt::format("node-{}", index));
+  EXPECT_EQ(RefreshAndCountMembers(), 501);
+  for (int index = 0; index < 500; ++index) {
+    RenewLease(fmt::format("node-{}", index));
+    membership_.SetSuspected(fmt::format("node-{}", index), true);
+  }
+  EXPECT_EQ(RefreshAndCountMembers(), 1);
+  EXPECT_EQ(store_->GetCounters().request_count, 1 + 32);
+}
+
 TEST_F(MemberDiscoveryTest, SkipsRevokedDamagedAndEmbeddedLeases) {
   RenewLease("revoked", kUrl, true);
   RenewLease("embedded", "");
