@@ -9,7 +9,8 @@
 
 namespace coldpage {
 
-// The id of the node for which the request is meant. That node never forwards the request again.
+// The id of the node for which the request is meant. That node forwards the request again only
+// after it was fenced there.
 inline constexpr std::string_view kTargetNodeField = "Coldpage-Target-Node";
 // Present if the client on whose behalf the request is forwarded must not write.
 inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";

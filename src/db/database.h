@@ -34,6 +34,9 @@ struct ReadOptions {
   // BeginWrite only: this client request has already called BeginRead, so the manifest is not read
   // again.
   bool is_already_validated = false;
+  // BeginWrite only: the start of a client request that can be run again on another node. If this
+  // node has since released the database and is not its placement node, the result is kFenced.
+  std::optional<TimePoint> restartable_start_time;
 };
 
 // Remembers that a connection was fenced. An unleased connection that passes a fenced session is

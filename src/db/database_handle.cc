@@ -106,13 +106,14 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
   if (options.load_pages && has_other_writers && reader_->GetLoader().HasRecentMisses()) {
     if (const auto snapshot = reader_->GetLoadedSnapshot()) options.load_pages(snapshot);
   }
-  return StartTransaction(std::nullopt, is_validated, options.context, session, lock_timeout);
+  return StartTransaction(std::nullopt, is_validated, options.context, session, lock_timeout,
+                          options.restartable_start_time);
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
     const DatabaseVersion& current, const FetchContext& context, WriterSession& session,
     Duration lock_timeout) {
-  return StartTransaction(current.state_id, true, context, session, lock_timeout);
+  return StartTransaction(current.state_id, true, context, session, lock_timeout, std::nullopt);
 }
 
 Status DatabaseHandle::CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const {
@@ -125,10 +126,16 @@ Status DatabaseHandle::CheckSession(WriterSession& session, std::optional<uint64
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,
-    WriterSession& session, Duration lock_timeout) {
+    WriterSession& session, Duration lock_timeout,
+    std::optional<TimePoint> restartable_start_time) {
   RecordUse();
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     RETURN_IF_ERROR(CheckIsLive(manifest));
+    // Queued writers would otherwise take the database back from the node that it has moved to.
+    if (restartable_start_time && ownership_.HasReleasedSince(*restartable_start_time) &&
+        !engine_.IsPlacementNode(name_)) {
+      return MakeError(StatusCode::kFenced, "database {:?} has moved to another node", name_);
+    }
     RETURN_IF_ERROR(CheckSession(
         session, ownership_.IsOwner(manifest) ? std::optional(manifest.epoch()) : std::nullopt));
     return expected_state_id.value_or(manifest.state_id()) == manifest.state_id()

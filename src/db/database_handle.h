@@ -50,7 +50,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   // `expected_state_id` is that of a transaction that already reads.
   Result<std::unique_ptr<WriteTransaction>> StartTransaction(
       std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,
-      WriterSession& session, Duration lock_timeout);
+      WriterSession& session, Duration lock_timeout,
+      std::optional<TimePoint> restartable_start_time);
   // Fences `session` if it has written, and `epoch` is not the epoch that it wrote in.
   Status CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const;
   void StartTakeoverIfDue();

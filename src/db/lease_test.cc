@@ -164,6 +164,27 @@ TEST_F(LeaseTest, TwoSuccessorsOfAStoppedNodeFailNoTransaction) {
   EXPECT_EQ(ReadCold(), 3);
 }
 
+TEST_F(LeaseTest, RestartableWriterDoesNotTakeAMovedDatabaseBack) {
+  const TestProcess& interim_node =
+      StartProcess(LeaseOptions{.node_id = "interim",
+                                .url = fmt::format("node://{}", processes_.size()),
+                                .is_placement_node = [](const std::string&) { return false; }});
+  WriterSession session;
+  const auto increment = [&](TimePoint start_time) -> Status {
+    ASSIGN_OR_RETURN(
+        const auto transaction,
+        interim_node.Open()->BeginWrite({.restartable_start_time = start_time}, session, 5s));
+    return CommitIncrement(*transaction).status();
+  };
+  const auto open_database = interim_node.Open();
+  ASSERT_OK(increment(runtime_.GetTime()));
+  const TimePoint time_before_release = runtime_.GetTime();
+  ASSERT_OK(contender_.Increment());
+  EXPECT_STATUS(increment(time_before_release), kFenced);
+  EXPECT_OK(increment(runtime_.GetTime()));
+  EXPECT_EQ(ReadCold(), 4);
+}
+
 TEST_F(LeaseTest, SecondReadTakesOverOnThePlacementNodeOnly) {
   TestProcess& other = StartProcess(LeaseOptions{
       .node_id = "other", .is_placement_node = [](const std::string&) { return false; }});

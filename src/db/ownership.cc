@@ -43,6 +43,11 @@ bool Ownership::IsYieldingAfterRelease(const Manifest& manifest, bool is_backgro
   return (is_still_released || has_leased_owner) && elapsed_time < kReadYieldDuration;
 }
 
+bool Ownership::HasReleasedSince(TimePoint time) const {
+  const std::lock_guard lock(mutex_);
+  return released_version_ != 0 && release_time_ >= time;
+}
+
 Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
   Owner identity;
   identity.set_id(unleased_writer_id_);

@@ -62,6 +62,7 @@ class Ownership {
   bool IsOwner(const Manifest& manifest) const;
   // Returns whether the last release was so recent that its requester may still be taking over.
   bool IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const;
+  bool HasReleasedSince(TimePoint time) const;
 
  private:
   Result<Owner> GetIdentity(TimePoint deadline) const;

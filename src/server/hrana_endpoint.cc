@@ -99,14 +99,14 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
     return request.can_commit ? Status() : charged;
   };
   request.check_progress = std::cref(check_progress);
-  const ForwardedRequest* const forwardable_request = is_forwarded ? nullptr : &request;
+
   if (query.pipeline.baton)
-    return ContinueStream(query, *query.pipeline.baton, forwardable_request);
+    return ContinueStream(query, *query.pipeline.baton, is_forwarded ? nullptr : &request);
 
   RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
   request.can_commit = query.allows_writes && !IsRepeatable(query.pipeline);
   if (heartbeat && !request.can_commit) heartbeat->AllowRunningElsewhere();
-  return StartStream(query, forwardable_request);
+  return StartStream(query, request, is_forwarded);
 }
 
 Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::string& baton,
@@ -121,12 +121,14 @@ Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::stri
   return MakeStreamExpiredResponse(response.status().message());
 }
 
-Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedRequest* request) {
+Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedRequest& request,
+                                                bool is_forwarded) {
   for (int attempt = 1;; ++attempt) {
-    if (request == nullptr && !node_.is_serving()) return MakeNotServingResponse();
-    if (request != nullptr) {
+    if (is_forwarded && !node_.is_serving()) return MakeNotServingResponse();
+    // Each hop leads to a node with a higher placement score, so there is no cycle.
+    if (!is_forwarded || attempt > 1) {
       ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,
-                       node_.forwarder.ForwardToPlacement(query.database_name, *request));
+                       node_.forwarder.ForwardToPlacement(query.database_name, request));
       if (forwarded_response) {
         RecordForwarding(query);
         return *std::move(forwarded_response);

@@ -32,7 +32,8 @@ class HranaEndpoint {
   // `request` is null if the query came from another node, and must run here.
   Result<HttpResponse> ContinueStream(Query& query, const std::string& baton,
                                       const ForwardedRequest* request);
-  Result<HttpResponse> StartStream(Query& query, const ForwardedRequest* request);
+  Result<HttpResponse> StartStream(Query& query, const ForwardedRequest& request,
+                                   bool is_forwarded);
   void RecordForwarding(const Query& query);
 
   const Dependencies node_;

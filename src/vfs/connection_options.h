@@ -25,6 +25,9 @@ struct RequestOptions {
   std::span<const BoundStatement> statements;
   std::shared_ptr<QueryTrace> trace;  // Optional.
   bool allows_writes = true;          // If false, a write fails with SQLITE_READONLY.
+  // Whether the caller runs the request again, on any node, if it is fenced before it has saved
+  // anything.
+  bool is_restartable = false;
 };
 
 }  // namespace coldpage

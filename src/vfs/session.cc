@@ -37,6 +37,8 @@ Session::Session(Engine& engine, std::shared_ptr<Database> database, ConnectionO
 
 Status Session::BeginRequest(const RequestOptions& options) {
   request_ = options;
+  restartable_start_time_.reset();
+  if (options.is_restartable) restartable_start_time_ = engine_.GetRuntime().GetTime();
   context_.trace = options.trace;
   statement_index_ = 0;
   request_version_.reset();
@@ -128,6 +130,7 @@ Status Session::BeginWrite(Duration lock_timeout) {
   if (may_create_database_) return BeginRead();
   ReadOptions options = MakeReadOptions();
   options.is_already_validated = request_version_.has_value();
+  if (request_) options.restartable_start_time = restartable_start_time_;
   options.load_pages = [this](const std::shared_ptr<Snapshot>& snapshot) {
     is_prefetcher_used_ = true;
     prefetcher_->LoadStatementPages(snapshot, GetRemainingStatements(), context_);
@@ -179,6 +182,7 @@ Status Session::Commit(PageChanges& changes) {
   }
   writer_.reset();
   ++saved_commit_count_;
+  restartable_start_time_.reset();
   SetVersion(*std::move(committed));
   if (request_) request_version_ = version_;
   return {};

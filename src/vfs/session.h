@@ -85,6 +85,7 @@ class Session {
   FetchContext context_;
 
   std::optional<RequestOptions> request_;
+  std::optional<TimePoint> restartable_start_time_;  // Until the request saves a commit.
   size_t statement_index_ = 0;
   std::optional<BoundStatement> running_statement_;
   std::optional<DatabaseVersion> request_version_;
