@@ -86,9 +86,9 @@ def add_check_options(parser: argparse.ArgumentParser, min_commit_count: int,
 def add_run_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--nodes", type=int, default=6, help="node processes")
     parser.add_argument("--clients", type=int, default=240, help="concurrent clients")
-    parser.add_argument("--isolated-rounds", type=int, default=3,
+    parser.add_argument("--isolated-rounds", type=int, default=6,
                         help="pairs of one kill and one pause; 0 also omits the rolling restart")
-    parser.add_argument("--faults", type=int, default=200, help="overlapping faults")
+    parser.add_argument("--faults", type=int, default=250, help="overlapping faults")
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
     add_check_options(parser, 100_000, READER_GRACE_SECONDS)
 
