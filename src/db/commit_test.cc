@@ -241,6 +241,20 @@ TEST_F(CommitTest, FlushesStayWithinTheRequestBudget) {
   EXPECT_EQ(ReadCold(), 401);
 }
 
+TEST_F(CommitTest, SparseCommitsStoreTheBootHintOnceAndAgainBeforeEviction) {
+  TestProcess& owner = StartOwner();
+  ASSERT_OK(owner.Increment(1));
+  runtime_.SleepFor(10s);
+  const size_t initial_count = owner.CountRequests(StoreMethod::kPut, "/boot");
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_OK(owner.Increment(1));
+    runtime_.SleepFor(10s);
+  }
+  EXPECT_EQ(owner.CountRequests(StoreMethod::kPut, "/boot"), initial_count);
+  runtime_.SleepFor(options_.limits.idle_timeout);
+  EXPECT_EQ(owner.CountRequests(StoreMethod::kPut, "/boot"), initial_count + 1);
+}
+
 TEST_F(CommitTest, FullLogRefusesWritersWhileFlushesFail) {
   options_.pack_limits = {.flush_log_bytes = 2 * kKiB, .max_log_bytes = 4 * kKiB};
   TestProcess& owner = StartOwner();

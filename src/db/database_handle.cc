@@ -271,8 +271,10 @@ Status DatabaseHandle::TakeOver() {
   return {};
 }
 
-void DatabaseHandle::RunIdleWork() {
+void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
   StartRewriteIfDue(true);
+  has_deferred_hints_ = has_stored_hints_.exchange(true) && !is_nearly_evicted;
+  if (has_deferred_hints_) return;
   // A snapshot that is known to be outdated would replace a better hint.
   if (reader_->IsLatestLoaded()) maintenance_.StoreHints();
 }

@@ -34,9 +34,13 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void RecordWrite();
   void RecordUse() { last_use_time_ = engine_.runtime.GetTime(); }
   TimePoint GetLastUseTime() const { return last_use_time_; }
-  // Returns true once after a wake or a write. The caller then runs RunIdleWork.
-  bool TakeIdleWork() { return has_idle_work_.exchange(false); }
-  void RunIdleWork();
+  // Returns whether RunIdleWork has work: after a wake or a write, or if that work was deferred.
+  bool TakeIdleWork(bool is_nearly_evicted) {
+    return has_idle_work_.exchange(false) || (is_nearly_evicted && has_deferred_hints_);
+  }
+  // Only the next wake reads the hints, so after the first time they are stored only if
+  // `is_nearly_evicted`. Flushes and compactions store them too.
+  void RunIdleWork(bool is_nearly_evicted);
   // Runs `task` in the background, and keeps this handle open until it ends.
   void SpawnTask(Task task);
   void WaitForBackgroundTasks();
@@ -70,6 +74,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<TimePoint> last_use_time_;
   std::atomic<bool> has_been_read_ = false;
   std::atomic<bool> has_idle_work_ = false;
+  std::atomic<bool> has_stored_hints_ = false;
+  std::atomic<bool> has_deferred_hints_ = false;
   // kNoDeadline while a background takeover runs.
   std::atomic<TimePoint> next_takeover_time_ = TimePoint::min();
   TimePoint next_preload_time_ = TimePoint::min();  // Guarded by the writer lock.

@@ -41,14 +41,19 @@ size_t DatabaseRegistry::GetCount() const {
   return databases_.size();
 }
 
-void DatabaseRegistry::RunIdleWork(TimePoint idle_since) {
+void DatabaseRegistry::RunIdleWork(TimePoint idle_since, TimePoint nearly_evicted_since) {
+  const auto is_nearly_evicted = [&](const DatabaseHandle& database) {
+    return database.GetLastUseTime() <= nearly_evicted_since;
+  };
   std::vector<std::shared_ptr<DatabaseHandle>> databases = ListDatabases();
   std::erase_if(databases, [&](const auto& database) {
-    return database->GetLastUseTime() > idle_since || !database->TakeIdleWork();
+    return database->GetLastUseTime() > idle_since ||
+           !database->TakeIdleWork(is_nearly_evicted(*database));
   });
   std::ignore =
       RunInParallel(engine_.runtime, databases.size(), kIdleWorkConcurrency, [&](size_t index) {
-        if (!engine_.shutdown.IsSet()) databases[index]->RunIdleWork();
+        DatabaseHandle& database = *databases[index];
+        if (!engine_.shutdown.IsSet()) database.RunIdleWork(is_nearly_evicted(database));
         return Status();
       });
 }

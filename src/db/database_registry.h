@@ -21,8 +21,9 @@ class DatabaseRegistry {
   std::vector<std::shared_ptr<DatabaseHandle>> ListDatabases() const;
   size_t GetCount() const;
 
-  // Runs the idle work of the databases that were last used by `idle_since`. Blocks.
-  void RunIdleWork(TimePoint idle_since);
+  // Runs the idle work of the databases that were last used by `idle_since`. Those last used by
+  // `nearly_evicted_since` also do the work that they deferred. Blocks.
+  void RunIdleWork(TimePoint idle_since, TimePoint nearly_evicted_since);
   // Evicts the databases that were last used by `idle_since`, and then the least recently used
   // ones until the count and memory limits hold.
   void Evict(TimePoint idle_since);

@@ -77,8 +77,9 @@ Status EngineImplementation::Start() {
   const ProtocolLimits& limits = context_.options.limits;
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
-      registry_.RunIdleWork(context_.runtime.GetTime() - limits.boot_hint_delay);
-      registry_.Evict(context_.runtime.GetTime() - limits.idle_timeout);
+      const TimePoint now = context_.runtime.GetTime();
+      registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);
+      registry_.Evict(now - limits.idle_timeout);
     }
     return Status();
   });
@@ -152,7 +153,7 @@ Status EngineImplementation::DropCaches(bool keeps_disk_cache) {
     database.WaitForBackgroundTasks();
     return database.FinishBackgroundWork();
   }));
-  registry_.RunIdleWork(kNoDeadline);
+  registry_.RunIdleWork(kNoDeadline, kNoDeadline);
   RETURN_IF_ERROR(VisitDatabases([](DatabaseHandle& database) {
     database.WaitForBackgroundTasks();
     return Status();
