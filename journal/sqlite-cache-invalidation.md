@@ -34,3 +34,13 @@ of heap a connection.
 
 On a database under lease, `BeginRequest` and `EndRequest` together take 0.22 µs. A request with one
 lookup takes 1.1 to 1.5 µs on a repeated key, and 3.4 to 5.4 µs on random keys.
+
+## What the header cannot invalidate
+
+A review of pooled connections found three cases that the cookie offset missed. Each has a test.
+
+| Case | Effect | Remedy |
+|---|---|---|
+| A connection initializes a re-created, empty database with a statement that does not verify the schema, such as `PRAGMA user_version=1` | The next `CREATE TABLE` of another connection repeated the old cookie, and a query on a deleted table read the new one | The schema stays marked as stale until SQLite has read a header |
+| SQLite rejects some statements while it prepares them, and does not check its schema first | After `ADD COLUMN`, an `INSERT` on another pooled connection failed with "has 2 columns but 3 values were supplied" | A request compares the cookie when the version is new, and makes SQLite reload the schema if it differs |
+| SQLite fixes a connection's text encoding, and applies its last page size and auto-vacuum mode to an empty database | After a forced import in UTF-16, every query failed for as long as the connection stayed in the pool | A node reopens the connection when `lineage_id` changes. An application that uses the extension has to reopen it itself |

@@ -65,7 +65,6 @@ bool ContainsName(NameList names, const char* name) {
 }  // namespace
 
 Status Sandbox::Install(sqlite3* connection) {
-  connection_ = connection;
   sqlite3_limit(connection, SQLITE_LIMIT_LENGTH, kMaxResultBytes);
   sqlite3_limit(connection, SQLITE_LIMIT_WORKER_THREADS, 0);
   sqlite3_db_config(connection, SQLITE_DBCONFIG_DEFENSIVE, 1, nullptr);
@@ -95,6 +94,8 @@ Status Sandbox::Install(sqlite3* connection) {
       sqlite3_set_authorizer(connection, authorize, this) != SQLITE_OK) {
     return MakeError(StatusCode::kInternal, "install sandbox: {}", sqlite3_errmsg(connection));
   }
+  connection_ = connection;
+  ResetCounters();
   return {};
 }
 

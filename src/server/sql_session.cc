@@ -13,25 +13,34 @@ constexpr int kProgressInstructionCount = 2000;
 
 }  // namespace
 
-SqlSession::SqlSession(std::string database_name, const SessionOptions& options,
+SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
                        MemoryBudget& budget)
-    : database_name_(std::move(database_name)), account_(budget, options.max_memory_bytes) {}
+    : engine_(engine),
+      database_name_(std::move(database_name)),
+      connection_options_(options.connection),
+      account_(budget, options.max_memory_bytes) {}
 
 Result<std::unique_ptr<SqlSession>> SqlSession::Open(Engine& engine,
                                                      const std::string& database_name,
                                                      const SessionOptions& options,
                                                      MemoryBudget& budget) {
-  std::unique_ptr<SqlSession> session(new SqlSession(database_name, options, budget));
+  std::unique_ptr<SqlSession> session(new SqlSession(engine, database_name, options, budget));
   const ScopedSqliteAccount account_scope(session->account_);
-  ASSIGN_OR_RETURN(session->connection_,
-                   Connection::Open(engine, database_name, options.connection));
-  session->handle_ = session->connection_->GetHandle();
-  RETURN_IF_ERROR(session->sandbox_.Install(session->handle_));
-  sqlite3_progress_handler(
-      session->handle_, kProgressInstructionCount,
-      [](void* self) { return static_cast<SqlSession*>(self)->HandleProgress() ? 1 : 0; },
-      session.get());
+  RETURN_IF_ERROR(session->OpenConnection());
   return session;
+}
+
+Status SqlSession::OpenConnection() {
+  ASSIGN_OR_RETURN(auto connection, Connection::Open(engine_, database_name_, connection_options_));
+  sqlite3* const handle = connection->GetHandle();
+  RETURN_IF_ERROR(sandbox_.Install(handle));
+  sqlite3_progress_handler(
+      handle, kProgressInstructionCount,
+      [](void* self) { return static_cast<SqlSession*>(self)->HandleProgress() ? 1 : 0; }, this);
+  cached_statements_.clear();
+  connection_ = std::move(connection);
+  handle_ = handle;
+  return {};
 }
 
 Status SqlSession::BeginRequest(const RequestOptions& options,
@@ -40,6 +49,10 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   request_ = &options;
   has_stepped_ = false;
   check_progress_ = &check_progress;
+  RETURN_IF_ERROR(connection_->BeginRequest(options));
+  if (!connection_->IsDatabaseReplaced() || !IsAutocommit() || sandbox_.HasSessionState())
+    return {};
+  RETURN_IF_ERROR(OpenConnection());
   return connection_->BeginRequest(options);
 }
 

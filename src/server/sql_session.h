@@ -75,8 +75,11 @@ class SqlSession {
     uint64_t last_use_number = 0;
   };
 
-  SqlSession(std::string database_name, const SessionOptions& options, MemoryBudget& budget);
+  SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
+             MemoryBudget& budget);
 
+  // Replaces `connection_`, which stays as it is after an error.
+  Status OpenConnection();
   // Prepares the first statement of `sql`, which must end in a NUL byte, and removes it from `sql`.
   std::optional<ApiError> PrepareFirst(std::string_view& sql, PreparedStatement& prepared);
   std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
@@ -88,7 +91,9 @@ class SqlSession {
   // Returns whether SQLite should interrupt the running statement.
   bool HandleProgress();
 
+  Engine& engine_;
   const std::string database_name_;
+  const ConnectionOptions connection_options_;
   MemoryAccount account_;
   Sandbox sandbox_;
   std::unique_ptr<Connection> connection_;

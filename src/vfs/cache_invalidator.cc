@@ -79,9 +79,10 @@ void CacheInvalidator::TranslateReadHeader(std::span<char> header) {
 
 void CacheInvalidator::TranslateWrittenHeader(std::span<char> header) {
   if (is_schema_stale_ && !is_page_cache_stale_) {
-    // SQLite read no header, so it is initializing an empty database.
+    // SQLite read no header, so it is initializing an empty database. It can do so without
+    // discarding its schema, so the next transaction has to read the header.
     cookie_offset_ = 0;
-    is_schema_stale_ = false;
+    is_page_cache_stale_ = true;
   }
   if (ClearWalFlags(header)) is_page_cache_stale_ = true;
   max_cookie_ = std::max(max_cookie_, LoadCookie(header));

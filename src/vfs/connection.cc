@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "btree/database_header.h"
 #include "vfs/last_error.h"
 #include "vfs/sql_functions.h"
 #include "vfs/vfs.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr const char* kVfsName = "coldpage-connection";
 // Between requests, SQLite's page cache holds at most this much. The shared cache has the rest.
 constexpr uint64_t kMaxIdlePageCacheBytes = 96 * kKiB;
+constexpr uint32_t kDefaultPageSize = 4096;
 
 // xOpen receives no context, so these carry it from the calling Connection.
 thread_local std::unique_ptr<DatabaseFile>* file_to_open = nullptr;
@@ -47,8 +49,15 @@ class SqliteConnection final : public Connection {
     file_in_request = &file_;
     GetLastError() = {};
     RETURN_IF_ERROR(session_.BeginRequest(options));
-    if (!std::exchange(has_read_header_, true)) ReadPageSize();
+    const std::optional<DatabaseVersion>& version = session_.GetRequestVersion();
+    if (version && version->snapshot && sqlite3_get_autocommit(handle_.get()) != 0) {
+      RefreshSchemaIfChanged(*version);
+    }
     return {};
+  }
+
+  bool IsDatabaseReplaced() const override {
+    return last_version_ && last_version_->lineage_id != first_lineage_id_;
   }
 
   void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) override {
@@ -80,11 +89,29 @@ class SqliteConnection final : public Connection {
   uint64_t GetSavedCommitCount() const override { return session_.GetSavedCommitCount(); }
 
  private:
-  // PRAGMA page_size reports the default until SQLite has read the header.
-  void ReadPageSize() {
-    constexpr uint32_t kDefaultPageSize = 4096;
-    const uint32_t page_size = session_.GetRequestPageSize();
-    if (page_size == 0 || page_size == kDefaultPageSize) return;
+  struct SchemaVersion {
+    uint64_t state_id = 0;
+    uint64_t lineage_id = 0;
+    uint32_t schema_cookie = 0;
+  };
+
+  // SQLite verifies its schema when a statement runs. It rejects some statements before that, such
+  // as an INSERT with a value for a column that another connection added.
+  void RefreshSchemaIfChanged(const DatabaseVersion& version) {
+    if (last_version_ && last_version_->state_id == version.state_id) return;
+    const Result<DatabaseHeader> header =
+        ParseDatabaseHeader(version.snapshot->FindResidentPage(1).view());
+    const SchemaVersion current{version.state_id, version.lineage_id,
+                                header.ok() ? header->schema_cookie : 0};
+    const std::optional<SchemaVersion> previous = std::exchange(last_version_, current);
+    if (!previous) first_lineage_id_ = current.lineage_id;
+    // PRAGMA page_size reports the default until SQLite has read the header.
+    const bool needs_refresh = previous ? previous->lineage_id != current.lineage_id ||
+                                              previous->schema_cookie != current.schema_cookie
+                                        : header.ok() && header->page_size != kDefaultPageSize;
+    if (!needs_refresh) return;
+    SetCurrentStatement(0, false);
+    // After a failure, the request's own statements report the cause.
     sqlite3_exec(handle_.get(), "SELECT 1 FROM sqlite_schema LIMIT 0", nullptr, nullptr, nullptr);
   }
 
@@ -97,7 +124,8 @@ class SqliteConnection final : public Connection {
   SqliteHandle handle_;
   DatabaseFile& file_;  // Owned by `handle_`.
   Session& session_;
-  bool has_read_header_ = false;
+  std::optional<SchemaVersion> last_version_;  // Of the last request outside a transaction.
+  uint64_t first_lineage_id_ = 0;
   bool takes_writer_lock_ = false;
 };
 

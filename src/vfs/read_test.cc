@@ -47,6 +47,20 @@ TEST_F(ReadTest, RecreatedDatabaseWithEqualSchemaCookieIsParsedAgain) {
   EXPECT_EQ(sqlite3_column_int(statement.get(), 0), 1);
 }
 
+TEST_F(ReadTest, InitializingRecreatedDatabaseDoesNotKeepOldSchema) {
+  ImportSql("CREATE TABLE old(x)");
+  const SqliteHandle connection = Open();
+  RunSql(connection.get(), "SELECT x FROM old");
+  ASSERT_OK(DeleteDatabase(*engine_, kName));
+  ASSERT_OK(CreateDatabase(*engine_, kName));
+  // This writes page 1 without verifying the schema.
+  RunSql(connection.get(), "PRAGMA user_version=1");
+
+  RunSql(Open().get(), "CREATE TABLE new(x); INSERT INTO new VALUES ('new')");
+  EXPECT_EQ(TrySql(connection.get(), "SELECT x FROM old"), SQLITE_ERROR);
+  EXPECT_EQ(RunSql(connection.get(), "SELECT x FROM new"), "new");
+}
+
 TEST_F(ReadTest, RestoreThenOtherSchemaChangeIsParsedAgain) {
   const SqliteHandle connection = Open();
   RunSql(connection.get(), kCreateSql);

@@ -66,11 +66,6 @@ Status Session::EndRequest() {
   return std::exchange(confirmation_status_, {});
 }
 
-uint32_t Session::GetRequestPageSize() const {
-  return request_version_ && request_version_->snapshot ? request_version_->snapshot->GetPageSize()
-                                                        : 0;
-}
-
 ReadOptions Session::MakeReadOptions() {
   ReadOptions options{.context = context_};
   options.get_cold_start_hint = [this] {

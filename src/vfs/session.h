@@ -34,8 +34,8 @@ class Session {
   void BeginRequestAt(DatabaseVersion version);
   void SetStatementIndex(size_t statement_index) { statement_index_ = statement_index; }
   Status EndRequest();
-  // Zero if the request has no version yet, or the database is empty.
-  uint32_t GetRequestPageSize() const;
+  // Empty if the request continues a transaction that has already read.
+  const std::optional<DatabaseVersion>& GetRequestVersion() const { return request_version_; }
 
   // Returns the version that a transaction would read if it began now.
   Result<DatabaseVersion> ReadCurrentVersion();
