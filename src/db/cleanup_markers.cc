@@ -14,6 +14,8 @@ constexpr size_t kTimeDigitCount = 15;
 constexpr size_t kCleanupConcurrency = 4;
 // A distant due time is rounded by this fraction of the restore window.
 constexpr uint64_t kDistantBucketCount = 8;
+// Most forks and small imports end sooner, and need no marker.
+constexpr Duration kUploadMarkerDelay = std::chrono::seconds(1);
 
 struct Marker {
   uint64_t due_time = 0;
@@ -40,6 +42,12 @@ FetchOptions GetFetchOptions() {
   return {.context = {.priority = Priority::kBackground, .reason = "cleanup marker"}};
 }
 
+Status SendMarkerRequest(EngineContext& engine, StoreMethod method, const Marker& marker) {
+  return engine.scheduler
+      .Execute({.method = method, .key = GetMarkerKey(marker)}, GetFetchOptions())
+      .status();
+}
+
 }  // namespace
 
 uint64_t GetGarbageDueTime(const EngineContext& engine) {
@@ -56,10 +64,31 @@ Status WriteCleanupMarker(EngineContext& engine, const std::string& database_nam
   }
   // The result is in the future, so it differs from the marker that is being processed.
   due_time = (std::max(due_time, engine.GetUnixMilliseconds()) / bucket + 1) * bucket;
-  return engine.scheduler
-      .Execute({.method = StoreMethod::kPut, .key = GetMarkerKey({due_time, database_name})},
-               GetFetchOptions())
-      .status();
+  return SendMarkerRequest(engine, StoreMethod::kPut, {due_time, database_name});
+}
+
+Status RunWithCleanupMarker(EngineContext& engine, const std::string& database_name,
+                            const std::function<Status()>& upload_and_publish) {
+  const Future<Status> result(engine.runtime);
+  const TimePoint marker_time = engine.runtime.GetTime() + kUploadMarkerDelay;
+  return RunInParallel(engine.runtime, 2, 2, [&](size_t index) -> Status {
+    if (index == 0) {
+      result.SetValue(upload_and_publish());
+      return result.WaitForValue();
+    }
+    if (result.WaitUntil(marker_time)) return {};
+    // An odd due time differs from the rounded ones, whose markers other garbage depends on.
+    const Marker marker{GetGarbageDueTime(engine) | 1, database_name};
+    Status status = SendMarkerRequest(engine, StoreMethod::kPut, marker);
+    if (status.ok() && result.WaitForValue().ok()) {
+      status = SendMarkerRequest(engine, StoreMethod::kDelete, marker);
+    }
+    if (!status.ok()) {
+      GetLogger().warn("cannot update the cleanup marker of database {}: {}", database_name,
+                       status.ToString());
+    }
+    return {};
+  });
 }
 
 Status ProcessCleanupMarkers(
@@ -70,9 +99,7 @@ Status ProcessCleanupMarkers(
     if (next_due_time) {
       RETURN_IF_ERROR(WriteCleanupMarker(engine, marker.database_name, *next_due_time));
     }
-    return engine.scheduler
-        .Execute({.method = StoreMethod::kDelete, .key = GetMarkerKey(marker)}, GetFetchOptions())
-        .status();
+    return SendMarkerRequest(engine, StoreMethod::kDelete, marker);
   };
   const uint64_t now = engine.GetUnixMilliseconds();
   const Status status = engine.scheduler.ListAll(

@@ -15,6 +15,11 @@ uint64_t GetGarbageDueTime(const EngineContext& engine);
 Status WriteCleanupMarker(EngineContext& engine, const std::string& database_name,
                           uint64_t due_time);
 
+// Runs `upload_and_publish`. If that takes more than a second, a marker exists until it succeeds,
+// so that its uploads are collected after a crash. Blocks.
+Status RunWithCleanupMarker(EngineContext& engine, const std::string& database_name,
+                            const std::function<Status()>& upload_and_publish);
+
 // Calls `clean_database` for each due marker of this node's databases, and removes the marker if
 // it succeeds. `clean_database` returns the due time of the next marker, if one is needed. Blocks.
 Status ProcessCleanupMarkers(

@@ -102,6 +102,41 @@ TEST_F(LifecycleTest, FailedImportLeavesNoDatabaseAndCanBeRepeated) {
   ASSERT_OK(ImportDatabase(*StartProcess().engine, file_path_, "name"));
 }
 
+TEST_F(LifecycleTest, NodesCollectTheUploadsOfACrashedImport) {
+  options_.retention.cleanup_interval = 5s;
+  TestProcess& importer = StartProcess();
+  const auto crash = [&] {
+    runtime_.SleepFor(2s);
+    importer.Disconnect();
+    return Status(StatusCode::kIoError, "crash");
+  };
+  EXPECT_STATUS(ImportDatabase(*importer.engine, file_path_, "name", {.verify_file = crash}),
+                kIoError);
+  ASSERT_GT(store_.ListKeys(GetDatabasePrefix("name")).size(), 1);
+  StartNode("a");
+  runtime_.AdvanceWallTime(1h);
+  runtime_.SleepFor(10s);
+  EXPECT_THAT(store_.ListKeys(GetDatabasePrefix("name")),
+              testing::ElementsAre(GetManifestKey("name")));
+}
+
+TEST_F(LifecycleTest, SlowImportLeavesNoCleanupMarker) {
+  const auto delay = [&] {
+    runtime_.SleepFor(2s);
+    return Status();
+  };
+  ASSERT_OK(ImportDatabase(engine_, file_path_, "name", {.verify_file = delay}));
+  EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
+}
+
+TEST_F(LifecycleTest, RepeatedImportSchedulesTheCleanupOfTheEarlierAttempt) {
+  FailUploads();
+  EXPECT_STATUS(ImportDatabase(engine_, file_path_, "name"), kPermissionDenied);
+  for (const std::string& key : store_.ListKeys("cleanup/")) store_.DeleteObject(key);
+  ASSERT_OK(ImportDatabase(*StartProcess().engine, file_path_, "name"));
+  EXPECT_EQ(store_.ListKeys("cleanup/").size(), 1);
+}
+
 TEST_F(LifecycleTest, ForcedImportNeverLosesTheExistingDatabase) {
   const uint64_t version = GetValueOrThrow(StartNode("a").Increment()).version;
   FailUploads();

@@ -6,6 +6,7 @@
 //     retains them as a restore point, so no failure loses them.
 //  3. A fork copies every object, so databases never share one.
 
+#include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
 #include "db/references.h"
@@ -33,20 +34,22 @@ Status ReplaceDatabase(
     DatabaseHandle& database, bool should_overwrite,
     const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
   WriteAccess access;
+  bool follows_unfinished_attempt = false;
   RETURN_IF_ERROR(RunValidatedExclusiveWrite(
       database, true, should_overwrite ? ManifestCheck() : CheckIsNotLive,
       [&](WriteAccess& granted) -> Status {
+        follows_unfinished_attempt |=
+            granted.queue->GetBase()->manifest.state() == Manifest::CREATING;
         RETURN_IF_ERROR(PublishTakeover(database, *granted.queue));
         access = std::move(granted);
         return {};
       }));
   const std::shared_ptr<UploadBatch> uploads = access.queue->StartUploads(GetTransferContext());
-  Result<Content> content = upload_content(*access.queue, *uploads);
-  Status status =
-      content.ok()
-          ? PublishReplacement(database, *access.queue, *std::move(content), uploads).status()
-          : content.status();
-  if (!status.ok()) database.GetMaintenance().ScheduleCleanup();
+  Status status = RunWithCleanupMarker(database.GetEngine(), database.GetName(), [&]() -> Status {
+    ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
+    return PublishReplacement(database, *access.queue, std::move(content), uploads).status();
+  });
+  if (!status.ok() || follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
   return status;
 }
 
