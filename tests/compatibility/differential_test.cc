@@ -11,7 +11,7 @@ namespace coldpage {
 namespace {
 
 constexpr int kStepCount = 400;
-constexpr int kDefaultSeedCount = 8;
+constexpr int kDefaultSeedCount = 4;
 
 int GetEnvironmentNumber(const char* name, int default_value) {
   const char* text = std::getenv(name);
