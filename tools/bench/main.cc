@@ -1,3 +1,5 @@
+#include <sqlite3.h>
+
 #include <CLI/CLI.hpp>
 #include <fstream>
 
@@ -268,6 +270,8 @@ class CommandLine {
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a programmer error.
 int main(int argc, char** argv) {
   coldpage::ReserveDescriptors();
+  // Memory statistics would make the threads of the answer checker share one lock.
+  sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
   coldpage::InitializeLinkedSqlite();
   return coldpage::bench::CommandLine().Run(argc, argv);
 }
