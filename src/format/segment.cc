@@ -32,6 +32,11 @@ void SegmentBuilder::AddEmbeddedPage(PageNumber page_number, std::string encoded
   embedded_pages_.emplace_back(page_number, std::move(encoded_page));
 }
 
+void SegmentBuilder::ReserveFrames(size_t frame_count, size_t page_count) {
+  frames_.reserve(frames_.size() + frame_count);
+  frame_pages_.reserve(frame_pages_.size() + page_count + embedded_pages_.size());
+}
+
 void SegmentBuilder::AddFrame(const FrameLocation& location,
                               std::span<const PageNumber> page_numbers) {
   COLDPAGE_CHECK(page_numbers.size() <= kMaxFramePageCount);

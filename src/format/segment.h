@@ -23,6 +23,8 @@ class SegmentBuilder {
   // `encoded_page` comes from page_codec.h. Only an overlay may hold a diff, and its base is the
   // same page as the boot segment embeds it.
   void AddEmbeddedPage(PageNumber page_number, std::string encoded_page);
+  // Allocates for this many further frames and pages, and for the pages embedded so far.
+  void ReserveFrames(size_t frame_count, size_t page_count);
   // `page_numbers` are the pages of the frame that are still current.
   void AddFrame(const FrameLocation& location, std::span<const PageNumber> page_numbers);
   // The directory for a boot segment, and a patch for any other.

@@ -14,15 +14,22 @@ namespace {
 constexpr size_t kMaxConcurrentGroupCount = 12;
 // Before compression. Index groups come first, and their pages are the likeliest to be read again.
 constexpr uint64_t kMaxCachedLayerBytes = 128 * kMiB;
+// The join index builder needs about 60 bytes a page. For a larger layer it runs after the groups,
+// so that their memory does not add up.
+constexpr uint64_t kMaxOverlappedPageCount = 1'000'000;
 // The unit of parallel compression when there are fewer groups than tasks.
 constexpr size_t kMinFramesPerTask = 128;
 
 struct Group {
   ObjectRef object;
   std::vector<PageNumber> page_numbers;
-  std::vector<uint32_t> frame_starts = {0};  // Indexes into `page_numbers`, and then its size.
-  std::vector<FrameLocation> frames;
+  std::vector<uint32_t> frame_starts = {0};   // Indexes into `page_numbers`, and then its size.
+  std::vector<uint32_t> frame_offsets = {0};  // In the object, and then the end of the last frame.
 
+  FrameLocation GetFrame(size_t index) const {
+    return {object.identity(), frame_offsets[index],
+            frame_offsets[index + 1] - frame_offsets[index]};
+  }
   size_t GetFrameCount() const { return frame_starts.size() - 1; }
   std::span<const PageNumber> GetPages(size_t first_frame, size_t end_frame) const {
     return {page_numbers.data() + frame_starts[first_frame],
@@ -75,7 +82,8 @@ class LayerWriter {
       total_page_count_ += group.page_numbers.size();
     }
     remaining_part_count_ = groups_.size() + 1;
-    RETURN_IF_ERROR(RunInParallel(context_.runtime, 2, 2, [&](size_t index) {
+    const size_t concurrency = total_page_count_ > kMaxOverlappedPageCount ? 1 : 2;
+    RETURN_IF_ERROR(RunInParallel(context_.runtime, 2, concurrency, [&](size_t index) {
       return index == 0 ? WriteGroups() : EncodeMetadata(plan.embedded_pages);
     }));
     WrittenLayer layer{.segment = segment_reference_};
@@ -130,7 +138,8 @@ class LayerWriter {
     // Address space only: memory that is never written is not resident.
     body.reserve(group.page_numbers.size() * source_.GetPageSize());
     const auto append_frame = [&](const std::string& payload) {
-      group.frames.push_back(AppendFrame(body, group.object.identity(), payload));
+      AppendFrame(body, group.object.identity(), payload);
+      group.frame_offsets.push_back(body.size());
     };
     const size_t frame_count = group.GetFrameCount();
     const size_t task_count = std::min(concurrency, frame_count / kMinFramesPerTask);
@@ -157,7 +166,8 @@ class LayerWriter {
     const uint64_t group_index = &group - groups_.data();
     if (options_.should_cache_frames &&
         group_index * context_.layout.group_bytes < kMaxCachedLayerBytes) {
-      for (const FrameLocation& frame : group.frames) {
+      for (size_t index = 0; index < group.GetFrameCount(); ++index) {
+        const FrameLocation frame = group.GetFrame(index);
         context_.loader.CacheFrame(frame, body.Slice(frame.offset, frame.length));
       }
     }
@@ -203,9 +213,12 @@ class LayerWriter {
 
   Status UploadLastGroupAndSegment() {
     Group& last_group = groups_.back();
+    size_t frame_count = 0;
+    for (const Group& group : groups_) frame_count += group.GetFrameCount();
+    segment_.ReserveFrames(frame_count, total_page_count_);
     for (const Group& group : groups_) {
-      for (size_t index = 0; index < group.frames.size(); ++index) {
-        segment_.AddFrame(group.frames[index], group.GetPages(index, index + 1));
+      for (size_t index = 0; index < group.GetFrameCount(); ++index) {
+        segment_.AddFrame(group.GetFrame(index), group.GetPages(index, index + 1));
       }
     }
     ASSIGN_OR_RETURN(std::string segment, std::move(segment_).Build());

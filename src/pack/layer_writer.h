@@ -12,7 +12,7 @@ struct LayerOptions {
   bool should_cache_frames = true;
   // Optional. Embedded pages can then be diffs against the pages of its boot segment.
   const ContentView* diff_base = nullptr;
-  // Optional. Returns the segment's join index data. It runs while the groups are written.
+  // Optional. Returns the segment's join index data. It can run while the groups are written.
   std::function<Result<Bytes>()> build_join_index;
 };
 

@@ -30,6 +30,8 @@ void AddObjects(const std::vector<ObjectRef>& objects, Content& content) {
 // Makes `segment` refer to `frame_pages` where they are.
 Status AddExistingFrames(const ContentView& view, std::span<const FramePage> frame_pages,
                          SegmentBuilder& segment) {
+  // An upper bound. Memory that is never written is not resident.
+  segment.ReserveFrames(frame_pages.size(), frame_pages.size());
   return VisitFrames(view, frame_pages,
                      [&](const FrameLocation& location, std::span<const PageNumber> page_numbers) {
                        segment.AddFrame(location, page_numbers);
