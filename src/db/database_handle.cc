@@ -153,6 +153,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     }
     // A lost race is repeated here, where it fails no transaction.
     if (IsTakeoverContested(engine_, *access.queue)) {
+      next_preload_time_ = TimePoint::min();  // The other node may have moved every page.
       StartPreloadIfDue(head.version.snapshot);
       const Status status = access.queue->Publish({.trace = context.trace}).status();
       if (status.code() == StatusCode::kFenced && engine_.runtime.GetTime() < deadline) continue;
