@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "prefetch/tree_path.h"
 #include "prefetch/virtual_tables.h"
 
 namespace coldpage {
@@ -10,8 +11,52 @@ namespace {
 // Later statements are planned when one of them misses.
 constexpr size_t kMaxProgramCount = 128;
 constexpr size_t kMaxInstructionCount = 50'000;
+// A larger tree would take longer in round 2 than its section's parallel ranges take in round 1.
+constexpr uint64_t kMaxWholeTreeBytes = 2 * kMiB;
+constexpr double kAssumedCompressionRatio = 0.4;
+constexpr uint64_t kMinSavingFactor = 2;  // Covers the error of that ratio.
 
-std::vector<SectionUse> FindSections(const std::map<TreeColumn, ColumnUse>& uses,
+using ColumnUses = std::map<TreeColumn, ColumnUse>;
+
+uint64_t SumBytes(const std::map<PageNumber, uint64_t>& bytes_by_root) {
+  uint64_t total_bytes = 0;
+  for (const auto& [root_page, byte_count] : bytes_by_root) total_bytes += byte_count;
+  return total_bytes;
+}
+
+// Does not depend on which pages are resident, so that every wake makes the same choice.
+uint64_t EstimateTreeBytes(PageView& view, PageNumber root_page) {
+  TreePath first(view, root_page);
+  TreePath last(view, root_page);
+  first.DescendToEnd(false);
+  last.DescendToEnd(true);
+  const double leaf_count = std::clamp(first.EstimateDistance(last), 0.0, 1e9) + 1;
+  return static_cast<uint64_t>(leaf_count * view.GetHeader().page_size * kAssumedCompressionRatio);
+}
+
+// A foreign key of a large table can have a larger section than the whole table that it refers to.
+// Returns the stored bytes of such tables and their indexes, by root page.
+std::map<PageNumber, uint64_t> ChooseWholeTrees(const ColumnUses& uses, PageView& view) {
+  std::map<PageNumber, uint64_t> whole_trees;
+  for (const auto& [tree_column, use] : uses) {
+    if (use.has_other_effects || use.role != ColumnRole::kSeekKey || tree_column.second < 0)
+      continue;
+    const auto section = view.GetJoinIndex().FindSectionInfo(tree_column.first, tree_column.second);
+    if (!section) continue;
+    std::map<PageNumber, uint64_t> trees = whole_trees;
+    uint64_t added_bytes = 0;
+    for (const PageNumber root_page : use.lookup_roots) {
+      if (!trees.contains(root_page))
+        added_bytes += trees[root_page] = EstimateTreeBytes(view, root_page);
+    }
+    if (added_bytes * kMinSavingFactor < section->size && SumBytes(trees) <= kMaxWholeTreeBytes)
+      whole_trees = trees;
+  }
+  return whole_trees;
+}
+
+std::vector<SectionUse> FindSections(const ColumnUses& uses,
+                                     const std::map<PageNumber, uint64_t>& whole_trees,
                                      SideConnection& connection, PageView& view,
                                      FleetState* fleet_state) {
   std::vector<SectionUse> sections;
@@ -22,8 +67,11 @@ std::vector<SectionUse> FindSections(const std::map<TreeColumn, ColumnUse>& uses
       auto entry = std::ranges::find_if(
           sections, [&](const SectionUse& other) { return other.section.name == section->name; });
       if (entry == sections.end()) entry = sections.insert(entry, {*std::move(section), false});
-      entry->is_needed = entry->is_needed || use != ColumnUse::kEmbeddedSeek;
-    } else if (use == ColumnUse::kSeekKey && column >= 0 && fleet_state != nullptr &&
+      entry->is_needed = entry->is_needed || use.has_other_effects ||
+                         std::ranges::any_of(use.lookup_roots, [&](PageNumber lookup_root) {
+                           return !whole_trees.contains(lookup_root);
+                         });
+    } else if (use.role == ColumnRole::kSeekKey && column >= 0 && fleet_state != nullptr &&
                !view.IsTreeEmbedded(root_page)) {
       const SchemaEntry* tree = connection.FindSchemaEntry(root_page);
       if (tree != nullptr && tree->type == "table")
@@ -35,17 +83,18 @@ std::vector<SectionUse> FindSections(const std::map<TreeColumn, ColumnUse>& uses
 
 }  // namespace
 
-std::vector<Program> CompileStatements(SideConnection& connection, PageView& view,
-                                       std::span<const BoundStatement> statements,
-                                       FleetState* fleet_state,
-                                       std::vector<SectionInfo>& sections) {
+CompiledStatements CompileStatements(SideConnection& connection, PageView& view,
+                                     std::span<const BoundStatement> statements,
+                                     FleetState* fleet_state) {
   const Snapshot& snapshot = view.GetSnapshot();
-  std::vector<Program> programs;
+  CompiledStatements compiled;
+  std::vector<Program>& programs = compiled.programs;
+  std::map<PageNumber, uint64_t> all_whole_trees;
   size_t instruction_count = 0;
   for (const BoundStatement& statement :
        statements.first(std::min(statements.size(), kMaxProgramCount))) {
     if (programs.size() >= kMaxProgramCount || instruction_count >= kMaxInstructionCount) break;
-    std::map<TreeColumn, ColumnUse> uses;
+    ColumnUses uses;
     for (Program& program :
          connection.ExplainStatement(statement, kMaxProgramCount - programs.size())) {
       AnalyzeDataFlow(program, view, uses);
@@ -54,19 +103,23 @@ std::vector<Program> CompileStatements(SideConnection& connection, PageView& vie
         instruction_count += routine.instructions.size();
       programs.push_back(std::move(program));
     }
-    const std::vector<SectionUse> section_uses = FindSections(uses, connection, view, fleet_state);
+    const std::map<PageNumber, uint64_t> whole_trees = ChooseWholeTrees(uses, view);
+    all_whole_trees.insert(whole_trees.begin(), whole_trees.end());
+    const std::vector<SectionUse> section_uses =
+        FindSections(uses, whole_trees, connection, view, fleet_state);
     if (fleet_state != nullptr) {
       fleet_state->RecordStatement(
           statement.sql, uint64_t{snapshot.GetPageSize()} * snapshot.GetPageCount(), section_uses);
     }
     for (const auto& [section, is_needed] : section_uses) {
       if (is_needed && !section.is_embedded &&
-          std::ranges::count(sections, section.name, &SectionInfo::name) == 0) {
-        sections.push_back(section);
+          std::ranges::count(compiled.sections, section.name, &SectionInfo::name) == 0) {
+        compiled.sections.push_back(section);
       }
     }
   }
-  return programs;
+  compiled.whole_tree_bytes = SumBytes(all_whole_trees);
+  return compiled;
 }
 
 }  // namespace coldpage

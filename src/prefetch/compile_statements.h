@@ -8,11 +8,18 @@
 
 namespace coldpage {
 
-// Compiles `statements`, and appends to `sections` the join index sections that they need and that
-// are not embedded. With `fleet_state`, it records each statement's sections, and the seek key
-// columns that have none.
-std::vector<Program> CompileStatements(SideConnection& connection, PageView& view,
-                                       std::span<const BoundStatement> statements,
-                                       FleetState* fleet_state, std::vector<SectionInfo>& sections);
+struct CompiledStatements {
+  std::vector<Program> programs;
+  std::vector<SectionInfo> sections;  // Those that the programs need and that are not embedded.
+  // The estimated stored bytes of the trees that replace a larger section. Round 2 has to fetch
+  // them whole.
+  uint64_t whole_tree_bytes = 0;
+};
+
+// With `fleet_state`, it records each statement's sections, and the seek key columns that have
+// none.
+CompiledStatements CompileStatements(SideConnection& connection, PageView& view,
+                                     std::span<const BoundStatement> statements,
+                                     FleetState* fleet_state);
 
 }  // namespace coldpage

@@ -13,8 +13,20 @@ using enum Opcode;
 constexpr size_t kMaxNodeCount = 200'000;
 constexpr size_t kMaxTrackedColumnCount = 2048;
 constexpr size_t kMaxJoinedCursorCount = 64;
+constexpr int kMaxExpressionLength = 64;  // Instructions.
 
 enum Mark : uint8_t { kEmbeddedSeekMark = 1, kRelevantMark = 2, kConditionMark = 4, kKeyMark = 8 };
+
+// A set of the trees in which a program looks up single rows, with a bit for all other effects.
+using EffectMask = uint64_t;
+constexpr EffectMask kOtherEffect = 1;
+constexpr size_t kMaxLookupTreeCount = 63;
+
+struct Sink {
+  int node = 0;
+  uint8_t mark = 0;
+  EffectMask effects = kOtherEffect;
+};
 
 struct Node {
   std::vector<int> inputs;
@@ -22,6 +34,7 @@ struct Node {
   TreeColumn column;           // Root page zero for a computed value.
   bool is_row_choice = false;  // Its inputs only select a row, and are not part of a key.
   uint8_t marks = 0;
+  EffectMask effects = 0;
   std::vector<int> fields;  // Of a record, which can itself be a field of a sorter's row.
 };
 
@@ -41,6 +54,25 @@ struct CursorState {
   std::vector<int> columns;  // Of an ephemeral table. The first is the rowid.
 };
 
+// Returns the address at which the branches of the jump at `address` meet, if they only compute
+// values, or else zero.
+int FindExpressionEnd(const Routine& routine, int address) {
+  const int max_end = std::min<int>(address + kMaxExpressionLength, routine.instructions.size());
+  int end = address + 1;
+  for (; address < end; ++address) {
+    const Instruction& instruction = routine.instructions[address];
+    const Opcode opcode = instruction.opcode;
+    if (opcode == kGoto || (opcode >= kEq && opcode <= kGe) ||
+        (opcode >= kIf && opcode <= kNotNull)) {
+      if (instruction.p2 <= address || instruction.p2 > max_end) return 0;
+      end = std::max(end, instruction.p2);
+    } else if ((opcode < kInteger || opcode > kCollSeq) && opcode != kColumn && opcode != kRowid) {
+      return 0;
+    }
+  }
+  return end;
+}
+
 class DataFlowGraph {
  public:
   DataFlowGraph(Program& program, PageView& view) : program_(program), view_(view), nodes_(1) {}
@@ -50,10 +82,13 @@ class DataFlowGraph {
  private:
   void VisitRoutine(size_t routine_index);
   void VisitValue(Instruction& instruction);
+  void AddConditions(const Instruction& jump, const std::vector<int>& inputs);
   void VisitCursor(Instruction& instruction);
   void VisitSeek(const Instruction& instruction, CursorState& cursor, const std::vector<int>& key);
   void VisitRead(Instruction& instruction, CursorState& cursor);
-  void MarkReachable(int start, uint8_t mark);
+  EffectMask GetSeekEffect(const Instruction& instruction, const CursorState& cursor);
+  void MarkReachable(const Sink& start);
+  void AddUse(const Node& node, ColumnUse& use) const;
   // EXISTS sets its result to 1, and then leaves its loops through an implicit LIMIT 1.
   bool IsExistsResult(const Instruction& instruction) const {
     return instruction.opcode == kInteger && instruction.p1 == 1 &&
@@ -94,6 +129,7 @@ class DataFlowGraph {
   }
   // A value that nothing has read yet belongs to another branch of a CASE, so it stays an input.
   void Write(int index, int node) {
+    if (address_ < expression_end_) node = AddNode({{node, expression_conditions_}});
     RegisterState& state = registers_[index];
     if (!state.is_read && state.node != 0) {
       node = AddNode({.inputs = {state.node, node}, .fields = nodes_[node].fields});
@@ -107,9 +143,14 @@ class DataFlowGraph {
   std::vector<RegisterState> registers_;
   std::vector<CursorState> cursors_;
   size_t routine_index_ = 0;
+  int address_ = 0;
+  // The instructions before this address are branches of a CASE or coalesce() with these tests.
+  int expression_end_ = 0;
+  int expression_conditions_ = 0;
   // The nodes of the callers' registers, by trigger and offset.
   std::map<std::pair<size_t, int>, int> parameters_;
-  std::vector<std::pair<int, uint8_t>> sinks_;
+  std::vector<Sink> sinks_;
+  std::vector<PageNumber> lookup_roots_;  // Corresponds to the bits after kOtherEffect.
   std::vector<int> conditions_;
   std::vector<int> written_values_;
   std::vector<int> sought_positions_;    // Since the start of the last subquery.
@@ -118,6 +159,21 @@ class DataFlowGraph {
   bool has_calls_ = false;  // Address order is then not the order of execution.
   std::set<PageNumber> scanned_trees_;
 };
+
+// A test that only chooses between values matters only if those values do.
+void DataFlowGraph::AddConditions(const Instruction& jump, const std::vector<int>& inputs) {
+  const int end = jump.opcode <= kNotNull && jump.opcode != kCompare
+                      ? FindExpressionEnd(program_.routines[routine_index_], address_)
+                      : 0;
+  if (end == 0) {
+    conditions_.insert(conditions_.end(), inputs.begin(), inputs.end());
+    return;
+  }
+  Node conditions{.inputs = inputs, .is_row_choice = true};
+  if (address_ < expression_end_) conditions.inputs.push_back(expression_conditions_);
+  expression_conditions_ = AddNode(std::move(conditions));
+  expression_end_ = std::max(expression_end_, end);
+}
 
 void DataFlowGraph::VisitValue(Instruction& instruction) {
   const auto [p1, p2, p3] = std::tuple(instruction.p1, instruction.p2, instruction.p3);
@@ -129,7 +185,7 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
   }
   if (opcode == kNotNull) {
     // coalesce() tests a register and overwrites it, so the test does not count as a read.
-    return conditions_.push_back(registers_[p1].node);
+    return AddConditions(instruction, {registers_[p1].node});
   }
   if (opcode == kFunction || opcode == kAggStep) inputs = ReadRange(p2, instruction.count);
   if (opcode == kMakeRecord || opcode == kResultRow) inputs = ReadRange(p1, p2);
@@ -150,16 +206,16 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
   if (opcode >= kEq && opcode <= kGe && (&instruction - 1)->opcode == kRowid) {
     // The end of a rowid range. The separators bound the rowid, so it needs no section.
     (&instruction - 1)->is_relevant = true;
-    sinks_.emplace_back(inputs[0], kConditionMark);
+    sinks_.push_back({inputs[0], kConditionMark});
   }
   has_calls_ = has_calls_ || opcode == kGosub || opcode == kYield;
   if (opcode == kDecrJumpZero || opcode == kIfNotZero) {
     has_limit_ = has_limit_ || opcode == kDecrJumpZero;
-    sinks_.emplace_back(inputs[0], kConditionMark);
+    sinks_.push_back({inputs[0], kConditionMark});
   }
-  if ((instruction.operand_uses & kTestsInputs) != 0 || opcode == kCompare ||
-      opcode == kRowSetTest) {
-    conditions_.insert(conditions_.end(), inputs.begin(), inputs.end());
+  if (((instruction.operand_uses & kTestsInputs) != 0 && !instruction.guards_seek) ||
+      opcode == kCompare || opcode == kRowSetTest) {
+    AddConditions(instruction, inputs);
   }
   if (const int output = instruction.GetOutputRegister(); output != 0) {
     Node node{inputs, &instruction};
@@ -168,6 +224,16 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
                              std::ranges::count(inputs, 0) == std::ssize(inputs);
     Write(output, is_constant ? 0 : AddNode(std::move(node)));
   }
+}
+
+EffectMask DataFlowGraph::GetSeekEffect(const Instruction& instruction, const CursorState& cursor) {
+  const Opcode opcode = instruction.opcode;
+  const bool is_lookup = opcode == kSeekRowid || opcode == kDeferredSeek ||
+                         (opcode <= kIdxGE && instruction.loop_end == 0);
+  const size_t index = std::ranges::find(lookup_roots_, cursor.root_page) - lookup_roots_.begin();
+  if (!is_lookup || index == kMaxLookupTreeCount) return kOtherEffect;
+  if (index == lookup_roots_.size()) lookup_roots_.push_back(cursor.root_page);
+  return kOtherEffect << (index + 1);
 }
 
 void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& cursor,
@@ -182,9 +248,8 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
     sought_positions_.push_back(cursor.position);
   }
   for (size_t column = 0; column < key.size(); ++column) {
-    if (is_tree || is_fetched) {
-      sinks_.emplace_back(key[column], is_fetched ? kKeyMark : kEmbeddedSeekMark);
-    }
+    if (is_fetched) sinks_.push_back({key[column], kKeyMark, GetSeekEffect(instruction, cursor)});
+    if (is_tree && !is_fetched) sinks_.push_back({key[column], kEmbeddedSeekMark, 0});
     if (is_write) continue;
     AddInput(cursor.position, key[column]);
     if (cursor.is_index || !is_tree) {
@@ -278,7 +343,7 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
               is_record ? GetFields(p3) : ReadRange(p3, std::max(instruction.count, 1)));
     // The key of a top-N sorter decides for which rows the result columns are read.
     if (opcode >= kIdxLE && cursor.root_page == 0)
-      sinks_.emplace_back(cursor.position, kRelevantMark);
+      sinks_.push_back({cursor.position, kRelevantMark});
   } else if (const int output = instruction.GetOutputRegister(); output != 0) {
     Write(output, 0);
   }
@@ -294,7 +359,9 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
   for (int pass = 0; pass < 2; ++pass) {
     const size_t first_condition = conditions_.size();
     const size_t guarding_count = guarding_condition_count_;
-    for (Instruction& instruction : routine.instructions) {
+    expression_end_ = 0;
+    for (address_ = 0; address_ < std::ssize(routine.instructions); ++address_) {
+      Instruction& instruction = routine.instructions[address_];
       if ((instruction.operand_uses & kCursorInP1) != 0) {
         VisitCursor(instruction);
       } else if (instruction.opcode == kVUpdate) {
@@ -320,27 +387,38 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
   }
 }
 
-void DataFlowGraph::MarkReachable(int start, uint8_t mark) {
-  std::vector<std::pair<int, uint8_t>> stack = {{start, mark}};
+void DataFlowGraph::MarkReachable(const Sink& start) {
+  std::vector<Sink> stack = {start};
   while (!stack.empty()) {
-    const auto [index, node_mark] = stack.back();
+    const auto [index, mark, effects] = stack.back();
     stack.pop_back();
     Node& node = nodes_[index];
-    if ((node.marks & node_mark) != 0) continue;
-    node.marks |= node_mark;
-    const bool weakens_key = node.is_row_choice && node_mark == kKeyMark;
+    if ((node.marks & mark) != 0 && (node.effects & effects) == effects) continue;
+    node.marks |= mark;
+    node.effects |= effects;
+    const bool weakens_key = node.is_row_choice && mark == kKeyMark;
     for (const int input : node.inputs) {
-      stack.emplace_back(input, weakens_key ? uint8_t{kConditionMark} : node_mark);
+      stack.push_back({input, weakens_key ? uint8_t{kConditionMark} : mark, effects});
     }
+  }
+}
+
+void DataFlowGraph::AddUse(const Node& node, ColumnUse& use) const {
+  use.role = std::max(use.role, node.marks >= kKeyMark        ? ColumnRole::kSeekKey
+                                : node.marks >= kRelevantMark ? ColumnRole::kCondition
+                                                              : ColumnRole::kEmbeddedSeek);
+  use.has_other_effects = use.has_other_effects || (node.effects & kOtherEffect) != 0;
+  for (size_t index = 0; index < lookup_roots_.size(); ++index) {
+    if ((node.effects >> (index + 1) & 1) != 0) use.lookup_roots.insert(lookup_roots_[index]);
   }
 }
 
 void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
   for (size_t index = 0; index < program_.routines.size(); ++index) VisitRoutine(index);
-  for (const auto& [node, mark] : sinks_) MarkReachable(node, mark);
+  for (const Sink& sink : sinks_) MarkReachable(sink);
   for (size_t index = 0; index < conditions_.size(); ++index) {
     if (has_limit_ || has_calls_ || index < guarding_condition_count_) {
-      MarkReachable(conditions_[index], has_limit_ ? kConditionMark : kRelevantMark);
+      MarkReachable({conditions_[index], has_limit_ ? kConditionMark : kRelevantMark});
     }
   }
   for (const int node : written_values_) {
@@ -355,10 +433,7 @@ void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
     if (node.marks >= kRelevantMark) relevant_trees.insert(node.column.first);
     // Without a LIMIT, a filter is worth its section only in a full scan, which reads far more.
     if (node.marks == kRelevantMark && !scanned_trees_.contains(node.column.first)) continue;
-    const ColumnUse use = node.marks >= kKeyMark        ? ColumnUse::kSeekKey
-                          : node.marks >= kRelevantMark ? ColumnUse::kCondition
-                                                        : ColumnUse::kEmbeddedSeek;
-    uses[node.column] = std::max(uses[node.column], use);
+    AddUse(node, uses[node.column]);
   }
   for (Routine& routine : program_.routines) {
     for (Instruction& instruction : routine.instructions) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "prefetch/page_view.h"
 #include "prefetch/program.h"
@@ -8,10 +9,17 @@
 namespace coldpage {
 
 // How a column affects the pages that a program reads, from the weakest use to the strongest.
-enum class ColumnUse : uint8_t {
+enum class ColumnRole : uint8_t {
   kEmbeddedSeek,  // It leads only to a seek into a tree that is embedded in this database.
   kCondition,     // It bounds an index range, or filters or orders rows under a LIMIT.
   kSeekKey,       // It is part of the key of a seek into a tree that has to be fetched.
+};
+
+struct ColumnUse {
+  ColumnRole role = ColumnRole::kEmbeddedSeek;
+  // The fetched trees in which it leads to lookups of one row.
+  std::set<PageNumber> lookup_roots;
+  bool has_other_effects = false;  // It also filters rows, or leads to a loop or a write.
 };
 
 using TreeColumn = std::pair<PageNumber, int>;  // The root page and the column.

@@ -137,7 +137,9 @@ void Interpreter::ExecuteControl(const Instruction& instruction) {
       const bool is_unknown =
           value.is_nullable || (value.IsUnknown() && !value.is_bounded && value.fields == nullptr);
       const Truth is_null = is_unknown ? Truth::kUnknown : ToTruth(value.IsNull());
-      return JumpIf(instruction.opcode == kIsNull ? is_null : Negate(is_null), p2);
+      // A key is expected to find its row, as in the seek itself.
+      return JumpIf(instruction.opcode == kIsNull ? is_null : Negate(is_null), p2,
+                    instruction.guards_seek ? 0 : 0.5);
     }
     case kMustBeInt: {
       Register& value = GetRegister(p1);

@@ -24,6 +24,7 @@ constexpr double kDenseTreeBudgetFactor = 24;
 constexpr std::array kAssumedSelectivities = {1.0 / 4, 1.0 / 32, 1.0 / 1024, 0.0};
 // The default budget allows 16 more requests past the estimated end of a LIMIT.
 constexpr double kBudgetBytesPerExtent = 512 * kKiB;
+constexpr uint64_t kWholeTreeTolerance = 3;  // For pages that do not compress.
 constexpr int kMaxBudgetFactor = 4;
 constexpr int kMaxReplayedBatchCount = 32;  // For all passes of a request.
 constexpr int kMaxLoadPassCount = 4;
@@ -108,6 +109,8 @@ class PlanningPrefetcher final : public Prefetcher {
     std::shared_ptr<Plan> plan;
     PageBatch batch;
     Speculation speculation;
+    // Speculation up to this size replaces a section, so it is as urgent as exact pages are.
+    uint64_t whole_tree_bytes = 0;
   };
 
   // Returns false if nothing can be planned on `snapshot`.
@@ -191,9 +194,14 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
                                                        const FetchContext& context) {
   const auto programs = std::make_shared<std::vector<Program>>();
   Pass pass{std::make_shared<Plan>(connection_, programs, GetViewOptions())};
-  std::vector<SectionInfo> sections;
-  *programs = CompileStatements(connection_, pass.plan->GetView(), statements,
-                                request_.pass_count == 0 ? &fleet_state_ : nullptr, sections);
+  CompiledStatements compiled =
+      CompileStatements(connection_, pass.plan->GetView(), statements,
+                        request_.pass_count == 0 ? &fleet_state_ : nullptr);
+  *programs = std::move(compiled.programs);
+  std::vector<SectionInfo>& sections = compiled.sections;
+  pass.whole_tree_bytes =
+      options_.uses_join_index ? compiled.whole_tree_bytes * kWholeTreeTolerance : 0;
+  const uint64_t budget_bytes = std::max(GetSpeculationBudget(), pass.whole_tree_bytes);
   std::vector<SectionInfo> requested_sections;
   uint64_t unrequested_bytes = 0;
   if (!options_.uses_join_index) sections.clear();
@@ -219,7 +227,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     arrival.WaitUntil(kNoDeadline);
     run_again();
   }
-  pass.speculation = pass.plan->ChooseSpeculation(GetSpeculationBudget());
+  pass.speculation = pass.plan->ChooseSpeculation(budget_bytes);
   // The other sections cost a round of their own, as one dependent hop does.
   const bool saves_rounds = pass.speculation.further_round_count >= 2;
   const bool saves_bytes =
@@ -230,7 +238,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kInteractive, false, context);
     late_arrival.WaitUntil(kNoDeadline);
     run_again();
-    pass.speculation = pass.plan->ChooseSpeculation(GetSpeculationBudget());
+    pass.speculation = pass.plan->ChooseSpeculation(budget_bytes);
   }
   return pass;
 }
@@ -238,7 +246,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
 bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
                                  const FetchContext& context) {
   read_ahead_.Stop();
-  auto [plan, batch, speculation] = PlanRound(statements, context);
+  auto [plan, batch, speculation, whole_tree_bytes] = PlanRound(statements, context);
   ++request_.pass_count;
   // A long statement first repeats the part that SQLite has already run.
   while (missed_page != 0 && !batch.is_last && batch.pages.empty() &&
@@ -256,8 +264,10 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
   const bool is_scan = batch.pages.size() >= GetFirstBatchPageCount();
   const uint64_t requested_bytes = FetchBatch(
       batch, is_scan ? Priority::kSpeculative : Priority::kInteractive, is_last_round, context);
-  request_.speculated_bytes +=
-      FetchBatch(speculation.batch, Priority::kSpeculative, is_last_round, context);
+  request_.speculated_bytes += FetchBatch(
+      speculation.batch,
+      speculation.byte_count <= whole_tree_bytes ? Priority::kInteractive : Priority::kSpeculative,
+      is_last_round, context);
   if (!batch.is_last) {
     read_ahead_.Start(snapshot_, plan, batch, requested_bytes, kPlannedWindowBytes, context);
   }

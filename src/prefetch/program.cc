@@ -199,6 +199,21 @@ void ResolveLoops(Routine& routine) {
   }
 }
 
+// SQLite tests a key for NULL, applies its affinity, and seeks it.
+void ResolveSeekGuards(Routine& routine) {
+  const Instruction* seek = nullptr;
+  for (auto instruction = routine.instructions.rbegin(); instruction != routine.instructions.rend();
+       ++instruction) {
+    if (instruction->opcode == kIsNull && seek != nullptr) {
+      instruction->guards_seek = instruction->p2 == seek->p2 && instruction->p1 >= seek->p3 &&
+                                 instruction->p1 - seek->p3 < seek->count;
+    } else if (instruction->opcode != kAffinity) {
+      const bool is_seek = instruction->opcode >= kSeekLT && instruction->opcode <= kSeekGT;
+      seek = is_seek ? &*instruction : nullptr;
+    }
+  }
+}
+
 // Returns false if an operand is out of range.
 bool ResolveOperands(Routine& routine) {
   int64_t register_count = 1;
@@ -225,6 +240,7 @@ bool ResolveOperands(Routine& routine) {
   routine.register_count = static_cast<int>(register_count);
   routine.cursor_count = static_cast<int>(cursor_count);
   ResolveLoops(routine);
+  ResolveSeekGuards(routine);
   return true;
 }
 

@@ -34,9 +34,10 @@ struct Instruction : OpcodeInfo {
   // Set by AnalyzeDataFlow if the result, or for kOpenTree a value of the tree, can change which
   // pages are read.
   bool is_relevant = false;
-  bool is_sorter = false;  // kOpenEphemeral: it keeps rows with equal keys.
-  std::string text;        // P4. For functions, the name.
-  SqlValue constant;       // kConstant, and the default value of kColumn.
+  bool guards_seek = false;  // kIsNull: it skips the seek whose key it tests.
+  bool is_sorter = false;    // kOpenEphemeral: it keeps rows with equal keys.
+  std::string text;          // P4. For functions, the name.
+  SqlValue constant;         // kConstant, and the default value of kColumn.
   KeyInfo key_info;
   std::vector<int> integers;  // P4, if it is a list of integers.
   // LIMIT and OFFSET counters and aggregates: the cursors of the loops that repeat this

@@ -81,7 +81,8 @@ void AddVirtualTableUses(const Program& program, const SideConnection& connectio
   for (const auto& [address, name] : program.virtual_table_names) {
     const std::optional<Fts5Schema> schema = ReadFts5Schema(connection, name);
     for (int column = 0; schema && column < kFts5IndexColumnCount; ++column) {
-      uses[{schema->index_root, column}] = ColumnUse::kCondition;
+      uses[{schema->index_root, column}] = {.role = ColumnRole::kCondition,
+                                            .has_other_effects = true};
     }
   }
 }

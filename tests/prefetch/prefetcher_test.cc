@@ -76,6 +76,36 @@ TEST(SectionTest, RecordsTheIndexOfASubqueryThatFiltersUnderALimit) {
   }
 }
 
+TEST(SectionTest, OmitsAColumnThatOnlyChoosesAResultValue) {
+  const auto list_sections = [](const char* expression) {
+    return ListNeededSections(GetShopDatabase(),
+                              fmt::format("SELECT {} FROM orders o LIMIT 5", expression));
+  };
+  EXPECT_THAT(list_sections("iif(status = 'open', 1, coalesce(customer_id, 0))"),
+              testing::IsEmpty());
+  EXPECT_THAT(list_sections("(SELECT name FROM customers WHERE id = iif(status = 'open', 1, 900))"),
+              Contains("orders-3"));
+}
+
+TEST(SectionTest, FetchesASmallTableInPlaceOfTheLargerSectionThatLeadsToIt) {
+  TestDatabase database(R"(
+    CREATE TABLE users(id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, profile BLOB);
+    CREATE TABLE events(id INTEGER PRIMARY KEY, user_name TEXT REFERENCES users(name), body TEXT);
+    CREATE TEMP TABLE numbers AS WITH RECURSIVE series(n) AS
+      (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 100000) SELECT n FROM series;
+    INSERT INTO users SELECT n, hex(randomblob(8)), randomblob(200) FROM numbers LIMIT 1000;
+    INSERT INTO events SELECT n, (SELECT name FROM users WHERE id = n * n * n % 997 + 1),
+                              printf('%200d', n) FROM numbers;)");
+  const std::string sql =
+      "SELECT u.profile FROM events e JOIN users u ON u.name = e.user_name WHERE e.id > 5000 ";
+  const ReplayResult result = database.Replay({{sql + "LIMIT 20"}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_LT(result.requested_page_count, 120U) << result;
+  EXPECT_THAT(ListNeededSections(database, sql + "LIMIT 20"), testing::IsEmpty());
+  // A filter on the table has to be evaluated for the right rows.
+  EXPECT_THAT(ListNeededSections(database, sql + "AND +u.id > 700 LIMIT 20"), Contains("events-1"));
+}
+
 TEST(ReplanningTest, DoesNotHappenForPagesInFlight) {
   const ReplayResult result = GetShopDatabase().Replay({{kJoinSql}});
   EXPECT_GT(result.read_page_count, 20U);
