@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kSizeShardCount = 64;
 constexpr size_t kStoreConcurrency = 32;
 constexpr size_t kMaxPredictedStatementCount = 64;
+constexpr size_t kMaxUnknownStatementCount = 4;
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
 const std::string kStatementsName = "statements";
 
@@ -71,13 +72,16 @@ class StoredFleetState final : public FleetState {
     const SizeEntry entry = shards_[name_hash % kSizeShardCount].FindEntry(name_hash);
     if (entry == SizeEntry()) return {};
     std::map<std::string, uint64_t> sizes_by_name;
-    bool are_all_known = true;
+    size_t unknown_count = 0;
     for (const std::string_view sql_text :
          sql_texts.first(std::min(sql_texts.size(), kMaxPredictedStatementCount))) {
-      are_all_known &= statements_.PredictSections(ComputeStatementFingerprint(sql_text),
-                                                   entry.database_size, sizes_by_name);
+      if (!statements_.PredictSections(ComputeStatementFingerprint(sql_text), entry.database_size,
+                                       sizes_by_name) &&
+          ++unknown_count <= kMaxUnknownStatementCount) {
+        statements_.PredictCommonSections(ComputeTableMask(sql_text), entry.database_size,
+                                          sizes_by_name);
+      }
     }
-    if (!are_all_known) statements_.PredictCommonSections(entry.database_size, sizes_by_name);
     ColdStartHint hint;
     if (entry.boot_segment_size != 0) {
       hint.boot_segment_bytes =
@@ -109,12 +113,14 @@ class StoredFleetState final : public FleetState {
   void RecordStatement(std::string_view sql_text, uint64_t database_bytes,
                        std::span<const SectionUse> sections) override {
     const uint64_t fingerprint = ComputeStatementFingerprint(sql_text);
+    const uint64_t table_mask = ComputeTableMask(sql_text);
     const auto day =
         std::chrono::floor<std::chrono::days>(runtime_.GetWallTime().time_since_epoch()).count();
     const std::lock_guard lock(mutex_);
     // A process that has not loaded the state cannot tell what is new, so it stores nothing.
     has_unstored_statements_ |=
-        statements_.RecordStatement(fingerprint, database_bytes, sections, day) && is_loaded_;
+        statements_.RecordStatement(fingerprint, table_mask, database_bytes, sections, day) &&
+        is_loaded_;
   }
 
   void RecordJoinColumn(const JoinColumn& column) override {

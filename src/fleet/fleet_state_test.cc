@@ -60,12 +60,25 @@ TEST_F(FleetStateTest, SkipsASectionOnlyUpToTheSizeAtWhichItWasUnneeded) {
   EXPECT_EQ(Predict(*state, "large").sections.size(), 1);
 }
 
-TEST_F(FleetStateTest, GivesAnUnknownStatementTheCommonSectionsThatFit) {
+TEST_F(FleetStateTest, SkipsASectionThatOnlySmallerDatabasesNeeded) {
+  const auto state = StartNode();
+  state->RecordSizeClass("medium", {.database_bytes = 100 * kMiB, .has_external_sections = true});
+  state->RecordSizeClass("large", kLargeSize);
+  RecordSection(*state, 40 * kMiB, true);
+  RecordSection(*state, kLargeSize.database_bytes, false);
+  ASSERT_OK(state->StoreChanges());
+  EXPECT_EQ(Predict(*StartNode(), "medium").sections.size(), 1);
+  EXPECT_TRUE(Predict(*StartNode(), "large").sections.empty());
+}
+
+TEST_F(FleetStateTest, GivesAnUnknownStatementTheSectionsOfItsTablesThatFit) {
   const auto state = StartNode();
   state->RecordSizeClass("large", kLargeSize);
   const SectionUse uses[] = {{{.name = "small", .size = kMiB}},
-                             {{.name = "huge", .size = 9 * kMiB}}};
-  state->RecordStatement("SELECT a FROM t JOIN u", kLargeSize.database_bytes, uses);
+                             {{.name = "huge", .size = 20 * kMiB}}};
+  state->RecordStatement("SELECT a FROM orders JOIN u", kLargeSize.database_bytes, uses);
+  const SectionUse other_use{{.name = "other", .size = kMiB}};
+  state->RecordStatement("SELECT a FROM u", kLargeSize.database_bytes, {&other_use, 1});
   EXPECT_THAT(Predict(*state, "large").sections,
               testing::ElementsAre(testing::Field(&SectionEstimate::name, "small")));
   state->RecordStatement(kQuery, kLargeSize.database_bytes, {});
@@ -126,10 +139,10 @@ TEST(StatementTableTest, StaysBoundedAndKeepsRecentStatements) {
   StatementTable table;
   for (uint32_t index = 0; index < 20'000; ++index) {
     const SectionUse use{{.name = std::to_string(index), .size = kMiB}};
-    table.RecordStatement(index, kGiB, {&use, 1}, index);
+    table.RecordStatement(index, 1, kGiB, {&use, 1}, index);
   }
   const std::string bytes = table.Encode();
-  EXPECT_LT(bytes.size(), 128 * kKiB);
+  EXPECT_LT(bytes.size(), 160 * kKiB);
   std::map<std::string, uint64_t> sizes_by_name;
   StatementTable::Decode(bytes).PredictSections(19'999, EncodeSize(kGiB), sizes_by_name);
   EXPECT_TRUE(sizes_by_name.contains("19999"));
@@ -146,6 +159,15 @@ TEST(StatementFingerprintTest, IgnoresValuesAndFormatting) {
             ComputeStatementFingerprint("SELECT a FROM t2"));
   EXPECT_NE(ComputeStatementFingerprint("SELECT \"1\" FROM t"),
             ComputeStatementFingerprint("SELECT \"2\" FROM t"));
+}
+
+TEST(TableMaskTest, DependsOnlyOnTheNamesOfTables) {
+  const uint64_t mask = ComputeTableMask("SELECT a FROM t JOIN u ON t.id = u.id");
+  EXPECT_EQ(mask, ComputeTableMask("UPDATE t SET a = 1") | ComputeTableMask("DELETE FROM u"));
+  EXPECT_EQ(mask,
+            ComputeTableMask(R"(insert into [U] select 'from x' from (select * from "main"."t"))"));
+  EXPECT_NE(mask, ComputeTableMask("SELECT a FROM t"));
+  EXPECT_EQ(ComputeTableMask("BEGIN"), 0U);
 }
 
 TEST(SizeTableTest, RefusesTwoEntriesForOneHash) {

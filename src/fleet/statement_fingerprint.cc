@@ -10,6 +10,10 @@ namespace {
 
 bool IsDigit(char character) { return character >= '0' && character <= '9'; }
 
+char ConvertToLowerCase(char character) {
+  return character >= 'A' && character <= 'Z' ? static_cast<char>(character | 0x20) : character;
+}
+
 bool IsIdentifierCharacter(char character) {
   const auto byte = static_cast<unsigned char>(character);
   return byte >= 0x80 || byte == '_' || byte == '$' || IsDigit(character) ||
@@ -57,14 +61,36 @@ Token ReadToken(std::string_view text) {
 
 }  // namespace
 
+uint64_t ComputeTableMask(std::string_view sql_text) {
+  uint64_t mask = 0;
+  uint64_t last_bit = 0;
+  bool expects_table = false;
+  while (!sql_text.empty()) {
+    const Token token = ReadToken(sql_text);
+    std::string word;
+    for (const char character : sql_text.substr(0, token.length)) {
+      if (IsIdentifierCharacter(character)) word.push_back(ConvertToLowerCase(character));
+    }
+    const char first = sql_text.front();
+    sql_text.remove_prefix(token.length);
+    if (token.kind == TokenKind::kIgnored || first == '[' || first == ']') continue;
+    // A name before a period is that of a schema.
+    const bool is_table = first != '.' && expects_table && !word.empty();
+    expects_table = (first == '.' && last_bit != 0) || word == "from" || word == "join" ||
+                    word == "into" || word == "update";
+    if (first != '.') mask |= last_bit;
+    last_bit = is_table ? uint64_t{1} << ComputeChecksum(word) % 64 : 0;
+  }
+  return mask | last_bit;
+}
+
 uint64_t ComputeStatementFingerprint(std::string_view sql_text) {
   std::string normalized;
   while (!sql_text.empty()) {
     const Token token = ReadToken(sql_text);
     if (token.kind == TokenKind::kOther) {
       for (const char character : sql_text.substr(0, token.length)) {
-        normalized.push_back(
-            character >= 'A' && character <= 'Z' ? static_cast<char>(character | 0x20) : character);
+        normalized.push_back(ConvertToLowerCase(character));
       }
       normalized.push_back(' ');
       // The rows of a VALUES clause count as one.

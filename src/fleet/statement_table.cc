@@ -1,6 +1,7 @@
 #include "fleet/statement_table.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "util/coding.h"
 
@@ -10,24 +11,41 @@ namespace {
 constexpr size_t kMaxStatementCount = 4096;
 constexpr size_t kMaxSectionsPerStatement = 16;
 constexpr size_t kMaxJoinColumnCount = 4096;
-constexpr uint64_t kMaxCommonSectionBytes = 4 * kMiB;
+constexpr uint64_t kMaxCommonSectionBytes = 16 * kMiB;
+// An unknown statement takes the sections of those that are almost as similar as the nearest.
+constexpr double kMinRelativeSimilarity = 0.7;
 constexpr size_t kMaxSampleStatementCount = 256;
 constexpr size_t kMaxNameLength = 128;
 // A statement's day of last use is stored again only after this many days.
 constexpr uint32_t kUseDayResolution = 7;
 
+// Sizes up to 64 KiB share the first bit.
+uint32_t GetSizeBit(SizeCode size) { return 1U << std::clamp(size / 4 - 16, 0, 31); }
+
 }  // namespace
+
+// A section is expected unless the nearest observations on both sides did without it. Small
+// databases embed the trees that it leads to, and larger ones can fetch those trees whole.
+bool StatementTable::SectionNeed::IsExpected(SizeCode database_size) const {
+  const uint32_t bit = GetSizeBit(database_size);
+  const uint32_t observed_sizes = needed_sizes | unneeded_sizes;
+  const uint32_t larger_sizes = observed_sizes & ~(bit - 1);
+  const uint32_t nearest_sizes =
+      (larger_sizes & (0 - larger_sizes)) | std::bit_floor(observed_sizes & (bit | (bit - 1)));
+  return larger_sizes == 0 || (nearest_sizes & needed_sizes) != 0;
+}
 
 StatementTable StatementTable::Decode(std::string_view bytes) {
   StatementTable table;
   ByteReader reader(bytes);
   for (uint64_t count = reader.ReadVarint(); count > 0 && reader.ok(); --count) {
     const auto fingerprint = reader.ReadFixed<uint64_t>();
-    Statement statement{.last_use_day = reader.ReadFixed<uint32_t>()};
+    Statement statement{.last_use_day = reader.ReadFixed<uint32_t>(),
+                        .table_mask = reader.ReadFixed<uint64_t>()};
     for (uint64_t section_count = reader.ReadVarint(); section_count > 0 && reader.ok();
          --section_count) {
       const std::string name(reader.ReadLengthPrefixed());
-      statement.sections[name] = {reader.ReadFixed<SizeCode>(), reader.ReadFixed<SizeCode>()};
+      statement.sections[name] = {reader.ReadFixed<uint32_t>(), reader.ReadFixed<uint32_t>()};
       table.MergeSectionSize(name, {reader.ReadFixed<SizeCode>(), reader.ReadFixed<SizeCode>()});
     }
     table.MergeStatement(fingerprint, statement);
@@ -44,14 +62,15 @@ std::string StatementTable::Encode() const {
   for (const auto& [fingerprint, statement] : statements_) {
     AppendFixed(bytes, fingerprint);
     AppendFixed(bytes, statement.last_use_day);
+    AppendFixed(bytes, statement.table_mask);
     AppendVarint(bytes, statement.sections.size());
     for (const auto& [name, need] : statement.sections) {
       const SectionSize size = section_sizes_.at(name);
       AppendLengthPrefixed(bytes, name);
-      for (const SizeCode code :
-           {need.max_unneeded_size, need.min_needed_size, size.database_size, size.section_size}) {
-        AppendFixed(bytes, code);
-      }
+      AppendFixed(bytes, need.unneeded_sizes);
+      AppendFixed(bytes, need.needed_sizes);
+      AppendFixed(bytes, size.database_size);
+      AppendFixed(bytes, size.section_size);
     }
   }
   for (const JoinColumn& column : join_columns_) {
@@ -61,15 +80,16 @@ std::string StatementTable::Encode() const {
   return bytes;
 }
 
-bool StatementTable::RecordStatement(uint64_t fingerprint, uint64_t database_bytes,
-                                     std::span<const SectionUse> sections, uint32_t day) {
+bool StatementTable::RecordStatement(uint64_t fingerprint, uint64_t table_mask,
+                                     uint64_t database_bytes, std::span<const SectionUse> sections,
+                                     uint32_t day) {
   const SizeCode database_size = EncodeSize(database_bytes);
-  Statement statement{.last_use_day = day - day % kUseDayResolution};
+  Statement statement{.last_use_day = day - day % kUseDayResolution, .table_mask = table_mask};
   bool has_changed = false;
   for (const SectionUse& use : sections) {
     if (use.section.name.size() > kMaxNameLength) continue;
     SectionNeed& need = statement.sections[use.section.name];
-    (use.is_needed ? need.min_needed_size : need.max_unneeded_size) = database_size;
+    (use.is_needed ? need.needed_sizes : need.unneeded_sizes) = GetSizeBit(database_size);
     has_changed |=
         MergeSectionSize(use.section.name, {database_size, EncodeSize(use.section.size)});
   }
@@ -96,7 +116,7 @@ bool StatementTable::Merge(const StatementTable& other) {
 
 uint64_t StatementTable::EstimateSectionBytes(const std::string& name, const SectionNeed& need,
                                               SizeCode database_size) const {
-  if (database_size <= need.max_unneeded_size && database_size < need.min_needed_size) return 0;
+  if (!need.IsExpected(database_size)) return 0;
   // Sections grow in proportion to their database.
   const SectionSize observed = section_sizes_.at(name);
   const uint64_t section_bytes = DecodeSize(static_cast<SizeCode>(std::clamp(
@@ -104,30 +124,37 @@ uint64_t StatementTable::EstimateSectionBytes(const std::string& name, const Sec
   return section_bytes > kMaxEmbeddedSectionBytes / 2 ? section_bytes : 0;
 }
 
-void StatementTable::PredictCommonSections(SizeCode database_size,
+void StatementTable::PredictCommonSections(uint64_t table_mask, SizeCode database_size,
                                            std::map<std::string, uint64_t>& sizes_by_name) const {
+  // Fingerprints are hashes, so the first statements of each similarity are a random sample.
+  std::vector<std::pair<double, const Statement*>> neighbors;
+  for (const auto& [fingerprint, statement] : statements_) {
+    const int shared_count = std::popcount(statement.table_mask & table_mask);
+    if (shared_count == 0 || statement.sections.empty()) continue;
+    neighbors.emplace_back(1.0 * shared_count / std::popcount(statement.table_mask | table_mask),
+                           &statement);
+  }
+  std::ranges::stable_sort(neighbors, std::greater(), &std::pair<double, const Statement*>::first);
+  neighbors.resize(std::min(neighbors.size(), kMaxSampleStatementCount));
   struct Candidate {
     std::string_view name;
     uint64_t size = 0;
-    uint64_t statement_count = 0;
+    double weight = 0;
   };
   std::map<std::string_view, Candidate> candidates_by_name;
-  // Fingerprints are hashes, so the first statements are a random sample.
-  size_t sample_count = 0;
-  for (const auto& [fingerprint, statement] : statements_) {
-    if (++sample_count > kMaxSampleStatementCount) break;
-    for (const auto& [name, need] : statement.sections) {
+  for (const auto& [similarity, statement] : neighbors) {
+    if (similarity < kMinRelativeSimilarity * neighbors[0].first) break;
+    for (const auto& [name, need] : statement->sections) {
       const uint64_t size = EstimateSectionBytes(name, need, database_size);
       if (size == 0) continue;
-      ++candidates_by_name.try_emplace(name, Candidate{name, size}).first->second.statement_count;
+      candidates_by_name.try_emplace(name, Candidate{name, size}).first->second.weight +=
+          similarity;
     }
   }
   std::vector<Candidate> candidates;
   candidates.reserve(candidates_by_name.size());
   for (const auto& [name, candidate] : candidates_by_name) candidates.push_back(candidate);
-  std::ranges::stable_sort(candidates, [](const Candidate& left, const Candidate& right) {
-    return left.statement_count * right.size > right.statement_count * left.size;
-  });
+  std::ranges::stable_sort(candidates, std::greater(), &Candidate::weight);
   uint64_t total_bytes = 0;
   size_t section_count = 0;
   for (const Candidate& candidate : candidates) {
@@ -154,14 +181,15 @@ bool StatementTable::MergeStatement(uint64_t fingerprint, const Statement& state
   Statement& merged = entry->second;
   bool has_changed = is_new || statement.last_use_day > merged.last_use_day;
   merged.last_use_day = std::max(merged.last_use_day, statement.last_use_day);
+  merged.table_mask |= statement.table_mask;
   for (const auto& [name, need] : statement.sections) {
     if (merged.sections.size() == kMaxSectionsPerStatement && !merged.sections.contains(name))
       continue;
     SectionNeed& merged_need = merged.sections[name];
-    has_changed |= need.max_unneeded_size > merged_need.max_unneeded_size ||
-                   need.min_needed_size < merged_need.min_needed_size;
-    merged_need = {std::max(merged_need.max_unneeded_size, need.max_unneeded_size),
-                   std::min(merged_need.min_needed_size, need.min_needed_size)};
+    has_changed |= (need.unneeded_sizes & ~merged_need.unneeded_sizes) != 0 ||
+                   (need.needed_sizes & ~merged_need.needed_sizes) != 0;
+    merged_need.unneeded_sizes |= need.unneeded_sizes;
+    merged_need.needed_sizes |= need.needed_sizes;
   }
   return has_changed;
 }

@@ -10,7 +10,7 @@ namespace coldpage {
 
 // What the fleet has observed about statements: the sections that each uses, how large those are,
 // and the join columns that had no section. Merging is commutative and idempotent, so nodes
-// converge in any order. Bounded to about 2 MB. Not thread-safe.
+// converge in any order. Bounded to about 3 MB. Not thread-safe.
 class StatementTable {
  public:
   // Malformed bytes give an empty table.
@@ -18,7 +18,8 @@ class StatementTable {
   std::string Encode() const;
 
   // These return whether the table changed. `day` counts days since the Unix epoch.
-  bool RecordStatement(uint64_t fingerprint, uint64_t database_bytes,
+  // `table_mask` is the result of ComputeTableMask.
+  bool RecordStatement(uint64_t fingerprint, uint64_t table_mask, uint64_t database_bytes,
                        std::span<const SectionUse> sections, uint32_t day);
   bool RecordJoinColumn(const JoinColumn& column);
   bool Merge(const StatementTable& other);
@@ -27,21 +28,25 @@ class StatementTable {
   // Returns false if the statement is unknown.
   bool PredictSections(uint64_t fingerprint, SizeCode database_size,
                        std::map<std::string, uint64_t>& sizes_by_name) const;
-  // Adds a few MiB of the sections that serve the most statements for each byte. An unknown
-  // statement is usually a variant of known ones.
-  void PredictCommonSections(SizeCode database_size,
+  // Adds the sections that the known statements on the tables of `table_mask` use most, since an
+  // unknown statement is usually a variant of those.
+  void PredictCommonSections(uint64_t table_mask, SizeCode database_size,
                              std::map<std::string, uint64_t>& sizes_by_name) const;
   const std::set<JoinColumn>& GetJoinColumns() const { return join_columns_; }
 
  private:
-  // The database sizes at which a statement needed a section from its hint key.
+  // The database sizes at which a statement did and did not need a section, with one bit for each
+  // power of two.
   struct SectionNeed {
-    SizeCode max_unneeded_size = 0;
-    SizeCode min_needed_size = UINT8_MAX;
+    uint32_t unneeded_sizes = 0;
+    uint32_t needed_sizes = 0;
+
+    bool IsExpected(SizeCode database_size) const;
   };
 
   struct Statement {
     uint32_t last_use_day = 0;
+    uint64_t table_mask = 0;
     std::map<std::string, SectionNeed> sections;
   };
 

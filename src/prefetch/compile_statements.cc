@@ -39,8 +39,7 @@ uint64_t EstimateTreeBytes(PageView& view, PageNumber root_page) {
 std::map<PageNumber, uint64_t> ChooseWholeTrees(const ColumnUses& uses, PageView& view) {
   std::map<PageNumber, uint64_t> whole_trees;
   for (const auto& [tree_column, use] : uses) {
-    if (use.has_other_effects || use.role != ColumnRole::kSeekKey || tree_column.second < 0)
-      continue;
+    if (use.has_other_effects || tree_column.second < 0) continue;
     const auto section = view.GetJoinIndex().FindSectionInfo(tree_column.first, tree_column.second);
     if (!section) continue;
     std::map<PageNumber, uint64_t> trees = whole_trees;

@@ -136,7 +136,7 @@ Inputs CreateFleetTables() {
   for (uint64_t index = 1; index <= 3; ++index) {
     sizes.SetEntry(index << 60, {.database_size = 100, .boot_segment_size = 50});
     const SectionUse use{.section = {.name = fmt::format("a.{}", index), .size = kMiB}};
-    statements.RecordStatement(index, index * kGiB, {&use, 1}, 20'000);
+    statements.RecordStatement(index, index, index * kGiB, {&use, 1}, 20'000);
   }
   statements.RecordJoinColumn({"a", 1});
   return {sizes.Encode(), statements.Encode()};
@@ -151,7 +151,10 @@ bool FuzzFleetTables(std::string_view input) {
   StatementTable statements;
   statements.Merge(StatementTable::Decode(input));
   std::map<std::string, uint64_t> sizes_by_name;
-  for (const SizeCode size : {0, 100, 255}) statements.PredictSections(1, size, sizes_by_name);
+  for (const SizeCode size : {0, 100, 255}) {
+    statements.PredictSections(1, size, sizes_by_name);
+    statements.PredictCommonSections(1, size, sizes_by_name);
+  }
   std::ignore = statements.Encode();
   return has_size || !sizes_by_name.empty();
 }
