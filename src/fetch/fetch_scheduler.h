@@ -46,6 +46,8 @@ struct RoundDescription {
   Priority priority = Priority::kInteractive;
   Duration elapsed_time{0};   // Since the client request started.
   bool is_last_round = true;  // False if another round is expected to depend on this one.
+  // True if the client request has made no store request yet, so its database was already awake.
+  bool is_first_traffic = false;
 };
 
 struct ObjectRange {
@@ -56,7 +58,7 @@ struct ObjectRange {
 struct FetchSchedulerOptions {
   int max_copy_count = 3;  // 1 to 3. 1 turns hedging off.
   // Hedging decreases while the traced queries send more GETs than this on average.
-  double query_request_budget = 18;
+  double query_request_budget = 17;
 };
 
 struct FetchStats {

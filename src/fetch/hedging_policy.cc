@@ -17,6 +17,10 @@ constexpr double kDuplicatePriceOfMedian = 0.0005;
 constexpr double kBytesPerDuplicatePrice = 256 * kKiB;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 5;
+// The budget is for ordinary queries. The rounds of a very large tenant need more ranges, and
+// would otherwise raise the price just where copies gain most.
+constexpr double kOrdinaryRoundBytes = 2 * kMiB;
+constexpr double kExtraRequestsPerByte = 14.0 / kMiB;
 constexpr int kIntegrationStepCount = 48;
 
 constexpr double kMinCapacityFactor = 0.6;
@@ -36,6 +40,8 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacit
       round.request_count == 0 || capacity_factor < kMinCapacityFactor) {
     return 1;
   }
+  // One unhedged round is still faster than a wake, and such rounds are most of a fleet's reads.
+  if (round.is_first_traffic && round.is_last_round) return 1;
   if (!latency_model_.HasEstimate()) {
     return std::min<int>(options_.max_copy_count,
                          1 + kMaxUninformedDuplicateCount / round.request_count);
@@ -46,9 +52,10 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacit
         round.request_count <= 2 && ++correlated_round_count_ % kCorrelatedRoundsPerProbe == 0;
     return is_probe ? 2 : 1;
   }
-  const double copy_price_ms = kDuplicatePriceOfMedian * latency_model_.GetQuantileMs(0.5) *
-                               std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling) *
-                               (round.request_count + round.byte_count / kBytesPerDuplicatePrice);
+  const double copy_price_ms =
+      kDuplicatePriceOfMedian * latency_model_.GetQuantileMs(0.5) *
+      std::exp2(std::max(excess_request_count_, 0.0) / kExcessRequestsPerPriceDoubling) *
+      (round.request_count + round.byte_count / kBytesPerDuplicatePrice);
   const double slack_ms = GetTargetSlackMs(round);
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
@@ -59,6 +66,8 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacit
     best_cost_ms = cost_ms;
     best_copy_count = copy_count;
   }
+  excess_request_count_ -=
+      kExtraRequestsPerByte * std::max(round.byte_count - kOrdinaryRoundBytes, 0.0);
   return best_copy_count;
 }
 

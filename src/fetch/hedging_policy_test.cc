@@ -128,6 +128,8 @@ TEST(HedgingPolicyTest, HedgesOnlySmallUrgentRemoteRoundsWithoutObservations) {
   store->SetDelay(1ms);
   EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 2}), 3);
   EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 100}), 1);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.is_first_traffic = true}), 1);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.is_last_round = false, .is_first_traffic = true}), 3);
   EXPECT_EQ(scheduler.ChooseCopyCount({.priority = Priority::kSpeculative}), 1);
 }
 

@@ -22,6 +22,11 @@ void QueryTrace::FinishEvent(size_t event_index, TimePoint end_time, int request
   finished_round_ = std::max(finished_round_, event.round);
 }
 
+bool QueryTrace::IsEmpty() const {
+  const std::lock_guard lock(mutex_);
+  return events_.empty();
+}
+
 std::vector<FetchEvent> QueryTrace::GetEvents() const {
   const std::lock_guard lock(mutex_);
   return events_;

@@ -36,6 +36,7 @@ class QueryTrace {
   void FinishEvent(size_t event_index, TimePoint end_time, int request_count, uint64_t byte_count);
 
   TimePoint GetStartTime() const { return start_time_; }
+  bool IsEmpty() const;
   std::vector<FetchEvent> GetEvents() const;
   TraceTotals GetTotals() const;
 

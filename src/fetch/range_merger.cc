@@ -12,6 +12,8 @@ constexpr double kRequestDelayOfSpread = 1.0 / 25;
 constexpr uint64_t kMaxUrgentRequestBytes = kMiB;
 constexpr uint64_t kMaxBulkRequestBytes = 4 * kMiB;
 constexpr size_t kMaxSmallRoundRequestCount = 4;
+// Above this, one request less gains little, and the bytes of the gaps cost more.
+constexpr uint64_t kMaxWideGapRoundBytes = 2 * kMiB;
 
 uint64_t GetEndOffset(const ByteRange& range) {
   return range.offset + std::min(range.length, UINT64_MAX - range.offset);
@@ -55,9 +57,14 @@ std::vector<ObjectRange> MergeRangesWithinLimits(std::vector<ObjectRange> ranges
   std::ranges::sort(ranges, {}, [](const ObjectRange& entry) {
     return std::tuple(entry.object_id, entry.range.offset, entry.range.length);
   });
-  ranges = MergeSortedRanges(ranges, limits);
-  if (ranges.size() > kMaxSmallRoundRequestCount) return ranges;
-  return MergeSortedRanges(ranges, {2 * limits.max_gap_bytes, limits.max_request_bytes});
+  const std::vector<ObjectRange> requests = MergeSortedRanges(ranges, limits);
+  if (requests.size() <= kMaxSmallRoundRequestCount) {
+    return MergeSortedRanges(requests, {2 * limits.max_gap_bytes, limits.max_request_bytes});
+  }
+  uint64_t byte_count = 0;
+  for (const ObjectRange& request : requests) byte_count += std::min(request.range.length, kGiB);
+  if (byte_count <= kMaxWideGapRoundBytes) return requests;
+  return MergeSortedRanges(ranges, {limits.max_gap_bytes / 2, limits.max_request_bytes});
 }
 
 }  // namespace coldpage

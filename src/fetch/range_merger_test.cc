@@ -44,6 +44,19 @@ TEST(RangeMergerTest, LimitsGapsAndRequestSizes) {
   EXPECT_EQ(MergeRangesWithinLimits({{0, {5}}, {0, {0, 9}}}, {}).at(0).range, ByteRange{});
 }
 
+TEST(RangeMergerTest, HalvesGapsInLargeRounds) {
+  const auto count_requests = [](uint64_t object_count) {
+    std::vector<ObjectRange> ranges;
+    for (uint64_t object_id = 0; object_id < object_count; ++object_id) {
+      ranges.push_back({object_id, {0, kKiB}});
+      ranges.push_back({object_id, {200 * kKiB, kKiB}});
+    }
+    return MergeRangesWithinLimits(ranges, {256 * kKiB, kMiB}).size();
+  };
+  EXPECT_EQ(count_requests(8), 8);
+  EXPECT_EQ(count_requests(20), 40);
+}
+
 TEST(RangeMergerTest, NarrowsGapsWhenBandwidthIsLow) {
   LatencyModel model;
   for (int milliseconds = 50; milliseconds < 178; ++milliseconds) {

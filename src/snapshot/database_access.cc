@@ -10,7 +10,8 @@ FetchOptions DatabaseAccess::MakeRoundOptions(const FetchContext& context, size_
       .priority = context.priority,
       .elapsed_time =
           context.trace ? GetRuntime().GetTime() - context.trace->GetStartTime() : Duration(0),
-      .is_last_round = is_last_round};
+      .is_last_round = is_last_round,
+      .is_first_traffic = context.trace && context.trace->IsEmpty()};
   return {
       .context = context, .tenant = database_name, .copy_count = scheduler.ChooseCopyCount(round)};
 }

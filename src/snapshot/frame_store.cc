@@ -8,6 +8,7 @@ namespace {
 // A scan reads each page of a frame about once. A frame that is read more often is in regular use.
 constexpr size_t kPromotionReadsPerPage = 3;
 constexpr Duration kRecentMissInterval = std::chrono::seconds(3);
+constexpr size_t kMaxUndecodedFrameCount = 1024;
 
 RetentionClass GetRetention(Priority priority) {
   return priority >= Priority::kSpeculative ? RetentionClass::kReadAhead : RetentionClass::kData;
@@ -78,6 +79,7 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
     const RequestSet requests = RequestFrames(content, {&location, 1}, context, true);
     if (requests.all.empty()) continue;  // The frame arrived after FindFrame.
     const SharedRequest& request = *requests.all.front();
+    DecodeUntilArrival(location, request);
     const Result<Bytes>& body = request.WaitForResult();
     ++attempt_count;
     if (body.ok()) {
@@ -95,6 +97,25 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
   }
   ASSIGN_OR_RETURN(const ObjectName object_name, FindObjectName(content, location.object_identity));
   return access_->ExplainFailedRead(object_name, error);
+}
+
+void FrameStore::DecodeUntilArrival(const FrameLocation& location, const SharedRequest& request) {
+  std::unique_lock lock(mutex_);
+  const auto is_in_flight = [&] {
+    const auto found = in_flight_.find(location);
+    return found != in_flight_.end() && found->second.get() == &request;
+  };
+  while (is_in_flight()) {
+    if (undecoded_frames_.empty()) {
+      range_finished_->WaitUntil(lock, kNoDeadline);
+      continue;
+    }
+    const FrameLocation arrived = undecoded_frames_.back();
+    undecoded_frames_.pop_back();
+    lock.unlock();
+    FindFrame(arrived);
+    lock.lock();
+  }
 }
 
 Future<Status> FrameStore::FetchFrames(const Content& content,
@@ -188,7 +209,14 @@ void FrameStore::FinishRange(const RangeFetch& fetch, Priority priority, Result<
   {
     const std::lock_guard lock(mutex_);
     for (const FrameLocation& location : fetch.frames) in_flight_.erase(location);
+    if (in_flight_.empty()) {
+      undecoded_frames_ = {};
+    } else if (body.ok() && GetRetention(priority) == RetentionClass::kData &&
+               undecoded_frames_.size() < kMaxUndecodedFrameCount) {
+      undecoded_frames_.insert(undecoded_frames_.end(), fetch.frames.begin(), fetch.frames.end());
+    }
   }
+  range_finished_->NotifyAll();
   // Read-ahead stays off the disk, so that a scan evicts nothing there.
   if (GetRetention(priority) == RetentionClass::kData) {
     for (size_t index = 0; index < stored_frames.size(); ++index) {

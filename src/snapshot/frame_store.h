@@ -12,7 +12,8 @@ namespace coldpage {
 // verified and decompressed on their first read. Concurrent misses share one request. Thread-safe.
 class FrameStore : public std::enable_shared_from_this<FrameStore> {
  public:
-  explicit FrameStore(std::shared_ptr<const DatabaseAccess> access) : access_(std::move(access)) {}
+  explicit FrameStore(std::shared_ptr<const DatabaseAccess> access)
+      : access_(std::move(access)), range_finished_(access_->GetRuntime().CreateCondition()) {}
 
   // Returns null if the frame is in no cache.
   std::shared_ptr<const Frame> FindFrame(const FrameLocation& location);
@@ -53,6 +54,9 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
                            const FetchContext& context, bool is_last_round);
   void SendRange(const Content& content, RangeFetch fetch, const FetchOptions& options);
   void FinishRange(const RangeFetch& fetch, Priority priority, Result<Bytes> body);
+  // Blocks while `location` is in flight. Meanwhile it decodes the exactly predicted frames that
+  // have arrived, so that little work remains after the last reply.
+  void DecodeUntilArrival(const FrameLocation& location, const SharedRequest& request);
   // Verifies, decompresses and caches a frame. A damaged frame is removed from the caches.
   Result<std::shared_ptr<const Frame>> DecodeAndCache(const FrameLocation& location,
                                                       Bytes stored_bytes, RetentionClass retention);
@@ -61,6 +65,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   std::atomic<TimePoint> last_miss_time_ = TimePoint::min();
   std::mutex mutex_;
   std::map<FrameLocation, std::shared_ptr<SharedRequest>> in_flight_;
+  const std::unique_ptr<Condition> range_finished_;
+  std::vector<FrameLocation> undecoded_frames_;  // Empty unless a request is in flight.
 };
 
 }  // namespace coldpage

@@ -23,7 +23,10 @@ constexpr seconds kReplacementLeadTime(1);
 constexpr long kMaxCachedConnectionCount = 2048;
 // A TLS handshake occupies the thread for milliseconds, so the pool starts one at each check.
 constexpr size_t kMaxTlsHandshakesPerCheck = 1;
-constexpr size_t kMaxPoolHandshakeCount = 32;
+constexpr size_t kMaxPoolHandshakeCount = 64;
+// A wide round is often followed by a wider one, so the pool grows while it is in flight.
+constexpr size_t kIdleConnectionsPerTransfer = 6;
+constexpr size_t kMaxPoolGrowthFactor = 3;
 constexpr milliseconds kBusyPoolCheckInterval(10);
 constexpr milliseconds kIdlePoolCheckInterval(250);
 constexpr seconds kFailedHandshakeBackoff(1);
@@ -169,8 +172,10 @@ class CurlHttpClient final : public HttpClient {
   void ReplenishPool() {
     const size_t ready_count =
         poller_.CountIdleConnections(kMaxIdleTime - kReplacementLeadTime) + pool_handshake_count_;
-    size_t missing_count =
-        options_.idle_connection_count - std::min(ready_count, options_.idle_connection_count);
+    const size_t target_count = std::clamp(
+        kIdleConnectionsPerTransfer * (transfers_.size() - pool_handshake_count_),
+        options_.idle_connection_count, kMaxPoolGrowthFactor * options_.idle_connection_count);
+    size_t missing_count = target_count - std::min(ready_count, target_count);
     if (options_.pool_url.starts_with("https://")) {
       missing_count = std::min(missing_count, kMaxTlsHandshakesPerCheck);
     }
