@@ -48,6 +48,37 @@ TEST(BuilderTest, InfersJoinAndFilterColumns) {
   ExpectExactSummaries(database);
 }
 
+TEST(BuilderTest, InfersNaturalKeysFromTheNamesOfUniqueColumns) {
+  IndexedDatabase database(
+      R"(
+    CREATE TABLE products(id INTEGER PRIMARY KEY, sku UNIQUE, name UNIQUE);
+    CREATE TABLE customer_accounts(id INTEGER PRIMARY KEY, email UNIQUE);
+    CREATE TABLE sales(id INTEGER PRIMARY KEY, sku, customerEmail, name, reply_email, body);)" +
+      RepeatSql(
+          2000,
+          "INSERT INTO sales SELECT i, 's' || i, i || '@x', 'n' || i, i || '@y', filler(300)"));
+  database.Build();
+  EXPECT_THAT(database.ListIndexedColumns("sales"), ElementsAre(1, 2));
+}
+
+TEST(BuilderTest, ReadsJoinColumnsFromOverflowPages) {
+  IndexedDatabase database(
+      "CREATE TABLE posts(id INTEGER PRIMARY KEY, body, author_id, state);" +
+      RepeatSql(300, "INSERT INTO posts SELECT i, filler(9000), 100 + i, 2 + i % 3"));
+  database.Build();
+  database.Commit("INSERT INTO posts VALUES (301, filler(9000), 401, 2)");
+  const auto reader = database.CreateReader();
+  for (const LeafAddress& leaf : database.ListLeaves(database.GetRoot("posts"))) {
+    LeafSummary* summary = reader->FindLeafSummary(leaf);
+    ASSERT_NE(summary, nullptr);
+    const size_t last_index = summary->GetCellCount() - 1;
+    EXPECT_EQ(summary->GetColumn(last_index, 2),
+              Value::CreateInteger(100 + summary->GetColumn(last_index, kRowidColumn).integer));
+    // An update of the state would not write the leaf.
+    EXPECT_FALSE(summary->GetColumn(last_index, 3).IsExact());
+  }
+}
+
 TEST(BuilderTest, DescribesFts5ShadowTables) {
   IndexedDatabase database(
       "CREATE VIRTUAL TABLE search USING fts5(body); INSERT INTO search(search, rank) "

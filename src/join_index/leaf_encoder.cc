@@ -13,20 +13,20 @@ class LeafEncoder {
     result_.parts.resize(tree.sections.size());
     for (const SectionEntry& section : tree.sections)
       pending_values_.emplace_back(section.columns.size());
+    for (const SectionEntry& section : tree.sections) {
+      for (const SectionColumn& column : section.columns) {
+        if (IsEssential(section.priority) && !column.is_key)
+          max_join_position_ = std::max(max_join_position_, column.position);
+      }
+    }
     if (previous == nullptr) return;
     for (const auto& section : previous->sections) cursors_.emplace_back(section);
     if (previous->overflow) overflow_cursor_.emplace(previous->overflow);
   }
 
   Status ReadLeaf(PageSource& pages, uint32_t usable_size, PageNumber page_number) {
-    ASSIGN_OR_RETURN(const LeafCells leaf,
+    ASSIGN_OR_RETURN(LeafCells leaf,
                      ReadLeafCells(pages, usable_size, page_number, tree_.is_table));
-    images_.push_back(leaf.image);
-    for (size_t index = 0; index < tree_.sections.size(); ++index) {
-      const std::vector<SectionColumn>& columns = tree_.sections[index].columns;
-      for (size_t slot = 0; slot < columns.size(); ++slot)
-        AppendColumnValues(leaf, columns[slot], pending_values_[index][slot]);
-    }
     for (size_t index = 0; index < leaf.cells.size(); ++index) {
       const Cell& cell = leaf.cells[index];
       if (tree_.is_table) pending_rowids_.push_back(cell.rowid);
@@ -42,6 +42,8 @@ class LeafEncoder {
       ASSIGN_OR_RETURN(row.chain.pages, ListOverflowPages(pages, cell));
       result_.overflow_rows.push_back(std::move(row));
     }
+    RETURN_IF_ERROR(ReadOverflowColumns(pages, usable_size, max_join_position_, leaf));
+    AppendValues(leaf);
     FinishLeaf(page_number, leaf.cells.size());
     return {};
   }
@@ -75,6 +77,20 @@ class LeafEncoder {
   }
 
  private:
+  // An update in place changes an overflow page without its leaf, so no patch records it. Join
+  // columns seldom change, and the others are better unknown than stale.
+  void AppendValues(const LeafCells& leaf) {
+    images_.push_back(leaf.image);
+    images_.insert(images_.end(), leaf.overflow_strings.begin(), leaf.overflow_strings.end());
+    for (size_t index = 0; index < tree_.sections.size(); ++index) {
+      const SectionEntry& section = tree_.sections[index];
+      for (size_t slot = 0; slot < section.columns.size(); ++slot) {
+        AppendColumnValues(leaf, section.columns[slot], IsEssential(section.priority),
+                           pending_values_[index][slot]);
+      }
+    }
+  }
+
   void FinishLeaf(PageNumber page_number, size_t row_count) {
     if (!tree_.is_table) {
       for (SectionPart& part : result_.parts) part.AddLeaf(page_number, row_count);
@@ -96,6 +112,7 @@ class LeafEncoder {
   }
 
   const TreeEntry& tree_;
+  int max_join_position_ = -1;
   std::vector<SectionCursor> cursors_;
   std::optional<SectionCursor> overflow_cursor_;
   std::vector<Bytes> images_;  // Pending values point into these and into the cursors.

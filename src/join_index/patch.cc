@@ -1,6 +1,7 @@
 #include "join_index/patch.h"
 
 #include <algorithm>
+#include <climits>
 #include <deque>
 #include <map>
 #include <numeric>
@@ -12,6 +13,7 @@
 #include "btree/tree.h"
 #include "join_index/key_prefix.h"
 #include "join_index/patch_set.h"
+#include "join_index/source_tree.h"
 
 namespace coldpage {
 namespace {
@@ -19,6 +21,8 @@ namespace {
 // A commit does not know which columns have sections. A literal keeps what can be a key or a state.
 constexpr size_t kMaxStateBytes = 24;
 constexpr size_t kMaxIdentifierBytes = 80;  // A UUID in UTF-16 has 72.
+constexpr int64_t kMaxStateInteger = 15;
+constexpr size_t kMinIdentifierBytes = 12;
 constexpr size_t kMinIndexKeyBytes = 40;
 constexpr size_t kIndexKeyMarginBytes = 8;  // For keys that are inserted beside this one later.
 
@@ -68,6 +72,12 @@ Value TruncateTableValue(const Value& value) {
              : TruncateValue(value, 0);
 }
 
+// A value on an overflow page can change without a patch, so only one that resembles a key is kept.
+bool ResemblesIdentifier(const Value& value) {
+  if (value.type == ValueType::kInteger) return value.integer > kMaxStateInteger;
+  return value.IsExact() && value.bytes.size() >= kMinIdentifierBytes;
+}
+
 Value TruncateIndexValue(const Value& value, const CommitPage& page, size_t cell_index,
                          size_t column) {
   if (value.bytes.size() <= kMinIndexKeyBytes) return value;
@@ -82,7 +92,8 @@ Value TruncateIndexValue(const Value& value, const CommitPage& page, size_t cell
 
 class PatchBuilder {
  public:
-  PatchBuilder(std::span<const ChangedPage> changes, uint32_t usable_size) {
+  PatchBuilder(std::span<const ChangedPage> changes, uint32_t usable_size)
+      : usable_size_(usable_size) {
     for (const ChangedPage& change : changes) {
       pages_.push_back(
           {&change, BtreePage::Parse(change.old_image.view(), change.page_number, usable_size),
@@ -212,6 +223,17 @@ class PatchBuilder {
     return chain;
   }
 
+  // Returns the payload as far as this commit wrote its overflow pages.
+  std::string AssemblePayload(const Cell& cell) const {
+    std::string payload(cell.local_payload);
+    for (const PageNumber page_number : FollowChain(cell).pages) {
+      const std::optional<size_t> index = FindPageIndex(page_number);
+      if (!index || pages_[*index].change->new_image.size() < usable_size_) break;
+      payload.append(pages_[*index].change->new_image.view().substr(4, usable_size_ - 4));
+    }
+    return payload;
+  }
+
   // A rewritten value can keep the bytes of its cell and still get other overflow pages.
   bool HasRewrittenChain(const Cell& cell) const {
     return cell.overflow_page_count > 1 &&
@@ -255,6 +277,13 @@ class PatchBuilder {
       values.push_back(is_table ? TruncateTableValue(value)
                                 : TruncateIndexValue(value, page, cell_index, values.size()));
     }
+    const std::string payload =
+        is_table && HasOverflowColumns(cell, INT_MAX) ? AssemblePayload(cell) : "";
+    RecordReader whole_reader(payload);
+    for (size_t column = 0; column < values.size() && whole_reader.HasNext(); ++column) {
+      const Value value = TruncateTableValue(whole_reader.ReadNext());
+      if (ResemblesIdentifier(value)) values[column] = value;
+    }
     LeafPiece piece{
         0, cell.rowid, cell.rowid,
         literals_.emplace_back(EncodeLiteralCell(values, !reader.IsHeaderIncomplete()))};
@@ -291,6 +320,7 @@ class PatchBuilder {
     return pieces;
   }
 
+  uint32_t usable_size_;
   std::vector<CommitPage> pages_;  // By page number.
   std::vector<PageNumber> page_numbers_;
   std::vector<size_t> group_parents_;        // A disjoint-set forest over both images of `pages_`.

@@ -8,9 +8,10 @@ namespace {
 // Shares of the file size, in thousandths.
 constexpr uint64_t kTotalPermille = 25;
 constexpr uint64_t kEssentialPermille = 80;  // Reached by narrow tables with many indexes.
-constexpr uint64_t kMinOptionalPermille = 2;
+constexpr uint64_t kMinOptionalPermille = 8;
 // Every wake downloads an embedded index, and the boot hint stores it a second time.
 constexpr uint64_t kEmbeddedPermille = 13;
+constexpr uint64_t kMinEmbeddedOptionalPermille = 2;
 
 constexpr uint64_t kMinBudgetBytes = 32 * kKiB;
 constexpr uint64_t kMaxResidentTreeBytes = 24 * kKiB;
@@ -64,10 +65,11 @@ void ApplySizeBudget(std::span<const SourceTree> sources, std::span<TreeEntry> t
   };
   const uint64_t essential_bytes = SelectSections(
       essential, std::max(compute_budget(kEssentialPermille), kMaxEmbeddedJoinIndexBytes));
-  const uint64_t total_budget = compute_budget(
-      essential_bytes <= kMaxEmbeddedJoinIndexBytes ? kEmbeddedPermille : kTotalPermille);
+  const bool is_embedded = essential_bytes <= kMaxEmbeddedJoinIndexBytes;
+  const uint64_t total_budget = compute_budget(is_embedded ? kEmbeddedPermille : kTotalPermille);
+  const uint64_t min_permille = is_embedded ? kMinEmbeddedOptionalPermille : kMinOptionalPermille;
   SelectSections(optional, std::max(total_budget - std::min(total_budget, essential_bytes),
-                                    file_bytes * kMinOptionalPermille / 1000));
+                                    file_bytes * min_permille / 1000));
   RemoveMarkedSections(trees);
 }
 

@@ -26,7 +26,7 @@ struct TreeSample {
 
   std::vector<Value> ListValues(const SectionColumn& column) const {
     std::vector<Value> values;
-    for (const LeafCells& leaf : leaves) AppendColumnValues(leaf, column, values);
+    for (const LeafCells& leaf : leaves) AppendColumnValues(leaf, column, true, values);
     return values;
   }
   std::vector<Value> ListWholeValues(size_t position) const {
@@ -40,8 +40,11 @@ struct TreeSample {
 // Reads evenly spaced leaves, the first and the last among them. Empty for a malformed tree.
 TreeSample ReadSample(PageSource& pages, uint32_t usable_size, const SourceTree& tree) {
   if (tree.leaves.empty()) return {};
-  const auto read_leaf = [&](PageNumber page_number) {
-    return ReadLeafCells(pages, usable_size, page_number, tree.schema.is_table);
+  const auto read_leaf = [&](PageNumber page_number) -> Result<LeafCells> {
+    ASSIGN_OR_RETURN(LeafCells leaf,
+                     ReadLeafCells(pages, usable_size, page_number, tree.schema.is_table));
+    RETURN_IF_ERROR(ReadOverflowColumns(pages, usable_size, kMaxProfiledColumnCount, leaf));
+    return leaf;
   };
   const Result<LeafCells> first_leaf = read_leaf(tree.leaves[0].page_number);
   if (!first_leaf.ok()) return {};

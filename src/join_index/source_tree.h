@@ -2,6 +2,7 @@
 
 // The input of a build: a tree with its leaves, and their cells.
 
+#include <map>
 #include <vector>
 
 #include "btree/tree.h"
@@ -18,14 +19,26 @@ struct SourceTree {
 struct LeafCells {
   Bytes image;
   std::vector<Cell> cells;
+  // By cell index: all columns of the cells that ReadOverflowColumns completed, with strings cut.
+  std::map<size_t, std::vector<Value>> overflow_values;
+  std::vector<Bytes> overflow_strings;  // What those values point into.
 };
 
 // Returns kCorrupt if the page is not a valid leaf of a table or index, as `is_table` says.
 Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size, PageNumber page_number,
                                 bool is_table);
 
-// Appends the values of `column` for all cells of one leaf, cut as a section stores them.
+// Returns whether a long value pushes a later column, up to `max_position`, to an overflow page,
+// in a payload that is small enough to be read for it.
+bool HasOverflowColumns(const Cell& cell, int max_position);
+
+// Reads the overflow pages of the cells for which HasOverflowColumns holds.
+Status ReadOverflowColumns(PageSource& pages, uint32_t usable_size, int max_position,
+                           LeafCells& leaf);
+
+// Appends the values of `column` for all cells of one leaf, cut as a section stores them. Without
+// `uses_overflow_values`, a value on an overflow page is unknown.
 void AppendColumnValues(const LeafCells& leaf, const SectionColumn& column,
-                        std::vector<Value>& values);
+                        bool uses_overflow_values, std::vector<Value>& values);
 
 }  // namespace coldpage

@@ -10,6 +10,10 @@
 namespace coldpage {
 namespace {
 
+// The part of a column's name that names its parent table.
+constexpr size_t kMinStemBytes = 3;
+constexpr size_t kMaxStemBytes = 64;
+
 using PragmaRow = std::vector<std::string>;
 
 struct ForeignKey {
@@ -131,6 +135,42 @@ void InferForeignKeys(DeclaredTable& table, const TableMap& tables) {
   }
 }
 
+// The tables that have a unique index on just one column, by that column's name.
+std::multimap<std::string, std::string> ListUniqueColumns(const TableMap& tables) {
+  std::multimap<std::string, std::string> tables_by_column;
+  for (const auto& [table_name, table] : tables) {
+    for (const DeclaredIndex& index : table.indexes) {
+      if (index.is_unique && index.key_column_count == 1 && index.column_ids[0] >= 0)
+        tables_by_column.emplace(table.columns[index.column_ids[0]].schema.name, table_name);
+    }
+  }
+  return tables_by_column;
+}
+
+// Treats `sku` as a foreign key to the only table whose `sku` is unique, and `customer_email` as
+// one to the unique `email` of `customers`.
+void InferNaturalKeys(const std::string& table_name, DeclaredTable& table,
+                      const std::multimap<std::string, std::string>& tables_by_unique_column) {
+  for (const DeclaredColumn& column : table.columns) {
+    const std::string& name = column.schema.name;
+    if (column.schema.role != JoinRole::kNone || column.is_primary_key ||
+        std::ranges::count(table.foreign_keys, name, &ForeignKey::column) != 0) {
+      continue;
+    }
+    for (size_t stem_size = 0; stem_size < std::min(name.size(), kMaxStemBytes); ++stem_size) {
+      const std::string key = name.substr(stem_size);
+      const std::string stem = name.substr(0, name.find_last_not_of('_', stem_size - 1) + 1);
+      const auto [first, last] = tables_by_unique_column.equal_range(key);
+      const auto parent = std::find_if(first, last, [&](const auto& entry) {
+        if (stem_size > 0) return stem.size() >= kMinStemBytes && entry.second.starts_with(stem);
+        return std::next(first) == last && key != "name" && key != "title";
+      });
+      if (parent != last && parent->second != table_name)
+        table.foreign_keys.push_back({name, parent->second, key});
+    }
+  }
+}
+
 void AssignForeignKeyRoles(DeclaredTable& table, TableMap& tables,
                            const std::set<PageNumber>& resident_roots) {
   const auto is_resident = [&](const std::string& name) {
@@ -226,7 +266,11 @@ std::vector<TreeSchema> ReadTreeSchemas(PageSource& pages, const JoinIndexBuildO
     if (table.columns.empty()) return {};
     tables[ConvertToLowerCase(entry.name)] = std::move(table);
   }
-  for (auto& [name, table] : tables) InferForeignKeys(table, tables);
+  const auto tables_by_unique_column = ListUniqueColumns(tables);
+  for (auto& [name, table] : tables) {
+    InferForeignKeys(table, tables);
+    InferNaturalKeys(name, table, tables_by_unique_column);
+  }
   for (auto& [name, table] : tables) AssignForeignKeyRoles(table, tables, options.resident_roots);
   for (const JoinColumn& observed : options.observed_columns) AssignObservedRole(tables, observed);
 

@@ -192,8 +192,14 @@ inline void ExpectExactLeaf(PageSource& pages, JoinIndexReader& reader, const Le
           is_table ? Value::CreateInteger(cell.rowid) : ReadLastRecordColumn(cell.local_payload);
       if (column >= 0)
         expected = ReadRecordColumn(cell.local_payload, column).value_or(Value{.is_missing = true});
-      ASSERT_TRUE(DescribesValue(summary->GetColumn(index, column), expected))
-          << "cell=" << index << " column=" << column;
+      const Value value = summary->GetColumn(index, column);
+      // A column on an overflow page is either unknown or complete.
+      std::string payload;
+      if (column >= 0 && !expected.IsExact() && !DescribesValue(value, expected)) {
+        payload = GetValueOrThrow(ReadPayload(pages, pages.GetPageSize(), cell));
+        expected = ReadRecordColumn(payload, column).value_or(Value{.is_missing = true});
+      }
+      ASSERT_TRUE(DescribesValue(value, expected)) << "cell=" << index << " column=" << column;
     }
     if (is_table) {
       ASSERT_EQ(reader.FindOverflowChains(leaf, cell.rowid).size(),
