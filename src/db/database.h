@@ -28,8 +28,8 @@ struct ReadOptions {
   // last known version. It may prefetch and block. It must not answer from that snapshot.
   std::function<void(const std::shared_ptr<Snapshot>&)> prefetch;
   // BeginWrite only: called like `prefetch` before the writer lock is taken, if other writers are
-  // active and reads have missed recently. It should return once the pages of the transaction are
-  // resident.
+  // active and the pages may not be resident. It should return once the pages of the transaction
+  // are resident.
   std::function<void(const std::shared_ptr<Snapshot>&)> load_pages;
   // BeginWrite only: this client request has already called BeginRead, so the manifest is not read
   // again.

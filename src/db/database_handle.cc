@@ -10,6 +10,9 @@
 namespace coldpage {
 namespace {
 
+// After this time without a commit, the absence of misses says nothing about the next writers.
+constexpr Duration kWriteIdleInterval = std::chrono::seconds(1);
+
 constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
 // The loader's tables and the members of a DatabaseHandle.
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
@@ -103,7 +106,9 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
   // takes longer than the transaction, so it is skipped while the pages stay resident.
   const bool has_other_writers =
       ownership_.HasWriteTransaction() || (queue && queue->HasUnresolvedWrite());
-  if (options.load_pages && has_other_writers && reader_->GetLoader().HasRecentMisses()) {
+  const bool was_idle = engine_.runtime.GetTime() > last_write_time_.load() + kWriteIdleInterval;
+  if (options.load_pages && has_other_writers &&
+      (was_idle || reader_->GetLoader().HasRecentMisses())) {
     if (const auto snapshot = reader_->GetLoadedSnapshot()) options.load_pages(snapshot);
   }
   return StartTransaction(std::nullopt, is_validated, options.context, session, lock_timeout,
@@ -202,6 +207,7 @@ Status DatabaseHandle::FinishBackgroundWork() {
 }
 
 void DatabaseHandle::RecordWrite() {
+  last_write_time_ = engine_.runtime.GetTime();
   RecordUse();
   has_idle_work_ = true;
   StartRewriteIfDue(false);

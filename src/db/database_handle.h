@@ -74,6 +74,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<TimePoint> last_use_time_;
   std::atomic<bool> has_been_read_ = false;
   std::atomic<bool> has_idle_work_ = false;
+  std::atomic<TimePoint> last_write_time_ = TimePoint::min();
   std::atomic<bool> has_stored_hints_ = false;
   std::atomic<bool> has_deferred_hints_ = false;
   // kNoDeadline while a background takeover runs.

@@ -14,6 +14,8 @@ namespace {
 
 // The pages of a commit up to this size are held in memory, diffed and described by a patch.
 constexpr uint64_t kMaxDescribedCommitBytes = 16 * kMiB;
+// A diff up to this fraction of its page is not compared with the whole page.
+constexpr size_t kSmallDiffDivisor = 16;
 
 // The version after a commit.
 class CommittedPageSource final : public PageSource {
@@ -82,6 +84,21 @@ bool ChangesSchema(const std::vector<ChangedPage>& pages, const DatabaseHeader& 
   return !old_header.ok() || old_header->schema_cookie != header.schema_cookie;
 }
 
+// `is_metadata` says that a cold query reads the page before it has any frame.
+Result<std::string> EncodeChangedPage(const ContentView& base, const ChangedPage& page,
+                                      bool is_metadata) {
+  if (page.old_image.empty()) return EncodePage(page.new_image.view());
+  std::string diff = EncodePageDiff(page.new_image.view(), page.old_image.view());
+  const bool may_be_reused = diff.size() > page.new_image.size() / kSmallDiffDivisor ||
+                             page.old_image.view().front() != page.new_image.view().front();
+  if (!is_metadata && !may_be_reused) return diff;
+  ASSIGN_OR_RETURN(const bool depends_on_frame, base.DependsOnFrame(page.page_number));
+  if (!depends_on_frame) return diff;
+  // A page from the freelist gains little from its old image, and can now hold statistics.
+  std::string whole = EncodePage(page.new_image.view());
+  return is_metadata || whole.size() <= diff.size() + diff.size() / 4 ? whole : diff;
+}
+
 // Returns nullopt if the result would be larger than `max_bytes`.
 Result<std::optional<std::string>> EncodePageDiffs(const ContentView& base,
                                                    const std::vector<ChangedPage>& pages,
@@ -89,15 +106,11 @@ Result<std::optional<std::string>> EncodePageDiffs(const ContentView& base,
                                                    uint64_t max_bytes) {
   const bool changes_schema = ChangesSchema(pages, header);
   PageDiffsBuilder builder;
-  for (const auto& [page_number, old_image, new_image] : pages) {
-    bool is_whole = old_image.empty();
-    // A cold query plans from these pages before it has any frame.
-    if (!is_whole && (changes_schema || ClassifyPage(new_image.view(), page_number,
-                                                     header.usable_size) == PageKind::kInterior)) {
-      ASSIGN_OR_RETURN(is_whole, base.DependsOnFrame(page_number));
-    }
-    builder.AddPage(page_number, is_whole ? EncodePage(new_image.view())
-                                          : EncodePageDiff(new_image.view(), old_image.view()));
+  for (const ChangedPage& page : pages) {
+    const PageKind kind = ClassifyPage(page.new_image.view(), page.page_number, header.usable_size);
+    ASSIGN_OR_RETURN(const std::string encoded,
+                     EncodeChangedPage(base, page, changes_schema || kind == PageKind::kInterior));
+    builder.AddPage(page.page_number, encoded);
     if (builder.GetEncoded().size() > max_bytes) return std::nullopt;
   }
   return builder.GetEncoded();
