@@ -6,6 +6,7 @@ URL, below which each test uses a unique prefix; without it the tests start thei
 
 import os
 import uuid
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Iterator
 
@@ -34,17 +35,37 @@ def store_url(tmp_path: Path) -> str:
     return make_unique_url(os.environ.get("COLDPAGE_TEST_STORE", f"file://{tmp_path}/store"))
 
 
+@contextmanager
+def run_rig(build_directory: Path, directory: Path, profile: str) -> Iterator[dict[str, str]]:
+    """Runs coldpage-store, and returns the AWS variables that reach it."""
+    rig = ServerProcess([build_directory / "bin" / "coldpage-store", "--listen", "127.0.0.1:0",
+                         "--data", directory / "data", "--profile", profile],
+                        os.environ, directory / "rig.log")
+    try:
+        yield {"AWS_ENDPOINT_URL": rig.url, "AWS_REGION": "us-east-1",
+               "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
+    finally:
+        rig.kill()
+
+
 @pytest.fixture(scope="session")
 def rig_environment(build_directory: Path,
                     tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
-    """Starts coldpage-store with no delays, and returns the AWS variables that reach it."""
-    directory = tmp_path_factory.mktemp("rig")
-    rig = ServerProcess([build_directory / "bin" / "coldpage-store", "--listen", "127.0.0.1:0",
-                         "--data", directory / "data", "--profile", "instant"],
-                        os.environ, directory / "rig.log")
-    yield {"AWS_ENDPOINT_URL": rig.url, "AWS_REGION": "us-east-1",
-           "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
-    rig.kill()
+    """A coldpage-store with no delays."""
+    with run_rig(build_directory, tmp_path_factory.mktemp("rig"), "instant") as environment:
+        yield environment
+
+
+@pytest.fixture
+def delayed_store_environment(build_directory: Path,
+                              tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
+    """An empty store for tests that count rounds.
+
+    Without a delay, a reply can arrive before the next request of its round has started, and that
+    request then counts as another round.
+    """
+    with run_rig(build_directory, tmp_path_factory.mktemp("rig"), "reference") as environment:
+        yield {**environment, "COLDPAGE_STORE": "s3://tests/delayed"}
 
 
 def make_store_environment(request: pytest.FixtureRequest) -> dict[str, str]:

@@ -104,8 +104,10 @@ def test_bad_arguments(programs: Programs, tmp_path: Path) -> None:
     assert programs.run_command("list").stdout == ""
 
 
-@pytest.mark.usefixtures("source_path")
-def test_explain_compares_prefetch_with_fetching_on_demand(programs: Programs) -> None:
+def test_explain_compares_prefetch_with_fetching_on_demand(
+        programs: Programs, delayed_store_environment: dict[str, str], tmp_path: Path) -> None:
+    programs.environment |= delayed_store_environment
+    programs.run_command("import", create_sqlite_file(tmp_path / "source.db", SCRIPT), "tenant")
     sql = "SELECT length(body) FROM t WHERE id IN (1, 700, 1400, 2100, 2800)"
     on_demand = programs.query_json("explain", "tenant", sql, "--no-prefetch")
     planned = programs.query_json("explain", "tenant", sql)

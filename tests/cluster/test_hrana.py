@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.cluster import Node
+from support.cluster import Cluster, Node
 from support.hrana import (HranaClient, Json, SqlValue, decode_rows, encode_value, expect_error,
                            make_execute_request, make_statement, send_request)
 
@@ -134,7 +134,11 @@ def test_concurrent_read_modify_write_transactions_all_commit(node: Node,
     assert client.execute("SELECT count(*) FROM items") == [(129,)]
 
 
-def test_server_timing_counts_store_requests(node: Node, client: HranaClient) -> None:
+def test_server_timing_counts_store_requests(cluster: Cluster,
+                                             delayed_store_environment: dict[str, str]) -> None:
+    cluster.environment |= delayed_store_environment
+    node = cluster.start_node()
+    client = node.create_items_database("tenant")
     assert send_request("POST", f"{node.url}/admin/caches/drop").status == 200
     client.execute("SELECT * FROM items")
     assert "rounds;desc=1," in client.last_headers["Server-Timing"]

@@ -35,6 +35,8 @@ int CopyDatabase(sqlite3* source, sqlite3* destination, int pages_per_step) {
 // One connection to each database.
 struct ConnectionPair {
   bool IsInTransaction() const { return sqlite3_get_autocommit(expected.get()) == 0; }
+  // SQLite 3.53 can keep a read lock after a trigger rolled the transaction back.
+  bool HoldsLock() const { return sqlite3_txn_state(expected.get(), "main") != SQLITE_TXN_NONE; }
 
   SqliteHandle expected;
   SqliteHandle actual;
@@ -63,7 +65,8 @@ class DifferentialTest : public VfsTest, public testing::WithParamInterface<int>
 
   void RunStep() {
     // With a rollback journal, a transaction on the ordinary file blocks other connections.
-    if (is_concurrent_ || !writers_[writer_index_].IsInTransaction()) {
+    const ConnectionPair& current = writers_[writer_index_];
+    if (is_concurrent_ || !(current.IsInTransaction() || current.HoldsLock())) {
       if (sql_.DrawNumber(4) == 0) writer_index_ ^= 1;
       if (sql_.DrawNumber(4) == 0) Compare(observer_, sql_.GenerateQuery());
     }
