@@ -316,7 +316,9 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
     for (size_t column = 0; column < fields.size(); ++column) {
       const int node = GetEphemeralColumn(cursor, static_cast<int>(column));
       AddInput(node, fields[column]);
-      if (node != 0) nodes_[node].fields = nodes_[fields[column]].fields;
+      std::vector<int> inner_fields = nodes_[fields[column]].fields;
+      for (int& field : inner_fields) field = AddNode({{field, cursor.position}});
+      if (node != 0) nodes_[node].fields = std::move(inner_fields);
       if (column < cursor.key_column_count) AddInput(cursor.position, fields[column]);
     }
     Read(p2);

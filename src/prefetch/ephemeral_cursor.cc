@@ -1,6 +1,7 @@
 #include "prefetch/ephemeral_cursor.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace coldpage {
 namespace {
@@ -43,7 +44,18 @@ Truth EphemeralCursor::LoadRow() {
   return Truth::kTrue;
 }
 
+void EphemeralCursor::SortAppendedRows() {
+  Table& table = *table_;
+  if (table.is_unique || !table.is_ordered || table.sorted_count == table.rows.size()) return;
+  std::ranges::stable_sort(table.rows, [&](const StoredRow& left, const StoredRow& right) {
+    return std::is_lt(view_.GetValues().CompareKeys(left.key, right.key, table.key_info));
+  });
+  view_.AddSteps(table.rows.size() * std::bit_width(table.rows.size()));
+  table.sorted_count = table.rows.size();
+}
+
 Truth EphemeralCursor::Seek(const SeekRequest& request) {
+  SortAppendedRows();
   is_seek_inexact_ = !request.key.empty() && (!table_->is_ordered || !IsExactKey(request.key));
   size_t index = request.is_backward ? table_->rows.size() : 0;
   if (!request.key.empty() && !is_seek_inexact_) {
@@ -97,14 +109,17 @@ void EphemeralCursor::Insert(const Register* rowid, Key fields, bool is_uncertai
   if (table.rows.size() >= kMaxRowCount) table.is_truncated = true;
   if (table.is_truncated || (rowid == nullptr && (fields.empty() || table.key_info.empty())))
     return;
-  view_.AddSteps(fields.size() / 4 + table.rows.size() / 256);
+  view_.AddSteps(fields.size() / 4);
   StoredRow row{.fields = view_.GetValues().CopyRecord(fields), .is_uncertain = is_uncertain};
   row.key = rowid != nullptr ? view_.GetValues().CopyRecord(Key(rowid, 1))
                              : row.fields.first(std::min(fields.size(), table.key_info.size()));
   table.is_ordered = table.is_ordered && IsExactKey(row.key);
+  // A sorter is read only after its last insertion.
+  if (!table.is_unique) return table.rows.push_back(row);
+  view_.AddSteps(table.rows.size() / 256);
   const size_t index = table.is_ordered ? FindBound(row.key, true) : table.rows.size();
   // The sequence number of a top-N sorter follows its key, so whole rows are compared.
-  if (table.is_unique && table.is_ordered && index > 0) {
+  if (table.is_ordered && index > 0) {
     StoredRow& previous = table.rows[index - 1];
     const auto order = rowid != nullptr
                            ? view_.GetValues().CompareKeys(previous.key, row.key, {})
@@ -138,6 +153,7 @@ void EphemeralCursor::Clear() {
   table_->is_ordered = true;
   table_->is_truncated = false;
   table_->last_rowid = 0;
+  table_->sorted_count = 0;
 }
 
 }  // namespace coldpage

@@ -45,6 +45,7 @@ class EphemeralCursor : public Cursor {
     KeyInfo key_info;
     bool is_unique = false;
     bool is_ordered = true;
+    size_t sorted_count = 0;    // Of a sorter: the rows before those that were only appended.
     bool is_truncated = false;  // Rows past the limit were dropped.
     int64_t last_rowid = 0;
     std::deque<StoredRow> rows;
@@ -54,6 +55,7 @@ class EphemeralCursor : public Cursor {
   EphemeralCursor(PageView& view, std::shared_ptr<Table> table);
   size_t FindBound(Key key, bool is_after_equal) const;
   Truth LoadRow();
+  void SortAppendedRows();
 
   PageView& view_;
   std::shared_ptr<Table> table_;

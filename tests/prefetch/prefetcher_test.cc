@@ -76,6 +76,15 @@ TEST(SectionTest, RecordsTheIndexOfASubqueryThatFiltersUnderALimit) {
   }
 }
 
+TEST(SectionTest, RecordsTheSortKeyOfAMaterializedSubqueryThatAJoinFollows) {
+  EXPECT_THAT(
+      ListNeededSections(
+          GetShopDatabase(),
+          "WITH top AS MATERIALIZED (SELECT customer_id FROM orders WHERE id BETWEEN 9 AND 99 "
+          "ORDER BY status LIMIT 5) SELECT name FROM top CROSS JOIN customers ON id = customer_id"),
+      testing::IsSupersetOf({"orders-1", "orders-3"}));
+}
+
 TEST(SectionTest, OmitsAColumnThatOnlyChoosesAResultValue) {
   const auto list_sections = [](const char* expression) {
     return ListNeededSections(GetShopDatabase(),
