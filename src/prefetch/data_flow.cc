@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "prefetch/bytecode_patterns.h"
+
 namespace coldpage {
 namespace {
 
@@ -13,7 +15,6 @@ using enum Opcode;
 constexpr size_t kMaxNodeCount = 200'000;
 constexpr size_t kMaxTrackedColumnCount = 2048;
 constexpr size_t kMaxJoinedCursorCount = 64;
-constexpr int kMaxExpressionLength = 64;  // Instructions.
 
 enum Mark : uint8_t { kEmbeddedSeekMark = 1, kRelevantMark = 2, kConditionMark = 4, kKeyMark = 8 };
 
@@ -54,25 +55,6 @@ struct CursorState {
   std::vector<int> columns;  // Of an ephemeral table. The first is the rowid.
 };
 
-// Returns the address at which the branches of the jump at `address` meet, if they only compute
-// values, or else zero.
-int FindExpressionEnd(const Routine& routine, int address) {
-  const int max_end = std::min<int>(address + kMaxExpressionLength, routine.instructions.size());
-  int end = address + 1;
-  for (; address < end; ++address) {
-    const Instruction& instruction = routine.instructions[address];
-    const Opcode opcode = instruction.opcode;
-    if (opcode == kGoto || (opcode >= kEq && opcode <= kGe) ||
-        (opcode >= kIf && opcode <= kNotNull)) {
-      if (instruction.p2 <= address || instruction.p2 > max_end) return 0;
-      end = std::max(end, instruction.p2);
-    } else if ((opcode < kInteger || opcode > kCollSeq) && opcode != kColumn && opcode != kRowid) {
-      return 0;
-    }
-  }
-  return end;
-}
-
 class DataFlowGraph {
  public:
   DataFlowGraph(Program& program, PageView& view) : program_(program), view_(view), nodes_(1) {}
@@ -89,12 +71,6 @@ class DataFlowGraph {
   EffectMask GetSeekEffect(const Instruction& instruction, const CursorState& cursor);
   void MarkReachable(const Sink& start);
   void AddUse(const Node& node, ColumnUse& use) const;
-  // EXISTS sets its result to 1, and then leaves its loops through an implicit LIMIT 1.
-  bool IsExistsResult(const Instruction& instruction) const {
-    return instruction.opcode == kInteger && instruction.p1 == 1 &&
-           &instruction != &program_.routines[routine_index_].instructions.back() &&
-           (&instruction + 1)->opcode == kDecrJumpZero;
-  }
 
   int AddNode(Node node) {
     if (nodes_.size() >= kMaxNodeCount) return 0;
@@ -112,13 +88,17 @@ class DataFlowGraph {
     while (cursor.columns.size() <= index) cursor.columns.push_back(AddNode({{cursor.position}}));
     return cursor.columns[index];
   }
+  void RecordPageRead() {
+    guarding_condition_count_ = conditions_.size();
+    last_read_address_ = std::max(last_read_address_, address_);
+  }
   int Read(int index) {
     registers_[index].is_read = true;
     return registers_[index].node;
   }
+  std::vector<int> GetFields(int index) const { return nodes_[registers_[index].node].fields; }
   // Omits registers that do not exist. P1 of Program is negative for an INSERT, which has no old
   // row, and ResolveTriggers can pair it with a trigger that reads one.
-  std::vector<int> GetFields(int index) const { return nodes_[registers_[index].node].fields; }
   std::vector<int> ReadRange(int first, int count) {
     std::vector<int> nodes;
     const int end = std::min<int>(first + count, registers_.size());
@@ -129,10 +109,11 @@ class DataFlowGraph {
   }
   // A value that nothing has read yet belongs to another branch of a CASE, so it stays an input.
   void Write(int index, int node) {
-    if (address_ < expression_end_) node = AddNode({{node, expression_conditions_}});
     RegisterState& state = registers_[index];
-    if (!state.is_read && state.node != 0) {
-      node = AddNode({.inputs = {state.node, node}, .fields = nodes_[node].fields});
+    const int other_branch = state.is_read ? 0 : state.node;
+    const int conditions = address_ < expression_end_ ? expression_conditions_ : 0;
+    if (other_branch != 0 || conditions != 0) {
+      node = AddNode({.inputs = {node, other_branch, conditions}, .fields = nodes_[node].fields});
     }
     state = {.node = node, .is_read = false};
   }
@@ -144,6 +125,7 @@ class DataFlowGraph {
   std::vector<CursorState> cursors_;
   size_t routine_index_ = 0;
   int address_ = 0;
+  int last_read_address_ = 0;
   // The instructions before this address are branches of a CASE or coalesce() with these tests.
   int expression_end_ = 0;
   int expression_conditions_ = 0;
@@ -194,7 +176,7 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
   if (opcode == kAggStep) {
     for (const int cursor : instruction.loop_cursors) inputs.push_back(cursors_[cursor].position);
   }
-  if (IsExistsResult(instruction)) inputs = sought_positions_;
+  if (IsExistsResult(program_.routines[routine_index_], address_)) inputs = sought_positions_;
   if (opcode == kBeginSubrtn) sought_positions_.clear();
   if (opcode == kCompare) {
     inputs = ReadRange(p1, p3);
@@ -208,7 +190,8 @@ void DataFlowGraph::VisitValue(Instruction& instruction) {
     (&instruction - 1)->is_relevant = true;
     sinks_.push_back({inputs[0], kConditionMark});
   }
-  has_calls_ = has_calls_ || opcode == kGosub || opcode == kYield;
+  // The subroutines of a GROUP BY follow the last read, which the first pass has found.
+  has_calls_ = has_calls_ || opcode == kYield || (opcode == kGosub && p2 <= last_read_address_);
   if (opcode == kDecrJumpZero || opcode == kIfNotZero) {
     has_limit_ = has_limit_ || opcode == kDecrJumpZero;
     sinks_.push_back({inputs[0], kConditionMark});
@@ -243,7 +226,7 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
   const bool is_fetched = is_tree
                               ? !view_.IsTreeEmbedded(cursor.root_page)
                               : instruction.opcode == kVFilter || instruction.opcode == kVUpdate;
-  if (is_fetched) guarding_condition_count_ = conditions_.size();
+  if (is_fetched) RecordPageRead();
   if (!is_write && sought_positions_.size() < kMaxJoinedCursorCount) {
     sought_positions_.push_back(cursor.position);
   }
@@ -274,7 +257,7 @@ void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
                        : registers_[cursor.record_register].node};
   } else if (cursor.root_page == 0) {
     node.inputs = {GetEphemeralColumn(cursor, column)};
-    if (instruction.opcode == kVColumn) guarding_condition_count_ = conditions_.size();
+    if (instruction.opcode == kVColumn) RecordPageRead();
   } else if (is_column || cursor.is_index || instruction.loop_end != 0) {
     // The rowid of a table row that a seek found is the key of that seek.
     node.column = {cursor.root_page, column};
@@ -284,7 +267,7 @@ void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
   if (!node.fields.empty()) instruction.is_relevant = true;
   if (is_column && cursor.root_page != 0 && cursor.is_deferred &&
       !view_.IsTreeEmbedded(cursor.root_page)) {
-    guarding_condition_count_ = conditions_.size();
+    RecordPageRead();
   }
   Write(instruction.GetOutputRegister(), AddNode(std::move(node)));
 }
@@ -354,6 +337,7 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
 void DataFlowGraph::VisitRoutine(size_t routine_index) {
   Routine& routine = program_.routines[routine_index];
   routine_index_ = routine_index;
+  last_read_address_ = 0;
   registers_.assign(routine.register_count, {});
   cursors_.assign(routine.cursor_count, {});
   for (CursorState& cursor : cursors_) cursor.position = AddNode({.is_row_choice = true});
@@ -370,7 +354,7 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
         CursorState table;
         VisitSeek(instruction, table, ReadRange(instruction.p3, std::min(instruction.p2, 2)));
       } else if (instruction.opcode == kProgram) {
-        guarding_condition_count_ = conditions_.size();
+        RecordPageRead();
         for (const Instruction& callee : program_.routines[instruction.count].instructions) {
           if (callee.opcode != kParam) continue;
           int& parameter = parameters_[{instruction.count, callee.p1}];

@@ -4,6 +4,8 @@
 #include <bit>
 #include <charconv>
 
+#include "prefetch/bytecode_patterns.h"
+
 namespace coldpage {
 namespace {
 
@@ -195,21 +197,6 @@ void ResolveLoops(Routine& routine) {
       if (instructions[end].p2 > reset_address) {
         instruction.loop_cursors.push_back(instructions[end].p1);
       }
-    }
-  }
-}
-
-// SQLite tests a key for NULL, applies its affinity, and seeks it.
-void ResolveSeekGuards(Routine& routine) {
-  const Instruction* seek = nullptr;
-  for (auto instruction = routine.instructions.rbegin(); instruction != routine.instructions.rend();
-       ++instruction) {
-    if (instruction->opcode == kIsNull && seek != nullptr) {
-      instruction->guards_seek = instruction->p2 == seek->p2 && instruction->p1 >= seek->p3 &&
-                                 instruction->p1 - seek->p3 < seek->count;
-    } else if (instruction->opcode != kAffinity) {
-      const bool is_seek = instruction->opcode >= kSeekLT && instruction->opcode <= kSeekGT;
-      seek = is_seek ? &*instruction : nullptr;
     }
   }
 }

@@ -85,6 +85,12 @@ TEST(SectionTest, RecordsTheSortKeyOfAMaterializedSubqueryThatAJoinFollows) {
       testing::IsSupersetOf({"orders-1", "orders-3"}));
 }
 
+TEST(SectionTest, OmitsTheGroupKeyOfAScanThatNoReadFollows) {
+  EXPECT_THAT(
+      ListNeededSections(GetShopDatabase(), "SELECT status, count(*) FROM orders GROUP BY 1"),
+      testing::IsEmpty());
+}
+
 TEST(SectionTest, OmitsAColumnThatOnlyChoosesAResultValue) {
   const auto list_sections = [](const char* expression) {
     return ListNeededSections(GetShopDatabase(),

@@ -281,6 +281,7 @@ const StatementCase kWriteCases[] = {
      "FROM json_each('[1,2,3,4,5,6,7,8,9,10]')"},
     {"Trigger", "INSERT INTO items(order_id, code, quantity) VALUES (6000, 'P00100', 3)", {}, 0.3},
     {"Update", "UPDATE orders SET customer_id = 9 WHERE id = 4321", {}, 0.25},
+    {"UpdateIntoPartialIndex", "UPDATE orders SET status = 'open' WHERE id = 4322", {}, 0.15},
     {"UpdateRange", "UPDATE orders SET memo = memo || '!' WHERE customer_id = 77", {}, 0.25},
     {"Upsert",
      "INSERT INTO customers(email, name) VALUES ('user02000@example.com', 'x') "

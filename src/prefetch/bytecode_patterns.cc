@@ -1,0 +1,54 @@
+#include "prefetch/bytecode_patterns.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+using enum Opcode;
+
+constexpr int kMaxExpressionLength = 64;  // Instructions.
+
+}  // namespace
+
+int FindExpressionEnd(const Routine& routine, int address) {
+  const int max_end = std::min<int>(address + kMaxExpressionLength, routine.instructions.size());
+  int end = address + 1;
+  for (; address < end; ++address) {
+    const Instruction& instruction = routine.instructions[address];
+    const Opcode opcode = instruction.opcode;
+    if (opcode == kGoto || (opcode >= kEq && opcode <= kGe) ||
+        (opcode >= kIf && opcode <= kNotNull)) {
+      if (instruction.p2 <= address || instruction.p2 > max_end) return 0;
+      end = std::max(end, instruction.p2);
+    } else if ((opcode < kInteger || opcode > kCollSeq) && opcode != kColumn && opcode != kRowid) {
+      return 0;
+    }
+  }
+  return end;
+}
+
+// EXISTS sets its result to 1, and then leaves its loops through an implicit LIMIT 1.
+bool IsExistsResult(const Routine& routine, int address) {
+  const std::vector<Instruction>& instructions = routine.instructions;
+  return instructions[address].opcode == kInteger && instructions[address].p1 == 1 &&
+         address + 1 < std::ssize(instructions) &&
+         instructions[address + 1].opcode == kDecrJumpZero;
+}
+
+// SQLite tests a key for NULL, applies its affinity, and seeks it.
+void ResolveSeekGuards(Routine& routine) {
+  const Instruction* seek = nullptr;
+  for (auto instruction = routine.instructions.rbegin(); instruction != routine.instructions.rend();
+       ++instruction) {
+    if (instruction->opcode == kIsNull && seek != nullptr) {
+      instruction->guards_seek = instruction->p2 == seek->p2 && instruction->p1 >= seek->p3 &&
+                                 instruction->p1 - seek->p3 < seek->count;
+    } else if (instruction->opcode != kAffinity) {
+      const bool is_seek = instruction->opcode >= kSeekLT && instruction->opcode <= kSeekGT;
+      seek = is_seek ? &*instruction : nullptr;
+    }
+  }
+}
+
+}  // namespace coldpage

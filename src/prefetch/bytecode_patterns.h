@@ -1,0 +1,19 @@
+#pragma once
+
+// Recognizes the instruction sequences that SQLite generates for some SQL constructs.
+
+#include "prefetch/program.h"
+
+namespace coldpage {
+
+// Returns the address at which the branches of the jump at `address` meet, if they only compute
+// values, as in CASE and coalesce(). Returns zero otherwise.
+int FindExpressionEnd(const Routine& routine, int address);
+
+// Returns whether the instruction at `address` records that an EXISTS subquery found a row.
+bool IsExistsResult(const Routine& routine, int address);
+
+// Sets Instruction::guards_seek.
+void ResolveSeekGuards(Routine& routine);
+
+}  // namespace coldpage
