@@ -80,6 +80,16 @@ Result<bool> ParseFlag(const HttpExchange& exchange, std::string_view name) {
   return MakeError(StatusCode::kInvalidArgument, "{} is {:?}, not true or false", name, value);
 }
 
+// An ignored parameter, such as dry_run on a deletion, would destroy what its sender meant to keep.
+std::vector<std::string_view> GetParameterNames(std::string_view route) {
+  if (route == "PUT NAME/file") return {"force"};
+  if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
+  if (route == "POST NAME/fork") return {"source", "version", "force"};
+  if (route == "POST NAME/gc") return {"dry_run"};
+  if (route.ends_with(" NAME/snapshot")) return {"label"};
+  return {};
+}
+
 Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
   return exchange.StreamResponse("application/x-ndjson", [&](const BodyConsumer& send) {
     return ListDatabases(engine, [&](const std::string& name) {
@@ -104,6 +114,7 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   const std::string name(path.substr(0, path.find('/')));
   RETURN_IF_ERROR(ValidateDatabaseName(name));
   const std::string route = fmt::format("{} NAME{}", method, path.substr(name.size()));
+  RETURN_IF_ERROR(exchange.CheckQueryParameters(GetParameterNames(route)));
   const std::string label = exchange.GetQueryParameter("label");
   ASSIGN_OR_RETURN(const bool is_dry_run, ParseFlag(exchange, "dry_run"));
   TransferOptions transfer{.version_selector = exchange.GetQueryParameter("version")};

@@ -1,10 +1,13 @@
 #include "server/authenticator.h"
 
+#include <arpa/inet.h>
 #include <jwt.h>
 #include <openssl/crypto.h>
 #include <strings.h>
 
 #include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
 
 namespace coldpage {
 namespace {
@@ -13,6 +16,8 @@ constexpr size_t kMinJwtKeyBytes = 32;  // RFC 7518, section 3.2.
 constexpr size_t kMaxCachedTokenCount = 16'384;
 constexpr size_t kMaxCachedTokenBytes = 1024;
 constexpr std::string_view kBearerPrefix = "Bearer ";
+constexpr const char* kAudience = "coldpage";
+constexpr double kMaxClaimSeconds = 1e18;
 
 using JwtHandle = std::unique_ptr<jwt_t, void (*)(jwt_t*)>;
 
@@ -28,6 +33,34 @@ Status CheckJwtKey(const std::string& key) {
                    key.size(), kMinJwtKeyBytes);
 }
 
+// RFC 7519, section 4.1.3: a token that names its recipients is not valid for any other.
+bool IsForThisService(const nlohmann::json& audience) {
+  if (!audience.is_array()) return audience.is_null() || audience == kAudience;
+  return std::find(audience.begin(), audience.end(), kAudience) != audience.end();
+}
+
+// Times can have a fraction, which is rounded toward the shorter validity.
+Result<DatabaseGrant> ParseClaims(nlohmann::json claims) {
+  if (!claims.is_object()) claims = nlohmann::json::object();
+  if (!claims.contains("nbf")) claims["nbf"] = 0;
+  if (!claims["db"].is_string() || (claims["access"] != "ro" && claims["access"] != "rw") ||
+      !claims["exp"].is_number() || !claims["nbf"].is_number()) {
+    return Status(StatusCode::kPermissionDenied,
+                  R"(the token needs the claims "db", "access" ("ro" or "rw") and "exp"; )"
+                  R"("exp" and "nbf" are numbers)");
+  }
+  if (!IsForThisService(claims["aud"])) {
+    return MakeError(StatusCode::kPermissionDenied, R"(the token's "aud" is not "{}")", kAudience);
+  }
+  const auto get_seconds = [&](const char* name) {
+    return std::clamp(claims[name].get<double>(), 0.0, kMaxClaimSeconds);
+  };
+  return DatabaseGrant{.database_name = claims["db"],
+                       .allows_writes = claims["access"] == "rw",
+                       .expiry_seconds = static_cast<int64_t>(get_seconds("exp")),
+                       .start_seconds = static_cast<int64_t>(std::ceil(get_seconds("nbf")))};
+}
+
 Result<DatabaseGrant> DecodeToken(const std::string& token, const std::string& key) {
   jwt_t* decoded = nullptr;
   const int error = key.empty() ? EINVAL
@@ -37,17 +70,8 @@ Result<DatabaseGrant> DecodeToken(const std::string& token, const std::string& k
   if (error != 0 || jwt_get_alg(decoded) != JWT_ALG_HS256) {
     return Status(StatusCode::kPermissionDenied, "the bearer token is not valid");
   }
-  const std::string_view access = ToView(jwt_get_grant(decoded, "access"));
-  DatabaseGrant grant{.database_name = std::string(ToView(jwt_get_grant(decoded, "db"))),
-                      .allows_writes = access == "rw",
-                      .expiry_seconds = jwt_get_grant_int(decoded, "exp"),
-                      .start_seconds = jwt_get_grant_int(decoded, "nbf")};
-  if (grant.database_name.empty() || (access != "ro" && access != "rw") ||
-      grant.expiry_seconds <= 0) {
-    return Status(StatusCode::kPermissionDenied,
-                  R"(the token needs the claims "db", "access" ("ro" or "rw") and "exp")");
-  }
-  return grant;
+  const std::unique_ptr<char, void (*)(void*)> claims(jwt_get_grants_json(decoded, nullptr), free);
+  return ParseClaims(nlohmann::json::parse(ToView(claims.get()), nullptr, false));
 }
 
 }  // namespace
@@ -69,6 +93,21 @@ Status ValidateCredentials(const Credentials& credentials) {
             "COLDPAGE_JWT_KEY also needs COLDPAGE_TOKEN, the credential of admins and peers"};
   }
   return CheckJwtKey(credentials.jwt_key);
+}
+
+bool IsLocalHostField(std::string_view host_field, std::span<const std::string> own_urls) {
+  const auto remove_port = [](std::string_view authority) {
+    return std::string(authority.substr(0, authority.find(':')));
+  };
+  const std::string host = remove_port(host_field);
+  in_addr address{};
+  if (host.empty() || host.starts_with('[') || inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+      strcasecmp(host.c_str(), "localhost") == 0 || host.ends_with(".localhost")) {
+    return true;
+  }
+  return std::ranges::any_of(own_urls, [&](std::string_view url) {
+    return strcasecmp(host.c_str(), remove_port(url.substr(url.rfind('/') + 1)).c_str()) == 0;
+  });
 }
 
 Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant) {

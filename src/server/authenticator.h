@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <span>
 #include <unordered_map>
 
 #include "util/runtime.h"
@@ -15,6 +16,10 @@ struct Credentials {
 // Reads COLDPAGE_TOKEN and COLDPAGE_JWT_KEY.
 Credentials GetCredentialsFromEnvironment();
 Status ValidateCredentials(const Credentials& credentials);
+
+// Returns whether a Host field is absent, an IP address, localhost, or the host of one of
+// `own_urls`. Any other name can belong to a web page that resolves it to a loopback address.
+bool IsLocalHostField(std::string_view host_field, std::span<const std::string> own_urls);
 
 // The claims of a database token.
 struct DatabaseGrant {

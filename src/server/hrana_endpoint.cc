@@ -21,10 +21,9 @@ HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
                                           reason)});
 }
 
-HttpResponse MakeUnknownPathResponse(std::string_view database_name, std::string_view endpoint) {
+HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
   // A client resolves "v2/pipeline" against its base URL, which drops a last segment.
-  if (endpoint == "/pipeline" || endpoint == "/cursor" ||
-      (endpoint.empty() && database_name.starts_with("v3"))) {
+  if (endpoint == "/pipeline" || endpoint == "/cursor" || endpoint.empty()) {
     return MakeErrorResponse(404, {"NOT_FOUND",
                                    "the path names no database; a database URL needs "
                                    "its trailing slash, as in /db/NAME/"});
@@ -60,7 +59,7 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   const bool is_query = head.method == "POST" &&
                         (endpoint == "/v2/pipeline" || endpoint == "/v3/pipeline" || is_cursor);
   const bool is_version_probe = head.method == "GET" && (endpoint == "/v2" || endpoint == "/v3");
-  if (!is_query && !is_version_probe) return MakeUnknownPathResponse(database_name, endpoint);
+  if (!is_query && !is_version_probe) return MakeUnknownPathResponse(endpoint);
   if (!access.is_admin && access.grant.database_name != database_name) {
     return MakeErrorResponse(403, {"FORBIDDEN", "the token is for another database"});
   }

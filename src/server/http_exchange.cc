@@ -3,6 +3,8 @@
 #include <curl/curl.h>
 #include <poll.h>
 
+#include <algorithm>
+
 namespace coldpage {
 namespace {
 
@@ -33,6 +35,24 @@ std::string HttpExchange::GetQueryParameter(std::string_view name) const {
       return DecodePercentEscapes(std::string(parameter.substr(name.size() + 1)));
     }
     query.remove_prefix(parameter.size());
+  }
+  return {};
+}
+
+Status HttpExchange::CheckQueryParameters(std::span<const std::string_view> names) const {
+  std::string_view query = std::string_view(head_.target).substr(GetPath().size());
+  while (!query.empty()) {
+    query.remove_prefix(1);
+    const std::string_view parameter = query.substr(0, query.find('&'));
+    query.remove_prefix(parameter.size());
+    const std::string_view name = parameter.substr(0, parameter.find('='));
+    if (parameter.empty()) continue;
+    if (std::ranges::find(names, name) == names.end()) {
+      return MakeError(StatusCode::kInvalidArgument, "this endpoint has no parameter {:?}", name);
+    }
+    if (parameter.size() <= name.size() + 1) {
+      return MakeError(StatusCode::kInvalidArgument, "the parameter {} has no value", name);
+    }
   }
   return {};
 }

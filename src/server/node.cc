@@ -133,6 +133,7 @@ Node::Node(NodeOptions options, Resources resources)
     : options_(std::move(options)),
       listen_url_(std::move(resources.listen_url)),
       membership_(std::move(resources.membership)),
+      own_urls_{listen_url_, membership_->GetLocalMember().url},
       engine_(std::move(resources.engine)),
       authenticator_(options_.credentials),
       memory_budget_(GetRequestMemoryBytes(options_)),

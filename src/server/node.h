@@ -52,6 +52,7 @@ class Node {
   const std::string listen_url_;
   const TimePoint start_time_ = GetSystemRuntime().GetTime();
   const std::unique_ptr<Membership> membership_;
+  const std::vector<std::string> own_urls_;
   const std::unique_ptr<Engine> engine_;
   Authenticator authenticator_;
   Metrics metrics_;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kMinMemoryLimitBytes = 256 * kMiB;
 constexpr uint64_t kMemoryBytesPerRequest = kMiB;
+// A node can start together with its network or its store.
+constexpr Duration kFirstReplyTimeout = std::chrono::seconds(10);
 constexpr uint64_t kMaxRequestCount = 8192;
 // A wake takes up to 300 ms, so this many keep a CPU busy at 4 ms of CPU time each.
 constexpr uint64_t kWakesPerCpu = 80;
@@ -34,6 +36,8 @@ Status CompleteNodeOptions(NodeOptions& options) {
                      "--node-id {:?} does not match [A-Za-z0-9][A-Za-z0-9._-]{{0,127}}",
                      options.node_id);
   }
+  if (options.cache_directory.empty())
+    return {StatusCode::kInvalidArgument, "--cache-dir is empty"};
   RETURN_IF_ERROR(ValidateCredentials(options.credentials));
   const uint64_t memory_bytes = options.memory_limit_bytes;
   if (memory_bytes < kMinMemoryLimitBytes) {
@@ -46,6 +50,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   // connections. The rest is for threads, transfers and fragmentation. An idle connection keeps its
   // database open, so a larger share for them would exceed that of the databases.
   options.engine.cache.memory_bytes = memory_bytes / 4;
+  options.engine.fetch.first_reply_timeout = kFirstReplyTimeout;
   options.engine.cache.disk_bytes = options.cache_bytes;
   options.engine.cache.disk_directory = options.cache_directory;
   options.engine.limits.max_open_database_bytes = memory_bytes / 8 * 3;

@@ -39,8 +39,12 @@ HttpResponse Node::RouteRequest(HttpExchange& exchange) {
     return MakeErrorResponse(503, {"NOT_SERVING", "the node is draining, or has lost its lease"});
   }
   // Any web page can make a browser on this machine send requests to a loopback address.
-  if (!authenticator_.IsEnabled() && !head.FindField("Origin").empty()) {
-    return MakeErrorResponse(403, {"FORBIDDEN", "requests from browsers need COLDPAGE_TOKEN"});
+  if (!authenticator_.IsEnabled() &&
+      (!head.FindField("Origin").empty() || !IsLocalHostField(head.FindField("Host"), own_urls_))) {
+    return MakeErrorResponse(403,
+                             {"FORBIDDEN",
+                              "a request from a browser, or with the Host of another server, needs "
+                              "a node with COLDPAGE_TOKEN"});
   }
   const Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
                                                             GetSystemRuntime().GetWallTime());

@@ -62,6 +62,10 @@ bool ContainsName(NameList names, const char* name) {
                      [&](const char* listed) { return sqlite3_stricmp(listed, name) == 0; });
 }
 
+bool IsTemporarySchema(const char* schema_name) {
+  return schema_name != nullptr && sqlite3_stricmp(schema_name, "temp") == 0;
+}
+
 }  // namespace
 
 Status Sandbox::Install(sqlite3* connection) {
@@ -119,12 +123,13 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
       if (is_vacuum_running_ && first != nullptr && *first == '\0') return SQLITE_OK;
       return Deny("ATTACH and VACUUM INTO are not allowed on a node");
     case SQLITE_PRAGMA:
+      has_session_state_ |= IsTemporarySchema(schema_name);  // Such as temp.user_version.
       return AuthorizePragma(first, second);
     case SQLITE_FUNCTION:
       if (!ContainsName(kDeniedFunctions, second)) return SQLITE_OK;
       return Deny(fmt::format("function {} is not allowed on a node", second));
     case SQLITE_INSERT:  // Every temporary object is a row of the temporary schema table.
-      has_session_state_ |= schema_name != nullptr && sqlite3_stricmp(schema_name, "temp") == 0;
+      has_session_state_ |= IsTemporarySchema(schema_name);
       return SQLITE_OK;
     default:
       return SQLITE_OK;

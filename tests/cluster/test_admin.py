@@ -44,6 +44,14 @@ def test_snapshot_fork_and_restore(node: Node, client: HranaClient) -> None:
     call_admin(node, "DELETE", f"{name}/snapshot?label=before")
 
 
+def test_parameter_of_another_endpoint_is_refused(node: Node, client: HranaClient) -> None:
+    for method, suffix in (("DELETE", "?dry_run=true"), ("DELETE", "?label=a"),
+                           ("POST", "/gc?dryrun=true"), ("POST", "/gc?dry_run"),
+                           ("GET", "/file?at=1"), ("GET", "/file?version=")):
+        call_admin(node, method, client.database_name + suffix, expected_status=400)
+    assert client.execute("SELECT name FROM items") == [("first",)]
+
+
 def test_maintenance_and_deletion(node: Node, client: HranaClient) -> None:
     def list_names() -> list[str]:
         lines = send_request("GET", f"{node.url}/admin/databases").body.splitlines()

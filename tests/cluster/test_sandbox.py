@@ -41,6 +41,13 @@ def test_ordinary_statements_work(client: HranaClient) -> None:
 @pytest.mark.parametrize("change, probe", [
     ("CREATE TEMP TABLE t(x)", "SELECT count(*) FROM temp.sqlite_schema"),
     ("CREATE VIEW temp.v AS SELECT 1", "SELECT count(*) FROM temp.sqlite_schema"),
+    ("CREATE TEMP TRIGGER r AFTER INSERT ON main.items BEGIN SELECT 1; END",
+     "SELECT count(*) FROM temp.sqlite_schema"),
+    ("CREATE VIRTUAL TABLE temp.v USING fts5(x)", "SELECT count(*) FROM temp.sqlite_schema"),
+    ("ANALYZE temp", "SELECT count(*) FROM temp.sqlite_schema"),
+    ("PRAGMA temp.user_version = 7", "PRAGMA temp.user_version"),
+    ("PRAGMA TEMP.application_id = 7", "PRAGMA temp.application_id"),
+    ("EXPLAIN PRAGMA query_only = ON", "PRAGMA query_only"),
     ("PRAGMA foreign_keys = ON", "PRAGMA foreign_keys"),
     ("PRAGMA journal_mode = WAL", "PRAGMA journal_mode"),
     ("INSERT INTO items VALUES (5, 'x')", "SELECT last_insert_rowid(), changes(), total_changes()"),

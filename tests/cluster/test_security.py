@@ -6,6 +6,7 @@ import hmac
 import json
 import subprocess
 import time
+import uuid
 from pathlib import Path
 
 import pytest
@@ -62,11 +63,24 @@ def test_token_reaches_only_its_database(nodes: list[Node], endpoint: str) -> No
     "", ADMIN_TOKEN[:-1], "a.b.c", "..", sign_token(VALID_CLAIMS, key="x" * 32),
     sign_token(VALID_CLAIMS, algorithm="none"), sign_token(VALID_CLAIMS, algorithm="RS256"),
     sign_token({**VALID_CLAIMS, "exp": 1000}), sign_token({**VALID_CLAIMS, "nbf": 2**40}),
-    sign_token({"db": "alpha", "access": "rw"}), sign_token({**VALID_CLAIMS, "access": "all"})],
-    ids=range(11))
+    sign_token({"db": "alpha", "access": "rw"}), sign_token({**VALID_CLAIMS, "access": "all"}),
+    sign_token({**VALID_CLAIMS, "nbf": 2**40 + 0.5}), sign_token({**VALID_CLAIMS, "nbf": "0"}),
+    sign_token({**VALID_CLAIMS, "exp": 1000.5}), sign_token({**VALID_CLAIMS, "exp": "9" * 12}),
+    sign_token({**VALID_CLAIMS, "aud": "another-service"}), sign_token({**VALID_CLAIMS, "db": 1}),
+    sign_token({**VALID_CLAIMS, "db": "alpha\0"}), sign_token(VALID_CLAIMS, algorithm="HS512"),
+    sign_token(VALID_CLAIMS)[:-4], sign_token(VALID_CLAIMS) + ".", "\xff.\xfe.\xfd"],
+    ids=range(22))
 def test_invalid_token_is_refused(nodes: list[Node], token: str) -> None:
     with expect_error("UNAUTHORIZED"):
         HranaClient(nodes[0].url, "alpha", token).execute("SELECT 1")
+
+
+@pytest.mark.parametrize("claims", [{"exp": time.time() + 86400.5, "nbf": 0.5}, {"exp": 1e300},
+                                    {"aud": "coldpage"}, {"aud": ["other", "coldpage"]}],
+                         ids=range(4))
+def test_standard_claim_forms_are_accepted(nodes: list[Node], claims: Json) -> None:
+    client = HranaClient(nodes[0].url, "alpha", sign_token({**VALID_CLAIMS, **claims}))
+    assert client.execute("SELECT 1") == [(1,)]
 
 
 def test_scope_is_enforced_through_forwarding(module_cluster: Cluster, nodes: list[Node]) -> None:
@@ -79,6 +93,63 @@ def test_scope_is_enforced_through_forwarding(module_cluster: Cluster, nodes: li
         for sql in ("DELETE FROM items", "PRAGMA user_version = 1", "VACUUM", "BEGIN IMMEDIATE"):
             with expect_error("SQLITE_READONLY"):
                 reader.execute(sql)
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT optimize(search) FROM search LIMIT 1", "INSERT INTO search(search) VALUES ('optimize')",
+    "SELECT * FROM pairs WHERE a = 1 AND b = 1; PRAGMA optimize", "ANALYZE", "REINDEX",
+    "PRAGMA auto_vacuum = 1", "PRAGMA incremental_vacuum", "PRAGMA application_id = 1",
+    "WITH one AS (SELECT 1) DELETE FROM pairs", "SAVEPOINT s; DROP TABLE pairs; RELEASE s"])
+@pytest.mark.parametrize("begin_sql", [None, "BEGIN TRANSACTION READONLY",
+                                       "BEGIN EXCLUSIVE TRANSACTION READONLY"])
+def test_no_statement_writes_while_read_only(nodes: list[Node], begin_sql: str | None,
+                                             sql: str) -> None:
+    name = f"read-only-{uuid.uuid4().hex}"
+    nodes[0].create_database(name)
+    admin = nodes[0].connect(name)
+    admin.execute_script(
+        "PRAGMA auto_vacuum = 2; CREATE VIRTUAL TABLE search USING fts4(body);"
+        "INSERT INTO search VALUES ('a'); INSERT INTO search VALUES ('b'); BEGIN;"
+        "CREATE TABLE pairs(a, b); CREATE INDEX by_a ON pairs(a); CREATE INDEX by_b ON pairs(b);"
+        "INSERT INTO pairs VALUES (1, zeroblob(20000)); UPDATE pairs SET b = 1; COMMIT")
+    file_url = f"{nodes[0].url}/admin/databases/{name}/file"
+    initial_file = send_request("GET", file_url, token=ADMIN_TOKEN).body
+    token = sign_token({**VALID_CLAIMS, "db": name, "access": "rw" if begin_sql else "ro"})
+    for node in nodes:
+        HranaClient(node.url, name, token).send_pipeline(
+            [{"type": "sequence", "sql": part} for part in (begin_sql or "BEGIN", sql, "COMMIT")])
+    assert send_request("GET", file_url, token=ADMIN_TOKEN).body == initial_file
+
+
+def test_read_only_token_cannot_commit_another_tokens_transaction(nodes: list[Node]) -> None:
+    for node in nodes:
+        client = nodes[0].connect("beta")
+        client.send({"type": "sequence", "sql": "BEGIN; DELETE FROM items"}, keeps_open=True)
+        client.node_url = node.url
+        client.token = sign_token({**VALID_CLAIMS, "db": "beta", "access": "ro"})
+        with expect_error("SQLITE_READONLY"):
+            client.execute("COMMIT")
+        assert client.execute("SELECT count(*) FROM items") == [(1,)]
+
+
+def test_invalid_utf8_never_reaches_a_reply_or_log(nodes: list[Node]) -> None:
+    client = nodes[0].connect("alpha")
+    assert client.execute("SELECT CAST(x'ff22' AS TEXT)") == [('\ufffd"',)]
+    with expect_error("SQLITE_ERROR"):
+        client.execute("SELECT json_extract('{}', CAST(x'ff0a' AS TEXT))")
+    for path, body in (("/admin/databases/alpha/restore?version=%ff%0a%22", b""),
+                       ("/admin/databases/alpha/fork?source=%ff%00", b""),
+                       ("/admin/caches/drop?keep=%ff", b""),
+                       ("/db/alpha/v2/pipeline", b'{"baton": "\xff:alpha:0", "requests": []}')):
+        response = send_request("POST", nodes[0].url + path, body, ADMIN_TOKEN)
+        assert 400 <= response.status < 500
+        assert json.loads(response.body.decode())["message"]
+    assert all(json.loads(line) for node in nodes for line in node.read_log().splitlines())
+
+
+def test_files_of_a_node_are_private(module_cluster: Cluster, nodes: list[Node]) -> None:
+    directory = module_cluster.work_directory / nodes[0].node_id
+    assert [path for path in (directory, *directory.rglob("*")) if path.stat().st_mode & 0o77] == []
 
 
 def test_baton_does_not_cross_databases(nodes: list[Node]) -> None:
@@ -114,9 +185,15 @@ def test_public_address_needs_a_token(cluster: Cluster, tmp_path: Path) -> None:
 
 
 def test_browser_cannot_use_a_node_without_a_token(cluster: Cluster) -> None:
-    response = send_request("POST", f"{cluster.start_node().url}/admin/caches/drop",
+    url = cluster.start_node().url
+    response = send_request("POST", f"{url}/admin/caches/drop",
                             headers={"Origin": "https://example.com"})
     assert response.status == 403
+    # A page whose own host name resolves to a loopback address sends a GET without Origin.
+    for host, status in (("example.com:80", 403), ("127.0.0.1.example.com", 403),
+                         ("localhost:1", 200), ("127.0.0.1", 200), ("[::1]:1", 200)):
+        response = send_request("GET", f"{url}/admin/databases", headers={"Host": host})
+        assert response.status == status, host
 
 
 def create_certificate(directory: Path, ip_address: str) -> list[str | Path]:
