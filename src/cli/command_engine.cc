@@ -33,7 +33,8 @@ void AddDatabaseArgument(CLI::App& command, std::string& database_name) {
 
 void AddVersionOption(CLI::App& command, std::string& version_selector) {
   command.add_option("--at", version_selector, "Read a retained version, not the current one")
-      ->type_name("LABEL|VERSION|TIME");
+      ->type_name("LABEL|VERSION|TIME")
+      ->check(RefuseEmptyValue);
 }
 
 }  // namespace coldpage

@@ -37,16 +37,22 @@ int GetExitCode(StatusCode code) {
 
 }  // namespace
 
+std::string RefuseEmptyValue(const std::string& value) {
+  return value.empty() ? "the value is empty" : "";
+}
+
 CommandLine::CommandLine() : application_("SQLite databases in object storage.", "coldpage") {
   application_.set_version_flag("--version", "coldpage " COLDPAGE_VERSION);
-  application_.add_option("--store", store_url_, kStoreHelp)->type_name("URL");
+  application_.add_option("--store", store_url_, kStoreHelp)
+      ->type_name("URL")
+      ->check(RefuseEmptyValue);
   application_.require_subcommand(0, 1);
 }
 
 CLI::App& CommandLine::AddCommand(const std::string& name, const std::string& description,
                                   std::function<Status()> run) {
   CLI::App* command = application_.add_subcommand(name, description);
-  command->add_option("--store", store_url_, kStoreHelp)->type_name("URL");
+  command->add_option("--store", store_url_, kStoreHelp)->type_name("URL")->check(RefuseEmptyValue);
   command->callback([this, run = std::move(run)] { selected_command_ = run; });
   return *command;
 }

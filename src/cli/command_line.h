@@ -30,4 +30,7 @@ class CommandLine {
   std::function<Status()> selected_command_;
 };
 
+// An option check. An unset shell variable must not select the option's default.
+std::string RefuseEmptyValue(const std::string& value);
+
 }  // namespace coldpage

@@ -47,7 +47,13 @@ Status RunNode(const ServeArguments& arguments) {
 
 void AddSizeOption(CLI::App& command, const std::string& name, uint64_t& byte_count,
                    const std::string& description) {
-  command.add_option(name, byte_count, description)->transform(CLI::AsSizeValue(true));
+  command.add_option(name, byte_count, description)
+      ->transform(CLI::AsSizeValue(true))
+      ->transform([](const std::string& text) {
+        // Transforms run in reverse order. The conversion to an unsigned type would wrap around.
+        if (text.find('-') != std::string::npos) throw CLI::ValidationError("the size is negative");
+        return text;
+      });
 }
 
 void AddNetworkOptions(CLI::App& command, NodeOptions& options) {

@@ -331,6 +331,10 @@ void FetchDispatcher::StartBackoff(const FetchPointer& fetch, Status error) {
   fetch->state_end_time = runtime_.GetTime() + ComputeBackoff(++fetch->failure_count, error.code(),
                                                               runtime_.GenerateRandom());
   fetch->last_error = std::move(error);
+  if (!store_.GetTraits().has_replied) {
+    fetch->deadline = std::min(fetch->deadline,
+                               fetch->attempts.front().start_time + options_.first_reply_timeout);
+  }
   if (fetch->IsThrottled()) ++throttled_fetch_counts_[fetch->options.tenant];
   ScheduleTimer(fetch);
   DispatchQueuedFetches();

@@ -146,9 +146,8 @@ Result<ReplacedFile> LockReplacedFile(const std::string& path) {
   return ReplacedFile{std::move(file), status.st_mode & ACCESSPERMS};
 }
 
-Status PublishFile(const FileDescriptor& file, const std::string& temporary_path,
-                   const std::string& path, bool should_overwrite) {
-  if (fsync(file.get()) != 0) return MakeErrnoError("sync file");
+Status PublishFile(const std::string& temporary_path, const std::string& path,
+                   bool should_overwrite) {
   const FileDescriptor directory(open(fs::path(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   if (!directory.IsOpen()) return MakeErrnoError("open directory");
   if (should_overwrite) {
@@ -165,17 +164,34 @@ Status PublishFile(const FileDescriptor& file, const std::string& temporary_path
   return {};
 }
 
+// Gives an unnamed file a name.
+Status LinkFile(const FileDescriptor& file, const std::string& path) {
+  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get());
+  if (linkat(AT_FDCWD, descriptor_path.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0) {
+    return MakeErrnoError("link file");
+  }
+  return {};
+}
+
 Status ExportToResolvedPath(Runtime& runtime, const std::shared_ptr<Snapshot>& snapshot,
                             const fs::path& path, const ExportOptions& options) {
   if (!options.should_overwrite) RETURN_IF_ERROR(CheckPathIsUnused(path));
   ASSIGN_OR_RETURN(const ReplacedFile replaced, LockReplacedFile(path));
   const std::string temporary_path =
       path.parent_path() / fmt::format(".coldpage-export-{:016x}", runtime.GenerateRandom());
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, replaced.mode));
+  // An unnamed file disappears if the process is killed. Network file systems have none.
+  FileDescriptor file(
+      open(path.parent_path().c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, replaced.mode));
+  const bool is_unnamed = file.IsOpen();
+  if (!is_unnamed) {
+    file = FileDescriptor(
+        open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, replaced.mode));
+  }
   if (!file.IsOpen()) return MakeErrnoError("create file");
   Status status = PageWriter(snapshot, file, options).WritePages(runtime);
-  if (status.ok()) status = PublishFile(file, temporary_path, path, options.should_overwrite);
+  if (status.ok() && fsync(file.get()) != 0) status = MakeErrnoError("sync file");
+  if (status.ok() && is_unnamed) status = LinkFile(file, temporary_path);
+  if (status.ok()) status = PublishFile(temporary_path, path, options.should_overwrite);
   if (!status.ok()) unlink(temporary_path.c_str());
   return status;
 }

@@ -69,6 +69,8 @@ struct StoreTraits {
   bool is_remote = false;
   // Receiving an unneeded reply of up to this size costs less than cancelling its request.
   uint64_t max_drain_bytes = 16 * kKiB;
+  // False until the first reply of any kind. Until then, the address may be wrong.
+  bool has_replied = true;
 };
 
 // Asynchronous access to an object store. Thread-safe.

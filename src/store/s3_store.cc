@@ -1,6 +1,7 @@
 #include "store/s3_store.h"
 
 #include <array>
+#include <atomic>
 
 #include "store/credential_cache.h"
 #include "store/s3_protocol.h"
@@ -30,6 +31,7 @@ class S3Store final : public ObjectStore {
     const uint64_t request_id = clients_[client_index]->Submit(
         [this, call, client_index] { return BuildRequest(*call, signers_[client_index]); },
         [this, call](Result<HttpClientResponse> response) {
+          if (response.ok() && !has_replied_) has_replied_ = true;
           call->callback(ParseResponse(*call, std::move(response)));
         });
     return request_id * kClientCount + client_index;
@@ -40,7 +42,7 @@ class S3Store final : public ObjectStore {
   }
 
   StoreTraits GetTraits() const override {
-    StoreTraits traits{.is_remote = true};
+    StoreTraits traits{.is_remote = true, .has_replied = has_replied_};
     if (config_.UsesTls()) traits.max_drain_bytes = kMaxTlsDrainBytes;
     return traits;
   }
@@ -91,6 +93,7 @@ class S3Store final : public ObjectStore {
   const S3Config config_;
   const std::shared_ptr<CredentialCache> credential_cache_;
   std::array<RequestSigner, kClientCount> signers_;  // Each is used by one client's thread.
+  std::atomic<bool> has_replied_ = false;
   // Last, because the clients run callbacks until they are destroyed.
   const std::array<std::unique_ptr<HttpClient>, kClientCount> clients_;
 };

@@ -51,6 +51,8 @@ Status ParseParameter(const char* file_name, const char* name, OpenParameters& p
   } else if (key == "node_id") {
     parameters.store.node_id = value;
   } else if (key == "version") {
+    // It would select the current version, and allow writes.
+    if (value.empty()) return {StatusCode::kInvalidArgument, "the value is empty"};
     parameters.connection.version_selector = value;
   } else if (key == "temp_dir") {
     parameters.connection.temporary_directory = value;
