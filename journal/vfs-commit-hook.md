@@ -56,7 +56,41 @@ It resets the busy handler's retry count, which would make a busy timeout endles
 - The WAL flags of a written header are cleared. That also makes the backup API work from a WAL
   source.
 
-What remains: exclusive mode set inside a transaction that has read an attached database and changes
-nothing. SQLite then makes no VFS call at all, so the connection keeps its version.
+## Exclusive mode that no VFS call follows
+
+Two cases still gave stale rows. The pragma can come inside a transaction that changes nothing:
+`pager_unlock` then makes no call, and the next transaction reads cached pages. And SQLite refuses a
+schema name in a pragma while it loads a schema, so the reset failed silently at the lock of
+`ATTACH`: `PRAGMA locking_mode=EXCLUSIVE; ATTACH ...; SELECT` kept the version of the `ATTACH`.
+
+| Option | Result |
+|---|---|
+| Wrap the methods of the main file | A `:memory:` database has none, and the pager tests that pointer |
+| `xFetch`, which precedes the cache | Never called for page 1, and does not mark a transaction's start. Not built |
+| Default cache size in the header | The minimum is one page, so page 1 stays |
+| `PRAGMA cache_size` during the schema load | Built, and wrong: without a schema name it changed the main database |
+| `PRAGMA x.cache_size=-1` at the first lock outside a schema load | Chosen |
+
+With no cache, each transaction reads page 1. If no lock preceded that read, the VFS resets the mode
+and returns a header with another page size. SQLite handles that as it does another process's
+`VACUUM`: it releases the page, which now unlocks, and starts again. The application sees no error.
+The value is -1 KiB because a schema reload replaces 0; it holds one 512-byte page, so that size is
+refused. At a lock inside a schema load the mode is reset for the whole connection, or, if that would
+take a local file's lock away, the load fails.
+
+The cost falls only on a database attached to a local one. Thread CPU time in ms, three alternating
+runs on a busy machine, 100,000 rows:
+
+| Work | Before | After |
+|---|---|---|
+| Insert with a random index key | 224, 253, 173 | 678, 640, 653 |
+| 300,000 lookups among 5,000 rows | 276, 151, 279 | 653, 829, 825 |
+| 300,000 lookups among all rows | 855, 556, 867 | 952, 1,246, 1,252 |
+| 20 scans | 167, 154, 272 | 220, 274, 268 |
+
+What remains, from reading `pager.c` and `pcache1.c`, needs the pragma inside a transaction and one
+of: an empty database, whose page 1 is never read; a first transaction while the schema is not
+loaded, when the cache cannot be resized; a build whose caches share one budget. A writer lock that
+such a transaction holds lasts until the next use, since `ROLLBACK` makes no call at all.
 
 The regression tests pass on SQLite 3.40.1 and 3.53.4.
