@@ -145,8 +145,8 @@ TEST_F(AwsCredentialsTest, ReadsInstanceRoleWithSessionToken) {
 
 TEST(CredentialCacheTest, KeepsExpiredInstanceRoleCredentials) {
   ManualRuntime runtime;
-  const AwsCredentials credentials{"A", "s", "t", runtime.GetWallTime() + 1h, true};
-  const auto cache = GetValueOrThrow(CredentialCache::Create(runtime, [=] { return credentials; }));
+  AwsCredentials credentials{"A", "s", "t", runtime.GetWallTime() + 1h, true};
+  const auto cache = GetValueOrThrow(CredentialCache::Create(runtime, [&] { return credentials; }));
   runtime.SleepFor(2h);
   EXPECT_OK(cache->GetCredentials());
 }

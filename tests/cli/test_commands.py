@@ -112,7 +112,9 @@ def test_explain_compares_prefetch_with_fetching_on_demand(
     on_demand = programs.query_json("explain", "tenant", sql, "--no-prefetch")
     planned = programs.query_json("explain", "tenant", sql)
     assert planned["row_count"] == on_demand["row_count"] == 5
-    assert planned["round_count"] < on_demand["round_count"]
+    # With no store latency, a request can end before the next of its round starts.
+    assert sum("on demand" in event["reason"] for event in on_demand["events"]) >= 4
+    assert not any("on demand" in event["reason"] for event in planned["events"])
     assert "5 rows in" in programs.run_command("explain", "tenant", sql).stdout
     programs.run_command("explain", "tenant", "DELETE FROM t", exit_code=1)
     assert programs.run_sql("tenant", "SELECT count(*) FROM t") == "3000"
