@@ -88,6 +88,9 @@ runs on a busy machine, 100,000 rows:
 | 300,000 lookups among all rows | 855, 556, 867 | 952, 1,246, 1,252 |
 | 20 scans | 167, 154, 272 | 220, 274, 268 |
 
+600 random scripts of 150 steps mixed these pragmas with transactions, savepoints, `VACUUM` and another
+connection's commits. All 22,644 reads agreed with stock SQLite.
+
 What remains, from reading `pager.c` and `pcache1.c`, needs the pragma inside a transaction and one
 of: an empty database, whose page 1 is never read; a first transaction while the schema is not
 loaded, when the cache cannot be resized; a build whose caches share one budget. A writer lock that
