@@ -35,8 +35,9 @@ def damage_files(directory: Path) -> None:
 @contextlib.contextmanager
 def kill_node(testbed: Testbed, node: Node,
               change_cache: Callable[[Path], None] = lambda directory: None) -> Iterator[None]:
-    node.kill()
+    node.send_kill_signal()  # The probes do not wait for the exit, which can take a second.
     yield
+    node.server.kill()
     change_cache(node.cache_directory)
     node.start()
 

@@ -52,9 +52,13 @@ class Node:
                     raise
                 time.sleep(1)
 
-    def kill(self) -> None:
+    def send_kill_signal(self) -> None:
         if (exit_code := self.server.process.poll()) is not None:
             self.unexpected_exit_codes.append(exit_code)
+        self.server.process.kill()
+
+    def kill(self) -> None:
+        self.send_kill_signal()
         self.server.kill()
 
     def wait_for_exit(self) -> None:
