@@ -1,0 +1,75 @@
+# The black-box fault test
+
+## Problem
+
+The unit tests, the simulator and the models share the product's assumptions, and none of them runs
+the server, SQLite and real sockets together under faults. This test was written from the documents.
+Its author read the code only for its interfaces, and to diagnose failures.
+
+## Design
+
+- **A chain of tokens, not counters.** A counter cannot tell a lost commit plus a duplicated one from
+  two good ones. With unique tokens, each reply names its state, and each write names its parent.
+- **A search, not pairwise rules.** Restores and deletes make a state recur, and rules for pairs of
+  operations then need special cases. One search for a serial order covers all tenants. Writes name
+  their parents, so it branches only at restores, imports and deletes, and takes about 10 s.
+- **Proxies only for the overlapping faults.** In run 1 the rolling restart went through them, and
+  nodes suspected each other without a fault. The Python proxy could have been the cause.
+- **A full disk is `RLIMIT_FSIZE`.** A small tmpfs needs privileges that CI may lack. Writes fail with
+  `EFBIG` and not `ENOSPC`.
+
+## Runs
+
+All ran on a shared 32-core machine, with seed 1. Times are the worst of the isolated kills and
+pauses. No run lost a commit or showed a stale or torn state.
+
+| Run | Load average | Commits | Faults | Read s | Write s | Worst storage | Violations |
+|---|---|---|---|---|---|---|---|
+| Short | 18-33 | 1,200 | 28 | | | 1.11 | 3, all from a wrong check (a) |
+| 1 | 35-56 | 115,519 | 212 | 0.37 | 6.25 | 2.21 | 382 failed requests, 11 recovery, 7 storage, 1 exit code (1, 2, 5-7, b-d) |
+| 2 | 21-43 | 87,720 | 213 | 0.46 | 6.45 | 2.04 | 1 of P5 (4), 1 failed request and 2 recovery (3), 9 storage (5-7), too few commits |
+| 3 | 54-70 | 88,594 | 196 | 0.39 | 5.17 | | 4 failed requests (8). The harness crashed in `select` before the audit. |
+| 4 | 45-85 | 86,831 | 213 | 0.40 | 5.65 | 1.24 | 18 failed requests (9), too few commits |
+| 5 | 58-93 | 103,511 | 269 | 0.53 | 5.81 | 1.21 | 16 failed requests (10) |
+| 6 | 63-97 | 106,642 | 269 | 1.01 | 6.16 | 1.22 | 2 recovery, both of one kill (e). The other 11 took at most 0.57 s and 5.24 s. |
+
+## Faults in the product
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | After a pause, batons failed and ownership alternated for up to 6 s | The resumed node did not announce its new incarnation | It announces itself |
+| 2 | Healthy nodes' tenants got `SQLITE_BUSY` | A transaction whose entry node had died kept the writer lock for 10 s, and writers waited 5 s | It is rolled back after 2 s if a writer waits, and writers wait 20 s |
+| 3 | After a failover, a hot tenant saved 15 commits a second for 8 s | Each key depends on the previous commit, so each writer fetched its page under the lock | With 8 queued writers, a database of up to 64 MiB is fetched whole. Its first write took 3.8 s instead of 6.45 s. |
+| 4 | A read of a past version reported a malformed database | The first guess was the read path. But the cache fault had damaged an upload under `--cache-dir`, and it was imported with status 200. Importing a file damaged in that way gives the same reply, 4 times out of 4. | The upload is verified before it is published |
+| 5 | An idle tenant stored 2.0 times a fresh import | Its boot hint had learned a scan | Learned frames are limited by the database's size |
+| 6 | 1.44 times | Cleanup left a due compaction to a writer that had ended, and wrote no new marker | It writes one |
+| 7 | 1.31 times | Garbage was estimated from page counts, and the dead pages were blobs: 6% estimated, 17% real | Up to 4 MiB, dead pages count as incompressible. Fixes 5 to 7 were measured only together. |
+| 8 | `FENCED` during a rolling restart | Two nodes prepared a takeover from one manifest | A contested takeover is published first, for one more round trip |
+| 9 | Writes were still on the interim node 2.5 s after a hand-back, when it was killed | Its queued writers took the database back | They are restarted on the placement node |
+| 10 | The same | Fix 3 ran once a minute, and the interim node had moved the pages | It runs after each contested takeover |
+
+## Faults in the test
+
+- (a) The first checker demanded linearizability. P6 lets one node show a saved commit before another
+  until it is acknowledged, and all three reports were that case. The search now omits only the order
+  between two reads. A constructed history then showed that this accepted a commit that was visible
+  and never saved, so the final audit is ordered as a write. Another bug had left the audited chain
+  unchecked.
+- (b) The SIGTERM probes began after the process had exited, so they measured the drain. They now
+  begin at the signal.
+- (c) The placement of ten tenants was not recorded, so errors on their own failed node counted as
+  errors of other nodes' tenants.
+- (d) A SIGTERM during a store outage exits with the documented code 4. The test had guessed 1.
+- (e) The probes of a kill began after the process was reaped, which took 0.87 s once. That explains
+  the late read, which itself took 0.14 s. It may not explain the late write, because other clients
+  had already started the revocation. The probes now begin at the signal. No full run has followed.
+- The run grew from 3 to 6 isolated rounds and from 200 to 250 overlapping faults, because a busy
+  machine did not reach 100,000 commits. No limit, delay or seed changed.
+
+## Open
+
+- The file of an admin export waits under `--cache-dir` without a checksum. The test does not export
+  through nodes.
+- Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
+- With about 5 faults at once, a hot tenant can go 45 s without a successful probe write. No target
+  covers that.
