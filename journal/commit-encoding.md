@@ -30,6 +30,8 @@ page splits: a new sibling has no old image of its own.
 - A page whose old image is not resident is stored whole. A commit fetches nothing for its diffs.
 - An interior page, or any page of a schema change, is stored whole if its base is in a frame. A cold
   query on an aged database then still plans from round 1.
+- A page whose base is in a frame is also stored whole if that costs at most a quarter more than its
+  diff. A repeated `ANALYZE` otherwise left statistics as a diff against a page from the freelist.
 - A view keeps each page that it has materialized, and the next view starts from that image. A chain
   of diffs is applied once, and a commit costs one diff for each of its pages. `AppendCommit` and
   loading the next snapshot take 0.2 to 0.3 ms together.

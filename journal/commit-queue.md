@@ -33,7 +33,7 @@ On virtual time, where CPU is free, 2,560 commits of 256 clients take at most 24
 The real runs are bound by the CPU time under the writer lock, and miss 1,000 a second. The wrong
 guess was that the log stays near its flush threshold of 32 KiB. A flush takes about 0.5 s, in which
 hundreds of records arrive, and each commit copies the `Content` twice: copying and destroying it is
-36% of all CPU time. Sharing records between versions is the next step.
+36% of all CPU time. [hot-tenant.md](hot-tenant.md) continues from here.
 
 A lease read takes 160 to 310 ns.
 

@@ -31,6 +31,36 @@ Each change alone:
 
 Decompressing a patch of 180 kB takes 0.3 ms, and the 75 kB that it saves take 0.8 ms to transfer.
 
+## Through a node
+
+`coldpage-bench commits DIR --commits 10000 --warm`, reference profile, where the trace of `DIR` has
+20,000 reference writes for each template. Everything that the node sent is counted.
+
+| Template | p50 ms | p99 ms | PUTs a commit | kB a commit |
+|---|---|---|---|---|
+| 5 MB | 99.7 | 154.3 | 1.10 | 38.3 |
+| 2 GB | 99.6 | 155.3 | 1.11 | 59.3 |
+
+Before a compaction put its output into the cache, 15% of the commits at 2 GB fetched a page first,
+and p99 was 234 ms. A cold first write takes 364 ms at p99 (1,000 wakes, three rounds with the commit).
+
+`coldpage-bench replay DIR --wakes 1000 --speed 4 --age-commits N`, one run each, with every answer
+correct. The load average was 50 to 90 on 32 cores, and only 3 to 14 wakes were of 2 GB.
+
+| Commits | p99 ms | Most rounds | Requests | MB a wake |
+|---|---|---|---|---|
+| 1 | 266 | 2 | 17.0 | 1.04 |
+| 100 | 265 | 2 | 18.3 | 1.08 |
+| 10,000 | 265 | 2 | 19.8 | 1.20 |
+| 10,000, then a crash | 270 | 2 | 19.5 | 1.21 |
+| 100,000, then a crash: 200 MB | 297 | 2 | 31.8 | 2.14 |
+| The same, 2 GB | 330 | 2 | 38.6 | 6.41 |
+| The same, 5 MB | 388 | 3 | 24.1 | 4.73 |
+
+The last two rows miss 300 ms. By query class only the company join does (440 ms, 16.6 MB a wake). The
+5 MB tenant has by then all those notes on the same few deals, so that join probably reads far more
+rows; that was not confirmed.
+
 ## Choices
 
 - Flush at 32 KiB. Half of that saves almost no bytes and doubles the extra PUTs.

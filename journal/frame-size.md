@@ -41,12 +41,7 @@ on 12, with 347 MB resident. A 20 GB source (the template repeated, so its join 
 ran at 442 MB/s with 447 MB resident. Export ran at 341 to 372 MB/s, and once at 188, on a shared disk
 on which `dd conv=fsync` reached 312 MB/s.
 
-Through the CLI and `coldpage-store` with its reference profile, on 8 cores that other jobs shared
-(load average about 30 on 32 cores), 2 GB took 6.9 to 7.7 s to import (260 to 290 MB/s, 30 s of CPU,
-381 MB resident) and 7.6 s to export (263 MB/s, 413 MB resident). Both miss 300 MB/s there. An export
-to tmpfs took 6.2 to 6.5 s. Prefetching one more batch for each task and joining consecutive pages
-into one write made that 6.5 to 7.2 s with 50 MB more memory, so neither was kept. The import builds
-the join index before it uploads groups; overlapping the two is untried.
+[bulk-paths.md](bulk-paths.md) has the rates through the CLI and `coldpage-store`.
 
 Groups are 32 MiB before compression, about 14 MB stored: 61 objects and 2.1 kB of object table at 2 GB.
 

@@ -24,6 +24,13 @@ bool SectionStore::IsSectionRequested(const SectionInfo& section) {
 Future<Status> SectionStore::FetchSections(std::span<const SectionEstimate> sections,
                                            const FetchOptions& options) {
   std::vector<std::shared_ptr<SharedRequest>> requests;
+  RequestSections(sections, options, requests);
+  return SharedRequest::JoinAll(access_->GetRuntime(), requests);
+}
+
+void SectionStore::RequestSections(std::span<const SectionEstimate> sections,
+                                   const FetchOptions& options,
+                                   std::vector<std::shared_ptr<SharedRequest>>& requests) {
   for (const SectionEstimate& section : sections) {
     std::unique_lock lock(mutex_);
     const auto [entry, is_new] = in_flight_.try_emplace(section.name);
@@ -42,11 +49,11 @@ Future<Status> SectionStore::FetchSections(std::span<const SectionEstimate> sect
                        self->FinishSection(name, std::move(bytes));
                      });
   }
-  return SharedRequest::JoinAll(access_->GetRuntime(), requests);
 }
 
 Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> sections,
                                                   const FetchContext& context) {
+  std::vector<std::shared_ptr<SharedRequest>> requests;
   std::vector<SectionEstimate> missing_sections;
   size_t request_count = 0;
   uint64_t byte_count = 0;
@@ -56,13 +63,20 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
         access_->cache->Contains(access_->MakeSectionKey(section.checksum))) {
       continue;
     }
+    // Joined under this lock: a request that finished before RequestSections would be sent again.
+    if (const auto found = in_flight_.find(section.name); found != in_flight_.end()) {
+      requests.push_back(found->second);
+      continue;
+    }
     missing_sections.push_back({section.name, section.size});
     request_count += GetStripeCount(section.size);
     byte_count += section.size;
   }
-  if (missing_sections.empty()) return SharedRequest::JoinAll(access_->GetRuntime(), {});
-  return FetchSections(missing_sections,
-                       access_->MakeRoundOptions(context, request_count, byte_count, false));
+  if (!missing_sections.empty()) {
+    RequestSections(missing_sections,
+                    access_->MakeRoundOptions(context, request_count, byte_count, false), requests);
+  }
+  return SharedRequest::JoinAll(access_->GetRuntime(), requests);
 }
 
 void SectionStore::WaitForSection(const std::string& section_name) {

@@ -32,6 +32,9 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   bool IsSectionDamaged(const SectionInfo& section);
 
  private:
+  // Appends the request of each section, joined or new, to `requests`.
+  void RequestSections(std::span<const SectionEstimate> sections, const FetchOptions& options,
+                       std::vector<std::shared_ptr<SharedRequest>>& requests);
   void FinishSection(const std::string& section_name, Result<Bytes> bytes);
   // Requires `mutex_`.
   bool IsRecentlyMismatched(const SectionInfo& section) const;
