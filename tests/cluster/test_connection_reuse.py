@@ -7,18 +7,13 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Node
-from support.hrana import HranaClient, send_request
-
-
-def call_admin(node: Node, method: str, path: str, body: bytes | None = None) -> None:
-    response = send_request(method, f"{node.url}/admin/databases/{path}", body)
-    assert response.status == 200, response.body
+from support.hrana import HranaClient
 
 
 def import_script(node: Node, database_name: str, sql: str, path: Path) -> None:
     with contextlib.closing(sqlite3.connect(path)) as connection:
         connection.executescript(sql)
-    call_admin(node, "PUT", f"{database_name}/file?force=true", path.read_bytes())
+    node.call_admin("PUT", f"{database_name}/file?force=true", path.read_bytes())
 
 
 # SQLite rejects each statement against the old schema without checking whether that is current.
@@ -48,7 +43,7 @@ def test_recreated_database_has_default_settings(node: Node, tmp_path: Path) -> 
     import_script(node, "recreated", "PRAGMA page_size=512; PRAGMA auto_vacuum=FULL;"
                   "PRAGMA encoding='UTF-16be'; CREATE TABLE items(name)", tmp_path / "input.db")
     assert node.connect("recreated").execute("SELECT name FROM items") == []
-    call_admin(node, "DELETE", "recreated")
+    node.call_admin("DELETE", "recreated")
     client = node.create_items_database("recreated")
     for name, expected_value in [("page_size", 4096), ("auto_vacuum", 0), ("encoding", "UTF-8")]:
         assert client.execute(f"PRAGMA {name}") == [(expected_value,)]

@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Mapping, Sequence
+from typing import Any, Mapping, Sequence
 
 from support.hrana import HranaClient, send_request
 from support.processes import ServerProcess
@@ -18,10 +18,15 @@ class Node(ServerProcess):
     def connect(self, database_name: str) -> HranaClient:
         return HranaClient(self.url, database_name, self.token)
 
+    def call_admin(self, method: str, path: str, body: bytes | None = None,
+                   expected_status: int = 200) -> Any:
+        """Sends a request to /admin/databases/`path`, and returns its JSON reply."""
+        response = send_request(method, f"{self.url}/admin/databases/{path}", body, self.token)
+        assert response.status == expected_status, response.body
+        return response.parse_json()
+
     def create_database(self, database_name: str) -> None:
-        response = send_request("PUT", f"{self.url}/admin/databases/{database_name}",
-                                token=self.token)
-        assert response.status == 200, response.body
+        self.call_admin("PUT", database_name)
 
     def create_items_database(self, database_name: str) -> HranaClient:
         """Creates a database with the table items(id, name) and the row (1, 'first')."""
