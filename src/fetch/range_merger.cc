@@ -57,7 +57,7 @@ std::vector<ObjectRange> MergeRangesWithinLimits(std::vector<ObjectRange> ranges
   std::ranges::sort(ranges, {}, [](const ObjectRange& entry) {
     return std::tuple(entry.object_id, entry.range.offset, entry.range.length);
   });
-  const std::vector<ObjectRange> requests = MergeSortedRanges(ranges, limits);
+  std::vector<ObjectRange> requests = MergeSortedRanges(ranges, limits);
   if (requests.size() <= kMaxSmallRoundRequestCount) {
     return MergeSortedRanges(requests, {2 * limits.max_gap_bytes, limits.max_request_bytes});
   }

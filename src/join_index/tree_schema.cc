@@ -161,9 +161,10 @@ void InferNaturalKeys(const std::string& table_name, DeclaredTable& table,
       const std::string key = name.substr(stem_size);
       const std::string stem = name.substr(0, name.find_last_not_of('_', stem_size - 1) + 1);
       const auto [first, last] = tables_by_unique_column.equal_range(key);
+      const bool has_one_candidate = first != last && std::next(first) == last;
       const auto parent = std::find_if(first, last, [&](const auto& entry) {
         if (stem_size > 0) return stem.size() >= kMinStemBytes && entry.second.starts_with(stem);
-        return std::next(first) == last && key != "name" && key != "title";
+        return has_one_candidate && key != "name" && key != "title";
       });
       if (parent != last && parent->second != table_name)
         table.foreign_keys.push_back({name, parent->second, key});

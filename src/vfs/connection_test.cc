@@ -106,7 +106,8 @@ TEST_F(ConnectionTest, QueuedWriterRequestsItsPagesBeforeItHasTheLock) {
   store_->SetFaultHook([](const StoreRequest& request) {
     return request.range ? StoreFault::HoldReply() : StoreFault();
   });
-  std::jthread writer([&] { RunRequest(*second, "UPDATE t SET body = 'new' WHERE id = 200", true); });
+  std::jthread writer(
+      [&] { RunRequest(*second, "UPDATE t SET body = 'new' WHERE id = 200", true); });
   EXPECT_TRUE(store_->WaitForHeldRequests(1));
   store_->SetFaultHook(nullptr);
   RunRequest(*first, "COMMIT");
