@@ -30,10 +30,10 @@ Executions a second, with AddressSanitizer and UBSan, on an oversubscribed machi
 | `frame`, `page_decoder`, `lease`, `boot_hint`, `hrana`, `sql_text`, `s3_reply` | 11,000 to 40,000 | | |
 | `log`, `page_encoder`, `btree`, `fleet_tables` | 2,000 to 7,000 | | |
 | `segment`, `cache_file` | 400 to 1,000 | | |
-| `join_index_*` | 30 to 70 | 45 to 160 | Read the changed leaves and one in 32 of the others |
-| `manifest`, `stored_object` | 1 to 3 | 20 | One engine operation for each input instead of nine |
-| `interpreter_pages` | 0.2 | 8 | Commit the changed pages instead of importing a file |
-| `import`, `interpreter_sql` | 20 | 12 to 30 | |
+| `join_index_*` | 30 to 70 | 80 to 250 | Read the changed leaves and one in 32 of the others |
+| `manifest`, `stored_object` | 1 to 3 | 17 to 63 | One engine operation for each input instead of nine |
+| `interpreter_pages` | 0.2 | 15 | Commit the changed pages instead of importing a file |
+| `import`, `interpreter_sql` | 20 | 45 | |
 
 The final figures also have `-entropic=0`: that schedule took 31% of the time of `manifest`. The last
 four rows remain shallow, at some thousands of inputs in a run of a few minutes. For the interpreter,
@@ -48,7 +48,8 @@ generated SQL (`differential_test`) found a crash that mutated text did not.
 | `fleet_tables` | Two entries for one hash hid later changes of that entry | `SizeTable::Decode` refuses them |
 | The clang build | A test drew random numbers in two arguments of one call, so clang generated other queries than g++, and those showed unpredicted overflow pages | Both fixed |
 
-The targets skip manifests that declare more than 2,000 pages. A manifest with a valid checksum that
+After these fixes, each target ran for 150 s with no finding. The targets skip manifests
+that declare more than 2,000 pages. A manifest with a valid checksum that
 declares billions is slow to compact or verify, as a real database of that size is.
 
 ## In CI

@@ -32,8 +32,12 @@ With the invalidation of SQLite's page cache removed from the VFS, 8 of 8 seeds 
 The segmentation fault was nearly missed: the long run counted lines with `FAILED`, and a crashed
 process prints none. Check the exit code.
 
-After the fixes, @SEEDS@ seeds show no difference, a third of them on SQLite 3.53.4 and the rest on
-3.40.1. For a newer SQLite, put its `libsqlite3.so.0` in `LD_LIBRARY_PATH`, as `.ci/run` does. The
+After the fixes, 898 of 900 seeds showed no difference, a third of them on SQLite 3.53.4 and the rest
+on 3.40.1. In the other two (1298 and 3170), the ordinary file kept a read lock after a rollback, and
+blocked its own next writer. The test now changes connections only when that lock is released, and
+both pass.
+
+For a newer SQLite, put its `libsqlite3.so.0` in `LD_LIBRARY_PATH`, as `.ci/run` does. The
 tests that assert two rounds (`prefetch_replay_test`, `vfs_test`) run that way too.
 
 ## sqllogictest

@@ -35,7 +35,7 @@ int CopyDatabase(sqlite3* source, sqlite3* destination, int pages_per_step) {
 // One connection to each database.
 struct ConnectionPair {
   bool IsInTransaction() const { return sqlite3_get_autocommit(expected.get()) == 0; }
-  // SQLite 3.53 can keep a read lock after a trigger rolled the transaction back.
+  // SQLite can keep a read lock after a constraint failure rolled the transaction back.
   bool HoldsLock() const { return sqlite3_txn_state(expected.get(), "main") != SQLITE_TXN_NONE; }
 
   SqliteHandle expected;
