@@ -50,7 +50,8 @@ A statement that the fleet has not seen has no sections in round 1. Generated SQ
 variants over the same tables, so an unknown statement now gets the sections that serve the most
 known statements for each byte, up to 4 MiB. This requires recording statements that need no section. Its gain was
 not measured, since the workloads have few distinct statements. Matching table names in the SQL text
-was not built: it misses the tables behind views and triggers.
+was not built: it misses the tables behind views and triggers. The sections of statements on similar
+tables later replaced this rule; [unseen-workloads.md](unseen-workloads.md) has the measurements.
 
 ## FTS5
 

@@ -1,0 +1,99 @@
+# Two rounds on schemas that the prefetcher was not written for
+
+## Problem
+
+The prefetcher met its targets on the three workloads that it was developed against, which says
+little about a fourth. `shop` and `chat` were written from the shapes of Rails and Drizzle
+applications, after reading the manual and before reading the prefetcher's code.
+
+2,000 cold wakes each, up to 600 MB, 4 nodes, reference profile, every answer checked, no wrong
+answer. These are single runs on a shared 32-core machine with a load of 30 to 60, so rounds are
+reliable and times are approximate. Other parts of the product changed between the two runs too.
+
+| Reads | p99 ms | Above 2 rounds | Most rounds | Requests | MB |
+|---|---|---|---|---|---|
+| `shop`, untuned | 390 | 137 of 1,899 | 11 | 20.1 | 1.23 |
+| `shop`, after | 253 | 3 | 3 | 19.0 | 1.20 |
+| `chat`, untuned | 273 | 1 of 1,909 | 3 | 19.8 | 1.15 |
+| `chat`, after | 260 | 0 | 2 | 19.5 | 1.21 |
+
+Both are now tuned against. Untuned, 15 of the 18 read classes of `shop` and all 12 of `chat` had a
+mean of 2.01 rounds or less, and that is the better estimate for another new application.
+
+## Each change alone
+
+From `prefetch-report --no-observed-columns`, one page to a request.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A materialized `ORDER BY ... LIMIT` stores a record inside a sorter's row, and the data flow lost its fields | Fields belong to graph nodes | 12 rounds at 600 MB | 2 |
+| Those fields did not depend on the sort key, so its section was not fetched | They depend on the sorter's position | 1,026 kB at 200 MB | 72 kB |
+| `EXISTS` and `count(*)` read no value, so their index seemed irrelevant | They depend on the cursors' positions | 3 or 4 rounds | 2 |
+| An unknown filter under a `LIMIT` passes 1 row in 40 | Lookahead | 4 rounds and 1,437 kB at 30 MB | 2 and 478 kB |
+| A ULID foreign key had a 3.8 MB section that led to a 0.6 MB table | Fetch the table whole | `chat` at 600 MB: 3,915 kB of sections, 171 of pages | 1,501 and 476 |
+| A test in `CASE` or `coalesce()` counted as a filter | It matters only if its value does | 1,856 kB of sections | 1,006 |
+| A foreign key after a long text is on an overflow page | The builder and patches read it | 807 kB at 600 MB | 432 |
+| `postal_code` refers to `postal_areas.code` with no declaration | Infer natural keys from unique columns | 452 kB at 600 MB | 58 |
+| Each sorter insertion moved half of the rows | Sort once | 50 ms to plan a `GROUP BY` scan | 12 |
+| Any subroutine made every condition relevant | Only one that can precede a read does | 12 ms | 1.3 |
+
+The minimum budget for optional sections of an external index rose from 0.2% to 0.8% of the file.
+It had no separate measured gain. The reference join index has the same size from 30 to 600 MB; the
+2 GB template was not imported again.
+
+### Lookahead
+
+The fixed selectivities stay. When a `LIMIT` is estimated to be reached by uncertain rows, the loop
+continues for up to 64 times as many rows, 16 more extents of 128 KiB, or 50,000 steps. Counting
+extents bounds requests as well as bytes. A limit of 30,000 steps left 30 MB tenants at 3 rounds.
+Learning each statement's selectivity in the fleet-wide state was not built: it depends on the
+parameters, and a fresh process does not have that state.
+
+### Whole tables in place of sections
+
+The first rule, a table smaller than the section, traded 1,235 kB for 1,451 kB in one query, so it
+now needs a factor of 2. In the first end-to-end run the bytes did not fall. The likely cause was
+that the fleet recorded one threshold size above which a section is needed, and this need is not
+monotonic. It now records a bit for each power of two. 600 MB `chat` tenants went from 6.3 MB a wake
+to 4.3 over all changes.
+
+### Values on overflow pages
+
+SQLite overwrites a row of unchanged size without writing its leaf, so no patch sees such a change.
+A stale state would mispredict where an unknown one is followed both ways. Only essential sections
+therefore take values from overflow pages.
+
+## Unknown statements
+
+Every statement was made unique with an unused `WITH` clause, on tenants of 30 MB and more. This is
+the easy case, since each has a known twin on the same tables.
+
+| Sections for an unknown statement | `shop`: above 2 rounds, requests, MB | `chat` |
+|---|---|---|
+| The fleet's most common, up to 4 MiB | 116 of 915, 28.5, 2.42 | 71 of 918, 30.1, 1.95 |
+| Those of statements on similar tables, up to 16 MiB | 2, 24.9, 1.78 | 0, 23.7, 1.81 |
+
+The second row includes the size bits above. Latency in these runs, with several at once on the
+machine, was 417 to 542 ms at p99 under both designs, so the gain in time is not established.
+
+## The stray third round
+
+About one read in 2,800 took three rounds. A slow query log showed a section requested as round 2
+while round 1 was finishing. `FetchMissingSections` checked the cache and the requests in flight
+under separate locks, so a section that arrived between them was fetched again. The window is
+closed. No test reproduces it, and the benchmark was not repeated often enough to confirm the cause.
+
+## Aged tenants
+
+After 700 commits on each template up to 200 MB, 14 of 1,200 `shop` reads and none of 1,200 `chat`
+reads took a third round, with p99 at 308 and 271 ms. Twelve were the unknown filter, whose lookahead
+ended too early. This run preceded the last changes to the join index.
+
+## What remains
+
+- An unknown filter that passes 1 row in 100, followed by a join into a large table, takes 4 rounds
+  and 9.8 MB at 600 MB: the join's leaves use up the lookahead.
+- A range bound that matches a truncated key can add a row to an aggregate and change its top N.
+  The 3 `shop` reads above 2 rounds were two such aggregates, probably for this reason, and one scan.
+- Updating an indexed column that has no section fetches the whole index: 4.9 MB at 600 MB.
+- A profile of planning on `tracker` at 600 MB (3 ms) is flat, with 14% in zstd. It was left alone.
