@@ -14,6 +14,7 @@ constexpr uint64_t kFileCount = 32;
 constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
 // Writes start after the query that fetched the values has ended, and are batched.
 constexpr Duration kWriteDelay = std::chrono::milliseconds(250);
+constexpr Duration kPostponement = std::chrono::seconds(1);
 constexpr std::string_view kFileExtension = ".coldpage-cache";
 
 }  // namespace
@@ -81,9 +82,10 @@ void DiskCache::LoadFiles() {
 void DiskCache::Insert(const CacheKey& key, Bytes value) {
   const std::lock_guard lock(mutex_);
   if (value.size() > capacity_bytes_ / 4 || queued_bytes_ + value.size() > kMaxQueuedBytes) return;
+  const bool was_batch_full = queued_bytes_ > kMaxQueuedBytes / 4;
   queued_bytes_ += value.size();
   GetPool(key).write_queue.emplace_back(key, std::move(value));
-  if (queued_bytes_ > kMaxQueuedBytes / 4) writer_changed_->NotifyAll();
+  if (!was_batch_full && queued_bytes_ > kMaxQueuedBytes / 4) writer_changed_->NotifyAll();
   if (!std::exchange(is_writer_running_, true)) runtime_.Spawn([this] { WriteQueuedValues(); });
 }
 
@@ -123,6 +125,11 @@ void DiskCache::Clear() {
   EvictUntilFree(capacity_bytes_);
 }
 
+void DiskCache::PostponeWrites() {
+  const std::lock_guard lock(mutex_);
+  postponement_end_time_ = runtime_.GetTime() + kPostponement;
+}
+
 void DiskCache::WaitForWrites() {
   std::unique_lock lock(mutex_);
   WaitForWrites(lock);
@@ -144,6 +151,9 @@ void DiskCache::WriteQueuedValues() {
   writer_changed_->WaitUntil(lock, runtime_.GetTime() + kWriteDelay, [&] {
     return is_writer_awaited_ || queued_bytes_ > kMaxQueuedBytes / 4;
   });
+  if (const TimePoint end_time = postponement_end_time_; runtime_.GetTime() < end_time) {
+    writer_changed_->WaitUntil(lock, end_time, [&] { return is_writer_awaited_; });
+  }
   while (!metadata_.write_queue.empty() || !frames_.write_queue.empty()) {
     WriteBatch(lock, metadata_.write_queue.empty() ? frames_ : metadata_);
   }

@@ -30,6 +30,8 @@ class DiskCache {
   bool Contains(const CacheKey& key) const;
   void Erase(const CacheKey& key);
   void Clear();
+  // Leaves the CPUs to a burst of queries. Each batch of writes waits for a second at most.
+  void PostponeWrites();
   void WaitForWrites();
   uint64_t GetUsedBytes() const;
 
@@ -75,6 +77,7 @@ class DiskCache {
   Pool metadata_{.file_prefix = "metadata"};
   uint64_t next_file_number_ = 0;
   uint64_t queued_bytes_ = 0;
+  TimePoint postponement_end_time_ = TimePoint::min();
   bool is_writer_running_ = false;
   bool is_writer_awaited_ = false;
 };

@@ -12,6 +12,11 @@ constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
 // Between these numbers of active interactive requests, other traffic decreases to its minimum.
 constexpr double kBusyInteractiveCount = 128;
 constexpr double kSaturatedInteractiveCount = 256;
+constexpr Duration kBurstHoldTime = std::chrono::seconds(1);
+// In a burst, a last round of one request up to this size is still hedged.
+constexpr uint64_t kMaxBurstHedgeBytes = 32 * kKiB;
+// Receiving this costs about as much CPU time as another request.
+constexpr uint64_t kMaxBurstGapBytes = 64 * kKiB;
 // Throttling of fewer tenants concerns their keys rather than the store.
 constexpr size_t kMaxThrottledTenantCount = 32;
 
@@ -77,18 +82,30 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
 int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
   const Lock lock(mutex_);
   if (is_shut_down_ || !store_.GetTraits().is_remote) return 1;
+  const bool is_small_last_round = round.is_last_round && round.request_count == 1 &&
+                                   round.byte_count > 0 && round.byte_count <= kMaxBurstHedgeBytes;
+  if (IsInBurst() && is_small_last_round && throttled_fetch_counts_.empty()) {
+    return std::min(hedging_policy_.ChooseCopyCount(round, 1), 2);
+  }
   return hedging_policy_.ChooseCopyCount(round, GetCapacityFactor());
 }
 
 MergeLimits FetchDispatcher::GetMergeLimits(Priority priority) {
   const Lock lock(mutex_);
-  return ChooseMergeLimits(latency_model_, congestion_controller_.GetBytesPerSecond(), priority);
+  MergeLimits limits =
+      ChooseMergeLimits(latency_model_, congestion_controller_.GetBytesPerSecond(), priority);
+  if (IsInBurst()) limits.max_gap_bytes = std::min(limits.max_gap_bytes, kMaxBurstGapBytes);
+  return limits;
 }
 
 double FetchDispatcher::GetSpeculationFactor() {
   const Lock lock(mutex_);
   return GetCapacityFactor();
 }
+
+void FetchDispatcher::ReportBurst() { burst_end_time_ = runtime_.GetTime() + kBurstHoldTime; }
+
+bool FetchDispatcher::IsInBurst() const { return runtime_.GetTime() < burst_end_time_.load(); }
 
 bool FetchDispatcher::IsOverloaded() {
   const Lock lock(mutex_);
@@ -188,6 +205,7 @@ PriorityClass& FetchDispatcher::GetClass(const Fetch& fetch) {
 
 // A burst of wakes needs the bandwidth and the CPU before any transfer is seen to be slow.
 double FetchDispatcher::GetCapacityFactor() {
+  if (IsInBurst()) return CongestionController::kMinCapacityFactor;
   const double active_count = classes_[static_cast<size_t>(Priority::kInteractive)].active_count;
   const double load_factor = (kSaturatedInteractiveCount - active_count) /
                              (kSaturatedInteractiveCount - kBusyInteractiveCount);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
 
 #include "fetch/congestion_controller.h"
@@ -24,6 +25,8 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   int ChooseCopyCount(const RoundDescription& round);
   MergeLimits GetMergeLimits(Priority priority);
   double GetSpeculationFactor();
+  void ReportBurst();
+  bool IsInBurst() const;
   bool IsOverloaded();
   void Shutdown();
   FetchStats GetStats();
@@ -59,6 +62,8 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   Runtime& runtime_;
   ObjectStore& store_;
   const FetchSchedulerOptions options_;
+
+  std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
 
   std::mutex mutex_;
   const std::unique_ptr<Condition> callbacks_finished_;

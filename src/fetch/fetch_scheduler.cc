@@ -46,6 +46,10 @@ std::vector<ObjectRange> FetchScheduler::MergeRanges(std::vector<ObjectRange> ra
 
 double FetchScheduler::GetSpeculationFactor() const { return dispatcher_->GetSpeculationFactor(); }
 
+void FetchScheduler::ReportBurst() { dispatcher_->ReportBurst(); }
+
+bool FetchScheduler::IsInBurst() const { return dispatcher_->IsInBurst(); }
+
 bool FetchScheduler::IsOverloaded() const { return dispatcher_->IsOverloaded(); }
 
 void FetchScheduler::Shutdown() { dispatcher_->Shutdown(); }

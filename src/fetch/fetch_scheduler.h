@@ -102,6 +102,11 @@ class FetchScheduler {
   std::vector<ObjectRange> MergeRanges(std::vector<ObjectRange> ranges, Priority priority) const;
   // Returns the factor in [0, 1] by which callers scale their budgets for speculative bytes.
   double GetSpeculationFactor() const;
+  // Reports that queries arrive faster than they can be served. For the next second, the scheduler
+  // minimizes duplicates, gap bytes and speculation, without waiting for slow replies.
+  void ReportBurst();
+  // Returns whether a burst was reported in the last second.
+  bool IsInBurst() const;
   // Returns whether new cold queries should be refused.
   bool IsOverloaded() const;
   // Ends outstanding and future requests with kCancelled, and waits for their callbacks.

@@ -179,6 +179,20 @@ TEST_F(FetchSchedulerTest, YieldsWhileThrottledAndRecovers) {
   EXPECT_FALSE(scheduler_.IsOverloaded());
 }
 
+TEST_F(FetchSchedulerTest, ReportedBurstStopsDuplicatesGapsAndSpeculationForASecond) {
+  const RoundDescription first_round{.byte_count = 256 * kKiB, .is_last_round = false};
+  const std::vector<ObjectRange> ranges = {{1, {0, kKiB}}, {1, {200 * kKiB, kKiB}}};
+  scheduler_.ReportBurst();
+  EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 1);
+  EXPECT_EQ(scheduler_.ChooseCopyCount({.byte_count = 16 * kKiB}), 2);
+  EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 2);
+  EXPECT_LT(scheduler_.GetSpeculationFactor(), 0.1);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 3);
+  EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 1);
+  EXPECT_EQ(scheduler_.GetSpeculationFactor(), 1);
+}
+
 TEST_F(FetchSchedulerTest, ShutdownCancelsActiveQueuedAndLaterRequests) {
   SubmitReads(300, Priority::kSpeculative, "a");
   scheduler_.Shutdown();

@@ -17,6 +17,7 @@ constexpr Duration kFirstReplyTimeout = std::chrono::seconds(10);
 constexpr uint64_t kMaxRequestCount = 8192;
 // A wake takes up to 300 ms, so this many keep a CPU busy at 4 ms of CPU time each.
 constexpr uint64_t kWakesPerCpu = 80;
+constexpr Duration kCpuTimePerWake = std::chrono::milliseconds(6);
 constexpr uint64_t kMemoryBytesPerWake = 4 * kMiB;
 
 size_t GetAvailableCpuCount() {
@@ -62,6 +63,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.query.cpu.slot_count = options.thread_count + 1;
   options.query.cpu.max_request_count =
       std::min(memory_bytes / kMemoryBytesPerRequest, kMaxRequestCount);
+  options.query.wake_interval = kCpuTimePerWake / options.thread_count;
   options.query.max_wake_count =
       std::min(options.thread_count * kWakesPerCpu, memory_bytes / kMemoryBytesPerWake);
   return {};

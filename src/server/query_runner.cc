@@ -53,6 +53,7 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       metrics_(metrics),
       cpu_scheduler_(GetSystemRuntime(), options.cpu),
       wake_limiter_(GetSystemRuntime(), options.max_wake_count),
+      wake_pacer_(options.wake_interval),
       sessions_(engine, options.session, budget, options.max_idle_session_bytes),
       streams_(node_id, options.transaction_idle_timeout) {}
 
@@ -103,7 +104,20 @@ Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
   if (engine_.GetScheduler().IsOverloaded()) {
     return Status(StatusCode::kOverloaded, "the node's queue of store requests is full");
   }
-  return wake_limiter_.AcquirePermit();
+  return wake_limiter_.AcquirePermit([&] { PaceWake(query); });
+}
+
+void QueryRunner::PaceWake(const Query& query) {
+  CostClass cost_class = CostClass::kLookup;
+  for (const BoundStatement& statement : query.pipeline.statements) {
+    cost_class = std::max(cost_class, EstimateCostClass(statement.sql));
+  }
+  Runtime& runtime = GetSystemRuntime();
+  const WakePacer::Schedule schedule = wake_pacer_.ScheduleWake(cost_class, runtime.GetTime());
+  if (!schedule.is_in_burst) return;
+  engine_.GetScheduler().ReportBurst();
+  engine_.GetCache().PostponeDiskWrites();
+  if (schedule.delay > Duration::zero()) runtime.SleepFor(schedule.delay);
 }
 
 Result<Stream> QueryRunner::OpenStream(Query& query) {

@@ -8,6 +8,7 @@
 #include "server/session_pool.h"
 #include "server/stream_registry.h"
 #include "server/wake_limiter.h"
+#include "server/wake_pacer.h"
 
 namespace coldpage {
 
@@ -15,6 +16,7 @@ struct QueryOptions {
   SessionOptions session;
   CpuSchedulerOptions cpu;
   size_t max_wake_count = 160;
+  Duration wake_interval = std::chrono::milliseconds(2);  // Between the wakes of a burst.
   uint64_t max_idle_session_bytes = 512 * kMiB;
   Duration query_timeout = std::chrono::minutes(10);
   Duration transaction_idle_timeout = std::chrono::seconds(10);
@@ -55,6 +57,7 @@ class QueryRunner {
  private:
   // Returns an empty permit for a database that is in use. May block.
   Result<FifoSemaphore::Permit> AdmitNewStream(const Query& query);
+  void PaceWake(const Query& query);
   Result<Stream> OpenStream(Query& query);
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
                                   CpuScheduler::Ticket& ticket,
@@ -67,6 +70,7 @@ class QueryRunner {
   Metrics& metrics_;
   CpuScheduler cpu_scheduler_;
   WakeLimiter wake_limiter_;
+  WakePacer wake_pacer_;
   SessionPool sessions_;
   StreamRegistry streams_;
   std::atomic<bool> has_memory_pressure_ = false;

@@ -78,6 +78,27 @@ class Tokenizer {
   std::string_view rest_;
 };
 
+// Reads the rest of a query.
+CostClass EstimateQueryCostClass(Tokenizer& tokenizer) {
+  bool has_table = false;
+  bool has_where = false;
+  bool is_bounded = false;
+  bool has_grouping = false;
+  bool is_simple = true;
+  for (auto token = tokenizer.ReadToken(); !token.empty() && token != ";";
+       token = tokenizer.ReadToken()) {
+    has_table |= IsAnyKeyword(token, {"FROM"});
+    has_where |= IsAnyKeyword(token, {"WHERE"});
+    has_grouping |= IsAnyKeyword(token, {"GROUP"});
+    is_bounded |= IsAnyKeyword(token, {"LIMIT"}) ||
+                  (has_where && IsAnyKeyword(token, {"=", "<", ">", "IN", "BETWEEN", "MATCH"}));
+    is_simple &= !IsAnyKeyword(token, {"JOIN", "SELECT", "ORDER", "GROUP", "<", ">", "IN",
+                                       "BETWEEN", "MATCH", "LIKE", "GLOB"});
+  }
+  if (has_table && (!is_bounded || (has_grouping && !has_where))) return CostClass::kScan;
+  return is_simple ? CostClass::kLookup : CostClass::kModerate;
+}
+
 }  // namespace
 
 SqlTextTraits ClassifySql(std::string_view sql, bool stops_at_transaction_end) {
@@ -107,6 +128,19 @@ SqlTextTraits ClassifySql(std::string_view sql, bool stops_at_transaction_end) {
     if (ends_transaction && stops_at_transaction_end) break;
   }
   return traits;
+}
+
+CostClass EstimateCostClass(std::string_view sql) {
+  CostClass cost_class = CostClass::kLookup;
+  Tokenizer tokenizer(sql);
+  for (std::string_view first = tokenizer.ReadFirstToken(); !first.empty();
+       first = tokenizer.ReadFirstToken()) {
+    const CostClass query_class = EstimateQueryCostClass(tokenizer);
+    if (IsAnyKeyword(first, {"BEGIN", "COMMIT", "END", "ROLLBACK"})) continue;
+    const bool is_query = IsAnyKeyword(first, {"SELECT", "VALUES", "WITH"});
+    cost_class = std::max(cost_class, is_query ? query_class : CostClass::kModerate);
+  }
+  return cost_class;
 }
 
 StatementKind GetStatementKind(std::string_view sql) {

@@ -20,6 +20,16 @@ struct SqlTextTraits {
 // `sql` can hold several statements.
 SqlTextTraits ClassifySql(std::string_view sql, bool stops_at_transaction_end = false);
 
+// A guess at the work of a statement, from least to most. It orders requests, and limits none.
+enum class CostClass {
+  kLookup,    // One table, selected by equality.
+  kModerate,  // Joins, ranges, sorts and writes.
+  kScan,      // A query that probably reads a whole table.
+};
+
+// Returns the highest class of the statements in `sql`.
+CostClass EstimateCostClass(std::string_view sql);
+
 enum class StatementKind { kOther, kPragma, kVacuum, kBeginReadOnly };
 
 // Classifies the first statement of `sql`.

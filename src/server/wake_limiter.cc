@@ -9,7 +9,7 @@ constexpr size_t kBurstQueueFactor = 3;
 
 }  // namespace
 
-Result<FifoSemaphore::Permit> WakeLimiter::AcquirePermit() {
+Result<FifoSemaphore::Permit> WakeLimiter::AcquirePermit(const Task& wait_for_turn) {
   std::unique_lock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
   if (waiting_count_ == 0) backlog_start_time_ = now;
@@ -22,6 +22,7 @@ Result<FifoSemaphore::Permit> WakeLimiter::AcquirePermit() {
   }
   ++waiting_count_;
   lock.unlock();
+  wait_for_turn();
   FifoSemaphore::Permit permit = permits_.Acquire(Duration::max());
   lock.lock();
   --waiting_count_;

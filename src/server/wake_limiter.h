@@ -14,8 +14,9 @@ class WakeLimiter {
   WakeLimiter(Runtime& runtime, size_t max_wake_count)
       : runtime_(runtime), max_wake_count_(max_wake_count), permits_(runtime, max_wake_count) {}
 
-  // Blocks until the wake may start, or returns kOverloaded at once if too many wait.
-  Result<FifoSemaphore::Permit> AcquirePermit();
+  // Blocks until the wake may start, or returns kOverloaded at once if too many wait. An admitted
+  // wake first runs `wait_for_turn`, during which it counts as waiting.
+  Result<FifoSemaphore::Permit> AcquirePermit(const Task& wait_for_turn = [] {});
 
  private:
   Runtime& runtime_;

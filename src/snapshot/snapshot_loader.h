@@ -35,6 +35,8 @@ class SharedCache {
   // Removes every entry, in memory and on disk.
   virtual void Clear() = 0;
   virtual void ClearMemory() = 0;
+  // See DiskCache::PostponeWrites.
+  virtual void PostponeDiskWrites() = 0;
 };
 
 // A larger boot segment is not part of the boot hint, which every flush rewrites. It has its own

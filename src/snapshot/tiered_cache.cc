@@ -29,6 +29,10 @@ void TieredCache::ClearMemory() {
   if (disk_) disk_->WaitForWrites();
 }
 
+void TieredCache::PostponeDiskWrites() {
+  if (disk_) disk_->PostponeWrites();
+}
+
 void TieredCache::InsertOnDisk(const CacheKey& key, Bytes value) {
   if (disk_) disk_->Insert(key, std::move(value));
 }

@@ -17,6 +17,7 @@ class TieredCache final : public SharedCache {
   CacheStats GetStats() const override;
   void Clear() override;
   void ClearMemory() override;
+  void PostponeDiskWrites() override;
 
   const CacheOptions& GetOptions() const { return options_; }
   MemoryCache& GetMemory() { return memory_; }
