@@ -61,7 +61,7 @@ burst long-running requests use one CPU at most. glibc also keeps response buffe
 
 No run had a refusal or a wrong answer. In a profile, a quarter of the samples were the kernel's first
 touch of new pages, which is slow on this virtual machine, and disk cache writes were 9%. Postponing
-those writes during a burst is the next thing to try. At 4 ms for each wake, 94 wakes take 190 ms of
+those writes during a burst came next; see [herd.md](herd.md). At 4 ms for each wake, 94 wakes take 190 ms of
 two CPUs, and two unhedged rounds leave about 100 ms of the 400 ms target.
 
 ## Memory
@@ -70,3 +70,32 @@ two CPUs, and two unhedged rounds leave about 100 ms of the 400 ms target.
 SQLite's statistics mutex on each allocation. Instead an allocator hook charges the connection that
 runs on the thread. The first 4 MiB of an account are free, and the rest comes from a shared budget,
 so large requests compete only with each other.
+
+## On an idle machine
+
+With the pacing of [herd.md](herd.md), on 32 idle AMD EPYC CPUs, one run each.
+
+`coldpage-bench overload HERD --node-cpus 2 --template crm-5mb-s1 --template crm-12mb-s1 --template
+crm-30mb-s1 --recovery-s 6`:
+
+| Offered wakes a second | 517 | 1,293 | 2,585 |
+|---|---|---|---|
+| Answers a second | 320 | 337 | 301 |
+| p99 of a refusal, ms | 7 | 8 | 10 |
+| p99 of an answer, s | 6.0 | 6.9 | 6.8 |
+| p99 from 5 s after the burst, ms | 432 | 231 | 277 |
+| Peak memory with a limit of 2 GiB, MB | 1,449 | 1,543 | 1,436 |
+
+The closed loop reported a capacity of 259, which is too low: 44% of its requests were refused, and
+ended at once. Against the peak of 337, the loads are 1.5, 3.8 and 7.7 times capacity, and the lowest
+goodput is 89%. The slowest answers are probably scans, which get the minimum share of the store's
+bandwidth while the burst lasts.
+
+With `--multiples 2 --fault '{"action":"slow_down","requests_per_second":1000,"prefix_length":4}'`, the
+capacity was 187 and the goodput 185, with refusals in 4 ms. Five of the 280 requests after the burst
+were refused too.
+
+`coldpage-bench scan` with a `LIKE` over the notes of the 600 MB tenant, two CPUs and a disk cache of
+256 MiB took 1,782 ms for 176 MB. Its thread computed for 1,581 ms, which is 89% of its CPU limit.
+
+Isolation from a 2 GB scan and from a huge result has not been measured.

@@ -7,7 +7,8 @@ coordinator can divide it.
 
 ## Choice
 
-These were chosen by reasoning and are checked on virtual time. They have not been measured in a herd.
+These were chosen by reasoning and are checked on virtual time. They did not suffice in a herd; see
+[herd.md](herd.md).
 
 - Each priority has its own limits. With one shared limit and a priority queue, an urgent request
   would still wait for a slot, that is for up to one store latency.

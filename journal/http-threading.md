@@ -34,3 +34,7 @@ over three to four runs:
 
 Wrong guess: the rise at 64 connections looked like a lock convoy in the CPU scheduler, because the
 profile showed futex waits. Removing the queue changed nothing, so slot lending was dropped.
+
+`coldpage-bench warm-reads HERD --node-cpus 2 --class point_id --class point_email --duration-s 3`,
+with 64 connections and 16 tenants on an idle machine, took 84 µs for each request in one run. That is
+11,900 a second per core, and misses the target. That run was not profiled.

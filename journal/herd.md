@@ -1,0 +1,61 @@
+# A herd of wakes
+
+## Problem
+
+1,500 tenants wake at once on 16 nodes with two CPUs each. Point lookups must end within 400 ms at
+p99, and other queries that are not scans within 750 ms. With every wake started on arrival, all
+classes had the same latency: a p99 of 770 to 900 ms on an idle machine.
+
+## Roofline
+
+Two unhedged rounds have a p99 of about 290 ms, which leaves 110 ms for queueing.
+
+| Resource | All wakes but scans | The 288 lookups, in proportion |
+|---|---|---|
+| Node CPU, 8.5 ms a wake on 32 CPUs | 360 ms | 75 ms |
+| 0.6 MB a wake at 5,000 MB/s | 160 ms | 35 ms |
+| The same at 1,000 MB/s | 800 ms | 170 ms |
+
+So equal sharing cannot meet 400 ms, and serving lookups first can. At 1,000 MB/s no order meets
+750 ms for the others, unless a wake downloads less.
+
+## Choice
+
+- `EstimateCostClass` sorts a request into lookups, moderate queries and scans by its tokens. Nothing
+  else is known before round 1. Costs learned for each statement were not built: a node that has seen
+  a dozen wakes knows too few statements. A wrong class changes only the order.
+- `WakePacer` starts one wake for each 6 ms of each CPU. Lookups use up their interval but never
+  wait, and scans wait 400 ms longer. After a second of backlog it delays nothing, so it does not
+  limit throughput.
+- The ninth wake of a backlog reports a burst, before any reply could show congestion. For a second,
+  only last rounds of one small request are hedged, gaps are at most 64 KiB, speculation is at its
+  minimum, and disk cache writes and hint rewrites wait.
+
+## Measurements
+
+`coldpage-bench replay HERD --nodes 16 --node-cpus 2`, on an idle virtual machine with 32 AMD EPYC
+CPUs. Each row is one run, so differences under about 50 ms are noise. No run had a refusal or a wrong
+answer. The variants were switches in one build, run in the order of the first eight rows.
+
+| Variant | Lookups, p50 / p99 ms | Others | Scans | kB a wake |
+|---|---|---|---|---|
+| Before, first run on the machine | 641 / 899 | 639 / 912 | 728 / 1,507 | 1,287 |
+| Before | 513 / 770 | 509 / 762 | 573 / 1,449 | 1,258 |
+| **Chosen** | 270 / 382 | 399 / 594 | 835 / 1,624 | 882 |
+| With huge pages for the heap | 273 / 402 | 412 / 634 | 857 / 1,854 | 880 |
+| With 240 MB of them faulted in at start-up | 245 / 383 | 376 / 586 | 828 / 1,641 | 880 |
+| The same, with the burst signal but no pacing | 403 / 644 | 430 / 653 | 540 / 1,608 | 877 |
+| Chosen, with jemalloc and huge pages | 287 / 498 | 499 / 863 | 897 / 2,022 | 878 |
+| Heap faulted in, and an interval of 9 ms | 252 / 352 | 424 / 695 | 922 / 1,712 | 879 |
+| Huge pages again, under `perf record` | 260 / 415 | 402 / 612 | 848 / 1,667 | 880 |
+| Chosen, without scans | 262 / 373 | 381 / 558 | | 607 |
+| Chosen, `--shared-mb-per-s 1000` | 296 / 732 | 599 / 949 | 962 / 1,653 | 810 |
+| The same, without scans | 305 / 717 | 599 / 895 | | 531 |
+
+Pacing alone takes the lookups' p99 from 644 to 383 ms. The burst signal alone saves 30% of the bytes;
+its parts were not measured separately. The margin to 400 ms is within the noise.
+
+Wrong guess: that page faults were the main cost, as a profile on a busy machine suggested. Neither
+huge pages nor a heap faulted in beforehand changed the p99, so neither was kept.
+
+Not tried: a boot hint without the join index for lookups. That is where the bytes are at 1,000 MB/s.
