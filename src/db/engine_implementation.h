@@ -7,17 +7,11 @@ namespace coldpage {
 // The only implementation of Engine. It runs the periodic tasks of a process.
 class EngineImplementation final : public Engine {
  public:
-  // For the lifecycle operations, which need more than the public interface.
-  static EngineImplementation& From(Engine& engine) {
-    return static_cast<EngineImplementation&>(engine);
-  }
-
   EngineImplementation(EngineOptions options, std::shared_ptr<SharedCache> cache)
       : context_(std::move(options), std::move(cache)) {}
   ~EngineImplementation() override;
 
   Status Start();
-  EngineContext& GetContext() { return context_; }
   Result<std::shared_ptr<DatabaseHandle>> OpenHandle(const std::string& database_name) {
     return registry_.Open(database_name);
   }

@@ -22,7 +22,7 @@ Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
 
 Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
                                                    const std::string& database_name) {
-  return EngineImplementation::From(engine).OpenHandle(database_name);
+  return static_cast<EngineImplementation&>(engine).OpenHandle(database_name);
 }
 
 Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,

@@ -28,7 +28,6 @@ class ProcessRuntime final : public Runtime {
   void EnableSchedulingFaults() { group_.has_faults = true; }
   // Suspends every fiber and timer while the clocks go on, as SIGSTOP does.
   void PauseFor(Duration duration);
-  Duration GetResumeTime() const { return group_.resume_time; }
   void StepWallClock(Duration step) { clock_.wall_offset += step; }
 
  private:
