@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "btree/text_encoding.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
 
 using Ordering = std::partial_ordering;
-
-uint32_t FoldCase(uint32_t character) { return character - 'A' < 26 ? character + 32 : character; }
 
 int GetTypeRank(ValueType type) {
   return static_cast<int>(type == ValueType::kReal ? ValueType::kInteger : type);

@@ -1,22 +1,15 @@
 #include "db/version_selector.h"
 
-#include <charconv>
 #include <regex>
 
 #include "db/manifest_store.h"
 #include "db/retention.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
 
 constexpr size_t kMaxLabelLength = 64;
-
-std::optional<uint64_t> ParseVersionNumber(const std::string& text) {
-  uint64_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
-  return number;
-}
 
 }  // namespace
 
@@ -48,7 +41,7 @@ std::optional<int64_t> ParseTime(const std::string& text) {
 
 Result<RetainedVersion> FindVersion(const Manifest& manifest, const std::string& selector) {
   RETURN_IF_ERROR(CheckIsLive(manifest));
-  const std::optional<uint64_t> number = ParseVersionNumber(selector);
+  const std::optional<uint64_t> number = ParseUnsigned(selector);
   const std::optional<int64_t> time = ParseTime(selector);
   if (!number && !time && !ValidateLabel(selector).ok()) {
     return MakeError(StatusCode::kInvalidArgument,

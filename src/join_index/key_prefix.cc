@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "join_index/column_chunk.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -13,10 +14,6 @@ constexpr size_t kShortKeyBytes = 8;
 constexpr size_t kMinWholeJoinKeyRepeatCount = 16;
 // The outer neighbor of a leaf's first and last key is on an interior page and is not seen here.
 constexpr size_t kEdgeMarginBytes = 4;
-
-char FoldCase(char byte) {
-  return byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte + 32) : byte;
-}
 
 }  // namespace
 
@@ -32,7 +29,8 @@ size_t ComputeDistinguishingLength(const Value& key, const Value& neighbor) {
   if (!key.HasBytes() || key.type != neighbor.type) return 0;
   const std::string_view bytes = key.bytes;
   size_t length =
-      std::ranges::mismatch(bytes, neighbor.bytes, {}, FoldCase, FoldCase).in1 - bytes.begin();
+      std::ranges::mismatch(bytes, neighbor.bytes, {}, FoldCase<char>, FoldCase<char>).in1 -
+      bytes.begin();
   // RTRIM ignores a space at the end of a prefix.
   while (length < bytes.size() && (bytes[length] == ' ' || bytes[length] == '\0')) ++length;
   // NOCASE and RTRIM ignore half of a UTF-16 code unit. Those of Latin text have a zero byte.

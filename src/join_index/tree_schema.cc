@@ -6,6 +6,7 @@
 #include "btree/page_source_connection.h"
 #include "btree/tree.h"
 #include "util/checksum.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -45,13 +46,6 @@ struct DeclaredTable {
 };
 
 using TableMap = std::map<std::string, DeclaredTable>;  // By lower-case name.
-
-std::string ConvertToLowerCase(std::string text) {
-  for (char& character : text) {
-    if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
-  }
-  return text;
-}
 
 // The statement form, unlike the table-valued function, cannot be shadowed by a user's view.
 std::vector<PragmaRow> QueryPragma(sqlite3* connection, const char* pragma,

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "prefetch/bytecode_patterns.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -13,14 +14,6 @@ using enum Opcode;
 
 // How far before a call the instructions that compute its arguments are searched.
 constexpr int kMaxArgumentInstructionCount = 256;
-
-template <typename T>
-std::optional<T> ParseWholeNumber(std::string_view text) {
-  T number{};
-  const auto result = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (result.ec != std::errc() || result.ptr != text.data() + text.size()) return std::nullopt;
-  return number;
-}
 
 // Splits "k(2,-B,NOCASE)" or "[3,1]" at its commas, without the brackets.
 std::vector<std::string_view> SplitList(std::string_view text) {
@@ -71,10 +64,10 @@ SqlValue ParseConstant(const ExplainRow& row, std::string_view sql) {
   if (row.opcode_name == "Blob") return Blob{FindBlobLiteral(sql, text, row.p1)};
   if (row.opcode_name.starts_with("String")) return text;
   if (!row.p4 || text == "NULL") return {};
-  if (const auto integer = ParseWholeNumber<int64_t>(text); integer && row.opcode_name != "Real") {
+  if (const auto integer = ParseNumber<int64_t>(text); integer && row.opcode_name != "Real") {
     return *integer;
   }
-  if (const auto real = ParseWholeNumber<double>(text)) return *real;
+  if (const auto real = ParseNumber<double>(text)) return *real;
   return text;
 }
 
@@ -82,18 +75,18 @@ Instruction DecodeInstruction(const ExplainRow& row, std::string_view sql) {
   Instruction instruction{FindOpcode(row.opcode_name), row.p1, row.p2, row.p3, row.p5};
   const Opcode opcode = instruction.opcode;
   std::string& text = instruction.text = row.p4.value_or("");
-  instruction.count = ParseWholeNumber<int>(text).value_or(0);
+  instruction.count = ParseNumber<int>(text).value_or(0);
   if (opcode == kConstant || opcode == kColumn) {
     instruction.constant = ParseConstant(row, sql);
   } else if (opcode >= kEq && opcode <= kGe && !text.empty()) {
     instruction.key_info = {{ParseCollation(text.substr(0, text.rfind('-')))}};
   } else if (opcode == kPermutation || opcode == kDeferredSeek || opcode == kReadAllTrees) {
     for (const std::string_view item : SplitList(text)) {
-      instruction.integers.push_back(std::max(ParseWholeNumber<int>(item).value_or(0), 0));
+      instruction.integers.push_back(std::max(ParseNumber<int>(item).value_or(0), 0));
     }
   } else if (opcode == kFunction || (opcode >= kAggStep && opcode <= kAggFinal)) {
     const std::vector<std::string_view> items = SplitList(text);
-    instruction.count = items.empty() ? 0 : ParseWholeNumber<int>(items[0]).value_or(0);
+    instruction.count = items.empty() ? 0 : ParseNumber<int>(items[0]).value_or(0);
     if (opcode == kAggStep) instruction.count = row.p5;
     text = text.substr(0, text.find('('));
   } else if (text.starts_with("k(")) {

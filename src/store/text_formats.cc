@@ -1,7 +1,6 @@
 #include "store/text_formats.h"
 
 #include <algorithm>
-#include <charconv>
 #include <ctime>
 
 namespace coldpage {
@@ -12,23 +11,8 @@ std::string_view TrimWhitespace(std::string_view text) {
   return text.substr(0, text.find_last_not_of(kWhitespace) + 1);
 }
 
-// Independent of the host program's locale, as is EncodeUriComponent.
-std::string ConvertToLowerCase(std::string_view text) {
-  std::string result(text);
-  for (char& character : result) {
-    if (character >= 'A' && character <= 'Z') character += 'a' - 'A';
-  }
-  return result;
-}
-
 bool HasControlCharacter(std::string_view text) {
   return std::ranges::any_of(text, [](unsigned char byte) { return byte < 0x20 || byte == 0x7f; });
-}
-
-std::optional<uint64_t> ParseUnsigned(std::string_view text) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
 }
 
 std::optional<WallTime> ParseUtcTime(const std::string& text) {

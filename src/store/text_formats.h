@@ -7,15 +7,13 @@
 #include <string_view>
 
 #include "util/runtime.h"
+#include "util/text.h"
 
 namespace coldpage {
 
 std::string_view TrimWhitespace(std::string_view text);
-std::string ConvertToLowerCase(std::string_view text);
 bool HasControlCharacter(std::string_view text);
 
-// Returns nullopt unless all of `text` is a decimal number.
-std::optional<uint64_t> ParseUnsigned(std::string_view text);
 // Parses an ISO 8601 time in UTC, such as 2024-05-01T12:00:00.000Z, to whole seconds.
 std::optional<WallTime> ParseUtcTime(const std::string& text);
 

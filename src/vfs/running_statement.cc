@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "util/text.h"
+
 namespace coldpage {
 namespace {
 
@@ -59,10 +61,7 @@ SqlValue ConsumeLiteral(std::string_view& text) {
 }
 
 std::string_view ConsumeParameter(std::string_view& sql) {
-  const auto continues_parameter = [&](unsigned char character) {
-    if (sql[0] == '?') return std::isdigit(character) != 0;
-    return std::isalnum(character) != 0 || character == '_' || character == '$' || character > 127;
-  };
+  const auto continues_parameter = sql[0] == '?' ? IsDigit : IsSqlWordCharacter;
   return ConsumeLength(
       sql, std::find_if_not(sql.begin() + 1, sql.end(), continues_parameter) - sql.begin());
 }

@@ -100,11 +100,4 @@ std::string EncodePercent(std::string_view text, bool keeps_slashes) {
   return encoded;
 }
 
-std::optional<uint64_t> ParseUnsigned(std::string_view text) {
-  uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
-  return value;
-}
-
 }  // namespace coldpage::rig

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "tools/store/object_storage.h"
+#include "util/text.h"
 
 namespace coldpage::rig {
 
@@ -54,7 +55,5 @@ struct Response {
 std::string DecodePercent(std::string_view text);
 // Encodes every byte other than the unreserved characters of RFC 3986 and, optionally, '/'.
 std::string EncodePercent(std::string_view text, bool keeps_slashes);
-// Returns nullopt unless all of `text` is a decimal number.
-std::optional<uint64_t> ParseUnsigned(std::string_view text);
 
 }  // namespace coldpage::rig

@@ -1,0 +1,48 @@
+#pragma once
+
+// ASCII character classes and number parsing. None depends on the host program's locale.
+
+#include <algorithm>
+#include <charconv>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace coldpage {
+
+inline bool IsDigit(char character) { return character >= '0' && character <= '9'; }
+
+// Converts an ASCII letter to lower case, as SQLite does for names and the NOCASE collation.
+template <typename Character>
+Character FoldCase(Character character) {
+  const bool is_upper_case = character >= 'A' && character <= 'Z';
+  return is_upper_case ? static_cast<Character>(character + ('a' - 'A')) : character;
+}
+
+inline std::string ConvertToLowerCase(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(result, result.begin(), FoldCase<char>);
+  return result;
+}
+
+// Returns whether `character` can continue a keyword, an unquoted name or a parameter name.
+inline bool IsSqlWordCharacter(char character) {
+  const char folded = FoldCase(character);
+  return (folded >= 'a' && folded <= 'z') || IsDigit(character) || character == '_' ||
+         character == '$' || static_cast<unsigned char>(character) >= 0x80;
+}
+
+// Returns nullopt unless all of `text` is a decimal number that fits `Number`.
+template <typename Number>
+std::optional<Number> ParseNumber(std::string_view text) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+inline std::optional<uint64_t> ParseUnsigned(std::string_view text) {
+  return ParseNumber<uint64_t>(text);
+}
+
+}  // namespace coldpage
