@@ -7,13 +7,16 @@
 namespace coldpage {
 namespace {
 
-constexpr std::string_view kMagic("SQLite format 3\0", 16);
+constexpr size_t kWriteVersionOffset = 18;
+constexpr size_t kReadVersionOffset = 19;
+constexpr char kRollbackJournalVersion = 1;
+constexpr char kWalVersion = 2;
 constexpr uint32_t kMinUsableSize = 480;
 
 }  // namespace
 
 Result<DatabaseHeader> ParseDatabaseHeader(std::string_view first_page) {
-  if (first_page.size() < kDatabaseHeaderSize || !first_page.starts_with(kMagic)) {
+  if (first_page.size() < kDatabaseHeaderSize || !first_page.starts_with(kDatabaseMagic)) {
     return MakeError(StatusCode::kCorrupt, "page 1 does not start with a SQLite 3 header");
   }
   const char* bytes = first_page.data();
@@ -27,20 +30,30 @@ Result<DatabaseHeader> ParseDatabaseHeader(std::string_view first_page) {
     return MakeError(StatusCode::kCorrupt, "database header has usable_size={}, the minimum is {}",
                      header.usable_size, kMinUsableSize);
   }
-  header.is_wal = bytes[19] == 2;
-  header.change_counter = LoadBigEndian32(bytes + 24);
-  if (header.change_counter == LoadBigEndian32(bytes + 92)) {
-    header.page_count = LoadBigEndian32(bytes + 28);
+  header.is_wal = bytes[kReadVersionOffset] == kWalVersion;
+  header.change_counter = LoadBigEndian32(bytes + kChangeCounterOffset);
+  if (header.change_counter == LoadBigEndian32(bytes + kVersionValidForOffset)) {
+    header.page_count = LoadBigEndian32(bytes + kPageCountOffset);
   }
   header.first_freelist_trunk = LoadBigEndian32(bytes + 32);
   header.freelist_page_count = LoadBigEndian32(bytes + 36);
-  header.schema_cookie = LoadBigEndian32(bytes + 40);
+  header.schema_cookie = LoadBigEndian32(bytes + kSchemaCookieOffset);
   header.schema_format = LoadBigEndian32(bytes + 44);
   header.is_auto_vacuum = LoadBigEndian32(bytes + 52) != 0;
   // SQLite uses the two low bits, and reads zero as UTF-8.
   const uint32_t encoding = LoadBigEndian32(bytes + 56) & 3;
   if (encoding != 0) header.encoding = static_cast<TextEncoding>(encoding);
   return header;
+}
+
+bool ClearWalFlags(std::span<char> header) {
+  bool was_set = false;
+  for (const size_t offset : {kWriteVersionOffset, kReadVersionOffset}) {
+    if (header[offset] != kWalVersion) continue;
+    header[offset] = kRollbackJournalVersion;
+    was_set = true;
+  }
+  return was_set;
 }
 
 Result<DatabaseHeader> ReadDatabaseHeader(PageSource& pages) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "btree/page_source.h"
@@ -9,6 +10,14 @@
 namespace coldpage {
 
 inline constexpr size_t kDatabaseHeaderSize = 100;
+inline constexpr std::string_view kDatabaseMagic("SQLite format 3\0", 16);
+inline constexpr uint32_t kDefaultPageSize = 4096;
+
+// Offsets of 32-bit fields in the header.
+inline constexpr size_t kChangeCounterOffset = 24;
+inline constexpr size_t kPageCountOffset = 28;
+inline constexpr size_t kSchemaCookieOffset = 40;
+inline constexpr size_t kVersionValidForOffset = 92;
 
 // The first 100 bytes of page 1.
 struct DatabaseHeader {
@@ -27,6 +36,9 @@ struct DatabaseHeader {
 
 // Returns kCorrupt, with the name of the field, if `first_page` does not start with a valid header.
 Result<DatabaseHeader> ParseDatabaseHeader(std::string_view first_page);
+
+// Makes `header` describe a rollback-journal database. Returns whether it described a WAL database.
+bool ClearWalFlags(std::span<char> header);
 
 // Requires a page count above zero. Returns kCorrupt if the header has another page size.
 Result<DatabaseHeader> ReadDatabaseHeader(PageSource& pages);

@@ -19,6 +19,11 @@ inline uint32_t LoadBigEndian32(const char* bytes) {
   return __builtin_bswap32(value);
 }
 
+inline void StoreBigEndian32(char* bytes, uint32_t value) {
+  const uint32_t swapped = __builtin_bswap32(value);
+  std::memcpy(bytes, &swapped, sizeof(swapped));
+}
+
 // Reads a varint of 1 to 9 bytes and advances `position`. Returns false if it does not end by
 // `end`.
 inline bool ReadSqliteVarint(const char*& position, const char* end, uint64_t& value) {

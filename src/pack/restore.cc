@@ -10,16 +10,6 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kChangeCounterOffset = 24;
-constexpr size_t kPageCountOffset = 28;
-constexpr size_t kSchemaCookieOffset = 40;
-constexpr size_t kVersionValidForOffset = 92;
-
-void StoreHeaderField(std::string& page, size_t offset, uint32_t value) {
-  const uint32_t big_endian = __builtin_bswap32(value);
-  std::memcpy(&page[offset], &big_endian, sizeof(big_endian));
-}
-
 Result<Bytes> ReadFirstPage(Snapshot& snapshot) {
   if (snapshot.GetPageCount() == 0) return Bytes(std::string(kDatabaseHeaderSize, '\0'));
   return snapshot.ReadPage(1, {.reason = "restore"});
@@ -50,14 +40,14 @@ Result<Content> CreateRestoredContent(Snapshot& restored, Snapshot& current) {
                         LoadBigEndian32(current_page.data() + offset));
   };
   std::string page(restored_page.view());
-  StoreHeaderField(page, kChangeCounterOffset, get_next_value(kChangeCounterOffset));
-  StoreHeaderField(page, kSchemaCookieOffset, get_next_value(kSchemaCookieOffset));
+  StoreBigEndian32(&page[kChangeCounterOffset], get_next_value(kChangeCounterOffset));
+  StoreBigEndian32(&page[kSchemaCookieOffset], get_next_value(kSchemaCookieOffset));
   // SQLite trusts the page count in the header only if this field equals the change counter.
   if (LoadBigEndian32(&restored_page.view()[kVersionValidForOffset]) !=
       LoadBigEndian32(&restored_page.view()[kChangeCounterOffset])) {
-    StoreHeaderField(page, kPageCountOffset, content.page_count());
+    StoreBigEndian32(&page[kPageCountOffset], content.page_count());
   }
-  StoreHeaderField(page, kVersionValidForOffset, get_next_value(kChangeCounterOffset));
+  StoreBigEndian32(&page[kVersionValidForOffset], get_next_value(kChangeCounterOffset));
   PageDiffsBuilder builder;
   builder.AddPage(1, EncodePageDiff(page, restored_page.view()));
   record.set_page_diffs(builder.GetEncoded());

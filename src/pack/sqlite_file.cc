@@ -20,11 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMagic("SQLite format 3\0", 16);
-constexpr size_t kWriteVersionOffset = 18;
-constexpr size_t kReadVersionOffset = 19;
-constexpr char kRollbackVersion = 1;
-constexpr char kWalVersion = 2;
 constexpr size_t kWalHeaderSize = 32;
 constexpr std::chrono::milliseconds kLockTimeout(10'000);
 constexpr std::chrono::milliseconds kLockRetryInterval(1);
@@ -43,9 +38,7 @@ class FilePageSource final : public PageSource {
     if (page.size() != page_size_) {
       return MakeError(StatusCode::kIoError, "the file ends before page {}", page_number);
     }
-    for (const size_t offset : {kWriteVersionOffset, kReadVersionOffset}) {
-      if (page_number == 1 && page[offset] == kWalVersion) page[offset] = kRollbackVersion;
-    }
+    if (page_number == 1) ClearWalFlags(page);
     return Bytes(std::move(page));
   }
 
@@ -120,7 +113,7 @@ Status WaitForSharedLock(const FileDescriptor& file) {
 }
 
 Result<DatabaseHeader> ValidateHeader(std::string_view start) {
-  if (!kMagic.starts_with(start.substr(0, kMagic.size()))) {
+  if (!kDatabaseMagic.starts_with(start.substr(0, kDatabaseMagic.size()))) {
     return MakeInputError("not a SQLite database, or encrypted: the SQLite header is missing");
   }
   if (start.size() < kDatabaseHeaderSize) {
@@ -132,7 +125,6 @@ Result<DatabaseHeader> ValidateHeader(std::string_view start) {
 }
 
 Result<std::unique_ptr<PageSource>> CreateFileSource(FileDescriptor file) {
-  constexpr uint32_t kDefaultPageSize = 4096;
   ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
   const uint64_t file_size = status.st_size;
   if (file_size == 0) return std::make_unique<FilePageSource>(std::move(file), kDefaultPageSize, 0);

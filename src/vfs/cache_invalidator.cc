@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
+#include "btree/database_header.h"
 #include "btree/sqlite_coding.h"
 
 namespace coldpage {
 namespace {
 
-constexpr size_t kWriteVersionOffset = 18;
-constexpr size_t kReadVersionOffset = 19;
-constexpr size_t kSchemaCookieOffset = 40;
-constexpr char kRollbackJournalVersion = 1;
-constexpr char kWalVersion = 2;
 // No valid header has these check bytes. 0xff would not do: SQLite records it after a failed read.
 constexpr char kStaleCheckByte = '\xfe';
 
@@ -20,19 +16,7 @@ uint32_t LoadCookie(std::span<const char> header) {
 }
 
 void StoreCookie(std::span<char> header, uint32_t cookie) {
-  const uint32_t big_endian_cookie = __builtin_bswap32(cookie);
-  std::memcpy(&header[kSchemaCookieOffset], &big_endian_cookie, sizeof(cookie));
-}
-
-// Returns whether a flag was set.
-bool ClearWalFlags(std::span<char> header) {
-  bool was_set = false;
-  for (const size_t offset : {kWriteVersionOffset, kReadVersionOffset}) {
-    if (header[offset] != kWalVersion) continue;
-    header[offset] = kRollbackJournalVersion;
-    was_set = true;
-  }
-  return was_set;
+  StoreBigEndian32(&header[kSchemaCookieOffset], cookie);
 }
 
 }  // namespace

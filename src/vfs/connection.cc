@@ -13,7 +13,6 @@ namespace {
 constexpr const char* kVfsName = "coldpage-connection";
 // Between requests, SQLite's page cache holds at most this much. The shared cache has the rest.
 constexpr uint64_t kMaxIdlePageCacheBytes = 96 * kKiB;
-constexpr uint32_t kDefaultPageSize = 4096;
 
 // xOpen receives no context, so these carry it from the calling Connection.
 thread_local std::unique_ptr<DatabaseFile>* file_to_open = nullptr;
