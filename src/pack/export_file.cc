@@ -6,9 +6,10 @@
 #include <cstdio>
 #include <filesystem>
 
-#include "pack/file_io.h"
 #include "pack/page_reader.h"
+#include "pack/sqlite_locks.h"
 #include "snapshot/snapshot_loader.h"
+#include "util/file_io.h"
 
 namespace coldpage {
 namespace {

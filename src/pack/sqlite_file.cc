@@ -11,7 +11,8 @@
 
 #include "btree/database_header.h"
 #include "btree/page.h"
-#include "pack/file_io.h"
+#include "pack/sqlite_locks.h"
+#include "util/file_io.h"
 #include "util/runtime.h"
 #include "util/sqlite_api.h"
 

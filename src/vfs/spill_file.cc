@@ -6,6 +6,8 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "util/file_io.h"
+
 namespace coldpage {
 namespace {
 
@@ -15,16 +17,8 @@ Status MakeFileError(std::string_view operation) {
   return is_full ? Status(StatusCode::kLimitExceeded, status.message()) : status;
 }
 
-Status WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
-  while (!bytes.empty()) {
-    const ssize_t count =
-        pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0) return MakeFileError("write a temporary file");
-    bytes.remove_prefix(count);
-    offset += count;
-  }
-  return {};
+Status WriteTemporaryFile(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
+  return WriteAt(file, offset, bytes).ok() ? Status() : MakeFileError("write a temporary file");
 }
 
 std::string GetDefaultDirectory() {
@@ -40,21 +34,15 @@ Status SpillFile::Read(uint64_t offset, std::span<char> output) const {
     memory_.copy(output.data(), output.size(), offset);
     return {};
   }
-  while (!output.empty()) {
-    const ssize_t count =
-        pread(file_.get(), output.data(), output.size(), static_cast<off_t>(offset));
-    if (count < 0 && errno == EINTR) continue;
-    if (count < 0) return MakeErrnoError("read a temporary file");
-    if (count == 0) return {StatusCode::kIoError, "a temporary file is shorter than was written"};
-    output = output.subspan(count);
-    offset += count;
-  }
-  return {};
+  const Result<size_t> size = ReadAt(file_, offset, output);
+  if (!size.ok()) return MakeErrnoError("read a temporary file");
+  if (*size == output.size()) return {};
+  return {StatusCode::kIoError, "a temporary file is shorter than was written"};
 }
 
 Status SpillFile::Write(uint64_t offset, std::string_view bytes) {
   if (offset + bytes.size() > size_) RETURN_IF_ERROR(SetSize(offset + bytes.size()));
-  if (file_.IsOpen()) return WriteAt(file_, offset, bytes);
+  if (file_.IsOpen()) return WriteTemporaryFile(file_, offset, bytes);
   std::memcpy(memory_.data() + offset, bytes.data(), bytes.size());
   return {};
 }
@@ -88,7 +76,7 @@ Status SpillFile::MoveToDisk() {
   FileDescriptor file(mkostemp(path.data(), O_CLOEXEC));
   if (!file.IsOpen()) return MakeFileError("create a temporary file in " + directory);
   unlink(path.c_str());
-  RETURN_IF_ERROR(WriteAt(file, 0, memory_));
+  RETURN_IF_ERROR(WriteTemporaryFile(file, 0, memory_));
   file_ = std::move(file);
   std::string().swap(memory_);
   return {};

@@ -1,4 +1,4 @@
-#include "pack/file_io.h"
+#include "pack/sqlite_locks.h"
 
 #include <fcntl.h>
 
@@ -29,28 +29,6 @@ Result<bool> IsByteLocked(const FileDescriptor& file, off_t offset) {
 }
 
 }  // namespace
-
-Result<std::string> ReadAt(const FileDescriptor& file, uint64_t offset, size_t length) {
-  std::string bytes(length, '\0');
-  size_t size = 0;
-  while (size < length) {
-    const ssize_t count = pread(file.get(), &bytes[size], length - size, offset + size);
-    if (count == 0) break;
-    if (count < 0 && errno != EINTR) return MakeErrnoError("read file");
-    size += std::max<ssize_t>(count, 0);
-  }
-  bytes.resize(size);
-  return bytes;
-}
-
-Status WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes) {
-  for (size_t size = 0; size < bytes.size();) {
-    const ssize_t count = pwrite(file.get(), &bytes[size], bytes.size() - size, offset + size);
-    if (count < 0 && errno != EINTR) return MakeErrnoError("write file");
-    size += std::max<ssize_t>(count, 0);
-  }
-  return {};
-}
 
 Status AcquireSharedLock(const FileDescriptor& file) {
   // A writer that waits for readers to finish holds the pending byte.

@@ -1,6 +1,6 @@
 #pragma once
 
-// System calls on ordinary SQLite files, shared by import and export.
+// The file locks of ordinary SQLite databases, which import and export observe.
 
 #include <string>
 
@@ -8,10 +8,6 @@
 #include "util/status.h"
 
 namespace coldpage {
-
-// Returns fewer than `length` bytes only at the end of the file.
-Result<std::string> ReadAt(const FileDescriptor& file, uint64_t offset, size_t length);
-Status WriteAt(const FileDescriptor& file, uint64_t offset, std::string_view bytes);
 
 // The byte-range locks of SQLite's unix VFS. They are held until `file` is closed. Both return
 // kBusy if another connection holds a conflicting lock.
