@@ -2,11 +2,9 @@
 //
 // Invariants:
 //  1. The newest layer that holds a page at or below its `valid_page_count` supplies it. A page
-//  that
-//     no layer supplies reads as zeros.
+//     that no layer supplies reads as zeros.
 //  2. A truncation or page size change lowers `valid_page_count` of every existing layer and
-//  removes
-//     the inline pages above it, so regrowth never exposes old bytes.
+//     removes the inline pages above it, so regrowth never exposes old bytes.
 //  3. A large commit removes the inline pages that it replaces. The stack therefore supplies the
 //     base of every remaining chain of diffs.
 
@@ -20,11 +18,6 @@
 
 namespace coldpage {
 namespace {
-
-bool IsSameSegment(const SegmentRef& left, const SegmentRef& right) {
-  return left.object_identity() == right.object_identity() && left.offset() == right.offset() &&
-         left.length() == right.length() && left.checksum() == right.checksum();
-}
 
 // Compares contents too, because a refused commit and its replacement have one commit number.
 bool IsSameRecord(const CommitRecord& left, const CommitRecord& right) {
@@ -271,6 +264,11 @@ void LogSize::AddRecord(const CommitRecord& record) {
       std::max(kRecordOverheadBytes + record.page_diffs().size() + record.join_index_patch().size(),
                uint64_t{record.inline_page_count()} * record.page_size() / kMaxExpansionFactor);
   segment_count += record.has_segment() ? 1 : 0;
+}
+
+bool IsSameSegment(const SegmentRef& left, const SegmentRef& right) {
+  return left.object_identity() == right.object_identity() && left.offset() == right.offset() &&
+         left.length() == right.length() && left.checksum() == right.checksum();
 }
 
 std::vector<SegmentRef> ListSegments(const Content& content) {

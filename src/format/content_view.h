@@ -15,6 +15,7 @@ class Segment;
 
 // Checks `bytes` against `reference` and parses the segment's directory.
 Result<std::shared_ptr<const Segment>> DecodeSegment(const SegmentRef& reference, Bytes bytes);
+bool IsSameSegment(const SegmentRef& left, const SegmentRef& right);
 // Returns the segments that `content` needs, oldest first.
 std::vector<SegmentRef> ListSegments(const Content& content);
 

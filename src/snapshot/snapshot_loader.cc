@@ -10,11 +10,6 @@ namespace {
 
 constexpr size_t kSegmentReadConcurrency = 16;
 
-bool IsSameSegment(const SegmentRef& left, const SegmentRef& right) {
-  return left.object_identity() == right.object_identity() && left.offset() == right.offset() &&
-         left.length() == right.length() && left.checksum() == right.checksum();
-}
-
 class CachingSnapshotLoader final : public SnapshotLoader {
  public:
   explicit CachingSnapshotLoader(const std::shared_ptr<const DatabaseAccess>& access)
