@@ -3,34 +3,13 @@
 #include <memory>
 #include <span>
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "fleet/fleet_state.h"
+#include "prefetch/bound_statement.h"
 #include "snapshot/snapshot.h"
 
 namespace coldpage {
-
-struct Blob {
-  std::string bytes;
-
-  bool operator==(const Blob&) const = default;
-};
-
-// NULL, integer, real, UTF-8 text or blob.
-using SqlValue = std::variant<std::monostate, int64_t, double, std::string, Blob>;
-
-struct NamedArgument {
-  std::string name;  // With or without its prefix character.
-  SqlValue value;
-};
-
-// One SQL text with its bound values. The text can hold several statements, or invalid SQL.
-struct BoundStatement {
-  std::string sql;
-  std::vector<SqlValue> arguments;
-  std::vector<NamedArgument> named_arguments;
-};
 
 enum class PrefetchMode {
   kPlan,  // The bytecode interpreter, with its fallbacks.

@@ -40,21 +40,6 @@ std::optional<std::string> ReadText(sqlite3_stmt* statement, int column) {
   return std::string(text, sqlite3_column_bytes(statement, column));
 }
 
-void BindValue(sqlite3_stmt* statement, int index, const SqlValue& value) {
-  if (const auto* integer = std::get_if<int64_t>(&value)) {
-    sqlite3_bind_int64(statement, index, *integer);
-  } else if (const auto* real = std::get_if<double>(&value)) {
-    sqlite3_bind_double(statement, index, *real);
-  } else if (const auto* text = std::get_if<std::string>(&value)) {
-    sqlite3_bind_text64(statement, index, text->data(), text->size(), SQLITE_TRANSIENT,
-                        SQLITE_UTF8);
-  } else if (const auto* blob = std::get_if<Blob>(&value)) {
-    sqlite3_bind_blob64(statement, index, blob->bytes.data(), blob->bytes.size(), SQLITE_TRANSIENT);
-  } else {
-    sqlite3_bind_null(statement, index);
-  }
-}
-
 SqlValue ConvertToSqlValue(const Register& value, const ValueContext& values) {
   if (value.IsInteger()) return value.integer;
   if (value.type == ValueType::kReal) return value.real;
@@ -105,7 +90,7 @@ std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& 
     }
   }
   for (size_t index = 0; index < arguments.size(); ++index) {
-    BindValue(handle, static_cast<int>(index) + 1, arguments[index]);
+    BindValue(handle, static_cast<int>(index) + 1, arguments[index], SQLITE_TRANSIENT);
   }
   return arguments;
 }
@@ -306,7 +291,7 @@ std::optional<std::vector<Row>> SideConnection::RunQuery(const std::string& sql,
   if (!handle) return std::nullopt;
   for (size_t index = 0; index < arguments.size(); ++index) {
     BindValue(handle.get(), static_cast<int>(index) + 1,
-              ConvertToSqlValue(arguments[index], values));
+              ConvertToSqlValue(arguments[index], values), SQLITE_TRANSIENT);
   }
   remaining_progress_count_ = kMaxProgressCallCount;
   can_block_ = false;

@@ -7,24 +7,6 @@
 namespace coldpage {
 namespace {
 
-int BindValue(sqlite3_stmt* statement, int index, const SqlValue& value) {
-  if (const auto* integer = std::get_if<int64_t>(&value)) {
-    return sqlite3_bind_int64(statement, index, *integer);
-  }
-  if (const auto* real = std::get_if<double>(&value)) {
-    return sqlite3_bind_double(statement, index, *real);
-  }
-  if (const auto* text = std::get_if<std::string>(&value)) {
-    return sqlite3_bind_text64(statement, index, text->data(), text->size(), SQLITE_STATIC,
-                               SQLITE_UTF8);
-  }
-  if (const auto* blob = std::get_if<Blob>(&value)) {
-    return sqlite3_bind_blob64(statement, index, blob->bytes.data(), blob->bytes.size(),
-                               SQLITE_STATIC);
-  }
-  return sqlite3_bind_null(statement, index);
-}
-
 // Sets the values of the parameters that `source` names, with or without their prefix.
 Status AssignNamedArguments(sqlite3_stmt* statement, const BoundStatement& source,
                             std::vector<const SqlValue*>& values) {
@@ -82,7 +64,8 @@ Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source) {
       return MakeError(StatusCode::kInvalidArgument, "parameter {} ({:.64}) has no argument",
                        number, name == nullptr ? "?" : name);
     }
-    if (const int result = BindValue(statement, number, *values[number - 1]); result != SQLITE_OK) {
+    const int result = BindValue(statement, number, *values[number - 1], SQLITE_STATIC);
+    if (result != SQLITE_OK) {
       return MakeError(StatusCode::kInvalidArgument, "bind parameter {}: {}", number,
                        sqlite3_errstr(result));
     }
