@@ -3,20 +3,15 @@
 #include <curl/curl.h>
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "format/keys.h"
+#include "store/environment.h"
 
 namespace coldpage {
 namespace {
 
 size_t DiscardBody(char* /*data*/, size_t item_size, size_t item_count, void* /*context*/) {
   return item_size * item_count;
-}
-
-std::string GetEnvironmentVariable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
 }
 
 Status CheckHttpStatus(const std::string& url, long http_status) {
@@ -76,8 +71,8 @@ class HttpPeerClient final : public PeerClient {
 }  // namespace
 
 PeerCredentials GetPeerCredentialsFromEnvironment() {
-  return {.token = GetEnvironmentVariable("COLDPAGE_TOKEN"),
-          .ca_file = GetEnvironmentVariable("COLDPAGE_CA_FILE")};
+  return {.token = GetProcessVariable("COLDPAGE_TOKEN"),
+          .ca_file = GetProcessVariable("COLDPAGE_CA_FILE")};
 }
 
 std::shared_ptr<PeerClient> CreateHttpPeerClient(PeerCredentials credentials) {
