@@ -9,7 +9,7 @@ namespace coldpage {
 namespace {
 
 // Time stands still, and timers run only on request.
-class ManualRuntime final : public Runtime {
+class FakeClockRuntime final : public Runtime {
  public:
   TimePoint GetTime() override { return time_; }
   WallTime GetWallTime() override { return {}; }
@@ -52,7 +52,7 @@ class CpuSchedulerTest : public testing::Test {
 
   void JoinRequests() { threads_.clear(); }
 
-  ManualRuntime runtime_;
+  FakeClockRuntime runtime_;
   CpuScheduler scheduler_{runtime_, {.slot_count = 1, .max_request_count = 600}};
   std::string run_order_;
   std::vector<std::jthread> threads_;
