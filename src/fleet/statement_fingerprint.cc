@@ -4,21 +4,10 @@
 #include <string>
 
 #include "util/checksum.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
-
-bool IsDigit(char character) { return character >= '0' && character <= '9'; }
-
-char ConvertToLowerCase(char character) {
-  return character >= 'A' && character <= 'Z' ? static_cast<char>(character | 0x20) : character;
-}
-
-bool IsIdentifierCharacter(char character) {
-  const auto byte = static_cast<unsigned char>(character);
-  return byte >= 0x80 || byte == '_' || byte == '$' || IsDigit(character) ||
-         ((byte | 0x20) >= 'a' && (byte | 0x20) <= 'z');
-}
 
 // Returns the length of `text` up to and including `terminator`, which is searched from `start`.
 size_t FindTokenEnd(std::string_view text, std::string_view terminator, size_t start) {
@@ -28,7 +17,7 @@ size_t FindTokenEnd(std::string_view text, std::string_view terminator, size_t s
 
 size_t FindWordEnd(std::string_view text, bool includes_period) {
   const auto end = std::find_if(text.begin() + 1, text.end(), [&](char character) {
-    return !IsIdentifierCharacter(character) && !(includes_period && character == '.');
+    return !IsSqlWordCharacter(character) && !(includes_period && character == '.');
   });
   return end - text.begin();
 }
@@ -56,7 +45,7 @@ Token ReadToken(std::string_view text) {
     return {TokenKind::kValue, FindWordEnd(text, false)};
   // The sign of a literal is part of the value.
   if (first == '-') return {TokenKind::kIgnored, 1};
-  return {TokenKind::kOther, IsIdentifierCharacter(first) ? FindWordEnd(text, false) : 1};
+  return {TokenKind::kOther, IsSqlWordCharacter(first) ? FindWordEnd(text, false) : 1};
 }
 
 }  // namespace
@@ -69,7 +58,7 @@ uint64_t ComputeTableMask(std::string_view sql_text) {
     const Token token = ReadToken(sql_text);
     std::string word;
     for (const char character : sql_text.substr(0, token.length)) {
-      if (IsIdentifierCharacter(character)) word.push_back(ConvertToLowerCase(character));
+      if (IsSqlWordCharacter(character)) word.push_back(FoldCase(character));
     }
     const char first = sql_text.front();
     sql_text.remove_prefix(token.length);
@@ -90,7 +79,7 @@ uint64_t ComputeStatementFingerprint(std::string_view sql_text) {
     const Token token = ReadToken(sql_text);
     if (token.kind == TokenKind::kOther) {
       for (const char character : sql_text.substr(0, token.length)) {
-        normalized.push_back(ConvertToLowerCase(character));
+        normalized.push_back(FoldCase(character));
       }
       normalized.push_back(' ');
       // The rows of a VALUES clause count as one.

@@ -4,16 +4,10 @@
 
 #include <algorithm>
 
+#include "util/text.h"
+
 namespace coldpage {
 namespace {
-
-bool IsDigit(char character) { return character >= '0' && character <= '9'; }
-
-bool IsWordCharacter(char character) {
-  const auto byte = static_cast<unsigned char>(character);
-  return ((byte | 0x20) >= 'a' && (byte | 0x20) <= 'z') || IsDigit(character) || byte == '_' ||
-         byte == '$' || byte >= 0x80;
-}
 
 bool IsAnyKeyword(std::string_view token, std::initializer_list<std::string_view> keywords) {
   return std::any_of(keywords.begin(), keywords.end(), [&](std::string_view keyword) {
@@ -45,8 +39,9 @@ class Tokenizer {
     if (first == '\'' || first == '"' || first == '`') return ConsumeThrough(rest_.substr(0, 1), 1);
     if (first == '[') return ConsumeThrough("]", 1);
     if (first == '$' || first == '@' || first == ':' || first == '#') return ConsumeParameter();
-    if (!IsWordCharacter(first)) return Consume(1);
-    return Consume(std::find_if_not(rest_.begin(), rest_.end(), IsWordCharacter) - rest_.begin());
+    if (!IsSqlWordCharacter(first)) return Consume(1);
+    return Consume(std::find_if_not(rest_.begin(), rest_.end(), IsSqlWordCharacter) -
+                   rest_.begin());
   }
 
   // Returns the first token of the next statement, or an empty token.
@@ -66,7 +61,7 @@ class Tokenizer {
   // A parameter name can end in a Tcl array index, in which quotes and semicolons mean nothing.
   std::string_view ConsumeParameter() {
     const size_t length =
-        std::find_if_not(rest_.begin() + 1, rest_.end(), IsWordCharacter) - rest_.begin();
+        std::find_if_not(rest_.begin() + 1, rest_.end(), IsSqlWordCharacter) - rest_.begin();
     return rest_.substr(length).starts_with('(') ? ConsumeThrough(")", length) : Consume(length);
   }
 
