@@ -66,6 +66,24 @@ pauses. No run lost a commit or showed a stale or torn state.
 - The run grew from 3 to 6 isolated rounds and from 200 to 250 overlapping faults, because a busy
   machine did not reach 100,000 commits. No limit, delay or seed changed.
 
+## Independent review of the test changes
+
+A model that wrote none of these changes read the source and the diffs, and ran nothing. No change
+weakens a check below P1 to P6. The checker before (a) was never committed, so only its result was read.
+
+| Change | Verdict | Limit |
+|---|---|---|
+| (a) | As strict as P6 | Weaker than linearizability: until a commit is acknowledged, reads may go back to its parent, also on one node. For an unknown outcome, that lasts until a later commit is acknowledged. |
+| (b) | Weaker for latency, equal for errors | The draining owner can answer the probes, and none runs after its exit. So 1 s and 6 s no longer bound a stall later in the hand-over. It needs a second set of probes. |
+| (c) | As strict | It exempts only tenants that are placed on the failed node. |
+| (d) | As strict as before, but loose | Code 4 is accepted with a healthy store too, as 1 was. `test_failover.py` requires 0 there. |
+| (e) | As strict | The time origin and the limits are unchanged. Run 6 still counts as failed, and its 6.16 s write is not explained. |
+| Proxies | Weaker for the rolling restart | Its zero-error check no longer covers a changed advertised URL or the proxy's delay, and the proxy was not shown to be the cause. Isolated kills and pauses never used proxies. Killing all nodes is new coverage. |
+| Longer run | Stricter for P1 to P6 and recovery | The workload changed after failures, and 100,000 commits are easier to reach. The target is a count, not a rate. |
+| `ShutdownHandsOverAtOnce`, 4 to 5 delays | Weaker by one round trip, which is the cost of fix 8 | 500 ms still excludes a wait for the 3.5 s lease. |
+| Rounds on a store with a delay | As strict | The round assertions are unchanged. The same commit makes the differential test keep its writer and skip the observer while the reference connection holds a lock. |
+| Fetch reasons instead of rounds in the `explain` test | Weaker for rounds, stricter for misses | Serial prefetches or a wrong `round_count` would pass. `tests/prefetch` bounds rounds only in a replay. The store now has a delay, so the test's comment is stale and the round comparison should return. |
+
 ## Open
 
 - The file of an admin export waits under `--cache-dir` without a checksum. The test does not export
