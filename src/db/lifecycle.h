@@ -26,6 +26,8 @@ struct TransferOptions {
   ProgressCallback report_progress;  // Optional. Counts bytes.
   // Optional. An import calls it after reading the file, and publishes nothing if it fails.
   std::function<Status()> verify_file;
+  // Optional. An export passes it each page that it writes, from several tasks at once.
+  std::function<void(uint64_t offset, std::string_view page)> observe_write;
 };
 
 Status ImportDatabase(Engine& engine, const std::string& file_path,

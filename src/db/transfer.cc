@@ -171,7 +171,7 @@ Status ExportDatabase(Engine& engine, const std::string& database_name,
   return ExportSnapshot(
       engine.GetRuntime(), snapshot, file_path,
       {options.should_overwrite, database->GetEngine().options.transfer_concurrency,
-       options.report_progress});
+       options.report_progress, options.observe_write});
 }
 
 }  // namespace coldpage

@@ -60,10 +60,16 @@ class PageWriter {
     return batches;
   }
 
+  Status WritePage(PageNumber page_number, std::string_view page) const {
+    const uint64_t offset = (page_number - 1) * page_size_;
+    if (options_.observe_write) options_.observe_write(offset, page);
+    return WriteAt(file_, offset, page);
+  }
+
   Status WriteOtherPages(std::span<const PageNumber> page_numbers) {
     RETURN_IF_ERROR(VisitPages(*CreatePageSource(snapshot_, context_), page_numbers,
                                [&](PageNumber page_number, std::string_view page) {
-                                 return WriteAt(file_, (page_number - 1) * page_size_, page);
+                                 return WritePage(page_number, page);
                                }));
     ReportProgress(page_numbers.size());
     return {};
@@ -99,7 +105,7 @@ class PageWriter {
     // The file system serializes the writes to one file, and concurrent writers spin on its lock.
     const std::lock_guard lock(write_mutex_);
     for (const auto& [page_number, page] : pages) {
-      RETURN_IF_ERROR(WriteAt(file_, (page_number - 1) * page_size_, page.view()));
+      RETURN_IF_ERROR(WritePage(page_number, page.view()));
     }
     ReportProgress(pages.size());
     return {};

@@ -10,6 +10,7 @@
 #include "format/keys.h"
 #include "server/api_error.h"
 #include "server/upload_file.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 
@@ -98,6 +99,18 @@ Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
   });
 }
 
+// The sum over a file does not depend on the order of its parts, or on whether zeros were written.
+uint64_t SumBlockChecksums(uint64_t offset, std::string_view bytes) {
+  constexpr size_t kBlockBytes = 512;  // The smallest page size.
+  uint64_t sum = 0;
+  for (size_t position = 0; position < bytes.size(); position += kBlockBytes) {
+    const std::string_view block = bytes.substr(position, kBlockBytes);
+    if (block.find_first_not_of('\0') != std::string_view::npos)
+      sum += ComputeChecksum(block, offset + position);
+  }
+  return sum;
+}
+
 }  // namespace
 
 HttpResponse AdminEndpoint::HandleRequest(HttpExchange& exchange) {
@@ -163,14 +176,26 @@ Status AdminEndpoint::ImportFile(HttpExchange& exchange, const std::string& data
 Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& database_name,
                                  const TransferOptions& options) {
   const TransferDirectory directory(temporary_directory_);
-  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), options));
+  std::atomic<uint64_t> written_checksum = 0;
+  TransferOptions export_options = options;
+  export_options.observe_write = [&](uint64_t offset, std::string_view page) {
+    written_checksum += SumBlockChecksums(offset, page);
+  };
+  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), export_options));
   return exchange.StreamResponse("application/vnd.sqlite3", [&](const BodyConsumer& send) {
     std::ifstream file(directory.GetFilePath(), std::ios::binary);
     std::string buffer(kReadBufferBytes, '\0');
-    while (file.read(buffer.data(), kReadBufferBytes).gcount() > 0) {
-      RETURN_IF_ERROR(send(std::string_view(buffer).substr(0, file.gcount())));
+    uint64_t read_checksum = 0;
+    for (uint64_t offset = 0; file.read(buffer.data(), kReadBufferBytes).gcount() > 0;
+         offset += file.gcount()) {
+      const std::string_view bytes(buffer.data(), file.gcount());
+      read_checksum += SumBlockChecksums(offset, bytes);
+      RETURN_IF_ERROR(send(bytes));
     }
-    return file.eof() ? Status() : MakeErrnoError("read the exported file");
+    if (!file.eof()) return MakeErrnoError("read the exported file");
+    // An error leaves the reply without its last chunk, so the client's transfer fails.
+    if (read_checksum == written_checksum) return Status();
+    return Status(StatusCode::kIoError, "the exported file was damaged on this node's disk");
   });
 }
 
