@@ -38,13 +38,13 @@ std::optional<Marker> ParseMarkerKey(const std::string& key) {
   return marker;
 }
 
-FetchOptions GetFetchOptions() {
+FetchOptions GetMarkerFetchOptions() {
   return {.context = {.priority = Priority::kBackground, .reason = "cleanup marker"}};
 }
 
 Status SendMarkerRequest(EngineContext& engine, StoreMethod method, const Marker& marker) {
   return engine.scheduler
-      .Execute({.method = method, .key = GetMarkerKey(marker)}, GetFetchOptions())
+      .Execute({.method = method, .key = GetMarkerKey(marker)}, GetMarkerFetchOptions())
       .status();
 }
 
@@ -103,7 +103,7 @@ Status ProcessCleanupMarkers(
   };
   const uint64_t now = engine.GetUnixMilliseconds();
   const Status status = engine.scheduler.ListAll(
-      {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, GetFetchOptions(),
+      {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, GetMarkerFetchOptions(),
       [&](const StoreResponse& page) -> Status {
         std::vector<Marker> markers;
         bool has_future_marker = false;

@@ -7,7 +7,7 @@ namespace coldpage {
 namespace {
 
 constexpr uint8_t kLeaseFormatVersion = 1;
-constexpr int kMaxDamagedReadCount = 3;
+constexpr int kMaxLeaseReadCount = 3;
 constexpr Duration kReadTimeout = std::chrono::seconds(5);
 constexpr Duration kWriteTimeout = std::chrono::milliseconds(1500);
 
@@ -66,7 +66,7 @@ Result<ObservedLease> ReadLease(FetchScheduler& scheduler, const std::string& no
     Result<LeaseRecord> record = DecodeLeaseRecord(lease.body.view());
     if (record.status().code() == StatusCode::kUnsupported) return record.status();
     if (record.ok() && record->node_id == node_id) lease.record = *std::move(record);
-    if (lease.record || read_count == kMaxDamagedReadCount) return lease;
+    if (lease.record || read_count == kMaxLeaseReadCount) return lease;
   }
 }
 

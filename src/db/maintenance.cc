@@ -8,7 +8,7 @@ namespace {
 
 // Tasks of one rewrite in a process that also answers queries.
 constexpr size_t kBackgroundConcurrency = 4;
-constexpr Duration kRetryDelay = std::chrono::seconds(5);
+constexpr Duration kMaintenanceRetryDelay = std::chrono::seconds(5);
 // Damaged sections cause at most one compaction in this time.
 constexpr Duration kRepairInterval = std::chrono::minutes(10);
 constexpr Duration kLockTimeout = std::chrono::minutes(10);
@@ -65,7 +65,7 @@ void Maintenance::RunInBackground(bool is_idle) {
     if (!status.ok() && queue->IsOpen() && !engine_.shutdown.IsSet()) {
       GetLogger().warn("flush or compaction of database {} failed: {}", database_name_,
                        status.ToString());
-      next_attempt_time_ = engine_.runtime.GetTime() + kRetryDelay;
+      next_attempt_time_ = engine_.runtime.GetTime() + kMaintenanceRetryDelay;
     }
   }
   is_running_in_background_ = false;

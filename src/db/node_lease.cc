@@ -8,7 +8,7 @@ namespace {
 // The lease is safe while two clocks differ in rate by less than one part in this many.
 constexpr int kDriftMarginDivisor = 10;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
-constexpr int kMaxRevocationAttemptCount = 3;
+constexpr int kMaxSelfRevocationCount = 3;
 
 }  // namespace
 
@@ -120,7 +120,7 @@ Status NodeLease::RevokeOwnLease() {
   const Bytes body = EncodeRecord(incarnation, true);
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<std::string> etag = WriteLease(scheduler_, options_.node_id, etag_, body);
-    if (etag.ok() || attempt_count == kMaxRevocationAttemptCount) return etag.status();
+    if (etag.ok() || attempt_count == kMaxSelfRevocationCount) return etag.status();
     if (etag.status().code() != StatusCode::kPreconditionFailed) continue;
     // The last renewal may have applied without a reply.
     ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(scheduler_, options_.node_id));

@@ -11,10 +11,10 @@
 namespace coldpage {
 namespace {
 
-constexpr uint32_t kPageSize = 512;
+constexpr uint32_t kSmallPageSize = 512;
 constexpr uint32_t kPageCount = 300;
 
-std::string MakePage(char fill) { return std::string(kPageSize, fill); }
+std::string MakePage(char fill) { return std::string(kSmallPageSize, fill); }
 
 FrameLocation GetExpectedFrame(PageNumber page_number) {
   const uint64_t index = page_number / 2;
@@ -25,14 +25,14 @@ FrameLocation GetExpectedFrame(PageNumber page_number) {
 class ContentViewTest : public testing::Test {
  protected:
   ContentViewTest() {
-    SegmentBuilder builder(kPageSize, 0);
+    SegmentBuilder builder(kSmallPageSize, 0);
     builder.AddEmbeddedPage(1, EncodePage(MakePage('a')));
     for (PageNumber page_number = 2; page_number <= kPageCount; page_number += 2) {
       builder.AddFrame(GetExpectedFrame(page_number), std::array{page_number, page_number + 1});
     }
     builder.SetJoinIndexData(Bytes(MakePage('j')));
     boot_ = GetValueOrThrow(std::move(builder).Build());
-    content_.set_page_size(kPageSize);
+    content_.set_page_size(kSmallPageSize);
     content_.set_page_count(kPageCount);
     content_.mutable_boot()->set_length(boot_.size());
     content_.mutable_boot()->set_checksum(ComputeChecksum(boot_));
@@ -42,7 +42,7 @@ class ContentViewTest : public testing::Test {
     PageDiffsBuilder builder;
     builder.AddPage(page_number, encoded_page);
     CommitRecord& record = *content_.add_log();
-    record.set_page_size(kPageSize);
+    record.set_page_size(kSmallPageSize);
     record.set_page_count(page_count);
     record.set_page_diffs(builder.GetEncoded());
     content_.set_page_count(page_count);
@@ -105,9 +105,9 @@ TEST_F(ContentViewTest, IgnoresAPreviousViewOfAnotherHistory) {
 }
 
 TEST_F(ContentViewTest, RejectsMalformedContent) {
-  content_.set_page_size(2 * kPageSize);
+  content_.set_page_size(2 * kSmallPageSize);
   EXPECT_STATUS(CreateView(), kCorrupt);
-  content_.set_page_size(kPageSize);
+  content_.set_page_size(kSmallPageSize);
   AppendRecord(5, 6, EncodePage(MakePage('b')));
   EXPECT_STATUS(CreateView(), kCorrupt);
 }
@@ -127,7 +127,7 @@ TEST_F(ContentViewTest, DamagedSegmentGivesErrorsOnly) {
       const auto frame = (*view)->FindFrame(page_number);
       if (frame.ok() && frame->has_value()) continue;
       const Result<Bytes> page = (*view)->ReadPage(page_number, nullptr);
-      ASSERT_TRUE(page.ok() ? page->size() == kPageSize
+      ASSERT_TRUE(page.ok() ? page->size() == kSmallPageSize
                             : page.status().code() == StatusCode::kCorrupt);
     }
   }

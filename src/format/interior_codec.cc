@@ -27,7 +27,7 @@ constexpr size_t kPointerSize = 2;
 constexpr size_t kChildSize = 4;
 constexpr size_t kMaxVarintSize = 9;
 constexpr size_t kMaxFieldCount = 32;  // Keeps the size of a record header within one byte.
-constexpr int kCompressionLevel = 9;
+constexpr int kInteriorCompressionLevel = 9;
 
 bool IsIntegerType(uint64_t serial_type) { return serial_type >= 1 && serial_type <= 6; }
 
@@ -83,8 +83,9 @@ class InteriorEncoder {
     }
     std::string encoded(page_.substr(0, kHeaderSize));
     const std::string remaining_bytes = CollectRemainingBytes();
-    AppendLengthPrefixed(
-        encoded, remaining_bytes.empty() ? "" : Compress(remaining_bytes, kCompressionLevel));
+    AppendLengthPrefixed(encoded, remaining_bytes.empty()
+                                      ? ""
+                                      : Compress(remaining_bytes, kInteriorCompressionLevel));
     AppendIntegerColumn(encoded, children_);
     AppendIntegerColumn(encoded, gaps_);
     if (parsed.IsTable()) AppendIntegerColumn(encoded, rowids_);

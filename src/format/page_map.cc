@@ -129,7 +129,7 @@ uint64_t ReadPosition(ByteReader& reader, size_t entry_count, size_t entry_index
   return 0;
 }
 
-Status MakeMalformedError() { return {StatusCode::kCorrupt, "malformed page map"}; }
+Status MakeMalformedMapError() { return {StatusCode::kCorrupt, "malformed page map"}; }
 
 }  // namespace
 
@@ -162,16 +162,16 @@ Result<PageMap> PageMap::Parse(std::string_view encoded) {
   ByteReader directory(reader.ReadLengthPrefixed());
   PageMap map;
   map.data_ = reader.GetRemaining();
-  if (map.data_.size() > UINT32_MAX) return MakeMalformedError();
+  if (map.data_.size() > UINT32_MAX) return MakeMalformedMapError();
   map.blocks_.reserve(directory.GetRemaining().size() / 2);
   for (uint64_t block_number = 0; !directory.IsAtEnd() && reader.ok(); ++block_number) {
     block_number += std::min(directory.ReadVarint(), kBlockNumberLimit);
-    if (block_number >= kBlockNumberLimit) return MakeMalformedError();
+    if (block_number >= kBlockNumberLimit) return MakeMalformedMapError();
     map.blocks_.push_back({static_cast<uint32_t>(block_number),
                            static_cast<uint32_t>(map.data_.size() - reader.GetRemaining().size())});
     reader.ReadBytes(directory.ReadVarint());
   }
-  if (!directory.ok() || !reader.ok()) return MakeMalformedError();
+  if (!directory.ok() || !reader.ok()) return MakeMalformedMapError();
   return map;
 }
 
@@ -190,7 +190,7 @@ Result<std::optional<uint64_t>> PageMap::FindPosition(PageNumber page_number) co
   if (const auto entry_index = presence.FindEntryIndex(page_number % kBlockPageCount)) {
     position = ReadPosition(reader, presence.GetEntryCount(), *entry_index);
   }
-  if (!reader.ok()) return MakeMalformedError();
+  if (!reader.ok()) return MakeMalformedMapError();
   return position;
 }
 
@@ -199,7 +199,7 @@ Result<std::vector<PageNumber>> PageMap::ListPages() const {
   for (const Block& block : blocks_) {
     ByteReader reader(data_.substr(block.offset));
     const Presence presence(reader);
-    if (!reader.ok()) return MakeMalformedError();
+    if (!reader.ok()) return MakeMalformedMapError();
     for (uint32_t page_index = 0; page_index < kBlockPageCount; ++page_index) {
       if (presence.FindEntryIndex(page_index)) {
         page_numbers.push_back(block.number * kBlockPageCount + page_index);

@@ -19,10 +19,10 @@ namespace coldpage {
 namespace {
 
 // A commit does not know which columns have sections. A literal keeps what can be a key or a state.
-constexpr size_t kMaxStateBytes = 24;
+constexpr size_t kMaxPatchStateBytes = 24;
 constexpr size_t kMaxIdentifierBytes = 80;  // A UUID in UTF-16 has 72.
 constexpr int64_t kMaxStateInteger = 15;
-constexpr size_t kMinIdentifierBytes = 12;
+constexpr size_t kMinPatchIdentifierBytes = 12;
 constexpr size_t kMinIndexKeyBytes = 40;
 constexpr size_t kIndexKeyMarginBytes = 8;  // For keys that are inserted beside this one later.
 
@@ -67,7 +67,7 @@ Value TruncateTableValue(const Value& value) {
   const bool has_space =
       value.type == ValueType::kText &&
       value.bytes.substr(0, kMaxIdentifierBytes).find(' ') != std::string_view::npos;
-  return value.bytes.size() <= (has_space ? kMaxStateBytes : kMaxIdentifierBytes)
+  return value.bytes.size() <= (has_space ? kMaxPatchStateBytes : kMaxIdentifierBytes)
              ? value
              : TruncateValue(value, 0);
 }
@@ -75,7 +75,7 @@ Value TruncateTableValue(const Value& value) {
 // A value on an overflow page can change without a patch, so only one that resembles a key is kept.
 bool ResemblesIdentifier(const Value& value) {
   if (value.type == ValueType::kInteger) return value.integer > kMaxStateInteger;
-  return value.IsExact() && value.bytes.size() >= kMinIdentifierBytes;
+  return value.IsExact() && value.bytes.size() >= kMinPatchIdentifierBytes;
 }
 
 Value TruncateIndexValue(const Value& value, const CommitPage& page, size_t cell_index,

@@ -19,14 +19,14 @@ enum PieceKind : uint8_t {
 constexpr uint64_t kMaxInlineSize = 31;
 
 enum LiteralTag : uint8_t {
-  kNull,
-  kUnknown,
-  kReal,
-  kIncomplete,  // The remaining columns are unknown.
+  kNullTag,
+  kUnknownTag,
+  kRealTag,
+  kIncompleteTag,  // The remaining columns are unknown.
 
-  kString = 8,         // Plus 1 for a prefix, plus 2 for a blob. The length is a varint.
-  kInteger = 16,       // Plus the byte count of the zigzag value.
-  kSmallInteger = 32,  // Plus the zigzag value.
+  kStringTag = 8,         // Plus 1 for a prefix, plus 2 for a blob. The length is a varint.
+  kIntegerTag = 16,       // Plus the byte count of the zigzag value.
+  kSmallIntegerTag = 32,  // Plus the zigzag value.
 };
 
 int64_t AddWrapping(int64_t left, uint64_t right) { return static_cast<int64_t>(left + right); }
@@ -80,39 +80,39 @@ LeafPiece ReadPiece(ByteReader& reader, const EncodedLeaf& leaf, int64_t& previo
 void AppendValue(std::string& output, const Value& value) {
   if (value.HasBytes()) {
     output.push_back(
-        static_cast<char>(kString + value.is_prefix + 2 * (value.type == ValueType::kBlob)));
+        static_cast<char>(kStringTag + value.is_prefix + 2 * (value.type == ValueType::kBlob)));
     AppendLengthPrefixed(output, value.bytes);
   } else if (value.type == ValueType::kReal) {
-    output.push_back(kReal);
+    output.push_back(kRealTag);
     AppendFixed(output, value.real);
   } else if (value.type != ValueType::kInteger) {
-    output.push_back(value.type == ValueType::kNull ? kNull : kUnknown);
-  } else if (const uint64_t zigzag = EncodeZigzag(value.integer); zigzag < 256 - kSmallInteger) {
-    output.push_back(static_cast<char>(kSmallInteger + zigzag));
+    output.push_back(value.type == ValueType::kNull ? kNullTag : kUnknownTag);
+  } else if (const uint64_t zigzag = EncodeZigzag(value.integer); zigzag < 256 - kSmallIntegerTag) {
+    output.push_back(static_cast<char>(kSmallIntegerTag + zigzag));
   } else {
     const size_t size = (std::bit_width(zigzag) + 7) / 8;
-    output.push_back(static_cast<char>(kInteger + size));
+    output.push_back(static_cast<char>(kIntegerTag + size));
     output.append(reinterpret_cast<const char*>(&zigzag), size);
   }
 }
 
-// Fails `reader` at kIncomplete.
+// Fails `reader` at kIncompleteTag.
 Value ReadValue(ByteReader& reader) {
   const auto tag = reader.ReadFixed<uint8_t>();
-  if (tag >= kSmallInteger) return Value::CreateInteger(DecodeZigzag(tag - kSmallInteger));
-  if (tag >= kInteger) {
+  if (tag >= kSmallIntegerTag) return Value::CreateInteger(DecodeZigzag(tag - kSmallIntegerTag));
+  if (tag >= kIntegerTag) {
     uint64_t zigzag = 0;
-    reader.ReadBytes(tag - kInteger).copy(reinterpret_cast<char*>(&zigzag), sizeof(zigzag));
+    reader.ReadBytes(tag - kIntegerTag).copy(reinterpret_cast<char*>(&zigzag), sizeof(zigzag));
     return Value::CreateInteger(DecodeZigzag(zigzag));
   }
-  if (tag >= kString) {
+  if (tag >= kStringTag) {
     return {.type = (tag & 2) != 0 ? ValueType::kBlob : ValueType::kText,
             .is_prefix = (tag & 1) != 0,
             .bytes = reader.ReadLengthPrefixed()};
   }
-  if (tag == kReal) return Value::CreateReal(reader.ReadFixed<double>());
-  if (tag > kReal) reader.SetFailed();
-  return tag == kNull ? Value::CreateNull() : Value{};
+  if (tag == kRealTag) return Value::CreateReal(reader.ReadFixed<double>());
+  if (tag > kRealTag) reader.SetFailed();
+  return tag == kNullTag ? Value::CreateNull() : Value{};
 }
 
 }  // namespace
@@ -180,7 +180,7 @@ bool DecodeLeafPieces(const EncodedLeaf& leaf, std::vector<LeafPiece>& pieces) {
 std::string EncodeLiteralCell(std::span<const Value> values, bool is_complete) {
   std::string literal;
   for (const Value& value : values) AppendValue(literal, value);
-  if (!is_complete || values.empty()) literal.push_back(kIncomplete);
+  if (!is_complete || values.empty()) literal.push_back(kIncompleteTag);
   return literal;
 }
 

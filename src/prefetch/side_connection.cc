@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view kExplainPrefix = "EXPLAIN ";
 constexpr size_t kMaxSqlBytes = kMiB;
 constexpr int kMaxValueBytes = 2 * kMiB;
-constexpr int kMaxInstructionCount = 50'000;
+constexpr int kMaxProgramLength = 50'000;
 constexpr int kMaxUnknownFunctionCount = 16;
 // Some text functions take quadratic time.
 constexpr size_t kMaxFunctionArgumentBytes = 16 * kKiB;
@@ -162,7 +162,7 @@ bool SideConnection::OpenConnection() {
   connection_ = *std::move(connection);
   sqlite3* handle = connection_.get();
   sqlite3_limit(handle, SQLITE_LIMIT_LENGTH, kMaxValueBytes);
-  sqlite3_limit(handle, SQLITE_LIMIT_VDBE_OP, kMaxInstructionCount);
+  sqlite3_limit(handle, SQLITE_LIMIT_VDBE_OP, kMaxProgramLength);
   // The application's setting is not known, and this one reads the larger set of pages.
   sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 1, nullptr);
   sqlite3_set_authorizer(

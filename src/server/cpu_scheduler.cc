@@ -18,7 +18,7 @@ constexpr Duration kMaxStarvationTime = milliseconds(20);
 constexpr Duration kMaxSliceTime = milliseconds(20);
 // A burst may queue for long. A backlog that persists is overload, and its queue is kept short.
 constexpr Duration kMaxBurstDelay = milliseconds(1500);
-constexpr Duration kMaxBurstDuration = milliseconds(2000);
+constexpr Duration kMaxBacklogDuration = milliseconds(2000);
 constexpr Duration kMaxSustainedDelay = milliseconds(200);
 constexpr int kMeanWindowCount = 32;
 
@@ -122,7 +122,7 @@ Status CpuScheduler::CheckAdmission(const Tenant& tenant, TimePoint now) const {
       queue.ticket_count, (tenant.waiting_tickets[kNewQueue].size() + 1) * queue.tenants.size());
   const Duration delay =
       mean_service_time_ * static_cast<int64_t>(preceding_count / options_.slot_count);
-  const bool is_sustained = now - backlog_start_time_ > kMaxBurstDuration;
+  const bool is_sustained = now - backlog_start_time_ > kMaxBacklogDuration;
   if (delay <= (is_sustained ? kMaxSustainedDelay : kMaxBurstDelay)) return {};
   return MakeError(StatusCode::kOverloaded, "the request would wait {:.0f} ms for a CPU",
                    ToMilliseconds(delay));

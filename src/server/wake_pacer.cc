@@ -11,7 +11,7 @@ constexpr int kUnpacedWakeCount = 8;
 constexpr Duration kScanDelay = std::chrono::milliseconds(400);
 constexpr Duration kMaxBacklog = std::chrono::milliseconds(500);
 // Under lasting load, a delay would only limit the throughput.
-constexpr Duration kMaxBurstDuration = std::chrono::seconds(1);
+constexpr Duration kMaxPacingDuration = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -21,7 +21,7 @@ WakePacer::Schedule WakePacer::ScheduleWake(CostClass cost_class, TimePoint now)
   const Duration delay = backlog_end_time_ - now - kUnpacedWakeCount * interval_;
   backlog_end_time_ = std::min(backlog_end_time_ + interval_, now + kMaxBacklog);
   if (delay < Duration::zero()) return {};
-  if (cost_class == CostClass::kLookup || now - backlog_start_time_ > kMaxBurstDuration) {
+  if (cost_class == CostClass::kLookup || now - backlog_start_time_ > kMaxPacingDuration) {
     return {.is_in_burst = true};
   }
   return {cost_class == CostClass::kScan ? delay + kScanDelay : delay, true};

@@ -6,7 +6,7 @@ namespace coldpage::bench {
 namespace {
 
 // Shorter than the time for which a draining node fails /health before it closes its port.
-constexpr std::chrono::seconds kPollInterval(1);
+constexpr std::chrono::seconds kHealthCheckInterval(1);
 constexpr long kPollTimeoutMs = 1000;
 
 }  // namespace
@@ -42,7 +42,7 @@ void HealthChecker::PollNode(const std::stop_token& stop_token, size_t node_inde
     std::erase(healthy_indexes_, node_index);
     if (reply.ok() && reply->status == 200) healthy_indexes_.push_back(node_index);
     lock.unlock();
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kHealthCheckInterval);
   }
 }
 
