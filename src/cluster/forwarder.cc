@@ -6,8 +6,8 @@
 namespace coldpage {
 namespace {
 
-// Three missed heartbeats. Used where giving up costs only repeated work.
-constexpr Duration kShortTimeout = 3 * kHeartbeatInterval;
+// Before the body of a write is sent. Giving up moves the database to another node.
+constexpr Duration kContinueTimeout = 2 * kReadSilenceTimeout;
 // Used where giving up fails the client's request.
 constexpr Duration kLongTimeout = std::chrono::seconds(2);
 constexpr int kMaxAttemptCount = 8;
@@ -26,12 +26,20 @@ Status MakeUnknownOutcomeError(const Member& peer, const PeerReply& reply) {
 }  // namespace
 
 PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
-                          Duration connect_timeout, Duration silence_timeout) {
-  PeerRequest peer_request{.target = request.target,
-                           .body = request.body,
-                           .connect_timeout = connect_timeout,
-                           .silence_timeout = silence_timeout,
-                           .check_progress = std::cref(request.check_progress)};
+                          Duration connect_timeout, Duration continue_timeout) {
+  // A revocation takes a lease duration, so it starts before the peer's lease has expired.
+  const auto handle_stall = [&]() -> Status {
+    report_suspicion_(peer.node_id);
+    return request.can_commit ? Status() : Status(StatusCode::kUnavailable, "the node is stalled");
+  };
+  PeerRequest peer_request{
+      .target = request.target,
+      .body = request.body,
+      .connect_timeout = connect_timeout,
+      .silence_timeout = request.can_commit ? kLongTimeout : kReadSilenceTimeout,
+      .continue_timeout = request.can_commit ? std::optional(continue_timeout) : std::nullopt,
+      .handle_stall = std::cref(handle_stall),
+      .check_progress = std::cref(request.check_progress)};
   if (!request.check_progress) peer_request.check_progress = nullptr;
   if (request.is_read_only) peer_request.fields.Add(kReadOnlyField, "true");
   PeerReply reply = transport_.Send(peer, std::move(peer_request));
@@ -49,8 +57,7 @@ Result<std::optional<HttpResponse>> Forwarder::ForwardToPlacement(std::string_vi
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     const std::optional<Member> peer = membership_.FindRemotePlacement(database_name);
     if (!peer) break;
-    PeerReply reply =
-        Send(*peer, request, kShortTimeout, request.can_commit ? kLongTimeout : kShortTimeout);
+    PeerReply reply = Send(*peer, request, kReadSilenceTimeout, kContinueTimeout);
     if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
     if (MayHaveCommitted(request, reply)) return MakeUnknownOutcomeError(*peer, reply);
     if (reply.outcome == PeerOutcome::kAbandoned) return reply.error;

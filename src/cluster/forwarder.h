@@ -16,7 +16,8 @@ struct ForwardedRequest {
 // provably did not run; otherwise its failure is kCommitUnknown. Thread-safe.
 class Forwarder {
  public:
-  // `report_suspicion` is called with the id of a member that has just become suspected.
+  // `report_suspicion` is called with the id of a member that is stalled, or has just become
+  // suspected.
   Forwarder(PeerTransport& transport, Membership& membership,
             std::function<void(const std::string&)> report_suspicion)
       : transport_(transport),
@@ -31,7 +32,7 @@ class Forwarder {
 
  private:
   PeerReply Send(const Member& peer, const ForwardedRequest& request, Duration connect_timeout,
-                 Duration silence_timeout);
+                 Duration continue_timeout);
 
   PeerTransport& transport_;
   Membership& membership_;

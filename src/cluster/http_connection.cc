@@ -205,11 +205,22 @@ Status HttpConnection::SendOutput(std::string_view body) {
   return socket_->Send(body);
 }
 
+void HttpConnection::FormatRequestHead(std::string_view method, std::string_view target,
+                                       const HttpFields& fields, size_t body_size) {
+  output_ = fmt::format(FMT_COMPILE("{} {} HTTP/1.1\r\n{}Content-Length: {}\r\n\r\n"), method,
+                        target, fields.GetText(), body_size);
+}
+
 Status HttpConnection::WriteRequest(std::string_view method, std::string_view target,
                                     const HttpFields& fields, std::string_view body) {
-  output_ = fmt::format(FMT_COMPILE("{} {} HTTP/1.1\r\n{}Content-Length: {}\r\n\r\n"), method,
-                        target, fields.GetText(), body.size());
+  FormatRequestHead(method, target, fields, body.size());
   return SendOutput(body);
+}
+
+Status HttpConnection::WriteRequestHead(std::string_view method, std::string_view target,
+                                        const HttpFields& fields, size_t body_size) {
+  FormatRequestHead(method, target, fields, body_size);
+  return SendOutput({});
 }
 
 void HttpConnection::FormatResponseHead(const HttpResponse& response, bool is_keep_alive) {
@@ -227,9 +238,9 @@ Status HttpConnection::WriteResponse(const HttpResponse& response, bool is_keep_
   return SendOutput(response.body);
 }
 
-Status HttpConnection::WriteInterimResponse(int status_code) {
-  return socket_->Send(
-      fmt::format("HTTP/1.1 {} {}\r\n\r\n", status_code, GetReasonPhrase(status_code)));
+Status HttpConnection::WriteInterimResponse(int status_code, const HttpFields& fields) {
+  return socket_->Send(fmt::format("HTTP/1.1 {} {}\r\n{}\r\n", status_code,
+                                   GetReasonPhrase(status_code), fields.GetText()));
 }
 
 Status HttpConnection::WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive) {

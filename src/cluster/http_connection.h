@@ -68,9 +68,12 @@ class HttpConnection {
 
   Status WriteRequest(std::string_view method, std::string_view target, const HttpFields& fields,
                       std::string_view body);
+  // Writes the head of a request whose body the caller sends on the socket.
+  Status WriteRequestHead(std::string_view method, std::string_view target,
+                          const HttpFields& fields, size_t body_size);
   Status WriteResponse(const HttpResponse& response, bool is_keep_alive);
   // Writes a 1xx response.
-  Status WriteInterimResponse(int status_code);
+  Status WriteInterimResponse(int status_code, const HttpFields& fields = {});
   // Writes the head of `response`. WriteChunk sends the body, and an empty chunk ends it.
   Status WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive);
   Status WriteChunk(std::string_view bytes);
@@ -84,6 +87,8 @@ class HttpConnection {
   Status AdvanceParser();
   // Sends `output_` and then `body`.
   Status SendOutput(std::string_view body);
+  void FormatRequestHead(std::string_view method, std::string_view target, const HttpFields& fields,
+                         size_t body_size);
   void FormatResponseHead(const HttpResponse& response, bool is_keep_alive);
 
   const std::unique_ptr<Socket> socket_;

@@ -14,6 +14,8 @@ namespace coldpage {
 inline constexpr std::string_view kTargetNodeField = "Coldpage-Target-Node";
 // Present if the client on whose behalf the request is forwarded must not write.
 inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
+// Present in a heartbeat if its sender does not serve, or gets no replies from the store.
+inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 // The sender of an announcement.
 inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";
 inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";
@@ -27,5 +29,7 @@ inline constexpr int kNotServingStatusCode = 421;
 
 // A node sends "102 Processing" at this interval while it runs a forwarded request.
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(80);
+// Without a byte from a peer or from the store for this long, a read is repeated on another node.
+inline constexpr Duration kReadSilenceTimeout = 3 * kHeartbeatInterval;
 
 }  // namespace coldpage

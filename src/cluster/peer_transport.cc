@@ -12,18 +12,45 @@ constexpr size_t kMaxIdleConnectionCount = 2048;
 constexpr Duration kIdleConnectionTimeout = std::chrono::minutes(4);
 constexpr uint64_t kMaxResponseBytes = kGiB;
 
+// Sends the request, and returns the head of the first response to it. Sets `reply.outcome` to
+// kNoReply once the peer can run the request.
+Result<const HttpHead*> SendRequest(HttpConnection& connection, const PeerRequest& request,
+                                    PeerReply& reply) {
+  Socket& socket = connection.GetSocket();
+  socket.SetSendTimeout(request.silence_timeout);
+  if (request.continue_timeout) {
+    socket.SetReceiveTimeout(*request.continue_timeout);
+    RETURN_IF_ERROR(
+        connection.WriteRequestHead("POST", request.target, request.fields, request.body.size()));
+    ASSIGN_OR_RETURN(const HttpHead* head, connection.ReadResponseHead());
+    if (head->status_code != 100) return head;
+    RETURN_IF_ERROR(socket.Send(request.body));
+  } else {
+    RETURN_IF_ERROR(connection.WriteRequest("POST", request.target, request.fields, request.body));
+  }
+  reply.outcome = PeerOutcome::kNoReply;  // A node runs a request after its last byte.
+  socket.SetReceiveTimeout(request.silence_timeout);
+  return connection.ReadResponseHead();
+}
+
 // Reads the final response into `reply`, and returns whether the connection can be used again.
-Result<bool> ReadResponse(HttpConnection& connection, const PeerRequest& request,
-                          PeerReply& reply) {
-  const HttpHead* head = nullptr;
-  do {
-    ASSIGN_OR_RETURN(head, connection.ReadResponseHead());
-    if (!request.check_progress) continue;
-    if (Status status = request.check_progress(head->content_length.value_or(0)); !status.ok()) {
-      reply.outcome = PeerOutcome::kAbandoned;
-      return status;
+Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, PeerReply& reply) {
+  ASSIGN_OR_RETURN(const HttpHead* head, SendRequest(connection, request, reply));
+  const auto abandon_on_error = [&reply](PeerOutcome outcome, Status status) {
+    if (!status.ok()) reply.outcome = outcome;
+    return status;
+  };
+  for (;;) {
+    if (request.check_progress) {
+      RETURN_IF_ERROR(abandon_on_error(PeerOutcome::kAbandoned,
+                                       request.check_progress(head->content_length.value_or(0))));
     }
-  } while (head->status_code < 200);
+    if (head->status_code >= 200) break;
+    if (request.handle_stall && !head->FindField(kStalledField).empty()) {
+      RETURN_IF_ERROR(abandon_on_error(PeerOutcome::kStalled, request.handle_stall()));
+    }
+    ASSIGN_OR_RETURN(head, connection.ReadResponseHead());
+  }
 
   HttpResponse& response = reply.response;
   response.status_code = head->status_code;
@@ -46,21 +73,29 @@ PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context)
       tls_context_(std::move(tls_context)) {}
 
 PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
-  auto connected = Connect(peer.url, request.connect_timeout);
-  if (!connected.ok()) return {PeerOutcome::kNotRun, connected.status()};
-  std::unique_ptr<HttpConnection> connection = *std::move(connected);
-  connection->GetSocket().SetSendTimeout(request.silence_timeout);
-  connection->GetSocket().SetReceiveTimeout(request.silence_timeout);
-
   request.fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));
   request.fields.Add(kTargetNodeField, peer.node_id);
   if (!authorization_.empty()) request.fields.Add("Authorization", authorization_);
-  // A node runs a request only after it has received the last byte.
-  Status sent = connection->WriteRequest("POST", request.target, request.fields, request.body);
-  if (!sent.ok()) return {PeerOutcome::kNotRun, std::move(sent)};
+  if (request.continue_timeout) request.fields.Add("Expect", "100-continue");
 
-  PeerReply reply{.outcome = PeerOutcome::kNoReply};
-  const Result<bool> is_reusable = ReadResponse(*connection, request, reply);
+  idle_connections_.Trim(kMaxIdleConnectionCount, kIdleConnectionTimeout);
+  while (std::unique_ptr<HttpConnection> connection = idle_connections_.Take(peer.url)) {
+    // An idle connection is readable only if the peer has closed it.
+    if (connection->GetSocket().HasEvents(POLLIN)) continue;
+    PeerReply reply = SendOnConnection(std::move(connection), peer, request);
+    const bool can_repeat = reply.outcome == PeerOutcome::kNotRun ||
+                            (reply.outcome == PeerOutcome::kNoReply && !request.continue_timeout);
+    if (!can_repeat || reply.error.code() != StatusCode::kIoError) return reply;
+  }
+  auto connection = Connect(peer.url, request.connect_timeout);
+  if (!connection.ok()) return {PeerOutcome::kNotRun, connection.status()};
+  return SendOnConnection(*std::move(connection), peer, request);
+}
+
+PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
+                                          const Member& peer, const PeerRequest& request) {
+  PeerReply reply{.outcome = PeerOutcome::kNotRun};
+  const Result<bool> is_reusable = Exchange(*connection, request, reply);
   if (!is_reusable.ok()) return {reply.outcome, is_reusable.status()};
   if (reply.response.status_code == kNotServingStatusCode) {
     return {PeerOutcome::kNotRun, {StatusCode::kCancelled, "the node is not serving"}};
@@ -74,11 +109,6 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
 
 Result<std::unique_ptr<HttpConnection>> PeerTransport::Connect(const std::string& url,
                                                                Duration timeout) {
-  idle_connections_.Trim(kMaxIdleConnectionCount, kIdleConnectionTimeout);
-  while (std::unique_ptr<HttpConnection> connection = idle_connections_.Take(url)) {
-    // An idle connection is readable only if the peer has closed it.
-    if (!connection->GetSocket().HasEvents(POLLIN)) return connection;
-  }
   ASSIGN_OR_RETURN(const NodeUrl parsed_url, ParseNodeUrl(url));
   ASSIGN_OR_RETURN(
       std::unique_ptr<Socket> socket,

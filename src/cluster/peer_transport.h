@@ -19,7 +19,12 @@ struct PeerRequest {
   Duration connect_timeout = std::chrono::seconds(1);
   // The longest time without a byte from the peer. Heartbeats count.
   Duration silence_timeout = std::chrono::seconds(1);
+  // If set, the body is sent only after the peer's "100 Continue" within this time, so a peer that
+  // failed earlier gives kNotRun. If not set, the request must be safe to run twice.
+  std::optional<Duration> continue_timeout;
   bool keeps_connection = true;
+  // Optional. Called for each heartbeat with kStalledField. An error abandons the request.
+  std::function<Status()> handle_stall;
   // Optional. Called for each heartbeat, and with the size of the response body before it is read.
   // An error abandons the request.
   std::function<Status(uint64_t body_bytes)> check_progress;
@@ -30,6 +35,7 @@ enum class PeerOutcome {
   kNotRun,     // The peer provably did not run the request.
   kNoReply,    // The peer may have run the request, or may run it later.
   kAbandoned,  // `check_progress` failed. The peer may have run the request.
+  kStalled,    // `handle_stall` failed. The peer may have run the request.
 };
 
 struct PeerReply {
@@ -38,7 +44,8 @@ struct PeerReply {
   HttpResponse response;  // If kReplied.
 };
 
-// Sends requests to other nodes over pooled keep-alive connections. Never retries. Thread-safe.
+// Sends requests to other nodes over pooled keep-alive connections. Repeats a request only if its
+// pooled connection was closed or reset, as after a reboot of the peer's host. Thread-safe.
 class PeerTransport {
  public:
   // `token` is the admin credential, or empty. `tls_context` is used for https URLs.
@@ -48,6 +55,8 @@ class PeerTransport {
 
  private:
   Result<std::unique_ptr<HttpConnection>> Connect(const std::string& url, Duration timeout);
+  PeerReply SendOnConnection(std::unique_ptr<HttpConnection> connection, const Member& peer,
+                             const PeerRequest& request);
 
   const std::string authorization_;
   const TlsContext tls_context_;

@@ -113,6 +113,11 @@ bool FetchDispatcher::IsOverloaded() {
          throttled_fetch_counts_.size() > kMaxThrottledTenantCount;
 }
 
+Duration FetchDispatcher::GetSilenceDuration() {
+  const Lock lock(mutex_);
+  return silence_detector_.GetSilenceDuration(latency_model_, runtime_.GetTime());
+}
+
 void FetchDispatcher::Shutdown() {
   Lock lock(mutex_);
   is_shut_down_ = true;
@@ -279,6 +284,7 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
     };
   }
   Attempt& attempt = fetch->attempts.emplace_back(Attempt{.start_time = runtime_.GetTime()});
+  silence_detector_.RecordRequest(request, attempt.start_time);
   attempt.store_request_id =
       store_.Submit(std::move(request), [self, fetch, index](Result<StoreResponse> result) {
         self->HandleReply(fetch, index, std::move(result));
@@ -291,6 +297,7 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   Attempt& attempt = fetch.attempts[attempt_index];
   const TimePoint now = runtime_.GetTime();
   attempt.first_byte_time = now;
+  silence_detector_.RecordReply();
   const StoreTraits traits = store_.GetTraits();
   if (!std::exchange(fetch.has_first_byte, true) && body_size > traits.max_drain_bytes) {
     CancelAttempts(fetch, attempt_index);
@@ -317,6 +324,7 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   const StatusCode code = result.status().code();
   const uint64_t body_size = result.ok() ? result->body.size() : 0;
   stats_.received_bytes += body_size;
+  if (!IsTransientError(code)) silence_detector_.RecordReply();
   congestion_controller_.RecordReply(code == StatusCode::kThrottled, now);
   if (attempt.first_byte_time) {
     congestion_controller_.RecordTransfer(body_size, now - *attempt.first_byte_time, now);

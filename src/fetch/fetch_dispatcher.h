@@ -9,6 +9,7 @@
 #include "fetch/hedging_policy.h"
 #include "fetch/priority_class.h"
 #include "fetch/range_merger.h"
+#include "fetch/silence_detector.h"
 
 namespace coldpage {
 
@@ -28,6 +29,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void ReportBurst();
   bool IsInBurst() const;
   bool IsOverloaded();
+  Duration GetSilenceDuration();
   void Shutdown();
   FetchStats GetStats();
 
@@ -73,6 +75,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   LatencyModel latency_model_;
   HedgingPolicy hedging_policy_;
   CongestionController congestion_controller_;
+  SilenceDetector silence_detector_;
   FetchStats stats_;
   uint64_t next_fetch_id_ = 1;
   size_t pending_callback_count_ = 0;

@@ -52,6 +52,8 @@ bool FetchScheduler::IsInBurst() const { return dispatcher_->IsInBurst(); }
 
 bool FetchScheduler::IsOverloaded() const { return dispatcher_->IsOverloaded(); }
 
+Duration FetchScheduler::GetSilenceDuration() const { return dispatcher_->GetSilenceDuration(); }
+
 void FetchScheduler::Shutdown() { dispatcher_->Shutdown(); }
 
 FetchStats FetchScheduler::GetStats() const { return dispatcher_->GetStats(); }

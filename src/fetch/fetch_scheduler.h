@@ -109,6 +109,9 @@ class FetchScheduler {
   bool IsInBurst() const;
   // Returns whether new cold queries should be refused.
   bool IsOverloaded() const;
+  // Returns for how long several requests have had no reply except transient errors, or zero if the
+  // observed latencies explain that time.
+  Duration GetSilenceDuration() const;
   // Ends outstanding and future requests with kCancelled, and waits for their callbacks.
   void Shutdown();
 

@@ -26,8 +26,8 @@ HeartbeatSender::Registration::~Registration() {
   sender_.entries_.erase(entry_);
 }
 
-HeartbeatSender::HeartbeatSender(std::function<bool()> is_serving)
-    : is_serving_(std::move(is_serving)), thread_([this] { SendHeartbeats(); }) {}
+HeartbeatSender::HeartbeatSender(std::function<bool()> is_stalled)
+    : is_stalled_(std::move(is_stalled)), thread_([this] { SendHeartbeats(); }) {}
 
 HeartbeatSender::~HeartbeatSender() {
   {
@@ -46,13 +46,14 @@ void HeartbeatSender::SendHeartbeats() {
     state_changed_.wait_for(lock, kScanInterval, [this] { return is_stopping_; });
     const TimePoint now = GetSystemRuntime().GetTime();
     for (Entry& entry : entries_) {
-      if (entry.can_run_elsewhere && !is_serving_()) continue;
       // A full socket buffer must not block the heartbeats of other connections.
       if (now - entry.last_time < kMinHeartbeatGap ||
           !entry.connection->GetSocket().HasEvents(POLLOUT)) {
         continue;
       }
-      const bool is_sent = entry.connection->WriteInterimResponse(102).ok();
+      HttpFields fields;
+      if (is_stalled_()) fields.Add(kStalledField, "true");
+      const bool is_sent = entry.connection->WriteInterimResponse(102, fields).ok();
       entry.last_time = is_sent ? now : kNoDeadline;
     }
   }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <thread>
@@ -17,7 +16,6 @@ class HeartbeatSender {
   struct Entry {
     HttpConnection* connection = nullptr;
     TimePoint last_time;
-    std::atomic<bool> can_run_elsewhere = false;
   };
 
  public:
@@ -29,22 +27,19 @@ class HeartbeatSender {
     Registration& operator=(const Registration&) = delete;
     ~Registration();
 
-    // The heartbeats then pause while this node does not serve, so that a read that waits for an
-    // unreachable store is repeated by the forwarding node.
-    void AllowRunningElsewhere() { entry_->can_run_elsewhere = true; }
-
    private:
     HeartbeatSender& sender_;
     std::list<Entry>::iterator entry_;
   };
 
-  explicit HeartbeatSender(std::function<bool()> is_serving);
+  // While `is_stalled` returns true, heartbeats carry kStalledField.
+  explicit HeartbeatSender(std::function<bool()> is_stalled);
   ~HeartbeatSender();
 
  private:
   void SendHeartbeats();
 
-  const std::function<bool()> is_serving_;
+  const std::function<bool()> is_stalled_;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::list<Entry> entries_;

@@ -13,6 +13,9 @@ constexpr std::string_view kPathPrefix = "/db/";
 constexpr uint64_t kMemoryBytesPerBodyByte = 4;
 // A write that races with a change of ownership is fenced, and certainly not saved.
 constexpr int kMaxFencedAttemptCount = 3;
+// Without a reply from the store for this long, a write is left to another node. Its outcome here
+// would probably be unknown.
+constexpr Duration kWriteSilenceTimeout = std::chrono::seconds(1);
 
 HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
   return MakeErrorResponse(
@@ -49,6 +52,11 @@ Result<std::string> ReadRequestBody(HttpExchange& exchange, MemoryAccount& accou
 HttpResponse MakeNotServingResponse() {
   return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node is not serving"});
 }
+
+HranaEndpoint::HranaEndpoint(Dependencies dependencies)
+    : node_(std::move(dependencies)), heartbeats_([this] {
+        return !node_.is_serving() || node_.scheduler.GetSilenceDuration() >= kReadSilenceTimeout;
+      }) {}
 
 HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& access) {
   const HttpHead& head = exchange.GetHead();
@@ -104,7 +112,6 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
 
   RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
   request.can_commit = query.allows_writes && !IsRepeatable(query.pipeline);
-  if (heartbeat && !request.can_commit) heartbeat->AllowRunningElsewhere();
   return StartStream(query, request, is_forwarded);
 }
 
@@ -123,7 +130,11 @@ Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::stri
 Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedRequest& request,
                                                 bool is_forwarded) {
   for (int attempt = 1;; ++attempt) {
-    if (is_forwarded && !node_.is_serving()) return MakeNotServingResponse();
+    if (is_forwarded &&
+        (!node_.is_serving() ||
+         (request.can_commit && node_.scheduler.GetSilenceDuration() >= kWriteSilenceTimeout))) {
+      return MakeNotServingResponse();
+    }
     // Each hop leads to a node with a higher placement score, so there is no cycle.
     if (!is_forwarded || attempt > 1) {
       ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,

@@ -18,11 +18,11 @@ class HranaEndpoint {
     QueryRunner& runner;
     MemoryBudget& budget;
     Metrics& metrics;
+    const FetchScheduler& scheduler;
     std::function<bool()> is_serving;  // Whether to accept new streams from other nodes.
   };
 
-  explicit HranaEndpoint(Dependencies dependencies)
-      : node_(std::move(dependencies)), heartbeats_(node_.is_serving) {}
+  explicit HranaEndpoint(Dependencies dependencies);
 
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
 

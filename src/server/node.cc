@@ -143,7 +143,7 @@ Node::Node(NodeOptions options, Resources resources)
                  [this](const std::string& node_id) { engine_->SuspectNode(node_id); }),
       runner_(*engine_, options_.node_id, options_.query, memory_budget_, metrics_),
       hrana_endpoint_({*membership_, forwarder_, runner_, memory_budget_, metrics_,
-                       [this] { return is_serving_.load(); }}),
+                       engine_->GetScheduler(), [this] { return is_serving_.load(); }}),
       admin_endpoint_(*engine_, *membership_,
                       options_.query.session.connection.temporary_directory),
       server_(std::move(resources.server)) {}

@@ -67,12 +67,30 @@ def test_paused_node_is_replaced_and_rejoins(cluster: Cluster) -> None:
     owner.pause()
     assert reading_node.connect("tenant").execute("SELECT name FROM items") == [("first",)]
     client = writing_node.connect("tenant")
-    with expect_error("COMMIT_OUTCOME_UNKNOWN"):
-        client.execute("INSERT INTO items(name) VALUES ('unknown')")
+    client.execute("INSERT INTO items(name) VALUES ('once')")
+    client.execute("UPDATE items SET name = 'changed' WHERE id = 1")
+    assert client.execute("SELECT name FROM items") == [("changed",), ("once",)]
+    owner.resume()
+    assert owner.connect("tenant").execute("SELECT name FROM items WHERE id = 1") == [("changed",)]
+    wait_until(lambda: owner.node_id in writing_node.get_member_ids())
+    client.execute("INSERT INTO items(name) VALUES ('last')")
+    assert client.execute("SELECT group_concat(name) FROM items") == [("changed,once,last",)]
+
+
+def test_write_that_a_paused_node_received_is_not_repeated(cluster: Cluster) -> None:
+    owner, (writing_node, _) = start_tenant_cluster(cluster)
+    lock_holder = owner.connect("tenant")
+    lock_holder.execute("BEGIN IMMEDIATE", keeps_open=True)
+    client = writing_node.connect("tenant")
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(client.execute, "INSERT INTO items(name) VALUES ('unknown')")
+        wait_until(lambda: owner.read_metric("coldpage_running_requests") == 1)
+        owner.pause()
+        with expect_error("COMMIT_OUTCOME_UNKNOWN"):
+            write.result()
     client.execute("UPDATE items SET name = 'changed' WHERE id = 1")
     assert client.execute("SELECT name FROM items") == [("changed",)]
     owner.resume()
-    assert owner.connect("tenant").execute("SELECT name FROM items WHERE id = 1") == [("changed",)]
     wait_until(lambda: owner.node_id in writing_node.get_member_ids())
     client.execute("INSERT INTO items(name) VALUES ('last')")
     assert client.execute("SELECT count(*) <= 1 FROM items WHERE name = 'unknown'") == [(1,)]
