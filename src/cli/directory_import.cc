@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <atomic>
 #include <filesystem>
+#include <fstream>
 
+#include "btree/database_header.h"
 #include "db/lifecycle.h"
 #include "util/log.h"
 
@@ -22,9 +24,18 @@ std::string_view GetDatabaseName(std::string_view file_name) {
   return file_name;
 }
 
-bool IsDatabaseFileName(std::string_view name) {
-  return !name.starts_with('.') && !name.ends_with("-wal") && !name.ends_with("-shm") &&
-         !name.ends_with("-journal");
+bool HasDatabaseMagic(const std::filesystem::path& path) {
+  std::string bytes(kDatabaseMagic.size(), '?');
+  std::ifstream(path, std::ios::binary).read(bytes.data(), kDatabaseMagic.size());
+  return bytes == kDatabaseMagic;
+}
+
+bool IsDatabaseFile(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  if (name.starts_with('.')) return false;
+  const bool has_journal_suffix =
+      name.ends_with("-wal") || name.ends_with("-shm") || name.ends_with("-journal");
+  return !has_journal_suffix || HasDatabaseMagic(path);
 }
 
 Result<std::vector<std::string>> ListDatabaseFiles(const std::string& directory) {
@@ -32,10 +43,9 @@ Result<std::vector<std::string>> ListDatabaseFiles(const std::string& directory)
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
-    std::string file_name = entry->path().filename();
     std::error_code type_error;  // The import of such an entry reports it.
-    if (IsDatabaseFileName(file_name) && !entry->is_directory(type_error)) {
-      file_names.push_back(std::move(file_name));
+    if (IsDatabaseFile(entry->path()) && !entry->is_directory(type_error)) {
+      file_names.push_back(entry->path().filename());
     }
   }
   if (error) return MakeError(StatusCode::kIoError, "list {}: {}", directory, error.message());
