@@ -41,10 +41,15 @@ Status SpillFile::Read(uint64_t offset, std::span<char> output) const {
 }
 
 Status SpillFile::Write(uint64_t offset, std::string_view bytes) {
+  const uint64_t previous_size = size_;
   if (offset + bytes.size() > size_) RETURN_IF_ERROR(SetSize(offset + bytes.size()));
-  if (file_.IsOpen()) return WriteTemporaryFile(file_, offset, bytes);
-  std::memcpy(memory_.data() + offset, bytes.data(), bytes.size());
-  return {};
+  if (!file_.IsOpen()) {
+    std::memcpy(memory_.data() + offset, bytes.data(), bytes.size());
+    return {};
+  }
+  Status status = WriteTemporaryFile(file_, offset, bytes);
+  if (!status.ok()) RETURN_IF_ERROR(Resize(previous_size));
+  return status;
 }
 
 Status SpillFile::Resize(uint64_t size) {

@@ -32,7 +32,8 @@ class SpillFile {
   uint64_t GetSize() const { return size_; }
   // Requires that the range ends at or before GetSize().
   Status Read(uint64_t offset, std::span<char> output) const;
-  // Returns kLimitExceeded if the TemporarySpace or the disk is full.
+  // Returns kLimitExceeded if the TemporarySpace or the disk is full. A failed write does not
+  // change the size.
   Status Write(uint64_t offset, std::string_view bytes);
   Status Resize(uint64_t size);
 
