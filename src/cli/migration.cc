@@ -2,6 +2,7 @@
 
 #include "cli/script.h"
 #include "util/checksum.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -27,9 +28,18 @@ std::string QuoteText(const std::string& text) {
   return quoted.get();
 }
 
-int DenyTransactionControl(void* /*context*/, int action, const char* /*detail*/,
-                           const char* /*second_detail*/, const char* /*schema_name*/,
-                           const char* /*trigger_name*/) {
+// Accepts the values that SQLite does for a Boolean pragma.
+bool ParsePragmaBoolean(const char* value) {
+  const std::string text = ConvertToLowerCase(value);
+  return text == "on" || text == "yes" || text == "true" || ParseUnsigned(text).value_or(0) != 0;
+}
+
+// Denies BEGIN and COMMIT. `context` is an int that receives each value of PRAGMA foreign_keys.
+int AuthorizeMigration(void* context, int action, const char* name, const char* value,
+                       const char* /*schema_name*/, const char* /*trigger_name*/) {
+  if (action == SQLITE_PRAGMA && value != nullptr && sqlite3_stricmp(name, "foreign_keys") == 0) {
+    *static_cast<int*>(context) = ParsePragmaBoolean(value) ? 1 : 0;
+  }
   return action == SQLITE_TRANSACTION ? SQLITE_DENY : SQLITE_OK;
 }
 
@@ -43,13 +53,21 @@ class MigrationAttempt {
         id_(migration.id.empty() ? sql_hash_ : migration.id) {}
 
   Result<ItemOutcome> Run(bool takes_writer_lock, const RowVisitor& visit_row) {
-    RETURN_IF_ERROR(RunStatements(connection_, "BEGIN", {}, takes_writer_lock));
+    RETURN_IF_ERROR(
+        RunStatements(connection_, "BEGIN", {}, {.takes_writer_lock = takes_writer_lock}));
     ASSIGN_OR_RETURN(const bool is_applied, IsApplied());
     if (is_applied) return ItemOutcome::kSkipped;
 
     sqlite3* handle = connection_.GetHandle();
-    sqlite3_set_authorizer(handle, DenyTransactionControl, nullptr);
-    const Status status = RunStatements(connection_, sql_, visit_row);
+    // SQLite ignores PRAGMA foreign_keys inside a transaction, so the SQL would have another effect
+    // here than on one database.
+    int enforces_foreign_keys = -1;  // A negative value leaves the setting unchanged.
+    const auto apply_pragma = [&] {
+      sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys, nullptr);
+    };
+    sqlite3_set_authorizer(handle, AuthorizeMigration, &enforces_foreign_keys);
+    const Status status =
+        RunStatements(connection_, sql_, visit_row, {.finish_statement = apply_pragma});
     const bool is_denied = sqlite3_errcode(handle) == SQLITE_AUTH;
     sqlite3_set_authorizer(handle, nullptr, nullptr);
     if (is_denied) {

@@ -24,7 +24,7 @@ Status GetConnectionError(Connection& connection) {
 }  // namespace
 
 Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row,
-                     bool takes_writer_lock) {
+                     const ScriptOptions& options) {
   if (sql.find('\0') != std::string_view::npos) {
     return {StatusCode::kInvalidArgument, "the SQL has a NUL character; it must be UTF-8 text"};
   }
@@ -32,7 +32,7 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
   const std::string text(sql);
   bool has_statement = false;
   for (const char* remaining = text.c_str(); *remaining != '\0';) {
-    connection.SetCurrentStatement(0, takes_writer_lock);
+    connection.SetCurrentStatement(0, options.takes_writer_lock);
     sqlite3_stmt* prepared = nullptr;
     if (sqlite3_prepare_v2(connection.GetHandle(), remaining, -1, &prepared, &remaining) !=
         SQLITE_OK) {
@@ -46,6 +46,7 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
       if (visit_row) visit_row(prepared);
     }
     if (result_code != SQLITE_DONE) return GetConnectionError(connection);
+    if (options.finish_statement) options.finish_statement();
   }
   if (has_statement) return {};
   return {StatusCode::kInvalidArgument, "the SQL is empty or holds only comments"};

@@ -9,10 +9,15 @@ namespace coldpage {
 // Receives a statement that is positioned on a row.
 using RowVisitor = std::function<void(sqlite3_stmt*)>;
 
+struct ScriptOptions {
+  bool takes_writer_lock = false;
+  std::function<void()> finish_statement;  // Optional. Runs after each successful statement.
+};
+
 // Runs the statements of `sql` inside a request, and stops at the first error. The error has the
 // VFS's cause if there is one, and kInvalidArgument for an error in the SQL.
 Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row = {},
-                     bool takes_writer_lock = false);
+                     const ScriptOptions& options = {});
 
 // Calls `run` inside a request that announces `sql`. A transaction that `run` leaves open is rolled
 // back, and is an error.

@@ -90,3 +90,26 @@ def test_migration_is_atomic_and_query_writes_nothing(programs: Programs,
         programs.run_command("sql", "--all", sql, exit_code=1)
     assert get_counters(programs) == [0] * TENANT_COUNT
     assert programs.query_json("inspect", "t0")["version"] == version
+
+
+def test_database_with_journal_suffix_is_imported(programs: Programs,
+                                                  tenant_directory: Path) -> None:
+    path = tenant_directory / "t0.db-journal"
+    file_bytes = (tenant_directory / "t1.db").read_bytes()
+    path.write_bytes(file_bytes)
+    (tenant_directory / "t2.db-wal").touch()
+    programs.run_command("import", tenant_directory)
+    assert get_counters(programs) == [0] * (TENANT_COUNT + 1)
+    assert path.read_bytes() == file_bytes
+
+
+def test_migration_applies_foreign_keys_pragma(programs: Programs) -> None:
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", "CREATE TABLE parent(id INTEGER PRIMARY KEY);"
+                     "CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE);"
+                     "INSERT INTO parent VALUES (1), (2), (3);"
+                     "INSERT INTO child SELECT id FROM parent")
+    programs.run_command("sql", "--all", "DELETE FROM parent WHERE id = 1;"
+                         "PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 2;"
+                         "PRAGMA foreign_keys = 0; DELETE FROM parent WHERE id = 3")
+    assert programs.query_json("sql", "tenant", "SELECT id FROM child") == [{"id": 1}, {"id": 3}]
