@@ -112,7 +112,7 @@ def test_explain_compares_prefetch_with_fetching_on_demand(
     on_demand = programs.query_json("explain", "tenant", sql, "--no-prefetch")
     planned = programs.query_json("explain", "tenant", sql)
     assert planned["row_count"] == on_demand["row_count"] == 5
-    # With no store latency, a request can end before the next of its round starts.
+    assert planned["round_count"] < on_demand["round_count"]
     assert sum("on demand" in event["reason"] for event in on_demand["events"]) >= 4
     assert not any("on demand" in event["reason"] for event in planned["events"])
     assert "5 rows in" in programs.run_command("explain", "tenant", sql).stdout

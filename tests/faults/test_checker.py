@@ -254,6 +254,8 @@ def test_p6_existing_database_is_reported_missing(history: History) -> None:
     ("kill", 6.1, "tenant", ["recovery"]),
     ("kill", 5.9, "tenant-of-another-node", ["availability"]),
     ("terminate", 0.5, "tenant", ["availability"]),
+    ("terminate_new_url", 0.5, "tenant", ["availability"]),
+    ("terminate_exit", 6.1, "tenant", ["recovery", "availability"]),
 ])
 def test_availability_targets(history: History, kind: str, write_seconds: float,
                               failed_tenant: str, expected_promises: list[str]) -> None:

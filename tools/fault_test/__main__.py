@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import resource
+import shutil
 import signal
 import sys
 import threading
@@ -45,7 +46,10 @@ def run_local_test(arguments: argparse.Namespace) -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     with contextlib.ExitStack() as stack:
         violations = LocalRun(stack, arguments).run_phases()
-    return check_record(arguments, violations)
+    exit_code = check_record(arguments, violations)
+    if exit_code == 0:  # A failed run keeps its store for diagnosis.
+        shutil.rmtree(arguments.directory / "store")
+    return exit_code
 
 
 def run_load(arguments: argparse.Namespace) -> int:
@@ -87,7 +91,7 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--nodes", type=int, default=6, help="node processes")
     parser.add_argument("--clients", type=int, default=240, help="concurrent clients")
     parser.add_argument("--isolated-rounds", type=int, default=6,
-                        help="pairs of one kill and one pause; 0 also omits the rolling restart")
+                        help="pairs of one kill and one pause; 0 also omits the rolling restarts")
     parser.add_argument("--faults", type=int, default=250, help="overlapping faults")
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
     add_check_options(parser, 100_000, READER_GRACE_SECONDS)

@@ -7,6 +7,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -54,10 +55,13 @@ def kill_all_nodes(testbed: Testbed) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def terminate_node(testbed: Testbed, node: Node) -> Iterator[None]:
+def terminate_node(testbed: Testbed, node: Node,
+                   run_after_exit: Callable[[], None] = lambda: None) -> Iterator[None]:
+    signal_time = time.time()
     node.server.process.terminate()
     yield
-    node.wait_for_exit()
+    testbed.wait_for_exit(node, signal_time)
+    run_after_exit()
     node.start()
 
 
@@ -80,7 +84,7 @@ def partition_node(testbed: Testbed, node: Node, holds_sent: bool = True,
 
 
 def apply_node_rule(testbed: Testbed, node: Node, rule: Json) -> ContextManager[None]:
-    return testbed.apply_store_rule({**rule, "user_agent": f"coldpage/{node.node_id}"})
+    return testbed.apply_store_rule({**rule, "user_agent": node.user_agent})
 
 
 @contextlib.contextmanager

@@ -8,7 +8,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Callable, ContextManager, Iterator, TypeVar
 
-from fault_test.faults import NODE_FAULTS, STORE_FAULTS, kill_all_nodes, pause_process
+from fault_test.faults import (NODE_FAULTS, STORE_FAULTS, kill_all_nodes, pause_process,
+                               terminate_node)
 from fault_test.node_client import LoadBalancer, NodeClient, call_admin_api
 from fault_test.record import Fault, Operation, Recorder
 from fault_test.schema import Tenants
@@ -70,7 +71,8 @@ class Injector:
             time.sleep(PROBE_RETRY_SECONDS)
 
     def run_fault(self, fault: Fault, cause: ContextManager[None], duration_seconds: float,
-                  release_victim: Callable[[], None] = lambda: None) -> None:
+                  release_victim: Callable[[], None] = lambda: None,
+                  settle_seconds: float = 0) -> None:
         tenants = (fault.affected_tenants or self.tenants.get_plain())[:PROBED_TENANT_COUNT]
         fault.start_time = time.time()
         with ThreadPoolExecutor(2 * PROBED_TENANT_COUNT) as executor:
@@ -81,21 +83,32 @@ class Injector:
                 for probe in probes if fault.is_isolated else []:
                     probe.result()  # The tenants must recover without the victim.
             release_victim()
-            time.sleep(SETTLE_SECONDS if fault.is_isolated else 0)
+            time.sleep(settle_seconds)
             fault.end_time = time.time()
             for probe in probes:
                 probe.result()
         self.recorder.write_entry(fault)
 
     def run_isolated_faults(self, round_count: int) -> None:
-        """Ends with a rolling restart. The proxies are not in use, since they add delays."""
+        """Kills and pauses are timed without the proxies, which add delays."""
         for index, kind in enumerate(["kill", "pause"] * round_count):
             node = self.testbed.nodes[index % len(self.testbed.nodes)]
             self.run_fault(self.make_fault(kind, node, True),
-                           NODE_FAULTS[kind].apply(self.testbed, node), ISOLATED_FAULT_SECONDS)
+                           NODE_FAULTS[kind].apply(self.testbed, node), ISOLATED_FAULT_SECONDS,
+                           settle_seconds=SETTLE_SECONDS)
         for node in self.testbed.nodes:
-            self.run_fault(self.make_fault("terminate", node, True),
-                           NODE_FAULTS["terminate"].apply(self.testbed, node), 0)
+            self.restart_node("terminate", node)
+        for node in self.testbed.nodes:
+            self.testbed.add_proxy(node)
+            self.restart_node("terminate_new_url", node)
+
+    def restart_node(self, kind: str, node: Node) -> None:
+        """Probes from the signal, and again from the exit, when `node` can no longer answer."""
+        probe_after_exit = partial(self.run_fault, self.make_fault(f"{kind}_exit", node, True),
+                                   contextlib.nullcontext(), 0)
+        self.run_fault(self.make_fault(kind, node, True),
+                       terminate_node(self.testbed, node, probe_after_exit), 0,
+                       settle_seconds=SETTLE_SECONDS)
 
     def restart_behind_proxies(self) -> None:
         self.run_fault(Fault("kill_all_nodes"), kill_all_nodes(self.testbed), 0)

@@ -30,8 +30,7 @@ class LocalRun:
         self.tenants = Tenants(arguments.prefix, arguments.tenants)
         self.recorder = Recorder(arguments.directory)
         self.cli = CliClient(arguments.build_directory)
-        for name in ("store", "caches"):
-            stack.callback(shutil.rmtree, arguments.directory / name, ignore_errors=True)
+        stack.callback(shutil.rmtree, arguments.directory / "caches", ignore_errors=True)
         self.testbed = Testbed(stack, arguments.build_directory, arguments.directory,
                                arguments.nodes)
         self.loads: list[LoadProcess] = []
@@ -66,7 +65,7 @@ class LocalRun:
         injector = Injector(self.testbed, self.recorder, self.tenants, arguments.seed)
         if arguments.isolated_rounds:
             time.sleep(WARM_UP_SECONDS)
-            self.print_phase("isolated faults and a rolling restart")
+            self.print_phase("isolated faults and rolling restarts")
             injector.run_isolated_faults(arguments.isolated_rounds)
         self.print_phase("overlapping faults")
         injector.restart_behind_proxies()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import random
 import time
@@ -20,6 +21,7 @@ RETENTION_ARGUMENTS = ["--restore-window", "5s",
                        "--reader-grace-period", f"{READER_GRACE_SECONDS}s"]
 CLEANUP_ARGUMENTS = ["--cleanup-interval", "2s"]
 MAX_START_ATTEMPT_COUNT = 5
+STORE_UNAVAILABLE_EXIT_CODE = 4
 
 
 class Node:
@@ -28,6 +30,7 @@ class Node:
     def __init__(self, executable: Path, work_directory: Path, node_id: str, host: str) -> None:
         self.executable = executable
         self.node_id = node_id
+        self.user_agent = f"coldpage/{node_id}"
         self.host = host
         self.url = f"http://{host}:0"
         self.advertise_arguments: list[str] = []
@@ -61,12 +64,6 @@ class Node:
         self.send_kill_signal()
         self.server.kill()
 
-    def wait_for_exit(self) -> None:
-        # Exit code 4 reports that the store was unavailable for the hand-over.
-        if (exit_code := self.server.process.wait(STOP_TIMEOUT_SECONDS)) not in (0, 4):
-            self.unexpected_exit_codes.append(exit_code)
-        self.server.kill()
-
 
 class Testbed:
     """Points the environment of this process, and so of its children, at a new store."""
@@ -86,6 +83,8 @@ class Testbed:
                           AWS_SECRET_ACCESS_KEY="test")
         self.stack = stack
         self.network = PeerNetwork()
+        # By rule id: its `user_agent`, if any, and the time of its removal.
+        self.store_rules: dict[int, tuple[str | None, float]] = {}
         self.nodes = [Node(build_directory / "bin" / "coldpage", work_directory, f"node-{index}",
                            f"{subnet}.{index + 1}") for index in range(node_count)]
 
@@ -93,8 +92,17 @@ class Testbed:
         node.start()
         self.stack.callback(node.kill)
 
+    def wait_for_exit(self, node: Node, signal_time: float) -> None:
+        """The hand-over may fail only if a store rule applied to `node` after `signal_time`."""
+        exit_code = node.server.process.wait(STOP_TIMEOUT_SECONDS)
+        had_store_fault = any(user_agent in (None, node.user_agent) and end_time > signal_time
+                              for user_agent, end_time in list(self.store_rules.values()))
+        if exit_code != 0 and not (exit_code == STORE_UNAVAILABLE_EXIT_CODE and had_store_fault):
+            node.unexpected_exit_codes.append(exit_code)
+        node.server.kill()
+
     def add_proxy(self, node: Node) -> None:
-        """From its next start, other nodes reach `node` through `network`."""
+        """From its next start, other nodes reach `node` through `network`, at a new URL."""
         proxy_url = self.network.add_proxy(node.host, lambda: node.url)
         node.advertise_arguments = ["--advertise", proxy_url]
 
@@ -106,7 +114,10 @@ class Testbed:
         response = send_request("POST", f"{self.rig.url}/_rig/faults", json.dumps(rule).encode())
         if response.status != 200:
             raise ValueError(f"the store refused the rule {rule}: {response.body!r}")
+        rule_id = response.parse_json()["id"]
+        self.store_rules[rule_id] = rule.get("user_agent"), math.inf
         try:
             yield
         finally:
-            send_request("DELETE", f"{self.rig.url}/_rig/faults/{response.parse_json()['id']}")
+            send_request("DELETE", f"{self.rig.url}/_rig/faults/{rule_id}")
+            self.store_rules[rule_id] = rule.get("user_agent"), time.time()
