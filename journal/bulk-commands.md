@@ -20,3 +20,19 @@ manifest, so at most one is saved. Tests cover a kill during the run, three conc
 failed, lost and late manifest writes. SQL that does not write leaves no row and takes no ownership.
 
 `import DIRECTORY` resumes in the same way: a database that exists is skipped.
+
+## Long transactions on active databases
+
+With one insert a second through a node, `sql --all "CREATE INDEX ..."` on a 200 MB tenant was fenced
+in 9 of 9 attempts. The node takes a database back from an unleased writer 1.5 s after its release,
+and the index took 2.5 s.
+
+| Option | Result |
+|---|---|
+| Run the SQL on the owning node | The CLI would need a Hrana client, and a second implementation of the migration record. Not built |
+| Nodes yield for longer | Every CLI write would delay the tenant's writes by that time. Not built |
+| Always hold a lease | Costs each command a lease write, and its reads would take databases from their nodes. Not built |
+| Repeat a fenced transaction under a lease | Chosen. The migration took 7.8 s, and no insert failed; the slowest took 2.4 s |
+
+Lease objects are never deleted, so commands reuse the ids `coldpage-command-N`. The first version
+failed when two commands chose one id at the same time; the loser now takes the next id.

@@ -7,11 +7,18 @@ namespace coldpage {
 
 Status RunWithEngine(const CommandLine& command_line, EngineOptions options,
                      const std::function<Status(Engine&)>& run) {
+  return RunWithEngines(command_line, std::move(options),
+                        [&](Engine& engine, LeasedEngine&) { return run(engine); });
+}
+
+Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
+                      const std::function<Status(Engine&, LeasedEngine&)>& run) {
   ASSIGN_OR_RETURN(options.store, OpenObjectStore(command_line.GetStoreUrl()));
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
   options.is_short_lived = true;
-  ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine, Engine::Create(std::move(options)));
-  Status status = run(*engine);
+  ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine, Engine::Create(options));
+  LeasedEngine leased_engine(*engine, std::move(options));
+  Status status = run(*engine, leased_engine);
   std::fflush(stdout);
   // Only background work can fail here, which must not make a saved commit look failed.
   if (const Status shutdown_status = engine->Shutdown(); !shutdown_status.ok()) {

@@ -3,13 +3,17 @@
 #include <functional>
 
 #include "cli/command_line.h"
-#include "db/engine.h"
+#include "cli/leased_engine.h"
 
 namespace coldpage {
 
 // Opens the selected store, calls `run` with an engine for an unleased writer, and shuts it down.
 Status RunWithEngine(const CommandLine& command_line, EngineOptions options,
                      const std::function<Status(Engine&)>& run);
+
+// The same, for a command that can repeat a fenced transaction under a lease.
+Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
+                      const std::function<Status(Engine&, LeasedEngine&)>& run);
 
 // Adds a command that runs with such an engine, with default options.
 CLI::App& AddEngineCommand(CommandLine& command_line, const std::string& name,

@@ -138,14 +138,19 @@ Result<ItemOutcome> AttemptMigration(Engine& engine, const std::string& database
 
 }  // namespace
 
-Result<ItemOutcome> ApplyMigration(Engine& engine, const std::string& database_name,
-                                   const Migration& migration, RowPrinter& printer) {
+Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
+                                   const std::string& database_name, const Migration& migration,
+                                   RowPrinter& printer) {
   Duration retry_delay = kFirstRetryDelay;
+  Engine* attempt_engine = &engine;
   for (int attempt = 1;; ++attempt, retry_delay *= 2) {
     // The first attempt reads first, so that a query or a finished migration takes no ownership.
     Result<ItemOutcome> outcome =
-        AttemptMigration(engine, database_name, migration, attempt > 1, printer);
+        AttemptMigration(*attempt_engine, database_name, migration, attempt > 1, printer);
     if (attempt == kMaxAttemptCount || !IsRetryable(outcome.status().code())) return outcome;
+    if (outcome.status().code() == StatusCode::kFenced) {
+      ASSIGN_OR_RETURN(attempt_engine, leased_engine.GetEngine());
+    }
     engine.GetRuntime().SleepFor(retry_delay);
   }
 }

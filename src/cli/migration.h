@@ -10,8 +10,8 @@
 #include <vector>
 
 #include "cli/bulk_job.h"
+#include "cli/leased_engine.h"
 #include "cli/row_printer.h"
-#include "db/engine.h"
 
 namespace coldpage {
 
@@ -20,8 +20,10 @@ struct Migration {
   std::string id;  // Empty for a hash of `sql`.
 };
 
-// Prints the rows of the SQL after its commit. Retries conflicts and unknown outcomes.
-Result<ItemOutcome> ApplyMigration(Engine& engine, const std::string& database_name,
-                                   const Migration& migration, RowPrinter& printer);
+// Prints the rows of the SQL after its commit. Retries conflicts and unknown outcomes, with
+// `leased_engine` once an attempt was fenced.
+Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
+                                   const std::string& database_name, const Migration& migration,
+                                   RowPrinter& printer);
 
 }  // namespace coldpage

@@ -21,8 +21,10 @@ TEST_P(MigrationTest, IsAppliedOnceAfterUnknownOutcome) {
   });
 
   RowPrinter printer(/*prints_json=*/false);
-  EXPECT_OK(
-      ApplyMigration(engine, kName, {.sql = "UPDATE counter SET value = value + 1"}, printer));
+  options.store = store_;
+  LeasedEngine leased_engine(engine, options);
+  EXPECT_OK(ApplyMigration(engine, leased_engine, kName,
+                           {.sql = "UPDATE counter SET value = value + 1"}, printer));
   store_->SetFaultHook(nullptr);
   EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");
 }

@@ -25,40 +25,62 @@ std::string ReadSql(const std::string& argument) {
   return {std::istreambuf_iterator<char>(std::cin), {}};
 }
 
-Status RunOnDatabase(Engine& engine, const std::string& database_name, const std::string& sql,
-                     const ConnectionOptions& options, RowPrinter& printer) {
-  ASSIGN_OR_RETURN(const auto connection, Connection::Open(engine, database_name, options));
-  Status status = RunRequest(*connection, sql, {}, [&] {
-    return RunStatements(*connection, sql,
-                         [&](sqlite3_stmt* row) { printer.PrintRow(printer.FormatRow(row)); });
+struct ScriptOutcome {
+  Status status;
+  bool has_effect = false;  // A commit was saved, or a row was printed.
+};
+
+ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const std::string& sql,
+                        const ConnectionOptions& options, bool takes_writer_lock,
+                        RowPrinter& printer) {
+  const auto connection = Connection::Open(engine, database_name, options);
+  if (!connection.ok()) return {connection.status()};
+  bool has_rows = false;
+  const auto print_row = [&](sqlite3_stmt* row) {
+    has_rows = true;
+    printer.PrintRow(printer.FormatRow(row));
+  };
+  const Status status = RunRequest(**connection, sql, {}, [&] {
+    return RunStatements(**connection, sql, print_row, {.takes_writer_lock = takes_writer_lock});
   });
-  if (status.ok() || connection->GetSavedCommitCount() == 0) return status;
-  return status.AddContext(
-      fmt::format("after {} saved commits", connection->GetSavedCommitCount()));
+  const auto commit_count = (*connection)->GetSavedCommitCount();
+  if (status.ok() || commit_count == 0) return {status, has_rows};
+  return {status.AddContext(fmt::format("after {} saved commits", commit_count)), true};
 }
 
-Status RunOnAllDatabases(Engine& engine, const Migration& migration, const BulkOptions& options,
-                         RowPrinter& printer) {
+Status RunOnDatabase(Engine& engine, LeasedEngine& leased_engine, const std::string& database_name,
+                     const std::string& sql, const ConnectionOptions& options,
+                     RowPrinter& printer) {
+  const ScriptOutcome outcome = RunScript(engine, database_name, sql, options, false, printer);
+  if (outcome.status.code() != StatusCode::kFenced || outcome.has_effect) return outcome.status;
+  ASSIGN_OR_RETURN(Engine* const retry_engine, leased_engine.GetEngine());
+  return RunScript(*retry_engine, database_name, sql, options, true, printer).status;
+}
+
+Status RunOnAllDatabases(Engine& engine, LeasedEngine& leased_engine, const Migration& migration,
+                         const BulkOptions& options, RowPrinter& printer) {
   std::vector<std::string> names;
   RETURN_IF_ERROR(ListDatabases(engine, [&](const std::string& name) {
     names.push_back(name);
     return Status();
   }));
-  return RunBulkJob(
-      names, options, {"sql", "this migration id is already applied"},
-      [&](const std::string& name) { return ApplyMigration(engine, name, migration, printer); });
+  return RunBulkJob(names, options, {"sql", "this migration id is already applied"},
+                    [&](const std::string& name) {
+                      return ApplyMigration(engine, leased_engine, name, migration, printer);
+                    });
 }
 
-Status RunSql(Engine& engine, const SqlArguments& arguments) {
+Status RunSql(Engine& engine, LeasedEngine& leased_engine, const SqlArguments& arguments) {
   const auto& [first, second] = std::tie(arguments.first_positional, arguments.second_positional);
   if (!first || arguments.selects_all == second.has_value()) {
     return {StatusCode::kInvalidArgument, "expected 'sql NAME SQL' or 'sql --all SQL'"};
   }
   RowPrinter printer(arguments.prints_json);
   Status status =
-      second ? RunOnDatabase(engine, *first, ReadSql(*second), arguments.connection, printer)
-             : RunOnAllDatabases(engine, {ReadSql(*first), arguments.migration_id}, arguments.bulk,
-                                 printer);
+      second ? RunOnDatabase(engine, leased_engine, *first, ReadSql(*second), arguments.connection,
+                             printer)
+             : RunOnAllDatabases(engine, leased_engine, {ReadSql(*first), arguments.migration_id},
+                                 arguments.bulk, printer);
   printer.Finish(status.ok());
   return status;
 }
@@ -67,9 +89,12 @@ Status RunSql(Engine& engine, const SqlArguments& arguments) {
 
 void AddSqlCommand(CommandLine& command_line) {
   const auto arguments = std::make_shared<SqlArguments>();
-  CLI::App& command =
-      AddEngineCommand(command_line, "sql", "Run SQL on one database, or on all of them",
-                       [arguments](Engine& engine) { return RunSql(engine, *arguments); });
+  CLI::App& command = command_line.AddCommand(
+      "sql", "Run SQL on one database, or on all of them", [&command_line, arguments] {
+        return RunWithEngines(command_line, {}, [&](Engine& engine, LeasedEngine& leased_engine) {
+          return RunSql(engine, leased_engine, *arguments);
+        });
+      });
   command.add_option("NAME", arguments->first_positional, "The database. Omit it with --all");
   command.add_option("SQL", arguments->second_positional, "Statements, or - for standard input");
   command.add_flag("--json", arguments->prints_json, "Print one array of row objects");
