@@ -266,12 +266,16 @@ Status CollectAllGarbage(
     const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit) {
   FifoSemaphore visit_lock(engine.GetRuntime(), 1);
   return ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
-    return RunInParallel(
-        engine.GetRuntime(), names.size(), kDatabaseConcurrency, [&](size_t index) {
+    RETURN_IF_ERROR(
+        RunInParallel(engine.GetRuntime(), names.size(), kDatabaseConcurrency, [&](size_t index) {
           const Result<CleanupReport> report = CollectGarbage(engine, names[index], is_dry_run);
           const FifoSemaphore::Permit permit = visit_lock.Acquire(Duration::max());
           return visit(names[index], report);
-        });
+        }));
+    // No database is visited twice, so memory holds one page of the listing. The work that can fail
+    // here is that of a database whose error was reported above.
+    std::ignore = engine.DropCaches(/*keeps_disk_cache=*/true);
+    return Status();
   });
 }
 

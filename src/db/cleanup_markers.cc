@@ -58,7 +58,9 @@ uint64_t GetGarbageDueTime(const EngineContext& engine) {
 Status WriteCleanupMarker(EngineContext& engine, const std::string& database_name,
                           uint64_t due_time) {
   const RetentionOptions& retention = engine.options.retention;
-  uint64_t bucket = std::max<uint64_t>(ToWholeMilliseconds(retention.cleanup_interval), 1);
+  // A process that is not a node has no cleanup interval of its own.
+  uint64_t bucket = std::max<uint64_t>(
+      ToWholeMilliseconds(std::min(retention.cleanup_interval, retention.reader_grace_period)), 1);
   if (due_time > GetGarbageDueTime(engine)) {
     bucket = std::max(bucket, ToWholeMilliseconds(retention.restore_window) / kDistantBucketCount);
   }

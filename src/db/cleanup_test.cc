@@ -235,5 +235,29 @@ TEST_F(CleanupTest, SmallListingPagesGiveTheSameResult) {
   ExpectNoGarbage();
 }
 
+TEST_F(CleanupTest, CollectingAllGarbageKeepsOnePageOfDatabasesOpen) {
+  for (int index = 0; index < 9; ++index) {
+    ASSERT_OK(CreateDatabase(*tool_->engine, fmt::format("database-{}", index)));
+  }
+  options_.store = std::make_shared<SmallPageStore>(store_);
+  const auto engine = GetValueOrThrow(Engine::Create(options_));
+  int visit_count = 0;
+  ASSERT_OK(CollectAllGarbage(*engine, false, [&](const auto&, const auto& report) {
+    ++visit_count;
+    EXPECT_LE(engine->GetStats().open_database_count, 2);
+    return report.status();
+  }));
+  EXPECT_EQ(visit_count, 10);
+}
+
+TEST_F(CleanupTest, MarkerIsRoundedByAtMostTheGracePeriod) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 5s, .cleanup_interval = 24h};
+  RewriteAllPages(StartProcess());
+  options_.retention.cleanup_interval = 2s;
+  StartNode("a");
+  runtime_.SleepFor(30s);
+  ExpectNoGarbage();
+}
+
 }  // namespace
 }  // namespace coldpage
