@@ -12,20 +12,23 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kRequestConcurrency = 32;
-// On its first listing, a lease counts as renewed if it is at most this much older than the newest.
-constexpr Duration kMaxFirstSeenAge = std::chrono::seconds(10);
-// An announced member can be missing from a listing, or not have renewed yet.
-constexpr Duration kJoinGracePeriod = std::chrono::seconds(4);
-// In one round of probes, and in the lease reads of one refresh.
+constexpr size_t kLeaseReadConcurrency = 128;
+// In the whole cluster, in each refresh interval.
+constexpr size_t kMeanListingCount = 6;
+constexpr size_t kMinRefreshCountPerListing = 3;
+// A restarted node announces itself a lease duration before it can renew its lease.
+constexpr Duration kJoinGracePeriod = std::chrono::seconds(6);
+// In one round of probes, and in the lease reads of one listing.
 constexpr size_t kMaxCheckedSuspectCount = 32;
+// Nodes that start together learn the other URLs from the directory, and not each from the leases.
+constexpr size_t kMaxStartLeaseReadCount = 32;
 // The members that an announcement has not reached by then learn of the change from a listing.
 constexpr Duration kMaxAnnouncementTime = std::chrono::seconds(2);
 // Limits a node's announcements to 10 requests a second on average.
 constexpr Duration kAnnouncementIntervalPerMember = std::chrono::milliseconds(100);
 
-FetchOptions MakeFetchOptions() {
-  return {.context = {.priority = Priority::kControl, .reason = "membership"},
-          .timeout = std::chrono::seconds(4)};
+size_t CountNodes(const HolderUrls& holders) {
+  return std::ranges::count_if(holders, [](const auto& holder) { return !holder.second.empty(); });
 }
 
 bool IsServing(const PeerReply& reply) {
@@ -34,75 +37,137 @@ bool IsServing(const PeerReply& reply) {
 
 }  // namespace
 
-Status MemberDiscovery::Refresh() {
-  const TimePoint start_time = scheduler_.GetRuntime().GetTime();
-  std::vector<ListedObject> leases;
-  RETURN_IF_ERROR(
-      scheduler_.ListAll({.method = StoreMethod::kList, .key = std::string(kLeasePrefix)},
-                         MakeFetchOptions(), [&](const StoreResponse& page) {
-                           leases.insert(leases.end(), page.objects.begin(), page.objects.end());
-                           return Status();
-                         }));
-  const std::vector<std::string> node_ids = ApplyListing(leases, start_time);
-  return RunInParallel(scheduler_.GetRuntime(), node_ids.size(), kRequestConcurrency,
-                       [&](size_t index) {
-                         UpdateMember(node_ids[index], start_time);
-                         return Status();
-                       });
+Status MemberDiscovery::LoadMembers() {
+  RETURN_IF_ERROR(Refresh(false));
+  ASSIGN_OR_RETURN(const HolderUrls holders, ListHolders(kMaxStartLeaseReadCount));
+  ApplyHolders(holders, false);
+  return {};
 }
 
-std::vector<std::string> MemberDiscovery::ApplyListing(const std::vector<ListedObject>& leases,
-                                                       TimePoint start_time) {
+bool MemberDiscovery::DrawListingTurn() {
+  const size_t suspect_count = std::min(membership_.GetSuspectedMembers().size(), node_count_);
+  const size_t ticket_count =
+      std::max(node_count_ - suspect_count, kMinRefreshCountPerListing * kMeanListingCount);
+  return scheduler_.GetRuntime().GenerateRandom() % ticket_count < kMeanListingCount;
+}
+
+Status MemberDiscovery::Refresh(bool lists_leases) {
+  ASSIGN_OR_RETURN(const bool has_changed, directory_.Read());
+  if (has_changed) {
+    node_count_ = CountNodes(directory_.GetHolders());
+    ApplyHolders(directory_.GetHolders(), true);
+  } else {
+    RemoveAbsentHolders();
+  }
+  if (!lists_leases) return {};
+  ASSIGN_OR_RETURN(const HolderUrls holders, ListHolders(SIZE_MAX));
+  ApplyHolders(holders, false);
+  return directory_.Publish(holders);
+}
+
+Result<std::vector<std::string>> MemberDiscovery::ListRenewingNodes() {
+  const TimePoint start_time = scheduler_.GetRuntime().GetTime();
+  std::vector<ListedObject> leases;
+  RETURN_IF_ERROR(scheduler_.ListAll({.key = std::string(kLeasePrefix)},
+                                     MakeMembershipFetchOptions(), [&](const StoreResponse& page) {
+                                       leases.insert(leases.end(), page.objects.begin(),
+                                                     page.objects.end());
+                                       return Status();
+                                     }));
   WallTime newest_time;  // This node's own lease makes it the current time on the store's clock.
   for (const ListedObject& lease : leases) newest_time = std::max(newest_time, lease.last_modified);
+  // The first page is older than the last.
+  const Duration max_age =
+      LeaseOptions().duration + (scheduler_.GetRuntime().GetTime() - start_time);
+  std::vector<std::string> node_ids;
+  for (const ListedObject& lease : leases) {
+    if (newest_time - lease.last_modified > max_age) continue;
+    node_ids.push_back(lease.key.substr(kLeasePrefix.size()));
+  }
+  return node_ids;
+}
+
+Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
+  Runtime& runtime = scheduler_.GetRuntime();
+  const TimePoint start_time = runtime.GetTime();
+  ASSIGN_OR_RETURN(const std::vector<std::string> node_ids, ListRenewingNodes());
   std::set<std::string> suspected_ids;
   for (Member& member : SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount)) {
     suspected_ids.insert(std::move(member.node_id));
   }
-
-  const std::lock_guard lock(mutex_);
+  HolderUrls holders{{membership_.GetLocalMember().node_id, membership_.GetLocalMember().url}};
   std::vector<std::string> node_ids_to_read;
-  for (const ListedObject& lease : leases) {
-    std::string node_id = lease.key.substr(kLeasePrefix.size());
-    if (node_id == membership_.GetLocalMember().node_id) continue;
-    LeaseState& state = leases_[node_id];
-    const bool is_renewed = state.etag.empty()
-                                ? newest_time - lease.last_modified <= kMaxFirstSeenAge
-                                : state.etag != lease.etag;
-    state.etag = lease.etag;
-    if (state.join_time + kJoinGracePeriod > start_time) continue;
-    if (!is_renewed) {
-      if (std::exchange(state.is_read, false)) membership_.RemoveMember(node_id);
-    } else if (!state.is_read || suspected_ids.contains(node_id)) {
-      // A suspected node may have revoked its lease, or restarted at another URL.
-      node_ids_to_read.push_back(std::move(node_id));
-    }
+  std::unique_lock lock(mutex_);
+  for (const auto& [node_id, state] : holders_) {
+    if (state.grace_end_time > start_time) holders.emplace(node_id, state.url);
   }
-  return node_ids_to_read;
+  for (const std::string& node_id : node_ids) {
+    if (holders.contains(node_id)) continue;
+    const auto state = holders_.find(node_id);
+    if (state != holders_.end()) holders.emplace(node_id, state->second.url);
+    // A suspected node may have revoked its lease, or restarted at another URL.
+    if (state == holders_.end() || suspected_ids.contains(node_id))
+      node_ids_to_read.push_back(node_id);
+  }
+  lock.unlock();
+
+  const size_t read_count = std::min(node_ids_to_read.size(), max_read_count);
+  RETURN_IF_ERROR(RunInParallel(runtime, read_count, kLeaseReadConcurrency, [&](size_t index) {
+    const std::string& node_id = node_ids_to_read[index];
+    const Result<ObservedLease> lease = ReadLease(scheduler_, node_id);
+    if (!lease.ok()) return Status();  // The next listing reads it again.
+    const std::optional<LeaseRecord>& record = lease->record;
+    const std::lock_guard result_lock(mutex_);
+    if (record && !record->is_revoked) {
+      holders[node_id] = record->url;
+    } else {
+      holders.erase(node_id);
+    }
+    return Status();
+  }));
+  node_count_ = CountNodes(holders) + node_ids_to_read.size() - read_count;
+  return holders;
 }
 
-void MemberDiscovery::UpdateMember(const std::string& node_id, TimePoint start_time) {
-  const Result<ObservedLease> lease = ReadLease(scheduler_, node_id);
-  if (!lease.ok()) return;  // The next refresh reads it again.
-  const std::optional<LeaseRecord>& record = lease->record;
-  const std::lock_guard lock(mutex_);
-  LeaseState& state = leases_[node_id];
-  if (state.join_time > start_time) return;
-  state.is_read = record && !record->is_revoked;
-  if (record && state.is_read && ValidateDatabaseName(node_id).ok() &&
-      ParseNodeUrl(record->url).ok()) {
-    membership_.AddMember({node_id, record->url});
-  } else {
-    membership_.RemoveMember(node_id);
+void MemberDiscovery::ApplyHolders(const HolderUrls& holders, bool is_directory) {
+  const TimePoint now = scheduler_.GetRuntime().GetTime();
+  std::unique_lock lock(mutex_);
+  for (auto& [node_id, state] : holders_) {
+    if (state.was_published == is_directory) state.is_absent = true;
   }
+  for (const auto& [node_id, url] : holders) {
+    if (node_id == membership_.GetLocalMember().node_id) continue;
+    HolderState& state = holders_[node_id];
+    state.is_absent = false;
+    state.was_published |= is_directory;
+    if (state.grace_end_time > now || state.url == url) continue;
+    state.url = url;
+    if (ValidateDatabaseName(node_id).ok() && ParseNodeUrl(url).ok()) {
+      membership_.AddMember({node_id, url});
+    } else {
+      membership_.RemoveMember(node_id);
+    }
+  }
+  lock.unlock();
+  RemoveAbsentHolders();
+}
+
+void MemberDiscovery::RemoveAbsentHolders() {
+  const TimePoint now = scheduler_.GetRuntime().GetTime();
+  const std::lock_guard lock(mutex_);
+  std::erase_if(holders_, [&](const auto& entry) {
+    const bool is_removed = entry.second.is_absent && entry.second.grace_end_time <= now;
+    if (is_removed) membership_.RemoveMember(entry.first);
+    return is_removed;
+  });
 }
 
 void MemberDiscovery::HandleJoin(const Member& member) {
   if (member.node_id == membership_.GetLocalMember().node_id) return;
   const std::lock_guard lock(mutex_);
-  LeaseState& state = leases_[member.node_id];
-  state.is_read = true;
-  state.join_time = scheduler_.GetRuntime().GetTime();
+  HolderState& state = holders_[member.node_id];
+  state.url = member.url;
+  state.grace_end_time = scheduler_.GetRuntime().GetTime() + kJoinGracePeriod;
   membership_.AddMember(member);
   membership_.SetSuspected(member.node_id, false);
 }

@@ -3,29 +3,38 @@
 #include <map>
 #include <mutex>
 
+#include "cluster/member_directory.h"
 #include "cluster/membership.h"
-#include "fetch/fetch_scheduler.h"
 
 namespace coldpage {
 
 // Keeps a Membership equal to the set of nodes that renew their lease objects. Thread-safe.
 //
-// The listing alone tells which leases are renewed: their ETags change. A lease is read only to
-// learn its URL, so a refresh of an unchanged cluster is one LIST for each 1,000 lease objects.
-// Announcements only make changes known sooner.
+// Every node polls the MemberDirectory. A few random nodes a second, whatever the cluster's size,
+// list the leases and update it. The listing tells which leases are being renewed, so a lease is
+// read only to learn its URL. Announcements only make changes known sooner.
 //
 // An overloaded cluster loses leases and suspects members. The requests that this causes are
 // bounded for each node, or they would sustain the overload (journal/scale.md).
 class MemberDiscovery {
  public:
-  // The time between two calls of Refresh. It must exceed the lease renewal interval.
-  static constexpr Duration kRefreshInterval = std::chrono::seconds(6);
+  // The time between two calls of Refresh.
+  static constexpr Duration kRefreshInterval = std::chrono::milliseconds(1500);
 
   MemberDiscovery(FetchScheduler& scheduler, PeerTransport& transport, Membership& membership)
-      : scheduler_(scheduler), transport_(transport), membership_(membership) {}
+      : scheduler_(scheduler),
+        transport_(transport),
+        membership_(membership),
+        directory_(scheduler) {}
 
-  // Lists the leases. After an error the membership is unchanged. Blocks. One call at a time.
-  Status Refresh();
+  // These three block, and allow one call at a time. An error removes no member.
+  // Reads the directory, the listing, and a bounded number of leases.
+  Status LoadMembers();
+  // Returns whether it is this node's turn to list the leases.
+  bool DrawListingTurn();
+  // Reads the directory. With `lists_leases`, then updates it.
+  Status Refresh(bool lists_leases);
+
   // Probes a sample of the suspected members, and ends the suspicion of each that serves. Blocks.
   void ProbeSuspectedMembers();
 
@@ -37,17 +46,21 @@ class MemberDiscovery {
   void HandleJoin(const Member& member);
 
  private:
-  struct LeaseState {
-    std::string etag;
-    bool is_read = false;   // The URL of this run of renewals is known.
-    TimePoint join_time{};  // Of the last announcement.
+  struct HolderState {
+    std::string url;
+    TimePoint grace_end_time{};  // Until then, an announcement overrides the store.
+    // If true, only a directory removes the holder. If false, only this node's listing does, since
+    // a directory can be older than the listing or announcement that added it.
+    bool was_published = false;
+    bool is_absent = false;
   };
 
-  // Applies a listing that started at `start_time`, and returns the node ids whose leases to read.
-  std::vector<std::string> ApplyListing(const std::vector<ListedObject>& leases,
-                                        TimePoint start_time);
-  // Reads the node's lease, and adds or removes the member.
-  void UpdateMember(const std::string& node_id, TimePoint start_time);
+  // Returns the holders of the leases that are being renewed. Omits those whose URLs it does not
+  // know after `max_read_count` lease reads.
+  Result<HolderUrls> ListHolders(size_t max_read_count);
+  Result<std::vector<std::string>> ListRenewingNodes();
+  void ApplyHolders(const HolderUrls& holders, bool is_directory);
+  void RemoveAbsentHolders();
   // Sends a request without a body to each other member of `members`, until a time limit.
   void SendToMembers(const std::vector<Member>& members, std::string_view path,
                      const std::function<void(const Member&, const PeerReply&)>& handle_reply);
@@ -57,9 +70,11 @@ class MemberDiscovery {
   FetchScheduler& scheduler_;
   PeerTransport& transport_;
   Membership& membership_;
+  MemberDirectory directory_;
+  size_t node_count_ = 0;  // That share the listings, by the last listing or new directory.
   TimePoint next_announcement_time_{};
   std::mutex mutex_;
-  std::map<std::string, LeaseState> leases_;
+  std::map<std::string, HolderState> holders_;  // Without this node.
 };
 
 }  // namespace coldpage

@@ -3,76 +3,174 @@
 #include "db/lease_store.h"
 #include "store/memory_store.h"
 #include "tests/support/assertions.h"
+#include "tests/support/virtual_time_runtime.h"
 
 namespace coldpage {
 namespace {
 
 constexpr std::string_view kUrl = "http://127.0.0.1:1";
 
+// One node's view.
+struct Observer {
+  Observer(Runtime& runtime, const MemoryStore& shared_store, const std::string& node_id)
+      : store(shared_store.CreateClient(runtime)),
+        scheduler(runtime, store),
+        membership({node_id, std::string(kUrl)}) {}
+
+  size_t RefreshAndCountMembers(bool lists_leases) {
+    store->ResetCounters();
+    EXPECT_OK(discovery.Refresh(lists_leases));
+    return membership.GetActiveMembers().size();
+  }
+
+  uint64_t GetRequestCount() const { return store->GetCounters().request_count; }
+
+  std::shared_ptr<MemoryStore> store;
+  FetchScheduler scheduler;
+  PeerTransport transport{"", nullptr};
+  Membership membership;
+  MemberDiscovery discovery{scheduler, transport, membership};
+};
+
 class MemberDiscoveryTest : public testing::Test {
  protected:
   void RenewLease(const std::string& node_id, std::string_view url = kUrl,
                   bool is_revoked = false) {
     const LeaseRecord record{node_id, std::string(url), 1, std::chrono::seconds(3), is_revoked};
-    store_->PutObject(std::string(kLeasePrefix) + node_id,
-                      std::string(EncodeLeaseRecord(record, ++nonce_).view()));
+    store_.PutObject(std::string(kLeasePrefix) + node_id,
+                     std::string(EncodeLeaseRecord(record, ++nonce_).view()));
   }
 
-  size_t RefreshAndCountMembers() {
-    store_->ResetCounters();
-    EXPECT_OK(discovery_.Refresh());
-    return membership_.GetActiveMembers().size();
+  // Of both observers, and of `other_count` more nodes.
+  void RenewLeases(int other_count) {
+    RenewLease("lister");
+    RenewLease("reader");
+    for (int index = 0; index < other_count; ++index) RenewLease(fmt::format("node-{}", index));
+  }
+
+  // Returns the member count of `reader_` after a listing of `lister_`.
+  size_t PublishAndCountMembers() {
+    lister_.RefreshAndCountMembers(true);
+    return reader_.RefreshAndCountMembers(false);
   }
 
   uint64_t nonce_ = 0;
-  std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>();
-  FetchScheduler scheduler_{GetSystemRuntime(), store_};
-  PeerTransport transport_{"", nullptr};
-  Membership membership_{{"local", std::string(kUrl)}};
-  MemberDiscovery discovery_{scheduler_, transport_, membership_};
+  VirtualTimeRuntime runtime_;
+  MemoryStore store_{runtime_};
+  Observer lister_{runtime_, store_, "lister"};
+  Observer reader_{runtime_, store_, "reader"};
 };
 
-TEST_F(MemberDiscoveryTest, UnchangedClusterCostsOneRequest) {
-  for (const uint64_t expected_request_count : {1000, 1}) {
-    for (int index = 0; index < 999; ++index) RenewLease(fmt::format("node-{}", index));
-    EXPECT_EQ(RefreshAndCountMembers(), 1000);
-    EXPECT_EQ(store_->GetCounters().request_count, expected_request_count);
+TEST_F(MemberDiscoveryTest, OnlyOneNodeReadsEachLease) {
+  RenewLeases(998);
+  EXPECT_EQ(PublishAndCountMembers(), 1000);
+  EXPECT_EQ(lister_.GetRequestCount(), 3 + 999);
+  EXPECT_EQ(reader_.GetRequestCount(), 1);
+  EXPECT_EQ(reader_.RefreshAndCountMembers(true), 1000);
+  EXPECT_EQ(reader_.GetRequestCount(), 2);
+  EXPECT_EQ(reader_.store->GetCounters().get_bytes, 0);
+}
+
+TEST_F(MemberDiscoveryTest, StartReadsABoundedNumberOfLeases) {
+  RenewLeases(500);
+  ASSERT_OK(reader_.discovery.LoadMembers());
+  EXPECT_EQ(reader_.GetRequestCount(), 2 + 32);
+  EXPECT_EQ(PublishAndCountMembers(), 502);
+}
+
+TEST_F(MemberDiscoveryTest, ListingRateOfTheClusterDoesNotDependOnItsSize) {
+  for (const int node_count : {200, 1000}) {
+    RenewLeases(node_count - 2);
+    EXPECT_EQ(PublishAndCountMembers(), node_count);
+    int turn_count = 0;
+    for (int index = 0; index < 100 * node_count; ++index) {
+      turn_count += reader_.discovery.DrawListingTurn();
+    }
+    EXPECT_NEAR(turn_count, 600, 100);
   }
 }
 
 TEST_F(MemberDiscoveryTest, SuspectedMembersCostABoundedNumberOfRequests) {
-  for (int index = 0; index < 500; ++index) RenewLease(fmt::format("node-{}", index));
-  EXPECT_EQ(RefreshAndCountMembers(), 501);
+  RenewLeases(500);
+  EXPECT_EQ(PublishAndCountMembers(), 502);
   for (int index = 0; index < 500; ++index) {
-    RenewLease(fmt::format("node-{}", index));
-    membership_.SetSuspected(fmt::format("node-{}", index), true);
+    lister_.membership.SetSuspected(fmt::format("node-{}", index), true);
   }
-  EXPECT_EQ(RefreshAndCountMembers(), 1);
-  EXPECT_EQ(store_->GetCounters().request_count, 1 + 32);
+  EXPECT_EQ(PublishAndCountMembers(), 502);
+  EXPECT_EQ(lister_.GetRequestCount(), 2 + 32);
 }
 
 TEST_F(MemberDiscoveryTest, SkipsRevokedDamagedAndEmbeddedLeases) {
+  RenewLeases(0);
   RenewLease("revoked", kUrl, true);
   RenewLease("embedded", "");
-  store_->PutObject("nodes/damaged", "bytes");
-  EXPECT_EQ(RefreshAndCountMembers(), 1);
+  store_.PutObject("nodes/damaged", "bytes");
+  EXPECT_EQ(PublishAndCountMembers(), 2);
 }
 
-TEST_F(MemberDiscoveryTest, MemberLeavesWhenItStopsRenewingAndReturnsAtANewUrl) {
-  RenewLease("other");
-  EXPECT_EQ(RefreshAndCountMembers(), 2);
-  EXPECT_EQ(RefreshAndCountMembers(), 1);
-  RenewLease("other", "http://127.0.0.1:2");
-  EXPECT_EQ(RefreshAndCountMembers(), 2);
-  EXPECT_EQ(membership_.FindMember("other"), (Member{"other", "http://127.0.0.1:2"}));
+TEST_F(MemberDiscoveryTest, MemberLeavesWhenItsLeaseExpiresAndReturnsAtANewUrl) {
+  RenewLeases(1);
+  for (const size_t expected_count : {3, 3, 2}) {
+    EXPECT_EQ(PublishAndCountMembers(), expected_count);
+    runtime_.SleepFor(std::chrono::seconds(2));
+    RenewLeases(0);
+  }
+  EXPECT_EQ(lister_.RefreshAndCountMembers(false), 2);
+  RenewLease("node-0", "http://127.0.0.1:2");
+  EXPECT_EQ(PublishAndCountMembers(), 3);
+  EXPECT_EQ(reader_.membership.FindMember("node-0"), (Member{"node-0", "http://127.0.0.1:2"}));
 }
 
-TEST_F(MemberDiscoveryTest, FailedListingKeepsTheMembers) {
-  RenewLease("other");
-  EXPECT_EQ(RefreshAndCountMembers(), 2);
-  store_->SetFaultHook([](const auto&) { return StoreFault::Fail(StatusCode::kPermissionDenied); });
-  EXPECT_STATUS(discovery_.Refresh(), kPermissionDenied);
-  EXPECT_EQ(membership_.GetActiveMembers().size(), 2);
+TEST_F(MemberDiscoveryTest, OlderDirectoryKeepsAMemberThatAListingFound) {
+  RenewLeases(0);
+  ASSERT_OK(MemberDirectory(lister_.scheduler).Publish({{"lister", std::string(kUrl)}}));
+  RenewLeases(1);
+  ASSERT_OK(reader_.discovery.LoadMembers());
+  MemberDirectory directory(lister_.scheduler);
+  ASSERT_OK(directory.Read());
+  ASSERT_OK(directory.Publish({{"lister", std::string(kUrl)}, {"reader", std::string(kUrl)}}));
+  EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
+}
+
+TEST_F(MemberDiscoveryTest, SlowListingDoesNotReplaceALaterOne) {
+  MemberDirectory slow_directory(reader_.scheduler);
+  ASSERT_OK(slow_directory.Read());
+  RenewLeases(1);
+  lister_.RefreshAndCountMembers(true);
+  ASSERT_OK(slow_directory.Publish({}));
+  EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
+}
+
+TEST_F(MemberDiscoveryTest, AnnouncementOverridesTheStoreForALimitedTime) {
+  RenewLeases(1);
+  EXPECT_EQ(PublishAndCountMembers(), 3);
+  for (const char* node_id : {"node-0", "unlisted"}) {
+    reader_.discovery.HandleJoin({node_id, std::string(kUrl)});
+  }
+  for (const size_t expected_count : {4, 3}) {
+    runtime_.SleepFor(std::chrono::seconds(4));
+    RenewLeases(0);
+    EXPECT_EQ(PublishAndCountMembers(), expected_count);
+  }
+  EXPECT_EQ(reader_.RefreshAndCountMembers(true), 2);
+}
+
+TEST_F(MemberDiscoveryTest, DamagedDirectoryKeepsTheMembersAndIsRebuilt) {
+  RenewLeases(1);
+  EXPECT_EQ(PublishAndCountMembers(), 3);
+  store_.PutObject("members", "damaged bytes");
+  EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
+  RenewLeases(2);
+  EXPECT_EQ(PublishAndCountMembers(), 4);
+}
+
+TEST_F(MemberDiscoveryTest, FailedRefreshKeepsTheMembers) {
+  RenewLeases(1);
+  EXPECT_EQ(PublishAndCountMembers(), 3);
+  reader_.store->SetFaultHook(
+      [](const auto&) { return StoreFault::Fail(StatusCode::kPermissionDenied); });
+  EXPECT_STATUS(reader_.discovery.Refresh(true), kPermissionDenied);
+  EXPECT_EQ(reader_.membership.GetActiveMembers().size(), 3);
 }
 
 }  // namespace

@@ -119,7 +119,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CreateEngine(options, resources));
   std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
   Node* const self = node.get();
-  RETURN_IF_ERROR(self->discovery_.Refresh().AddContext("list the members"));
+  RETURN_IF_ERROR(self->discovery_.LoadMembers().AddContext("list the members"));
   RETURN_IF_ERROR(self->server_->Start(std::bind_front(&Node::HandleRequest, self)));
   self->discovery_.AnnounceJoin();
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
@@ -151,8 +151,11 @@ Node::Node(NodeOptions options, Resources resources)
 Node::~Node() { server_->Stop(); }
 
 void Node::RefreshMembers() {
-  const Status status = discovery_.Refresh();
-  if (!status.ok()) GetLogger().warn("the members were not listed: {}", status.ToString());
+  // Just after an outage of the store, the first renewal would make all other leases look expired.
+  const bool has_valid_lease = engine_->GetStats().has_valid_lease;
+  const bool is_lease_stable = std::exchange(had_valid_lease_, has_valid_lease) && has_valid_lease;
+  const Status status = discovery_.Refresh(is_lease_stable && discovery_.DrawListingTurn());
+  if (!status.ok()) GetLogger().warn("the members were not refreshed: {}", status.ToString());
 }
 
 void Node::ContactMembers() {

@@ -71,6 +71,7 @@ class Node {
   // False while the node drains or has lost its lease. Other nodes then take its databases.
   std::atomic<bool> is_serving_ = true;
   std::atomic<uint64_t> resident_bytes_ = 0;
+  bool had_valid_lease_ = true;  // At the last call of RefreshMembers.
 
   // These call into everything above, so they are destroyed first.
   const std::unique_ptr<HttpServer> server_;

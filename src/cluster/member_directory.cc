@@ -1,0 +1,74 @@
+#include "cluster/member_directory.h"
+
+#include "util/checksum.h"
+#include "util/coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr const char* kDirectoryKey = "members";
+// Seeds the checksum, so that an object of another format reads as damaged.
+constexpr uint64_t kDirectoryFormatVersion = 1;
+
+Bytes EncodeHolders(const HolderUrls& holders) {
+  std::string payload;
+  for (const auto& [node_id, url] : holders) {
+    AppendLengthPrefixed(payload, node_id);
+    AppendLengthPrefixed(payload, url);
+  }
+  std::string bytes;
+  AppendFixed(bytes, ComputeChecksum(payload, kDirectoryFormatVersion));
+  return Bytes(bytes + payload);
+}
+
+std::optional<HolderUrls> DecodeHolders(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  if (checksum != ComputeChecksum(reader.GetRemaining(), kDirectoryFormatVersion)) return {};
+  HolderUrls holders;
+  while (!reader.IsAtEnd()) {
+    const std::string_view node_id = reader.ReadLengthPrefixed();
+    holders.emplace_hint(holders.end(), node_id, reader.ReadLengthPrefixed());
+  }
+  return reader.ok() ? std::optional(std::move(holders)) : std::nullopt;
+}
+
+}  // namespace
+
+FetchOptions MakeMembershipFetchOptions() {
+  return {.context = {.priority = Priority::kControl, .reason = "membership"},
+          .timeout = std::chrono::seconds(4)};
+}
+
+Result<bool> MemberDirectory::Read() {
+  const Result<StoreResponse> response =
+      scheduler_.Execute({.key = kDirectoryKey, .if_none_match = is_intact_ ? etag_ : ""},
+                         MakeMembershipFetchOptions());
+  if (response.status().code() == StatusCode::kNotFound) {
+    etag_.clear();
+    is_intact_ = false;
+    return false;
+  }
+  RETURN_IF_ERROR(response);
+  if (response->is_not_modified) return false;
+  etag_ = response->etag;
+  std::optional<HolderUrls> holders = DecodeHolders(response->body.view());
+  is_intact_ = holders.has_value();
+  if (holders) holders_ = *std::move(holders);
+  return is_intact_;
+}
+
+Status MemberDirectory::Publish(const HolderUrls& holders) {
+  if (is_intact_ && holders == holders_) return {};
+  const Status status = scheduler_
+                            .Execute({.method = StoreMethod::kPut,
+                                      .key = kDirectoryKey,
+                                      .if_match = etag_,
+                                      .if_none_match = etag_.empty() ? "*" : "",
+                                      .body = EncodeHolders(holders)},
+                                     MakeMembershipFetchOptions())
+                            .status();
+  return status.code() == StatusCode::kPreconditionFailed ? Status() : status;
+}
+
+}  // namespace coldpage

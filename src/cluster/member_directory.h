@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "fetch/fetch_scheduler.h"
+
+namespace coldpage {
+
+// By node id. The URL of a lease holder that serves no requests is empty.
+using HolderUrls = std::map<std::string, std::string>;
+
+// The object `members`: the holders of the leases that were being renewed at a recent listing. It
+// is a hint, which any node rebuilds. Not thread-safe.
+class MemberDirectory {
+ public:
+  explicit MemberDirectory(FetchScheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Returns whether the object is intact and differs from the last one that was read. Blocks.
+  Result<bool> Read();
+  const HolderUrls& GetHolders() const { return holders_; }
+  // Replaces the object that was read last, unless it has the same content or was replaced since.
+  // So a listing that follows a Read never overwrites a later listing. Blocks.
+  Status Publish(const HolderUrls& holders);
+
+ private:
+  FetchScheduler& scheduler_;
+  std::string etag_;  // Empty if the object is missing.
+  bool is_intact_ = false;
+  HolderUrls holders_;
+};
+
+FetchOptions MakeMembershipFetchOptions();
+
+}  // namespace coldpage
