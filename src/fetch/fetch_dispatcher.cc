@@ -81,13 +81,15 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
 
 int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
   const Lock lock(mutex_);
-  if (is_shut_down_ || !store_.GetTraits().is_remote) return 1;
+  if (is_shut_down_) return 1;
+  const StoreTraits traits = store_.GetTraits();
+  if (!traits.is_remote || round.request_count == 0) return 1;
   const bool is_small_last_round = round.is_last_round && round.request_count == 1 &&
                                    round.byte_count > 0 && round.byte_count <= kMaxBurstHedgeBytes;
-  if (IsInBurst() && is_small_last_round && throttled_fetch_counts_.empty()) {
-    return std::min(hedging_policy_.ChooseCopyCount(round, 1), 2);
-  }
-  return hedging_policy_.ChooseCopyCount(round, GetCapacityFactor());
+  const int copy_count = IsInBurst() && is_small_last_round && throttled_fetch_counts_.empty()
+                             ? std::min(hedging_policy_.ChooseCopyCount(round, 1), 2)
+                             : hedging_policy_.ChooseCopyCount(round, GetCapacityFactor());
+  return std::clamp<size_t>(traits.ready_connection_count / round.request_count, 1, copy_count);
 }
 
 MergeLimits FetchDispatcher::GetMergeLimits(Priority priority) {
@@ -278,7 +280,9 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
   const size_t index = fetch->attempts.size();
   const auto self = shared_from_this();
   if (request.method == StoreMethod::kGet) {
-    if (!request.is_bulk) hedging_policy_.RecordRequest(fetch->options.context.trace != nullptr);
+    if (!request.is_bulk) {
+      hedging_policy_.RecordRequest(fetch->options.context.trace != nullptr, index > 0);
+    }
     request.on_headers = [self, fetch, index](uint64_t body_size) {
       self->HandleHeaders(fetch, index, body_size);
     };

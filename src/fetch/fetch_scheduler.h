@@ -58,7 +58,7 @@ struct ObjectRange {
 struct FetchSchedulerOptions {
   int max_copy_count = 3;  // 1 to 3. 1 turns hedging off.
   // Hedging decreases while the traced queries send more GETs than this on average.
-  double query_request_budget = 17;
+  double query_request_budget = 18;
   // Failed connections are retried for only this long until the store's first reply, so that a
   // wrong address is reported quickly.
   Duration first_reply_timeout = std::chrono::seconds(3);

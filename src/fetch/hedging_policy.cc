@@ -15,12 +15,17 @@ constexpr double kMeanTimeWeight = 0.02;
 // A duplicate must save this fraction of the median latency, while the budget is met.
 constexpr double kDuplicatePriceOfMedian = 0.0005;
 constexpr double kBytesPerDuplicatePrice = 256 * kKiB;
+// Wide rounds are the latency tail. At their full price they would be the first to lose copies.
+constexpr double kMaxPricedRequestCount = 8;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
-constexpr double kMaxPriceDoublingCount = 5;
-// The budget is for ordinary queries. The rounds of a very large tenant need more ranges, and
-// would otherwise raise the price just where copies gain most.
-constexpr double kOrdinaryRoundBytes = 2 * kMiB;
-constexpr double kExtraRequestsPerByte = 14.0 / kMiB;
+constexpr double kMaxPriceDoublingCount = 6;
+// The budget covers this mean number of distinct requests for each query. It would end hedging on a
+// process that serves mostly large databases, so each further request extends it.
+constexpr double kMaxBudgetedDistinctRequestCount = 10;
+constexpr double kExtraBudgetPerDistinctRequest = 5;
+constexpr double kQueryWindowDecay = 1 - 1.0 / 256;
+// More would fill the round's priority class, so duplicates would delay first copies.
+constexpr size_t kMaxHedgedRoundRequestCount = 448;
 constexpr int kIntegrationStepCount = 48;
 
 constexpr double kMinCapacityFactor = 0.6;
@@ -54,20 +59,20 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacit
   }
   const double copy_price_ms =
       kDuplicatePriceOfMedian * latency_model_.GetQuantileMs(0.5) *
-      std::exp2(std::max(excess_request_count_, 0.0) / kExcessRequestsPerPriceDoubling) *
-      (round.request_count + round.byte_count / kBytesPerDuplicatePrice);
+      std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling) *
+      std::min(round.request_count + round.byte_count / kBytesPerDuplicatePrice,
+               kMaxPricedRequestCount);
   const double slack_ms = GetTargetSlackMs(round);
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
   for (int copy_count = 1; copy_count <= options_.max_copy_count; ++copy_count) {
+    if (copy_count * round.request_count > kMaxHedgedRoundRequestCount) break;
     const double cost_ms =
         ComputeDelayCostMs(slack_ms, round.request_count, copy_count) + copy_count * copy_price_ms;
     if (cost_ms >= best_cost_ms) continue;
     best_cost_ms = cost_ms;
     best_copy_count = copy_count;
   }
-  excess_request_count_ -=
-      kExtraRequestsPerByte * std::max(round.byte_count - kOrdinaryRoundBytes, 0.0);
   return best_copy_count;
 }
 
@@ -117,12 +122,19 @@ bool HedgingPolicy::AdmitLateHedge(double capacity_factor) {
 }
 
 void HedgingPolicy::RecordQuery() {
-  excess_request_count_ = std::max(excess_request_count_ - options_.query_request_budget, 0.0);
+  recent_query_count_ = recent_query_count_ * kQueryWindowDecay + 1;
+  recent_distinct_request_count_ *= kQueryWindowDecay;
+  const double unbudgeted_count = std::max(
+      recent_distinct_request_count_ / recent_query_count_ - kMaxBudgetedDistinctRequestCount, 0.0);
+  const double budget =
+      options_.query_request_budget + kExtraBudgetPerDistinctRequest * unbudgeted_count;
+  excess_request_count_ = std::max(excess_request_count_ - budget, 0.0);
 }
 
-void HedgingPolicy::RecordRequest(bool is_query_request) {
+void HedgingPolicy::RecordRequest(bool is_query_request, bool is_duplicate) {
   late_hedge_debt_ = std::max(late_hedge_debt_ - kLateHedgesPerRequest, 0.0);
   if (!is_query_request) return;
+  recent_distinct_request_count_ += !is_duplicate;
   excess_request_count_ =
       std::min(excess_request_count_ + 1, kMaxPriceDoublingCount * kExcessRequestsPerPriceDoubling);
 }

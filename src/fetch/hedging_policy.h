@@ -27,7 +27,7 @@ class HedgingPolicy {
   // Reports the first store request of a query.
   void RecordQuery();
   // Reports a GET that may be hedged. Only those of a reported query count against the budget.
-  void RecordRequest(bool is_query_request);
+  void RecordRequest(bool is_query_request, bool is_duplicate);
 
  private:
   double GetTargetSlackMs(const RoundDescription& round) const;
@@ -36,6 +36,9 @@ class HedgingPolicy {
   const LatencyModel& latency_model_;
   const FetchSchedulerOptions options_;
   double excess_request_count_ = 0;  // Requests above the budget that are not yet compensated.
+  // Sums that decay exponentially with each query.
+  double recent_query_count_ = 0;
+  double recent_distinct_request_count_ = 0;
   double late_hedge_debt_ = 0;
   uint64_t correlated_round_count_ = 0;
 };

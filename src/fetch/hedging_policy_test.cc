@@ -24,8 +24,8 @@ struct Outcome {
 
 class QuerySimulation {
  public:
-  QuerySimulation(Profile profile, FetchSchedulerOptions options)
-      : scheduler_(runtime_, store_, options) {
+  QuerySimulation(Profile profile, FetchSchedulerOptions options, std::vector<size_t> range_counts)
+      : range_counts_(std::move(range_counts)), scheduler_(runtime_, store_, options) {
     store_->PutObject("manifest", "small");
     store_->PutObject("boot", std::string(100 * kKiB, 'x'));
     store_->PutObject("group", std::string(64 * kKiB, 'x'));
@@ -43,8 +43,7 @@ class QuerySimulation {
   Outcome RunQueries(size_t query_count) {
     std::vector<double> latencies_ms;
     for (size_t index = 0; index < query_count; ++index) {
-      latencies_ms.push_back(
-          ToMilliseconds(RunQuery(kRangeCounts[index % std::size(kRangeCounts)])));
+      latencies_ms.push_back(ToMilliseconds(RunQuery(range_counts_[index % range_counts_.size()])));
       runtime_.SleepFor(1s);
     }
     std::ranges::sort(latencies_ms);
@@ -58,7 +57,6 @@ class QuerySimulation {
   }
 
  private:
-  static constexpr size_t kRangeCounts[] = {1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5, 6, 8, 10, 30};
   static constexpr Duration kPlanningTime = 5ms;
 
   Future<bool> StartRound(const std::string& key, size_t request_count, bool is_last_round) {
@@ -88,6 +86,7 @@ class QuerySimulation {
     return runtime_.GetTime() - trace_->GetStartTime();
   }
 
+  const std::vector<size_t> range_counts_;  // Of the last round of successive queries.
   ManualRuntime runtime_;
   const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(runtime_);
   FetchScheduler scheduler_;
@@ -95,8 +94,19 @@ class QuerySimulation {
 };
 
 Outcome Simulate(Profile profile, FetchSchedulerOptions options = {}) {
-  return QuerySimulation(profile, options).RunQueries(4500);
+  return QuerySimulation(profile, options, {1, 1, 1, 1, 2, 2, 2, 3, 3, 4, 5, 6, 8, 10, 30})
+      .RunQueries(4500);
 }
+
+// A remote store with a fixed number of ready connections, which is never sent a request.
+class PooledStore final : public ObjectStore {
+ public:
+  StoreRequestId Submit(StoreRequest, StoreCallback) override { std::abort(); }
+  void Cancel(StoreRequestId) override {}
+  StoreTraits GetTraits() const override {
+    return {.is_remote = true, .ready_connection_count = 8};
+  }
+};
 
 TEST(HedgingPolicyTest, CutsUniformTailWithinRequestBudget) {
   const Outcome unhedged = Simulate(Profile::kUniform, {.max_copy_count = 1});
@@ -108,6 +118,18 @@ TEST(HedgingPolicyTest, CutsUniformTailWithinRequestBudget) {
 
 TEST(HedgingPolicyTest, FollowsSmallerRequestBudget) {
   EXPECT_LT(Simulate(Profile::kUniform, {.query_request_budget = 14}).mean_request_count, 14.5);
+}
+
+TEST(HedgingPolicyTest, ExtendsBudgetIfMostQueriesAreWide) {
+  const Outcome outcome = QuerySimulation(Profile::kUniform, {}, {2, 10, 70}).RunQueries(600);
+  EXPECT_LT(outcome.p99_ms, 280);
+}
+
+TEST(HedgingPolicyTest, SendsDuplicatesOnlyOnReadyConnections) {
+  const FetchScheduler scheduler(GetSystemRuntime(), std::make_shared<PooledStore>());
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 2}), 3);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 4}), 2);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 9}), 1);
 }
 
 TEST(HedgingPolicyTest, CutsHeavyTail) {

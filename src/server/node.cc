@@ -13,6 +13,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kIdleStoreConnectionCount = 64;
+constexpr size_t kMaxTransferThreadCount = 3;  // One for each copy of a hedged request.
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
@@ -95,10 +96,12 @@ Status Node::BindServer(const NodeOptions& options, Resources& resources) {
 Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
   EngineOptions engine_options = options.engine;
   engine_options.runtime = &GetSlotReleasingRuntime();
-  ASSIGN_OR_RETURN(
-      engine_options.store,
-      OpenObjectStore(options.store_url, {.user_agent = "coldpage/" + options.node_id,
-                                          .idle_connection_count = kIdleStoreConnectionCount}));
+  ASSIGN_OR_RETURN(engine_options.store,
+                   OpenObjectStore(options.store_url,
+                                   {.user_agent = "coldpage/" + options.node_id,
+                                    .idle_connection_count = kIdleStoreConnectionCount,
+                                    .transfer_thread_count = std::clamp<size_t>(
+                                        options.thread_count / 2, 1, kMaxTransferThreadCount)}));
   engine_options.peer_client =
       CreateHttpPeerClient({options.credentials.admin_token, options.tls_ca_file});
   const Membership* membership = resources.membership.get();

@@ -176,6 +176,9 @@ FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
   requests.started_count = fetches.size();
   const FetchOptions options =
       access_->MakeRoundOptions(context, fetches.size(), byte_count, is_last_round);
+  // Sending a wide round takes milliseconds, and the largest ranges take longest to arrive.
+  std::ranges::stable_sort(fetches, std::greater(),
+                           [](const RangeFetch& fetch) { return fetch.range.range.length; });
   for (RangeFetch& fetch : fetches) SendRange(content, std::move(fetch), options);
   return requests;
 }

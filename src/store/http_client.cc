@@ -26,7 +26,9 @@ constexpr size_t kMaxTlsHandshakesPerCheck = 1;
 constexpr size_t kMaxPoolHandshakeCount = 64;
 // A wide round is often followed by a wider one, so the pool grows while it is in flight.
 constexpr size_t kIdleConnectionsPerTransfer = 6;
-constexpr size_t kMaxPoolGrowthFactor = 3;
+constexpr size_t kMaxPoolGrowthFactor = 4;
+// One round is too short for many TLS handshakes, so the pool keeps its size for later queries.
+constexpr seconds kPoolShrinkDelay(30);
 constexpr milliseconds kBusyPoolCheckInterval(10);
 constexpr milliseconds kIdlePoolCheckInterval(250);
 constexpr seconds kFailedHandshakeBackoff(1);
@@ -61,11 +63,16 @@ class CurlHttpClient final : public HttpClient {
 
   uint64_t Submit(RequestBuilder build_request, HttpCallback callback) override {
     const uint64_t request_id = next_request_id_++;
+    ++queued_request_count_;
     PostCommand({Command::kStart, request_id, std::move(build_request), std::move(callback)});
     return request_id;
   }
 
   void Cancel(uint64_t request_id) override { PostCommand({Command::kCancel, request_id}); }
+
+  size_t GetIdleConnectionCount() const override {
+    return std::max<int64_t>(idle_connection_count_ - queued_request_count_, 0);
+  }
 
  private:
   struct Command {
@@ -119,6 +126,8 @@ class CurlHttpClient final : public HttpClient {
   }
 
   void StartRequest(Command command) {
+    --queued_request_count_;
+    --idle_connection_count_;
     Result<HttpClientRequest> request = command.build_request();
     if (!request.ok()) return command.callback(request.status());
     if (std::exchange(is_pool_idle_, false)) {
@@ -170,12 +179,16 @@ class CurlHttpClient final : public HttpClient {
   }
 
   void ReplenishPool() {
-    const size_t ready_count =
-        poller_.CountIdleConnections(kMaxIdleTime - kReplacementLeadTime) + pool_handshake_count_;
-    const size_t target_count = std::clamp(
+    idle_connection_count_ = poller_.CountIdleConnections(kMaxIdleTime - kReplacementLeadTime);
+    const size_t ready_count = idle_connection_count_ + pool_handshake_count_;
+    const size_t needed_count = std::clamp(
         kIdleConnectionsPerTransfer * (transfers_.size() - pool_handshake_count_),
         options_.idle_connection_count, kMaxPoolGrowthFactor * options_.idle_connection_count);
-    size_t missing_count = target_count - std::min(ready_count, target_count);
+    if (needed_count >= pool_target_count_ || pool_shrink_time_ <= runtime_.GetTime()) {
+      pool_target_count_ = needed_count;
+      pool_shrink_time_ = runtime_.GetTime() + kPoolShrinkDelay;
+    }
+    size_t missing_count = pool_target_count_ - std::min(ready_count, pool_target_count_);
     if (options_.pool_url.starts_with("https://")) {
       missing_count = std::min(missing_count, kMaxTlsHandshakesPerCheck);
     }
@@ -194,6 +207,8 @@ class CurlHttpClient final : public HttpClient {
   const HttpClientOptions options_;
   Runtime& runtime_ = GetSystemRuntime();
   std::atomic<uint64_t> next_request_id_ = 1;
+  std::atomic<int64_t> idle_connection_count_ = 0;  // Counted at each check of the pool.
+  std::atomic<int64_t> queued_request_count_ = 0;
   std::mutex mutex_;
   std::deque<Command> commands_;  // Guarded by `mutex_`.
 
@@ -203,8 +218,10 @@ class CurlHttpClient final : public HttpClient {
   CURLSH* const share_handle_ = curl_share_init();
   std::unordered_map<uint64_t, ActiveTransfer> transfers_;
   size_t pool_handshake_count_ = 0;
+  size_t pool_target_count_ = 0;
+  TimePoint pool_shrink_time_;
   TimePoint pool_check_time_ = kNoDeadline;
-  bool is_pool_idle_ = false;
+  bool is_pool_idle_ = true;
   bool is_stopping_ = false;
   std::thread thread_;
 };

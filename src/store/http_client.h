@@ -56,6 +56,8 @@ class HttpClient {
   virtual uint64_t Submit(RequestBuilder build_request, HttpCallback callback) = 0;
   // Closes the request's connection.
   virtual void Cancel(uint64_t request_id) = 0;
+  // Returns an estimate of the open connections that no submitted request uses.
+  virtual size_t GetIdleConnectionCount() const = 0;
 
   // Submits `request` and blocks until its result.
   Result<HttpClientResponse> Execute(HttpClientRequest request);

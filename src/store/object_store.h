@@ -69,6 +69,8 @@ struct StoreTraits {
   bool is_remote = false;
   // Receiving an unneeded reply of up to this size costs less than cancelling its request.
   uint64_t max_drain_bytes = 16 * kKiB;
+  // Further requests would each need a connection that costs more time than a duplicate saves.
+  size_t ready_connection_count = SIZE_MAX;
   // False until the first reply of any kind. Until then, the address may be wrong.
   bool has_replied = true;
 };
@@ -95,6 +97,8 @@ struct StoreOptions {
   std::string user_agent = "coldpage";
   // Idle connections that the pool keeps open, so that a cold query waits for no handshake.
   size_t idle_connection_count = 0;
+  // Threads for the transfers that queries wait for. One sends about 10 requests a millisecond.
+  size_t transfer_thread_count = 1;
 };
 
 // Returns `url`, or if it is empty COLDPAGE_STORE, or else the URL of the embedded store under the

@@ -1,6 +1,5 @@
 #include "store/s3_store.h"
 
-#include <array>
 #include <atomic>
 
 #include "store/credential_cache.h"
@@ -14,19 +13,23 @@ namespace {
 constexpr uint64_t kMaxInteractiveUploadBytes = 256 * kKiB;
 // A new TLS connection costs more CPU than receiving this. See journal/connection-pool.md.
 constexpr uint64_t kMaxTlsDrainBytes = 512 * kKiB;
+// Handshakes run one after another on the client's thread, and delay all of its transfers.
+constexpr size_t kMaxTlsHandshakesPerRound = 4;
 
-// Sends interactive and bulk requests through separate clients, each with its own thread.
+// Each client has its own thread. The first sends bulk requests, and the others take turns.
 class S3Store final : public ObjectStore {
  public:
   S3Store(S3Config config, std::shared_ptr<CredentialCache> credential_cache,
-          std::unique_ptr<HttpClient> interactive_client, std::unique_ptr<HttpClient> bulk_client)
+          std::vector<std::unique_ptr<HttpClient>> clients)
       : config_(std::move(config)),
         credential_cache_(std::move(credential_cache)),
-        signers_{RequestSigner(config_.region), RequestSigner(config_.region)},
-        clients_{std::move(interactive_client), std::move(bulk_client)} {}
+        signers_(clients.size(), RequestSigner(config_.region)),
+        clients_(std::move(clients)) {}
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
-    const size_t client_index = request.is_bulk || request.body.size() > kMaxInteractiveUploadBytes;
+    const bool is_bulk = request.is_bulk || request.body.size() > kMaxInteractiveUploadBytes;
+    const size_t client_index =
+        is_bulk ? 0 : 1 + interactive_request_count_++ % (clients_.size() - 1);
     const auto call = std::make_shared<Call>(Call{std::move(request), std::move(callback)});
     const uint64_t request_id = clients_[client_index]->Submit(
         [this, call, client_index] { return BuildRequest(*call, signers_[client_index]); },
@@ -34,22 +37,26 @@ class S3Store final : public ObjectStore {
           if (response.ok() && !has_replied_) has_replied_ = true;
           call->callback(ParseResponse(*call, std::move(response)));
         });
-    return request_id * kClientCount + client_index;
+    return request_id * clients_.size() + client_index;
   }
 
   void Cancel(StoreRequestId request_id) override {
-    clients_[request_id % kClientCount]->Cancel(request_id / kClientCount);
+    clients_[request_id % clients_.size()]->Cancel(request_id / clients_.size());
   }
 
   StoreTraits GetTraits() const override {
     StoreTraits traits{.is_remote = true, .has_replied = has_replied_};
-    if (config_.UsesTls()) traits.max_drain_bytes = kMaxTlsDrainBytes;
+    if (config_.UsesTls()) {
+      traits.max_drain_bytes = kMaxTlsDrainBytes;
+      traits.ready_connection_count = kMaxTlsHandshakesPerRound;
+      for (size_t index = 1; index < clients_.size(); ++index) {
+        traits.ready_connection_count += clients_[index]->GetIdleConnectionCount();
+      }
+    }
     return traits;
   }
 
  private:
-  static constexpr size_t kClientCount = 2;
-
   struct Call {
     StoreRequest request;
     StoreCallback callback;
@@ -92,10 +99,11 @@ class S3Store final : public ObjectStore {
 
   const S3Config config_;
   const std::shared_ptr<CredentialCache> credential_cache_;
-  std::array<RequestSigner, kClientCount> signers_;  // Each is used by one client's thread.
+  std::vector<RequestSigner> signers_;  // Each is used by one client's thread.
   std::atomic<bool> has_replied_ = false;
+  std::atomic<size_t> interactive_request_count_ = 0;
   // Last, because the clients run callbacks until they are destroyed.
-  const std::array<std::unique_ptr<HttpClient>, kClientCount> clients_;
+  const std::vector<std::unique_ptr<HttpClient>> clients_;
 };
 
 Result<AwsCredentials> LoadCredentials(const CredentialSource& source,
@@ -120,12 +128,16 @@ Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
                    CredentialCache::Create(GetSystemRuntime(), [source, client_options] {
                      return LoadCredentials(source, client_options);
                    }));
-  ASSIGN_OR_RETURN(auto bulk_client, HttpClient::Create(client_options));
-  client_options.idle_connection_count = options.idle_connection_count;
+  const size_t thread_count = std::max<size_t>(options.transfer_thread_count, 1);
+  std::vector<std::unique_ptr<HttpClient>> clients(1 + thread_count);
+  ASSIGN_OR_RETURN(clients.front(), HttpClient::Create(client_options));
+  client_options.idle_connection_count = options.idle_connection_count / thread_count;
   client_options.pool_url = config.bucket_url;
-  ASSIGN_OR_RETURN(auto interactive_client, HttpClient::Create(client_options));
+  for (size_t index = 1; index < clients.size(); ++index) {
+    ASSIGN_OR_RETURN(clients[index], HttpClient::Create(client_options));
+  }
   return std::make_shared<S3Store>(std::move(config), std::move(credential_cache),
-                                   std::move(interactive_client), std::move(bulk_client));
+                                   std::move(clients));
 }
 
 }  // namespace coldpage

@@ -2,9 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+#include <thread>
+
 #include "store/s3_config.h"
 #include "tests/support/scripted_http_server.h"
 #include "tests/support/store_requests.h"
+#include "util/future.h"
 
 namespace coldpage {
 namespace {
@@ -159,6 +163,22 @@ TEST_F(S3StoreTest, ReplenishesPoolWithoutRequests) {
   EXPECT_EQ(server_.GetAcceptedCount(), 40);
   EXPECT_THAT(server_.GetRequests(), testing::IsEmpty());
   EXPECT_OK(ExecuteWithReply({.key = "key"}, 200, kEtagLine, ""));
+}
+
+TEST_F(S3StoreTest, DividesPoolAndRequestsAmongTransferThreads) {
+  OpenStore({}, {.idle_connection_count = 6, .transfer_thread_count = 3});
+  ASSERT_TRUE(WaitUntil([&] { return server_.GetAcceptedCount() >= 6; }));
+  std::set<std::thread::id> thread_ids;
+  for (int count = 0; count < 3; ++count) {
+    server_.AddReply(200, kEtagLine, "");
+    const Future<std::thread::id> thread_id(GetSystemRuntime());
+    store_->Submit({.key = "key"}, [thread_id](const Result<StoreResponse>& response) {
+      EXPECT_OK(response);
+      thread_id.SetValue(std::this_thread::get_id());
+    });
+    thread_ids.insert(thread_id.WaitForValue());
+  }
+  EXPECT_EQ(thread_ids.size(), 3);
 }
 
 TEST_F(S3StoreTest, RefreshesRoleCredentialsThatTheStoreFindsExpired) {

@@ -35,7 +35,7 @@ class StoreContractTest : public testing::TestWithParam<std::string> {
         rig::RigServer::Start({.data_directory = directory_.GetPath("rig"),
                                .profile = GetValueOrThrow(rig::ParseProfile({{"name", "instant"}})),
                                .credentials = {"key", "secret", "token"}}));
-    store_ = GetValueOrThrow(OpenS3Store("s3://bucket/a prefix/", {},
+    store_ = GetValueOrThrow(OpenS3Store("s3://bucket/a prefix/", {.transfer_thread_count = 2},
                                          MakeEnvironment({{"AWS_ENDPOINT_URL", rig_->GetUrl()},
                                                           {"AWS_ACCESS_KEY_ID", "key"},
                                                           {"AWS_SECRET_ACCESS_KEY", "secret"},
