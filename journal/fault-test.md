@@ -32,6 +32,7 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 4 | 45-85 | 86,831 | 213 | 0.40 | 5.65 | 1.24 | 18 failed requests (9), too few commits |
 | 5 | 58-93 | 103,511 | 269 | 0.53 | 5.81 | 1.21 | 16 failed requests (10) |
 | 6 | 63-97 | 106,642 | 269 | 1.01 | 6.16 | 1.22 | 2 recovery, both of one kill (e). The other 11 took at most 0.57 s and 5.24 s. |
+| 7 | 14-41 | 190,455 | 287 | 0.49 | 5.32 | 1.23 | 1 recovery in the overlapping phase (11, f) |
 
 ## Faults in the product
 
@@ -47,6 +48,7 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 8 | `FENCED` during a rolling restart | Two nodes prepared a takeover from one manifest | A contested takeover is published first, for one more round trip |
 | 9 | Writes were still on the interim node 2.5 s after a hand-back, when it was killed | Its queued writers took the database back | They are restarted on the placement node |
 | 10 | The same | Fix 3 ran once a minute, and the interim node had moved the pages | It runs after each contested takeover |
+| 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | Open |
 
 ## Faults in the test
 
@@ -62,7 +64,11 @@ pauses. No run lost a commit or showed a stale or torn state.
 - (d) A SIGTERM during a store outage exits with the documented code 4. The test had guessed 1.
 - (e) The probes of a kill began after the process was reaped, which took 0.87 s once. That explains
   the late read, which itself took 0.14 s. It may not explain the late write, because other clients
-  had already started the revocation. The probes now begin at the signal. No full run has followed.
+  had already started the revocation. The probes now begin at the signal.
+- (f) During a partition, the proxy reads `/proc/net/tcp` for each new connection, which took 73 ms
+  with 20,000 sockets and stalls every link. Run 7 had 306 timeouts between two healthy nodes in the
+  116 s with a partition, and 17 in the 106 s without. It contributed to fault 11. It is unchanged,
+  because a faster proxy would make the test easier.
 - The run grew from 3 to 6 isolated rounds and from 200 to 250 overlapping faults, because a busy
   machine did not reach 100,000 commits. No limit, delay or seed changed.
 
@@ -84,10 +90,40 @@ weakens a check below P1 to P6. The checker before (a) was never committed, so o
 | Rounds on a store with a delay | As strict | The round assertions are unchanged. The same commit makes the differential test keep its writer and skip the observer while the reference connection holds a lock. |
 | Fetch reasons instead of rounds in the `explain` test | Weaker for rounds, stricter for misses | Serial prefetches or a wrong `round_count` would pass. `tests/prefetch` bounds rounds only in a replay. The store now has a delay, so the test's comment is stale and the round comparison should return. |
 
+The four weaker or loose checks were restored before run 7:
+
+- A second set of probes starts when a terminated node has exited, and it stays down until they
+  succeed. In run 7 they took at most 0.21 s to read and 1.02 s to write.
+- A second rolling restart moves each node behind a proxy, at a new URL. It failed no request.
+- Exit code 4 is accepted only if a store rule applied to that node between the signal and the exit.
+- The `explain` test compares rounds again, and keeps its assertions on fetch reasons.
+
+Later changes, each reviewed by a model that did not write it:
+
+| Change | Verdict | Limit |
+|---|---|---|
+| A write to a paused node must succeed exactly once; its unknown outcome moved to `test_write_that_a_paused_node_received_is_not_repeated` | Stricter | The new test must pause the owner within the 2 s for which an idle transaction keeps the lock. |
+
+## Following the manual
+
+A model that wrote no product code followed the README and the reference pages, with odd names and
+files, large values, wrong tokens, a full 8 MB tmpfs, and interrupted imports. It found no leak
+between tenants. 150 random transactions on a disk that filled and emptied matched a model.
+
+| Finding | Result |
+|---|---|
+| An admin export whose file was damaged or truncated under `--cache-dir` returned 200 and wrong bytes | Fixed: the response is aborted |
+| With one write a second through a node, a 2.5 s `CREATE INDEX` by `sql --all` was fenced 3 times out of 3 | Fixed: it is repeated under a lease |
+| `import DIRECTORY` silently omitted a database named `shop-journal` | Fixed |
+| `sql --all` ignored `PRAGMA foreign_keys`, which a trial with `sql NAME` applied | Fixed |
+| A full disk was reported as a short temporary file | Fixed |
+| `verify` passes for a file that was damaged before its import | The manual now adds `integrity_check` |
+
 ## Open
 
-- The file of an admin export waits under `--cache-dir` without a checksum. The test does not export
-  through nodes.
+- The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
+- One short run left a hot tenant at 4.06 times a fresh import, after two compactions and a failed
+  one. Its store was not kept, and 24 further runs did not reproduce it. A failed run now keeps it.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
 - With about 5 faults at once, a hot tenant can go 45 s without a successful probe write. No target
   covers that.
