@@ -37,3 +37,18 @@ still in flight, 12% of the query's thread. It now lists those leaves lazily.
 On a quiet machine the result is a CPU p99 of 8.8 to 9.0 ms and 10 ms of node CPU a wake. That p99
 is an upper bound for the critical path, since the schema parse and most decompression overlap with
 requests in flight.
+
+## Schemas with hundreds of tables
+
+A generated schema with 18 columns and 2 indexes for each table, 700 wakes on 2 nodes, one run:
+
+| Tables | Stock SQLite's schema parse, ms | CPU p99 ms | p50 / p99 ms |
+|---|---|---|---|
+| 8 | Not measured | 12 | 245 / 295 |
+| 300 | 7 | 31 | 236 / 304 |
+| 1,000 | 27 | 137 | 268 / 351 |
+
+The schema is parsed twice: by the planner between the rounds, and by the tenant's connection during
+round 2. Two remedies were not built. A parsed schema that tenants share would rarely hit, because
+root pages differ between real tenants. Showing the planner only the tables that a statement names
+needs the closure over views, triggers and foreign keys, and saves under 10 ms up to 300 tables.
