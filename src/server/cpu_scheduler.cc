@@ -8,7 +8,12 @@ namespace {
 using std::chrono::milliseconds;
 
 // The time that a request counts for in the estimate of the queueing delay, at most.
-constexpr Duration kMaxServiceTimeSample = milliseconds(20);
+constexpr Duration kMaxCpuTimeSample = milliseconds(20);
+// A wait for a slot costs a context switch, about 30 µs on a virtual machine. And once a queue has
+// formed, every arrival joins it (journal/http-threading.md).
+constexpr Duration kShortRequestCpuTime = std::chrono::microseconds(200);
+// Multiplies the slots while the mean CPU time is below kShortRequestCpuTime.
+constexpr size_t kShortRequestSlotFactor = 64;
 // With this many short requests under way for each slot, long-running ones use only one CPU, and
 // only while no other request does. The replies of the short ones need CPU time that holds no slot.
 constexpr size_t kBurstRequestsPerSlot = 4;
@@ -49,17 +54,17 @@ CpuScheduler::Ticket::~Ticket() {
   if (tenant_ == nullptr) return;
   current_ticket = nullptr;
   const std::lock_guard lock(scheduler_.mutex_);
-  const TimePoint now = scheduler_.runtime_.GetTime();
-  scheduler_.StopRunning(*this, now);
-  scheduler_.mean_service_time_ +=
-      (std::min(service_time_, kMaxServiceTimeSample) - scheduler_.mean_service_time_) /
-      kMeanWindowCount;
+  scheduler_.StopRunning(*this);
+  if (cpu_time_) {
+    scheduler_.mean_cpu_time_ +=
+        (std::min(*cpu_time_, kMaxCpuTimeSample) - scheduler_.mean_cpu_time_) / kMeanWindowCount;
+  }
   --scheduler_.request_count_;
   scheduler_.long_running_count_ -= is_long_running_;
   if (--tenant_->request_count == 0) {
     scheduler_.tenants_.erase(scheduler_.tenants_.find(tenant_->name));
   }
-  scheduler_.GrantSlots(now);
+  scheduler_.GrantSlots(scheduler_.runtime_.GetTime());
 }
 
 void CpuScheduler::Ticket::WaitForSlot(std::unique_lock<std::mutex>& lock, size_t queue_index) {
@@ -73,16 +78,15 @@ void CpuScheduler::Ticket::WaitForSlot(std::unique_lock<std::mutex>& lock, size_
 
 void CpuScheduler::Ticket::Yield() {
   std::unique_lock lock(scheduler_.mutex_);
-  scheduler_.StopRunning(*this, scheduler_.runtime_.GetTime());
+  scheduler_.StopRunning(*this);
   scheduler_.long_running_count_ += !std::exchange(is_long_running_, true);
   WaitForSlot(lock, kLongRunningQueue);
 }
 
 void CpuScheduler::Ticket::Suspend() {
   const std::lock_guard lock(scheduler_.mutex_);
-  const TimePoint now = scheduler_.runtime_.GetTime();
-  scheduler_.StopRunning(*this, now);
-  scheduler_.GrantSlots(now);
+  scheduler_.StopRunning(*this);
+  scheduler_.GrantSlots(scheduler_.runtime_.GetTime());
 }
 
 void CpuScheduler::Ticket::Resume() {
@@ -120,34 +124,44 @@ Status CpuScheduler::CheckAdmission(const Tenant& tenant, TimePoint now) const {
   const Queue& queue = queues_[kNewQueue];
   const size_t preceding_count = std::min(
       queue.ticket_count, (tenant.waiting_tickets[kNewQueue].size() + 1) * queue.tenants.size());
-  const Duration delay =
-      mean_service_time_ * static_cast<int64_t>(preceding_count / options_.slot_count);
+  const Duration delay = mean_cpu_time_ * static_cast<int64_t>(preceding_count / GetCpuCount());
   const bool is_sustained = now - backlog_start_time_ > kMaxBacklogDuration;
   if (delay <= (is_sustained ? kMaxSustainedDelay : kMaxBurstDelay)) return {};
   return MakeError(StatusCode::kOverloaded, "the request would wait {:.0f} ms for a CPU",
                    ToMilliseconds(delay));
 }
 
+size_t CpuScheduler::GetSlotCount() const {
+  const bool are_requests_short = mean_cpu_time_ < kShortRequestCpuTime;
+  return options_.slot_count * (are_requests_short ? kShortRequestSlotFactor : 1);
+}
+
 void CpuScheduler::StartRunning(Ticket& ticket, TimePoint now) {
   ticket.is_running_ = ticket.holds_slot_ = true;
   ticket.slice_start_time_ = now;
   ticket.slot_ = slot_holders_.insert(slot_holders_.end(), &ticket);
-  ++ticket.tenant_->running_count;
+  long_running_holder_count_ += ticket.is_long_running_;
+  running_tenant_count_ += ticket.tenant_->running_count++ == 0;
 }
 
-void CpuScheduler::StopRunning(Ticket& ticket, TimePoint now) {
-  if (ticket.holds_slot_) slot_holders_.erase(ticket.slot_);
-  ticket.is_running_ = ticket.holds_slot_ = false;
-  ticket.service_time_ += now - ticket.slice_start_time_;
-  --ticket.tenant_->running_count;
+void CpuScheduler::ReleaseSlot(Ticket& ticket) {
+  if (!std::exchange(ticket.holds_slot_, false)) return;
+  slot_holders_.erase(ticket.slot_);
+  long_running_holder_count_ -= ticket.is_long_running_;
 }
 
-bool CpuScheduler::GrantSlot(size_t queue_index, TimePoint now) {
+void CpuScheduler::StopRunning(Ticket& ticket) {
+  ReleaseSlot(ticket);
+  ticket.is_running_ = false;
+  running_tenant_count_ -= --ticket.tenant_->running_count == 0;
+}
+
+bool CpuScheduler::GrantSlot(size_t queue_index, size_t max_running_count, TimePoint now) {
   Queue& queue = queues_[queue_index];
   // Requests that lost their slot still count here, so one tenant cannot accumulate them.
   const auto position = std::find_if(
       queue.tenants.begin(), queue.tenants.end(),
-      [this](const Tenant* tenant) { return tenant->running_count <= options_.slot_count; });
+      [&](const Tenant* tenant) { return tenant->running_count <= max_running_count; });
   if (position == queue.tenants.end()) return false;
   std::list<Ticket*>& tickets = (*position)->waiting_tickets[queue_index];
   Ticket& ticket = *tickets.front();
@@ -165,14 +179,20 @@ bool CpuScheduler::GrantSlot(size_t queue_index, TimePoint now) {
 }
 
 void CpuScheduler::GrantSlots(TimePoint now) {
-  while (slot_holders_.size() < options_.slot_count && GetWaitingCount() != 0) {
-    const bool is_starved = now - queues_[kLongRunningQueue].last_grant_time > kMaxStarvationTime;
-    if (is_starved && GrantSlot(kLongRunningQueue, now)) continue;
-    if (GrantSlot(kNewQueue, now)) continue;
+  // Long-running requests that resume together must not delay new ones.
+  while (slot_holders_.size() - long_running_holder_count_ < GetSlotCount() &&
+         GetWaitingCount() != 0) {
+    const bool is_starved = long_running_holder_count_ < GetCpuCount() &&
+                            now - queues_[kLongRunningQueue].last_grant_time > kMaxStarvationTime;
+    if (is_starved && GrantSlot(kLongRunningQueue, options_.slot_count, now)) continue;
+    if (GrantSlot(kNewQueue, std::max(options_.slot_count, GetSlotCount() / 2), now)) continue;
     const bool is_burst =
         request_count_ - long_running_count_ > kBurstRequestsPerSlot * options_.slot_count;
-    const size_t usable_slot_count = is_burst ? 1 : std::max<size_t>(options_.slot_count - 1, 1);
-    if (slot_holders_.size() >= usable_slot_count || !GrantSlot(kLongRunningQueue, now)) break;
+    const size_t usable_slot_count = is_burst ? 1 : GetCpuCount();
+    // While one tenant occupies several CPUs, a tenant that runs nothing need not wait for it.
+    const bool has_free_cpu = slot_holders_.size() < usable_slot_count;
+    if (!has_free_cpu && running_tenant_count_ >= usable_slot_count) break;
+    if (!GrantSlot(kLongRunningQueue, has_free_cpu ? options_.slot_count : 0, now)) break;
   }
   if (GetWaitingCount() != 0 && !std::exchange(is_timer_started_, true)) {
     runtime_.StartTimer(kMaxSliceTime / 2, [this] { ReclaimStalledSlots(); });
@@ -183,8 +203,7 @@ void CpuScheduler::ReclaimStalledSlots() {
   const std::lock_guard lock(mutex_);
   const TimePoint now = runtime_.GetTime();
   while (!slot_holders_.empty() && now - slot_holders_.front()->slice_start_time_ > kMaxSliceTime) {
-    slot_holders_.front()->holds_slot_ = false;
-    slot_holders_.pop_front();
+    ReleaseSlot(*slot_holders_.front());
   }
   is_timer_started_ = false;
   GrantSlots(now);

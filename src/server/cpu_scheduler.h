@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <condition_variable>
 #include <list>
 #include <mutex>
+#include <optional>
 #include <unordered_map>
 
 #include "util/runtime.h"
@@ -24,7 +26,8 @@ struct CpuSchedulerStats {
 //
 // A request needs a slot to start, and gives it up while it blocks. Waiting tenants take turns.
 // A request that has used much CPU time yields to newer ones. Refusal happens only on arrival, so
-// it is immediate, and admitted work is never wasted.
+// it is immediate, and admitted work is never wasted. While requests are so short that a wait would
+// double their cost, there are many more slots, and the kernel schedules the threads.
 class CpuScheduler {
  private:
   struct Tenant;
@@ -49,6 +52,8 @@ class CpuScheduler {
     // These enclose a wait. Neither blocks: a request that is under way precedes new ones.
     void Suspend();
     void Resume();
+    // Sets the CPU time that the request has used, from which later ones are estimated.
+    void SetCpuTime(Duration cpu_time) { cpu_time_ = cpu_time; }
 
    private:
     friend class CpuScheduler;
@@ -62,7 +67,7 @@ class CpuScheduler {
     bool holds_slot_ = false;  // False for a running request that does not yield in time.
     bool is_long_running_ = false;
     TimePoint slice_start_time_;
-    Duration service_time_{0};
+    std::optional<Duration> cpu_time_;
     std::list<Ticket*>::iterator slot_;
   };
 
@@ -92,11 +97,15 @@ class CpuScheduler {
 
   // These require `mutex_`.
   Status CheckAdmission(const Tenant& tenant, TimePoint now) const;
+  size_t GetSlotCount() const;
   void StartRunning(Ticket& ticket, TimePoint now);
-  void StopRunning(Ticket& ticket, TimePoint now);
+  void ReleaseSlot(Ticket& ticket);
+  void StopRunning(Ticket& ticket);
   void GrantSlots(TimePoint now);
-  bool GrantSlot(size_t queue_index, TimePoint now);
+  // Skips the tenants with more than `max_running_count` running requests.
+  bool GrantSlot(size_t queue_index, size_t max_running_count, TimePoint now);
   void ReclaimStalledSlots();
+  size_t GetCpuCount() const { return std::max<size_t>(options_.slot_count - 1, 1); }
   size_t GetWaitingCount() const { return queues_[0].ticket_count + queues_[1].ticket_count; }
 
   Runtime& runtime_;
@@ -106,8 +115,10 @@ class CpuScheduler {
   std::list<Ticket*> slot_holders_;  // By the start of their slice.
   std::array<Queue, 2> queues_;
   size_t request_count_ = 0;
+  size_t running_tenant_count_ = 0;
   size_t long_running_count_ = 0;
-  Duration mean_service_time_ = std::chrono::milliseconds(1);
+  size_t long_running_holder_count_ = 0;  // Among `slot_holders_`.
+  Duration mean_cpu_time_ = std::chrono::milliseconds(1);
   TimePoint backlog_start_time_;  // When the queue of new requests was last empty.
   bool is_timer_started_ = false;
   std::condition_variable timer_ended_;

@@ -77,6 +77,13 @@ TEST_F(CpuSchedulerTest, LongRunningRequestYieldsToANewOne) {
   EXPECT_EQ(run_order_, "a");
 }
 
+TEST_F(CpuSchedulerTest, LongRunningRequestDoesNotDelayANewOne) {
+  CpuScheduler::Ticket ticket(scheduler_);
+  ASSERT_OK(ticket.Admit("x"));
+  ticket.Yield();
+  EXPECT_OK(CpuScheduler::Ticket(scheduler_).Admit("a"));
+}
+
 TEST_F(CpuSchedulerTest, RequestThatNeverYieldsLosesItsSlot) {
   CpuScheduler::Ticket ticket(scheduler_);
   ASSERT_OK(ticket.Admit("x"));
@@ -85,6 +92,30 @@ TEST_F(CpuSchedulerTest, RequestThatNeverYieldsLosesItsSlot) {
   runtime_.RunTimer();
   JoinRequests();
   EXPECT_EQ(run_order_, "a");
+}
+
+TEST_F(CpuSchedulerTest, ShortRequestsHaveMoreSlots) {
+  const auto run_requests = [&](Duration cpu_time) {
+    for (int index = 0; index < 100; ++index) {
+      CpuScheduler::Ticket ticket(scheduler_);
+      ASSERT_OK(ticket.Admit("x"));
+      ticket.SetCpuTime(cpu_time);
+    }
+  };
+  run_requests(std::chrono::microseconds(30));
+  {
+    std::list<CpuScheduler::Ticket> tickets;
+    for (int index = 0; index < 33; ++index) ASSERT_OK(tickets.emplace_back(scheduler_).Admit("a"));
+    QueueRequest("a");
+    for (int index = 0; index < 31; ++index) ASSERT_OK(tickets.emplace_back(scheduler_).Admit("b"));
+    QueueRequest("c");
+  }
+  JoinRequests();
+
+  run_requests(std::chrono::milliseconds(1));
+  CpuScheduler::Ticket ticket(scheduler_);
+  ASSERT_OK(ticket.Admit("x"));
+  QueueRequest("d");
 }
 
 TEST_F(CpuSchedulerTest, SustainedBacklogRefusesOnlyTheTenantThatCausesIt) {

@@ -88,7 +88,9 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
     baton = streams_.AddStream(std::move(stream));
   }
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
-  RecordTiming(query, *trace, response);
+  const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
+  ticket.SetCpuTime(cpu_time);
+  RecordTiming(query, *trace, cpu_time, response);
   return response;
 }
 
@@ -163,10 +165,9 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                           .result_account = query.account});
 }
 
-void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace,
+void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
                                HttpResponse& response) {
   const Duration duration = GetSystemRuntime().GetTime() - query.start_time;
-  const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
   const TraceTotals totals = trace.GetTotals();
   const int64_t total_microseconds = duration.count() / 1000;
   const int64_t cpu_microseconds = cpu_time.count() / 1000;

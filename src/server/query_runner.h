@@ -63,7 +63,8 @@ class QueryRunner {
                                   CpuScheduler::Ticket& ticket,
                                   const std::shared_ptr<QueryTrace>& trace);
   // Adds the Server-Timing field, and updates the metrics and the slow-query log.
-  void RecordTiming(const Query& query, const QueryTrace& trace, HttpResponse& response);
+  void RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
+                    HttpResponse& response);
 
   Engine& engine_;
   const QueryOptions options_;
