@@ -49,6 +49,22 @@ TEST(MemoryCacheTest, ScanEvictsNoOtherClass) {
     EXPECT_TRUE(cache.Contains(MakeKey(EntryKind::kFrame, index))) << index;
 }
 
+TEST(MemoryCacheTest, DatabaseAboveItsShareReplacesItsOwnEntries) {
+  MemoryCache cache(kCapacityBytes);
+  InsertFrames(cache, 0, 80, RetentionClass::kData);
+  const auto make_other_key = [](uint64_t index) {
+    return CacheKey{.database_id = 2, .position = index};
+  };
+  for (uint64_t index = 0; index < 10'000; ++index) {
+    cache.Insert(make_other_key(index), std::make_shared<uint64_t>(index), kValueBytes,
+                 index % 2 == 0 ? RetentionClass::kData : RetentionClass::kReadAhead);
+    EXPECT_NE(cache.Find<uint64_t>(make_other_key(0)), nullptr);
+  }
+  EXPECT_FALSE(cache.Contains(make_other_key(2)));
+  for (uint64_t index = 0; index < 80; ++index)
+    EXPECT_TRUE(cache.Contains(MakeKey(EntryKind::kFrame, index))) << index;
+}
+
 class DiskCacheTest : public testing::Test {
  protected:
   void SetUp() override { Reopen(); }

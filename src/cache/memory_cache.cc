@@ -5,35 +5,70 @@ namespace {
 
 // Indexed by RetentionClass.
 constexpr std::array<uint64_t, 5> kSharePercent = {5, 25, 30, 30, 10};
-// The list node, the index node and the control blocks of one entry.
+constexpr uint64_t kDatabaseShareDivisor = 3;
+// The Entry, its slot in the index and the control blocks of its value.
 constexpr uint64_t kEntryOverheadBytes = 320;
 
 }  // namespace
 
+template <MemoryCache::Hook MemoryCache::Entry::*kHook>
+void MemoryCache::ClassQueues<kHook>::Add(Entry& entry) {
+  const auto index = static_cast<size_t>(entry.retention);
+  queues_[index].push_back(entry);
+  class_bytes_[index] += entry.charged_bytes;
+  total_bytes_ += entry.charged_bytes;
+}
+
+template <MemoryCache::Hook MemoryCache::Entry::*kHook>
+void MemoryCache::ClassQueues<kHook>::Remove(Entry& entry) {
+  const auto index = static_cast<size_t>(entry.retention);
+  queues_[index].erase(queues_[index].iterator_to(entry));
+  class_bytes_[index] -= entry.charged_bytes;
+  total_bytes_ -= entry.charged_bytes;
+}
+
+template <MemoryCache::Hook MemoryCache::Entry::*kHook>
+const MemoryCache::Entry& MemoryCache::ClassQueues<kHook>::ChooseEvictedEntry() const {
+  constexpr auto kDecodedIndex = static_cast<size_t>(RetentionClass::kDecoded);
+  if (class_bytes_[kDecodedIndex] * 100 > total_bytes_ * kSharePercent[kDecodedIndex]) {
+    return queues_[kDecodedIndex].front();
+  }
+  size_t chosen = 0;
+  for (size_t index = 1; index < kClassCount; ++index) {
+    if (class_bytes_[index] * kSharePercent[chosen] > class_bytes_[chosen] * kSharePercent[index]) {
+      chosen = index;
+    }
+  }
+  return queues_[chosen].front();
+}
+
 void MemoryCache::Insert(const CacheKey& key, std::shared_ptr<const void> value,
                          uint64_t value_bytes, RetentionClass retention) {
-  const uint64_t charged_bytes = value_bytes + kEntryOverheadBytes;
-  std::list<Entry> removed;
+  auto entry = std::make_unique<Entry>(
+      Entry{key, std::move(value), value_bytes + kEntryOverheadBytes, retention});
+  EntryList removed;
   const std::lock_guard lock(mutex_);
   RemoveEntry(key, removed);
-  if (charged_bytes > capacity_bytes_) return;
-  while (used_bytes_ + charged_bytes > capacity_bytes_) {
-    RemoveEntry(ChooseEvictionQueue().entries.front().key, removed);
+  if (entry->charged_bytes > capacity_bytes_) return;
+  while (entries_.GetTotalBytes() + entry->charged_bytes > capacity_bytes_) {
+    RemoveEntry(ChooseEvictedEntry(key.database_id).key, removed);
   }
-  Queue& queue = GetQueue(retention);
-  index_[key] =
-      queue.entries.insert(queue.entries.end(), {key, std::move(value), charged_bytes, retention});
-  queue.charged_bytes += charged_bytes;
-  used_bytes_ += charged_bytes;
+  entry->database = &databases_[key.database_id];
+  entry->database->Add(*entry);
+  entries_.Add(*entry);
+  index_[key] = std::move(entry);
 }
 
 std::shared_ptr<const void> MemoryCache::FindValue(const CacheKey& key) {
   const std::lock_guard lock(mutex_);
   const auto found = index_.find(key);
   if (found == index_.end()) return nullptr;
-  std::list<Entry>& entries = GetQueue(found->second->retention).entries;
-  entries.splice(entries.end(), entries, found->second);
-  return found->second->value;
+  Entry& entry = *found->second;
+  entries_.Remove(entry);
+  entries_.Add(entry);
+  entry.database->Remove(entry);
+  entry.database->Add(entry);
+  return entry.value;
 }
 
 bool MemoryCache::Contains(const CacheKey& key) const {
@@ -42,45 +77,40 @@ bool MemoryCache::Contains(const CacheKey& key) const {
 }
 
 void MemoryCache::Erase(const CacheKey& key) {
-  std::list<Entry> removed;
+  EntryList removed;
   const std::lock_guard lock(mutex_);
   RemoveEntry(key, removed);
 }
 
 void MemoryCache::Clear() {
-  std::list<Entry> removed;
+  EntryList removed;
   const std::lock_guard lock(mutex_);
-  while (!index_.empty()) RemoveEntry(index_.begin()->second->key, removed);
+  while (!index_.empty()) RemoveEntry(entries_.ChooseEvictedEntry().key, removed);
 }
 
 uint64_t MemoryCache::GetUsedBytes() const {
   const std::lock_guard lock(mutex_);
-  return used_bytes_;
+  return entries_.GetTotalBytes();
 }
 
-MemoryCache::Queue& MemoryCache::ChooseEvictionQueue() {
-  constexpr auto kDecodedIndex = static_cast<size_t>(RetentionClass::kDecoded);
-  if (queues_[kDecodedIndex].charged_bytes * 100 > capacity_bytes_ * kSharePercent[kDecodedIndex]) {
-    return queues_[kDecodedIndex];
-  }
-  size_t chosen = 0;
-  for (size_t index = 1; index < queues_.size(); ++index) {
-    if (queues_[index].charged_bytes * kSharePercent[chosen] >
-        queues_[chosen].charged_bytes * kSharePercent[index]) {
-      chosen = index;
-    }
-  }
-  return queues_[chosen];
+const MemoryCache::Entry& MemoryCache::ChooseEvictedEntry(uint64_t inserting_database_id) const {
+  const Entry& candidate = entries_.ChooseEvictedEntry();
+  if (candidate.retention == RetentionClass::kDecoded) return candidate;
+  const auto database = databases_.find(inserting_database_id);
+  const bool exceeds_share =
+      database != databases_.end() &&
+      database->second.GetTotalBytes() > capacity_bytes_ / kDatabaseShareDivisor;
+  return exceeds_share ? database->second.ChooseEvictedEntry() : candidate;
 }
 
-void MemoryCache::RemoveEntry(const CacheKey& key, std::list<Entry>& removed) {
+void MemoryCache::RemoveEntry(const CacheKey& key, EntryList& removed) {
   const auto found = index_.find(key);
   if (found == index_.end()) return;
-  Queue& queue = GetQueue(found->second->retention);
-  queue.charged_bytes -= found->second->charged_bytes;
-  used_bytes_ -= found->second->charged_bytes;
-  removed.splice(removed.end(), queue.entries, found->second);
+  Entry& entry = *removed.emplace_back(std::move(found->second));
   index_.erase(found);
+  entries_.Remove(entry);
+  entry.database->Remove(entry);
+  if (entry.database->GetTotalBytes() == 0) databases_.erase(entry.key.database_id);
 }
 
 }  // namespace coldpage

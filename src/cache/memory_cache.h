@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <list>
 #include <memory>
 #include <mutex>
+#include <unordered_map>
+#include <vector>
 
 #include "cache/cache_key.h"
 
@@ -21,6 +23,8 @@ enum class RetentionClass {
 };
 
 // A least-recently-used cache with a byte limit. Thread-safe.
+//
+// When the cache is full, a database that holds more than a third of it replaces its own entries.
 class MemoryCache {
  public:
   explicit MemoryCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
@@ -40,29 +44,53 @@ class MemoryCache {
   uint64_t GetUsedBytes() const;
 
  private:
+  using Hook = boost::intrusive::list_member_hook<>;
+  struct DatabaseEntries;
+
   struct Entry {
     CacheKey key;
     std::shared_ptr<const void> value;
-    uint64_t charged_bytes;
-    RetentionClass retention;
+    uint64_t charged_bytes = 0;
+    RetentionClass retention = RetentionClass::kData;
+    DatabaseEntries* database = nullptr;
+    Hook cache_hook;
+    Hook database_hook;
   };
 
-  struct Queue {
-    std::list<Entry> entries;  // Least recently used first.
-    uint64_t charged_bytes = 0;
+  // One queue for each class, with the least recently used entry first. Owns no entry.
+  template <Hook Entry::*kHook>
+  class ClassQueues {
+   public:
+    void Add(Entry& entry);
+    void Remove(Entry& entry);
+    // Requires an entry.
+    const Entry& ChooseEvictedEntry() const;
+    uint64_t GetTotalBytes() const { return total_bytes_; }
+
+   private:
+    static constexpr size_t kClassCount = 5;
+
+    std::array<boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, kHook>>,
+               kClassCount>
+        queues_;
+    std::array<uint64_t, kClassCount> class_bytes_{};
+    uint64_t total_bytes_ = 0;
   };
+
+  struct DatabaseEntries : ClassQueues<&Entry::database_hook> {};
+  using EntryList = std::vector<std::unique_ptr<Entry>>;
 
   std::shared_ptr<const void> FindValue(const CacheKey& key);
-  Queue& GetQueue(RetentionClass retention) { return queues_[static_cast<size_t>(retention)]; }
-  Queue& ChooseEvictionQueue();
+  const Entry& ChooseEvictedEntry(uint64_t inserting_database_id) const;
   // Moves the entry to `removed`, which the caller destroys after it releases `mutex_`.
-  void RemoveEntry(const CacheKey& key, std::list<Entry>& removed);
+  void RemoveEntry(const CacheKey& key, EntryList& removed);
 
   const uint64_t capacity_bytes_;
   mutable std::mutex mutex_;
-  std::array<Queue, 5> queues_;
-  boost::unordered_flat_map<CacheKey, std::list<Entry>::iterator, CacheKeyHash> index_;
-  uint64_t used_bytes_ = 0;
+  // Declared first, so that the entries outlive the queues.
+  boost::unordered_flat_map<CacheKey, std::unique_ptr<Entry>, CacheKeyHash> index_;
+  ClassQueues<&Entry::cache_hook> entries_;
+  std::unordered_map<uint64_t, DatabaseEntries> databases_;
 };
 
 }  // namespace coldpage

@@ -73,7 +73,7 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   }
   if (is_version_probe) return {.body = "{}"};
 
-  const auto account = std::make_shared<MemoryAccount>(node_.budget);
+  const auto account = std::make_shared<MemoryAccount>(node_.budget, std::string(database_name));
   exchange.KeepUntilSent(account);
   Query query{.database_name = std::string(database_name),
               .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()

@@ -40,21 +40,39 @@ void* ReallocateBlock(void* block, int size) {
 
 }  // namespace
 
+int64_t MemoryBudget::GetUsedBytes() const {
+  const std::lock_guard lock(mutex_);
+  return used_bytes_;
+}
+
+bool MemoryBudget::TryResize(const std::string& database_name, int64_t old_bytes,
+                             int64_t new_bytes) {
+  const int64_t shared_increase = std::max(new_bytes, MemoryAccount::kAllowanceBytes) -
+                                  std::max(old_bytes, MemoryAccount::kAllowanceBytes);
+  const std::lock_guard lock(mutex_);
+  int64_t& database_bytes = database_bytes_[database_name];
+  const bool is_within_limits = used_bytes_ + shared_increase <= limit_bytes_ &&
+                                database_bytes + new_bytes - old_bytes <= GetDatabaseLimitBytes();
+  if (is_within_limits) {
+    used_bytes_ += shared_increase;
+    database_bytes += new_bytes - old_bytes;
+  }
+  if (database_bytes == 0) database_bytes_.erase(database_name);
+  return is_within_limits;
+}
+
 bool MemoryAccount::TryAdd(int64_t byte_count) {
   // A thread can free memory that another account allocated, such as a shared schema.
   const int64_t new_used_bytes = std::max<int64_t>(used_bytes_ + byte_count, 0);
-  if (new_used_bytes > limit_bytes_) {
-    has_exceeded_own_limit_ = true;
-    return false;
-  }
-  const int64_t increase = std::max<int64_t>(new_used_bytes - kAllowanceBytes, 0) - reserved_bytes_;
-  if (increase != 0 && (budget_.used_bytes_ += increase) > budget_.limit_bytes_ && increase > 0) {
-    budget_.used_bytes_ -= increase;
-    has_exceeded_own_limit_ = reserved_bytes_ + increase > budget_.limit_bytes_;
+  const int64_t old_counted_bytes = used_bytes_ / kGranuleBytes * kGranuleBytes;
+  const int64_t new_counted_bytes = new_used_bytes / kGranuleBytes * kGranuleBytes;
+  if (new_used_bytes > limit_bytes_ ||
+      (new_counted_bytes != old_counted_bytes &&
+       !budget_.TryResize(database_name_, old_counted_bytes, new_counted_bytes))) {
+    has_exceeded_own_limit_ = new_used_bytes > limit_bytes_;
     return false;
   }
   used_bytes_ = new_used_bytes;
-  reserved_bytes_ += increase;
   return true;
 }
 
@@ -65,10 +83,11 @@ Status MemoryAccount::Add(uint64_t byte_count) {
 Status MemoryAccount::GetLastError() const {
   if (has_exceeded_own_limit_) {
     return MakeError(StatusCode::kLimitExceeded, "the request needs more than {} bytes of memory",
-                     std::min(limit_bytes_, budget_.limit_bytes_));
+                     limit_bytes_);
   }
-  return MakeError(StatusCode::kOverloaded, "the node's {} bytes of request memory are in use",
-                   budget_.limit_bytes_);
+  return MakeError(StatusCode::kOverloaded,
+                   "the node's {} bytes of request memory are in use, or the database's {} bytes",
+                   budget_.limit_bytes_, budget_.GetDatabaseLimitBytes());
 }
 
 void InstallSqliteMemoryAccounting() {

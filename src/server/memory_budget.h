@@ -1,37 +1,50 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
+#include <unordered_map>
 
 #include "util/bytes.h"
 #include "util/status.h"
 
 namespace coldpage {
 
-// The memory that all requests of a node share, beyond the allowance of each account. Thread-safe.
+// The memory that all requests of a node share, beyond the allowance of each account. The accounts
+// of one database, allowances included, have three quarters of it at most. Thread-safe.
 class MemoryBudget {
  public:
   explicit MemoryBudget(uint64_t limit_bytes) : limit_bytes_(static_cast<int64_t>(limit_bytes)) {}
 
-  int64_t GetUsedBytes() const { return used_bytes_; }
+  int64_t GetUsedBytes() const;
 
  private:
   friend class MemoryAccount;
 
+  int64_t GetDatabaseLimitBytes() const { return limit_bytes_ / 4 * 3; }
+  // Changes the size of one account of `database_name`. Returns false, with no change, past a
+  // limit.
+  bool TryResize(const std::string& database_name, int64_t old_bytes, int64_t new_bytes);
+
   const int64_t limit_bytes_;
-  std::atomic<int64_t> used_bytes_ = 0;
+  mutable std::mutex mutex_;
+  int64_t used_bytes_ = 0;
+  std::unordered_map<std::string, int64_t> database_bytes_;
 };
 
 // Counts the memory of one request or SQLite connection. Not thread-safe.
 class MemoryAccount {
  public:
-  // An account below this size does not use the budget, so large requests cannot starve small ones.
+  // Other databases cannot make an account fail below this size.
   static constexpr int64_t kAllowanceBytes = 4 * kMiB;
+  // The budget counts whole multiples of this, so most allocations do not take its mutex.
+  static constexpr int64_t kGranuleBytes = 128 * kKiB;
 
-  explicit MemoryAccount(MemoryBudget& budget, int64_t limit_bytes = INT64_MAX)
-      : budget_(budget), limit_bytes_(limit_bytes) {}
+  MemoryAccount(MemoryBudget& budget, std::string database_name, int64_t limit_bytes = INT64_MAX)
+      : budget_(budget),
+        database_name_(std::move(database_name)),
+        limit_bytes_(std::min(limit_bytes, budget.GetDatabaseLimitBytes())) {}
   MemoryAccount(const MemoryAccount&) = delete;
   MemoryAccount& operator=(const MemoryAccount&) = delete;
-  ~MemoryAccount() { budget_.used_bytes_ -= reserved_bytes_; }
+  ~MemoryAccount() { TryAdd(-used_bytes_); }
 
   // Adds `byte_count`, which may be negative. Returns false, with no change, past a limit.
   bool TryAdd(int64_t byte_count);
@@ -42,9 +55,9 @@ class MemoryAccount {
 
  private:
   MemoryBudget& budget_;
+  const std::string database_name_;
   const int64_t limit_bytes_;
   int64_t used_bytes_ = 0;
-  int64_t reserved_bytes_ = 0;  // Taken from the budget.
   bool has_exceeded_own_limit_ = false;
 };
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kMaxCachedStatementCount = 64;
 constexpr size_t kMaxCachedSqlBytes = 16 * kKiB;
-constexpr int kProgressInstructionCount = 2000;
+constexpr int kProgressInstructionCount = 500;
 
 }  // namespace
 
@@ -18,7 +18,7 @@ SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionO
     : engine_(engine),
       database_name_(std::move(database_name)),
       connection_options_(options.connection),
-      account_(budget, options.max_memory_bytes) {}
+      account_(budget, database_name_, options.max_memory_bytes) {}
 
 Result<std::unique_ptr<SqlSession>> SqlSession::Open(Engine& engine,
                                                      const std::string& database_name,

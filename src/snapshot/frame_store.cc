@@ -7,6 +7,9 @@ namespace {
 
 // A scan reads each page of a frame about once. A frame that is read more often is in regular use.
 constexpr size_t kPromotionReadsPerPage = 3;
+// Read-ahead that a database reads at up to 1 MB/s, in bursts of 8 MB, is not part of a scan.
+constexpr Duration kPromotionTimePerByte = std::chrono::microseconds(1);
+constexpr Duration kPromotionBurstTime = std::chrono::seconds(8);
 constexpr Duration kRecentMissInterval = std::chrono::seconds(3);
 constexpr size_t kMaxUndecodedFrameCount = 1024;
 
@@ -49,9 +52,20 @@ std::shared_ptr<const Frame> FrameStore::FindFrame(const FrameLocation& location
   if (!stored_bytes) return nullptr;
   // A frame that is decoded a second time is in regular use too.
   const bool is_read_ahead = cached && cached->retention == RetentionClass::kReadAhead;
+  const bool is_scanned = is_read_ahead && !AdmitPromotion(location.length);
+  if (is_read_ahead && !is_scanned) cache.InsertOnDisk(key, *stored_bytes);
   auto frame = DecodeAndCache(location, *std::move(stored_bytes),
-                              is_read_ahead ? RetentionClass::kReadAhead : RetentionClass::kData);
+                              is_scanned ? RetentionClass::kReadAhead : RetentionClass::kData);
   return frame.ok() ? *std::move(frame) : nullptr;
+}
+
+bool FrameStore::AdmitPromotion(uint64_t byte_count) {
+  const TimePoint now = access_->GetRuntime().GetTime();
+  const TimePoint end_time = std::max(promotion_end_time_.load(), now) +
+                             kPromotionTimePerByte * static_cast<int64_t>(byte_count);
+  if (end_time > now + kPromotionBurstTime) return false;
+  promotion_end_time_ = end_time;  // A concurrent call can go uncounted.
+  return true;
 }
 
 Bytes FrameStore::FindStoredBytes(const FrameLocation& location) {

@@ -57,12 +57,15 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // Blocks while `location` is in flight. Meanwhile it decodes the exactly predicted frames that
   // have arrived, so that little work remains after the last reply.
   void DecodeUntilArrival(const FrameLocation& location, const SharedRequest& request);
+  // Returns whether `byte_count` more bytes of read-ahead may be cached as data, also on disk.
+  bool AdmitPromotion(uint64_t byte_count);
   // Verifies, decompresses and caches a frame. A damaged frame is removed from the caches.
   Result<std::shared_ptr<const Frame>> DecodeAndCache(const FrameLocation& location,
                                                       Bytes stored_bytes, RetentionClass retention);
 
   const std::shared_ptr<const DatabaseAccess> access_;
   std::atomic<TimePoint> last_miss_time_ = TimePoint::min();
+  std::atomic<TimePoint> promotion_end_time_ = TimePoint::min();  // Of a token bucket.
   std::mutex mutex_;
   std::map<FrameLocation, std::shared_ptr<SharedRequest>> in_flight_;
   const std::unique_ptr<Condition> range_finished_;
