@@ -13,6 +13,9 @@ constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
 constexpr double kBusyInteractiveCount = 128;
 constexpr double kSaturatedInteractiveCount = 256;
 constexpr Duration kBurstHoldTime = std::chrono::seconds(1);
+// A longer burst is overload. Scans then need a share of the transfers, or they would accumulate.
+constexpr Duration kMaxTransientBurstTime = std::chrono::milliseconds(1500);
+constexpr double kOverloadDispatchFactor = 0.25;
 // In a burst, a last round of one request up to this size is still hedged.
 constexpr uint64_t kMaxBurstHedgeBytes = 32 * kKiB;
 // Receiving this costs about as much CPU time as another request.
@@ -105,7 +108,10 @@ double FetchDispatcher::GetSpeculationFactor() {
   return GetCapacityFactor();
 }
 
-void FetchDispatcher::ReportBurst() { burst_end_time_ = runtime_.GetTime() + kBurstHoldTime; }
+void FetchDispatcher::ReportBurst() {
+  const TimePoint now = runtime_.GetTime();
+  if (burst_end_time_.exchange(now + kBurstHoldTime) <= now) burst_start_time_ = now;
+}
 
 bool FetchDispatcher::IsInBurst() const { return runtime_.GetTime() < burst_end_time_.load(); }
 
@@ -220,6 +226,14 @@ double FetchDispatcher::GetCapacityFactor() {
                     congestion_controller_.GetCapacityFactor(runtime_.GetTime()));
 }
 
+double FetchDispatcher::GetDispatchFactor() {
+  const TimePoint now = runtime_.GetTime();
+  if (!IsInBurst() || now < burst_start_time_.load() + kMaxTransientBurstTime) {
+    return GetCapacityFactor();
+  }
+  return std::min(congestion_controller_.GetCapacityFactor(now), kOverloadDispatchFactor);
+}
+
 bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
   return fetch.request.method == StoreMethod::kGet && !fetch.request.is_bulk &&
          fetch.CountAttemptsInFlight() < options_.max_copy_count && store_.GetTraits().is_remote;
@@ -240,7 +254,7 @@ void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
 void FetchDispatcher::DispatchQueuedFetches() {
   for (PriorityClass& priority_class : classes_) {
     while (!is_shut_down_ && priority_class.queue.GetItemCount() > 0 &&
-           priority_class.HasFreeSlot(GetCapacityFactor())) {
+           priority_class.HasFreeSlot(GetDispatchFactor())) {
       ActivateFetch(fetches_.at(priority_class.queue.PopItem()));
     }
   }

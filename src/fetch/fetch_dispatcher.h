@@ -45,6 +45,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   // The rest require `mutex_`.
   PriorityClass& GetClass(const Fetch& fetch);
   double GetCapacityFactor();
+  double GetDispatchFactor();
   bool CanHedge(const Fetch& fetch) const;
   void EnqueueFetch(const FetchPointer& fetch);
   void DispatchQueuedFetches();
@@ -65,6 +66,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   ObjectStore& store_;
   const FetchSchedulerOptions options_;
 
+  std::atomic<TimePoint> burst_start_time_ = TimePoint::min();
   std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
 
   std::mutex mutex_;

@@ -193,6 +193,15 @@ TEST_F(FetchSchedulerTest, ReportedBurstStopsDuplicatesGapsAndSpeculationForASec
   EXPECT_EQ(scheduler_.GetSpeculationFactor(), 1);
 }
 
+TEST_F(FetchSchedulerTest, LastingBurstLeavesAShareToScans) {
+  for (int index = 0; index < 3; ++index) {
+    scheduler_.ReportBurst();
+    SubmitReads(100, Priority::kSpeculative, "a");
+    EXPECT_EQ(scheduler_.GetStats().in_flight_count, index < 2 ? 4 : 32);
+    runtime_.SleepFor(900ms);
+  }
+}
+
 TEST_F(FetchSchedulerTest, ShutdownCancelsActiveQueuedAndLaterRequests) {
   SubmitReads(300, Priority::kSpeculative, "a");
   scheduler_.Shutdown();
