@@ -9,6 +9,7 @@
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "server/api_error.h"
+#include "server/limits.h"
 #include "server/upload_file.h"
 #include "util/checksum.h"
 
@@ -133,6 +134,12 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   TransferOptions transfer{.version_selector = exchange.GetQueryParameter("version")};
   ASSIGN_OR_RETURN(transfer.should_overwrite, ParseFlag(exchange, "force"));
 
+  if (route != "PUT NAME/file") {
+    // A file that is sent to PUT NAME by mistake would otherwise create an empty database.
+    RETURN_IF_ERROR(exchange.ReadBody(kMaxRequestBodyBytes, [&](std::string_view) {
+      return MakeError(StatusCode::kInvalidArgument, "{:.200} takes no request body", route);
+    }));
+  }
   if (route == "PUT NAME") return MakeResponse(CreateDatabase(engine_, name));
   if (route == "DELETE NAME") return MakeResponse(DeleteDatabase(engine_, name));
   if (route == "GET NAME") return MakeResponse(InspectDatabase(engine_, name));

@@ -52,6 +52,11 @@ def test_parameter_of_another_endpoint_is_refused(node: Node, client: HranaClien
     assert client.execute("SELECT name FROM items") == [("first",)]
 
 
+def test_creation_with_a_body_is_refused(node: Node) -> None:
+    node.call_admin("PUT", "misdirected", b"SQLite format 3", expected_status=400)
+    node.call_admin("GET", "misdirected", expected_status=404)
+
+
 def test_maintenance_and_deletion(node: Node, client: HranaClient) -> None:
     def list_names() -> list[str]:
         lines = send_request("GET", f"{node.url}/admin/databases").body.splitlines()
