@@ -126,7 +126,10 @@ def test_invalid_trace_line_is_named(bench: Bench) -> None:
     (["hot-tenant", "--commits", "64", "--clients", "16"], "commits", 64),
     (["scan", "--sql", "SELECT sum(length(data)) FROM items"], "cold scans", 1),
     (["overload", "--capacity", "10", "--multiples", "2", "--duration-s", "0.5",
-      "--recovery-s", "0.5"], "2 times capacity", 10)])
+      "--recovery-s", "0.5"], "2 times capacity", 10),
+    (["isolation", "--scan-sql", "SELECT sum(length(data)) FROM items", "--clients", "1",
+      "--tenants", "1", "--read-rate", "20", "--wake-rate", "4", "--duration-s", "0.5"],
+     "endless-query: warm reads", 10)])
 def test_experiment(bench: Bench, arguments: list[str], series: str, minimum_count: int) -> None:
     report = bench.get_report(*arguments, *FAST_STORE)
     assert count_correct_samples(report, series) >= minimum_count

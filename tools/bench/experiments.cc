@@ -1,5 +1,6 @@
 #include "tools/bench/experiments.h"
 
+#include <future>
 #include <set>
 
 #include "tools/store/profile.h"
@@ -10,9 +11,19 @@ namespace {
 constexpr size_t kWarmQueryCount = 200;  // For each tenant.
 // The second read of a database makes its placement node the owner, in the background.
 constexpr size_t kWarmingPassCount = 3;
-constexpr size_t kCapacityWakesPerClient = 8;
+// The search for the capacity raises the load by this factor, until the node falls behind.
+constexpr double kCapacitySearchFactor = 1.3;
+constexpr double kSaturatedGoodputShare = 0.9;  // Of the offered load.
+// The share of a burst that passes before the answers arrive at a steady rate.
+constexpr double kRampUpShare = 0.25;
 constexpr double kRecoveryLoad = 0.25;  // Of the capacity.
 constexpr double kRecoveryTargetMs = 5000;
+constexpr std::string_view kHugeResultSql =
+    "WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter LIMIT 50000) "
+    "SELECT hex(zeroblob(500)) FROM counter";
+constexpr std::string_view kEndlessSql =
+    "WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter) "
+    "SELECT max(n) FROM counter";
 
 Result<std::map<std::string, QueryList>> SelectByTemplate(Benchmark& benchmark,
                                                           bool selects_writes) {
@@ -77,69 +88,192 @@ void AddWake(const Benchmark& benchmark, const QueryList& queries, std::string_v
                       {{queries[index % queries.size()], at_ms}}});
 }
 
-Result<double> MeasureCapacity(Benchmark& benchmark, const QueryList& queries,
-                               size_t client_count) {
+struct Burst {
   std::vector<Session> sessions;
-  while (sessions.size() < client_count * kCapacityWakesPerClient) {
-    AddWake(benchmark, queries, "capacity", std::nullopt, sessions);
+  double goodput = 0;  // Correct answers a second.
+  Usage usage;
+};
+
+// Offers `wake_rate` wakes a second to a new node, and then `recovery_rate`, which can be zero.
+Result<Burst> RunBurst(Benchmark& benchmark, const QueryList& queries,
+                       const OverloadOptions& options, double wake_rate, double recovery_rate) {
+  const double burst_ms = options.duration_s * 1000;
+  const double end_ms = burst_ms + (recovery_rate > 0 ? options.recovery_s * 1000 : 0);
+  const std::string phase = fmt::format("burst{:08x}", GetSystemRuntime().GenerateRandom() >> 32);
+  Burst burst;
+  for (double at_ms = 0; at_ms < end_ms;) {
+    AddWake(benchmark, queries, phase, at_ms, burst.sessions);
+    at_ms += 1000 / (at_ms < burst_ms ? wake_rate : recovery_rate);
   }
-  RETURN_IF_ERROR(ProvisionSessions(benchmark, sessions));
-  LoadOptions load_options = benchmark.GetLoadOptions();
-  load_options.max_session_count = client_count;
-  ASSIGN_OR_RETURN(const Measurement measurement, benchmark.Measure(sessions, load_options));
-  return AddSamples(benchmark, "closed loop", sessions) / GetSeconds(measurement);
+  RETURN_IF_ERROR(ProvisionSessions(benchmark, burst.sessions));
+  ASSIGN_OR_RETURN(Measurement measurement,
+                   benchmark.Measure(burst.sessions, benchmark.GetLoadOptions()));
+  burst.usage = std::move(measurement.usage);
+  const auto answer_count = std::ranges::count_if(burst.sessions, [&](const Session& session) {
+    const Outcome& outcome = session.outcomes.front();
+    const double answer_ms = outcome.start_ms + outcome.latency_ms;
+    return outcome.verdict == Verdict::kCorrect && answer_ms >= kRampUpShare * burst_ms &&
+           answer_ms < burst_ms;
+  });
+  burst.goodput = static_cast<double>(answer_count) / ((1 - kRampUpShare) * options.duration_s);
+  return burst;
 }
 
-void AddOverloadFigures(Benchmark& benchmark, const std::string& label,
-                        const std::vector<Session>& sessions, double burst_ms) {
-  double burst_answer_count = 0;
+// Returns the highest goodput of a series of rising loads, the last two of which saturate the node.
+Result<double> MeasureCapacity(Benchmark& benchmark, const QueryList& queries,
+                               const OverloadOptions& options) {
+  double capacity = 0;
+  double wake_rate = options.initial_wake_rate;
+  for (int saturated_count = 0; saturated_count < 2; wake_rate *= kCapacitySearchFactor) {
+    ASSIGN_OR_RETURN(const Burst burst, RunBurst(benchmark, queries, options, wake_rate, 0));
+    AddSamples(benchmark, "capacity search", burst.sessions);
+    benchmark.AddFigure(fmt::format("{:.0f} wakes a second: answers a second", wake_rate),
+                        burst.goodput);
+    capacity = std::max(capacity, burst.goodput);
+    saturated_count += burst.goodput < kSaturatedGoodputShare * wake_rate;
+  }
+  return capacity;
+}
+
+void AddOverloadFigures(Benchmark& benchmark, const std::string& label, const Burst& burst,
+                        double burst_ms) {
   std::vector<double> answer_latencies;
   std::vector<double> refusal_latencies;
   std::vector<double> recovered_latencies;
-  for (const Session& session : sessions) {
+  for (const Session& session : burst.sessions) {
     const Outcome& outcome = session.outcomes.front();
     const bool is_in_burst = outcome.start_ms < burst_ms;
     const bool is_answered =
         benchmark.AddSample(label + (is_in_burst ? "" : ", recovery"), session, outcome)
             .IsAnswered();
-    burst_answer_count += is_answered && outcome.start_ms + outcome.latency_ms < burst_ms;
     if (is_in_burst && is_answered) answer_latencies.push_back(outcome.latency_ms);
     if (outcome.verdict == Verdict::kRefused) refusal_latencies.push_back(outcome.latency_ms);
     if (outcome.start_ms >= burst_ms + kRecoveryTargetMs) {
       recovered_latencies.push_back(is_answered ? outcome.latency_ms : INFINITY);
     }
   }
-  benchmark.AddFigure(label + ": answers a second", burst_answer_count / burst_ms * 1000);
+  benchmark.AddFigure(label + ": answers a second", burst.goodput);
   benchmark.AddFigure(label + ": ms to an answer, p99", ComputePercentile(answer_latencies, 99));
   benchmark.AddFigure(label + ": ms to a refusal, p99", ComputePercentile(refusal_latencies, 99));
   benchmark.AddFigure(label + ": ms from 5 s after the burst, p99",
                       ComputePercentile(recovered_latencies, 99));
+  benchmark.AddFigure(label + ": MB of peak memory on a node",
+                      burst.usage.peak_node_memory_bytes / 1e6);
+}
+
+// Returns one session for each tenant, with a sample of the reads of its template.
+std::vector<Session> ListWarmTenants(const Benchmark& benchmark,
+                                     const std::map<std::string, QueryList>& reads,
+                                     std::string_view phase, size_t tenant_count) {
+  std::vector<Session> tenants(tenant_count);
+  for (size_t index = 0; index < tenants.size(); ++index) {
+    tenants[index].database_name = benchmark.GetDatabaseName(fmt::format("{}.{}", phase, index));
+    const QueryList& queries = std::next(reads.begin(), index % reads.size())->second;
+    for (const Query* query : SampleEvenly(queries, kWarmQueryCount)) {
+      tenants[index].calls.push_back({query});
+    }
+  }
+  return tenants;
+}
+
+Status WarmTenants(Benchmark& benchmark, const std::vector<Session>& tenants) {
+  for (size_t pass = 0; pass < kWarmingPassCount; ++pass) {
+    std::vector<Session> sessions = tenants;
+    RETURN_IF_ERROR(benchmark.GetTestbed().RunWithoutDelay(
+        [&] { return benchmark.RunPreparation("warming", sessions, benchmark.GetLoadOptions()); }));
+  }
+  return {};
+}
+
+// Measures the other tenants of a new node while the clients of one repeat `heavy_query`, if any.
+Status MeasureIsolation(Benchmark& benchmark, const std::map<std::string, QueryList>& reads,
+                        const QueryList& first_requests, const IsolationOptions& options,
+                        const Query* heavy_query) {
+  const std::string label = heavy_query != nullptr ? heavy_query->request->query_class : "alone";
+  const double end_ms = options.duration_s * 1000;
+  std::vector<Session> tenants =
+      ListWarmTenants(benchmark, reads, label + ".warm", 2 * options.tenant_count);
+  const std::span idle_tenants = std::span(tenants).subspan(options.tenant_count);
+  std::vector<Session> sessions;
+  for (size_t index = 0; index < options.tenant_count; ++index) {
+    Session& session = sessions.emplace_back(Session{tenants[index].database_name});
+    const double interval_ms = 1000 / options.read_rate;
+    for (size_t number = index; number * interval_ms < end_ms; number += options.tenant_count) {
+      const std::vector<Call>& calls = tenants[index].calls;
+      session.calls.push_back(
+          {calls[session.calls.size() % calls.size()].query, number * interval_ms});
+    }
+  }
+  std::vector<Session> wakes;
+  while (wakes.size() < options.duration_s * options.wake_rate) {
+    AddWake(benchmark, first_requests, label + ".cold", wakes.size() * 1000 / options.wake_rate,
+            wakes);
+  }
+  sessions.insert(sessions.end(), wakes.begin(), wakes.end());
+  std::vector<Session> heavy_clients(heavy_query != nullptr ? options.client_count : 0,
+                                     {benchmark.GetDatabaseName(label), {{heavy_query}}});
+  wakes.insert(wakes.end(), tenants.begin(), tenants.end());
+  wakes.insert(wakes.end(), heavy_clients.begin(), heavy_clients.end());
+  RETURN_IF_ERROR(ProvisionSessions(benchmark, wakes));
+  RETURN_IF_ERROR(WarmTenants(benchmark, tenants));
+
+  LoadOptions heavy_options = benchmark.GetLoadOptions();
+  heavy_options.timeout = heavy_options.repeat_duration = rig::FromMilliseconds(end_ms);
+  heavy_options.discards_replies = true;
+  auto heavy_run =
+      std::async(std::launch::async, [&] { return RunSessions(heavy_clients, heavy_options); });
+  ASSIGN_OR_RETURN(const Measurement measurement,
+                   benchmark.Measure(sessions, benchmark.GetLoadOptions(),
+                                     [&] { return heavy_run.get().status(); }));
+  AddSamples(benchmark, label + ": warm reads", std::span(sessions).first(options.tenant_count));
+  AddSamples(benchmark, label + ": wakes", std::span(sessions).subspan(options.tenant_count));
+  ASSIGN_OR_RETURN(const Measurement rereads,
+                   benchmark.Measure(idle_tenants, benchmark.GetLoadOptions()));
+  AddSamples(benchmark, label + ": idle tenants afterwards", idle_tenants);
+  const auto get_traffic = [](const Usage& usage, const Session& session) {
+    const auto traffic = usage.by_database.find(session.database_name);
+    return traffic == usage.by_database.end() ? Traffic() : traffic->second;
+  };
+  double refetched_bytes = 0;
+  for (const Session& tenant : tenants) {
+    refetched_bytes += get_traffic(measurement.usage, tenant).sent_bytes +
+                       get_traffic(rereads.usage, tenant).sent_bytes;
+  }
+  benchmark.AddFigure(label + ": kB downloaded for warm tenants", refetched_bytes / 1000);
+  benchmark.AddFigure(label + ": MB of peak memory on a node",
+                      measurement.usage.peak_node_memory_bytes / 1e6);
+  if (heavy_clients.empty()) return {};
+  double reply_count = 0;
+  for (const Session& client : heavy_clients) {
+    reply_count += std::ranges::count(client.outcomes, 200, &Outcome::http_status);
+  }
+  benchmark.AddFigure(label + ": replies to the heavy tenant", reply_count);
+  benchmark.AddFigure(label + ": MB downloaded for the heavy tenant",
+                      get_traffic(measurement.usage, heavy_clients.front()).sent_bytes / 1e6);
+  return {};
+}
+
+Result<QueryList> SelectFirstRequests(Benchmark& benchmark) {
+  QueryList queries = benchmark.SelectQueries(benchmark.GetWorkload().trace);
+  std::erase_if(queries, [](const Query* query) { return !query->request->is_first; });
+  if (!queries.empty()) return queries;
+  return Status(StatusCode::kInvalidArgument, "no first request passes the filters");
 }
 
 }  // namespace
 
 Status RunWarmReads(Benchmark& benchmark, const WarmReadOptions& options) {
   ASSIGN_OR_RETURN(const auto reads, SelectByTemplate(benchmark, /*selects_writes=*/false));
-  std::vector<Session> tenants(options.tenant_count);
-  for (size_t index = 0; index < tenants.size(); ++index) {
-    tenants[index].database_name = benchmark.GetDatabaseName(fmt::format("warm.{}", index));
-    const QueryList& queries = std::next(reads.begin(), index % reads.size())->second;
-    for (const Query* query : SampleEvenly(queries, kWarmQueryCount)) {
-      tenants[index].calls.push_back({query});
-    }
-  }
+  const std::vector<Session> tenants =
+      ListWarmTenants(benchmark, reads, "warm", options.tenant_count);
   RETURN_IF_ERROR(ProvisionSessions(benchmark, tenants));
-  LoadOptions load_options = benchmark.GetLoadOptions();
-  for (size_t pass = 0; pass < kWarmingPassCount; ++pass) {
-    std::vector<Session> sessions = tenants;
-    RETURN_IF_ERROR(benchmark.GetTestbed().RunWithoutDelay(
-        [&] { return benchmark.RunPreparation("warming", sessions, load_options); }));
-  }
+  RETURN_IF_ERROR(WarmTenants(benchmark, tenants));
 
   std::vector<Session> sessions(options.client_count);
   for (size_t index = 0; index < sessions.size(); ++index) {
     sessions[index] = tenants[index % tenants.size()];
   }
+  LoadOptions load_options = benchmark.GetLoadOptions();
   load_options.repeat_duration = rig::FromMilliseconds(options.duration_s * 1000);
   ASSIGN_OR_RETURN(const Measurement measurement, benchmark.Measure(sessions, load_options));
   const double read_count = AddSamples(benchmark, "warm reads", sessions);
@@ -222,32 +356,41 @@ Status RunColdScans(Benchmark& benchmark, const std::string& sql) {
 }
 
 Status RunOverload(Benchmark& benchmark, const OverloadOptions& options) {
-  QueryList queries = benchmark.SelectQueries(benchmark.GetWorkload().trace);
-  std::erase_if(queries, [](const Query* query) { return !query->request->is_first; });
-  if (queries.empty()) return {StatusCode::kInvalidArgument, "no first request passes the filters"};
+  ASSIGN_OR_RETURN(const QueryList queries, SelectFirstRequests(benchmark));
   double capacity = options.capacity;
   if (capacity == 0) {
-    ASSIGN_OR_RETURN(capacity, MeasureCapacity(benchmark, queries, options.client_count));
+    ASSIGN_OR_RETURN(capacity, MeasureCapacity(benchmark, queries, options));
   }
   benchmark.AddFigure("wakes a second of capacity", capacity);
   if (capacity == 0) return {};
 
-  const double burst_ms = options.duration_s * 1000;
-  for (size_t index = 0; index < options.multiples.size(); ++index) {
-    const double multiple = options.multiples[index];
-    std::vector<Session> sessions;
-    double at_ms = 0;
-    while (at_ms < burst_ms + options.recovery_s * 1000) {
-      AddWake(benchmark, queries, fmt::format("overload{}", index), at_ms, sessions);
-      at_ms += 1000 / (capacity * (at_ms < burst_ms ? multiple : kRecoveryLoad));
-    }
-    RETURN_IF_ERROR(ProvisionSessions(benchmark, sessions));
-    ASSIGN_OR_RETURN(const Measurement measurement,
-                     benchmark.Measure(sessions, benchmark.GetLoadOptions()));
-    const std::string label = fmt::format("{:g} times capacity", multiple);
-    AddOverloadFigures(benchmark, label, sessions, burst_ms);
-    benchmark.AddFigure(label + ": MB of peak memory on a node",
-                        measurement.usage.peak_node_memory_bytes / 1e6);
+  std::vector<double> goodputs;
+  for (const double multiple : options.multiples) {
+    ASSIGN_OR_RETURN(const Burst burst, RunBurst(benchmark, queries, options, multiple * capacity,
+                                                 kRecoveryLoad * capacity));
+    AddOverloadFigures(benchmark, fmt::format("{:g} times capacity", multiple), burst,
+                       options.duration_s * 1000);
+    goodputs.push_back(burst.goodput);
+  }
+  const auto [lowest, highest] = std::ranges::minmax(goodputs);
+  benchmark.AddFigure("lowest goodput, % of the peak", 100 * lowest / std::max(highest, capacity));
+  return {};
+}
+
+Status RunIsolation(Benchmark& benchmark, const IsolationOptions& options) {
+  ASSIGN_OR_RETURN(const auto reads, SelectByTemplate(benchmark, /*selects_writes=*/false));
+  ASSIGN_OR_RETURN(const QueryList first_requests, SelectFirstRequests(benchmark));
+  const std::string& largest_name =
+      std::ranges::max_element(benchmark.GetWorkload().templates, {}, [](const auto& entry) {
+        return entry.second.size;
+      })->first;
+  RETURN_IF_ERROR(MeasureIsolation(benchmark, reads, first_requests, options, nullptr));
+  for (const auto& [name, sql] : {std::pair<std::string, std::string>("scan", options.scan_sql),
+                                  {"huge-result", std::string(kHugeResultSql)},
+                                  {"endless-query", std::string(kEndlessSql)}}) {
+    const Query* query =
+        benchmark.AddQuery({.query_class = name, .statements = {{sql}}}, largest_name);
+    RETURN_IF_ERROR(MeasureIsolation(benchmark, reads, first_requests, options, query));
   }
   return {};
 }

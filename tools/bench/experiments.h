@@ -28,14 +28,27 @@ Status RunCommits(Benchmark& benchmark, const CommitOptions& options);
 Status RunColdScans(Benchmark& benchmark, const std::string& sql);
 
 struct OverloadOptions {
-  double capacity = 0;  // Cold wakes a second. Zero to measure it in a closed loop.
-  size_t client_count = 256;
+  double capacity = 0;             // Cold wakes a second. Zero to search for it with rising loads.
+  double initial_wake_rate = 200;  // Of that search.
   std::vector<double> multiples = {2, 5, 10};
-  double duration_s = 5;
+  double duration_s = 8;
   double recovery_s = 8;
 };
 
 // Cold wakes at each multiple of the capacity, each followed by wakes at a quarter of it.
 Status RunOverload(Benchmark& benchmark, const OverloadOptions& options);
+
+struct IsolationOptions {
+  std::string scan_sql;
+  size_t client_count = 8;   // Of the heavy tenant.
+  size_t tenant_count = 16;  // Warm tenants that read. As many again are idle.
+  double read_rate = 1000;   // Warm reads a second.
+  double wake_rate = 25;     // Cold wakes a second.
+  double duration_s = 15;
+};
+
+// Warm reads and cold wakes, first alone, and then while a tenant of the largest template repeats a
+// scan, a query with a 50 MB result, or an endless query. Its replies are counted and not checked.
+Status RunIsolation(Benchmark& benchmark, const IsolationOptions& options);
 
 }  // namespace coldpage::bench

@@ -48,10 +48,8 @@ Result<Node> ResolveNode(const std::string& url) {
 // What the threads of one run share.
 struct Run {
   const LoadOptions& options;
-  std::span<Session> sessions;
   std::vector<Node> nodes;
   TimePoint start_time;
-  std::atomic<size_t> started_session_count = 0;
   std::optional<HealthChecker> health_checker;
 };
 
@@ -66,17 +64,8 @@ struct Worker {
 
 class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
  public:
-  static void StartNextSession(Run& run, Worker& worker) {
-    const size_t index = run.started_session_count++;
-    if (index >= run.sessions.size()) return;
-    std::make_shared<SessionRunner>(run, worker, run.sessions[index])->ScheduleCall();
-  }
-
   SessionRunner(Run& run, Worker& worker, Session& session)
       : run_(run), worker_(worker), session_(session) {}
-
- private:
-  double GetElapsedMs() const { return ToMilliseconds(Clock::now() - run_.start_time); }
 
   void ScheduleCall() {
     const size_t call_index = session_.outcomes.size();
@@ -84,8 +73,7 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
     const double repeat_ms = ToMilliseconds(run_.options.repeat_duration);
     if (session_.calls.empty() ||
         (repeat_ms > 0 ? now_ms >= repeat_ms : call_index == session_.calls.size())) {
-      return asio::post(worker_.loop,
-                        [&run = run_, &worker = worker_] { StartNextSession(run, worker); });
+      return;
     }
     const Call& call = session_.calls[call_index % session_.calls.size()];
     outcome_ = {.query = call.query, .start_ms = call.at_ms.value_or(now_ms)};
@@ -96,6 +84,9 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
       self->StartCall();
     });
   }
+
+ private:
+  double GetElapsedMs() const { return ToMilliseconds(Clock::now() - run_.start_time); }
 
   void StartCall() {
     const uint64_t random_number = worker_.generator();
@@ -158,7 +149,7 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
       outcome_.body = error == asio::error::operation_aborted ? "timeout" : error.message();
     } else {
       outcome_.http_status = static_cast<int>(parser_->get().result_int());
-      outcome_.body = std::move(parser_->get().body());
+      if (!run_.options.discards_replies) outcome_.body = std::move(parser_->get().body());
       outcome_.server_timing = parser_->get()["Server-Timing"];
       if (parser_->keep_alive()) worker_.idle_sockets[node_index_].push_back(std::move(socket_));
     }
@@ -185,7 +176,7 @@ class SessionRunner : public std::enable_shared_from_this<SessionRunner> {
 }  // namespace
 
 Result<Duration> RunSessions(std::span<Session> sessions, const LoadOptions& options) {
-  Run run{.options = options, .sessions = sessions};
+  Run run{.options = options};
   for (const std::string& url : options.node_urls) {
     ASSIGN_OR_RETURN(run.nodes.emplace_back(), ResolveNode(url));
   }
@@ -202,10 +193,9 @@ Result<Duration> RunSessions(std::span<Session> sessions, const LoadOptions& opt
 
   std::vector<std::unique_ptr<Worker>> workers(options.thread_count);
   for (auto& worker : workers) worker = std::make_unique<Worker>(run.nodes.size());
-  const size_t initial_count =
-      options.max_session_count != 0 ? options.max_session_count : sessions.size();
-  for (size_t index = 0; index < initial_count; ++index) {
-    SessionRunner::StartNextSession(run, *workers[index % workers.size()]);
+  for (size_t index = 0; index < sessions.size(); ++index) {
+    std::make_shared<SessionRunner>(run, *workers[index % workers.size()], sessions[index])
+        ->ScheduleCall();
   }
   std::vector<std::jthread> threads;
   threads.reserve(workers.size());

@@ -13,11 +13,10 @@ struct LoadOptions {
   size_t thread_count = 4;
   Duration timeout = std::chrono::minutes(2);  // Of one request.
   bool checks_health = false;                  // Whether calls avoid the nodes whose /health fails.
+  bool discards_replies = false;               // Whether Outcome::body stays empty.
   std::optional<WallTime> start_time;          // Default: as soon as the threads are ready.
   // If not zero, each session repeats its calls until this much time has passed.
   Duration repeat_duration{0};
-  // If not zero, a session starts only when fewer than this many are running.
-  size_t max_session_count = 0;
 };
 
 // Runs `sessions` concurrently, and sets their outcomes. Returns the elapsed time.

@@ -195,7 +195,7 @@ class CommandLine {
                    [this](Benchmark& benchmark) { return RunOverload(benchmark, overload_); });
     overload.add_option("--capacity", overload_.capacity, "Wakes a second; 0 measures it")
         ->check(CLI::NonNegativeNumber);
-    overload.add_option("--clients", overload_.client_count, "For that measurement")
+    overload.add_option("--initial-rate", overload_.initial_wake_rate, "Of that measurement")
         ->check(CLI::PositiveNumber);
     overload.add_option("--multiples", overload_.multiples)
         ->delimiter(',')
@@ -203,6 +203,21 @@ class CommandLine {
     overload.add_option("--duration-s", overload_.duration_s, "Of each burst")
         ->check(CLI::PositiveNumber);
     overload.add_option("--recovery-s", overload_.recovery_s, "Of light load after each burst");
+
+    CLI::App& isolation =
+        AddCommand("isolation", "Reads and wakes beside the heavy queries of one tenant", 1,
+                   [this](Benchmark& benchmark) { return RunIsolation(benchmark, isolation_); });
+    isolation.add_option("--scan-sql", isolation_.scan_sql, "The heavy tenant's scan")->required();
+    isolation.add_option("--clients", isolation_.client_count, "Of the heavy tenant")
+        ->check(CLI::PositiveNumber);
+    isolation.add_option("--tenants", isolation_.tenant_count, "Warm tenants that read")
+        ->check(CLI::PositiveNumber);
+    isolation.add_option("--read-rate", isolation_.read_rate, "Warm reads a second")
+        ->check(CLI::PositiveNumber);
+    isolation.add_option("--wake-rate", isolation_.wake_rate, "Wakes a second")
+        ->check(CLI::PositiveNumber);
+    isolation.add_option("--duration-s", isolation_.duration_s, "Of each heavy query")
+        ->check(CLI::PositiveNumber);
   }
 
   void AddPopulateCommand() {
@@ -255,6 +270,7 @@ class CommandLine {
   CommitOptions commits_;
   CommitOptions hot_tenant_{.commit_count = 10'000, .client_count = 256};
   OverloadOptions overload_;
+  IsolationOptions isolation_;
   Population population_;
   std::string scan_sql_;
   std::vector<std::string> report_paths_;
