@@ -164,11 +164,12 @@ TEST_F(LeaseTest, TwoSuccessorsOfAStoppedNodeFailNoTransaction) {
   EXPECT_EQ(ReadCold(), 3);
 }
 
-TEST_F(LeaseTest, RestartableWriterDoesNotTakeAMovedDatabaseBack) {
-  const TestProcess& interim_node =
-      StartProcess(LeaseOptions{.node_id = "interim",
-                                .url = fmt::format("node://{}", processes_.size()),
-                                .is_placement_node = [](const std::string&) { return false; }});
+TEST_F(LeaseTest, RestartableWriterLeavesTheDatabaseToThePlacementNode) {
+  const auto is_placed = std::make_shared<std::atomic<bool>>(false);
+  const TestProcess& interim_node = StartProcess(LeaseOptions{
+      .node_id = "interim",
+      .url = fmt::format("node://{}", processes_.size()),
+      .is_placement_node = [is_placed](const std::string&) { return is_placed->load(); }});
   WriterSession session;
   const auto increment = [&](TimePoint start_time) -> Status {
     ASSIGN_OR_RETURN(
@@ -177,12 +178,20 @@ TEST_F(LeaseTest, RestartableWriterDoesNotTakeAMovedDatabaseBack) {
     return CommitIncrement(*transaction).status();
   };
   const auto open_database = interim_node.Open();
+  EXPECT_STATUS(increment(runtime_.GetTime()), kFenced);
+  EXPECT_TRUE(owner_.Open()->CanReadUnderLease());
+  *is_placed = true;
   ASSERT_OK(increment(runtime_.GetTime()));
+  *is_placed = false;
+  ASSERT_OK(increment(runtime_.GetTime()));
+
   const TimePoint time_before_release = runtime_.GetTime();
   ASSERT_OK(contender_.Increment());
   EXPECT_STATUS(increment(time_before_release), kFenced);
+  ASSERT_OK(contender_.engine->ReleaseDatabase(kTenant));
+  EXPECT_STATUS(increment(time_before_release), kFenced);
   EXPECT_OK(increment(runtime_.GetTime()));
-  EXPECT_EQ(ReadCold(), 4);
+  EXPECT_EQ(ReadCold(), 5);
 }
 
 TEST_F(LeaseTest, SecondReadTakesOverOnThePlacementNodeOnly) {
