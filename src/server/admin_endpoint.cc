@@ -1,6 +1,7 @@
 #include "server/admin_endpoint.h"
 
 #include <fmt/chrono.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
@@ -45,8 +46,7 @@ class TransferDirectory {
   explicit TransferDirectory(const std::string& parent)
       : path_(fmt::format("{}/{}{:016x}", parent, AdminEndpoint::kTransferPrefix,
                           GetSystemRuntime().GenerateRandom())) {
-    std::error_code ignored;  // Opening the file reports the failure.
-    std::filesystem::create_directory(path_, ignored);
+    mkdir(path_.c_str(), S_IRWXU);  // Opening the file reports a failure.
   }
   TransferDirectory(const TransferDirectory&) = delete;
   TransferDirectory& operator=(const TransferDirectory&) = delete;
