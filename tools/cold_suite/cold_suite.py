@@ -49,21 +49,23 @@ def format_row(name: str, report: Any) -> str:
 
 
 def plot_hedging(reports: dict[str, Any], plot_path: Path) -> None:
+    from matplotlib import rc_context  # type: ignore[import]
     from matplotlib.figure import Figure  # type: ignore[import]
 
     figure = Figure(figsize=(6.4, 3.6), layout="tight")
     axes = figure.subplots()
-    request_counts = [reports[name]["figures"][FIGURE_NAMES[0]] for name in HEDGING_VARIANTS]
-    for key in ("p99_ms", "p50_ms"):
-        latencies_ms = [reports[name]["summaries"][0][key] for name in HEDGING_VARIANTS]
-        axes.plot(request_counts, latencies_ms, "o", label=key.removesuffix("_ms"))
-        for name, *point in zip(HEDGING_VARIANTS, request_counts, latencies_ms):
-            axes.annotate(name, point, xytext=(0, 6), textcoords="offset points", ha="center")
-    axes.set(xlabel="Store requests per wake", ylabel="First query, ms", ylim=(150, 350))
-    axes.margins(x=0.1)
+    for name in HEDGING_VARIANTS:
+        request_count = reports[name]["figures"][FIGURE_NAMES[0]]
+        latencies_ms = [reports[name]["summaries"][0][key] for key in ("p50_ms", "p99_ms")]
+        axes.plot([request_count] * 2, latencies_ms, "o-", label=name)
+    axes.axhline(300, color="gray", linestyle="--")
+    axes.set(xlabel="Store requests per wake", ylabel="First query, p50 to p99, ms")
+    axes.update_datalim([(0, 0)])
+    axes.autoscale()
     axes.grid(alpha=0.3)
-    axes.legend()
-    figure.savefig(plot_path)
+    axes.legend(loc="lower left")
+    with rc_context({"svg.fonttype": "none"}):
+        figure.savefig(plot_path)
 
 
 def main() -> None:
