@@ -19,6 +19,11 @@ inline uint32_t LoadBigEndian32(const char* bytes) {
   return __builtin_bswap32(value);
 }
 
+inline void StoreBigEndian16(char* bytes, uint16_t value) {
+  const uint16_t swapped = __builtin_bswap16(value);
+  std::memcpy(bytes, &swapped, sizeof(swapped));
+}
+
 inline void StoreBigEndian32(char* bytes, uint32_t value) {
   const uint32_t swapped = __builtin_bswap32(value);
   std::memcpy(bytes, &swapped, sizeof(swapped));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "format/cell_pointers.h"
 #include "util/checksum.h"
 #include "util/coding.h"
 #include "util/compression.h"
@@ -10,6 +11,8 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kChecksumBytes = sizeof(uint64_t);
+constexpr uint64_t kEncodedPointersFlag = 256;  // Added to the page count.
+static_assert(kMaxFramePageCount < kEncodedPointersFlag);
 
 uint64_t ComputeFrameChecksum(std::string_view payload, uint64_t object_identity, uint64_t offset) {
   const std::string_view offset_bytes(reinterpret_cast<const char*>(&offset), sizeof(offset));
@@ -33,14 +36,22 @@ Bytes Frame::FindPage(PageNumber page_number) const {
 std::string EncodeFramePayload(std::span<const PageNumber> page_numbers, std::string_view pages,
                                int compression_level) {
   COLDPAGE_CHECK(!page_numbers.empty() && page_numbers.size() <= kMaxFramePageCount);
+  std::string encoded_pages(pages);
+  const size_t page_size = pages.size() / page_numbers.size();
+  uint64_t flags = 0;
+  for (size_t index = 0; index < page_numbers.size(); ++index) {
+    if (EncodeCellPointers(std::span(encoded_pages).subspan(index * page_size, page_size))) {
+      flags = kEncodedPointersFlag;
+    }
+  }
   std::string payload;
-  AppendVarint(payload, page_numbers.size());
+  AppendVarint(payload, page_numbers.size() | flags);
   int64_t previous_page_number = 0;
   for (const PageNumber page_number : page_numbers) {
     AppendVarint(payload, EncodeZigzag(page_number - previous_page_number));
     previous_page_number = page_number;
   }
-  payload += Compress(pages, compression_level);
+  payload += Compress(encoded_pages, compression_level);
   return payload;
 }
 
@@ -66,7 +77,8 @@ Status VerifyFrame(std::string_view stored_bytes, const FrameLocation& location)
 Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& location) {
   RETURN_IF_ERROR(VerifyFrame(stored_bytes, location));
   ByteReader reader(stored_bytes.substr(kChecksumBytes));
-  const uint64_t page_count = reader.ReadVarint();
+  const uint64_t flagged_count = reader.ReadVarint();
+  const uint64_t page_count = flagged_count & ~kEncodedPointersFlag;
   if (page_count == 0 || page_count > kMaxFramePageCount) {
     return MakeFrameError(location, "has an invalid page count");
   }
@@ -78,8 +90,12 @@ Result<Frame> DecodeFrame(std::string_view stored_bytes, const FrameLocation& lo
     previous_page_number = page_number;
   }
   ASSIGN_OR_RETURN(std::string pages, Decompress(reader.GetRemaining(), page_count * kMaxPageSize));
-  if (pages.size() % page_count != 0 || !IsValidPageSize(pages.size() / page_count)) {
+  const size_t page_size = pages.size() / page_count;
+  if (pages.size() % page_count != 0 || !IsValidPageSize(page_size)) {
     return MakeFrameError(location, "has an invalid page size");
+  }
+  for (size_t index = 0; flagged_count != page_count && index < page_count; ++index) {
+    DecodeCellPointers(std::span(pages).subspan(index * page_size, page_size));
   }
   frame.pages = Bytes(std::move(pages));
   return frame;

@@ -1,0 +1,59 @@
+#include "format/cell_pointers.h"
+
+#include "btree/sqlite_coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr char kIndexLeafType = 10;
+constexpr char kTableLeafType = 13;
+constexpr size_t kHeaderSize = 8;
+constexpr size_t kCellCountOffset = 3;
+constexpr size_t kPointerSize = 2;
+
+// Returns the end of the cell pointer array, or zero if the page has no valid one.
+size_t FindPointersEnd(std::span<const char> page) {
+  if (page.size() < kHeaderSize || (page[0] != kIndexLeafType && page[0] != kTableLeafType)) {
+    return 0;
+  }
+  const size_t end = kHeaderSize + kPointerSize * LoadBigEndian16(&page[kCellCountOffset]);
+  return end <= page.size() ? end : 0;
+}
+
+// Reads no byte of the pointer array, so that encoding and decoding agree. The result is wrong for
+// a cell with overflow pages, which costs only compression.
+uint32_t PredictCellEnd(std::span<const char> page, size_t pointers_end, uint32_t cell_offset) {
+  if (cell_offset < pointers_end || cell_offset >= page.size()) return 0;
+  const char* position = &page[cell_offset];
+  const char* const end = page.data() + page.size();
+  uint64_t payload_size = 0;
+  uint64_t rowid = 0;
+  ReadSqliteVarint(position, end, payload_size);
+  if (page[0] == kTableLeafType) ReadSqliteVarint(position, end, rowid);
+  return static_cast<uint32_t>(position - page.data() + payload_size);
+}
+
+}  // namespace
+
+bool EncodeCellPointers(std::span<char> page) {
+  const size_t end = FindPointersEnd(page);
+  for (size_t next = kHeaderSize + kPointerSize; next < end; next += kPointerSize) {
+    char* const pointer = &page[next - kPointerSize];
+    StoreBigEndian16(pointer, LoadBigEndian16(pointer) -
+                                  PredictCellEnd(page, end, LoadBigEndian16(&page[next])));
+  }
+  return end > kHeaderSize + kPointerSize;
+}
+
+void DecodeCellPointers(std::span<char> page) {
+  const size_t end = FindPointersEnd(page);
+  if (end <= kHeaderSize) return;
+  uint16_t cell_offset = LoadBigEndian16(&page[end - kPointerSize]);
+  for (size_t next = end - kPointerSize; next > kHeaderSize; next -= kPointerSize) {
+    char* const pointer = &page[next - kPointerSize];
+    cell_offset = LoadBigEndian16(pointer) + PredictCellEnd(page, end, cell_offset);
+    StoreBigEndian16(pointer, cell_offset);
+  }
+}
+
+}  // namespace coldpage
