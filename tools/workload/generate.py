@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from application import Application, QuerySampler
+from campus import CAMPUS
 from chat import CHAT
 from crm import CRM
 from shop import SHOP
@@ -22,7 +23,8 @@ SIZE_WEIGHTS = {5: 25, 12: 27, 30: 24, 80: 14, 200: 7, 600: 2.3, 2000: 0.7}
 # request rate of any tenant.
 MAX_ACTIVE_INTERVAL_MS = 120_000
 MAX_ACTIVE_RATE_PER_MS = 0.002
-APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI, "shop": SHOP, "chat": CHAT}
+APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI, "shop": SHOP, "chat": CHAT,
+                "campus": CAMPUS}
 
 
 def sample_key(rng: random.Random, weights: dict[Any, Any]) -> Any:
