@@ -162,6 +162,14 @@ bool ColumnChunk::Decode(std::string_view encoded, size_t row_count) {
          reader.ok();
 }
 
+bool ColumnChunk::HasInteger(size_t first_row, size_t end_row, int64_t integer) const {
+  end_row = std::min({end_row, tags_.size(), payloads_.size()});
+  for (size_t row = first_row; row < end_row; ++row) {
+    if (payloads_[row] == integer && tags_[row] == kInteger) return true;
+  }
+  return false;
+}
+
 Value ColumnChunk::GetValue(size_t row) const {
   if (row >= tags_.size()) return {};
   const uint8_t tag = tags_[row];

@@ -23,6 +23,8 @@ class ColumnChunk {
 
   // The value is valid as long as this chunk stays at its address.
   Value GetValue(size_t row) const;
+  // Searches the rows of the chunk from `first_row` to before `end_row`.
+  bool HasInteger(size_t first_row, size_t end_row, int64_t integer) const;
 
  private:
   bool Decode(std::string_view encoded, size_t row_count);

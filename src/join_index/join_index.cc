@@ -61,6 +61,12 @@ class TreeReader {
     return cursor != nullptr ? cursor->GetValue(row, location->slot) : Value{};
   }
 
+  bool HasIndexRowid(RowRange rows, int64_t rowid) {
+    const std::optional<ColumnLocation> location = LocateColumn(tree_, kRowidColumn);
+    SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
+    return cursor != nullptr && cursor->HasInteger(rows, location->slot, rowid);
+  }
+
   void AppendOverflowChains(const LeafPiece& run, std::vector<OverflowChain>& chains) {
     const std::optional<ColumnLocation> location = LocateColumn(tree_, kOverflowColumn);
     SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
@@ -109,7 +115,7 @@ class PiecewiseSummary : public LeafSummary {
     std::optional<RowRange> rows = RowRange{0, 1};
     if (!piece.IsLiteral()) rows = tree_ != nullptr ? tree_->FindRows(piece) : std::nullopt;
     if (!rows || cell_count_ + rows->size() > kMaxLeafCellCount) return false;
-    segments_.push_back({cell_count_, rows->begin, piece});
+    segments_.push_back({cell_count_, *rows, piece});
     cell_count_ += rows->size();
     return true;
   }
@@ -121,15 +127,23 @@ class PiecewiseSummary : public LeafSummary {
     const Segment& segment =
         std::ranges::upper_bound(segments_, cell_index, {}, &Segment::first_cell)[-1];
     if (!segment.piece.IsLiteral())
-      return tree_->GetValue(segment.first_row + cell_index - segment.first_cell, column);
+      return tree_->GetValue(segment.rows.begin + cell_index - segment.first_cell, column);
     if (column == kRowidColumn && is_table_) return Value::CreateInteger(segment.piece.first);
     return ReadLiteralColumn(segment.piece.literal, column);
+  }
+
+  bool HasRowid(int64_t rowid) override {
+    return std::ranges::any_of(segments_, [&](const Segment& segment) {
+      return segment.piece.IsLiteral()
+                 ? GetColumn(segment.first_cell, kRowidColumn) == Value::CreateInteger(rowid)
+                 : tree_->HasIndexRowid(segment.rows, rowid);
+    });
   }
 
  private:
   struct Segment {
     size_t first_cell = 0;
-    uint64_t first_row = 0;
+    RowRange rows;
     LeafPiece piece;
   };
 

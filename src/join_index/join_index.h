@@ -53,6 +53,9 @@ class LeafSummary {
   // Returns kUnknown if no loaded section has `column`. Text and blobs can be prefixes. The value
   // is valid as long as the JoinIndexReader.
   virtual Value GetColumn(size_t cell_index, int column) = 0;
+  // Returns whether an entry of this index leaf is known to have `rowid`. Much faster than a call
+  // of GetColumn for each.
+  virtual bool HasRowid(int64_t rowid) = 0;
 };
 
 // Supplies the sections that are not embedded.

@@ -163,16 +163,33 @@ std::optional<RowRange> SectionCursor::FindLeafRows(PageNumber leaf_page) {
                   static_cast<uint64_t>(section_->leaf_first_rows[leaf_index_ + 1])};
 }
 
-Value SectionCursor::GetValue(uint64_t row, size_t slot) {
-  if (!SeekRow(row)) return {};
+const ColumnChunk* SectionCursor::LoadColumn(uint64_t row, size_t slot) {
+  if (!SeekRow(row)) return nullptr;
   Chunk& chunk = LoadChunk(chunk_index_);
-  if (slot >= chunk.columns.size()) return {};
+  if (slot >= chunk.columns.size()) return nullptr;
   const int64_t first_row = section_->chunk_first_rows[chunk_index_];
   if (!chunk.columns[slot]) {
     chunk.columns[slot] = std::make_unique<ColumnChunk>(
         chunk.encoded_columns[slot], section_->chunk_first_rows[chunk_index_ + 1] - first_row);
   }
-  return chunk.columns[slot]->GetValue(row - first_row);
+  return chunk.columns[slot].get();
+}
+
+Value SectionCursor::GetValue(uint64_t row, size_t slot) {
+  const ColumnChunk* column = LoadColumn(row, slot);
+  return column != nullptr ? column->GetValue(row - section_->chunk_first_rows[chunk_index_])
+                           : Value{};
+}
+
+bool SectionCursor::HasInteger(RowRange rows, size_t slot, int64_t integer) {
+  for (uint64_t row = rows.begin; row < rows.end;
+       row = section_->chunk_first_rows[chunk_index_ + 1]) {
+    const ColumnChunk* column = LoadColumn(row, slot);
+    if (column == nullptr) return false;
+    const uint64_t first_row = section_->chunk_first_rows[chunk_index_];
+    if (column->HasInteger(row - first_row, rows.end - first_row, integer)) return true;
+  }
+  return false;
 }
 
 }  // namespace coldpage

@@ -75,6 +75,7 @@ class SectionCursor {
   std::optional<RowRange> FindLeafRows(PageNumber leaf_page);
   // `slot` is the position of the column in the section. The value is valid as long as the cursor.
   Value GetValue(uint64_t row, size_t slot);
+  bool HasInteger(RowRange rows, size_t slot, int64_t integer);
 
  private:
   struct Chunk {
@@ -84,6 +85,8 @@ class SectionCursor {
   };
 
   Chunk& LoadChunk(size_t chunk_index);
+  // Returns the column of the chunk that has `row` and sets `chunk_index_`, or returns null.
+  const ColumnChunk* LoadColumn(uint64_t row, size_t slot);
   // Sets `chunk_index_` to the chunk of `row`. Returns false if the section has no such row.
   bool SeekRow(uint64_t row);
   uint64_t CountRowsUpTo(int64_t max_rowid);

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "util/sqlite_api.h"
+
 namespace coldpage {
 namespace {
 
 using enum Opcode;
 
 constexpr int kMaxExpressionLength = 64;  // Instructions.
+constexpr int kPrimaryCodeMask = 0xff;
 
 }  // namespace
 
@@ -34,6 +37,29 @@ bool IsExistsResult(const Routine& routine, int address) {
   return instructions[address].opcode == kInteger && instructions[address].p1 == 1 &&
          address + 1 < std::ssize(instructions) &&
          instructions[address + 1].opcode == kDecrJumpZero;
+}
+
+// The key of a unique index omits the rowid, but its columns are read from the row just before.
+int FindRowCursor(const Routine& routine, int address) {
+  for (int earlier = address - 1; earlier >= std::max(0, address - kMaxExpressionLength);
+       --earlier) {
+    if (routine.instructions[earlier].opcode == kColumn) return routine.instructions[earlier].p1;
+  }
+  return routine.instructions[address].p1;
+}
+
+// The interpreter still sees deleted rows, as after REPLACE or an earlier DELETE, so a conflict
+// that it finds may not exist.
+void SkipConflictErrors(Routine& routine) {
+  for (size_t address = 1; address < routine.instructions.size(); ++address) {
+    Instruction& halt = routine.instructions[address];
+    const Instruction& test = routine.instructions[address - 1];
+    if (halt.opcode == kHalt && (halt.p1 & kPrimaryCodeMask) == SQLITE_CONSTRAINT &&
+        (test.opcode == kNoConflict || test.opcode == kSeekRowid || test.opcode == kEq)) {
+      halt.opcode = kGoto;
+      halt.p2 = test.p2;
+    }
+  }
 }
 
 // SQLite tests a key for NULL, applies its affinity, and seeks it.

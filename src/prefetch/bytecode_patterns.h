@@ -15,5 +15,9 @@ bool IsExistsResult(const Routine& routine, int address);
 
 // Sets Instruction::guards_seek.
 void ResolveSeekGuards(Routine& routine);
+// Returns the cursor of the table row whose index entry the IdxDelete at `address` removes.
+int FindRowCursor(const Routine& routine, int address);
+// Makes a failed uniqueness check continue as a passed one does.
+void SkipConflictErrors(Routine& routine);
 
 }  // namespace coldpage

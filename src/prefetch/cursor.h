@@ -45,6 +45,10 @@ class Cursor {
   // `rowid` is null for an index. An uncertain row exists on some execution paths only.
   virtual void Insert(const Register* /*rowid*/, Key /*fields*/, bool /*is_uncertain*/) {}
   virtual void Delete() {}
+  // Removes the index entry `key` of the table row `rowid`.
+  virtual void DeleteEntry(Key key, const Register& /*rowid*/, bool is_uncertain) {
+    if (Find(key) == Truth::kTrue && !is_uncertain) Delete();
+  }
   virtual void Clear() {}
   virtual Register CreateRowid() { return Register::CreateUnknown(1); }
   // False if the rows are not returned in key order, because some key is not known.

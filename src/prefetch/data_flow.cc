@@ -67,6 +67,7 @@ class DataFlowGraph {
   void AddConditions(const Instruction& jump, const std::vector<int>& inputs);
   void VisitCursor(Instruction& instruction);
   void VisitSeek(const Instruction& instruction, CursorState& cursor, const std::vector<int>& key);
+  void VisitEntryDeletion(const Instruction& instruction, CursorState& cursor);
   void VisitRead(Instruction& instruction, CursorState& cursor);
   EffectMask GetSeekEffect(const Instruction& instruction, const CursorState& cursor);
   void MarkReachable(const Sink& start);
@@ -98,7 +99,7 @@ class DataFlowGraph {
   }
   std::vector<int> GetFields(int index) const { return nodes_[registers_[index].node].fields; }
   // Omits registers that do not exist. P1 of Program is negative for an INSERT, which has no old
-  // row, and ResolveTriggers can pair it with a trigger that reads one.
+  // row, and ResolveTriggers, a heuristic, can pair it with a trigger that reads one.
   std::vector<int> ReadRange(int first, int count) {
     std::vector<int> nodes;
     const int end = std::min<int>(first + count, registers_.size());
@@ -246,6 +247,17 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
   }
 }
 
+// An entry whose leading column has no section is found by its rowid, in the index's own section.
+void DataFlowGraph::VisitEntryDeletion(const Instruction& instruction, CursorState& cursor) {
+  const std::vector<int> key = ReadRange(instruction.p2, instruction.count);
+  VisitSeek(instruction, cursor, key);
+  if (key.empty() || cursor.root_page == 0 || view_.IsTreeEmbedded(cursor.root_page)) return;
+  const auto [root_page, column] = nodes_[key[0]].column;
+  if (!view_.GetJoinIndex().FindSectionInfo(root_page, column)) {
+    sinks_.push_back({AddColumnNode(cursor, kRowidColumn), kConditionMark});
+  }
+}
+
 void DataFlowGraph::VisitRead(Instruction& instruction, CursorState& cursor) {
   const bool is_column = instruction.opcode == kColumn || instruction.opcode == kVColumn;
   const int column = is_column ? instruction.p2 : kRowidColumn;
@@ -309,7 +321,7 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
     VisitSeek(instruction, cursor, GetFields(p2));
     Read(p2);
   } else if (opcode == kIdxDelete) {
-    VisitSeek(instruction, cursor, ReadRange(p2, instruction.count));
+    VisitEntryDeletion(instruction, cursor);
   } else if (opcode == kInsert) {
     VisitSeek(instruction, cursor, {Read(p3)});
     // Later statements can read the written row.

@@ -217,8 +217,10 @@ void Interpreter::ExecuteComparison(const Instruction& instruction) {
   if (is_nullable && truth != Truth::kUnknown) {
     return JumpIf(Truth::kUnknown, instruction.p2, truth == Truth::kTrue ? 1 : 0);
   }
-  // Join index prefixes single out one key, so two that agree are expected to be equal.
-  const bool is_prefix_match = instruction.opcode <= kNe && left.HasBytes() && right.HasBytes();
+  // Join index prefixes single out one key, so two that agree are expected to be equal. The prefix
+  // of a value on an overflow page is empty.
+  const bool is_prefix_match =
+      instruction.opcode <= kNe && !left.bytes.empty() && !right.bytes.empty();
   JumpIf(truth, instruction.p2, !is_prefix_match ? 0.5 : instruction.opcode == kEq ? 1 : 0);
 }
 
@@ -259,17 +261,21 @@ double Interpreter::CountRow(const Instruction& instruction, Register& counter) 
 }
 
 // The filter may pass fewer rows than assumed, and more rows cost far less than another round.
-bool Interpreter::ContinuesPastLimit(const Instruction& instruction) {
-  const Register& counter = GetRegister(instruction.p1);
-  if (GetPath().probability >= kCertainProbability) return false;
-  double& remaining_row_count = lookahead_row_counts_[&instruction];
+bool Interpreter::ContinuesPastLimit(const Instruction& instruction, double counted_row_count) {
+  const bool is_certain = GetPath().probability >= kCertainProbability;
+  Lookahead& lookahead = lookaheads_[&instruction];
   const double row_count = GetLoopRowCount(instruction);
-  if (counter.integer > 0) {
-    remaining_row_count += row_count * kLookaheadFactor;
+  if (GetRegister(instruction.p1).integer > 0) {
+    if (is_certain) return false;
+    lookahead.uncertain_row_count += row_count * kLookaheadFactor;
+    lookahead.certain_row_count += counted_row_count;
     return false;
   }
-  remaining_row_count -= row_count;
-  return remaining_row_count > 0 && view_.ExtendLookahead();
+  double& remaining_count =
+      is_certain ? lookahead.certain_row_count : lookahead.uncertain_row_count;
+  const bool has_remaining_rows = remaining_count > 0;
+  remaining_count = std::max(remaining_count - row_count, 0.0);
+  return has_remaining_rows && view_.ExtendLookahead();
 }
 
 void Interpreter::ExecuteCounter(const Instruction& instruction) {
@@ -293,6 +299,7 @@ void Interpreter::ExecuteCounter(const Instruction& instruction) {
     // OFFSET ends as early as it can, and LIMIT as late as it can.
     const double max_row_count = std::max(2 * GetLoopRowCount(instruction) - 1, 1.0);
     const double skipped_count = std::min(max_row_count, static_cast<double>(counter.integer));
+    if (GetPath().probability < kCertainProbability) row_count = 0;
     uncounted_row_count_ += std::max(skipped_count - row_count, 0.0);
     const bool is_ordered = std::ranges::all_of(instruction.loop_cursors, [&](int cursor_number) {
       return GetCursor(cursor_number).IsOrdered();
@@ -302,11 +309,10 @@ void Interpreter::ExecuteCounter(const Instruction& instruction) {
   }
   const double repaid_count = std::min(row_count, uncounted_row_count_);
   uncounted_row_count_ -= repaid_count;
-  row_count -= repaid_count;
   const bool can_be_last = counter.integer == 1;
-  Decrement(counter, row_count);
+  Decrement(counter, row_count - repaid_count);
   if (instruction.opcode != kDecrJumpZero) return;
-  if (ContinuesPastLimit(instruction)) {
+  if (ContinuesPastLimit(instruction, row_count)) {
     // The next row that counts ends the LIMIT again.
     counter.integer = 1;
     counter.real = 1 - 1e-6;

@@ -61,6 +61,12 @@ class Interpreter {
     bool reads_overflow = true;
   };
 
+  // The rows that may still be followed past the estimated end of a LIMIT.
+  struct Lookahead {
+    double uncertain_row_count = 0;
+    double certain_row_count = 0;  // These replace the uncertain rows that the LIMIT counted.
+  };
+
   // interpreter.cc: control flow.
   void ExecuteControl(const Instruction& instruction);
   void ExecuteCall(const Instruction& instruction);
@@ -75,7 +81,8 @@ class Interpreter {
   // Returns how many rows the current one counts as against `counter`.
   double CountRow(const Instruction& instruction, Register& counter);
   // Returns whether to follow a loop beyond the row that is estimated to be the last of its LIMIT.
-  bool ContinuesPastLimit(const Instruction& instruction);
+  // The current row has counted as `counted_row_count` rows.
+  bool ContinuesPastLimit(const Instruction& instruction, double counted_row_count);
 
   // interpreter_values.cc
   void ExecuteValue(const Instruction& instruction);
@@ -113,8 +120,7 @@ class Interpreter {
   std::partial_ordering last_order_ = std::partial_ordering::unordered;
   // Rows that OFFSET skipped although they may not exist. LIMIT lasts that much longer.
   double uncounted_row_count_ = 0;
-  // By counter: the rows that may still be followed past the estimated end of its LIMIT.
-  std::map<const Instruction*, double> lookahead_row_counts_;
+  std::map<const Instruction*, Lookahead> lookaheads_;  // By LIMIT counter.
   int nested_null_row_count_ = 0;
   bool has_key_violation_ = false;  // A foreign key violation may be outstanding.
   std::deque<TreeRead> tree_reads_;

@@ -4,6 +4,7 @@
 #include <climits>
 #include <cmath>
 
+#include "prefetch/bytecode_patterns.h"
 #include "prefetch/ephemeral_cursor.h"
 #include "prefetch/interpreter.h"
 #include "prefetch/tree_cursor.h"
@@ -259,15 +260,10 @@ void Interpreter::ExecuteWrite(const Instruction& instruction) {
       break;
     case kIdxInsert:
       return GetCursor(p1).Insert(nullptr, GetRegister(p2).GetFields(), is_uncertain);
-    case kIdxDelete:
-      // Removing an entry reads the same pages as inserting it.
-      if (dynamic_cast<TreeCursor*>(&GetCursor(p1)) != nullptr) {
-        GetCursor(p1).Insert(nullptr, GetRegisters(p2, instruction.count), is_uncertain);
-      } else if (GetCursor(p1).Find(GetRegisters(p2, instruction.count)) == Truth::kTrue &&
-                 !is_uncertain) {
-        GetCursor(p1).Delete();
-      }
-      break;
+    case kIdxDelete: {
+      const Register rowid = ReadRowid(FindRowCursor(frame_->routine, GetPath().address - 1));
+      return GetCursor(p1).DeleteEntry(GetRegisters(p2, instruction.count), rowid, is_uncertain);
+    }
     case kDelete:
       if ((p2 & kNoopFlag) == 0) GetCursor(p1).Delete();
       break;

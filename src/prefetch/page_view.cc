@@ -15,6 +15,7 @@ constexpr size_t kPointerMapEntryBytes = 5;
 // Frames in one extent merge into one request.
 constexpr uint64_t kExtentBytes = 128 * kKiB;
 constexpr uint64_t kMaxLookaheadStepCount = 50'000;
+constexpr size_t kMaxRowidSearchCount = 8;  // Each can visit every leaf of an index.
 
 }  // namespace
 
@@ -153,6 +154,11 @@ bool PageView::ExtendLookahead() {
     lookahead.max_extent_count = lookahead.extents.size() + options_.max_lookahead_extent_count;
   }
   return lookahead.extents.size() < lookahead.max_extent_count;
+}
+
+bool PageView::StartRowidSearch(PageNumber root_page) {
+  return options_.uses_join_index && join_index_->FindSectionInfo(root_page, kRowidColumn) &&
+         ++rowid_search_count_ <= kMaxRowidSearchCount;
 }
 
 std::vector<PageNumber> PageView::TakeNewPages(std::set<PageNumber>& root_pages) {

@@ -75,6 +75,9 @@ class PageView {
   // predicted pages in too many extents of stored objects, or have taken too many steps.
   bool ExtendLookahead();
 
+  // Returns whether the summaries of an index may be searched for one more rowid.
+  bool StartRowidSearch(PageNumber root_page);
+
   // Counts a leaf that was predicted for the first time by a seek.
   void CountSoughtLeaf(PageNumber root_page) { ++sought_leaf_counts_[root_page]; }
   std::map<PageNumber, size_t>& GetSoughtLeafCounts() { return sought_leaf_counts_; }
@@ -124,6 +127,7 @@ class PageView {
   std::map<SeekGroup, UnknownSeeks> unknown_seeks_;
   std::map<std::pair<PageNumber, int64_t>, Key> written_rows_;
   std::optional<Lookahead> lookahead_;
+  size_t rowid_search_count_ = 0;
   size_t memory_bytes_ = 0;
   uint64_t step_count_ = 0;
 };

@@ -24,6 +24,14 @@ struct RoundCandidate {
   uint64_t byte_count = 0;
 };
 
+void AppendOverflowPages(JoinIndexReader& join_index, const LeafAddress& leaf, int max_column,
+                         std::vector<PageNumber>& pages) {
+  for (const OverflowChain& chain : join_index.FindOverflowChains(leaf, std::nullopt)) {
+    if (chain.first_column > max_column) continue;
+    pages.insert(pages.end(), chain.pages.begin(), chain.pages.end());
+  }
+}
+
 }  // namespace
 
 Plan::Plan(SideConnection& connection, std::shared_ptr<std::vector<Program>> programs,
@@ -70,10 +78,7 @@ uint64_t Plan::AppendPages(const LeafRange& range, int max_column, uint64_t budg
   for (size_t count = 1; count <= snapshot.GetPageCount(); ++count) {
     const LeafAddress& leaf = path.GetLeaf();
     if (!snapshot.IsPageRequested(leaf.leaf_page)) pages.push_back(leaf.leaf_page);
-    for (const OverflowChain& chain : view_.GetJoinIndex().FindOverflowChains(leaf, std::nullopt)) {
-      if (chain.first_column > max_column) continue;
-      pages.insert(pages.end(), chain.pages.begin(), chain.pages.end());
-    }
+    if (max_column >= 0) AppendOverflowPages(view_.GetJoinIndex(), leaf, max_column, pages);
     if (leaf.leaf_page == range.last->GetLeaf().leaf_page || !path.Advance(false)) break;
     if (count < kSampleLeafCount || !std::has_single_bit(count)) continue;
     // The leaves so far tell whether the rest is worth listing.

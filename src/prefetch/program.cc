@@ -14,6 +14,7 @@ using enum Opcode;
 
 // How far before a call the instructions that compute its arguments are searched.
 constexpr int kMaxArgumentInstructionCount = 256;
+constexpr int kUpdateFlag = 0x04;  // In P5 of Insert.
 
 // Splits "k(2,-B,NOCASE)" or "[3,1]" at its commas, without the brackets.
 std::vector<std::string_view> SplitList(std::string_view text) {
@@ -221,24 +222,51 @@ bool ResolveOperands(Routine& routine) {
   routine.cursor_count = static_cast<int>(cursor_count);
   ResolveLoops(routine);
   ResolveSeekGuards(routine);
+  SkipConflictErrors(routine);
   return true;
 }
 
+// A call of a trigger or foreign key action, described by the write before it: the tree, the
+// opcode, whether it is an update, and the number of calls since then.
+using CallSite = std::tuple<int, Opcode, bool, int>;
+
+void AppendCalls(Routine& routine, std::vector<std::pair<Instruction*, CallSite>>& calls) {
+  std::vector<int> root_pages(routine.cursor_count);
+  CallSite site;
+  for (Instruction& instruction : routine.instructions) {
+    const Opcode opcode = instruction.opcode;
+    if (opcode == kOpenTree) root_pages[instruction.p1] = instruction.p2;
+    // Only the Delete of a table row has a P4.
+    const bool is_write = opcode == kInsert || opcode == kIdxInsert ||
+                          (opcode == kDelete && !instruction.text.empty());
+    if (is_write && root_pages[instruction.p1] != 0) {
+      site = {root_pages[instruction.p1], opcode, (instruction.p5 & kUpdateFlag) != 0, 0};
+    }
+    if (opcode != kProgram) continue;
+    calls.emplace_back(&instruction, site);
+    ++std::get<3>(site);
+  }
+}
+
 // EXPLAIN lists each trigger once, in the order of the first calls, and does not say which one a
-// call refers to. Surplus calls are taken to be repeated or recursive ones.
+// call refers to. If there are more calls than triggers, those at equal sites share one.
 void ResolveTriggers(Program& program) {
   const int trigger_count = static_cast<int>(program.routines.size()) - 1;
-  int call_count = 0;
-  for (int index = 0; index <= trigger_count; ++index) {
-    for (Instruction& instruction : program.routines[index].instructions) {
-      if (instruction.opcode != kProgram) continue;
-      if (trigger_count == 0) {
-        instruction.opcode = kNoop;
-      } else {
-        const bool is_recursive = call_count >= trigger_count && index > 0;
-        instruction.count = is_recursive ? index : 1 + call_count++ % trigger_count;
-      }
+  std::vector<std::pair<Instruction*, CallSite>> calls;
+  for (Routine& routine : program.routines) AppendCalls(routine, calls);
+  ptrdiff_t repeat_count = std::ssize(calls) - trigger_count;
+  std::map<CallSite, int> triggers_by_site;
+  int last_trigger = 0;
+  for (const auto& [call, site] : calls) {
+    int& trigger = triggers_by_site[site];
+    const bool follows_write = std::get<0>(site) != 0;
+    if (trigger != 0 && follows_write && repeat_count > 0) {
+      --repeat_count;
+    } else if (last_trigger < trigger_count) {
+      trigger = ++last_trigger;
     }
+    call->count = trigger;
+    if (trigger == 0) call->opcode = kNoop;
   }
 }
 

@@ -46,6 +46,9 @@ void ReadAhead::AddBatch(std::vector<PageNumber> pages, uint64_t byte_count) {
     batch_numbers_[page_number] = first_batch_number_ + batches_.size();
   }
   byte_count = std::max(byte_count, pages.size() * snapshot_->GetPageSize() / kMaxCompressionRatio);
+  // A batch with a whole tree, which has its own budget, must not delay the next batches by a
+  // round.
+  byte_count = std::min(byte_count, window_bytes_ / 2);
   requested_bytes_ += byte_count;
   batches_.push_back({std::move(pages), byte_count});
 }

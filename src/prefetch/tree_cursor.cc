@@ -19,6 +19,7 @@ constexpr double kMaxPrefixLeafCount = 256;
 constexpr int kMaxRoundCount = 12;
 constexpr size_t kMaxUnknownRangeCount = 1024;
 constexpr size_t kMaxWrittenRowCount = 1000;
+constexpr size_t kMaxSkippedRowCount = 4096;
 constexpr double kMinTableCellBytes = 32;
 
 // Returns the first index below `count` for which `is_before` is false, or `count`.
@@ -184,13 +185,28 @@ Truth TreeCursor::SeekInLeaf(const SeekRequest& request) {
     return has_row;
   }
   const size_t first_candidate = cell_index_;
-  cell_index_ += request.is_backward ? -1 : 1;
+  do {
+    cell_index_ += request.is_backward ? -1 : 1;
+  } while (cell_index_ < cell_count_ && IsRowExcluded());
   if (cell_index_ < cell_count_ && CompareRow(key_) == std::partial_ordering::unordered) {
     position_ = Position::kOpaqueLeaf;
-    is_key_known_ = request.is_equality;
   }
+  is_key_known_ = request.is_equality && (position_ == Position::kOpaqueLeaf || IsExactKey(key_));
   cell_index_ = first_candidate;
   return Truth::kUnknown;
+}
+
+bool TreeCursor::IsRowExcluded() {
+  if (!is_equality_ || key_.size() < 2) return false;
+  view_.AddSteps(1);
+  bool is_order_unknown = false;
+  for (size_t column = 0; column < key_.size(); ++column) {
+    const auto order = view_.GetValues().CompareKeyColumn(ReadColumn(static_cast<int>(column)),
+                                                          key_[column], key_info_, column);
+    if (std::is_lt(order) || std::is_gt(order)) return is_order_unknown;
+    is_order_unknown = is_order_unknown || std::is_neq(order);
+  }
+  return false;
 }
 
 Truth TreeCursor::SeekUnknownKey(const SeekRequest& request) {
@@ -258,6 +274,15 @@ Truth TreeCursor::Find(Key key) {
 }
 
 Truth TreeCursor::Advance(bool is_backward) {
+  Truth has_row = AdvanceOneRow(is_backward);
+  for (size_t count = 0; count < kMaxSkippedRowCount && has_row == Truth::kTrue && IsRowExcluded();
+       ++count) {
+    has_row = AdvanceOneRow(is_backward);
+  }
+  return has_row;
+}
+
+Truth TreeCursor::AdvanceOneRow(bool is_backward) {
   is_key_known_ = false;
   predicted_column_ = -1;
   if (position_ == Position::kCell) {
@@ -419,6 +444,36 @@ void TreeCursor::Insert(const Register* rowid, Key fields, bool is_uncertain) {
 void TreeCursor::Delete() {
   PredictColumn(INT_MAX);
   PredictRebalance();
+}
+
+// Removing an entry reads the same pages as inserting it.
+void TreeCursor::DeleteEntry(Key key, const Register& rowid, bool is_uncertain) {
+  if (!IsTable() && !key.empty() && key[0].IsUnknown() && rowid.IsInteger()) {
+    TreeCursor writer(view_, root_page_, key_info_, false);
+    if (writer.FindRowidLeaf(rowid.integer)) {
+      view_.PredictPage(root_page_, writer.path_.GetLeaf().leaf_page);
+      view_.PredictOverflow(writer.path_.GetLeaf(), std::nullopt, INT_MAX);
+      return writer.PredictRebalance();
+    }
+  }
+  Insert(nullptr, key, is_uncertain);
+}
+
+// Backward, because recent rows change most often and an index on a time has them at its end.
+bool TreeCursor::FindRowidLeaf(int64_t rowid) {
+  if (!view_.StartRowidSearch(root_page_)) return false;
+  path_.DescendToEnd(true);
+  // The page count bounds the search in a malformed tree.
+  for (size_t count = 0; count < view_.GetSnapshot().GetPageCount(); ++count) {
+    LeafSummary* summary = view_.GetJoinIndex().FindLeafSummary(path_.GetLeaf());
+    if (summary == nullptr) return false;
+    if (summary->HasRowid(rowid)) return true;
+    const std::optional<Cell> separator = path_.GetSeparator(true);
+    if (!separator || !path_.Advance(true)) return false;
+    const Register separator_rowid = ReadCellColumn(*separator, kRowidColumn);
+    if (separator_rowid.IsInteger() && separator_rowid.integer == rowid) return true;
+  }
+  return false;
 }
 
 Register TreeCursor::CreateRowid() {

@@ -22,6 +22,7 @@ class TreeCursor : public Cursor {
   void PredictColumn(int column) override;
   void Insert(const Register* rowid, Key fields, bool is_uncertain) override;
   void Delete() override;
+  void DeleteEntry(Key key, const Register& rowid, bool is_uncertain) override;
   Register CreateRowid() override;
 
   PageNumber GetRootPage() const { return root_page_; }
@@ -46,7 +47,14 @@ class TreeCursor : public Cursor {
   // With `is_upper_bound`, it moves to the last leaf that can hold the first such entry.
   void DescendToKey(TreePath& path, Key key, bool is_after_equal, bool is_upper_bound);
   void EnterLeaf(bool decodes_cells);
+  Truth AdvanceOneRow(bool is_backward);
   Truth EnterAdjacentLeaf(bool is_backward);
+  // Returns whether the row's order against the key of an equality seek is unknown, although a
+  // later column rules out a match.
+  bool IsRowExcluded();
+  // Searches the summaries of an index for the entry with `rowid`, and moves `path_` to its leaf,
+  // or to the leaf before it if an interior page holds it.
+  bool FindRowidLeaf(int64_t rowid);
   Truth SeekInLeaf(const SeekRequest& request);
   Truth SeekUnknownKey(const SeekRequest& request);
   // Records the leaves from `path_` to `last_candidate_`. Returns whether they need another round.

@@ -26,7 +26,8 @@ TestDatabase& GetLargeDatabase() {
                        undeclared INTEGER, body TEXT);
     WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 150000)
     INSERT INTO nodes SELECT n, n * n % 149993 + 1, n * n * 7 % 149971 + 1, n * n * 3 % 149969 + 1,
-                             printf('%.*c', 300, 'x') FROM series;)");
+                             printf('%.*c', 300, 'x') FROM series;
+    CREATE TABLE labels AS SELECT body FROM nodes LIMIT 200;)");
   return database;
 }
 
@@ -215,6 +216,16 @@ TEST(FallbackTest, FetchesATreeWholeWhenSeeksScatterOverIt) {
   EXPECT_EQ(result.round_count, 2) << result;
 }
 
+TEST(FallbackTest, PlansPastATreeThatIsFetchedWhole) {
+  const ReplayResult result = GetLargeDatabase().Replay(
+      {{"SELECT id FROM nodes WHERE id BETWEEN 100000 AND 112000 AND next_id < 0 LIMIT 1"},
+       {"SELECT b.body FROM nodes a CROSS JOIN nodes b ON b.id = a.next_id WHERE a.id < 4000"},
+       {"SELECT body FROM labels"}},
+      {});
+  EXPECT_GT(result.requested_page_count, 10'000U);
+  EXPECT_EQ(result.round_count, 2) << result;
+}
+
 class ScanTest : public testing::TestWithParam<std::tuple<const char*, bool>> {};
 
 TEST_P(ScanTest, KeepsABoundedWindowInFront) {
@@ -312,7 +323,7 @@ TEST(UntrustedSqlTest, StopsOnEndlessAndGrowingComputations) {
             0U);
 }
 
-// The two calls of the cascade make the call of the INSERT trigger look like a third one.
+// The register of an INSERT trigger's old row is negative, and the cascade reads an old row.
 TEST(UntrustedSqlTest, TriggerThatIsPairedWithAnotherCallReadsNoRegisterOutOfRange) {
   TestDatabase database(R"(
     CREATE TABLE t(id INTEGER PRIMARY KEY, a UNIQUE, b, c, d, e, f, g, h);

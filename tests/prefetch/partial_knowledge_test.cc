@@ -1,0 +1,81 @@
+// Statements whose keys and filters the join index knows only in part, and triggers that are called
+// from several places.
+
+#include <gmock/gmock.h>
+
+#include "tests/prefetch/shop_database.h"
+
+namespace coldpage {
+namespace {
+
+constexpr char kNumbersSql[] = R"(
+    PRAGMA page_size = 1024;
+    CREATE TEMP TABLE numbers AS WITH RECURSIVE series(n) AS
+      (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 12000) SELECT n FROM series;)";
+
+TEST(PartialKnowledgeTest, FilterOnAnOverflowPageDoesNotEndALimitEarly) {
+  // One row in 7 has its state on an overflow page, and none of those passes.
+  TestDatabase database(std::string(kNumbersSql) + R"(
+    CREATE TABLE tickets(id INTEGER PRIMARY KEY, body TEXT, state TEXT);
+    INSERT INTO tickets SELECT n, printf('%.*c', iif(n % 7 = 0, 2000, 300), 'x'),
+                               iif(n % 7 = 1, 'new', 'old') FROM numbers LIMIT 4000;)");
+  for (const char* limit : {"LIMIT 20", "LIMIT 20 OFFSET 60"}) {
+    const ReplayResult result = database.Replay(
+        {{fmt::format("SELECT id FROM tickets WHERE state = 'new' AND id > 100 {}", limit)}}, {});
+    EXPECT_EQ(result.round_count, 2) << limit << ": " << result;
+    EXPECT_GE(result.GetPrecision(), 0.7) << limit << ": " << result;
+  }
+}
+
+TEST(PartialKnowledgeTest, SecondKeyColumnChoosesAmongRowsWithOnePrefix) {
+  TestDatabase database(std::string(kNumbersSql) + R"(
+    CREATE TABLE votes(post_id TEXT, user_id INTEGER, value INTEGER, memo TEXT,
+                       PRIMARY KEY(post_id, user_id));
+    INSERT INTO votes SELECT printf('%08d-abcdef-abcdef', n % 3000 * 7919), n, 1,
+                             printf('%0600d', n) FROM numbers;)");
+  const ReplayResult result = database.Replay(
+      {{"SELECT memo FROM votes WHERE post_id = '00791900-abcdef-abcdef' AND user_id = 6100"}});
+  EXPECT_EQ(result.read_page_count, 2U) << result;
+  EXPECT_EQ(result.round_count, 2) << result;
+}
+
+TEST(PartialKnowledgeTest, IndexEntryWithAnUnknownKeyIsFoundByItsRowid) {
+  TestDatabase database(std::string(kNumbersSql) + R"(
+    CREATE TABLE users(id INTEGER PRIMARY KEY, login TEXT NOT NULL UNIQUE, city TEXT, memo TEXT);
+    CREATE INDEX users_city ON users(city);
+    INSERT INTO users SELECT n, 'user ' || (n * 7919 % 12007), 'city ' || (n * 613 % 5003),
+                             printf('%0300d', n) FROM numbers;)");
+  const auto expect_two_rounds = [&](int first_rowid) {
+    // Enough rows to include entries that interior pages hold.
+    for (int rowid = first_rowid; rowid < first_rowid + 100; ++rowid) {
+      const ReplayResult result =
+          database.Replay({{fmt::format("DELETE FROM users WHERE id = {}", rowid)}});
+      ASSERT_EQ(result.round_count, 2) << rowid << ": " << result;
+      ASSERT_LE(result.requested_page_count, 9U) << rowid << ": " << result;
+    }
+  };
+  expect_two_rounds(5000);
+  database.Commit("UPDATE users SET city = 'city 7' || id WHERE id BETWEEN 5000 AND 5030");
+  expect_two_rounds(5000);
+}
+
+TEST(TriggerTest, RepeatedCallsDoNotShiftTheLaterOnes) {
+  // Each UNIQUE constraint of the REPLACE calls the cascade, before the INSERT trigger runs.
+  TestDatabase database(std::string(kNumbersSql) + R"(
+    CREATE TABLE items(id INTEGER PRIMARY KEY, code INTEGER UNIQUE, owner_id INTEGER, memo TEXT);
+    CREATE TABLE parts(id INTEGER PRIMARY KEY REFERENCES items ON DELETE CASCADE, memo TEXT);
+    CREATE TABLE owners(id INTEGER PRIMARY KEY, memo TEXT);
+    INSERT INTO items SELECT n, n, n, printf('%050d', n) FROM numbers;
+    INSERT INTO parts SELECT n, printf('%050d', n) FROM numbers;
+    INSERT INTO owners SELECT n, printf('%050d', n) FROM numbers;
+    CREATE TRIGGER item_added AFTER INSERT ON items BEGIN
+      UPDATE owners SET memo = upper(memo) WHERE id = new.owner_id;
+    END;)");
+  const ReplayResult result =
+      database.Replay({{"REPLACE INTO items VALUES (100, 9000, 5000, 'new')"}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_THAT(result.reasons, testing::ElementsAre(testing::HasSubstr("owners")));
+}
+
+}  // namespace
+}  // namespace coldpage
