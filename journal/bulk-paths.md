@@ -45,3 +45,19 @@ a gain from that (504 MB).
 
 The first guess for the export was the wait between batches. Prefetching one more batch and joining
 consecutive pages into one write gave 6.5 to 7.2 s against 6.2 to 6.5 s, and neither was kept.
+
+## The admin API
+
+Seconds for one `curl` call to a node on the same 8 cores, with its caches dropped before each call.
+
+| Call | 5 MB | 2 GB | 1,000 tables, 37 MB |
+|---|---|---|---|
+| Import | 0.5 | 11.6 | 1.5 |
+| Export | 0.2 | 7.1 | 0.5 |
+| Verify | 0.9 | 3.4 | 1.0 |
+| Compact | 0.8 | 1.3 | 0.7 |
+| Fork, restore | 0.6 or less | 1.0 or less | 0.7 or less |
+| Every other call | 0.3 or less | 0.8 or less | 0.3 or less |
+
+The largest gap is to the CLI, which took 7.1 and 4.7 s for the same 2 GB file: the API stores the
+whole file on the node's disk first. 20 GB was not measured through the API.
