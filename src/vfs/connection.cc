@@ -56,7 +56,8 @@ class SqliteConnection final : public Connection {
   }
 
   bool IsDatabaseReplaced() const override {
-    return last_version_ && last_version_->lineage_id != first_lineage_id_;
+    return last_version_ && (last_version_->lineage_id != first_version_.lineage_id ||
+                             last_version_->encoding != first_version_.encoding);
   }
 
   void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) override {
@@ -92,6 +93,7 @@ class SqliteConnection final : public Connection {
     uint64_t state_id = 0;
     uint64_t lineage_id = 0;
     uint32_t schema_cookie = 0;
+    TextEncoding encoding = TextEncoding::kUtf8;
   };
 
   // SQLite verifies its schema when a statement runs. It rejects some statements before that, such
@@ -101,9 +103,10 @@ class SqliteConnection final : public Connection {
     const Result<DatabaseHeader> header =
         ParseDatabaseHeader(version.snapshot->FindResidentPage(1).view());
     const SchemaVersion current{version.state_id, version.lineage_id,
-                                header.ok() ? header->schema_cookie : 0};
+                                header.ok() ? header->schema_cookie : 0,
+ header.ok() ? header->encoding : TextEncoding::kUtf8};
     const std::optional<SchemaVersion> previous = std::exchange(last_version_, current);
-    if (!previous) first_lineage_id_ = current.lineage_id;
+    if (!previous) first_version_ = current;
     // PRAGMA page_size reports the default until SQLite has read the header.
     const bool needs_refresh = previous ? previous->lineage_id != current.lineage_id ||
                                               previous->schema_cookie != current.schema_cookie
@@ -124,7 +127,7 @@ class SqliteConnection final : public Connection {
   DatabaseFile& file_;  // Owned by `handle_`.
   Session& session_;
   std::optional<SchemaVersion> last_version_;  // Of the last request outside a transaction.
-  uint64_t first_lineage_id_ = 0;
+  SchemaVersion first_version_;
   bool takes_writer_lock_ = false;
 };
 
