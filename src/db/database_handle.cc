@@ -177,7 +177,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     }
     access.writer_lock.Release();
     const Status status = engine_.runtime.GetTime() < deadline
-                              ? maintenance_.FlushFullLog(access.queue)
+                              ? maintenance_.FlushFullLog(access.queue, head)
                               : Status(StatusCode::kOverloaded, "flushes do not keep up");
     if (!status.ok() && (access.queue->IsOpen() || engine_.runtime.GetTime() >= deadline)) {
       return MakeError(StatusCode::kOverloaded, "the log of database {:?} is full: {}", name_,

@@ -80,8 +80,9 @@ Status Maintenance::RunDueRewrite() {
   return queue->IsOpen() && status.code() != StatusCode::kCancelled ? status : Status();
 }
 
-Status Maintenance::FlushFullLog(const std::shared_ptr<CommitQueue>& queue) {
-  RETURN_IF_ERROR(queue->Drain());
+Status Maintenance::FlushFullLog(const std::shared_ptr<CommitQueue>& queue, const QueueHead& head) {
+  // Draining the queue would not end once a flush has let other writers continue.
+  if (head.outcome) RETURN_IF_ERROR(queue->WaitForOutcome(*head.outcome));
   return RunUrgently(queue, [&](const Content& content) {
     if (!IsLogFull(content, engine_.options.pack_limits)) return RewriteKind::kNone;
     return std::max(GetDueKind(content, false), RewriteKind::kFlush);

@@ -24,7 +24,7 @@ class Maintenance {
 
   // These block, and publish their result at once.
   Status RunDueRewrite();
-  Status FlushFullLog(const std::shared_ptr<CommitQueue>& queue);
+  Status FlushFullLog(const std::shared_ptr<CommitQueue>& queue, const QueueHead& head);
   Status Compact(const std::shared_ptr<CommitQueue>& queue);
 
   // Stores the boot hint and records the size class of the loaded snapshot. Blocks.

@@ -104,7 +104,7 @@ class SqliteConnection final : public Connection {
         ParseDatabaseHeader(version.snapshot->FindResidentPage(1).view());
     const SchemaVersion current{version.state_id, version.lineage_id,
                                 header.ok() ? header->schema_cookie : 0,
- header.ok() ? header->encoding : TextEncoding::kUtf8};
+                                header.ok() ? header->encoding : TextEncoding::kUtf8};
     const std::optional<SchemaVersion> previous = std::exchange(last_version_, current);
     if (!previous) first_version_ = current;
     // PRAGMA page_size reports the default until SQLite has read the header.

@@ -29,7 +29,8 @@ class Connection {
   // most. If the database is cold, it also prefetches for all statements. Blocks.
   virtual Status BeginRequest(const RequestOptions& options) = 0;
   // Returns whether a create, import, fork, restore or change of the text encoding has followed the
-  // first request. SQLite keeps the earlier encoding, and applies the page size to an empty database.
+  // first request. SQLite keeps the earlier encoding, and applies the page size to an empty
+  // database.
   virtual bool IsDatabaseReplaced() const = 0;
   // Names the statement that runs next. With `takes_writer_lock`, a transaction that it starts
   // takes the writer lock first and reads the newest state, so it never fails as stale.
