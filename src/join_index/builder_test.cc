@@ -61,6 +61,21 @@ TEST(BuilderTest, InfersNaturalKeysFromTheNamesOfUniqueColumns) {
   EXPECT_THAT(database.ListIndexedColumns("sales"), ElementsAre(1, 2));
 }
 
+TEST(BuilderTest, InfersIndexedForeignKeysFromTheirValues) {
+  IndexedDatabase database(
+      R"(
+    CREATE TABLE parties(code TEXT PRIMARY KEY, body);
+    CREATE TABLE sales(buyer, seller, receipt UNIQUE, city);
+    CREATE INDEX sales_buyer ON sales(buyer);
+    CREATE INDEX sales_city ON sales(city);)" +
+      RepeatSql(2000, "INSERT INTO parties SELECT 'party-' || i, filler(90)") +
+      RepeatSql(20000, R"(INSERT INTO sales SELECT 'party-' || (1 + rand(2000)),
+        'party-' || (1 + rand(2000)), 'r-' || (100000 + i * 7919 % 20011), 'c' || rand(900))"));
+  database.Build();
+  // The budget for optional sections is spent, so only the essential one remains.
+  EXPECT_THAT(database.ListIndexedColumns("sales"), ElementsAre(0));
+}
+
 TEST(BuilderTest, ReadsJoinColumnsFromOverflowPages) {
   IndexedDatabase database(
       "CREATE TABLE posts(id INTEGER PRIMARY KEY, body, author_id, state);" +

@@ -7,7 +7,7 @@ namespace {
 
 // Shares of the file size, in thousandths.
 constexpr uint64_t kTotalPermille = 25;
-constexpr uint64_t kEssentialPermille = 80;  // Reached by narrow tables with many indexes.
+constexpr uint64_t kEssentialPermille = 200;  // Reached by narrow tables with random keys.
 constexpr uint64_t kMinOptionalPermille = 8;
 // Every wake downloads an embedded index, and the boot hint stores it a second time.
 constexpr uint64_t kEmbeddedPermille = 13;

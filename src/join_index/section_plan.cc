@@ -16,6 +16,7 @@ constexpr size_t kMaxStateCount = 16;            // Distinct values of a flag or
 constexpr size_t kMaxStateBytes = 48;
 constexpr size_t kMaxJoinValueBytes = 80;
 constexpr size_t kMinIdentifierBytes = 12;
+constexpr size_t kKeySizeToleranceBytes = 2;  // A sample can miss the extreme sizes.
 // A further key column is essential if the columns before it leave this many rows to choose from.
 constexpr size_t kMinSelectiveGroupSize = 16;
 constexpr size_t kSectionOverheadBytes = 24;
@@ -110,8 +111,13 @@ ColumnProfile ProfileColumn(std::span<const Value> values) {
 
 bool ResemblesKey(const ColumnProfile& profile, const KeyDomains& domains) {
   if (profile.string_count != 0) {
-    return profile.HasFixedSize() && !profile.has_punctuation &&
-           domains.prefix_bytes_by_key_size.contains(profile.max_string_bytes);
+    if (profile.has_punctuation) return false;
+    return (profile.HasFixedSize() &&
+            domains.prefix_bytes_by_key_size.contains(profile.max_string_bytes)) ||
+           std::ranges::any_of(domains.key_size_ranges, [&](const auto& range) {
+             return profile.min_string_bytes + kKeySizeToleranceBytes >= range.first &&
+                    profile.max_string_bytes <= range.second + kKeySizeToleranceBytes;
+           });
   }
   return profile.integer_count != 0 && profile.min_integer >= 0 &&
          std::ranges::any_of(domains.rowid_limits, [&](int64_t limit) {
@@ -145,6 +151,9 @@ std::optional<SectionPriority> ChoosePriority(const ColumnSchema& column,
   const bool is_short = profile.max_string_bytes <= kMaxStateBytes;
   if (is_short && profile.distinct_count <= kMaxStateCount) return SectionPriority::kFilter;
   if (column.role == JoinRole::kResidentJoin) return std::nullopt;
+  // Applications index their foreign keys, whatever they name them.
+  if (column.is_indexed && !column.is_alternate_key && ResemblesKey(profile, domains))
+    return SectionPriority::kJoin;
   if (is_short && 2 * profile.null_count >= profile.row_count) return SectionPriority::kFilter;
   const bool is_indexed_value =
       column.is_indexed && profile.string_count == 0 && !HasTimeName(column.name);
@@ -188,6 +197,7 @@ uint64_t EstimateRowidSize(const TreeSample& sample) {
 
 void KeyDomains::AddDomains(const KeyDomains& other) {
   rowid_limits.insert(rowid_limits.end(), other.rowid_limits.begin(), other.rowid_limits.end());
+  std::ranges::copy(other.key_size_ranges, std::back_inserter(key_size_ranges));
   for (const auto& [key_size, prefix_bytes] : other.prefix_bytes_by_key_size) {
     prefix_bytes_by_key_size[key_size] = std::max(prefix_bytes_by_key_size[key_size], prefix_bytes);
   }
@@ -203,7 +213,13 @@ KeyDomains SampleKeyDomain(PageSource& pages, uint32_t usable_size, const Source
   const std::vector<Value> keys = sample.ListWholeValues(0);
   const ColumnProfile profile = ProfileColumn(keys);
   const size_t key_size = profile.max_string_bytes;
-  if (!profile.HasFixedSize() || key_size < kMinIdentifierBytes || keys.size() < 2) return {};
+  if (profile.string_count < 2) return {};
+  if (!profile.HasFixedSize() || key_size < kMinIdentifierBytes) {
+    if (tree.schema.is_resident || tree.schema.columns[0].is_alternate_key ||
+        key_size > kMaxJoinValueBytes)
+      return {};
+    return {.key_size_ranges = {{profile.min_string_bytes, key_size}}};
+  }
   std::vector<size_t> lengths;
   for (size_t index = 1; index < keys.size(); ++index)
     lengths.push_back(ComputeDistinguishingLength(keys[index], keys[index - 1]));

@@ -15,6 +15,8 @@ struct KeyDomains {
   std::vector<int64_t> rowid_limits;  // About the largest rowid of each table that is not resident.
   // For unique keys of one fixed size in bytes: the prefix length that tells them apart.
   std::map<size_t, size_t> prefix_bytes_by_key_size;
+  // For other primary keys that are strings: the smallest and the largest size in bytes.
+  std::vector<std::pair<size_t, size_t>> key_size_ranges;
 
   void AddDomains(const KeyDomains& other);
 };

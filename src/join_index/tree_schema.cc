@@ -95,7 +95,12 @@ DeclaredTable ReadDeclaredTable(sqlite3* connection, const SchemaEntry& entry) {
       index.key_column_count += column[5] == "1";
     }
     if (index.column_ids.empty()) continue;
-    if (index.column_ids[0] >= 0) table.columns[index.column_ids[0]].schema.is_indexed = true;
+    if (index.column_ids[0] >= 0) {
+      ColumnSchema& column = table.columns[index.column_ids[0]].schema;
+      column.is_indexed = true;
+      column.is_alternate_key |=
+          index.is_unique && index.key_column_count == 1 && !index.is_primary_key;
+    }
     if (index.is_primary_key && index.column_ids.back() != -1) {
       table.is_without_rowid = true;
       table.record_column_ids = index.column_ids;

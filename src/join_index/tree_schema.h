@@ -20,9 +20,10 @@ enum class JoinRole : uint8_t {
 struct ColumnSchema {
   std::string name;  // In lower case. Empty for an expression.
   JoinRole role = JoinRole::kNone;
-  bool is_rowid_alias = false;  // Stored as NULL.
-  bool is_indexed = false;      // The leading column of an index.
-  bool is_locator = false;      // Index b-trees: the rowid, or a column of the primary key.
+  bool is_rowid_alias = false;    // Stored as NULL.
+  bool is_indexed = false;        // The leading column of an index.
+  bool is_alternate_key = false;  // Unique by itself, and not the primary key.
+  bool is_locator = false;        // Index b-trees: the rowid, or a column of the primary key.
 };
 
 struct TreeSchema {

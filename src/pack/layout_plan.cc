@@ -9,10 +9,11 @@
 namespace coldpage {
 namespace {
 
-// The limit on embedded pages, before compression. Ordinary trees need about 0.3% of the file. Only
-// keys of several hundred bytes reach the limit, and their lowest interior level goes into frames.
+// The limit on embedded pages, before compression. Ordinary trees need about 0.3% of the file, and
+// a WITHOUT ROWID table up to 10%, because its interior pages hold whole rows. Beyond the limit,
+// the lowest interior level goes into frames, which costs two rounds for each hop of a join.
 constexpr uint64_t kBaseEmbeddedBytes = 8 * kMiB;
-constexpr uint64_t kFileBytesPerEmbeddedByte = 100;
+constexpr uint64_t kFileBytesPerEmbeddedByte = 8;
 constexpr uint64_t kMaxEmbeddedBytes = 128 * kMiB;
 
 constexpr uint64_t kMaxTinyTreeBytes = 32 * kKiB;

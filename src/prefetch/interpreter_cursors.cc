@@ -186,7 +186,11 @@ void Interpreter::ExecuteFind(const Instruction& instruction) {
     return JumpIf(Truth::kTrue, instruction.p2);
   }
   const Truth has_row = cursor.Find(key);
-  JumpIf(instruction.opcode == kFound ? has_row : Negate(has_row), instruction.p2);
+  // A lookup in a WITHOUT ROWID table is expected to find its row, as one by rowid is.
+  const bool is_lookup =
+      instruction.opcode == kNotFound && dynamic_cast<TreeCursor*>(&cursor) != nullptr;
+  JumpIf(instruction.opcode == kFound ? has_row : Negate(has_row), instruction.p2,
+         is_lookup ? 0 : 0.5);
 }
 
 void Interpreter::ExecuteRangeTest(const Instruction& instruction) {

@@ -75,13 +75,21 @@ LeafSummary* PageView::FindLeafSummary(const LeafAddress& leaf) {
 int PageView::GetTreeHeight(PageNumber root_page) {
   const auto [entry, is_new] = tree_heights_.try_emplace(root_page, 0);
   if (!is_new) return entry->second;
-  // Interior pages are always resident, so an absent page is a leaf.
+  // Interior pages are embedded up to a limit, so an absent page is taken to be a leaf.
   for (const BtreePage* page = FindPage(root_page);
        page != nullptr && !page->IsLeaf() && entry->second < static_cast<int>(kMaxTreeDepth);
        page = FindPage(page->GetChild(0))) {
     ++entry->second;
   }
   return entry->second;
+}
+
+bool PageView::DiscoverTreeLevel(const LeafAddress& leaf) {
+  const BtreePage* page = FindPage(leaf.leaf_page);
+  int& height = tree_heights_[leaf.root_page];
+  if (page == nullptr || page->IsLeaf() || height >= static_cast<int>(kMaxTreeDepth)) return false;
+  ++height;
+  return true;
 }
 
 bool PageView::IsTreeEmbedded(PageNumber root_page) {

@@ -57,8 +57,10 @@ class PageView {
   // an empty range. It lives as long as this view.
   std::string_view FindPayload(const Cell& cell);
   LeafSummary* FindLeafSummary(const LeafAddress& leaf);
-  // Returns the number of interior levels.
+  // Returns the number of interior levels that are known.
   int GetTreeHeight(PageNumber root_page);
+  // Adds a level to the tree and returns true if `leaf` turns out to be a resident interior page.
+  bool DiscoverTreeLevel(const LeafAddress& leaf);
   // Returns whether the tree's leaves arrive with the boot segment.
   bool IsTreeEmbedded(PageNumber root_page);
 

@@ -25,7 +25,10 @@ void TreePath::ExtendToLeaf(const ChildSelector& select_child) {
 
 void TreePath::Descend(const ChildSelector& select_child) {
   levels_.clear();
-  ExtendToLeaf(select_child);
+  // Only the interior pages of an index can be too many to embed.
+  do {
+    ExtendToLeaf(select_child);
+  } while (!levels_.empty() && !levels_[0].page->IsTable() && view_->DiscoverTreeLevel(leaf_));
 }
 
 void TreePath::DescendToEnd(bool is_last) {

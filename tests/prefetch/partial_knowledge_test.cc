@@ -59,6 +59,41 @@ TEST(PartialKnowledgeTest, IndexEntryWithAnUnknownKeyIsFoundByItsRowid) {
   expect_two_rounds(5000);
 }
 
+// Four of these rows fill a page, so a quarter of the pages are interior ones.
+ReplayResult ReplayWideRowLookups(int row_count) {
+  TestDatabase database(fmt::format(R"(
+    PRAGMA page_size = 4096;
+    CREATE TABLE files(name TEXT PRIMARY KEY, body TEXT) WITHOUT ROWID;
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {})
+    INSERT INTO files SELECT printf('%08d', n * n % 1000003), printf('%.*c', 980, 'x') FROM series;)",
+                                    row_count));
+  return database.Replay({{R"(
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 40)
+    SELECT body FROM series CROSS JOIN files ON name = printf('%08d', n * n * 9409 % 1000003))"}});
+}
+
+TEST(WithoutRowidTest, InteriorPagesWithWholeRowsAreEmbedded) {
+  const ReplayResult result = ReplayWideRowLookups(35'000);
+  EXPECT_EQ(result.round_count, 2) << result;
+}
+
+TEST(WithoutRowidTest, InteriorLevelThatIsNotEmbeddedCostsOneRound) {
+  const ReplayResult result = ReplayWideRowLookups(90'000);
+  EXPECT_EQ(result.round_count, 3) << result;
+}
+
+TEST(WithoutRowidTest, LookupByATruncatedKeyIsNotTakenForAFilter) {
+  TestDatabase database(std::string(kNumbersSql) + R"(
+    CREATE TABLE files(name TEXT PRIMARY KEY, size INTEGER, body TEXT) WITHOUT ROWID;
+    CREATE INDEX files_size ON files(size);
+    INSERT INTO files SELECT printf('%05d-abcdef-abcdef', n * 7919 % 12007), n, printf('%060d', n)
+      FROM numbers;)");
+  const ReplayResult result =
+      database.Replay({{"SELECT body FROM files WHERE size > 500 ORDER BY size LIMIT 20"}}, {});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_GE(result.GetPrecision(), 0.8) << result;
+}
+
 TEST(TriggerTest, RepeatedCallsDoNotShiftTheLaterOnes) {
   // Each UNIQUE constraint of the REPLACE calls the cascade, before the INSERT trigger runs.
   TestDatabase database(std::string(kNumbersSql) + R"(
