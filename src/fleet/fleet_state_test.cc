@@ -85,6 +85,18 @@ TEST_F(FleetStateTest, GivesAnUnknownStatementTheSectionsOfItsTablesThatFit) {
   EXPECT_TRUE(Predict(*state, "large").sections.empty());
 }
 
+TEST_F(FleetStateTest, KeepsEverySectionOfAJoinOfEightTablesOnTextKeys) {
+  const auto state = StartNode();
+  state->RecordSizeClass("large", kLargeSize);
+  std::vector<SectionUse> uses(24);
+  for (size_t index = 0; index < uses.size(); ++index) {
+    uses[index] = {{.name = std::to_string(index), .size = kMiB}};
+  }
+  state->RecordStatement(kQuery, kLargeSize.database_bytes, uses);
+  ASSERT_OK(state->StoreChanges());
+  EXPECT_EQ(Predict(*StartNode(), "large").sections.size(), uses.size());
+}
+
 TEST_F(FleetStateTest, UnchangedStateCostsOneConditionalRead) {
   const auto state = StartNode();
   const auto record_and_synchronize = [&] {

@@ -9,7 +9,8 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxStatementCount = 4096;
-constexpr size_t kMaxSectionsPerStatement = 16;
+constexpr size_t kMaxSectionsPerStatement = 32;  // A join on text keys uses about 3 for each table.
+constexpr size_t kMaxCommonSectionCount = 16;
 constexpr size_t kMaxJoinColumnCount = 4096;
 constexpr uint64_t kMaxCommonSectionBytes = 16 * kMiB;
 // An unknown statement takes the sections of those that are almost as similar as the nearest.
@@ -159,7 +160,7 @@ void StatementTable::PredictCommonSections(uint64_t table_mask, SizeCode databas
   size_t section_count = 0;
   for (const Candidate& candidate : candidates) {
     if (total_bytes + candidate.size > kMaxCommonSectionBytes) continue;
-    if (++section_count > kMaxSectionsPerStatement) break;
+    if (++section_count > kMaxCommonSectionCount) break;
     total_bytes += candidate.size;
     sizes_by_name[std::string(candidate.name)] = candidate.size;
   }

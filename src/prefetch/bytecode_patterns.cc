@@ -39,6 +39,12 @@ bool IsExistsResult(const Routine& routine, int address) {
          instructions[address + 1].opcode == kDecrJumpZero;
 }
 
+bool IsPatternTest(const Routine& routine, int address) {
+  if (address == 0) return false;
+  const Instruction& call = routine.instructions[address - 1];
+  return call.opcode == kFunction && (call.text == "like" || call.text == "glob");
+}
+
 // The key of a unique index omits the rowid, but its columns are read from the row just before.
 int FindRowCursor(const Routine& routine, int address) {
   for (int earlier = address - 1; earlier >= std::max(0, address - kMaxExpressionLength);

@@ -13,6 +13,9 @@ int FindExpressionEnd(const Routine& routine, int address);
 // Returns whether the instruction at `address` records that an EXISTS subquery found a row.
 bool IsExistsResult(const Routine& routine, int address);
 
+// Returns whether the jump at `address` tests the result of LIKE or GLOB.
+bool IsPatternTest(const Routine& routine, int address);
+
 // Sets Instruction::guards_seek.
 void ResolveSeekGuards(Routine& routine);
 // Returns the cursor of the table row whose index entry the IdxDelete at `address` removes.

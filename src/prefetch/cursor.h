@@ -36,6 +36,8 @@ class Cursor {
   virtual Register ReadRow() { return Register::CreateUnknown(1); }
   // Predicts the pages that reading `column` needs besides the leaf.
   virtual void PredictColumn(int /*column*/) {}
+  // Predicts the leaves that a loop over a table can still reach, if they are few.
+  virtual void PredictRestOfScan() {}
 
   // Returns the result of a function, such as bm25(), whose first argument is this virtual table.
   virtual Register CallFunction(std::string_view /*name*/, Key arguments) {

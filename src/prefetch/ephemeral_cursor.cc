@@ -7,6 +7,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxRowCount = 20'000;
+constexpr size_t kMovedRowsPerStep = 32;
 // Longer searches among rows of unknown order return an unknown result.
 constexpr size_t kMaxLinearSearchRowCount = 256;
 
@@ -116,7 +117,6 @@ void EphemeralCursor::Insert(const Register* rowid, Key fields, bool is_uncertai
   table.is_ordered = table.is_ordered && IsExactKey(row.key);
   // A sorter is read only after its last insertion.
   if (!table.is_unique) return table.rows.push_back(row);
-  view_.AddSteps(table.rows.size() / 256);
   const size_t index = table.is_ordered ? FindBound(row.key, true) : table.rows.size();
   // The sequence number of a top-N sorter follows its key, so whole rows are compared.
   if (table.is_ordered && index > 0) {
@@ -130,6 +130,8 @@ void EphemeralCursor::Insert(const Register* rowid, Key fields, bool is_uncertai
       return;
     }
   }
+  // The deque moves the rows on the shorter side, at most half of kMaxRowCount.
+  view_.AddSteps(std::min(index, table.rows.size() - index) / kMovedRowsPerStep);
   table.rows.insert(table.rows.begin() + static_cast<ptrdiff_t>(index), row);
   for (const auto& weak_position : table.positions) {
     const auto position = weak_position.lock();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "prefetch/bytecode_patterns.h"
+
 namespace coldpage {
 namespace {
 
@@ -20,6 +22,9 @@ constexpr double kCertainProbability = 1 - 1e-9;
 constexpr size_t kRegistersPerStep = 8;
 // Lookahead covers filters that are up to this many times more selective than assumed.
 constexpr double kLookaheadFactor = 64;
+// Of an equality or pattern test on an unknown value. A column with few values has a section.
+constexpr double kMatchProbability = 1.0 / 1024;
+constexpr double kMaxSearchProbability = 16 * kMatchProbability;  // Of several joined by OR.
 
 Truth TestOrder(Opcode opcode, std::partial_ordering order) {
   if (order == std::partial_ordering::unordered) return Truth::kUnknown;
@@ -129,7 +134,10 @@ void Interpreter::ExecuteControl(const Instruction& instruction) {
     case kIfNot: {
       if (GetRegister(p1).IsNull()) return JumpIf(ToTruth(p3 != 0), p2);
       const Truth truth = values_.TestValue(GetRegister(p1));
-      return JumpIf(instruction.opcode == kIf ? truth : Negate(truth), p2);
+      const double share =
+          IsPatternTest(frame_->routine, GetPath().address - 1) ? kMatchProbability : 0.5;
+      return instruction.opcode == kIf ? JumpIf(truth, p2, share)
+                                       : JumpIf(Negate(truth), p2, 1 - share);
     }
     case kIsNull:
     case kNotNull: {
@@ -219,9 +227,11 @@ void Interpreter::ExecuteComparison(const Instruction& instruction) {
   }
   // Join index prefixes single out one key, so two that agree are expected to be equal. The prefix
   // of a value on an overflow page is empty.
-  const bool is_prefix_match =
-      instruction.opcode <= kNe && !left.bytes.empty() && !right.bytes.empty();
-  JumpIf(truth, instruction.p2, !is_prefix_match ? 0.5 : instruction.opcode == kEq ? 1 : 0);
+  const double equal_share = left.bytes.empty() || right.bytes.empty() ? kMatchProbability : 1;
+  JumpIf(truth, instruction.p2,
+         instruction.opcode == kEq   ? equal_share
+         : instruction.opcode == kNe ? 1 - equal_share
+                                     : 0.5);
 }
 
 void Interpreter::ExecuteVectorComparison(const Instruction& instruction) {
@@ -266,10 +276,16 @@ bool Interpreter::ContinuesPastLimit(const Instruction& instruction, double coun
   Lookahead& lookahead = lookaheads_[&instruction];
   const double row_count = GetLoopRowCount(instruction);
   if (GetRegister(instruction.p1).integer > 0) {
+    lookahead.is_search = lookahead.is_search && GetPath().probability <= kMaxSearchProbability;
     if (is_certain) return false;
     lookahead.uncertain_row_count += row_count * kLookaheadFactor;
     lookahead.certain_row_count += counted_row_count;
     return false;
+  }
+  // A search can find its rows anywhere, or none.
+  if (std::exchange(lookahead.is_search, false) && GetPath().probability <= kMaxSearchProbability &&
+      !instruction.loop_cursors.empty()) {
+    GetCursor(instruction.loop_cursors.front()).PredictRestOfScan();
   }
   double& remaining_count =
       is_certain ? lookahead.certain_row_count : lookahead.uncertain_row_count;

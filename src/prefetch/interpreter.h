@@ -65,6 +65,7 @@ class Interpreter {
   struct Lookahead {
     double uncertain_row_count = 0;
     double certain_row_count = 0;  // These replace the uncertain rows that the LIMIT counted.
+    bool is_search = true;         // Each row so far is unlikely to pass its filter.
   };
 
   // interpreter.cc: control flow.

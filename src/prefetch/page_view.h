@@ -34,6 +34,7 @@ struct PageViewOptions {
 
   double assumed_selectivity = 1;  // The share of rows that is taken to pass an unknown filter.
   size_t max_lookahead_extent_count = 0;  // See PageView::ExtendLookahead.
+  uint64_t max_search_bytes = 0;          // Uncompressed. See Cursor::PredictRestOfScan.
 };
 
 // What one planning pass can read without I/O, and the pages that it predicts. Never blocks.

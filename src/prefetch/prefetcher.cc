@@ -187,7 +187,8 @@ PageViewOptions PlanningPrefetcher::GetViewOptions() const {
           .dense_tree_budget_bytes = static_cast<uint64_t>(budget_bytes * kDenseTreeBudgetFactor),
           .assumed_selectivity = kAssumedSelectivities[std::min<size_t>(
               request_.pass_count, kAssumedSelectivities.size() - 1)],
-          .max_lookahead_extent_count = static_cast<size_t>(budget_bytes / kBudgetBytesPerExtent)};
+          .max_lookahead_extent_count = static_cast<size_t>(budget_bytes / kBudgetBytesPerExtent),
+          .max_search_bytes = static_cast<uint64_t>(budget_bytes)};
 }
 
 PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,

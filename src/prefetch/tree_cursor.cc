@@ -147,6 +147,7 @@ void TreeCursor::CheckRangeStart() {
 Truth TreeCursor::Seek(const SeekRequest& request) {
   key_.assign(request.key.begin(), request.key.end());
   is_equality_ = request.is_equality;
+  is_backward_ = request.is_backward;
   is_key_known_ = false;
   is_start_pending_ = !key_.empty();
   entered_leaf_count_ = 0;
@@ -410,6 +411,22 @@ void TreeCursor::PredictColumn(int column) {
                         rowid.IsInteger() ? std::optional(rowid.integer) : std::nullopt, column);
   if (cell && !view_.GetPredictedPages().contains(cell->first_overflow_page)) {
     view_.PredictCellOverflow(root_page_, *cell);
+  }
+}
+
+void TreeCursor::PredictRestOfScan() {
+  if (!IsTable() || position_ >= Position::kUnknownLeaf) return;
+  TreePath path = path_;
+  TreePath end = path_;
+  end.DescendToEnd(!is_backward_);
+  const uint64_t max_page_count = view_.GetOptions().max_search_bytes / view_.GetHeader().page_size;
+  if (std::abs(path.EstimateDistance(end)) > static_cast<double>(max_page_count)) return;
+  const size_t end_page_count = view_.GetPredictedPages().size() + max_page_count;
+  for (uint64_t count = 0;
+       count < max_page_count && view_.GetPredictedPages().size() < end_page_count; ++count) {
+    view_.PredictPage(root_page_, path.GetLeaf().leaf_page);
+    view_.PredictOverflow(path.GetLeaf(), std::nullopt, predicted_column_);
+    if (!path.Advance(is_backward_)) break;
   }
 }
 

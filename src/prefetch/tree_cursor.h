@@ -20,6 +20,7 @@ class TreeCursor : public Cursor {
   std::partial_ordering CompareRow(Key key) override;
   Register ReadColumn(int column) override;
   void PredictColumn(int column) override;
+  void PredictRestOfScan() override;
   void Insert(const Register* rowid, Key fields, bool is_uncertain) override;
   void Delete() override;
   void DeleteEntry(Key key, const Register& rowid, bool is_uncertain) override;
@@ -81,6 +82,7 @@ class TreeCursor : public Cursor {
   Key written_row_;
   std::vector<Register> key_;  // Of the last seek.
   bool is_equality_ = false;
+  bool is_backward_ = false;
   bool is_key_known_ = false;      // The current row has the columns of `key_`.
   bool is_start_pending_ = false;  // No row has been certain to lie after `key_`.
   size_t entered_leaf_count_ = 0;  // Since the last seek.

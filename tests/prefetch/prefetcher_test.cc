@@ -182,6 +182,18 @@ TEST(FallbackTest, LooksPastALimitWhoseFilterIsUnknown) {
   EXPECT_LT(result.requested_page_count, 600U) << result;
 }
 
+TEST(FallbackTest, FetchesASmallTableThatIsSearchedWithoutAnIndex) {
+  for (const char* filter : {"items WHERE memo = 'absent' LIMIT 1",
+                             "orders WHERE body LIKE '%c%' ORDER BY id DESC LIMIT 21"}) {
+    const ReplayResult result =
+        GetShopDatabase().Replay({{std::string("SELECT id FROM ") + filter}}, {});
+    EXPECT_EQ(result.round_count, 2) << filter << ": " << result;
+  }
+  const ReplayResult large =
+      GetLargeDatabase().Replay({{"SELECT id FROM nodes WHERE body LIKE 'x%' LIMIT 1"}}, {});
+  EXPECT_LT(large.requested_page_count, 100U) << large;
+}
+
 TEST(FallbackTest, SkipsTheLookaheadWithoutBudget) {
   const std::vector<BoundStatement> statements = {
       {"SELECT b.body FROM nodes a CROSS JOIN nodes b ON b.id = a.next_id "
