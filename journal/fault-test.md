@@ -33,6 +33,8 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 5 | 58-93 | 103,511 | 269 | 0.53 | 5.81 | 1.21 | 16 failed requests (10) |
 | 6 | 63-97 | 106,642 | 269 | 1.01 | 6.16 | 1.22 | 2 recovery, both of one kill (e). The other 11 took at most 0.57 s and 5.24 s. |
 | 7 | 14-41 | 190,455 | 287 | 0.49 | 5.32 | 1.23 | 1 recovery in the overlapping phase (11, f) |
+| 8 | 11-38 | 192,562 | 287 | 0.51 | 5.37 | 1.19 | None. It checked the new membership, and did not yet have fix 11. |
+| 9 | 12-43 | 184,081 | 287 | 0.40 | 5.42 | 1.21 | 1 node exit, caused by the shell that started the run (g) |
 
 ## Faults in the product
 
@@ -48,7 +50,8 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 8 | `FENCED` during a rolling restart | Two nodes prepared a takeover from one manifest | A contested takeover is published first, for one more round trip |
 | 9 | Writes were still on the interim node 2.5 s after a hand-back, when it was killed | Its queued writers took the database back | They are restarted on the placement node |
 | 10 | The same | Fix 3 ran once a minute, and the interim node had moved the pages | It runs after each contested takeover |
-| 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | Open |
+| 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | A node that is not the placement node in its own view forwards a new write. No gain is measurable: writes in the overlapping phase recovered in 7.0, 19.0 and 41.8 s (p50, p90, worst) in run 8, and in 7.5, 20.9 and 40.6 s in run 9. |
+| 12 | One short run left a hot tenant at 4.06 times a fresh import | Probably a CLI compaction, whose cleanup marker was rounded up to 5 minutes. The store was not kept, and 24 further runs did not reproduce it. | A marker is rounded by at most the grace period. A failed run keeps its store. |
 
 ## Faults in the test
 
@@ -69,6 +72,9 @@ pauses. No run lost a commit or showed a stale or torn state.
   with 20,000 sockets and stalls every link. Run 7 had 306 timeouts between two healthy nodes in the
   116 s with a partition, and 17 in the 106 s without. It contributed to fault 11. It is unchanged,
   because a faster proxy would make the test easier.
+- (g) Run 9 was a background job, and its shell exited while a node was paused. That node died of
+  SIGHUP in the same second. A stopped `sleep` started in the same way also did, and a running one did
+  not. The check is unchanged, and later runs were in the foreground.
 - The run grew from 3 to 6 isolated rounds and from 200 to 250 overlapping faults, because a busy
   machine did not reach 100,000 commits. No limit, delay or seed changed.
 
@@ -103,6 +109,10 @@ Later changes, each reviewed by a model that did not write it:
 | Change | Verdict | Limit |
 |---|---|---|
 | A write to a paused node must succeed exactly once; its unknown outcome moved to `test_write_that_a_paused_node_received_is_not_repeated` | Stricter | The new test must pause the owner within the 2 s for which an idle transaction keeps the lock. |
+| `member_discovery_test.cc`, rewritten for the shared directory | As strict | Each old case has a successor. A listing costs one more request, and a member leaves after a lease duration instead of one unchanged listing. |
+| `RestartableWriterLeavesTheDatabaseToThePlacementNode` | Stricter | It keeps the old assertions and adds two refusals. |
+| The mutant "waits for a leased owner" | As strict | The same edit, on the renamed condition. |
+| New tests of isolation, exports, command contention, markers and a full log | Additions only | The contention test reaches the retry only if its query takes over 1.5 s. |
 
 ## Following the manual
 
@@ -117,13 +127,13 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 | `import DIRECTORY` silently omitted a database named `shop-journal` | Fixed |
 | `sql --all` ignored `PRAGMA foreign_keys`, which a trial with `sql NAME` applied | Fixed |
 | A full disk was reported as a short temporary file | Fixed |
+| A pooled connection kept failing after the backup API changed the text encoding | Fixed |
+| `PUT /admin/databases/NAME` with a SQLite file as its body created an empty database | Fixed: 400 |
 | `verify` passes for a file that was damaged before its import | The manual now adds `integrity_check` |
 
 ## Open
 
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
-- One short run left a hot tenant at 4.06 times a fresh import, after two compactions and a failed
-  one. Its store was not kept, and 24 further runs did not reproduce it. A failed run now keeps it.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
-- With about 5 faults at once, a hot tenant can go 45 s without a successful probe write. No target
-  covers that.
+- With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fix 11 did
+  not shorten that, so the 60 s limit can be missed again.
