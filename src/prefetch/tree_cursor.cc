@@ -217,10 +217,13 @@ Truth TreeCursor::SeekUnknownKey(const SeekRequest& request) {
   TreePath& last = last_candidate_.emplace(path_);
   DescendToKey(path_, key_, false, false);
   DescendToKey(last, key_, true, true);
-  const double max_distance = request.is_single_row ? kMaxCandidateLeafCount : kMaxPrefixLeafCount;
+  // A prefix was chosen by the join index to single out one value. A loop whose leading column is
+  // known can also be followed over all of its few rows.
+  const bool has_prefix = std::ranges::none_of(key_, &Register::IsUnknown);
+  const bool is_loop = !request.is_single_row;
+  const double max_distance = has_prefix && is_loop ? kMaxPrefixLeafCount : kMaxCandidateLeafCount;
   if (path_.EstimateDistance(last) < max_distance &&
-      std::ranges::none_of(key_, &Register::IsUnknown)) {
-    // The key has a prefix, which the join index chose to single out one value.
+      (has_prefix || (is_loop && !key_[0].IsUnknown()))) {
     if (request.is_single_row && key_.size() > 1) RecordUnknownSeek(round_count);
     if (request.is_backward) path_ = last;
     return SeekInLeaf(request);

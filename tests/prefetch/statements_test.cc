@@ -195,6 +195,12 @@ const StatementCase kGeneratedSqlCases[] = {
      "ORDER BY created_at, id LIMIT 20",
      {int64_t{1703000000}, int64_t{5}},
      0.5},
+    {"CursorWithUnknownBound",
+     "SELECT i.memo FROM orders o JOIN items i ON i.order_id = o.id WHERE o.customer_id = 99 "
+     "AND o.created_at <= (SELECT length(body) + 1705000000 FROM orders WHERE id = 7) "
+     "ORDER BY o.created_at DESC LIMIT 20",
+     {},
+     0.4},
     {"OptionalFilter",
      "SELECT memo FROM orders WHERE customer_id = ?1 AND (?2 IS NULL OR status = ?2)",
      {int64_t{40}, SqlValue()}},
