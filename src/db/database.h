@@ -35,8 +35,7 @@ struct ReadOptions {
   // again.
   bool is_already_validated = false;
   // BeginWrite only: the start of a client request that can be run again on another node. If this
-  // node is not the placement node, and has since released the database or would have to take it
-  // from another lease holder, the result is kFenced.
+  // node has since released the database and is not its placement node, the result is kFenced.
   std::optional<TimePoint> restartable_start_time;
 };
 

@@ -136,10 +136,8 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
   RecordUse();
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     RETURN_IF_ERROR(CheckIsLive(manifest));
-    // Nodes that disagree about the placement would otherwise take the database from each other.
-    if (restartable_start_time &&
-        (ownership_.HasReleasedSince(*restartable_start_time) ||
-         (!ownership_.IsOwner(manifest) && ownership_.MayHaveLiveLease(manifest.owner()))) &&
+    // Queued writers would otherwise take the database back from the node that it has moved to.
+    if (restartable_start_time && ownership_.HasReleasedSince(*restartable_start_time) &&
         !engine_.IsPlacementNode(name_)) {
       return MakeError(StatusCode::kFenced, "database {:?} has moved to another node", name_);
     }

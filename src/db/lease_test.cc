@@ -164,12 +164,11 @@ TEST_F(LeaseTest, TwoSuccessorsOfAStoppedNodeFailNoTransaction) {
   EXPECT_EQ(ReadCold(), 3);
 }
 
-TEST_F(LeaseTest, RestartableWriterLeavesTheDatabaseToThePlacementNode) {
-  const auto is_placed = std::make_shared<std::atomic<bool>>(false);
-  const TestProcess& interim_node = StartProcess(LeaseOptions{
-      .node_id = "interim",
-      .url = fmt::format("node://{}", processes_.size()),
-      .is_placement_node = [is_placed](const std::string&) { return is_placed->load(); }});
+TEST_F(LeaseTest, RestartableWriterDoesNotTakeAMovedDatabaseBack) {
+  const TestProcess& interim_node =
+      StartProcess(LeaseOptions{.node_id = "interim",
+                                .url = fmt::format("node://{}", processes_.size()),
+                                .is_placement_node = [](const std::string&) { return false; }});
   WriterSession session;
   const auto increment = [&](TimePoint start_time) -> Status {
     ASSIGN_OR_RETURN(
@@ -178,20 +177,12 @@ TEST_F(LeaseTest, RestartableWriterLeavesTheDatabaseToThePlacementNode) {
     return CommitIncrement(*transaction).status();
   };
   const auto open_database = interim_node.Open();
-  EXPECT_STATUS(increment(runtime_.GetTime()), kFenced);
-  EXPECT_TRUE(owner_.Open()->CanReadUnderLease());
-  *is_placed = true;
   ASSERT_OK(increment(runtime_.GetTime()));
-  *is_placed = false;
-  ASSERT_OK(increment(runtime_.GetTime()));
-
   const TimePoint time_before_release = runtime_.GetTime();
   ASSERT_OK(contender_.Increment());
   EXPECT_STATUS(increment(time_before_release), kFenced);
-  ASSERT_OK(contender_.engine->ReleaseDatabase(kTenant));
-  EXPECT_STATUS(increment(time_before_release), kFenced);
   EXPECT_OK(increment(runtime_.GetTime()));
-  EXPECT_EQ(ReadCold(), 5);
+  EXPECT_EQ(ReadCold(), 4);
 }
 
 TEST_F(LeaseTest, SecondReadTakesOverOnThePlacementNodeOnly) {

@@ -32,10 +32,6 @@ bool Ownership::IsOwner(const Manifest& manifest) const {
   return own_id != 0 && manifest.owner().id() == own_id;
 }
 
-bool Ownership::MayHaveLiveLease(const Owner& owner) const {
-  return !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id());
-}
-
 bool Ownership::IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const {
   const std::lock_guard lock(mutex_);
   if (released_version_ == 0) return false;
@@ -115,7 +111,8 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
 
   const Owner& owner = manifest.owner();
   const bool is_owner = owner.id() == identity.id();
-  if (!is_owner && MayHaveLiveLease(owner)) return nullptr;
+  if (!is_owner && !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id()))
+    return nullptr;
   if (!is_owner && IsYieldingAfterRelease(manifest, request.is_background)) return nullptr;
   if (queue) queue->Close({StatusCode::kFenced, "the database has started a new epoch"});
   engine_.probe.Start();

@@ -60,8 +60,6 @@ class Ownership {
   // The queue of the last access, open or not. Can be null.
   std::shared_ptr<CommitQueue> GetQueue() const;
   bool IsOwner(const Manifest& manifest) const;
-  // Returns whether `owner` is an incarnation that is not known to have ended.
-  bool MayHaveLiveLease(const Owner& owner) const;
   // Returns whether the last release was so recent that its requester may still be taking over.
   bool IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const;
   bool HasReleasedSince(TimePoint time) const;

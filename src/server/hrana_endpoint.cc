@@ -12,7 +12,7 @@ constexpr std::string_view kPathPrefix = "/db/";
 // The body, the parser's index and the parsed statements.
 constexpr uint64_t kMemoryBytesPerBodyByte = 4;
 // A write that races with a change of ownership is fenced, and certainly not saved.
-constexpr int kMaxFencedAttemptCount = 4;
+constexpr int kMaxFencedAttemptCount = 3;
 // Without a reply from the store for this long, a write is left to another node. Its outcome here
 // would probably be unknown.
 constexpr Duration kWriteSilenceTimeout = std::chrono::seconds(1);
