@@ -12,7 +12,7 @@ namespace {
 // Hashing or encrypting a larger upload would delay the thread that queries wait for.
 constexpr uint64_t kMaxInteractiveUploadBytes = 256 * kKiB;
 // A new TLS connection costs more CPU than receiving this. See journal/connection-pool.md.
-constexpr uint64_t kMaxTlsDrainBytes = 512 * kKiB;
+constexpr uint64_t kMaxTlsDrainBytes = 2 * kMiB;
 // Handshakes run one after another on the client's thread, and delay all of its transfers.
 constexpr size_t kMaxTlsHandshakesPerRound = 4;
 
