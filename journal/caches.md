@@ -28,3 +28,14 @@ no CPU and the transfer thread only copies.
 | Index every file at start-up | One `pread` for each frame: 17 million for a 100 GB cache. Only metadata files are indexed; frame files are deleted. |
 
 Read-ahead is not written to disk, so a scan evicts nothing there.
+
+### Sections that no query has used yet
+
+A wake with its boot hint on disk takes two rounds if its statement needs a section that no earlier
+wake fetched. That affects only tenants of 80 MB or more. With 800 reference tenants and different
+queries, 10% of wakes took two rounds after one earlier wake (p99 240 ms), and 5% after six (227 ms).
+
+Fetching the other sections that the fleet's statements use, in the background after a wake, would add
+2.2 requests and 0.42 MB to the mean wake (computed from 3,000 traces), and up to 20 MB to one. That
+exceeds the limits of 20 requests and 1.5 MB, and helps only a tenant that wakes on the same node
+again. Not built.

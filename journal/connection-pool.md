@@ -57,4 +57,46 @@ A handshake cost about 4 ms, over half of it in elliptic curve multiplication: t
 OpenSSL configuration prefers P-384. Coldpage leaves the choice of curves to the system. The pool
 starts one TLS handshake every 10 ms, so that transfers run in between. Under this steady load TLS
 without a pool was better (184 / 279 ms), probably because handshakes still share the transfer
-thread. Moving them off it is the next thing to try.
+thread.
+
+## Handshakes of wide rounds
+
+On idle cores, TLS had the median of plain HTTP and a p99 of 392 ms. Cancellation was the suspected
+cause, but wakes opened only 0.7 connections each. The slow wakes came in clusters, each after a wide
+round: 96 ranges sent three times needed about 200 new connections, and their handshakes stalled
+every transfer of the node for 300 ms.
+
+- Over TLS a round now sends duplicates only on idle connections, plus 4 new ones, so that a process
+  without a pool can still hedge round 1.
+- The pool grows to 6 idle connections for each transfer in flight. That came earlier, with a limit
+  of 192, and was measured only together with other changes ([hedging.md](hedging.md#wide-rounds)).
+  One round is too short for many handshakes, so the pool now keeps its size, up to 256, for 30 s.
+
+Together with the new hedging prices, these took p99 from 392 to 254 ms (2,000 wakes, one run each);
+they were not measured alone. On a quiet machine, three runs went from 306, 362 and 304 ms to 254, 255
+and 261, against 254 to 256 without TLS. The price is that unused connections are replaced every
+14 s: 5 handshakes a second on an idle node, and up to 18 on a busy one, or 6% of a core here.
+
+| Drain up to | Reference: p99 ms, MB, new connections, CPU ms a wake | 2 GB tenants only |
+|---|---|---|
+| 16 KiB | 276, 0.9, 5.8, 41 | |
+| 512 KiB | 249, 1.8, 0.7, 18 | 343, 7.9, 12.4, 138 |
+| **2 MiB** | 253, 2.3, 0.6, 18 | 299, 18.5, 1.2, 92 |
+
+These are single runs of 1,500 and 450 wakes on 8 idle cores. Section stripes are about 1 MiB, so the
+limit of 512 KiB closed 22 connections just before the feed join's widest round.
+
+Each transfer thread parses the CA bundle once: handshakes continue after the file is deleted. Only 8
+of 127 pool connections resumed a TLS 1.3 session, probably because a connection that sends no request
+reads no new ticket. That was left alone, since a resumed handshake still does the key exchange.
+
+Not built: handshakes on another thread. libcurl does not support sharing connections between
+concurrent threads, and the CPU time would remain.
+
+## Transfer threads
+
+A thread needs about 0.1 ms to send a request, so the last of 70 ranges with three copies started
+20 ms late. A node now has one transfer thread for every two CPUs, up to three. They take requests in
+turn, so the copies of a range start together on different threads, and a handshake delays only one
+of them. Alone, this took round 2 of the 2 GB feed join from 138 to 131 ms, and the median query from
+263 to 255 ms. It and the larger pool add about 1 ms of CPU to a reference wake.

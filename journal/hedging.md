@@ -26,7 +26,8 @@ A miss probability needs a fixed deadline, and gives up on a round that will pro
 Each round minimizes its expected time past a target, plus 2% of its expected time, plus a price for
 each duplicate. Expected excess keeps rewarding copies when the target is out of reach. The target is
 the sum of the observed 25th and 95th percentiles, so the code holds no latency of any store. The
-price doubles for each 200 requests above a budget of 18 a query, up to 32 times.
+price doubles for each 200 requests above a budget of 18 a query, up to 32 times (now 64; see
+[Wide rounds](#wide-rounds)).
 
 `hedging_policy_test.cc` runs 4,500 queries on virtual time, with 5 ms of CPU and 1 to 30 ranges:
 
@@ -70,6 +71,80 @@ boot hint is current; after a crash, round 2 waits for the manifest, so two copi
 
 A first attempt on a machine shared with compilers gave p99s of 360 to 410 ms for every variant, and
 was useless.
+
+Two later changes were not measured alone. The budget went from 18 to 17, and back to 18 when wide
+rounds lost their extra credit. A miss of an awake tenant is not hedged: one unhedged round is still
+faster than a wake, and such rounds are most of a fleet's reads.
+
+## Wide rounds
+
+The feed join on 2 GB reads 13 ranges (9.3 MB) in round 1, and 70 in round 2. A first set of changes
+halved the merged gaps in rounds above 2 MiB, grew the connection pool during a wide round, credited
+14 requests for each MiB of a round above 2 MiB, and decoded frames while waiting for others.
+Together, on a loaded machine, they took its median from 297 to 285 ms, round 2 from 8.0 to 3.6 MB,
+and the time after the last reply from 5.7 to 1.6 ms. The class still missed 300 ms.
+
+With three copies, the slowest of n requests has the median 40 + 110 (1 - (1 - 2^(-1/n))^(1/3)) ms.
+The floor below adds transfer time at 90 MB/s and the measured CPU time. The other columns are medians
+of each request's times in 114 to 198 feed joins, with 2 GB tenants only, on 8 idle cores.
+
+| ms | Floor | Before | Three copies, largest range first | And 3 transfer threads |
+|---|---|---|---|---|
+| Round 1 | 119 | 128 | 122 | 118 |
+| Planning | 3 | 3.4 | 2.8 | 2.9 |
+| Round 2 | 129 | 153 | 138 | 131 |
+| After the last reply | 1 | 1.2 | 1.0 | 0.9 |
+| Query | 252 | 284 | 263 | 255 |
+
+Before, round 2 had one copy: the price grew with the width of a round, so the rounds that form the
+tail were the first to lose their copies. The rest was the time to send 210 requests, which
+[connection-pool.md](connection-pool.md#transfer-threads) covers.
+
+The policy was tuned by replaying the recorded ranges of 3,000 reference wakes and of 500 wakes of
+2 GB tenants through `HedgingPolicy`, with 100,000 draws of the latencies:
+
+| Policy | Reference: requests, p99 ms | The same at budget 14 | 2 GB only |
+|---|---|---|---|
+| Full price, credit by bytes, budget 17 | 17.2, 253 | 15.3, 257 | 64, 313 |
+| No budget | 17.6, 252 | | 101, 289 |
+| Price capped at 6 requests and 32 times | 17.4, 253 | 15.1, 254 | 97, 289 |
+| Price capped at 8 requests and 64 times | 17.2, 252 | 14.0, 259 | 39, 321 |
+| **The same, and a budget that grows with the mean width** | 17.2, 252 | 14.0, 259 | 101, 289 |
+
+The third row is the simplest, but its budget no longer binds. A credit for single queries fails the
+same way, since ordinary queries spend it. The budget therefore grows only when the process's recent
+queries average more than 10 distinct requests (the reference has 6.4), by 5 for each further one.
+With 3 for each, the price stayed high and real nodes sent 91 requests instead of 107. A round sends
+at most 448 requests with its copies: 243 ranges sent three times queued behind the limit of their
+priority class, and took 212 ms against 159 with one copy.
+
+Confirmed on another seed and a 32-core machine that ran six replays at once, three alternating runs.
+The first run before and the third run after had a noisy host.
+
+| Workload | p99 ms before | p99 ms after | Requests before, after |
+|---|---|---|---|
+| Reference, 3,000 wakes | 287, 259, 255 | 256, 256, 254 | 18.1, 18.3 |
+| 600 MB only, 1,100 wakes | 323, 308, 307 | 275, 274, 278 | 29, 57 |
+| 2 GB only, 1,100 wakes | 411, 328, 324 | 289, 291, 300 | 69, 107 |
+| Its feed join | 434, 336, 328 | 301, 301, 304 | |
+| `correlated` | 322, 305, 304 | 304, 304, 309 | 7.8, 7.8 |
+
+### What remains
+
+The reference p99 is within 4 ms of the 252 ms that three copies of every request give. None of these
+was built; the figures are from the same replay.
+
+| Change | p99 ms | Cost |
+|---|---|---|
+| Full gaps in all rounds | 251 | 0.1 MB a wake, and 8 MB for the 2 GB feed |
+| Gaps of 384 KiB to 1 MiB | 251 to 252 | 0.2 to 0.45 MB a wake |
+| For each round, the gap and size limit with the least expected time | 251 | 0.4 MB a wake |
+| Ranges split at 600 kB | 253 | 0.4 requests |
+| No transfer time at all | 248 | A bound |
+| Round 1 as one request if it is under 1 MB | 248 | A bound: it needs one object for each statement and tenant |
+
+Starting round 2 for each hop as its sections arrive was not tried. The last hop needs nearly all of
+them, and it ends the query.
 
 ## Observing latency
 
