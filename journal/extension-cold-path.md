@@ -46,6 +46,8 @@ replica was written to a directory and its one file was stored with a single PUT
 |---|---|
 | First version | 1.22 to 1.36 |
 | Open addressing in the memory cache's index | 1.09, 1.11, 1.19 and 1.21 in four runs |
+| The same on a quiet machine, with a second LRU list for each database | 1.11, 1.21, 1.04, 0.99, 1.13 |
+| Second-chance eviction, and values stored in the index; alternating with the row above | 1.07, 1.06, 1.08, 1.14, 1.16. Inside the noise, so not kept |
 
 The excess is CPU cache misses in the lookup. A page table for each connection would avoid them, but
 would pin frames outside the cache's limit. `xFetch` would avoid the copy, but SQLite then asks the
