@@ -59,7 +59,7 @@ correct. The load average was 50 to 90 on 32 cores, and only 3 to 14 wakes were 
 
 The last two rows miss 300 ms. By query class only the company join does (440 ms, 16.6 MB a wake). The
 5 MB tenant has by then all those notes on the same few deals, so that join probably reads far more
-rows; that was not confirmed.
+rows. [partial-knowledge.md](partial-knowledge.md#aged-tenants) confirms that.
 
 ## Choices
 

@@ -45,6 +45,32 @@ on which `dd conv=fsync` reached 312 MB/s.
 
 Groups are 32 MiB before compression, about 14 MB stored: 61 objects and 2.1 kB of object table at 2 GB.
 
+## Cell pointers
+
+A wake adds about 0.1 MB of learned frames, which took a small tenant above 0.45. The pointer array of
+a leaf does not compress, although it mostly follows from the cell sizes. Frames alone, at 30 MB, as
+shares of the file:
+
+| Pointers | Reference | `shop` | `chat` |
+|---|---|---|---|
+| As they are | 0.413 | 0.408 | 0.394 |
+| Differences | 0.408 | 0.395 | 0.385 |
+| Differences, high and low bytes apart | 0.407 | 0.395 | 0.385 |
+| Removed (the bound) | 0.399 | 0.386 | 0.378 |
+
+The distance from the end of the next cell was chosen, since it is zero for appended rows. Whole
+imports, hints included:
+
+| Template | Before | After |
+|---|---|---|
+| Reference, 5 MB / 30 MB / 200 MB / 2 GB | 0.438 / 0.442 / 0.444 / 0.445 | 0.428 / 0.432 / 0.433 / 0.436 |
+| `shop`, `chat`, `campus` at 30 MB | 0.444, 0.426, 0.441 | 0.428, 0.414, 0.428 |
+| `tracker`, `wiki` at 30 MB | 0.428, 0.446 | 0.424, 0.445 |
+
+In three alternating runs at 600 MB, an import took 10.6 to 11.0 s of CPU before and 9.8 to 11.7 s
+after, and an export 1.43 to 1.65 s and 1.61 to 1.70 s. A minimum match of 5 bytes changed sizes by
+at most 0.002, and one of 6 made them larger.
+
 ## Not built
 
 - LZ4 saves about 10 µs a page but transfers 50% more table bytes (study figure).
