@@ -22,6 +22,7 @@ constexpr Duration kJoinGracePeriod = std::chrono::seconds(6);
 constexpr size_t kMaxCheckedSuspectCount = 32;
 // Nodes that start together learn the other URLs from the directory, and not each from the leases.
 constexpr size_t kMaxStartLeaseReadCount = 32;
+constexpr int kMaxLoadAttemptCount = 8;
 // The members that an announcement has not reached by then learn of the change from a listing.
 constexpr Duration kMaxAnnouncementTime = std::chrono::seconds(2);
 // Limits a node's announcements to 10 requests a second on average.
@@ -38,9 +39,17 @@ bool IsServing(const PeerReply& reply) {
 }  // namespace
 
 Status MemberDiscovery::LoadMembers() {
-  RETURN_IF_ERROR(Refresh(false));
-  ASSIGN_OR_RETURN(const HolderUrls holders, ListHolders(kMaxStartLeaseReadCount));
-  ApplyHolders(holders, false);
+  Result<HolderUrls> holders = Status(StatusCode::kUnavailable, "no attempt");
+  for (int attempt = 0;
+       attempt < kMaxLoadAttemptCount && holders.status().code() == StatusCode::kUnavailable;
+       ++attempt) {
+    const Status status = Refresh(false);
+    holders = status.ok() ? ListHolders(kMaxStartLeaseReadCount) : status;
+  }
+  RETURN_IF_ERROR(holders);
+  ApplyHolders(*holders, false);
+  // Many nodes are starting, and a request from each to each would overload them.
+  if (node_count_ > CountNodes(*holders)) PostponeAnnouncements(node_count_);
   return {};
 }
 
@@ -52,6 +61,7 @@ bool MemberDiscovery::DrawListingTurn() {
 }
 
 Status MemberDiscovery::Refresh(bool lists_leases) {
+  const TimePoint start_time = scheduler_.GetRuntime().GetTime();
   ASSIGN_OR_RETURN(const bool has_changed, directory_.Read());
   if (has_changed) {
     node_count_ = CountNodes(directory_.GetHolders());
@@ -59,7 +69,8 @@ Status MemberDiscovery::Refresh(bool lists_leases) {
   } else {
     RemoveAbsentHolders();
   }
-  if (!lists_leases) return {};
+  // A slow read can end with an outage of the store, during which no lease was renewed.
+  if (!lists_leases || scheduler_.GetRuntime().GetTime() - start_time > kRefreshInterval) return {};
   ASSIGN_OR_RETURN(const HolderUrls holders, ListHolders(SIZE_MAX));
   ApplyHolders(holders, false);
   return directory_.Publish(holders);
@@ -203,12 +214,15 @@ void MemberDiscovery::ProbeSuspectedMembers() {
                 });
 }
 
+void MemberDiscovery::PostponeAnnouncements(size_t member_count) {
+  next_announcement_time_ =
+      scheduler_.GetRuntime().GetTime() + kAnnouncementIntervalPerMember * member_count;
+}
+
 void MemberDiscovery::AnnounceJoin() {
-  const TimePoint now = scheduler_.GetRuntime().GetTime();
-  if (now < next_announcement_time_) return;
+  if (scheduler_.GetRuntime().GetTime() < next_announcement_time_) return;
   const std::vector<Member> members = SampleMembers(membership_.GetActiveMembers(), SIZE_MAX);
-  const size_t member_count = members.size() + membership_.GetSuspectedMembers().size();
-  next_announcement_time_ = now + kAnnouncementIntervalPerMember * member_count;
+  PostponeAnnouncements(members.size() + membership_.GetSuspectedMembers().size());
   SendToMembers(members, kJoinPath, [this](const Member& member, const PeerReply& reply) {
     // A timeout can be the result of many announcements at once.
     const bool has_timed_out = reply.error.code() == StatusCode::kUnavailable;

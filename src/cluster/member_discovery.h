@@ -39,7 +39,7 @@ class MemberDiscovery {
   void ProbeSuspectedMembers();
 
   // Each tells the other members, and blocks for a bounded time. AnnounceJoin does nothing soon
-  // after an earlier call, which must have returned.
+  // after an earlier call, which must have returned, or after LoadMembers saw many new nodes.
   void AnnounceJoin();
   void AnnounceLeave();
   // Handles another node's AnnounceJoin.
@@ -61,6 +61,7 @@ class MemberDiscovery {
   Result<std::vector<std::string>> ListRenewingNodes();
   void ApplyHolders(const HolderUrls& holders, bool is_directory);
   void RemoveAbsentHolders();
+  void PostponeAnnouncements(size_t member_count);
   // Sends a request without a body to each other member of `members`, until a time limit.
   void SendToMembers(const std::vector<Member>& members, std::string_view path,
                      const std::function<void(const Member&, const PeerReply&)>& handle_reply);

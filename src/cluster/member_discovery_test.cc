@@ -75,7 +75,26 @@ TEST_F(MemberDiscoveryTest, StartReadsABoundedNumberOfLeases) {
   RenewLeases(500);
   ASSERT_OK(reader_.discovery.LoadMembers());
   EXPECT_EQ(reader_.GetRequestCount(), 2 + 32);
+  reader_.discovery.AnnounceJoin();  // Each announcement would be refused, and cause a suspicion.
   EXPECT_EQ(PublishAndCountMembers(), 502);
+}
+
+TEST_F(MemberDiscoveryTest, StartOutlastsATimeout) {
+  RenewLeases(1);
+  const TimePoint end_time = runtime_.GetTime() + std::chrono::seconds(10);
+  ASSERT_OK(reader_.discovery.Refresh(false));
+  reader_.store->SetFaultHook([&](const auto&) {
+    return runtime_.GetTime() < end_time ? StoreFault::Fail() : StoreFault();
+  });
+  ASSERT_OK(reader_.discovery.LoadMembers());
+  EXPECT_EQ(reader_.membership.GetActiveMembers().size(), 3);
+}
+
+TEST_F(MemberDiscoveryTest, NoListingFollowsASlowRead) {
+  RenewLeases(1);
+  lister_.store->SetDelay(std::chrono::seconds(2));
+  EXPECT_EQ(lister_.RefreshAndCountMembers(true), 1);
+  EXPECT_EQ(lister_.store->GetCounters().list_count, 0);
 }
 
 TEST_F(MemberDiscoveryTest, ListingRateOfTheClusterDoesNotDependOnItsSize) {
