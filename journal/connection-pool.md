@@ -84,7 +84,12 @@ and 261, against 254 to 256 without TLS. The price is that unused connections ar
 | **2 MiB** | 253, 2.3, 0.6, 18 | 299, 18.5, 1.2, 92 |
 
 These are single runs of 1,500 and 450 wakes on 8 idle cores. Section stripes are about 1 MiB, so the
-limit of 512 KiB closed 22 connections just before the feed join's widest round.
+limit of 512 KiB closed 22 connections just before the feed join's widest round. On other
+traces, two runs each with 2 MiB gave p99s of 254 and 249 ms (reference), and 295 and 311 ms (2 GB).
+
+At 100 wakes a second on one core, a wake's 9 to 11 ms of CPU saturate the node, and TLS stays
+slower: p99 523 and 767 ms, and 3% refusals in a third run, against 417, 456 and 877 ms without TLS
+(shared host). At 60 a second both had 422 ms. Handshakes are only 0.1 a wake there.
 
 Each transfer thread parses the CA bundle once: handshakes continue after the file is deleted. Only 8
 of 127 pool connections resumed a TLS 1.3 session, probably because a connection that sends no request
