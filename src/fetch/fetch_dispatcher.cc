@@ -226,12 +226,11 @@ double FetchDispatcher::GetCapacityFactor() {
                     congestion_controller_.GetCapacityFactor(runtime_.GetTime()));
 }
 
+// The congestion controller is ignored under overload, because saturated CPUs slow every transfer.
 double FetchDispatcher::GetDispatchFactor() {
-  const TimePoint now = runtime_.GetTime();
-  if (!IsInBurst() || now < burst_start_time_.load() + kMaxTransientBurstTime) {
-    return GetCapacityFactor();
-  }
-  return std::min(congestion_controller_.GetCapacityFactor(now), kOverloadDispatchFactor);
+  const bool is_overload =
+      IsInBurst() && runtime_.GetTime() >= burst_start_time_.load() + kMaxTransientBurstTime;
+  return is_overload ? kOverloadDispatchFactor : GetCapacityFactor();
 }
 
 bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
