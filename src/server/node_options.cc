@@ -17,7 +17,7 @@ constexpr Duration kFirstReplyTimeout = std::chrono::seconds(10);
 constexpr uint64_t kMaxRequestCount = 8192;
 // A wake takes up to 300 ms, so this many keep a CPU busy at 4 ms of CPU time each.
 constexpr uint64_t kWakesPerCpu = 80;
-constexpr Duration kCpuTimePerWake = std::chrono::milliseconds(6);
+constexpr Duration kCpuTimePerWake = std::chrono::microseconds(7500);
 constexpr uint64_t kMemoryBytesPerWake = 4 * kMiB;
 
 size_t GetAvailableCpuCount() {
