@@ -27,7 +27,8 @@ no CPU and the transfer thread only copies.
 | **Append-only files, 32 to the capacity, evicted whole** | Chosen: one `pwritev` for up to 512 entries, 250 ms after the first, so that the query has ended. Writing each entry at once was 7% of a node's CPU. An entry that is read while it is in the oldest quarter is appended again. |
 | Index every file at start-up | One `pread` for each frame: 17 million for a 100 GB cache. Only metadata files are indexed; frame files are deleted. |
 
-Read-ahead is not written to disk, so a scan evicts nothing there.
+Read-ahead is written to disk only when it is read, and at 1 MB/s for each database after the first
+8 MB, so a scan evicts little there.
 
 ### Sections that no query has used yet
 
@@ -39,3 +40,22 @@ Fetching the other sections that the fleet's statements use, in the background a
 2.2 requests and 0.42 MB to the mean wake (computed from 3,000 traces), and up to 20 MB to one. That
 exceeds the limits of 20 requests and 1.5 MB, and helps only a tenant that wakes on the same node
 again. Not built.
+
+## Isolation among tenants
+
+`coldpage-bench isolation`: 32 warm tenants fill most of a memory cache of 512 MiB, and eight clients of
+a 2 GB tenant scan its two largest tables. One run each; the rows are cumulative.
+
+| Change | MB that the warm tenants fetched again |
+|---|---|
+| Classes alone | 71 |
+| Read-ahead that is read becomes data, and goes to disk, up to the rate above | 117 |
+| A database with over an eighth of the cache as data replaces its own data | 12, and 173 |
+| **The same for all classes together, above a third** | 14 |
+
+The classes did not isolate. Concurrent scans read each frame several times, which promoted it to the
+data class, and eight read-ahead windows alone are half of the cache. Nor did the disk cache hold what
+was evicted: speculative frames never reached it, and the benchmark warms its tenants faster than the
+disk queue accepts. The promotion shows its gain only with a slower start, as in
+`tests/cluster/test_isolation.py`. The price of the share is that one large tenant on a full cache
+gets more than a third only as the wakes of others replace the entries of idle ones.

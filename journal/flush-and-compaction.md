@@ -78,5 +78,5 @@ rows. [partial-knowledge.md](partial-knowledge.md#aged-tenants) confirms that.
 ## Limits
 
 - One rewrite runs at a time. A compaction of 2 GB takes about 1 s of processing plus its transfers,
-  and commits wait once the log reaches 2 MiB, after about 1,600 reference commits.
+  and commits wait once the log reaches 4 MiB, after about 3,200 reference commits.
 - A compaction uploads each changed join index section whole. Those are most of its 34 MB at 2 GB.

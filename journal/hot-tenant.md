@@ -31,10 +31,38 @@ cores, and equal builds differed by up to 35%, so only large steps are meaningfu
 - Planning every write costs 2 ms, twice the transaction, and half of that was resolving patches to
   find the overflow pages of resident index leaves that have none.
 
+## Stalls at 2 GB
+
+`hot-tenant --class write --commits 24000` on a `sessions` trace with `--size-mb 2000 --tenants 5000`,
+which has 12,190 distinct writes. With the default trace, the few writes of the 2 GB template repeat, and
+almost none misses. Two alternating runs on a shared machine:
+
+| Log limit | Commits a second | Slowest second after the first |
+|---|---|---|
+| 2 MiB | 620, 640 | 120 |
+| **4 MiB** | 921, 935 | 745 |
+
+- The log grows by 1.3 MB a second and holds 0.6 MB when a compaction starts. That takes 1.4 to 1.7 s,
+  half of it for the join index, and the flush after it 0.6 s. So 2 MiB were full in each compaction.
+- A writer that found the log full waited until the commit queue was idle. Once a flush had let some
+  writers continue, it never was: 200 clients waited for 7 s while 55 committed. They now wait only for
+  the head that they saw. In `WriterThatFindsTheLogFullIsNotStarvedByOthers`, the longest commit went
+  from 108 versions to 10.
+
+A queueing model of the writer lock and the manifest write gives the roofline, in commits a second,
+with 12 ms for encoding and sending a manifest of 0.6 MB:
+
+| ms under the lock | No miss | 40% of writes miss | Each write waits for the queued writers |
+|---|---|---|---|
+| 0.7 (measured: 0.63) | 1,124 | 1,098 | 879 |
+| 0.35 | 1,197 | 1,131 | 1,273 |
+| 0.1 | 1,208 | 1,123 | 1,876 |
+
+Halving the time under the lock, of which `EncodeCommit` is 0.34 ms, would gain 6%, and was not done.
+
 ## Left
 
-- At 2 GB nearly half of the writes fetch a page, which adds a round trip to each client's cycle. In
-  two of five runs the first 4 s also ran at 15 commits a second; the cause is not known.
-- A flush cannot run during a compaction. One that outlasts 2 MiB of log stalls commits.
+- A cold 2 GB tenant commits 800 to 900 a second for its first ten seconds, while most writes miss.
+- A flush cannot run during a compaction. One that outlasts 4 MiB of log stalls commits.
 - Delaying a manifest write for the clients of the previous one was not built: it gains only below
   0.37 ms under the lock.

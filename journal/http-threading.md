@@ -32,9 +32,23 @@ over three to four runs:
 
 75% of the time is in the kernel, and 53% in wake-ups and context switches. SQLite takes 2.3%.
 
-Wrong guess: the rise at 64 connections looked like a lock convoy in the CPU scheduler, because the
-profile showed futex waits. Removing the queue changed nothing, so slot lending was dropped.
+With that client, removing the CPU queue changed nothing, so slot lending was dropped. That
+conclusion did not hold for other clients.
 
-`coldpage-bench warm-reads HERD --node-cpus 2 --class point_id --class point_email --duration-s 3`,
-with 64 connections and 16 tenants on an idle machine, took 84 µs for each request in one run. That is
-11,900 a second per core, and misses the target. That run was not profiled.
+## The convoy in the CPU scheduler
+
+`coldpage-bench warm-reads HERD --node-cpus 2 --class point_id,point_email`, with 64 connections and 16
+tenants, took 84 µs for each request. The roofline is one `recv`, one `send` and one context switch,
+about 25 µs on this virtual machine, and 15 µs of user time. In the profile, `futex` was 28%: a slot
+passes to a sleeping thread, every arrival meanwhile finds no slot, and so the queue never empties.
+
+Reads a second for each core, in alternating runs of 2 s on a shared machine:
+
+| Variant | Before | After |
+|---|---|---|
+| `--threads 100`, to confirm the cause | 14,300, 11,500 | 25,300, 18,700 |
+| Arrivals bypass the queue while the mean CPU time is under 200 µs | 10,200, 11,400 | 20,600, 24,200 |
+| **64 times the slots under the same condition** | | 19,300; 15,500 with 256 connections |
+
+The bypass was dropped because queued requests could starve behind it. The mean is now of CPU time:
+the time in a slot includes the wake-up, and so rises with the convoy.
