@@ -10,9 +10,9 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
 # Designated initializers omit fields on purpose. g++ 12 reports false -Wrestrict warnings in
-# std::string concatenation (GCC bug 105329).
+# std::string concatenation (GCC bug 105329), and treats the sources of a unity build as headers.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
-                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+                    "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-subobject-linkage>")
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 
 if(COLDPAGE_SANITIZERS)

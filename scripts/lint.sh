@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the formatter, linters and type checker, and reports the findings of all of them. Requires a
-# built build/ directory, for the compile commands and the generated protobuf headers.
+# built build/ directory, for the generated protobuf headers.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
 
@@ -29,10 +29,12 @@ check '/usr/bin/python3 -m mypy' 'tools/*.py' 'examples/*.py'
 check 'npx --yes @biomejs/biome@2.6.12 lint --error-on-warnings' '*.js'
 if list_duplicate_types | sed 's/^/defined in two headers: /' | grep .; then exit_status=1; fi
 
+cmake --preset incremental --log-level=WARNING >/dev/null || exit
+clang_tidy='clang-tidy --quiet -p build-incremental --extra-arg=-isystem../build/generated'
+
 # The examples are not part of the build, so they have no compile commands.
 {
   check '-I{} clang-tidy --quiet {} -- -Iinclude' 'examples/*.c' 'examples/*.cc'
-  check "--max-args=1 --max-procs=${JOB_COUNT:-$(nproc)} clang-tidy -p build --quiet" \
-    '*.c' '*.cc' ':!examples'
+  check "--max-args=1 --max-procs=${JOB_COUNT:-$(nproc)} $clang_tidy" '*.c' '*.cc' ':!examples'
 } 2> >(grep -v 'warnings\? generated' >&2)
 exit "$exit_status"

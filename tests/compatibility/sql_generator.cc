@@ -56,8 +56,8 @@ SqlValue SqlGenerator::DrawValue() {
 }
 
 std::string SqlGenerator::DrawPlaceholder(std::string_view name, std::vector<SqlValue>& arguments) {
-  const auto bind = [&](SqlValue value) {
-    arguments.push_back(std::move(value));
+  const auto bind = [&](auto value) {
+    arguments.emplace_back(std::move(value));
     return fmt::format("?{}", arguments.size());
   };
   if (name == "value") return bind(DrawValue());

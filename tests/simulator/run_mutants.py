@@ -1,7 +1,8 @@
 """Checks that the simulator detects each rule removal of mutants.toml.
 
 Each mutant is linked in a temporary directory, from copies of the edited source files and the
-objects of an existing build. The exit status is 1 if an edit does not apply or a mutant survives.
+objects of a build that `cmake --preset incremental` has configured. The exit status is 1 if an edit
+does not apply or a mutant survives.
 """
 
 import argparse
@@ -95,7 +96,7 @@ def run_mutant(build: Build, sources: dict[Path, str], schedule_count: int) -> s
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutants to run (default: all)")
-    parser.add_argument("--build-directory", type=Path, default=Path("build"))
+    parser.add_argument("--build-directory", type=Path, default=Path("build-incremental"))
     parser.add_argument("--count", type=int, default=200_000, help="schedules for each mutant")
     parser.add_argument("--jobs", type=int, default=4, help="mutants that run at once")
     parser.add_argument("--check-edits", action="store_true", help="only check that edits apply")

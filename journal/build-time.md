@@ -1,0 +1,21 @@
+# Build time
+
+## Problem
+
+`make demo` and `make test` must be usable on 2 cores. A full build had 438 steps, and most of the
+time of each went to the same headers: protobuf, fmt, spdlog, CLI11, Boost and GoogleTest.
+
+## Options
+
+CPU time of one full build with tests, without ccache, with 8 jobs on a shared machine:
+
+| Option | CPU minutes | Notes |
+|---|---|---|
+| One object for each file | 26.6 | Kept as the `incremental` preset |
+| Unity build, 16 files a batch | 9.9 | Chosen for `make` |
+| Precompiled headers | Not built | They save parsing but not instantiation, and clang-tidy cannot read GCC's |
+
+The unity build needed 17 file-local names to become unique. Two files stay outside it, because test
+programs replace them at link time: `test_main.cc` and `checksum.cc`. clang-tidy and the mutants need
+a compile command for each file, so they use the `incremental` preset. The sanitizer builds also
+compile each file by itself, so CI still detects a missing include.
