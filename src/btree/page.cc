@@ -15,8 +15,9 @@ std::optional<BtreePage> BtreePage::Parse(std::string_view image, PageNumber pag
   page.image_ = image.data();
   page.usable_size_ = usable_size;
   page.type_ = static_cast<PageType>(type);
-  page.pointer_array_offset_ = header_offset + (page.IsLeaf() ? 8 : 12);
-  page.cell_count_ = LoadBigEndian16(image.data() + header_offset + 3);
+  page.pointer_array_offset_ =
+      header_offset + (page.IsLeaf() ? kLeafHeaderSize : kInteriorHeaderSize);
+  page.cell_count_ = LoadBigEndian16(image.data() + header_offset + kCellCountOffset);
   // Each cell takes a 2-byte pointer and at least 4 bytes.
   if (page.pointer_array_offset_ + 6 * page.cell_count_ > usable_size) return std::nullopt;
   return page;

@@ -17,6 +17,11 @@ enum class PageType : uint8_t {
   kTableLeaf = 13,
 };
 
+inline constexpr size_t kLeafHeaderSize = 8;
+inline constexpr size_t kInteriorHeaderSize = 12;
+inline constexpr size_t kCellCountOffset = 3;  // In the page header.
+inline constexpr size_t kCellPointerSize = 2;
+
 struct Cell {
   PageNumber left_child = 0;  // Interior pages only.
   int64_t rowid = 0;          // Table pages only.

@@ -1,22 +1,20 @@
 #include "format/cell_pointers.h"
 
+#include "btree/page.h"
 #include "btree/sqlite_coding.h"
 
 namespace coldpage {
 namespace {
 
-constexpr char kIndexLeafType = 10;
-constexpr char kTableLeafType = 13;
-constexpr size_t kHeaderSize = 8;
-constexpr size_t kCellCountOffset = 3;
-constexpr size_t kPointerSize = 2;
+constexpr char kIndexLeafType = static_cast<char>(PageType::kIndexLeaf);
+constexpr char kTableLeafType = static_cast<char>(PageType::kTableLeaf);
 
 // Returns the end of the cell pointer array, or zero if the page has no valid one.
 size_t FindPointersEnd(std::span<const char> page) {
-  if (page.size() < kHeaderSize || (page[0] != kIndexLeafType && page[0] != kTableLeafType)) {
+  if (page.size() < kLeafHeaderSize || (page[0] != kIndexLeafType && page[0] != kTableLeafType)) {
     return 0;
   }
-  const size_t end = kHeaderSize + kPointerSize * LoadBigEndian16(&page[kCellCountOffset]);
+  const size_t end = kLeafHeaderSize + kCellPointerSize * LoadBigEndian16(&page[kCellCountOffset]);
   return end <= page.size() ? end : 0;
 }
 
@@ -37,20 +35,20 @@ uint32_t PredictCellEnd(std::span<const char> page, size_t pointers_end, uint32_
 
 bool EncodeCellPointers(std::span<char> page) {
   const size_t end = FindPointersEnd(page);
-  for (size_t next = kHeaderSize + kPointerSize; next < end; next += kPointerSize) {
-    char* const pointer = &page[next - kPointerSize];
+  for (size_t next = kLeafHeaderSize + kCellPointerSize; next < end; next += kCellPointerSize) {
+    char* const pointer = &page[next - kCellPointerSize];
     StoreBigEndian16(pointer, LoadBigEndian16(pointer) -
                                   PredictCellEnd(page, end, LoadBigEndian16(&page[next])));
   }
-  return end > kHeaderSize + kPointerSize;
+  return end > kLeafHeaderSize + kCellPointerSize;
 }
 
 void DecodeCellPointers(std::span<char> page) {
   const size_t end = FindPointersEnd(page);
-  if (end <= kHeaderSize) return;
-  uint16_t cell_offset = LoadBigEndian16(&page[end - kPointerSize]);
-  for (size_t next = end - kPointerSize; next > kHeaderSize; next -= kPointerSize) {
-    char* const pointer = &page[next - kPointerSize];
+  if (end <= kLeafHeaderSize) return;
+  uint16_t cell_offset = LoadBigEndian16(&page[end - kCellPointerSize]);
+  for (size_t next = end - kCellPointerSize; next > kLeafHeaderSize; next -= kCellPointerSize) {
+    char* const pointer = &page[next - kCellPointerSize];
     cell_offset = LoadBigEndian16(pointer) + PredictCellEnd(page, end, cell_offset);
     StoreBigEndian16(pointer, cell_offset);
   }

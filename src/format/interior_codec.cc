@@ -21,9 +21,6 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kHeaderSize = 12;
-constexpr size_t kCellCountOffset = 3;
-constexpr size_t kPointerSize = 2;
 constexpr size_t kChildSize = 4;
 constexpr size_t kMaxVarintSize = 9;
 constexpr size_t kMaxFieldCount = 32;  // Keeps the size of a record header within one byte.
@@ -81,7 +78,7 @@ class InteriorEncoder {
       gaps_.push_back(std::exchange(previous_offset, offset) - offset - cell->bytes.size());
       std::fill_n(is_covered_.begin() + offset, cell->bytes.size(), true);
     }
-    std::string encoded(page_.substr(0, kHeaderSize));
+    std::string encoded(page_.substr(0, kInteriorHeaderSize));
     const std::string remaining_bytes = CollectRemainingBytes();
     AppendLengthPrefixed(encoded, remaining_bytes.empty()
                                       ? ""
@@ -139,7 +136,8 @@ class InteriorEncoder {
   }
 
   std::string CollectRemainingBytes() const {
-    std::string unused_bytes(page_.substr(kHeaderSize + children_.size() * kPointerSize));
+    std::string unused_bytes(
+        page_.substr(kInteriorHeaderSize + children_.size() * kCellPointerSize));
     const size_t start = page_.size() - unused_bytes.size();
     for (size_t index = 0; index < unused_bytes.size(); ++index) {
       if (is_covered_[start + index]) unused_bytes[index] = 0;
@@ -163,15 +161,15 @@ class InteriorDecoder {
       : reader_(encoded), page_(page_size, '\0') {}
 
   Result<std::string> Decode() && {
-    const std::string_view header = reader_.ReadBytes(kHeaderSize);
+    const std::string_view header = reader_.ReadBytes(kInteriorHeaderSize);
     const std::string_view compressed = reader_.ReadLengthPrefixed();
     cell_count_ = reader_.ok() ? LoadBigEndian16(&header[kCellCountOffset]) : 0;
-    cells_start_ = kHeaderSize + cell_count_ * kPointerSize;
+    cells_start_ = kInteriorHeaderSize + cell_count_ * kCellPointerSize;
     if (!reader_.ok() || cells_start_ > page_.size()) return MakeMalformedError();
     if (!compressed.empty()) {
       ASSIGN_OR_RETURN(remaining_bytes_, Decompress(compressed, 2 * page_.size()));
     }
-    header.copy(page_.data(), kHeaderSize);
+    header.copy(page_.data(), kInteriorHeaderSize);
     children_ = ReadIntegerColumn(reader_, cell_count_);
     gaps_ = ReadIntegerColumn(reader_, cell_count_);
     const bool is_table = header.front() == static_cast<char>(PageType::kTableInterior);
@@ -229,8 +227,8 @@ class InteriorDecoder {
     if (offset_ < cells_start_ || offset_ > page_.size() || cell_size > page_.size() - offset_) {
       return nullptr;
     }
-    char* position = &page_[kHeaderSize + index * kPointerSize];
-    StoreBigEndian(position, offset_, kPointerSize);
+    char* position = &page_[kInteriorHeaderSize + index * kCellPointerSize];
+    StoreBigEndian(position, offset_, kCellPointerSize);
     position = &page_[offset_];
     StoreBigEndian(position, children_[index], kChildSize);
     return position;
