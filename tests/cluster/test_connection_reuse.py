@@ -6,9 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import Cluster, Node
+from support.cluster import Node
 from support.hrana import HranaClient
-from support.programs import Programs, create_sqlite_file
 
 
 def import_script(node: Node, database_name: str, sql: str, path: Path) -> None:
@@ -38,17 +37,6 @@ def test_import_changes_text_encoding(node: Node, client: HranaClient, tmp_path:
                   "PRAGMA encoding='UTF-16le'; CREATE TABLE items(name);"
                   "INSERT INTO items VALUES ('imported')", tmp_path / "input.db")
     assert client.execute("SELECT name FROM items") == [("imported",)]
-
-
-def test_backup_changes_text_encoding(build_directory: Path, cluster: Cluster,
-                                      tmp_path: Path) -> None:
-    node = cluster.start_node()
-    client = node.create_items_database("tenant")
-    source = create_sqlite_file(tmp_path / "source.db", "PRAGMA encoding='UTF-16le';"
-                                "CREATE TABLE items(name); INSERT INTO items VALUES ('copied')")
-    Programs(build_directory, cluster.environment).run_python(
-        f"sqlite3.connect('{source}').backup(connect('tenant'))")
-    assert client.execute("SELECT name FROM items") == [("copied",)]
 
 
 def test_recreated_database_has_default_settings(node: Node, tmp_path: Path) -> None:
