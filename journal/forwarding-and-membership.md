@@ -31,9 +31,9 @@ one run each:
 | SIGTERM | 0.11 | 0.36 |
 | No replies from the store | 0.01 (cached) | 7.5 |
 
-The last case takes two lease durations: the node stops serving when its lease expires, and only then
-does another node start to watch the lease. Stopping at the first late renewal would save about
-1.5 s, and would move tenants whenever one PUT is slow.
+The last case took two lease durations: the node stopped serving when its lease expired, and only then
+did another node start to watch the lease. [scale.md](scale.md) has the fix for that, the handshake that
+now precedes a write, and the directory that replaced the listing by every node below.
 
 A transaction whose entry node dies stays open on a healthy owner. With only the 10 s idle timeout
 and a 5 s lock wait, the fault test saw hundreds of `SQLITE_BUSY` errors there. Such a transaction is

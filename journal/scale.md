@@ -1,15 +1,18 @@
 # Running at 2 million tenants and 200 nodes
 
-docs/scale.md has the figures. Each is from one run; none was repeated three times.
+docs/scale.md has the figures. Only the herd and some membership changes were run three times.
 
 | Run | Build |
 |---|---|
 | Soak | About 8b24930 |
 | Cold queries, first bill | About b9ddb9e |
-| 5,000 open tenants; 1,000 nodes | 9d19dec; 2bc1c19 |
-| Faults | 4179a1d |
+| 5,000 open tenants | 9d19dec |
 | Adding, removing, restarting | From 4179a1d to a81ea5d |
 | Second bill, wakes on one core | a81ea5d |
+| First faults; first 1,000 nodes | 4179a1d; 2bc1c19 |
+| Faults, active tenants' latency, cleanup, `gc --all` | 0f789a9, which has the forwarding of contending writes that was removed later |
+| 1,000 nodes | f9a2e75 |
+| Herd | 4af6d88 |
 
 ## Sharding the rig
 
@@ -24,23 +27,47 @@ docs/scale.md has the figures. Each is from one run; none was repeated three tim
   every shard, so `list` reaches only 2,400 names a second.
 - 50 machines forked 2 million tenants in under 5 minutes, and their concurrent updates of the
   fleet-wide size table all succeeded.
-- Checking 500,000 answers took 4 to 5 minutes on 8 half-idle cores. SQLite's memory statistics, which
-  take a global lock, are now off in the benchmark. The gain was not timed.
+- With 8 shards, which carry about 2 GB/s, the herd had p50 576 ms, p99 1,808 ms and a maximum of
+  3,360 ms. With 24 shards and f9a2e75, p50 was 305 to 352 ms and p99 988 to 1,120 ms, but the
+  slowest scan took 10 to 14 s. Build, trace, shard count and background traffic all differ between
+  the two.
+- Checking 500,000 answers took 4 to 5 minutes on 8 half-idle cores. SQLite's memory statistics,
+  which take a global lock, are now off in the benchmark. The gain was not timed.
 
 ## 1,000 nodes never recovered from an overload
 
 800 nodes joined 200 at once, with 12 nodes on each core. After 80 s each still knew only 320 to 710
 members, sent 13 to 38 store requests a second, and lost its lease repeatedly. The loop was: a lease
-expires; the node announces itself to all others; those requests time out; it suspects their targets;
-it probes each of them every second, and reads their leases at every refresh.
+expires; the node announces itself to all others; those requests time out; it suspects their
+targets; it probes each of them every second, and reads their leases at every refresh.
 
 Now probes and those lease reads are limited to 32 members a round, an announcement ends after 2 s
-and is not repeated for 100 ms a member, and its timeout causes no suspicion. The same start converged
-in 41 s. The four limits were not measured separately. The remaining cost is one lease read for each
-pair of nodes; taking the URLs from a peer would remove it, and was not built.
+and is not repeated for 100 ms a member, and its timeout causes no suspicion. The same start
+converged in 41 s. The four limits were not measured separately.
 
-A killed node stays listed for up to two refreshes, 12 s. A refresh every 3 s would meet 8 s for
-another $450 a month at 200 nodes. It was left, because placement skips a peer on its first failure.
+## The member directory
+
+Each node still read each lease once, and a killed node stayed listed for two refreshes, 12.2 s.
+
+| Option | Verdict |
+|---|---|
+| List every 3 s | Another $450 a month at 200 nodes, and no help for a mass start. |
+| A joining node takes the URLs from a peer | Helps only the joining side. |
+| Each node probes its successor, and broadcasts a failure | Brings back the requests from each node to each under overload. |
+| Gossip with a random peer | About 7 rounds, each on a new connection. |
+| Random nodes list, 4 times a second in all, and publish one object that all poll every 1.5 s | Built. It needs no leader, and a GET costs a twelfth of a LIST. |
+
+One listing now decides, from modification times on the store's clock. A kill takes 4.9 to 6.0 s. A
+node sends 2.15 requests a second instead of 1.63, and the item costs $2,820 instead of $3,080. Idle
+CPU was 6.8 to 9.6 ms a second, against 4.7 to 5.2 on other machines before; the cause was not
+sought.
+
+The first start of 800 failed. Their announcements delayed the store's replies past 4 s, and about
+120 nodes exited on that timeout. Now a node repeats its first listing, and does not announce itself
+if it sees more than 32 unknown leases. With both changes all started, in 8.5 s from the launch,
+which misses 8 s. Leases still expired on 8 of the 20 machines, on some again 20 s later. The rig
+closes idle connections after 20 s, and 40 nodes on a machine then reopen 64 each; that cause is a
+guess.
 
 ## Open tenants
 
@@ -61,19 +88,77 @@ An idle connection (190 kB) keeps its database (280 kB) open, so the first budge
 | And no duplicates for awake tenants | 5,060 | 1,170 | 629 | 24 | 15,300 |
 
 The wrong guess was that storage or leases would be the largest item. It was duplicate GETs for the
-cache misses of tenants that were already awake. Next came boot hints: most commits of a sparse writer
-were followed by 3 idle seconds, and so by a 370 kB hint that no wake read. After its first time, a
-hint is now stored only shortly before eviction. The last two rows are scaled from 40 nodes each,
-whose commit rates were 370 and 328 a second, against 352 in the first.
+cache misses of tenants that were already awake. Next came boot hints: most commits of a sparse
+writer were followed by 3 idle seconds, and so by a 370 kB hint that no wake read. After its first
+time, a hint is now stored only shortly before eviction. The last two rows are scaled from 40 nodes
+each, whose commit rates were 370 and 328 a second, against 352 in the first.
 
-## Writes to a failed node: not fixed on the main branch
+Most misses are first reads of a frame, so a larger disk cache gains little. With 200 tenants on one
+node for 6 simulated hours, the GETs for each request were 3.04 in the first 15 minutes, 1.68 in the
+rest of that hour, and 1.27 in the last hour. With 8 GiB instead of 1 GiB they were 2.95, 1.59 and
+0.83. Fetching a small active tenant whole was not built: tenants up to 30 MB cause half of those
+GETs, about $900 a month, and would take most of the default disk cache. In a steady state the
+largest item is therefore the commits, which are already one PUT each.
+
+`gc --all` used 360 MB after 12,000 tenants and grew by 6 kB a tenant, because it kept their handles
+and segments. It now drops them after each page of the listing, and stays at 92 MB.
+
+A cleanup after the grace period costs 1 LIST, 2 PUTs and 4 GETs, and one after the restore window 1
+LIST, 1 PUT and 2 GETs. The CLI rounded its markers up to the nodes' default interval of 5 minutes,
+whatever its grace period. That is the likely cause of one fault test run in which a tenant stored
+4.06 times a fresh import after two compactions by the CLI. The rounding is now at most the grace
+period.
+
+## Writes to a failed node
 
 On a few nodes, one request tells the whole cluster's clients of a failure soon enough. On 200, each
 node has to find out by itself, and about one write a second goes to each failed node. Nearly every
 such write in the first 12 s had an unknown outcome. After a power loss, pooled connections to the
 rebooted hosts still failed 5 writes more than 3 minutes later.
 
-Commit f08b7c5 (branch `scale-probe`) sends a probe before a write, on the same connection, unless it
-had a reply within 250 ms. A failed probe proves that the write did not run, so the write goes to the
-next node. It passes its unit test. It was not run on a cluster, and
-`test_paused_node_is_replaced_and_rejoins` still expects the unknown outcome, so it is not merged.
+- A separate probe before a write, on the same connection, unless that had a reply within 250 ms,
+  was built and only unit-tested. It leaves those 250 ms open, and needs a time for each connection.
+- Chosen: `Expect: 100-continue` on every forwarded request that can commit. The server already
+  supported it. It costs one round trip between nodes, and a peer that does not answer within 480 ms
+  never receives the body. A request whose pooled connection is reset is sent on another.
+
+| Failed writes | Before | After |
+|---|---|---|
+| Destroy 1 node; destroy 20 | 8; 191 | 0; 4 |
+| Pause 20 | 296 | 7 |
+| Power loss on 20 | 257 | 11 |
+| Cut 20 off from their peers | 428 | 269 |
+
+The member directory was in the same build. It can explain little of that, since no write that was
+sent after the kills, pauses and power losses failed.
+
+A node that is cut off from its peers could be asked for a release through the store, as a lease
+holder without a URL is. That was not built: the poll costs $210 a month, and frees one database a
+second on each node. The cold maximum of those tenants is the 240 ms timeout plus a cold query. The
+earlier 776 ms was a maximum of under 100 wakes too; the gain to a p99 of 574 ms is from more
+samples.
+
+## A node without the store
+
+Such a node sent heartbeats until its lease expired, so a cold read took up to 3,011 ms. Only then
+did another node start to watch the lease, so a write took 7.5 s.
+
+- Asking two peers to watch an overdue lease was written and never built. It does nothing for reads.
+- Chosen: the scheduler reports silence once three small requests have had no reply for 1.5 times
+  its p99 latency. From 240 ms on, heartbeats say so. The entry node then runs a read itself, and
+  starts the watch. From 1 s on, the node refuses forwarded writes. One slow request moves nothing.
+
+Cold p99 is 366 ms. On three otherwise idle nodes on one machine, with a new write every 250 ms, the
+first succeeded after 4.5 to 5.7 s in 12 runs. On nodes that were 8 s old it took 5.4 to 6.3 s in 6
+runs, probably because a node without a latency estimate waits for 1 s. After a pause it took 4.4 to
+4.5 s, and after a kill 3.9 to 4.4 s.
+
+## A hot tenant under overlapping faults
+
+A probe client went 40 to 60 s without a successful write. The guess was that nodes which disagree
+about the placement take the database from each other. So a new write on a node that was not the
+placement node in its own view was forwarded, instead of requesting a release (0f789a9 has it). Over
+251 faults, p50, p90 and the maximum were 7.0, 19.0 and 41.8 s before, and 7.5, 20.9 and 40.6 s
+after. It was removed. In five of the longest cases, other clients of that tenant committed at most
+about 8 s apart. The probe's own attempts took up to 19 s each, while a new fault began every
+second.

@@ -59,6 +59,8 @@ hint for a database without a manifest, which cleanup rightly reports as damage.
 
 ## Long run
 
+Commit `4af6d88`, seeds 1 to 1,008,000 on 24 machines: no violation.
+
 Commit `22c2977`, seeds 1 to 1,000,000: no violation, hash `011d5108789de1c7`. It took 5 min 22 s
 with 12 jobs on a shared 32-core AMD EPYC. Freed memory was overwritten (`MALLOC_PERTURB_`, with the
 thread cache off), and `TMPDIR` was in memory. A seed names one schedule of one commit only.
