@@ -50,7 +50,7 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 8 | `FENCED` during a rolling restart | Two nodes prepared a takeover from one manifest | A contested takeover is published first, for one more round trip |
 | 9 | Writes were still on the interim node 2.5 s after a hand-back, when it was killed | Its queued writers took the database back | They are restarted on the placement node |
 | 10 | The same | Fix 3 ran once a minute, and the interim node had moved the pages | It runs after each contested takeover |
-| 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | A node that is not the placement node in its own view forwards a new write. No gain is measurable: writes in the overlapping phase recovered in 7.0, 19.0 and 41.8 s (p50, p90, worst) in run 8, and in 7.5, 20.9 and 40.6 s in run 9. |
+| 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | A node that is not the placement node in its own view forwards a new write. No gain is measurable: writes in the overlapping phase recovered in 7.0, 19.0 and 41.8 s (p50, p90, worst) in run 8, and in 7.5, 20.9 and 40.6 s in run 9. It was removed again. |
 | 12 | One short run left a hot tenant at 4.06 times a fresh import | Probably a CLI compaction, whose cleanup marker was rounded up to 5 minutes. The store was not kept, and 24 further runs did not reproduce it. | A marker is rounded by at most the grace period. A failed run keeps its store. |
 
 ## Faults in the test
