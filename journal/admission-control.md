@@ -98,4 +98,54 @@ were refused too.
 `coldpage-bench scan` with a `LIKE` over the notes of the 600 MB tenant, two CPUs and a disk cache of
 256 MiB took 1,782 ms for 176 MB. Its thread computed for 1,581 ms, which is 89% of its CPU limit.
 
-Isolation from a 2 GB scan and from a huge result has not been measured.
+## Capacity from rising loads
+
+The benchmark now raises an open-loop load until two runs fall behind, takes the highest goodput as
+the capacity, and omits the first quarter of each burst. One run each on the idle machine, with bursts
+of 6 s:
+
+| | Capacity | Goodput at 2, 5 and 10 times | p99 of a refusal | p99 from 5 s after | Peak MB |
+|---|---|---|---|---|---|
+| Reference | 327 | 315, 357, 260 | 6 ms | 232 to 268 ms | 1,745 |
+| SlowDown | 213 | 168, not run, 178 | 4 ms | 269, 328 ms | 1,372 |
+
+The lowest goodput is 73% and 79% of the peak, so the target of 90% is missed. Equal loads differ by
+15% between runs, and a peak is the highest of seven. Three other runs gave 283, 248 and 243 at 3,300
+wakes a second, against 293, 251 and 264 at 495.
+
+At 10 times, the CPUs are idle for 9% of the time. Scans take 4 to 8 s and hold their wake permits
+meanwhile, which was the guess for the cause. On a shared machine, one run each:
+
+| Change | Effect |
+|---|---|
+| **After 1.5 s of a burst, scans get 32 requests in flight instead of 4** | p99 of an answer from 7.3 and 7.8 s to 4.9 and 5.9 s |
+| **The same whatever the congestion controller says** | Mean scan from 3.8 and 5.2 s to 3.2 and 4.8 s |
+| Long-running requests may use all CPUs after 1 s of a burst | None; dropped |
+
+The last two left the idle time as it was, and no effect on goodput rose above the noise.
+
+## Isolation
+
+`coldpage-bench isolation`, one run on the idle machine: 1,000 warm reads of all classes but scans and
+25 wakes a second, beside eight clients of a 2 GB tenant. No request of the other tenants was refused.
+
+| | Alone | Scan | 50 MB result | Endless query |
+|---|---|---|---|---|
+| p99 of a warm read, ms | 3 | 32 | 8 | 6 |
+| p99 of a wake, ms | 269 | 291 | 297 | 262 |
+| MB fetched again ([caches.md](caches.md#isolation-among-tenants)) | 0 | 22 | 0 | 0 |
+| Peak memory, MB | 708 | 867 | 1,067 | 709 |
+
+Scans that resume together after a reply held every slot. On a shared machine, the p99 of a warm read
+beside them was 54 to 76 ms. It fell to 48 ms once their slots no longer counted against new requests
+and progress was checked every 500 instructions, and to 45 ms once a tenant that runs nothing no longer
+waited for one that occupies several CPUs. The last step is within the noise.
+
+One tenant could also take the whole budget for request memory, and 4 MiB for each account beyond it.
+It now has three quarters of the budget, allowances included.
+
+## Fragmentation
+
+At 100 wakes a second, a node grew from 1,494 to 1,551 MB between seconds 50 and 110. `malloc_trim`
+returned 180 MB and took 160 ms under a debugger, and the node had regained most of it 5 s later. So
+a periodic trim was not built; a node still trims at 85% of its limit.

@@ -59,3 +59,18 @@ Wrong guess: that page faults were the main cost, as a profile on a busy machine
 huge pages nor a heap faulted in beforehand changed the p99, so neither was kept.
 
 Not tried: a boot hint without the join index for lookups. That is where the bytes are at 1,000 MB/s.
+
+## A later regression
+
+Three runs each on the idle machine. The later builds also have the changes of
+[admission-control.md](admission-control.md#isolation), and others to hedging, frames and the prefetcher.
+
+| Build | Lookups, p99 ms | Others | Lookups without scans |
+|---|---|---|---|
+| 4950925 | 380, 388, 388 | 591 to 627 | |
+| Later, at 6 ms | 439, 388, 459 | 623 to 658 | 420, 501, 400 |
+| The same at 1,000 MB/s | 706, 841, 767 | 930 to 946 | 762, 786, 801 |
+| **Later, at 7.5 ms** | 422, 433, 407 | 652 to 692 | 428, 389, 362 |
+
+The median of the lookups stayed at 255 to 270 ms, and the p99 is the third slowest of 288. The cause
+was not found. The gain of the longer interval is within the noise.

@@ -49,6 +49,9 @@ almost none misses. Two alternating runs on a shared machine:
   the head that they saw. In `WriterThatFindsTheLogFullIsNotStarvedByOthers`, the longest commit went
   from 108 versions to 10.
 
+With both changes, 30,000 commits on an idle machine, beside an overload benchmark on other CPUs, ran at
+829, 908 and 880 a second.
+
 A queueing model of the writer lock and the manifest write gives the roofline, in commits a second,
 with 12 ms for encoding and sending a manifest of 0.6 MB:
 

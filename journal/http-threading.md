@@ -52,3 +52,13 @@ Reads a second for each core, in alternating runs of 2 s on a shared machine:
 
 The bypass was dropped because queued requests could starve behind it. The mean is now of CPU time:
 the time in a slot includes the wake-up, and so rises with the convoy.
+
+On an idle machine, three alternating runs of 3 s each:
+
+| Load generator and store | Before | After |
+|---|---|---|
+| On 8 CPUs with the node | 9,800, 11,300, 11,500 | 17,500, 17,100, 14,000 |
+| On all 32 | 12,500, 13,000, 11,700 | 15,600, 14,800, 12,900 |
+
+`futex` is now 1%. `send` is 29%, most of it the interrupt that wakes the client's idle virtual CPU,
+`recv` 13%, and the two readings of the thread's CPU time 4%.
