@@ -35,6 +35,7 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 7 | 14-41 | 190,455 | 287 | 0.49 | 5.32 | 1.23 | 1 recovery in the overlapping phase (11, f) |
 | 8 | 11-38 | 192,562 | 287 | 0.51 | 5.37 | 1.19 | None. It checked the new membership, and did not yet have fix 11. |
 | 9 | 12-43 | 184,081 | 287 | 0.40 | 5.42 | 1.21 | 1 node exit, caused by the shell that started the run (g) |
+| 10 | 6-51 | 192,127 | 287 | 0.45 | 6.15 | 1.23 | 1 recovery, of one kill (13). The other 11 took at most 5.45 s. This was the final code, 995c723. |
 
 ## Faults in the product
 
@@ -52,6 +53,7 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 10 | The same | Fix 3 ran once a minute, and the interim node had moved the pages | It runs after each contested takeover |
 | 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | A node that is not the placement node in its own view forwards a new write. No gain is measurable: writes in the overlapping phase recovered in 7.0, 19.0 and 41.8 s (p50, p90, worst) in run 8, and in 7.5, 20.9 and 40.6 s in run 9. It was removed again. |
 | 12 | One short run left a hot tenant at 4.06 times a fresh import | Probably a CLI compaction, whose cleanup marker was rounded up to 5 minutes. The store was not kept, and 24 further runs did not reproduce it. | A marker is rounded by at most the grace period. A failed run keeps its store. |
+| 13 | A probe write took 6.15 s after a kill | The tenant committed again after 4.12 s. Its 42 waiting transactions then took 2 s, about 10 of them interactive, and ran out of arrival order: the probe was sent at 0.01 s and ended 38th, after writes sent at 2.4 s. Run 6 may have had the same cause. | Open. Writers should keep their position while they wait for the revocation. |
 
 ## Faults in the test
 
@@ -110,9 +112,9 @@ Later changes, each reviewed by a model that did not write it:
 |---|---|---|
 | A write to a paused node must succeed exactly once; its unknown outcome moved to `test_write_that_a_paused_node_received_is_not_repeated` | Stricter | The new test must pause the owner within the 2 s for which an idle transaction keeps the lock. |
 | `member_discovery_test.cc`, rewritten for the shared directory | As strict | Each old case has a successor. A listing costs one more request, and a member leaves after a lease duration instead of one unchanged listing. |
-| `RestartableWriterLeavesTheDatabaseToThePlacementNode` | Stricter | It keeps the old assertions and adds two refusals. |
-| The mutant "waits for a leased owner" | As strict | The same edit, on the renamed condition. |
-| New tests of isolation, exports, command contention, markers and a full log | Additions only | The contention test reaches the retry only if its query takes over 1.5 s. |
+| `lease_test.cc` and `mutants.toml`, changed for fix 11 and reverted with it | Unchanged | Both files are identical to their earlier versions. |
+| `run_mutants.py` uses a build without unity files; the backup test moved to `tests/extension` | As strict | The backup test no longer runs under the sanitizers. |
+| New tests of isolation, exports, command contention, markers, start-up and a full log | Additions only | The contention test reaches the retry only if its query takes over 1.5 s. |
 
 ## Following the manual
 
