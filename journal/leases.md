@@ -43,3 +43,13 @@ An unleased owner can be replaced at once, and a node takes over on the second r
 reads on a node would fence an application that writes through the extension. Releasing at exit
 would double the latency of every CLI write. Instead, a long-lived unleased writer puts a time into
 each manifest, a minute ahead, before which reads leave it alone. Writes ignore that time.
+
+## The order of writers during a failover
+
+In one kill of the [fault test](fault-test.md), the tenant committed again after 4.12 s, but a write
+that was sent after 0.01 s was the 38th of 42 to finish, after 6.15 s. Every writer waited for the
+revocation and read the manifest by itself, so the latency of those reads decided their order.
+
+Now one writer waits for the owner, and the others queue behind it. In
+`WritersKeepTheirOrderDuringAFailover`, the first of 20 writers was the 8th to commit, and is now the
+first. The order within the queue changes; the time to work it off does not.

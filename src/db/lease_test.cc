@@ -68,6 +68,21 @@ TEST_F(LeaseTest, FailoverTakesLessThanSixSecondsAtEveryRenewalPhase) {
   EXPECT_EQ(ReadCold(), 11);
 }
 
+TEST_F(LeaseTest, WritersKeepTheirOrderDuringAFailover) {
+  constexpr size_t kWriterCount = 20;
+  owner_.Disconnect();
+  // Each reply takes less time than the one before it.
+  contender_.store->SetFaultHook([reply_delay = Duration(200ms)](const StoreRequest&) mutable {
+    return StoreFault{.reply_delay = reply_delay = std::max<Duration>(reply_delay - 2ms, 1ms)};
+  });
+  ASSERT_OK(RunInParallel(runtime_, kWriterCount, kWriterCount, [&](size_t index) -> Status {
+    runtime_.SleepFor(static_cast<int>(index) * 170ms);
+    ASSIGN_OR_RETURN(const auto transaction, contender_.BeginWrite());
+    EXPECT_VALUE(ReadCounter(*transaction->GetBase().snapshot), 1 + index);
+    return CommitIncrement(*transaction, 0).status();
+  }));
+}
+
 TEST_F(LeaseTest, DatabasesOfADeadNodeShareOneRevocation) {
   for (int index = 0; index < 11; ++index) {
     ASSERT_OK(CreateDatabase(*tool_->engine, std::to_string(index)));

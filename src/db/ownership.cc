@@ -20,7 +20,8 @@ Ownership::Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reade
       reader_(std::move(reader)),
       unleased_writer_id_(engine.lease ? 0 : engine.runtime.GenerateRandom() | 1),
       transaction_lock_(engine.runtime, 1),
-      head_lock_(engine.runtime, 1) {}
+      head_lock_(engine.runtime, 1),
+      contender_lock_(engine.runtime, 1) {}
 
 std::shared_ptr<CommitQueue> Ownership::GetQueue() const {
   const std::lock_guard lock(mutex_);
@@ -75,6 +76,7 @@ Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
 Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.takeover_timeout;
   uint64_t awaited_epoch = 0;
+  FifoSemaphore::Permit contender_permit;
   for (;;) {
     if (engine_.shutdown.IsSet()) {
       return Status(StatusCode::kOverloaded, "this process is shutting down");
@@ -83,9 +85,19 @@ Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
     ASSIGN_OR_RETURN(WriterLock writer_lock,
                      LockWriter(request.lock_timeout, request.is_background));
     ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> queue, PrepareQueue(request, identity));
-    if (queue) return WriteAccess{std::move(writer_lock), std::move(queue)};
+    if (queue) {
+      if (contender_permit) ++finished_contention_count_;
+      return WriteAccess{std::move(writer_lock), std::move(queue)};
+    }
     const ManifestPointer latest = reader_->GetTracker().GetLatest();
+    const uint64_t contention_count = finished_contention_count_;
     writer_lock.Release();
+    if (const TimePoint now = engine_.runtime.GetTime();
+        !contender_permit && !request.is_background && now < deadline) {
+      contender_permit = contender_lock_.Acquire(deadline - now);
+      if (finished_contention_count_ != contention_count) contender_permit.reset();
+      continue;
+    }
     RETURN_IF_ERROR(
         WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(), deadline));
     awaited_epoch = latest->manifest.epoch();

@@ -9,6 +9,8 @@
 //  3. A node writes as an incarnation only after that incarnation's first lease write succeeded.
 //  4. The writer lock is not held while waiting for another node.
 
+#include <atomic>
+
 #include "db/commit_queue.h"
 
 namespace coldpage {
@@ -77,6 +79,9 @@ class Ownership {
   const uint64_t unleased_writer_id_;
   FifoSemaphore transaction_lock_;
   FifoSemaphore head_lock_;
+  // One writer waits for the current owner. The others queue here, and so keep their order.
+  FifoSemaphore contender_lock_;
+  std::atomic<uint64_t> finished_contention_count_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<CommitQueue> queue_;
   uint64_t released_version_ = 0;
