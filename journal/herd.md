@@ -74,3 +74,14 @@ Three runs each on the idle machine. The later builds also have the changes of
 
 The median of the lookups stayed at 255 to 270 ms, and the p99 is the third slowest of 288. The cause
 was not found. The gain of the longer interval is within the noise.
+
+A later comparison on a shared machine, alternating, gave these p99 in ms for lookups by email and by id:
+
+| Build | By email | By id |
+|---|---|---|
+| Current | 433, 387, 439, 381 | 379, 347, 405, 362 |
+| With the earlier CPU scheduler and 6 ms | 447, 390, 456 | 381, 404, 373 |
+| Without the price cap and the extended budget of [hedging.md](hedging.md) | 398, 386, 363 | 355, 347, 328 |
+
+So the scheduler is not the cause, and the hedging of wide rounds probably costs 20 to 30 ms, although
+the ranges overlap. It stays, because it takes the steady p99 of 2 GB tenants below 300 ms.
