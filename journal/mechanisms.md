@@ -27,6 +27,72 @@ virtual machine with 32 AMD EPYC cores. Five or six variants ran at once, each w
 - Fleet-wide state matters only from 80 MB, where the join index sections are separate objects.
 - A download of the whole file matches the latency up to 200 MB, at 17 to 19 times the bytes.
 
+## Runs of commit 995c723
+
+The same kind of machine and seed 2. 60 GB of memory were touched once before the first run. The first
+six runs alternated, each alone and each with its own commit's `coldpage-bench` and a new store. No run
+had a wrong answer, an error or a refusal.
+
+| Run | p50 | p99 | Max | CPU p99 | Requests | kB down | kB up | New connections | Node CPU ms |
+|---|---|---|---|---|---|---|---|---|---|
+| `baseline` | 169 | 259 | 321 | 20.2 | 17.9 | 776 | 328 | 5.2 | 15.2 |
+| `default` | 167 | 253 | 279 | 11.0 | 18.9 | 898 | 322 | 7.1 | 16.2 |
+| `baseline` | 170 | 259 | 304 | 18.5 | 18.0 | 774 | 328 | 5.2 | 14.7 |
+| `default` | 168 | 253 | 286 | 11.4 | 19.0 | 898 | 322 | 7.3 | 16.2 |
+| `baseline` | 170 | 258 | 291 | 17.9 | 18.0 | 774 | 328 | 5.2 | 14.2 |
+| `default` | 168 | 252 | 291 | 11.5 | 18.8 | 897 | 322 | 7.0 | 16.6 |
+| 2 GB only, 1,000 wakes | 223 | 284 | 300 | 18.6 | 105.9 | 6,530 | 187 | 25.2 | 48.0 |
+| The same, `baseline`, 600 wakes | 274 | 332 | 364 | 30.4 | 42.0 | 6,244 | 195 | 1.9 | 35.1 |
+| `repeat` (this and the next six at once) | 88 | 144 | 244 | 6.6 | 7.7 | 437 | 0 | 4.9 | 8.7 |
+| `disk-cache` | 75 | 140 | 151 | 8.8 | 3.7 | 1 | 0 | 2.4 | 7.1 |
+| Disk cache, another query | 103 | 246 | 295 | 15.6 | 16.5 | 708 | 304 | 6.4 | 14.5 |
+| `tls` | 169 | 251 | 284 | 10.5 | 18.9 | 2,372 | 322 | 4.4 | 39.8 |
+| `correlated` | 210 | 302 | 324 | 9.7 | 8.5 | 882 | 322 | 4.9 | 11.9 |
+| `heavy-tail` | 165 | 248 | 292 | 10.7 | 19.6 | 899 | 322 | 7.3 | 14.9 |
+| `copies-1` | 227 | 306 | 319 | 10.4 | 8.3 | 881 | 322 | 4.8 | 12.1 |
+
+So the overall p99 is 2% below the baseline's, for 5% more requests and 10% more bytes and node CPU.
+The gains are elsewhere: 14% at p99 on 2 GB tenants, for 2.5 times their requests, and the herd. Seed 2
+is not wholly unseen: changes to hedging were also confirmed on it.
+
+On seed 1 and 8 cores of a busy machine, five and then three at once:
+
+| Run | p50 | p99 | Max | CPU p99 | Requests | kB down |
+|---|---|---|---|---|---|---|
+| `default` | 167 | 257 | 317 | 18.3 | 18.4 | 870 |
+| `budget-14` | 178 | 254 | 284 | 17.3 | 17.0 | 867 |
+| `budget-10` | 188 | 283 | 315 | 16.9 | 14.6 | 859 |
+| `copies-2` | 185 | 278 | 304 | 16.7 | 14.3 | 862 |
+| `copies-1` | 228 | 311 | 374 | 17.3 | 8.1 | 852 |
+| `floats` | 165 | 254 | 283 | 12.0 | 18.4 | 868 |
+| `no-fleet-state` | 170 | 329 | 441 | 19.1 | 18.0 | 969 |
+| `no-join-index` | 201 | 392 | 551 | 29.3 | 17.4 | 1,772 |
+
+| Herd, p99 ms of each run | Lookups | Others | Scans |
+|---|---|---|---|
+| `baseline` | 831 | 860 | 2,075 |
+| 5,000 MB/s | 354, 368, 369 | 684, 658, 638 | 2,748, 2,142, 2,501 |
+| Without scans | 379, 355, 365 | 612, 632, 641 | |
+| 1,000 MB/s | 575, 550 | 934, 942 | 2,391, 2,319 |
+| Without scans | 555, 625 | 888, 898 | |
+
+These runs shared one store directory, so the fleet-wide state knew the statements of earlier runs. Their
+trace has 268 lookups. The series in [herd.md](herd.md#a-later-regression), with 288, missed 400 ms.
+
+| Measure | Runs |
+|---|---|
+| Warm reads a second per core, alternating | 17,472, 15,835, 15,011; `baseline` 12,895, 10,800, 9,910 |
+| The same shortly before, on another machine | 12,900 to 15,600; with all processes on 8 cores 17,500, 17,100, 14,000 |
+| Hot tenant, commits a second | 1,089 at 30 MB; 834 at 2 GB |
+| Import of 2 GB | 6.62, 6.69, 6.21 s; 435, 455, 437 MB |
+| Export | 4.65, 4.60, 4.66 s; 218, 244, 234 MB |
+| Cold scan of the notes at 2 GB | 7,421 ms, of which its thread computed for 7,095 |
+| 10,000 commits of 4,000 sessions, seed 1, busy machine | 99 / 153 ms at both sizes; 1.10 PUTs and 39.3 kB at 5 MB, 1.12 and 57.9 kB at 2 GB |
+
+Overload and isolation ([admission-control.md](admission-control.md)) and aged tenants
+([partial-knowledge.md](partial-knowledge.md)) were not repeated on this commit. `baseline` was not run
+on commits, overload or the bulk paths.
+
 ## Runs of commit 4950925
 
 No run had a wrong answer, an error or a refusal. Requests and kB are the rig's totals for each wake.
