@@ -35,7 +35,8 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 7 | 14-41 | 190,455 | 287 | 0.49 | 5.32 | 1.23 | 1 recovery in the overlapping phase (11, f) |
 | 8 | 11-38 | 192,562 | 287 | 0.51 | 5.37 | 1.19 | None. It checked the new membership, and did not yet have fix 11. |
 | 9 | 12-43 | 184,081 | 287 | 0.40 | 5.42 | 1.21 | 1 node exit, caused by the shell that started the run (g) |
-| 10 | 6-51 | 192,127 | 287 | 0.45 | 6.15 | 1.23 | 1 recovery, of one kill (13). The other 11 took at most 5.45 s. This was the final code, 995c723. |
+| 10 | 6-51 | 192,127 | 287 | 0.45 | 6.15 | 1.23 | 1 recovery, of one kill (13). The other 11 took at most 5.45 s. The code was 995c723. |
+| 11 | 3-19 | 200,416 | 287 | 0.45 | 5.25 | 1.24 | 1 failed request in the second rolling restart (14). This was the final code, dcdc534, with fix 13. |
 
 ## Faults in the product
 
@@ -53,7 +54,8 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 10 | The same | Fix 3 ran once a minute, and the interim node had moved the pages | It runs after each contested takeover |
 | 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | A node that is not the placement node in its own view forwards a new write. No gain is measurable: writes in the overlapping phase recovered in 7.0, 19.0 and 41.8 s (p50, p90, worst) in run 8, and in 7.5, 20.9 and 40.6 s in run 9. It was removed again. |
 | 12 | One short run left a hot tenant at 4.06 times a fresh import | Probably a CLI compaction, whose cleanup marker was rounded up to 5 minutes. The store was not kept, and 24 further runs did not reproduce it. | A marker is rounded by at most the grace period. A failed run keeps its store. |
-| 13 | A probe write took 6.15 s after a kill | The tenant committed again after 4.12 s. Its 42 waiting transactions then took 2 s, about 10 of them interactive, and ran out of arrival order: the probe was sent at 0.01 s and ended 38th, after writes sent at 2.4 s. Run 6 may have had the same cause. | Open. Writers should keep their position while they wait for the revocation. |
+| 13 | A probe write took 6.15 s after a kill | The tenant committed again after 4.12 s. Its 42 waiting transactions then took 2 s, about 10 of them interactive, and ran out of arrival order: the probe was sent at 0.01 s and ended 38th, after writes sent at 2.4 s. Run 6 may have had the same cause. | One writer waits for the revocation, and the others queue behind it. In run 11 the worst write took 4.77 s after a kill and 5.25 s after a pause. Runs 7 to 9 met the target without the fix, so one run does not prove the gain. |
+| 14 | In a rolling restart, `BEGIN IMMEDIATE; SELECT` returned `SQLITE_BUSY` after 11.2 s | It had waited 1 s for a busy tenant's writer lock when the owner got SIGTERM. Within 0.1 s of the signal, it and five similar requests started on their three entry nodes instead of the interim node. They competed with the interim node and then with the restarted owner, took 4.6 to 13.6 s, and this one reached the 10 s `takeover_timeout`. Probably `ForwardToPlacement` treated them as reads: it stops forwarding a request that cannot commit, although this one needs ownership. That was read from the logs and the source, and not reproduced. | Open. A request that takes the writer lock should go to the next placement node. |
 
 ## Faults in the test
 
@@ -116,6 +118,22 @@ Later changes, each reviewed by a model that did not write it:
 | `run_mutants.py` uses a build without unity files; the backup test moved to `tests/extension` | As strict | The backup test no longer runs under the sanitizers. |
 | New tests of isolation, exports, command contention, markers, start-up and a full log | Additions only | The contention test reaches the retry only if its query takes over 1.5 s. |
 
+### Review of fix 13
+
+A model that did not write it read dcdc534, and found no deadlock, no unbounded wait and no effect on
+P1 to P6. Its test is an addition.
+
+- `contender_lock_` is acquired only after the writer lock is released, and every return releases
+  it. Background work never takes it. The wait for it ends at `takeover_timeout`.
+- The conditions for a takeover in `PrepareQueue` are unchanged.
+- The order is approximate. A queued writer releases its permit before it requests the writer lock,
+  so adjacent threads can swap. A writer that arrives just after the revocation bypasses the queue,
+  and one whose takeover is fenced enters it again at the end.
+- A queued writer's timeout runs while another writer waits for the owner, so it can return `kBusy`
+  without a release request of its own. In fault 14, two writers contended on one node, and the later
+  one made the takeover attempts. The fix does not change forwarding, but the record cannot show
+  whether the earlier writer would have succeeded without it.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
@@ -137,5 +155,7 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
-- With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fix 11 did
-  not shorten that, so the 60 s limit can be missed again.
+- Fault 14: a rolling restart can fail a request that is waiting for a busy tenant's writer lock.
+- With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fixes 11
+  and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). The 60 s limit can be
+  missed again.
