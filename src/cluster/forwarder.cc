@@ -62,7 +62,8 @@ Result<std::optional<HttpResponse>> Forwarder::ForwardToPlacement(std::string_vi
     if (MayHaveCommitted(request, reply)) return MakeUnknownOutcomeError(*peer, reply);
     if (reply.outcome == PeerOutcome::kAbandoned) return reply.error;
     // A read needs no ownership, so it does not risk a second timeout at the next choice.
-    if (!request.can_commit && reply.error.code() == StatusCode::kUnavailable) break;
+    const bool needs_ownership = request.can_commit || request.begins_with_lock;
+    if (!needs_ownership && reply.error.code() == StatusCode::kUnavailable) break;
   }
   return std::nullopt;
 }

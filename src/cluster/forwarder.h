@@ -7,8 +7,9 @@ namespace coldpage {
 struct ForwardedRequest {
   std::string_view target;
   std::string_view body;
-  bool is_read_only = false;  // The client must not write.
-  bool can_commit = true;     // False if running the request twice has no lasting effect.
+  bool is_read_only = false;      // The client must not write.
+  bool can_commit = true;         // False if running the request twice has no lasting effect.
+  bool begins_with_lock = false;  // It needs ownership, even if it cannot commit.
   std::function<Status(uint64_t body_bytes)> check_progress;  // See PeerRequest.
 };
 

@@ -112,6 +112,7 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
 
   RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
   request.can_commit = query.allows_writes && !IsRepeatable(query.pipeline);
+  request.begins_with_lock = query.allows_writes && BeginsWithLock(query.pipeline);
   return StartStream(query, request, is_forwarded);
 }
 

@@ -66,4 +66,10 @@ bool IsRepeatable(const Pipeline& pipeline) {
       [](const BoundStatement& statement) { return ClassifySql(statement.sql).is_repeatable; });
 }
 
+bool BeginsWithLock(const Pipeline& pipeline) {
+  return std::any_of(
+      pipeline.statements.begin(), pipeline.statements.end(),
+      [](const BoundStatement& statement) { return ClassifySql(statement.sql).begins_with_lock; });
+}
+
 }  // namespace coldpage

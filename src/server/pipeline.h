@@ -70,5 +70,7 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql);
 
 // Returns whether the pipeline, resolved and on a new stream, certainly changes no database.
 bool IsRepeatable(const Pipeline& pipeline);
+// Returns whether the resolved pipeline holds BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
+bool BeginsWithLock(const Pipeline& pipeline);
 
 }  // namespace coldpage
