@@ -124,6 +124,19 @@ meanwhile, which was the guess for the cause. On a shared machine, one run each:
 
 The last two left the idle time as it was, and no effect on goodput rose above the noise.
 
+Six more runs on the idle machine, alternating two builds that differ only in the order of writers,
+with a trace of tenants up to 30 MB. The recovery window has scans, and its p99 is far above the first
+run's in most bursts, so recovery within 5 s is missed too.
+
+| Build | Capacity | Goodput at 2, 5 and 10 times | Lowest | p99 from 5 s after, ms | Peak MB |
+|---|---|---|---|---|---|
+| 995c723 | 408 | 400, 313, 293 | 72% | 280, 353, 1,920 | 1,782 |
+| dcdc534 | 369 | 290, 307, 310 | 79% | 789, 1,936, 1,709 | 1,786 |
+| 995c723 | 399 | 372, 356, 384 | 89% | 1,709, 552, 265 | 1,846 |
+| dcdc534 | 368 | 328, 303, 317 | 82% | 314, 3,315, 1,462 | 1,798 |
+| 995c723 | 384 | 332, 318, 348 | 83% | 547, 663, 525 | 1,778 |
+| dcdc534 | 372 | 336, 351, 310 | 83% | 273, 2,156, 252 | 1,851 |
+
 ## Isolation
 
 `coldpage-bench isolation`, one run on the idle machine: 1,000 warm reads of all classes but scans and
