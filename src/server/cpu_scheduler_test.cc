@@ -45,6 +45,7 @@ class CpuSchedulerTest : public testing::Test {
     threads_.emplace_back([this, tenant_name] {
       CpuScheduler::Ticket ticket(scheduler_);
       ASSERT_OK(ticket.Admit(tenant_name));
+      const std::lock_guard lock(run_order_mutex_);
       run_order_ += tenant_name;
     });
     while (scheduler_.GetStats().waiting_count == waiting_count) std::this_thread::yield();
@@ -54,6 +55,7 @@ class CpuSchedulerTest : public testing::Test {
 
   FakeClockRuntime runtime_;
   CpuScheduler scheduler_{runtime_, {.slot_count = 1, .max_request_count = 600}};
+  std::mutex run_order_mutex_;  // Short requests run concurrently.
   std::string run_order_;
   std::vector<std::jthread> threads_;
 };
