@@ -36,7 +36,8 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 8 | 11-38 | 192,562 | 287 | 0.51 | 5.37 | 1.19 | None. It checked the new membership, and did not yet have fix 11. |
 | 9 | 12-43 | 184,081 | 287 | 0.40 | 5.42 | 1.21 | 1 node exit, caused by the shell that started the run (g) |
 | 10 | 6-51 | 192,127 | 287 | 0.45 | 6.15 | 1.23 | 1 recovery, of one kill (13). The other 11 took at most 5.45 s. The code was 995c723. |
-| 11 | 3-19 | 200,416 | 287 | 0.45 | 5.25 | 1.24 | 1 failed request in the second rolling restart (14). This was the final code, dcdc534, with fix 13. |
+| 11 | 3-19 | 200,416 | 287 | 0.45 | 5.25 | 1.24 | 1 failed request in the second rolling restart (14). The code was dcdc534, with fix 13. |
+| 12 | 13-23 | 139,622 | 287 | 0.46 | 5.21 | 1.24 | None. The code was 1e5a3d0, with fix 14. The author of that fix ran the unchanged test, beside CI. |
 
 ## Faults in the product
 
@@ -55,7 +56,7 @@ pauses. No run lost a commit or showed a stale or torn state.
 | 11 | A write probe had no success for 60 s, while other clients of its tenant committed | It made only 6 attempts, of up to 22 s each. Nodes that suspected the placement node chose different interim nodes, and each queued its writers while it competed for ownership with a live owner. | A node that is not the placement node in its own view forwards a new write. No gain is measurable: writes in the overlapping phase recovered in 7.0, 19.0 and 41.8 s (p50, p90, worst) in run 8, and in 7.5, 20.9 and 40.6 s in run 9. It was removed again. |
 | 12 | One short run left a hot tenant at 4.06 times a fresh import | Probably a CLI compaction, whose cleanup marker was rounded up to 5 minutes. The store was not kept, and 24 further runs did not reproduce it. | A marker is rounded by at most the grace period. A failed run keeps its store. |
 | 13 | A probe write took 6.15 s after a kill | The tenant committed again after 4.12 s. Its 42 waiting transactions then took 2 s, about 10 of them interactive, and ran out of arrival order: the probe was sent at 0.01 s and ended 38th, after writes sent at 2.4 s. Run 6 may have had the same cause. | One writer waits for the revocation, and the others queue behind it. In run 11 the worst write took 4.77 s after a kill and 5.25 s after a pause. Runs 7 to 9 met the target without the fix, so one run does not prove the gain. |
-| 14 | In a rolling restart, `BEGIN IMMEDIATE; SELECT` returned `SQLITE_BUSY` after 11.2 s | It had waited 1 s for a busy tenant's writer lock when the owner got SIGTERM. Within 0.1 s of the signal, it and five similar requests started on their three entry nodes instead of the interim node. They competed with the interim node and then with the restarted owner, took 4.6 to 13.6 s, and this one reached the 10 s `takeover_timeout`. Probably `ForwardToPlacement` treated them as reads: it stops forwarding a request that cannot commit, although this one needs ownership. That was read from the logs and the source, and not reproduced. | Open. A request that takes the writer lock should go to the next placement node. |
+| 14 | In a rolling restart, `BEGIN IMMEDIATE; SELECT` returned `SQLITE_BUSY` after 11.2 s | It had waited 1 s for a busy tenant's writer lock when the owner got SIGTERM. Within 0.1 s of the signal, it and five similar requests started on their three entry nodes instead of the interim node. They competed with the interim node and then with the restarted owner, took 4.6 to 13.6 s, and this one reached the 10 s `takeover_timeout`. Probably `ForwardToPlacement` treated them as reads: it stops forwarding a request that cannot commit, although this one needs ownership. That was read from the logs and the source, and not reproduced. | A request that begins with a lock goes to the next placement node. Run 12 passed, but so did earlier runs without the fix, and it has no test of its own. |
 
 ## Faults in the test
 
