@@ -111,8 +111,10 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
     return ContinueStream(query, *query.pipeline.baton, is_forwarded ? nullptr : &request);
 
   RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
-  request.can_commit = query.allows_writes && !IsRepeatable(query.pipeline);
-  request.begins_with_lock = query.allows_writes && BeginsWithLock(query.pipeline);
+  const PipelineEffect effect =
+      query.allows_writes ? ClassifyPipeline(query.pipeline) : PipelineEffect::kReads;
+  request.can_commit = effect == PipelineEffect::kCanCommit;
+  request.begins_with_lock = effect == PipelineEffect::kLocks;
   return StartStream(query, request, is_forwarded);
 }
 

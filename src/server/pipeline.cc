@@ -60,16 +60,14 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql) {
   return {};
 }
 
-bool IsRepeatable(const Pipeline& pipeline) {
-  return std::all_of(
-      pipeline.statements.begin(), pipeline.statements.end(),
-      [](const BoundStatement& statement) { return ClassifySql(statement.sql).is_repeatable; });
-}
-
-bool BeginsWithLock(const Pipeline& pipeline) {
-  return std::any_of(
-      pipeline.statements.begin(), pipeline.statements.end(),
-      [](const BoundStatement& statement) { return ClassifySql(statement.sql).begins_with_lock; });
+PipelineEffect ClassifyPipeline(const Pipeline& pipeline) {
+  PipelineEffect effect = PipelineEffect::kReads;
+  for (const BoundStatement& statement : pipeline.statements) {
+    const SqlTextTraits traits = ClassifySql(statement.sql);
+    if (!traits.is_repeatable) return PipelineEffect::kCanCommit;
+    if (traits.begins_with_lock) effect = PipelineEffect::kLocks;
+  }
+  return effect;
 }
 
 }  // namespace coldpage

@@ -68,9 +68,13 @@ struct StoredSql {
 // texts into the statements that refer to them. Call it once.
 Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql);
 
-// Returns whether the pipeline, resolved and on a new stream, certainly changes no database.
-bool IsRepeatable(const Pipeline& pipeline);
-// Returns whether the resolved pipeline holds BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
-bool BeginsWithLock(const Pipeline& pipeline);
+enum class PipelineEffect {
+  kReads,
+  kLocks,  // It holds BEGIN IMMEDIATE or BEGIN EXCLUSIVE, and certainly changes no database.
+  kCanCommit,
+};
+
+// Returns the strongest effect that the pipeline can have, resolved and on a new stream.
+PipelineEffect ClassifyPipeline(const Pipeline& pipeline);
 
 }  // namespace coldpage

@@ -44,7 +44,7 @@ bool FuzzHrana(std::string_view input) {
     StoredSql stored_sql;
     if (!pipeline.ok() || !ResolveStoredSql(*pipeline, stored_sql).ok()) continue;
     COLDPAGE_CHECK(pipeline->settings.size() == pipeline->statements.size());
-    std::ignore = IsRepeatable(*pipeline);
+    std::ignore = ClassifyPipeline(*pipeline);
     is_accepted = true;
   }
   return is_accepted;
