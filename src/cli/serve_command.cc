@@ -8,6 +8,7 @@
 #include "cli/terminal.h"
 #include "format/keys.h"
 #include "server/node.h"
+#include "server/sqlite_account.h"
 #include "server/structured_log.h"
 #include "util/descriptor_table.h"
 

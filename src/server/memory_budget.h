@@ -61,20 +61,4 @@ class MemoryAccount {
   bool has_exceeded_own_limit_ = false;
 };
 
-// Routes SQLite's allocations through the current account of each thread. Call it before any
-// connection is open.
-void InstallSqliteMemoryAccounting();
-
-// Makes `account` this thread's current account while it exists.
-class ScopedSqliteAccount {
- public:
-  explicit ScopedSqliteAccount(MemoryAccount& account);
-  ScopedSqliteAccount(const ScopedSqliteAccount&) = delete;
-  ScopedSqliteAccount& operator=(const ScopedSqliteAccount&) = delete;
-  ~ScopedSqliteAccount();
-
- private:
-  MemoryAccount* const previous_account_;
-};
-
 }  // namespace coldpage

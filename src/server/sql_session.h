@@ -8,6 +8,7 @@
 #include "server/pipeline.h"
 #include "server/sandbox.h"
 #include "server/sql_text.h"
+#include "server/sqlite_account.h"
 #include "vfs/connection.h"
 
 namespace coldpage {

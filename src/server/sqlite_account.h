@@ -1,0 +1,23 @@
+#pragma once
+
+#include "server/memory_budget.h"
+
+namespace coldpage {
+
+// Routes SQLite's allocations through the current account of each thread. Call it before any
+// connection is open.
+void InstallSqliteMemoryAccounting();
+
+// Makes `account` this thread's current account while it exists.
+class ScopedSqliteAccount {
+ public:
+  explicit ScopedSqliteAccount(MemoryAccount& account);
+  ScopedSqliteAccount(const ScopedSqliteAccount&) = delete;
+  ScopedSqliteAccount& operator=(const ScopedSqliteAccount&) = delete;
+  ~ScopedSqliteAccount();
+
+ private:
+  MemoryAccount* const previous_account_;
+};
+
+}  // namespace coldpage
