@@ -16,6 +16,7 @@ int GetHttpStatusCode(StatusCode code) {
     case StatusCode::kAlreadyExists:
     case StatusCode::kBusy:
     case StatusCode::kFenced:
+    case StatusCode::kCommitNotAllowed:
       return 409;
     case StatusCode::kSnapshotExpired:
       return 410;

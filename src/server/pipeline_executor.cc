@@ -44,6 +44,7 @@ class PipelineRun {
     const RequestOptions request{.statements = pipeline_.statements,
                                  .trace = options_.trace,
                                  .allows_writes = options_.allows_writes,
+                                 .allows_commit = options_.allows_commit,
                                  .is_restartable = !pipeline_.baton};
     const Status begun = session_.BeginRequest(request, options_.check_progress);
     if (begun.ok()) RunRequests();

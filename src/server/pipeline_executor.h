@@ -28,6 +28,7 @@ struct PipelineOutcome {
 
 struct ExecutionOptions {
   bool allows_writes = true;
+  bool allows_commit = true;  // See RequestOptions.
   std::shared_ptr<QueryTrace> trace;
   ProgressCheck check_progress;  // See SqlSession::BeginRequest.
   MemoryAccount* result_account = nullptr;

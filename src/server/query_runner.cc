@@ -32,7 +32,8 @@ bool MayNeedWriterLock(const Query& query) {
 // Returns the error with which a new stream that changed nothing fails as a whole, if any.
 Status FindRetryableError(const PipelineOutcome& outcome) {
   if (outcome.may_have_committed) return {};
-  for (const StatusCode code : {StatusCode::kFenced, StatusCode::kOverloaded}) {
+  for (const StatusCode code :
+       {StatusCode::kCommitNotAllowed, StatusCode::kFenced, StatusCode::kOverloaded}) {
     if (const ApiError* error = outcome.FindError(code)) return {code, error->message};
   }
   return {};
@@ -160,6 +161,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   RETURN_IF_ERROR(check_progress(false));  // The client may have given up while the request waited.
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,
+                          .allows_commit = query.allows_commit,
                           .trace = trace,
                           .check_progress = std::cref(check_progress),
                           .result_account = query.account});

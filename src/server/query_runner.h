@@ -27,6 +27,9 @@ struct QueryOptions {
 struct Query {
   std::string database_name;
   bool allows_writes = true;
+  // False for a new stream that its sender may resend. The VFS then refuses every commit with
+  // changes, and RunQuery returns kCommitNotAllowed.
+  bool allows_commit = true;
   Pipeline pipeline;
   StoredSql stored_sql;  // Of a new stream, whose pipeline is already resolved.
   TimePoint start_time;

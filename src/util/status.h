@@ -26,6 +26,8 @@ enum class StatusCode {
   kStaleSnapshot,  // A read transaction cannot write, because a newer version exists.
   kFenced,         // Another writer owns the database. The commit was not saved.
   kCommitUnknown,  // The commit may or may not be saved.
+  // A request that may be resent tried to commit. It had no effect.
+  kCommitNotAllowed,
   kSnapshotExpired,
   kCorrupt,
   kUnsupported,

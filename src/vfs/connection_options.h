@@ -25,6 +25,8 @@ struct RequestOptions {
   std::span<const BoundStatement> statements;
   std::shared_ptr<QueryTrace> trace;  // Optional.
   bool allows_writes = true;          // If false, a write fails with SQLITE_READONLY.
+  // If false, every commit with changes is refused, and EndRequest returns kCommitNotAllowed.
+  bool allows_commit = true;
   // Whether the caller runs the request again, on any node, if it is fenced before it has saved
   // anything.
   bool is_restartable = false;

@@ -169,6 +169,11 @@ Status Session::CreateMissingDatabase(Duration lock_timeout) {
 }
 
 Status Session::Commit(PageChanges& changes) {
+  if (request_ && !request_->allows_commit) {
+    confirmation_status_ = {StatusCode::kCommitNotAllowed,
+                            "the request was sent as a read, but it commits a change"};
+    return confirmation_status_;
+  }
   Result<DatabaseVersion> committed = writer_->Commit(changes);
   if (!committed.ok()) {
     RetireWriter();
