@@ -12,6 +12,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 # Designated initializers omit fields on purpose. g++ 12 reports false -Wrestrict warnings in
 # std::string concatenation (GCC bug 105329), and treats the sources of a unity build as headers.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    "$<$<CXX_COMPILER_ID:Clang>:-Wthread-safety>"
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-subobject-linkage>")
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 

@@ -80,7 +80,7 @@ void DiskCache::LoadFiles() {
 }
 
 void DiskCache::Insert(const CacheKey& key, Bytes value) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (value.size() > capacity_bytes_ / 4 || queued_bytes_ + value.size() > kMaxQueuedBytes) return;
   const bool was_batch_full = queued_bytes_ > kMaxQueuedBytes / 4;
   queued_bytes_ += value.size();
@@ -90,7 +90,7 @@ void DiskCache::Insert(const CacheKey& key, Bytes value) {
 }
 
 std::optional<Bytes> DiskCache::Find(const CacheKey& key) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto found = index_.find(key);
   if (found == index_.end()) return std::nullopt;
   const IndexEntry entry = found->second;
@@ -110,33 +110,33 @@ std::optional<Bytes> DiskCache::Find(const CacheKey& key) {
 }
 
 bool DiskCache::Contains(const CacheKey& key) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return index_.contains(key);
 }
 
 void DiskCache::Erase(const CacheKey& key) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   index_.erase(key);
 }
 
 void DiskCache::Clear() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   WaitForWrites(lock);
   EvictUntilFree(capacity_bytes_);
 }
 
 void DiskCache::PostponeWrites() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   postponement_end_time_ = runtime_.GetTime() + kPostponement;
 }
 
 void DiskCache::WaitForWrites() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   WaitForWrites(lock);
 }
 
 uint64_t DiskCache::GetUsedBytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return frames_.used_bytes + metadata_.used_bytes;
 }
 
@@ -147,7 +147,7 @@ void DiskCache::WaitForWrites(std::unique_lock<std::mutex>& lock) {
 }
 
 void DiskCache::WriteQueuedValues() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   writer_changed_->WaitUntil(lock, runtime_.GetTime() + kWriteDelay, [&] {
     return is_writer_awaited_ || queued_bytes_ > kMaxQueuedBytes / 4;
   });

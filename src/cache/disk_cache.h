@@ -70,7 +70,7 @@ class DiskCache {
   const FileDescriptor directory_lock_;
   const uint64_t capacity_bytes_;
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   const std::unique_ptr<Condition> writer_changed_;
   boost::unordered_flat_map<CacheKey, IndexEntry, CacheKeyHash> index_;
   Pool frames_{.file_prefix = "frames"};

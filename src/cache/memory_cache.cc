@@ -47,7 +47,7 @@ void MemoryCache::Insert(const CacheKey& key, std::shared_ptr<const void> value,
   auto entry = std::make_unique<Entry>(
       Entry{key, std::move(value), value_bytes + kEntryOverheadBytes, retention});
   EntryList removed;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   RemoveEntry(key, removed);
   if (entry->charged_bytes > capacity_bytes_) return;
   while (entries_.GetTotalBytes() + entry->charged_bytes > capacity_bytes_) {
@@ -60,7 +60,7 @@ void MemoryCache::Insert(const CacheKey& key, std::shared_ptr<const void> value,
 }
 
 std::shared_ptr<const void> MemoryCache::FindValue(const CacheKey& key) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = index_.find(key);
   if (found == index_.end()) return nullptr;
   Entry& entry = *found->second;
@@ -72,24 +72,24 @@ std::shared_ptr<const void> MemoryCache::FindValue(const CacheKey& key) {
 }
 
 bool MemoryCache::Contains(const CacheKey& key) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return index_.contains(key);
 }
 
 void MemoryCache::Erase(const CacheKey& key) {
   EntryList removed;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   RemoveEntry(key, removed);
 }
 
 void MemoryCache::Clear() {
   EntryList removed;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (!index_.empty()) RemoveEntry(entries_.ChooseEvictedEntry().key, removed);
 }
 
 uint64_t MemoryCache::GetUsedBytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return entries_.GetTotalBytes();
 }
 

@@ -4,11 +4,11 @@
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
-#include <mutex>
 #include <unordered_map>
 #include <vector>
 
 #include "cache/cache_key.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -86,7 +86,7 @@ class MemoryCache {
   void RemoveEntry(const CacheKey& key, EntryList& removed);
 
   const uint64_t capacity_bytes_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   // Declared first, so that the entries outlive the queues.
   boost::unordered_flat_map<CacheKey, std::unique_ptr<Entry>, CacheKeyHash> index_;
   ClassQueues<&Entry::cache_hook> entries_;

@@ -16,7 +16,7 @@ class RateLimiter {
 
   void WaitForTurn() {
     Runtime& runtime = GetSystemRuntime();
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const TimePoint now = runtime.GetTime();
     const TimePoint start_time = std::max(now, next_time_);
     next_time_ = start_time + interval_;
@@ -26,7 +26,7 @@ class RateLimiter {
 
  private:
   const Duration interval_;
-  std::mutex mutex_;
+  Mutex mutex_;
   TimePoint next_time_;
 };
 
@@ -46,7 +46,7 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
                   const std::function<Result<ItemOutcome>(const std::string&)>& run_item) {
   RateLimiter rate_limiter(options.max_items_per_second);
   ProgressBar progress(std::string(labels.action), ProgressBar::Unit::kItems);
-  std::mutex mutex;
+  Mutex mutex;
   size_t done_count = 0;
   size_t skipped_count = 0;
   size_t failed_count = 0;
@@ -54,7 +54,7 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
   const auto run_and_count = [&](size_t index) {
     rate_limiter.WaitForTurn();
     const Result<ItemOutcome> outcome = run_item(names[index]);
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     if (outcome.ok()) {
       ++(*outcome == ItemOutcome::kDone ? done_count : skipped_count);
     } else {

@@ -19,7 +19,7 @@ Result<std::string> FindUnusedNodeId(FetchScheduler& scheduler) {
 }  // namespace
 
 Result<Engine*> LeasedEngine::GetEngine() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   // Concurrent commands can choose the same id, and only one of them gets its lease.
   for (int attempt_count = 0; !engine_; ++attempt_count) {
     if (attempt_count == kMaxLeaseAttemptCount) {

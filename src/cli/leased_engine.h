@@ -1,8 +1,7 @@
 #pragma once
 
-#include <mutex>
-
 #include "db/engine.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -21,7 +20,7 @@ class LeasedEngine {
  private:
   Engine& unleased_engine_;
   EngineOptions options_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::unique_ptr<Engine> engine_;
 };
 

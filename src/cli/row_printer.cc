@@ -66,14 +66,14 @@ std::string RowPrinter::FormatRow(sqlite3_stmt* statement, std::string_view data
 }
 
 void RowPrinter::PrintRow(std::string_view row) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (prints_json_) PrintText(has_rows_ ? ",\n" : "[");
   PrintText(row);
   has_rows_ = true;
 }
 
 void RowPrinter::Finish(bool has_succeeded) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (prints_json_ && (has_rows_ || has_succeeded)) PrintText(has_rows_ ? "]\n" : "[]\n");
 }
 

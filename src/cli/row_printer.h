@@ -1,8 +1,8 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 
+#include "util/mutex.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
@@ -21,7 +21,7 @@ class RowPrinter {
 
  private:
   const bool prints_json_;
-  std::mutex mutex_;
+  Mutex mutex_;
   bool has_rows_ = false;
 };
 

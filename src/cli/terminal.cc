@@ -41,7 +41,7 @@ ProgressBar::ProgressBar(std::string label, Unit unit)
 
 void ProgressBar::Update(uint64_t finished_count, uint64_t total_count) {
   if (!is_terminal_ || total_count == 0) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint now = GetSystemRuntime().GetTime();
   if (is_drawn_ && now - draw_time_ < kRedrawInterval) return;
   draw_time_ = now;
@@ -67,7 +67,7 @@ ProgressCallback ProgressBar::GetCallback() {
 }
 
 void ProgressBar::Erase() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(is_drawn_, false)) std::fputs(kEraseLine, stderr);
 }
 

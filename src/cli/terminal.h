@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 
 #include "db/lifecycle.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -40,7 +40,7 @@ class ProgressBar {
   const Unit unit_;
   const bool is_terminal_;
   const TimePoint start_time_;
-  std::mutex mutex_;
+  Mutex mutex_;
   TimePoint draw_time_;
   bool is_drawn_ = false;
 };

@@ -108,7 +108,7 @@ Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
   }
   HolderUrls holders{{membership_.GetLocalMember().node_id, membership_.GetLocalMember().url}};
   std::vector<std::string> node_ids_to_read;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (const auto& [node_id, state] : holders_) {
     if (state.grace_end_time > start_time) holders.emplace(node_id, state.url);
   }
@@ -128,7 +128,7 @@ Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
     const Result<ObservedLease> lease = ReadLease(scheduler_, node_id);
     if (!lease.ok()) return Status();  // The next listing reads it again.
     const std::optional<LeaseRecord>& record = lease->record;
-    const std::lock_guard result_lock(mutex_);
+    const MutexLock result_lock(mutex_);
     if (record && !record->is_revoked) {
       holders[node_id] = record->url;
     } else {
@@ -142,7 +142,7 @@ Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
 
 void MemberDiscovery::ApplyHolders(const HolderUrls& holders, bool is_directory) {
   const TimePoint now = scheduler_.GetRuntime().GetTime();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (auto& [node_id, state] : holders_) {
     if (state.was_published == is_directory) state.is_absent = true;
   }
@@ -165,7 +165,7 @@ void MemberDiscovery::ApplyHolders(const HolderUrls& holders, bool is_directory)
 
 void MemberDiscovery::RemoveAbsentHolders() {
   const TimePoint now = scheduler_.GetRuntime().GetTime();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(holders_, [&](const auto& entry) {
     const bool is_removed = entry.second.is_absent && entry.second.grace_end_time <= now;
     if (is_removed) membership_.RemoveMember(entry.first);
@@ -175,7 +175,7 @@ void MemberDiscovery::RemoveAbsentHolders() {
 
 void MemberDiscovery::HandleJoin(const Member& member) {
   if (member.node_id == membership_.GetLocalMember().node_id) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   HolderState& state = holders_[member.node_id];
   state.url = member.url;
   state.grace_end_time = scheduler_.GetRuntime().GetTime() + kJoinGracePeriod;

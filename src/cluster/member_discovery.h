@@ -1,10 +1,10 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
 #include "cluster/member_directory.h"
 #include "cluster/membership.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -74,7 +74,7 @@ class MemberDiscovery {
   MemberDirectory directory_;
   size_t node_count_ = 0;  // That share the listings, by the last listing or new directory.
   TimePoint next_announcement_time_{};
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<std::string, HolderState> holders_;  // Without this node.
 };
 

@@ -39,30 +39,30 @@ CommitQueue::CommitQueue(EngineContext& engine, std::shared_ptr<VersionReader> r
                         .lineage_id = base_->manifest.lineage_id()}} {}
 
 ManifestPointer CommitQueue::GetBase() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return base_;
 }
 
 bool CommitQueue::IsOpen() const {
   const ManifestPointer latest = reader_->GetTracker().GetLatest();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return close_reason_.ok() && (latest->manifest.version() <= base_->manifest.version() ||
                                 latest->manifest.commit_id() == in_flight_commit_id_);
 }
 
 bool CommitQueue::HasUnresolvedWrite() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return is_publishing_;
 }
 
 bool CommitQueue::IsStalled() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return is_publishing_ &&
          engine_.runtime.GetTime() > write_start_time_ + engine_.options.limits.commit_timeout;
 }
 
 Result<QueueHead> CommitQueue::LoadHead(const FetchContext& context) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!head_.version.snapshot) {
     const ManifestPointer base = base_;
     lock.unlock();
@@ -81,7 +81,7 @@ std::shared_ptr<UploadBatch> CommitQueue::StartUploads(FetchContext context) {
 
 PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
   if (change.is_final) reader_->StopLeaseReads(epoch_);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!close_reason_.ok()) {
     PublishOutcome outcome(engine_.runtime);
     outcome.SetValue(close_reason_);
@@ -106,7 +106,7 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
 }
 
 void CommitQueue::RequestPublish() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   StartPublisherLocked();
 }
 
@@ -132,7 +132,7 @@ Result<ManifestPointer> CommitQueue::Publish(ManifestChange change) {
 }
 
 Status CommitQueue::Drain() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   StartPublisherLocked();
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
   if (publisher_finished_->WaitUntil(lock, deadline, [&] { return !is_publishing_; })) return {};
@@ -141,7 +141,7 @@ Status CommitQueue::Drain() {
 }
 
 void CommitQueue::Close(const Status& reason) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   CloseLocked(reason);
 }
 
@@ -153,7 +153,7 @@ void CommitQueue::CloseLocked(const Status& reason) {
 
 void CommitQueue::RunPublisher() {
   const Status probe_status = engine_.probe.WaitForResult();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!probe_status.ok()) CloseLocked(probe_status);
   while (next_group_ && next_group_->is_requested) {
     const Group group = std::move(*next_group_);

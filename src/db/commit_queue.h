@@ -94,7 +94,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   const uint64_t epoch_;
   const std::shared_ptr<UploadSequencer> sequencer_;
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   const std::unique_ptr<Condition> publisher_finished_;
   ManifestPointer base_;
   QueueHead head_;

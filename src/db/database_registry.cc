@@ -15,7 +15,7 @@ constexpr size_t kEvictionBatchDivisor = 8;
 
 Result<std::shared_ptr<DatabaseHandle>> DatabaseRegistry::Open(const std::string& database_name) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::shared_ptr<DatabaseHandle>& entry = databases_[database_name];
   if (entry) return entry;
   entry = std::make_shared<DatabaseHandle>(engine_, database_name);
@@ -29,7 +29,7 @@ Result<std::shared_ptr<DatabaseHandle>> DatabaseRegistry::Open(const std::string
 }
 
 std::vector<std::shared_ptr<DatabaseHandle>> DatabaseRegistry::ListDatabases() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::shared_ptr<DatabaseHandle>> databases;
   databases.reserve(databases_.size());
   for (const auto& entry : databases_) databases.push_back(entry.second);
@@ -37,7 +37,7 @@ std::vector<std::shared_ptr<DatabaseHandle>> DatabaseRegistry::ListDatabases() c
 }
 
 size_t DatabaseRegistry::GetCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return databases_.size();
 }
 
@@ -76,7 +76,7 @@ void DatabaseRegistry::Evict(TimePoint idle_since) {
   });
   const ProtocolLimits& limits = engine_.options.limits;
   const size_t batch_count = limits.max_open_database_count / kEvictionBatchDivisor;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   size_t target_count = limits.max_open_database_count;
   if (databases_.size() > target_count) target_count -= batch_count;
   for (const Candidate& candidate : candidates) {

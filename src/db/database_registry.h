@@ -30,7 +30,7 @@ class DatabaseRegistry {
 
  private:
   EngineContext& engine_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::unordered_map<std::string, std::shared_ptr<DatabaseHandle>> databases_;
   size_t next_eviction_count_ = 0;
 };

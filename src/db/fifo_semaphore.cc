@@ -3,7 +3,7 @@
 namespace coldpage {
 
 FifoSemaphore::Permit FifoSemaphore::Acquire(Duration timeout) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (free_count_ > 0) {
     --free_count_;
     return Permit(this);
@@ -20,17 +20,17 @@ FifoSemaphore::Permit FifoSemaphore::Acquire(Duration timeout) {
 }
 
 bool FifoSemaphore::IsExhausted() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return free_count_ == 0;
 }
 
 size_t FifoSemaphore::GetWaiterCount() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return waiters_.size();
 }
 
 void FifoSemaphore::Release() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (waiters_.empty()) {
     ++free_count_;
     return;

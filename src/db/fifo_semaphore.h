@@ -2,8 +2,8 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 
+#include "util/mutex.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -35,7 +35,7 @@ class FifoSemaphore {
   void Release();
 
   Runtime& runtime_;
-  std::mutex mutex_;
+  Mutex mutex_;
   size_t free_count_;
   std::list<Waiter*> waiters_;
 };

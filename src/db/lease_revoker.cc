@@ -16,12 +16,12 @@ bool IsRevoked(const ObservedLease& lease) { return lease.record && lease.record
 }  // namespace
 
 bool LeaseRevoker::HasEnded(uint64_t incarnation) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return ended_incarnations_.contains(incarnation);
 }
 
 void LeaseRevoker::RecordEnded(uint64_t incarnation) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!ended_incarnations_.insert(incarnation).second) return;
   ended_order_.push_back(incarnation);
   if (ended_order_.size() > kMaxEndedIncarnationCount) {
@@ -32,7 +32,7 @@ void LeaseRevoker::RecordEnded(uint64_t incarnation) {
 
 Result<std::optional<LeaseRevoker::Watch>> LeaseRevoker::WatchOwner(const Owner& owner) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (const auto entry = watches_.find(owner.node_id()); entry != watches_.end()) {
       const Watch& watch = entry->second;
       if (watch.record && watch.record->incarnation == owner.id()) return watch;
@@ -48,13 +48,13 @@ Result<std::optional<LeaseRevoker::Watch>> LeaseRevoker::WatchOwner(const Owner&
 
 LeaseRevoker::Watch LeaseRevoker::StartWatch(const std::string& node_id,
                                              std::optional<ObservedLease> lease) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = watches_.find(node_id); entry != watches_.end()) return entry->second;
   Watch watch{Future<Status>(scheduler_.GetRuntime()), lease ? lease->record : std::nullopt};
   watches_.emplace(node_id, watch);
   tasks_.Spawn([this, node_id, lease = std::move(lease), result = watch.result] {
     Status status = RevokeUnlessRenewed(node_id, lease);
-    const std::lock_guard task_lock(mutex_);
+    const MutexLock task_lock(mutex_);
     watches_.erase(node_id);
     result.SetValue(std::move(status));
   });

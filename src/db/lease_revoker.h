@@ -46,7 +46,7 @@ class LeaseRevoker {
   FetchScheduler& scheduler_;
   TaskGroup& tasks_;
   const StopSignal& shutdown_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::map<std::string, Watch> watches_;
   std::set<uint64_t> ended_incarnations_;
   std::deque<uint64_t> ended_order_;

@@ -11,13 +11,13 @@ constexpr int kMaxInFlightRequestCount = 8;
 }  // namespace
 
 ManifestPointer ManifestTracker::GetLatest() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return latest_;
 }
 
 void ManifestTracker::Install(const ManifestPointer& stored) {
   ManifestPointer replaced;  // Destroyed after the lock is released.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!latest_ || stored->manifest.version() > latest_->manifest.version()) {
     replaced = std::exchange(latest_, stored);
   }
@@ -25,7 +25,7 @@ void ManifestTracker::Install(const ManifestPointer& stored) {
 
 void ManifestTracker::StartRead(FetchOptions options, ManifestCallback callback) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (in_flight_count_ == kMaxInFlightRequestCount) {
       next_request_.options = std::move(options);
       next_request_.callbacks.push_back(std::move(callback));
@@ -49,7 +49,7 @@ void ManifestTracker::SendRequest(Request request) {
                 [self = shared_from_this(), known,
                  callbacks = std::move(request.callbacks)](const Result<ManifestPointer>& reply) {
                   const Result<ManifestPointer> result = self->InstallReply(known, reply);
-                  std::unique_lock lock(self->mutex_);
+                  MutexLock lock(self->mutex_);
                   Request next = std::exchange(self->next_request_, {});
                   if (next.callbacks.empty()) --self->in_flight_count_;
                   lock.unlock();

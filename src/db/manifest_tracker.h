@@ -40,7 +40,7 @@ class ManifestTracker : public std::enable_shared_from_this<ManifestTracker> {
 
   FetchScheduler& scheduler_;
   const std::string database_name_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   ManifestPointer latest_;
   int in_flight_count_ = 0;
   Request next_request_;  // Sent when a request in flight ends.

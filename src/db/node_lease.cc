@@ -43,7 +43,7 @@ bool NodeLease::IsValid(uint64_t incarnation) const {
 
 Result<uint64_t> NodeLease::WaitForIncarnation(TimePoint deadline) {
   if (const uint64_t incarnation = incarnation_; incarnation != 0) return incarnation;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (incarnation_changed_->WaitUntil(lock, deadline, [&] { return incarnation_ != 0; })) {
     return incarnation_.load();
   }
@@ -51,7 +51,7 @@ Result<uint64_t> NodeLease::WaitForIncarnation(TimePoint deadline) {
 }
 
 void NodeLease::SetIncarnation(uint64_t incarnation) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   incarnation_ = incarnation;
   incarnation_changed_->NotifyAll();
 }

@@ -24,7 +24,7 @@ Ownership::Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reade
       contender_lock_(engine.runtime, 1) {}
 
 std::shared_ptr<CommitQueue> Ownership::GetQueue() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return queue_;
 }
 
@@ -34,7 +34,7 @@ bool Ownership::IsOwner(const Manifest& manifest) const {
 }
 
 bool Ownership::IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (released_version_ == 0) return false;
   const Duration elapsed_time = engine_.runtime.GetTime() - release_time_;
   const bool is_still_released = manifest.version() == released_version_;
@@ -45,7 +45,7 @@ bool Ownership::IsYieldingAfterRelease(const Manifest& manifest, bool is_backgro
 }
 
 bool Ownership::HasReleasedSince(TimePoint time) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return released_version_ != 0 && release_time_ >= time;
 }
 
@@ -130,7 +130,7 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
   engine_.probe.Start();
   const uint64_t epoch = manifest.epoch() + (is_owner && !request.starts_new_epoch ? 0 : 1);
   queue = std::make_shared<CommitQueue>(engine_, reader_, latest, identity, epoch);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   queue_ = queue;
   return queue;
 }
@@ -192,7 +192,7 @@ Status Ownership::Release() {
       access.ok() ? access->queue->Publish({.is_final = true}) : access.status();
   if (saved.status().code() == StatusCode::kFenced) return {};
   RETURN_IF_ERROR(saved);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   released_version_ = (*saved)->manifest.version();
   release_time_ = engine_.runtime.GetTime();
   return {};

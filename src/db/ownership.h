@@ -82,7 +82,7 @@ class Ownership {
   // One writer waits for the current owner. The others queue here, and so keep their order.
   FifoSemaphore contender_lock_;
   std::atomic<uint64_t> finished_contention_count_ = 0;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::shared_ptr<CommitQueue> queue_;
   uint64_t released_version_ = 0;
   TimePoint release_time_;

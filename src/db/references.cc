@@ -14,13 +14,13 @@ Result<ManifestCopies> ReadManifestCopies(FetchScheduler& scheduler, const Manif
                                           Priority priority) {
   const std::vector<ObjectName> names = ListManifestCopies(manifest);
   ManifestCopies copies;
-  std::mutex mutex;
+  Mutex mutex;
   RETURN_IF_ERROR(RunInParallel(
       scheduler.GetRuntime(), names.size(), kCopyReadConcurrency, [&](size_t index) -> Status {
         ASSIGN_OR_RETURN(Manifest copy,
                          ReadManifestCopy(scheduler, manifest.database_name(), names[index],
                                           {.priority = priority, .reason = "retained manifest"}));
-        const std::lock_guard lock(mutex);
+        const MutexLock lock(mutex);
         copies.emplace(GetObjectId(names[index]), std::move(copy));
         return {};
       }));

@@ -14,7 +14,7 @@ class StoreProbe {
 
   // Does not block. No manifest or lease is written before the future reports success.
   Future<Status> Start() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!result_ || (result_->IsReady() && !result_->WaitForValue().ok())) {
       result_.emplace(scheduler_.GetRuntime());
       tasks_.Spawn(
@@ -28,7 +28,7 @@ class StoreProbe {
  private:
   FetchScheduler& scheduler_;
   TaskGroup& tasks_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::optional<Future<Status>> result_;
 };
 

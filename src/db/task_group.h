@@ -21,22 +21,22 @@ class TaskGroup {
 
   // These count a task that another group runs.
   void AddTask() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     ++task_count_;
   }
   void FinishTask() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (--task_count_ == 0) task_finished_->NotifyAll();
   }
 
   void WaitForTasks() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     task_finished_->WaitUntil(lock, kNoDeadline, [&] { return task_count_ == 0; });
   }
 
  private:
   Runtime& runtime_;
-  std::mutex mutex_;
+  Mutex mutex_;
   const std::unique_ptr<Condition> task_finished_;
   size_t task_count_ = 0;
 };

@@ -90,7 +90,7 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
   EngineContext& engine = source.GetEngine();
   uint64_t total_bytes = 0;
   for (const ObjectRef& object : content.objects()) total_bytes += object.size();
-  std::mutex progress_mutex;
+  Mutex progress_mutex;
   uint64_t finished_bytes = 0;
   return RunInParallel(
       engine.runtime, content.objects_size() + 1, kCopyConcurrency, [&](size_t index) -> Status {
@@ -104,7 +104,7 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
         RETURN_IF_ERROR(CopyObject(engine, source.GetName(),
                                    snapshot.GetContent().objects(object_index).name(), uploads,
                                    object.name()));
-        const std::lock_guard lock(progress_mutex);
+        const MutexLock lock(progress_mutex);
         finished_bytes += object.size();
         if (report_progress) report_progress(finished_bytes, total_bytes);
         return {};

@@ -12,12 +12,12 @@ constexpr uint64_t kMinUploadBytesPerSecond = 256 * kKiB;
 }  // namespace
 
 uint64_t UploadSequencer::GetSealedSequence() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return open_batches_.empty() ? last_sequence_ : *open_batches_.begin() - 1;
 }
 
 void UploadSequencer::SkipSequences(uint64_t sequence) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   last_sequence_ = std::max(last_sequence_, sequence);
 }
 
@@ -32,7 +32,7 @@ ObjectName UploadBatch::AllocateName() {
   ObjectName name;
   name.set_epoch(sequencer_->epoch_);
   name.set_nonce(engine_.runtime.GenerateRandom());
-  const std::lock_guard lock(sequencer_->mutex_);
+  const MutexLock lock(sequencer_->mutex_);
   name.set_sequence(++sequencer_->last_sequence_);
   if (first_sequence_ == 0) {
     first_sequence_ = name.sequence();
@@ -69,12 +69,12 @@ Status UploadBatch::SendRequest(StoreRequest request, const ObjectName& name) {
 }
 
 bool UploadBatch::HasUploads() const {
-  const std::lock_guard lock(sequencer_->mutex_);
+  const MutexLock lock(sequencer_->mutex_);
   return first_sequence_ != 0;
 }
 
 void UploadBatch::Close() {
-  const std::lock_guard lock(sequencer_->mutex_);
+  const MutexLock lock(sequencer_->mutex_);
   sequencer_->open_batches_.erase(first_sequence_);
 }
 

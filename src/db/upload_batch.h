@@ -28,7 +28,7 @@ class UploadSequencer {
   friend class UploadBatch;
 
   const uint64_t epoch_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   uint64_t last_sequence_;
   std::set<uint64_t> open_batches_;  // The first sequence of each.
 };

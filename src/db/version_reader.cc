@@ -36,7 +36,7 @@ VersionReader::VersionReader(EngineContext& engine, const std::string& database_
 std::optional<DatabaseVersion> VersionReader::ReadUnderLease() const {
   if (!engine_.lease) return std::nullopt;
   const ManifestPointer latest = tracker_->GetLatest();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!latest || !loaded_.stored) return std::nullopt;
   const Manifest& manifest = loaded_.stored->manifest;
   if (manifest.version() < latest->manifest.version() || manifest.epoch() <= released_epoch_ ||
@@ -106,7 +106,7 @@ Result<std::shared_ptr<Snapshot>> VersionReader::LoadSnapshot(const ManifestPoin
                                                               const FetchContext& context,
                                                               std::shared_ptr<Snapshot> candidate) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (loaded_.stored && loaded_.stored->etag == stored->etag) return loaded_.snapshot;
     if (!candidate) candidate = loaded_.snapshot;
   }
@@ -119,19 +119,19 @@ Result<std::shared_ptr<Snapshot>> VersionReader::LoadSnapshot(const ManifestPoin
 }
 
 std::shared_ptr<Snapshot> VersionReader::GetLoadedSnapshot() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return loaded_.snapshot;
 }
 
 bool VersionReader::IsLatestLoaded() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return loaded_.stored && loaded_.stored->etag == tracker_->GetLatest()->etag;
 }
 
 void VersionReader::InstallVersion(const ManifestPointer& stored,
                                    std::shared_ptr<Snapshot> snapshot) {
   LoadedVersion replaced;  // Destroyed after the lock is released.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (snapshot &&
       (!loaded_.stored || stored->manifest.version() > loaded_.stored->manifest.version())) {
     replaced = std::exchange(loaded_, {stored, std::move(snapshot)});
@@ -140,7 +140,7 @@ void VersionReader::InstallVersion(const ManifestPointer& stored,
 }
 
 void VersionReader::StopLeaseReads(uint64_t epoch) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   released_epoch_ = std::max(released_epoch_, epoch);
 }
 

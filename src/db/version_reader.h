@@ -55,7 +55,7 @@ class VersionReader {
   const std::shared_ptr<ManifestTracker> tracker_;
   const std::shared_ptr<SnapshotLoader> loader_;
   std::atomic<bool> is_cold_load_running_ = false;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   LoadedVersion loaded_;
   uint64_t released_epoch_ = 0;
 };

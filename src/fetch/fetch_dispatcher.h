@@ -35,7 +35,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
 
  private:
   using FetchPointer = std::shared_ptr<Fetch>;
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = MutexLock;
 
   // Entry points for timers and the store.
   void HandleTimer(const FetchPointer& fetch, uint64_t timer_generation);
@@ -69,7 +69,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   std::atomic<TimePoint> burst_start_time_ = TimePoint::min();
   std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
 
-  std::mutex mutex_;
+  Mutex mutex_;
   const std::unique_ptr<Condition> callbacks_finished_;
   std::map<uint64_t, FetchPointer> fetches_;  // Unfinished, or with attempts in flight.
   std::array<PriorityClass, kPriorityCount> classes_;

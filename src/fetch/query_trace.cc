@@ -5,7 +5,7 @@
 namespace coldpage {
 
 size_t QueryTrace::StartEvent(FetchEvent event) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   event.round = finished_round_ + 1;
   event.end_time = kNoDeadline;
   events_.push_back(std::move(event));
@@ -14,7 +14,7 @@ size_t QueryTrace::StartEvent(FetchEvent event) {
 
 void QueryTrace::FinishEvent(size_t event_index, TimePoint end_time, int request_count,
                              uint64_t byte_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   FetchEvent& event = events_[event_index];
   event.end_time = end_time;
   event.request_count = request_count;
@@ -23,17 +23,17 @@ void QueryTrace::FinishEvent(size_t event_index, TimePoint end_time, int request
 }
 
 bool QueryTrace::IsEmpty() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return events_.empty();
 }
 
 std::vector<FetchEvent> QueryTrace::GetEvents() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return events_;
 }
 
 TraceTotals QueryTrace::GetTotals() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   TraceTotals totals;
   for (const FetchEvent& event : events_) {
     totals.round_count = std::max(totals.round_count, event.round);

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "store/object_store.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -42,7 +42,7 @@ class QueryTrace {
 
  private:
   const TimePoint start_time_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::vector<FetchEvent> events_;
   int finished_round_ = 0;
 };

@@ -22,7 +22,7 @@ FetchOptions MakeFetchOptions() {
 }  // namespace
 
 Status FleetObjects::LoadChangedObjects(const PayloadVisitor& visit) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::map<std::string, std::string> etags = etags_by_name_;
   lock.unlock();
   const Result<StoreResponse> marker = scheduler_.Execute(

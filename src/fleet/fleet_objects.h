@@ -34,7 +34,7 @@ class FleetObjects {
   Result<StoredPayload> ReadObject(const std::string& name);
 
   FetchScheduler& scheduler_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<std::string, std::string> etags_by_name_;
 };
 

@@ -36,7 +36,7 @@ class StoredFleetState final : public FleetState {
   Status Refresh() override {
     RETURN_IF_ERROR(objects_.LoadChangedObjects(
         [&](const std::string& name, std::string_view payload) { InstallObject(name, payload); }));
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_loaded_ = true;
     return {};
   }
@@ -44,7 +44,7 @@ class StoredFleetState final : public FleetState {
   Status StoreChanges() override {
     std::vector<std::function<Result<bool>()>> updates;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       for (size_t index = 0; index < kSizeShardCount; ++index) {
         if (!shards_[index].unstored_entries.empty())
           updates.emplace_back([this, index] { return StoreShard(index); });
@@ -56,7 +56,7 @@ class StoredFleetState final : public FleetState {
     // One failed update does not keep the others from being stored and announced.
     RETURN_IF_ERROR(RunInParallel(runtime_, updates.size(), kStoreConcurrency, [&](size_t index) {
       const Result<bool> has_written = updates[index]();
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (first_error.ok()) first_error = has_written.status();
       has_unannounced_changes_ |= !has_written.ok() || *has_written;
       return Status();
@@ -68,7 +68,7 @@ class StoredFleetState final : public FleetState {
   ColdStartHint PredictColdStart(const std::string& database_name,
                                  std::span<const std::string_view> sql_texts) const override {
     const uint64_t name_hash = ComputeChecksum(database_name);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const SizeEntry entry = shards_[name_hash % kSizeShardCount].FindEntry(name_hash);
     if (entry == SizeEntry()) return {};
     std::map<std::string, uint64_t> sizes_by_name;
@@ -97,14 +97,14 @@ class StoredFleetState final : public FleetState {
   }
 
   std::vector<JoinColumn> GetObservedJoinColumns() const override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return {statements_.GetJoinColumns().begin(), statements_.GetJoinColumns().end()};
   }
 
   void RecordSizeClass(const std::string& database_name, const SizeClass& size_class) override {
     const uint64_t name_hash = ComputeChecksum(database_name);
     const SizeEntry entry = MakeSizeEntry(size_class);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     Shard& shard = shards_[name_hash % kSizeShardCount];
     if (!is_loaded_ || shard.FindEntry(name_hash) != entry)
       shard.unstored_entries[name_hash] = entry;
@@ -116,7 +116,7 @@ class StoredFleetState final : public FleetState {
     const uint64_t table_mask = ComputeTableMask(sql_text);
     const auto day =
         std::chrono::floor<std::chrono::days>(runtime_.GetWallTime().time_since_epoch()).count();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     // A process that has not loaded the state cannot tell what is new, so it stores nothing.
     has_unstored_statements_ |=
         statements_.RecordStatement(fingerprint, table_mask, database_bytes, sections, day) &&
@@ -124,7 +124,7 @@ class StoredFleetState final : public FleetState {
   }
 
   void RecordJoinColumn(const JoinColumn& column) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     has_unstored_statements_ |= statements_.RecordJoinColumn(column) && is_loaded_;
   }
 
@@ -142,20 +142,20 @@ class StoredFleetState final : public FleetState {
   void InstallObject(const std::string& name, std::string_view payload) {
     if (name == kStatementsName) {
       const StatementTable stored = StatementTable::Decode(payload);
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       statements_.Merge(stored);
     }
     for (size_t index = 0; index < kSizeShardCount; ++index) {
       if (name != GetShardName(index)) continue;
       SizeTable stored = SizeTable::Decode(payload);
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       shards_[index].table = std::move(stored);
     }
   }
 
   Result<bool> StoreShard(size_t shard_index) {
     Shard& shard = shards_[shard_index];
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const std::map<uint64_t, SizeEntry> entries = shard.unstored_entries;
     lock.unlock();
     SizeTable table;
@@ -179,18 +179,18 @@ class StoredFleetState final : public FleetState {
     Result<bool> has_written =
         objects_.UpdateObject(kStatementsName, [&](std::string_view payload) {
           StatementTable stored = StatementTable::Decode(payload);
-          std::unique_lock lock(mutex_);
+          MutexLock lock(mutex_);
           const bool has_changed = stored.Merge(statements_);
           lock.unlock();
           return has_changed ? std::optional(stored.Encode()) : std::nullopt;
         });
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     has_unstored_statements_ |= !has_written.ok();
     return has_written;
   }
 
   Status AnnounceChanges() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (!std::exchange(has_unannounced_changes_, false)) return {};
     lock.unlock();
     Status status = objects_.AnnounceChanges();
@@ -201,7 +201,7 @@ class StoredFleetState final : public FleetState {
 
   Runtime& runtime_;
   FleetObjects objects_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::array<Shard, kSizeShardCount> shards_;
   StatementTable statements_;
   bool is_loaded_ = false;

@@ -29,13 +29,13 @@ LoggedPage::LoggedPage(const LoggedPage* older, std::vector<Bytes> encoded_pages
 }
 
 LoggedPage::State LoggedPage::GetState() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return state_;
 }
 
 bool LoggedPage::NeedsStoredPage() const {
   if (!is_based_on_segments_) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return state_.image.empty();
 }
 
@@ -56,12 +56,12 @@ Result<Bytes> LoggedPage::Materialize(
 }
 
 void LoggedPage::SetImage(Bytes image) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   state_ = {.image = std::move(image)};
 }
 
 size_t LoggedPage::GetMemoryBytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return sizeof(*this) + state_.image.size() + state_.encoded_pages.capacity() * sizeof(Bytes);
 }
 

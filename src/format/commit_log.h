@@ -4,10 +4,10 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "btree/page_source.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -51,7 +51,7 @@ class LoggedPage {
   State GetState() const;
 
   bool is_based_on_segments_ = true;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   mutable State state_;  // Guarded by `mutex_`.
 };
 

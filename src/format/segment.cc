@@ -122,7 +122,7 @@ Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
 }
 
 size_t Segment::GetMemoryBytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return bytes_.size() + (is_join_index_compressed_ ? join_index_data_.size() : 0) +
          page_map_.GetMemoryBytes() + frame_table_.GetMemoryBytes() +
          decoded_pages_.size() * page_size_;
@@ -147,7 +147,7 @@ Result<PagePlacement> Segment::GetPlacement(PageNumber page_number) const {
 }
 
 Bytes Segment::FindDecodedPage(PageNumber page_number) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = decoded_pages_.find(page_number);
   return found == decoded_pages_.end() ? Bytes() : found->second;
 }
@@ -162,7 +162,7 @@ Result<Bytes> Segment::ReadEmbeddedPage(PageNumber page_number, const Segment* b
   }
   ASSIGN_OR_RETURN(std::string page,
                    DecodePage(placement.encoded_page, page_size_, base_page.view()));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return decoded_pages_.try_emplace(page_number, std::move(page)).first->second;
 }
 

@@ -4,12 +4,12 @@
 // index data. Positions below the embedded page count are embedded pages. Each frame has the same
 // number of positions after those.
 
-#include <mutex>
 #include <unordered_map>
 
 #include "format/content_view.h"
 #include "format/frame_table.h"
 #include "format/page_map.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -74,7 +74,7 @@ class Segment {
   Bytes join_index_data_;
   bool is_join_index_compressed_ = false;  // `join_index_data_` is then not part of `bytes_`.
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   mutable std::unordered_map<PageNumber, Bytes> decoded_pages_;  // Guarded by `mutex_`.
 };
 

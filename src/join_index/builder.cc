@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 
 #include "join_index/leaf_encoder.h"
 #include "join_index/section_budget.h"
@@ -10,6 +9,7 @@
 #include "join_index/section_plan.h"
 #include "util/checksum.h"
 #include "util/coding.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 namespace {
@@ -33,20 +33,20 @@ class ErrorRecordingSource : public PageSource {
   Result<Bytes> ReadPage(PageNumber page_number) override {
     Result<Bytes> page = pages_.ReadPage(page_number);
     if (!page.ok()) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (read_status_.ok()) read_status_ = page.status();
     }
     return page;
   }
 
   Status GetReadStatus() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return read_status_;
   }
 
  private:
   PageSource& pages_;
-  std::mutex mutex_;
+  Mutex mutex_;
   Status read_status_;
 };
 

@@ -103,7 +103,7 @@ class PageWriter {
     };
     RETURN_IF_ERROR(VisitFrames(view, batch, decode_frame));
     // The file system serializes the writes to one file, and concurrent writers spin on its lock.
-    const std::lock_guard lock(write_mutex_);
+    const MutexLock lock(write_mutex_);
     for (const auto& [page_number, page] : pages) {
       RETURN_IF_ERROR(WritePage(page_number, page.view()));
     }
@@ -113,7 +113,7 @@ class PageWriter {
 
   void ReportProgress(size_t page_count) {
     if (!options_.report_progress) return;
-    const std::lock_guard lock(progress_mutex_);
+    const MutexLock lock(progress_mutex_);
     finished_page_count_ += page_count;
     options_.report_progress(finished_page_count_ * page_size_, total_page_count_ * page_size_);
   }
@@ -124,8 +124,8 @@ class PageWriter {
   const uint64_t page_size_;
   const FetchContext context_{.priority = Priority::kBackground, .reason = "export"};
   uint64_t total_page_count_ = 0;
-  std::mutex write_mutex_;
-  std::mutex progress_mutex_;
+  Mutex write_mutex_;
+  Mutex progress_mutex_;
   uint64_t finished_page_count_ = 0;  // Guarded by `progress_mutex_`.
 };
 

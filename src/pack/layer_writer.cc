@@ -104,10 +104,10 @@ class LayerWriter {
 
   Status AddEmbeddedPages(const std::vector<PageNumber>& page_numbers) {
     source_.PrefetchPages(page_numbers);
-    std::mutex mutex;
+    Mutex mutex;
     const auto add_page = [&](size_t index) -> Status {
       ASSIGN_OR_RETURN(std::string encoded, EncodeEmbeddedPage(page_numbers[index]));
-      const std::lock_guard lock(mutex);
+      const MutexLock lock(mutex);
       segment_.AddEmbeddedPage(page_numbers[index], std::move(encoded));
       return {};
     };
@@ -172,7 +172,7 @@ class LayerWriter {
       }
     }
     if (!context_.report_progress) return {};
-    const std::lock_guard lock(progress_mutex_);
+    const MutexLock lock(progress_mutex_);
     finished_page_count_ += group.page_numbers.size();
     context_.report_progress(finished_page_count_ * source_.GetPageSize(),
                              total_page_count_ * source_.GetPageSize());
@@ -243,7 +243,7 @@ class LayerWriter {
   SegmentRef segment_reference_;
   std::atomic<size_t> remaining_part_count_ = 0;  // The groups and the metadata, until encoded.
   uint64_t total_page_count_ = 0;
-  std::mutex progress_mutex_;
+  Mutex progress_mutex_;
   uint64_t finished_page_count_ = 0;  // Guarded by `progress_mutex_`.
 };
 

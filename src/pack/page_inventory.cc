@@ -31,14 +31,14 @@ Result<PageInventory> PageInventory::Scan(Runtime& runtime, PageSource& source,
   inventory.kinds_.resize(slot_count);
   inventory.next_overflow_pages_.resize(slot_count);
   inventory.is_taken_.resize(slot_count);
-  std::mutex mutex;
+  Mutex mutex;
   const auto scan_batch = [&](std::span<const PageNumber> batch) {
     std::vector<OverflowLink> links;
     Status status = VisitPages(source, batch, [&](PageNumber page_number, std::string_view page) {
       inventory.RecordPage(page_number, page, links);
       return Status();
     });
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     inventory.links_.insert(inventory.links_.end(), links.begin(), links.end());
     return status;
   };

@@ -46,7 +46,7 @@ class SectionUploader {
 
   // Thread-safe. Uploads the section at once if the queue is full.
   Status AddSection(const SectionInfo& section, Bytes bytes) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (queued_bytes_ + bytes.size() > kMaxQueuedBytes) {
       lock.unlock();
       return context_.loader.StoreSection(section, std::move(bytes));
@@ -67,7 +67,7 @@ class SectionUploader {
   static constexpr size_t kConcurrency = 32;
 
   const PackContext& context_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::vector<std::pair<SectionInfo, Bytes>> queue_;
   uint64_t queued_bytes_ = 0;
 };

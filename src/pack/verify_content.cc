@@ -72,12 +72,12 @@ Status ContentVerifier::VerifyObjects(const Content& content) {
       objects.push_back(&object);
     }
   }
-  std::mutex mutex;
+  Mutex mutex;
   const auto verify_object = [&](size_t index) {
     const ObjectRef& object = *objects[index];
     const Status status = VerifyWithRefetch(
         [&] { return ReadObject(scheduler_, database_name_, object, {}).status(); });
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     checked_bytes_ += status.ok() ? object.size() : 0;
     return RecordProblem(status);
   };

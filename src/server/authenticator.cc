@@ -130,12 +130,12 @@ Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const Databa
 Result<DatabaseGrant> Authenticator::VerifyToken(std::string_view token) {
   std::string key(token);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto cached = verified_tokens_.find(key);
     if (cached != verified_tokens_.end()) return cached->second;
   }
   ASSIGN_OR_RETURN(DatabaseGrant grant, DecodeToken(key, credentials_.jwt_key));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (verified_tokens_.size() >= kMaxCachedTokenCount) verified_tokens_.clear();
   if (key.size() <= kMaxCachedTokenBytes) verified_tokens_.emplace(std::move(key), grant);
   return grant;

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <span>
 #include <unordered_map>
 
+#include "util/mutex.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -50,7 +50,7 @@ class Authenticator {
   Result<DatabaseGrant> VerifyToken(std::string_view token);
 
   const Credentials credentials_;
-  std::mutex mutex_;
+  Mutex mutex_;
   // Decoding a token costs as much as a warm query.
   std::unordered_map<std::string, DatabaseGrant> verified_tokens_;
 };

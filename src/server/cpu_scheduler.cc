@@ -34,7 +34,7 @@ thread_local CpuScheduler::Ticket* current_ticket = nullptr;
 CpuScheduler::Ticket* CpuScheduler::Ticket::FindCurrent() { return current_ticket; }
 
 Status CpuScheduler::Ticket::Admit(const std::string& tenant_name, bool can_be_refused) {
-  std::unique_lock lock(scheduler_.mutex_);
+  MutexLock lock(scheduler_.mutex_);
   const TimePoint now = scheduler_.runtime_.GetTime();
   Tenant& tenant = scheduler_.tenants_[tenant_name];
   if (Status status = scheduler_.CheckAdmission(tenant, now); !status.ok() && can_be_refused) {
@@ -53,7 +53,7 @@ Status CpuScheduler::Ticket::Admit(const std::string& tenant_name, bool can_be_r
 CpuScheduler::Ticket::~Ticket() {
   if (tenant_ == nullptr) return;
   current_ticket = nullptr;
-  const std::lock_guard lock(scheduler_.mutex_);
+  const MutexLock lock(scheduler_.mutex_);
   scheduler_.StopRunning(*this);
   if (cpu_time_) {
     scheduler_.mean_cpu_time_ +=
@@ -77,20 +77,20 @@ void CpuScheduler::Ticket::WaitForSlot(std::unique_lock<std::mutex>& lock, size_
 }
 
 void CpuScheduler::Ticket::Yield() {
-  std::unique_lock lock(scheduler_.mutex_);
+  MutexLock lock(scheduler_.mutex_);
   scheduler_.StopRunning(*this);
   scheduler_.long_running_count_ += !std::exchange(is_long_running_, true);
   WaitForSlot(lock, kLongRunningQueue);
 }
 
 void CpuScheduler::Ticket::Suspend() {
-  const std::lock_guard lock(scheduler_.mutex_);
+  const MutexLock lock(scheduler_.mutex_);
   scheduler_.StopRunning(*this);
   scheduler_.GrantSlots(scheduler_.runtime_.GetTime());
 }
 
 void CpuScheduler::Ticket::Resume() {
-  const std::lock_guard lock(scheduler_.mutex_);
+  const MutexLock lock(scheduler_.mutex_);
   scheduler_.StartRunning(*this, scheduler_.runtime_.GetTime());
 }
 
@@ -98,17 +98,17 @@ CpuScheduler::CpuScheduler(Runtime& runtime, CpuSchedulerOptions options)
     : runtime_(runtime), options_(options) {}
 
 CpuScheduler::~CpuScheduler() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   timer_ended_.wait(lock, [this] { return !is_timer_started_; });
 }
 
 CpuSchedulerStats CpuScheduler::GetStats() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return {request_count_, GetWaitingCount()};
 }
 
 bool CpuScheduler::HasRequests(const std::string& tenant_name) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return tenants_.contains(tenant_name);
 }
 
@@ -200,7 +200,7 @@ void CpuScheduler::GrantSlots(TimePoint now) {
 }
 
 void CpuScheduler::ReclaimStalledSlots() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
   while (!slot_holders_.empty() && now - slot_holders_.front()->slice_start_time_ > kMaxSliceTime) {
     ReleaseSlot(*slot_holders_.front());

@@ -4,10 +4,10 @@
 #include <array>
 #include <condition_variable>
 #include <list>
-#include <mutex>
 #include <optional>
 #include <unordered_map>
 
+#include "util/mutex.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -110,7 +110,7 @@ class CpuScheduler {
 
   Runtime& runtime_;
   const CpuSchedulerOptions options_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::unordered_map<std::string, Tenant> tenants_;
   std::list<Ticket*> slot_holders_;  // By the start of their slice.
   std::array<Queue, 2> queues_;

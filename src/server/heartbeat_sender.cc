@@ -14,7 +14,7 @@ constexpr Duration kMinHeartbeatGap = kHeartbeatInterval * 3 / 4;
 
 HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnection& connection)
     : sender_(sender) {
-  const std::lock_guard lock(sender_.mutex_);
+  const MutexLock lock(sender_.mutex_);
   entry_ = sender_.entries_.emplace(sender_.entries_.end());
   entry_->connection = &connection;
   entry_->last_time = GetSystemRuntime().GetTime();
@@ -22,7 +22,7 @@ HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnect
 }
 
 HeartbeatSender::Registration::~Registration() {
-  const std::lock_guard lock(sender_.mutex_);
+  const MutexLock lock(sender_.mutex_);
   sender_.entries_.erase(entry_);
 }
 
@@ -31,7 +31,7 @@ HeartbeatSender::HeartbeatSender(std::function<bool()> is_stalled)
 
 HeartbeatSender::~HeartbeatSender() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   state_changed_.notify_one();
@@ -39,7 +39,7 @@ HeartbeatSender::~HeartbeatSender() {
 }
 
 void HeartbeatSender::SendHeartbeats() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!is_stopping_) {
     is_idle_ = entries_.empty();
     state_changed_.wait(lock, [this] { return !is_idle_ || is_stopping_; });

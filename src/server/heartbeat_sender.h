@@ -40,7 +40,7 @@ class HeartbeatSender {
   void SendHeartbeats();
 
   const std::function<bool()> is_stalled_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable state_changed_;
   std::list<Entry> entries_;
   bool is_idle_ = false;

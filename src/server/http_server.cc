@@ -55,7 +55,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Bind(const Address& address,
 HttpServer::~HttpServer() { Stop(); }
 
 size_t HttpServer::GetConnectionCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return clients_.size();
 }
 
@@ -82,7 +82,7 @@ void HttpServer::Stop() {
   StopAccepting();
   eventfd_write(stop_event_.get(), 1);
   event_thread_.join();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (const auto& [descriptor, client] : clients_) shutdown(descriptor, SHUT_RD);
   thread_ended_.wait(lock, [this] { return thread_count_ == 0; });
   clients_.clear();
@@ -102,7 +102,7 @@ void HttpServer::RunEventLoop() {
         continue;
       }
       epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       StartThread(clients_.at(descriptor));
     }
     if (const TimePoint now = GetSystemRuntime().GetTime(); now - scan_time >= kIdleScanInterval) {
@@ -125,7 +125,7 @@ void HttpServer::AcceptConnections() {
     socket->SetReceiveTimeout(kSocketTimeout);
     socket->SetSendTimeout(kSocketTimeout);
     if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) continue;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (clients_.size() >= kMaxClientConnectionCount) continue;
     Client& client = clients_[descriptor];
     client.connection = std::make_unique<HttpConnection>(std::move(socket));
@@ -139,7 +139,7 @@ void HttpServer::AcceptConnections() {
 
 void HttpServer::CloseIdleConnections() {
   const TimePoint oldest_time = GetSystemRuntime().GetTime() - kConnectionIdleTimeout;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(clients_, [&](const auto& entry) {
     return entry.second.park_time.value_or(kNoDeadline) < oldest_time;
   });
@@ -171,7 +171,7 @@ void HttpServer::ServeConnection(HttpConnection& connection) {
   } while (is_open && (thread_count_ <= kMaxWaitingThreadCount || connection.HasBufferedInput()));
 
   const int descriptor = connection.GetSocket().GetDescriptor();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_open) {
     ParkConnection(clients_.at(descriptor));
   } else {

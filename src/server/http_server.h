@@ -70,7 +70,7 @@ class HttpServer {
   std::atomic<size_t> running_request_count_ = 0;
   std::atomic<size_t> thread_count_ = 0;  // Changes under `mutex_`.
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable thread_ended_;
   std::unordered_map<int, Client> clients_;  // By descriptor.
 };

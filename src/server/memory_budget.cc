@@ -6,7 +6,7 @@
 namespace coldpage {
 
 int64_t MemoryBudget::GetUsedBytes() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return used_bytes_;
 }
 
@@ -14,7 +14,7 @@ bool MemoryBudget::TryResize(const std::string& database_name, int64_t old_bytes
                              int64_t new_bytes) {
   const int64_t shared_increase = std::max(new_bytes, MemoryAccount::kAllowanceBytes) -
                                   std::max(old_bytes, MemoryAccount::kAllowanceBytes);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   int64_t& database_bytes = database_bytes_[database_name];
   const bool is_within_limits = used_bytes_ + shared_increase <= limit_bytes_ &&
                                 database_bytes + new_bytes - old_bytes <= GetDatabaseLimitBytes();

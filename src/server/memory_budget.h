@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <unordered_map>
 
 #include "util/bytes.h"
+#include "util/mutex.h"
 #include "util/status.h"
 
 namespace coldpage {
@@ -25,7 +25,7 @@ class MemoryBudget {
   bool TryResize(const std::string& database_name, int64_t old_bytes, int64_t new_bytes);
 
   const int64_t limit_bytes_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   int64_t used_bytes_ = 0;
   std::unordered_map<std::string, int64_t> database_bytes_;
 };

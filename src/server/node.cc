@@ -186,7 +186,7 @@ void Node::RunMaintenance() {
 void Node::UpdateServingState() {
   const bool can_own_databases = engine_->GetStats().has_valid_lease ||
                                  GetSystemRuntime().GetTime() < start_time_ + kLeaseAcquisitionTime;
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   is_serving_ = can_own_databases && !is_draining_;
   // After a pause the lease can have been revoked and acquired again between two calls.
   const TimePoint now = GetSystemRuntime().GetTime();
@@ -201,7 +201,7 @@ void Node::UpdateServingState() {
 Status Node::Shutdown() {
   const TimePoint start_time = GetSystemRuntime().GetTime();
   {
-    const std::lock_guard lock(state_mutex_);
+    const MutexLock lock(state_mutex_);
     is_draining_ = true;
   }
   UpdateServingState();

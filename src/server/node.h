@@ -64,7 +64,7 @@ class Node {
   HranaEndpoint hrana_endpoint_;
   AdminEndpoint admin_endpoint_;
 
-  std::mutex state_mutex_;
+  Mutex state_mutex_;
   bool is_draining_ = false;
   TimePoint state_update_time_ = start_time_;
   std::atomic<bool> needs_announcement_ = false;  // Other nodes may have removed this one.

@@ -17,17 +17,17 @@ std::optional<std::string_view> FindBatonNode(std::string_view baton,
 
 StreamRegistry::LockWaiter::LockWaiter(StreamRegistry& registry, const std::string& database_name)
     : registry_(registry) {
-  const std::lock_guard lock(registry_.mutex_);
+  const MutexLock lock(registry_.mutex_);
   entry_ = registry_.awaited_database_names_.insert(database_name);
 }
 
 StreamRegistry::LockWaiter::~LockWaiter() {
-  const std::lock_guard lock(registry_.mutex_);
+  const MutexLock lock(registry_.mutex_);
   registry_.awaited_database_names_.erase(entry_);
 }
 
 Status StreamRegistry::CheckCapacity(const std::string& database_name) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (entries_.size() >= kMaxOpenStreamCount) {
     return MakeError(StatusCode::kOverloaded, "the node has {} open streams", entries_.size());
   }
@@ -48,7 +48,7 @@ std::string StreamRegistry::AddStream(Stream stream) {
   const Duration contended_timeout =
       stream.session->IsInWriteTransaction() ? std::min(timeout, kContendedIdleTimeout) : timeout;
   const TimePoint now = runtime.GetTime();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   ++stream_counts_[database_name];
   entries_.emplace(baton, Entry{std::move(stream), now + timeout, now + contended_timeout});
   return baton;
@@ -63,7 +63,7 @@ Stream StreamRegistry::RemoveEntry(EntryMap::iterator entry) {
 }
 
 std::optional<Stream> StreamRegistry::TakeStream(const std::string& baton) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = entries_.find(baton);
   if (entry == entries_.end()) return std::nullopt;
   return RemoveEntry(entry);
@@ -71,7 +71,7 @@ std::optional<Stream> StreamRegistry::TakeStream(const std::string& baton) {
 
 void StreamRegistry::CloseStreams(TimePoint max_expiry_time) {
   std::vector<Stream> expired;  // Destroyed after the lock is released.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
     const Entry& state = entry->second;
@@ -84,7 +84,7 @@ void StreamRegistry::CloseStreams(TimePoint max_expiry_time) {
 }
 
 size_t StreamRegistry::GetStreamCount() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return entries_.size();
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <set>
 
 #include "server/sql_session.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -66,7 +66,7 @@ class StreamRegistry {
 
   const std::string node_id_;
   const Duration transaction_idle_timeout_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::multiset<std::string> awaited_database_names_;
   EntryMap entries_;                                       // By baton.
   std::unordered_map<std::string, size_t> stream_counts_;  // By database name.

@@ -10,7 +10,7 @@ constexpr size_t kBurstQueueFactor = 3;
 }  // namespace
 
 Result<FifoSemaphore::Permit> WakeLimiter::AcquirePermit(const Task& wait_for_turn) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
   if (waiting_count_ == 0) backlog_start_time_ = now;
   const size_t max_waiting_count = now - backlog_start_time_ <= kMaxBurstDuration

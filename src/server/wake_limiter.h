@@ -1,8 +1,7 @@
 #pragma once
 
-#include <mutex>
-
 #include "db/fifo_semaphore.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -22,7 +21,7 @@ class WakeLimiter {
   Runtime& runtime_;
   const size_t max_wake_count_;
   FifoSemaphore permits_;
-  std::mutex mutex_;
+  Mutex mutex_;
   size_t waiting_count_ = 0;
   TimePoint backlog_start_time_;  // When the queue was last empty.
 };

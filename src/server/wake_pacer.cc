@@ -16,7 +16,7 @@ constexpr Duration kMaxPacingDuration = std::chrono::seconds(1);
 }  // namespace
 
 WakePacer::Schedule WakePacer::ScheduleWake(CostClass cost_class, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (backlog_end_time_ <= now) backlog_start_time_ = backlog_end_time_ = now;
   const Duration delay = backlog_end_time_ - now - kUnpacedWakeCount * interval_;
   backlog_end_time_ = std::min(backlog_end_time_ + interval_, now + kMaxBacklog);

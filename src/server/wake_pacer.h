@@ -1,8 +1,7 @@
 #pragma once
 
-#include <mutex>
-
 #include "server/sql_text.h"
+#include "util/mutex.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -24,7 +23,7 @@ class WakePacer {
 
  private:
   const Duration interval_;
-  std::mutex mutex_;
+  Mutex mutex_;
   TimePoint backlog_start_time_;
   TimePoint backlog_end_time_;  // When all wakes so far would have started, one in each interval.
 };

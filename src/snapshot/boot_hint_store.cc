@@ -94,7 +94,7 @@ void BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
 
   const Future<Status> cold_load(access.GetRuntime());
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     cold_load_ = cold_load;
   }
   access.scheduler.Submit(
@@ -110,7 +110,7 @@ void BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
 }
 
 void BootHintStore::WaitForColdLoad() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::optional<Future<Status>> cold_load = cold_load_;
   lock.unlock();
   if (cold_load) cold_load->WaitUntil(kNoDeadline);
@@ -123,7 +123,7 @@ std::optional<Content> BootHintStore::InstallResponse(const Result<StoreResponse
   }
   if (response.status().code() == StatusCode::kNotFound) {
     stores_.access->cache->Erase(GetEtagKey());
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     stored_hint_ = StoredHint();
   }
   return std::nullopt;
@@ -146,7 +146,7 @@ std::optional<Content> BootHintStore::InstallHint(const Bytes& bytes, std::strin
                                   RetentionClass::kData);
     }
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   // A damaged hint matches no snapshot, so the next StoreBootHint replaces it.
   stored_hint_ =
       is_intact ? DescribeHint(*hint, std::move(etag)) : StoredHint{.etag = std::move(etag)};
@@ -193,7 +193,7 @@ Status BootHintStore::StoreBootHint(const CachedSnapshot& snapshot) {
   const Content& content = snapshot.GetContent();
   BootHint hint = BuildHint(snapshot, content);
   const StoredHint current = DescribeHint(hint, "");
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::optional<StoredHint> stored = stored_hint_;
   const bool is_writer =
       std::count(written_segment_checksums_.begin(), written_segment_checksums_.end(),
@@ -248,7 +248,7 @@ Status BootHintStore::CopyHints(CachedSnapshot& snapshot, const std::string& des
                         .source_key = GetSectionKey(access.database_name, section.name)});
   }
   WaitForColdLoad();
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool is_hint_equal =
       stored_hint_ && stored_hint_->content_checksum == ComputeContentChecksum(destination_content);
   lock.unlock();
@@ -270,7 +270,7 @@ Status BootHintStore::CopyHints(CachedSnapshot& snapshot, const std::string& des
 }
 
 void BootHintStore::RecordWrittenSegment(const SegmentRef& reference) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (written_segment_checksums_.size() == kMaxWrittenSegmentCount)
     written_segment_checksums_.pop_front();
   written_segment_checksums_.push_back(reference.checksum());

@@ -53,7 +53,7 @@ class BootHintStore : public std::enable_shared_from_this<BootHintStore> {
       const CachedSnapshot& snapshot, const std::set<FrameLocation>& earlier_frames) const;
 
   const PageStores stores_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::optional<StoredHint> stored_hint_;
   std::optional<Future<Status>> cold_load_;
   std::deque<uint64_t> written_segment_checksums_;

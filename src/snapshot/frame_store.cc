@@ -80,7 +80,7 @@ bool FrameStore::HasRecentMisses() const {
 }
 
 bool FrameStore::IsFrameRequested(const FrameLocation& location) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return in_flight_.contains(location) || access_->cache->Contains(access_->MakeKey(location));
 }
 
@@ -114,7 +114,7 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
 }
 
 void FrameStore::DecodeUntilArrival(const FrameLocation& location, const SharedRequest& request) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto is_in_flight = [&] {
     const auto found = in_flight_.find(location);
     return found != in_flight_.end() && found->second.get() == &request;
@@ -156,7 +156,7 @@ FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
   RequestSet requests;
   std::vector<FrameLocation> missing_frames;
   std::vector<ObjectRange> ranges;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (const FrameLocation& location : locations) {
     if (const auto found = in_flight_.find(location); found != in_flight_.end()) {
       if (requests.all.empty() || requests.all.back() != found->second)
@@ -224,7 +224,7 @@ void FrameStore::FinishRange(const RangeFetch& fetch, Priority priority, Result<
     }
   }
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const FrameLocation& location : fetch.frames) in_flight_.erase(location);
     if (in_flight_.empty()) {
       undecoded_frames_ = {};

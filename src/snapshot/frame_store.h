@@ -66,7 +66,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   const std::shared_ptr<const DatabaseAccess> access_;
   std::atomic<TimePoint> last_miss_time_ = TimePoint::min();
   std::atomic<TimePoint> promotion_end_time_ = TimePoint::min();  // Of a token bucket.
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<FrameLocation, std::shared_ptr<SharedRequest>> in_flight_;
   const std::unique_ptr<Condition> range_finished_;
   std::vector<FrameLocation> undecoded_frames_;  // Empty unless a request is in flight.

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 #include <vector>
 
 #include "btree/page_source.h"
+#include "util/mutex.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -16,7 +16,7 @@ class HotPageRecorder {
 
   // Discards earlier pages. Recording ends kRecordingDuration after the first read.
   void StartRecording() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     pages_.clear();
     is_recording_ = true;
   }
@@ -24,7 +24,7 @@ class HotPageRecorder {
   void RecordRead(PageNumber page_number) {
     if (!is_recording_.load(std::memory_order_relaxed)) return;
     const TimePoint time = runtime_.GetTime();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (pages_.empty()) end_time_ = time + kRecordingDuration;
     if (time > end_time_ || pages_.size() == kMaxPageCount) {
       is_recording_ = false;
@@ -35,7 +35,7 @@ class HotPageRecorder {
 
   // Returns the pages in the order of their reads, with repetitions.
   std::vector<PageNumber> GetPages() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return pages_;
   }
 
@@ -45,7 +45,7 @@ class HotPageRecorder {
 
   Runtime& runtime_;
   std::atomic<bool> is_recording_ = false;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   TimePoint end_time_;
   std::vector<PageNumber> pages_;
 };

@@ -15,7 +15,7 @@ Bytes SectionStore::FindSection(const SectionInfo& section) {
 }
 
 bool SectionStore::IsSectionRequested(const SectionInfo& section) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return section.is_embedded || in_flight_.contains(section.name) ||
          IsRecentlyMismatched(section) ||
          access_->cache->Contains(access_->MakeSectionKey(section.checksum));
@@ -32,7 +32,7 @@ void SectionStore::RequestSections(std::span<const SectionEstimate> sections,
                                    const FetchOptions& options,
                                    std::vector<std::shared_ptr<SharedRequest>>& requests) {
   for (const SectionEstimate& section : sections) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     const auto [entry, is_new] = in_flight_.try_emplace(section.name);
     if (is_new) entry->second = std::make_shared<SharedRequest>(access_->GetRuntime());
     requests.push_back(entry->second);
@@ -58,7 +58,7 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
   size_t request_count = 0;
   uint64_t byte_count = 0;
   for (const SectionInfo& section : sections) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (section.is_embedded || IsRecentlyMismatched(section) ||
         access_->cache->Contains(access_->MakeSectionKey(section.checksum))) {
       continue;
@@ -80,7 +80,7 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
 }
 
 void SectionStore::WaitForSection(const std::string& section_name) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto found = in_flight_.find(section_name);
   if (found == in_flight_.end()) return;
   const std::shared_ptr<SharedRequest> request = found->second;
@@ -95,13 +95,13 @@ Status SectionStore::StoreSection(const SectionInfo& section, Bytes bytes) {
                                   .body = bytes},
                                  access_->MakeBackgroundOptions("store section")));
   access_->cache->InsertMetadata(access_->MakeSectionKey(section.checksum), bytes);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   observations_[section.name] = {section.checksum, access_->GetRuntime().GetTime()};
   return {};
 }
 
 bool SectionStore::IsSectionDamaged(const SectionInfo& section) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = observations_.find(section.name);
   return !section.is_embedded && found != observations_.end() &&
          found->second.checksum != section.checksum;
@@ -116,7 +116,7 @@ bool SectionStore::IsRecentlyMismatched(const SectionInfo& section) const {
 void SectionStore::FinishSection(const std::string& section_name, Result<Bytes> bytes) {
   const uint64_t checksum = bytes.ok() ? ComputeChecksum(bytes->view()) : 0;
   if (bytes.ok()) access_->cache->InsertMetadata(access_->MakeSectionKey(checksum), *bytes);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (bytes.ok() || bytes.status().code() == StatusCode::kNotFound) {
     observations_[section_name] = {checksum, access_->GetRuntime().GetTime()};
   }

@@ -40,7 +40,7 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   bool IsRecentlyMismatched(const SectionInfo& section) const;
 
   const std::shared_ptr<const DatabaseAccess> access_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<std::string, std::shared_ptr<SharedRequest>> in_flight_;
   // By name: what the store held when it was last read or written. A missing object has checksum 0.
   struct Observation {

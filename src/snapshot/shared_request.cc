@@ -5,7 +5,7 @@ namespace coldpage {
 Future<Status> SharedRequest::JoinAll(Runtime& runtime,
                                       const std::vector<std::shared_ptr<SharedRequest>>& requests) {
   struct Progress {
-    std::mutex mutex;
+    Mutex mutex;
     size_t remaining_count = 0;
     Status first_error;
   };
@@ -15,7 +15,7 @@ Future<Status> SharedRequest::JoinAll(Runtime& runtime,
   progress->remaining_count = requests.size();
   for (const auto& request : requests) {
     request->AddListener([progress, joined](const Status& status) {
-      const std::lock_guard lock(progress->mutex);
+      const MutexLock lock(progress->mutex);
       if (progress->first_error.ok()) progress->first_error = status;
       if (--progress->remaining_count == 0) joined.SetValue(progress->first_error);
     });
@@ -25,14 +25,14 @@ Future<Status> SharedRequest::JoinAll(Runtime& runtime,
 
 void SharedRequest::Finish(Result<Bytes> result) {
   const Status status = result.status();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   result_.SetValue(std::move(result));
   for (const auto& listener : listeners_) listener(status);
   listeners_.clear();
 }
 
 void SharedRequest::AddListener(std::function<void(const Status&)> listener) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (result_.IsReady()) {
     listener(result_.WaitForValue().status());
   } else {

@@ -28,7 +28,7 @@ class SharedRequest {
 
   const uint64_t offset_;
   const Future<Result<Bytes>> result_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::vector<std::function<void(const Status&)>> listeners_;
 };
 

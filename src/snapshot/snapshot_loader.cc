@@ -96,13 +96,13 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   std::shared_ptr<Snapshot> CreateSnapshot(std::vector<LoadedSegment> segments,
                                            std::shared_ptr<const ContentView> view) {
     auto snapshot = std::make_shared<CachedSnapshot>(stores_, std::move(segments), std::move(view));
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     last_snapshot_ = snapshot;
     return snapshot;
   }
 
   std::shared_ptr<CachedSnapshot> GetLastSnapshot() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return last_snapshot_.lock();
   }
 
@@ -185,7 +185,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   const DatabaseAccess& access_;
   const PageStores stores_;
   const std::shared_ptr<BootHintStore> hints_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::weak_ptr<CachedSnapshot> last_snapshot_;
 };
 

@@ -15,7 +15,7 @@ class StripeAssembler {
       : range_(range), remaining_count_(stripe_count), callback_(std::move(callback)) {}
 
   void AddStripe(uint64_t offset, const Result<StoreResponse>& response) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (error_.ok()) error_ = CopyStripe(offset, response);
     if (--remaining_count_ > 0) return;
     lock.unlock();
@@ -47,7 +47,7 @@ class StripeAssembler {
   }
 
   const ByteRange range_;
-  std::mutex mutex_;
+  Mutex mutex_;
   size_t remaining_count_;
   const std::function<void(Result<Bytes>)> callback_;
   std::shared_ptr<char[]> buffer_;

@@ -30,7 +30,7 @@ Result<std::shared_ptr<CredentialCache>> CredentialCache::Create(Runtime& runtim
 
 Result<std::shared_ptr<const AwsCredentials>> CredentialCache::GetCredentials() {
   const WallTime now = runtime_.GetWallTime();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (now >= refresh_time_ && runtime_.GetTime() >= earliest_refresh_time_) {
     earliest_refresh_time_ = kNoDeadline;
     runtime_.Spawn([self = shared_from_this()] {
@@ -46,7 +46,7 @@ Result<std::shared_ptr<const AwsCredentials>> CredentialCache::GetCredentials() 
 }
 
 bool CredentialCache::RequestRefresh() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (credentials_->expiration_time == WallTime::max()) return false;
   refresh_time_ = WallTime::min();
   return true;
@@ -54,7 +54,7 @@ bool CredentialCache::RequestRefresh() {
 
 Status CredentialCache::RefreshCredentials() {
   Result<AwsCredentials> loaded = load_credentials_();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   refresh_status_ = loaded.status();
   earliest_refresh_time_ = runtime_.GetTime() + kMinRefreshInterval;
   RETURN_IF_ERROR(loaded);

@@ -26,7 +26,7 @@ class CredentialCache : public std::enable_shared_from_this<CredentialCache> {
 
   Runtime& runtime_;
   const Loader load_credentials_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::shared_ptr<const AwsCredentials> credentials_;
   Status refresh_status_;
   WallTime refresh_time_;

@@ -15,13 +15,13 @@ class FileStore final : public ObjectStore {
   explicit FileStore(const std::string& directory) : directory_(directory) {}
 
   ~FileStore() override {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     while (!queue_.empty()) CancelQueuedRequest(queue_.begin()->first);
     workers_ended_->WaitUntil(lock, kNoDeadline, [&] { return worker_count_ == 0; });
   }
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     queue_.emplace(next_request_id_, QueuedRequest{std::move(request), std::move(callback)});
     if (worker_count_ < kMaxWorkerCount) {
       ++worker_count_;
@@ -31,7 +31,7 @@ class FileStore final : public ObjectStore {
   }
 
   void Cancel(StoreRequestId request_id) override {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     CancelQueuedRequest(request_id);
   }
 
@@ -59,7 +59,7 @@ class FileStore final : public ObjectStore {
   }
 
   void RunWorker() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     while (!queue_.empty()) {
       auto entry = queue_.extract(queue_.begin());
       lock.unlock();
@@ -70,7 +70,7 @@ class FileStore final : public ObjectStore {
   }
 
   const ObjectDirectory directory_;
-  std::mutex mutex_;
+  Mutex mutex_;
   const std::unique_ptr<Condition> workers_ended_ = GetSystemRuntime().CreateCondition();
   std::map<StoreRequestId, QueuedRequest> queue_;
   StoreRequestId next_request_id_ = 1;

@@ -87,7 +87,7 @@ class CurlHttpClient final : public HttpClient {
   };
 
   void PostCommand(Command command) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (commands_.empty()) poller_.Interrupt();
     commands_.push_back(std::move(command));
   }
@@ -112,7 +112,7 @@ class CurlHttpClient final : public HttpClient {
   // Returns whether there was a command. A long backlog alternates with socket events.
   bool RunCommands() {
     for (size_t count = 0; count < kMaxStartsPerIteration; ++count) {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       if (commands_.empty()) return count > 0;
       Command command = std::move(commands_.front());
       commands_.pop_front();
@@ -209,7 +209,7 @@ class CurlHttpClient final : public HttpClient {
   std::atomic<uint64_t> next_request_id_ = 1;
   std::atomic<int64_t> idle_connection_count_ = 0;  // Counted at each check of the pool.
   std::atomic<int64_t> queued_request_count_ = 0;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::deque<Command> commands_;  // Guarded by `mutex_`.
 
   // Used only by `thread_` while it runs.

@@ -11,7 +11,7 @@ class MemoryStore::Bucket {
  public:
   Result<StoreResponse> ApplyRequest(const StoreRequest& request, WallTime now) {
     RETURN_IF_ERROR(ValidateRequest(request));
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     switch (request.method) {
       case StoreMethod::kGet:
         return GetObject(request);
@@ -31,13 +31,13 @@ class MemoryStore::Bucket {
   }
 
   std::optional<Bytes> FindBody(const std::string& key) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto entry = objects_.find(key);
     return entry == objects_.end() ? std::nullopt : std::optional(entry->second.body);
   }
 
   std::vector<std::string> ListKeys(const std::string& prefix) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::vector<std::string> keys;
     for (auto entry = objects_.lower_bound(prefix);
          entry != objects_.end() && entry->first.starts_with(prefix); ++entry) {
@@ -89,7 +89,7 @@ class MemoryStore::Bucket {
     return builder.TakePage();
   }
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<std::string, Object> objects_;
 };
 
@@ -102,14 +102,14 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) {
     const auto call = std::make_shared<Call>(Call{.request = std::move(request)});
     {
-      const std::lock_guard lock(hook_mutex);
+      const MutexLock lock(hook_mutex);
       const Duration delay = get_delay ? get_delay(call->request) : Duration::zero();
       if (fault_hook) call->fault = fault_hook(call->request);
       call->fault.apply_delay += delay / 2;
       call->fault.reply_delay += delay - delay / 2;
     }
     COLDPAGE_CHECK(call->fault.should_apply || call->fault.error != StatusCode::kOk);
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     CountRequest(call->request);
     call->id = next_request_id_++;
     callbacks.emplace(call->id, std::move(callback));
@@ -119,7 +119,7 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
   }
 
   void Cancel(StoreRequestId request_id) {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     auto entry = callbacks.extract(request_id);
     if (!entry) return;
     runtime.StartTimer(Duration::zero(), [callback = std::move(entry.mapped())] {
@@ -131,11 +131,11 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
 
   std::atomic<bool> has_delay = false;
 
-  std::mutex hook_mutex;
+  Mutex hook_mutex;
   DelayFunction get_delay;
   FaultHook fault_hook;
 
-  std::mutex mutex;
+  Mutex mutex;
   const std::unique_ptr<Condition> request_held = runtime.CreateCondition();
   std::vector<std::pair<Duration, Task>> held_steps;
   std::map<StoreRequestId, StoreCallback> callbacks;
@@ -186,7 +186,7 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
       body[*fault.damaged_offset % body.size()] ^= '\xff';
       call->result->body = Bytes(std::move(body));
     }
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     ScheduleStep(&Client::ReplyToCall, call, fault.reply_delay,
                  fault.hold == StoreFault::Hold::kBeforeReply);
   }
@@ -197,7 +197,7 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
 
   void ReplyToCall(const std::shared_ptr<Call>& call) {
     Result<StoreResponse> result = std::move(call->result);
-    std::unique_lock lock(mutex);
+    MutexLock lock(mutex);
     if (call->fault.late_apply_delay) {
       ScheduleStep(&Client::ApplyToBucket, call, *call->fault.late_apply_delay, false);
     }
@@ -221,7 +221,7 @@ MemoryStore::MemoryStore(Runtime& runtime, std::shared_ptr<Bucket> bucket)
     : bucket_(std::move(bucket)), client_(std::make_shared<Client>(runtime, bucket_)) {}
 
 MemoryStore::~MemoryStore() {
-  std::unique_lock lock(client_->mutex);
+  MutexLock lock(client_->mutex);
   client_->held_steps.clear();
   while (!client_->callbacks.empty()) {
     const StoreRequestId request_id = client_->callbacks.begin()->first;
@@ -248,25 +248,25 @@ void MemoryStore::SetDelay(Duration delay) {
 }
 
 void MemoryStore::SetDelayFunction(DelayFunction get_delay) {
-  const std::lock_guard lock(client_->hook_mutex);
+  const MutexLock lock(client_->hook_mutex);
   client_->has_delay = get_delay != nullptr;
   client_->get_delay = std::move(get_delay);
 }
 
 void MemoryStore::SetFaultHook(FaultHook hook) {
-  const std::lock_guard lock(client_->hook_mutex);
+  const MutexLock lock(client_->hook_mutex);
   client_->fault_hook = std::move(hook);
 }
 
 bool MemoryStore::WaitForHeldRequests(size_t request_count, Duration timeout) {
-  std::unique_lock lock(client_->mutex);
+  MutexLock lock(client_->mutex);
   return client_->request_held->WaitUntil(lock, client_->runtime.GetTime() + timeout, [&] {
     return client_->held_steps.size() >= request_count;
   });
 }
 
 void MemoryStore::ReleaseHeldRequests() {
-  const std::lock_guard lock(client_->mutex);
+  const MutexLock lock(client_->mutex);
   for (auto& [delay, task] : client_->held_steps) {
     client_->runtime.StartTimer(delay, std::move(task));
   }
@@ -274,17 +274,17 @@ void MemoryStore::ReleaseHeldRequests() {
 }
 
 StoreCounters MemoryStore::GetCounters() const {
-  const std::lock_guard lock(client_->mutex);
+  const MutexLock lock(client_->mutex);
   return client_->counters;
 }
 
 std::vector<LoggedRequest> MemoryStore::GetRequestLog() const {
-  const std::lock_guard lock(client_->mutex);
+  const MutexLock lock(client_->mutex);
   return client_->request_log;
 }
 
 void MemoryStore::ResetCounters() {
-  const std::lock_guard lock(client_->mutex);
+  const MutexLock lock(client_->mutex);
   client_->counters = {};
   client_->request_log.clear();
 }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 
+#include "util/mutex.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -18,7 +18,7 @@ class Future {
 
   // Calls after the first have no effect.
   void SetValue(T value) const {
-    const std::lock_guard lock(state_->mutex);
+    const MutexLock lock(state_->mutex);
     if (state_->value) return;
     state_->value.emplace(std::move(value));
     state_->condition->NotifyAll();
@@ -26,12 +26,12 @@ class Future {
 
   // Returns false if `deadline` passed before the value was set.
   bool WaitUntil(TimePoint deadline) const {
-    std::unique_lock lock(state_->mutex);
+    MutexLock lock(state_->mutex);
     return state_->condition->WaitUntil(lock, deadline, [&] { return state_->value.has_value(); });
   }
 
   bool IsReady() const {
-    const std::lock_guard lock(state_->mutex);
+    const MutexLock lock(state_->mutex);
     return state_->value.has_value();
   }
 
@@ -43,7 +43,7 @@ class Future {
 
  private:
   struct State {
-    std::mutex mutex;
+    Mutex mutex;
     std::unique_ptr<Condition> condition;
     std::optional<T> value;
   };

@@ -2,11 +2,11 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
+#include "util/mutex.h"
 #include "util/runtime.h"
 
 namespace coldpage {
@@ -19,7 +19,7 @@ class IdlePool {
 
   // `cost` must be positive.
   void Add(const std::string& key, std::unique_ptr<T> object, uint64_t cost) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     entries_.push_back({key, std::move(object), cost, runtime_.GetTime()});
     entries_by_key_[key].push_back(std::prev(entries_.end()));
     total_cost_ += cost;
@@ -27,7 +27,7 @@ class IdlePool {
 
   // Removes and returns the newest object of `key`, or null.
   std::unique_ptr<T> Take(const std::string& key) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto group = entries_by_key_.find(key);
     return group == entries_by_key_.end() ? nullptr : Remove(group, group->second.end() - 1);
   }
@@ -36,7 +36,7 @@ class IdlePool {
   void Trim(uint64_t max_total_cost, Duration max_idle_time) {
     std::vector<std::unique_ptr<T>> removed;
     const TimePoint oldest_time = runtime_.GetTime() - max_idle_time;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     while (total_cost_ > max_total_cost ||
            (!entries_.empty() && entries_.front().add_time < oldest_time)) {
       const auto group = entries_by_key_.find(entries_.front().key);
@@ -45,12 +45,12 @@ class IdlePool {
   }
 
   bool Contains(const std::string& key) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return entries_by_key_.contains(key);
   }
 
   size_t GetSize() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return entries_.size();
   }
 
@@ -74,7 +74,7 @@ class IdlePool {
   }
 
   Runtime& runtime_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::list<Entry> entries_;  // Oldest first, as is each group.
   GroupMap entries_by_key_;
   uint64_t total_cost_ = 0;

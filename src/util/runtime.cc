@@ -5,15 +5,15 @@
 namespace coldpage {
 
 void Runtime::SleepFor(Duration duration) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
+  Mutex mutex;
+  MutexLock lock(mutex);
   CreateCondition()->WaitUntil(lock, GetTime() + duration, [] { return false; });
 }
 
 Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
                      const std::function<Status(size_t)>& run_item) {
   struct State {
-    std::mutex mutex;
+    Mutex mutex;
     std::unique_ptr<Condition> item_finished;
     size_t next_index = 0;
     size_t running_count = 0;
@@ -23,7 +23,7 @@ Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
   const auto state = std::make_shared<State>();
   state->item_finished = runtime.CreateCondition();
   const auto run_items = [state, item_count, &run_item] {
-    std::unique_lock lock(state->mutex);
+    MutexLock lock(state->mutex);
     while (state->next_index < item_count && state->first_error.ok()) {
       const size_t index = state->next_index++;
       ++state->running_count;
@@ -38,7 +38,7 @@ Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
   for (size_t count = 1; count < std::min(item_count, concurrency); ++count)
     runtime.Spawn(run_items);
   run_items();
-  std::unique_lock lock(state->mutex);
+  MutexLock lock(state->mutex);
   state->item_finished->WaitUntil(lock, kNoDeadline, [&] { return state->running_count == 0; });
   return state->first_error;
 }

@@ -5,15 +5,15 @@
 // The simulator implements Runtime with fibers on one thread. Code in src/fetch through src/db
 // therefore follows three rules:
 //  1. It blocks only in Condition::WaitUntil, or in Future and SleepFor, which are built on it.
-//  2. It holds no std::mutex while it blocks, other than the one that it passes to WaitUntil.
+//  2. It holds no Mutex while it blocks, other than the one that it passes to WaitUntil.
 //  3. Its behavior depends on no other clock, random source or pointer value.
 
 #include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <mutex>
 
+#include "util/mutex.h"
 #include "util/status.h"
 
 namespace coldpage {
@@ -41,7 +41,8 @@ class Condition {
 
   // Waits until `is_ready()` is true or `deadline` passes, and returns `is_ready()`.
   template <typename Predicate>
-  bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline, Predicate is_ready) {
+  bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline,
+                 Predicate is_ready) NO_THREAD_SAFETY_ANALYSIS {
     while (!is_ready()) {
       if (!WaitUntil(lock, deadline)) return is_ready();
     }

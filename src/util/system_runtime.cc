@@ -43,7 +43,7 @@ class SystemCondition final : public Condition {
 class ElasticThreadPool {
  public:
   void Spawn(Task task) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     tasks_.push_back(std::move(task));
     const bool has_idle_thread = tasks_.size() <= idle_thread_count_;
     lock.unlock();
@@ -56,7 +56,7 @@ class ElasticThreadPool {
 
  private:
   void RunTasks() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     for (;;) {
       ++idle_thread_count_;
       const bool has_task =
@@ -72,7 +72,7 @@ class ElasticThreadPool {
     }
   }
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable task_added_;
   std::deque<Task> tasks_;
   size_t idle_thread_count_ = 0;
@@ -82,7 +82,7 @@ class ElasticThreadPool {
 class TimerQueue {
  public:
   TimerId StartTimer(Duration delay, Task task) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (next_timer_ == 1) std::thread([this] { RunTimers(); }).detach();
     const TimerId timer = next_timer_++;
     const TimePoint deadline = GetBootTime() + delay;
@@ -94,7 +94,7 @@ class TimerQueue {
 
   bool CancelTimer(TimerId timer) {
     decltype(tasks_)::node_type cancelled;  // Destroyed after the lock is released.
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto deadline = deadlines_.extract(timer);
     if (!deadline) return false;
     cancelled = tasks_.extract({deadline.mapped(), timer});
@@ -103,7 +103,7 @@ class TimerQueue {
 
  private:
   void RunTimers() {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     for (;;) {
       wake_time_ = tasks_.empty() ? kNoDeadline : tasks_.begin()->first.first;
       if (wake_time_ > GetBootTime()) {
@@ -119,7 +119,7 @@ class TimerQueue {
     }
   }
 
-  std::mutex mutex_;
+  Mutex mutex_;
   SystemCondition timer_added_;
   TimerId next_timer_ = 1;
   TimePoint wake_time_ = kNoDeadline;

@@ -1,9 +1,9 @@
 #include "vfs/application_file.h"
 
-#include <mutex>
 #include <unordered_map>
 
 #include "util/log.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 namespace {
@@ -11,11 +11,11 @@ namespace {
 // Adds `change` to the number of open files of `database`, and returns the new number.
 int ChangeOpenFileCount(const Database& database, int change) {
   struct Counts {
-    std::mutex mutex;
+    Mutex mutex;
     std::unordered_map<const Database*, int> by_database;
   };
   static auto* const counts = new Counts;  // Files can be closed while the process exits.
-  const std::lock_guard lock(counts->mutex);
+  const MutexLock lock(counts->mutex);
   const int count = counts->by_database[&database] += change;
   if (count == 0) counts->by_database.erase(&database);
   return count;

@@ -2,10 +2,10 @@
 
 #include <cstdlib>
 #include <map>
-#include <mutex>
 #include <thread>
 
 #include "util/log.h"
+#include "util/mutex.h"
 #include "vfs/fork_guard.h"
 #include "vfs/http_peer_client.h"
 
@@ -18,7 +18,7 @@ struct RegisteredEngine {
 };
 
 struct Registry {
-  std::mutex mutex;
+  Mutex mutex;
   std::map<std::string, RegisteredEngine> engines;
 };
 
@@ -31,7 +31,7 @@ void ShutDownEngines() {
   if (IsForkedChild()) return;
   // The thread-local objects of the exiting thread are already destroyed.
   std::thread([] {
-    const std::lock_guard lock(GetRegistry().mutex);
+    const MutexLock lock(GetRegistry().mutex);
     for (const auto& [url, registered] : GetRegistry().engines) {
       if (const Status status = registered.engine->Shutdown(); !status.ok()) {
         GetLogger().warn("shutdown: {}", status.ToString());
@@ -90,7 +90,7 @@ Result<Engine*> GetProcessEngine(StoreSettings settings) {
   const std::string key = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
   EnableForkGuard();
   Registry& registry = GetRegistry();
-  const std::lock_guard lock(registry.mutex);
+  const MutexLock lock(registry.mutex);
   if (const auto found = registry.engines.find(key); found != registry.engines.end()) {
     RETURN_IF_ERROR(CheckSettings(settings, found->second.settings));
     return found->second.engine.get();

@@ -1,6 +1,5 @@
-#include <mutex>
-
 #include "format/keys.h"
+#include "util/mutex.h"
 #include "vfs/application_file.h"
 #include "vfs/extension/engine_registry.h"
 #include "vfs/last_error.h"
@@ -35,8 +34,8 @@ int InitializeConnection(sqlite3* connection, char** /*error_message*/,
 
 // Returns an error message, or null.
 const char* RegisterWithHost(const sqlite3_api_routines* api) {
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
+  static Mutex mutex;
+  const MutexLock lock(mutex);
   if (sqlite3_api == nullptr) {
     if (api->libversion_number() < kMinSqliteVersion)
       return "Coldpage needs SQLite 3.40.1 or later";
