@@ -17,8 +17,8 @@ HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnect
   const MutexLock lock(sender_.mutex_);
   entry_ = sender_.entries_.emplace(sender_.entries_.end());
   entry_->connection = &connection;
-  entry_->last_time = GetSystemRuntime().GetTime();
-  if (std::exchange(sender_.is_idle_, false)) sender_.state_changed_.notify_one();
+  entry_->last_time = sender_.runtime_.GetTime();
+  if (std::exchange(sender_.is_idle_, false)) sender_.state_changed_->NotifyAll();
 }
 
 HeartbeatSender::Registration::~Registration() {
@@ -27,24 +27,31 @@ HeartbeatSender::Registration::~Registration() {
 }
 
 HeartbeatSender::HeartbeatSender(std::function<bool()> is_stalled)
-    : is_stalled_(std::move(is_stalled)), thread_([this] { SendHeartbeats(); }) {}
+    : is_stalled_(std::move(is_stalled)) {
+  runtime_.Spawn([this, has_stopped = has_stopped_] {
+    SendHeartbeats();
+    has_stopped.SetValue(true);
+  });
+}
 
 HeartbeatSender::~HeartbeatSender() {
   {
     const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
-  state_changed_.notify_one();
-  thread_.join();
+  state_changed_->NotifyAll();
+  has_stopped_.WaitForValue();
 }
 
 void HeartbeatSender::SendHeartbeats() {
   MutexLock lock(mutex_);
   while (!is_stopping_) {
     is_idle_ = entries_.empty();
-    state_changed_.wait(lock, [this] { return !is_idle_ || is_stopping_; });
-    state_changed_.wait_for(lock, kScanInterval, [this] { return is_stopping_; });
-    const TimePoint now = GetSystemRuntime().GetTime();
+    state_changed_->WaitUntil(lock, kNoDeadline,
+                              [this]() REQUIRES(mutex_) { return !is_idle_ || is_stopping_; });
+    state_changed_->WaitUntil(lock, runtime_.GetTime() + kScanInterval,
+                              [this]() REQUIRES(mutex_) { return is_stopping_; });
+    const TimePoint now = runtime_.GetTime();
     for (Entry& entry : entries_) {
       // A full socket buffer must not block the heartbeats of other connections.
       if (now - entry.last_time < kMinHeartbeatGap ||

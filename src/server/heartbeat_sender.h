@@ -1,10 +1,9 @@
 #pragma once
 
-#include <condition_variable>
 #include <list>
-#include <thread>
 
 #include "cluster/http_connection.h"
+#include "util/future.h"
 
 namespace coldpage {
 
@@ -40,12 +39,13 @@ class HeartbeatSender {
   void SendHeartbeats();
 
   const std::function<bool()> is_stalled_;
+  Runtime& runtime_ = GetSystemRuntime();
   Mutex mutex_;
-  std::condition_variable state_changed_;
-  std::list<Entry> entries_;
-  bool is_idle_ = false;
-  bool is_stopping_ = false;
-  std::thread thread_;
+  const std::unique_ptr<Condition> state_changed_ = runtime_.CreateCondition();
+  std::list<Entry> entries_ GUARDED_BY(mutex_);
+  bool is_idle_ GUARDED_BY(mutex_) = false;
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
+  const Future<bool> has_stopped_{runtime_};
 };
 
 }  // namespace coldpage
