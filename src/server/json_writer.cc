@@ -62,9 +62,12 @@ void AppendNullableJsonString(std::string& output, const char* text) {
 void AppendJsonNumber(std::string& output, double value) {
   if (std::isinf(value)) {
     output += value > 0 ? "1e999" : "-1e999";
-  } else {
-    AppendNumber(output, value);
+    return;
   }
+  const size_t start_size = output.size();
+  AppendNumber(output, value);
+  // Some parsers read a number without a fraction as an integer, and so "-0" as 0.
+  if (output.find_first_of(".e", start_size) == std::string::npos) output += ".0";
 }
 
 void AppendInteger(std::string& output, int64_t value) { AppendNumber(output, value); }
@@ -75,7 +78,8 @@ void AppendBase64(std::string& output, std::string_view bytes) {
   EVP_EncodeBlock(reinterpret_cast<unsigned char*>(output.data() + start_size),
                   reinterpret_cast<const unsigned char*>(bytes.data()),
                   static_cast<int>(bytes.size()));
-  output.pop_back();  // The terminator that OpenSSL writes.
+  // Removes the padding and the terminator that OpenSSL writes.
+  output.resize(start_size + (bytes.size() * 4 + 2) / 3);
 }
 
 }  // namespace coldpage

@@ -11,10 +11,11 @@ namespace coldpage {
 void AppendJsonString(std::string& output, std::string_view text);
 // As AppendJsonString, or `null` for a null pointer.
 void AppendNullableJsonString(std::string& output, const char* text);
-// Appends the shortest number that parses back to `value`. An infinity is 1e999 or -1e999.
+// Appends the shortest digits that parse back to `value`, with a fraction or an exponent. An
+// infinity is 1e999 or -1e999.
 void AppendJsonNumber(std::string& output, double value);
 void AppendInteger(std::string& output, int64_t value);
-// Appends padded base64, without quotes.
+// Appends base64 without quotes. As in sqld it has no padding, which libSQL's Go client rejects.
 void AppendBase64(std::string& output, std::string_view bytes);
 
 }  // namespace coldpage

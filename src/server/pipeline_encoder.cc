@@ -113,6 +113,16 @@ void AppendCursorEntries(std::string& output, std::span<const StatementOutcome> 
   }
 }
 
+// `old_value` holds unescaped quotes, so it cannot match inside a JSON string. `new_value` must not
+// be longer, and is padded with spaces, so that no byte of `json` moves.
+void ReplaceJsonValues(std::string& json, std::string_view old_value, std::string new_value) {
+  new_value.resize(old_value.size(), ' ');
+  for (size_t offset = json.find(old_value); offset != std::string::npos;
+       offset = json.find(old_value, offset)) {
+    json.replace(offset, old_value.size(), new_value);
+  }
+}
+
 }  // namespace
 
 HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutcome& outcome,
@@ -134,6 +144,14 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
     output += "]}";
   }
   return response;
+}
+
+void AdaptResponseToClient(const HttpHead& request_head, HttpResponse& response) {
+  if (!request_head.FindField("X-Libsql-Client-Version").starts_with("libsql-remote-")) return;
+  ReplaceJsonValues(response.body, R"({"type":"float","value":1e999})",
+                    R"({"type":"text","value":"Inf"})");
+  ReplaceJsonValues(response.body, R"({"type":"float","value":-1e999})",
+                    R"({"type":"text","value":"-Inf"})");
 }
 
 }  // namespace coldpage

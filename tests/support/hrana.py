@@ -82,7 +82,7 @@ def decode_value(value: Json) -> SqlValue:
     if value["type"] == "null":
         return None
     if value["type"] == "blob":
-        return base64.b64decode(value["base64"])
+        return base64.b64decode(value["base64"] + "==")
     if value["type"] == "text":
         return str(value["value"])
     return int(value["value"]) if value["type"] == "integer" else float(value["value"])
