@@ -42,6 +42,7 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
       .check_progress = std::cref(request.check_progress)};
   if (!request.check_progress) peer_request.check_progress = nullptr;
   if (request.is_read_only) peer_request.fields.Add(kReadOnlyField, "true");
+  if (request.can_commit) peer_request.fields.Add(kCanCommitField, "true");
   PeerReply reply = transport_.Send(peer, std::move(peer_request));
   const bool has_failed =
       reply.outcome == PeerOutcome::kNotRun || reply.outcome == PeerOutcome::kNoReply;

@@ -8,7 +8,7 @@ struct ForwardedRequest {
   std::string_view target;
   std::string_view body;
   bool is_read_only = false;      // The client must not write.
-  bool can_commit = true;         // False if running the request twice has no lasting effect.
+  bool can_commit = true;         // If false, it may be resent, and the receiver refuses commits.
   bool begins_with_lock = false;  // It needs ownership, even if it cannot commit.
   std::function<Status(uint64_t body_bytes)> check_progress;  // See PeerRequest.
 };

@@ -14,6 +14,9 @@ namespace coldpage {
 inline constexpr std::string_view kTargetNodeField = "Coldpage-Target-Node";
 // Present if the client on whose behalf the request is forwarded must not write.
 inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
+// Present if the sender resends the request only after a proof that it did not run. "Expect:
+// 100-continue" implies it. The receiver lets no other request of a new stream commit.
+inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
 // Present in a heartbeat if its sender does not serve, or gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 // The sender of an announcement.
@@ -26,6 +29,9 @@ inline constexpr std::string_view kProbePath = "/internal/probe";
 
 // 421 Misdirected Request: the node did not run the request, and is not serving.
 inline constexpr int kNotServingStatusCode = 421;
+// 428 Precondition Required: the request tried to commit without kCanCommitField, and had no
+// effect.
+inline constexpr int kCommitNotAllowedStatusCode = 428;
 
 // A node sends "102 Processing" at this interval while it runs a forwarded request.
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(80);

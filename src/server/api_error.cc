@@ -1,5 +1,6 @@
 #include "server/api_error.h"
 
+#include "cluster/peer_protocol.h"
 #include "server/json_writer.h"
 
 namespace coldpage {
@@ -16,8 +17,9 @@ int GetHttpStatusCode(StatusCode code) {
     case StatusCode::kAlreadyExists:
     case StatusCode::kBusy:
     case StatusCode::kFenced:
-    case StatusCode::kCommitNotAllowed:
       return 409;
+    case StatusCode::kCommitNotAllowed:
+      return kCommitNotAllowedStatusCode;
     case StatusCode::kSnapshotExpired:
       return 410;
     case StatusCode::kLimitExceeded:
@@ -48,6 +50,10 @@ HttpResponse MakeErrorResponse(int status_code, const ApiError& error) {
   if (status_code == 401) response.fields.Add("WWW-Authenticate", "Bearer");
   if (status_code == 503) response.fields.Add("Retry-After", "1");
   AppendApiError(response.body, error);
+  // sqld puts the message of an HTTP error in "error", and libSQL's Go client reads only that.
+  response.body.back() = ',';
+  AppendJsonString(response.body += R"("error":)", error.message);
+  response.body += '}';
   return response;
 }
 

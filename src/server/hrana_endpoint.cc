@@ -3,6 +3,7 @@
 #include "cluster/peer_protocol.h"
 #include "format/keys.h"
 #include "server/limits.h"
+#include "server/pipeline_encoder.h"
 #include "server/pipeline_parser.h"
 
 namespace coldpage {
@@ -17,11 +18,16 @@ constexpr int kMaxFencedAttemptCount = 3;
 // would probably be unknown.
 constexpr Duration kWriteSilenceTimeout = std::chrono::seconds(1);
 
+// An earlier request with the same baton may have committed, so the message claims no rollback.
 HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
   return MakeErrorResponse(
-      400, {"STREAM_EXPIRED", fmt::format("the stream is closed, and its transaction is rolled "
-                                          "back: {}",
-                                          reason)});
+      400,
+      {"STREAM_EXPIRED",
+       fmt::format("the stream cannot be continued, and this request did not run: {}", reason)});
+}
+
+bool IsCommitAllowedBySender(const HttpHead& head) {
+  return !head.FindField(kCanCommitField).empty() || !head.FindField("Expect").empty();
 }
 
 HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
@@ -84,7 +90,9 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
               .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
   const bool is_forwarded = access.is_admin && !head.FindField(kTargetNodeField).empty();
   Result<HttpResponse> response = HandleQuery(exchange, query, is_cursor, is_forwarded);
-  return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
+  if (!response.ok()) return MakeErrorResponse(response.status());
+  AdaptResponseToClient(head, *response);
+  return *std::move(response);
 }
 
 Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& query,
@@ -113,8 +121,13 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
   const PipelineEffect effect =
       query.allows_writes ? ClassifyPipeline(query.pipeline) : PipelineEffect::kReads;
-  request.can_commit = effect == PipelineEffect::kCanCommit;
+  query.allows_commit = !is_forwarded || IsCommitAllowedBySender(exchange.GetHead());
+  request.can_commit = query.allows_commit && effect == PipelineEffect::kCanCommit;
   request.begins_with_lock = effect == PipelineEffect::kLocks;
+  ASSIGN_OR_RETURN(HttpResponse response, StartStream(query, request, is_forwarded));
+  if (response.status_code != kCommitNotAllowedStatusCode || !query.allows_commit) return response;
+  // The classification is only a hint, and SQLite on the executing node has contradicted it.
+  request.can_commit = true;
   return StartStream(query, request, is_forwarded);
 }
 
