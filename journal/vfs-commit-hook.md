@@ -97,3 +97,19 @@ loaded, when the cache cannot be resized; a build whose caches share one budget.
 such a transaction holds lasts until the next use, since `ROLLBACK` makes no call at all.
 
 The regression tests pass on SQLite 3.40.1 and 3.53.4.
+
+## The last three stale reads
+
+| Option | Result |
+|---|---|
+| Refuse every `ATTACH` to a local database | Complete, but it breaks programs that never use exclusive mode |
+| Give a `:memory:` main database a dummy file, so that its pragmas reach us | Rejected after reading `pager.c`: with an open file the pager flushes commits to it, and reads overflow pages from it directly |
+| Enlist a virtual table in each transaction, for its `xSync` and `xRollback` | Needs a write transaction on the main database. Not built |
+| Close each case by itself | Chosen |
+
+- An empty database gets an emulated page 1, with the page size and auto-vacuum mode that the
+  connection has chosen. Without the latter, `VACUUM INTO` would lose the source's mode.
+- A lock before the schema is loaded now loads it in a nested transaction. The earlier guess that the
+  pager cannot be entered from its own `xLock` was wrong: it changes no state before that call returns.
+- A build with `SQLITE_ENABLE_MEMORY_MANAGEMENT` is refused, and so is any other lock at which the
+  cache could not be turned off.

@@ -13,6 +13,7 @@ inline constexpr size_t kDatabaseHeaderSize = 100;
 inline constexpr std::string_view kDatabaseMagic("SQLite format 3\0", 16);
 inline constexpr uint32_t kDefaultPageSize = 4096;
 
+inline constexpr size_t kPageSizeOffset = 16;
 // Offsets of 32-bit fields in the header.
 inline constexpr size_t kChangeCounterOffset = 24;
 inline constexpr size_t kPageCountOffset = 28;

@@ -7,6 +7,7 @@
 #include <sqlite3ext.h>
 
 #include <memory>
+#include <string>
 
 extern const sqlite3_api_routines* sqlite3_api;
 
@@ -19,5 +20,14 @@ struct SqliteDeleter {
 
 using SqliteHandle = std::unique_ptr<sqlite3, SqliteDeleter>;
 using StatementHandle = std::unique_ptr<sqlite3_stmt, SqliteDeleter>;
+
+// Formats as sqlite3_mprintf does: %Q quotes a text, and %w escapes a name inside double quotes.
+template <typename... Arguments>
+std::string FormatSql(const char* format, Arguments... arguments) {
+  const std::unique_ptr<char, void (*)(void*)> sql(sqlite3_mprintf(format, arguments...),
+                                                   sqlite3_free);
+  if (!sql) throw std::bad_alloc();
+  return sql.get();
+}
 
 }  // namespace coldpage

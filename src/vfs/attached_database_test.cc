@@ -132,6 +132,61 @@ TEST_F(AttachedDatabaseTest, SchemaLoadInExclusiveModeServesNoStaleRead) {
   }
 }
 
+TEST_F(AttachedDatabaseTest, ExclusiveModeInFirstTransactionAfterSchemaResetServesNoStaleRead) {
+  int user_version = 0;
+  for (const char* begin_sql :
+       {"BEGIN; PRAGMA a.user_version", "SAVEPOINT s; PRAGMA a.data_version"}) {
+    RunSql(connection_, fmt::format("ATTACH '{}' AS a; BEGIN; CREATE TABLE main.local(x); ROLLBACK;"
+                                    "{}; PRAGMA locking_mode=EXCLUSIVE; COMMIT",
+                                    kUri, begin_sql));
+    RunSql(other_.get(), fmt::format("PRAGMA user_version={}", ++user_version));
+    EXPECT_EQ(RunSql(connection_, "PRAGMA a.user_version"), std::to_string(user_version));
+    RunSql(connection_, "DETACH a; PRAGMA locking_mode=NORMAL");
+  }
+}
+
+class EmptyAttachedDatabaseTest : public AttachedDatabaseTest {
+ protected:
+  void SetUp() override {}
+};
+
+TEST_F(EmptyAttachedDatabaseTest, ExclusiveModeSetInsideTransactionServesNoStaleRead) {
+  Attach();
+  EXPECT_EQ(RunSql(connection_,
+                   "BEGIN; SELECT count(*) FROM a.sqlite_schema; PRAGMA locking_mode=EXCLUSIVE;"
+                   "COMMIT"),
+            "0 exclusive");
+  RunSql(other_.get(), "PRAGMA page_size=8192; CREATE TABLE u AS SELECT 7");
+  EXPECT_EQ(RunSql(connection_, "SELECT count(*) FROM a.sqlite_schema; SELECT * FROM u"), "1 7");
+}
+
+TEST_F(EmptyAttachedDatabaseTest, FirstWriteKeepsPageSizeAndAutoVacuumMode) {
+  Attach();
+  RunSql(connection_,
+         "PRAGMA a.page_size=65536; PRAGMA a.auto_vacuum=2;"
+         "BEGIN; CREATE TABLE a.discarded(x); ROLLBACK; CREATE TABLE a.u AS SELECT 7");
+  EXPECT_EQ(
+      QueryCold("SELECT * FROM u; PRAGMA page_size; PRAGMA auto_vacuum; PRAGMA integrity_check"),
+      "7 65536 2 ok");
+}
+
+TEST_F(EmptyAttachedDatabaseTest, RolledBackFirstWriteLeavesNothing) {
+  Attach();
+  RunSql(connection_, "BEGIN; CREATE TABLE a.discarded AS SELECT zeroblob(100000); ROLLBACK");
+  EXPECT_EQ(QueryCold("PRAGMA page_count"), "0");
+  RunSql(connection_, "BEGIN; SELECT * FROM a.sqlite_schema; CREATE TABLE a.u AS SELECT 7; COMMIT");
+  EXPECT_EQ(QueryCold("PRAGMA integrity_check; SELECT name FROM sqlite_schema"), "ok u");
+}
+
+TEST_F(EmptyAttachedDatabaseTest, VacuumIntoCopiesLocalDatabase) {
+  RunSql(connection_, fmt::format("PRAGMA page_size=8192; PRAGMA auto_vacuum=1;"
+                                  "CREATE TABLE u AS SELECT 7; VACUUM INTO '{}'",
+                                  kUri));
+  EXPECT_EQ(
+      QueryCold("SELECT * FROM u; PRAGMA page_size; PRAGMA auto_vacuum; PRAGMA integrity_check"),
+      "7 8192 1 ok");
+}
+
 TEST_F(AttachedDatabaseTest, SmallestPageSizeIsRefused) {
   RunSql(other_.get(), "PRAGMA page_size=512; VACUUM");
   EXPECT_NE(TrySql(connection_, fmt::format("ATTACH '{}' AS a", kUri)), SQLITE_OK);

@@ -1,6 +1,7 @@
 #include "vfs/database_file.h"
 
 #include "btree/database_header.h"
+#include "vfs/empty_database.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
 #include "vfs/running_statement.h"
@@ -11,7 +12,6 @@ namespace {
 // SQLite's busy handler counts only its own sleeps, so it would repeat a longer wait, such as one
 // for a node that does not release the database, dozens of times.
 constexpr Duration kMaxRetriedWaitTime = std::chrono::seconds(8);
-constexpr size_t kPageSizeOffset = 16;  // In the database header.
 
 int GetCommitResultCode(StatusCode code) {
   switch (code) {
@@ -49,6 +49,13 @@ int GetLockResultCode(StatusCode code, Duration wait_time) {
     default:
       return SQLITE_IOERR_RDLOCK;
   }
+}
+
+Status MakeAttachError(std::string_view condition) {
+  return MakeError(StatusCode::kUnsupported,
+                   "a Coldpage database cannot be attached to a local database {}; open it as the "
+                   "main database",
+                   condition);
 }
 
 // In exclusive locking mode, the only call of a rollback can be the one that voids its journal.
@@ -106,8 +113,6 @@ std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
 
 int DatabaseFile::Lock(int level) {
   if (level >= SQLITE_LOCK_RESERVED && !AllowsWrites()) return SQLITE_READONLY;
-  // The pager is inside its own call of Lock, so it cannot load this file's schema now.
-  if (is_disabling_page_cache_) return SQLITE_LOCKED;
   Runtime& runtime = session_.GetEngine().GetRuntime();
   const TimePoint start_time = runtime.GetTime();
   Status status = RaiseLock(level);
@@ -117,13 +122,22 @@ int DatabaseFile::Lock(int level) {
 }
 
 Status DatabaseFile::GuardAgainstExclusiveMode() {
-  if (is_page_cache_disabled_ || !host_.BypassesPragmaFilter()) return {};
+  if (is_running_guard_pragma_ || !host_.BypassesPragmaFilter()) return {};
+  if (sqlite3_compileoption_used("ENABLE_MEMORY_MANAGEMENT") != 0) {
+    return MakeAttachError("in a SQLite with SQLITE_ENABLE_MEMORY_MANAGEMENT");
+  }
   pragma_filter_.IgnoreCacheSize();
-  if (host_.ResetLockingMode() != SQLITE_OK) return host_.ResetAllLockingModes();
-  is_disabling_page_cache_ = true;
-  is_page_cache_disabled_ = host_.DisablePageCache();
-  is_disabling_page_cache_ = false;
-  return {};
+  if (host_.ResetLockingMode() != SQLITE_OK) {
+    return is_page_cache_disabled_ ? Status() : host_.ResetAllLockingModes();
+  }
+  // Either pragma can load the schema in a nested transaction, which calls Lock and Unlock. That is
+  // safe, because the pager changes none of its state before its first lock succeeds.
+  is_running_guard_pragma_ = true;
+  is_page_cache_disabled_ = is_page_cache_disabled_ || host_.DisablePageCache();
+  if (was_empty_) auto_vacuum_mode_ = host_.GetAutoVacuumMode();
+  is_running_guard_pragma_ = false;
+  if (is_page_cache_disabled_) return {};
+  return MakeAttachError("while the connection cannot load its schemas or set cache_size");
 }
 
 Status DatabaseFile::RaiseLock(int level) {
@@ -162,10 +176,9 @@ Status DatabaseFile::BeginTransaction() {
       session_.GetPageSize() < HostConnection::kMinUncachedPageSize &&
       host_.BypassesPragmaFilter()) {
     session_.EndTransaction();
-    return {StatusCode::kUnsupported,
-            "a Coldpage database with page_size=512 cannot be attached to a local database; open "
-            "it as the main database"};
+    return MakeAttachError("with page_size=512");
   }
+  was_empty_ = session_.GetFileSize() == 0;
   invalidator_.SelectVersion(session_.GetVersion());
   has_read_first_page_ = false;
   return {};
@@ -223,7 +236,14 @@ int DatabaseFile::ForceUnlock(std::span<char> first_page) {
   return SQLITE_OK;
 }
 
+bool DatabaseFile::EmulatesFirstPage() const {
+  return is_page_cache_disabled_ && lock_level_ != SQLITE_LOCK_NONE && !write_buffer_ &&
+         session_.GetFileSize() == 0;
+}
+
 uint64_t DatabaseFile::GetSize() {
+  // SQLite rounds the size up to one page of the size that the connection has chosen.
+  if (EmulatesFirstPage()) return kDatabaseHeaderSize;
   if (write_buffer_) return write_buffer_->GetSize();
   return lock_level_ == SQLITE_LOCK_NONE ? 0 : session_.GetFileSize();
 }
@@ -254,6 +274,7 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
 // Without a lock the file reads as empty, so that an open makes no store request. SQLite reads the
 // header again in its first transaction.
 int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
+  if (EmulatesFirstPage()) return ReadEmulatedPage(offset, output);
   const std::span<char> part = ClipToFileSize(offset, output, GetSize());
   Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
   if (!status.ok()) {
@@ -262,6 +283,18 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
     return ReportError(is_corrupt ? SQLITE_IOERR_DATA : SQLITE_IOERR_READ, std::move(status));
   }
   return part.size() == output.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
+}
+
+int DatabaseFile::ReadEmulatedPage(uint64_t offset, std::span<char> output) const {
+  if (offset != 0) {
+    std::ranges::fill(output, 0);
+    return SQLITE_IOERR_SHORT_READ;
+  }
+  if (output.size() < HostConnection::kMinUncachedPageSize) {
+    return ReportError(SQLITE_IOERR_RDLOCK, MakeAttachError("with page_size=512"));
+  }
+  FormatEmptyDatabase(output, auto_vacuum_mode_ != 0, auto_vacuum_mode_ == 2);
+  return SQLITE_OK;
 }
 
 int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
@@ -343,7 +376,7 @@ int DatabaseFile::Control(int opcode, void* argument) {
     case SQLITE_FCNTL_COMMIT_PHASETWO:
       return Commit();
     case SQLITE_FCNTL_PRAGMA:
-      if (is_disabling_page_cache_) return SQLITE_NOTFOUND;
+      if (is_running_guard_pragma_) return SQLITE_NOTFOUND;
       return pragma_filter_.HandlePragma(static_cast<char**>(argument));
     case SQLITE_FCNTL_MMAP_SIZE:
       *static_cast<sqlite3_int64*>(argument) = 0;

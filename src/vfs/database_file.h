@@ -21,7 +21,8 @@ namespace coldpage {
 //
 // In exclusive locking mode SQLite neither unlocks nor locks between transactions. Where
 // PragmaFilter cannot prevent that mode, SQLite's page cache is disabled, so that each transaction
-// starts with a read of page 1. See journal/vfs-commit-hook.md.
+// starts with a read of page 1. An empty database then has an emulated page 1, because SQLite reads
+// nothing from an empty file. See journal/vfs-commit-hook.md.
 //
 // A failed commit returns SQLITE_IOERR or SQLITE_FULL. After any other code SQLite would keep the
 // refused pages in its cache, and merge them into its next commit.
@@ -64,6 +65,8 @@ class DatabaseFile : public File {
   int RestartTransaction();
   int ForceUnlock(std::span<char> first_page);
   int ReadRange(uint64_t offset, std::span<char> output);
+  bool EmulatesFirstPage() const;
+  int ReadEmulatedPage(uint64_t offset, std::span<char> output) const;
   int PrepareWriteBuffer(uint32_t write_length);
   int Commit();
   Status PublishWriteBuffer();
@@ -78,7 +81,9 @@ class DatabaseFile : public File {
   std::optional<WriteBuffer> write_buffer_;
   int lock_level_ = SQLITE_LOCK_NONE;
   bool expects_cache_check_ = false;  // True between lock SHARED and the first read.
-  bool is_disabling_page_cache_ = false;
+  bool is_running_guard_pragma_ = false;
+  bool was_empty_ = true;     // In the last transaction.
+  int auto_vacuum_mode_ = 0;  // Of the emulated page 1.
   bool is_page_cache_disabled_ = false;
   bool has_read_first_page_ = false;  // Since the version was selected.
   bool is_read_only_ = false;

@@ -25,16 +25,17 @@ int HostConnection::HandleCall(void* argument) {
   return SQLITE_OK;
 }
 
+std::string HostConnection::FormatPragma(const char* text) const {
+  return FormatSql("PRAGMA \"%w\".%s", sqlite3_db_name(GetHandle(), FindSchemaIndex()), text);
+}
+
 int HostConnection::SetPragma(const char* assignment) const {
-  const int index = FindSchemaIndex();
   int result_code = SQLITE_OK;
-  CallKeepingBusyCount(index, [&] {
-    char* sql =
-        sqlite3_mprintf("PRAGMA \"%w\".%s", sqlite3_db_name(GetHandle(), index), assignment);
+  CallKeepingBusyCount(FindSchemaIndex(), [&] {
     sqlite3_stmt* statement = nullptr;
-    result_code = sqlite3_prepare_v2(GetHandle(), sql, -1, &statement, nullptr);
+    result_code =
+        sqlite3_prepare_v2(GetHandle(), FormatPragma(assignment).c_str(), -1, &statement, nullptr);
     sqlite3_finalize(statement);
-    sqlite3_free(sql);
   });
   return result_code;
 }
@@ -83,6 +84,10 @@ Status HostConnection::ResetAllLockingModes() const {
 bool HostConnection::HasTransaction() const {
   return sqlite3_txn_state(GetHandle(), sqlite3_db_name(GetHandle(), FindSchemaIndex())) !=
          SQLITE_TXN_NONE;
+}
+
+int HostConnection::GetAutoVacuumMode() const {
+  return std::atoi(QueryPragma(FormatPragma("auto_vacuum").c_str()).c_str());
 }
 
 Duration HostConnection::GetBusyTimeout() const {

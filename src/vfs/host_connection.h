@@ -38,6 +38,8 @@ class HostConnection {
   // Fails if that would also end the exclusive mode of a local file.
   Status ResetAllLockingModes() const;
   bool HasTransaction() const;
+  // Returns the value of PRAGMA auto_vacuum. It can load a schema.
+  int GetAutoVacuumMode() const;
   // Zero if the connection has no busy handler, or its own.
   Duration GetBusyTimeout() const;
   static int HandleCall(void* argument);
@@ -50,6 +52,8 @@ class HostConnection {
   // Calls `function` inside sqlite3_file_control, which restores the retry count of the busy
   // handler. A prepare resets that count, and so would make a busy timeout endless.
   void CallKeepingBusyCount(int schema_index, Task function) const;
+  // Returns "PRAGMA <this file's schema>.`text`".
+  std::string FormatPragma(const char* text) const;
   // Prepares `assignment` for this file's schema, and returns the result code. It needs no step.
   int SetPragma(const char* assignment) const;
   // Returns the first value of `sql`, or an empty string.
