@@ -2,11 +2,13 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/serve_command.h"
+#include "sqlite_guard/sqlite_guard.h"
 #include "util/linked_sqlite.h"
 
 // NOLINTNEXTLINE(bugprone-exception-escape): only a programming error in an option throws.
 int main(int argc, char** argv) {
   coldpage::InitializeLinkedSqlite();
+  coldpage::InstallSqliteGuard();
   coldpage::CommandLine command_line;
   coldpage::AddTransferCommands(command_line);
   coldpage::AddLifecycleCommands(command_line);

@@ -123,7 +123,10 @@ bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchConte
   const bool has_virtual_tables = std::ranges::any_of(schema_, [](const SchemaEntry& entry) {
     return entry.type == "table" && entry.root_page == 0;
   });
-  if (connection_ && header_.page_size == previous.page_size &&
+  // An empty script fails only on a connection that the SQLite guard has abandoned.
+  const bool is_usable =
+      connection_ && sqlite3_exec(connection_.get(), "", nullptr, nullptr, nullptr) == SQLITE_OK;
+  if (is_usable && header_.page_size == previous.page_size &&
       header_.schema_cookie == previous.schema_cookie &&
       (header_.change_counter == previous.change_counter ||
        (!has_virtual_tables && ComputeStatisticsChecksum() == statistics_checksum_))) {

@@ -7,6 +7,7 @@
 
 #include "server/pipeline_encoder.h"
 #include "server/structured_log.h"
+#include "sqlite_guard/statement_watch.h"
 
 namespace coldpage {
 namespace {
@@ -159,6 +160,9 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     return {};
   };
   RETURN_IF_ERROR(check_progress(false));  // The client may have given up while the request waited.
+  const StatementWatch watch([&query, deadline] {
+    return GetSystemRuntime().GetTime() > deadline || query.is_client_disconnected();
+  });
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,
                           .allows_commit = query.allows_commit,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/statement_codec.h"
+#include "sqlite_guard/sqlite_guard.h"
 
 namespace coldpage {
 namespace {
@@ -77,9 +78,16 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
   const int primary_code = result_code & 0xff;
   const std::string_view code_name = GetSqliteCodeName(primary_code);
   const Status vfs_error = connection_->TakeVfsError();
+  // The progress check knows why a statement was stopped. Any other abandonment ends the stream
+  // too.
+  if (Status status = CheckNotAbandoned(handle_); !status.ok() && !HandleProgress()) {
+    interruption_ = std::move(status);
+  }
   // The outcome of a commit takes precedence over everything that happened after it.
   if (vfs_error.code() == StatusCode::kCommitUnknown) return ToApiError(vfs_error);
-  if (primary_code == SQLITE_INTERRUPT && IsInterrupted()) return ToApiError(interruption_);
+  if ((primary_code == SQLITE_INTERRUPT || primary_code == SQLITE_TOOBIG) && IsInterrupted()) {
+    return ToApiError(interruption_);
+  }
   if (primary_code == SQLITE_NOMEM) return ToApiError(account_.GetLastError());
   if (!vfs_error.ok()) {
     const bool is_lock_conflict =
@@ -255,6 +263,7 @@ std::optional<ApiError> SqlSession::StepToEnd(sqlite3_stmt* statement,
 
 bool SqlSession::ResetForNextStream() {
   if (IsInterrupted() || sandbox_.HasSessionState() || !IsAutocommit()) return false;
+  if (!CheckNotAbandoned(handle_).ok()) return false;
   sandbox_.ResetCounters();
   if (account_.GetUsedBytes() <= MemoryAccount::kAllowanceBytes) return true;
   const ScopedSqliteAccount account_scope(account_);

@@ -4,8 +4,8 @@
 
 namespace coldpage {
 
-// Routes SQLite's allocations through the current account of each thread. Call it before any
-// connection is open.
+// Routes SQLite's allocations through the current account of each thread. Call it after
+// InstallSqliteGuard, before any connection is open.
 void InstallSqliteMemoryAccounting();
 
 // Makes `account` this thread's current account while it exists.

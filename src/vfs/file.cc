@@ -94,7 +94,10 @@ void InitializeFileHandle(sqlite3_file* handle, std::unique_ptr<File> file) {
 }
 
 File* GetFile(sqlite3_file* handle) {
-  return handle != nullptr && handle->pMethods == &kMethods ? GetFilePointer(handle) : nullptr;
+  // The SQLite guard replaces pMethods with a modified copy.
+  const bool is_own_file =
+      handle != nullptr && handle->pMethods != nullptr && handle->pMethods->xLock == LockFile;
+  return is_own_file ? GetFilePointer(handle) : nullptr;
 }
 
 }  // namespace coldpage

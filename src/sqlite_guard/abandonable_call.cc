@@ -1,0 +1,114 @@
+#include "sqlite_guard/abandonable_call.h"
+
+#include <csignal>
+
+#include "sqlite_guard/call_stack.h"
+#include "sqlite_guard/stack_reserve.h"
+#include "util/sqlite_api.h"
+#include "util/status.h"
+
+namespace coldpage {
+namespace {
+
+// Its default action is to ignore it, and the kernel sends it only to the owner of a socket.
+constexpr int kStopSignal = SIGURG;
+
+struct sigaction previous_fault_action;
+sqlite3_mutex_methods stock_mutex_methods;
+
+constinit thread_local StackReserve* thread_stack_reserve = nullptr;
+constinit thread_local int held_mutex_count = 0;
+// False for a signal that arrives after its StopTarget is destroyed, or from another process.
+constinit thread_local std::atomic<bool> is_thread_stop_requested = false;
+
+bool CanAbandonCall(const AbandonableCall& call, const void* hook_return_address) {
+  return !HoldsSqliteMutex() && CanDiscardFrames(call.frame_address, hook_return_address);
+}
+
+void AbandonFromSignalHandler(AbandonReason reason, void* signal_context) {
+  AbandonableCall* const call = AbandonableCall::innermost_call;
+  if (call == nullptr) return;
+  call->reason = reason;
+  if (!CanAbandonCall(*call, nullptr)) return;
+  // sigsetjmp does not save the mask, because that would cost a system call for each row.
+  pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(signal_context)->uc_sigmask, nullptr);
+  siglongjmp(call->jump_buffer, 1);
+}
+
+void HandleStopSignal(int /*signal_number*/, siginfo_t* /*info*/, void* signal_context) {
+  if (is_thread_stop_requested) {
+    AbandonFromSignalHandler(AbandonReason::kStopRequested, signal_context);
+  }
+}
+
+void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context) {
+  const bool is_from_kernel = info->si_code > 0;
+  if (is_from_kernel && thread_stack_reserve != nullptr &&
+      thread_stack_reserve->UnprotectPages(info->si_addr)) {
+    AbandonFromSignalHandler(AbandonReason::kStackExhausted, signal_context);
+    return;
+  }
+  // Any other fault is fatal: the instruction runs again, under the previous action.
+  sigaction(signal_number, &previous_fault_action, nullptr);
+  if (!is_from_kernel) raise(signal_number);
+}
+
+void InstallMutexHooks() {
+  COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMUTEX, &stock_mutex_methods) == SQLITE_OK);
+  sqlite3_mutex_methods methods = stock_mutex_methods;
+  methods.xMutexEnter = [](sqlite3_mutex* mutex) {
+    ++held_mutex_count;
+    stock_mutex_methods.xMutexEnter(mutex);
+  };
+  methods.xMutexTry = [](sqlite3_mutex* mutex) {
+    const int result_code = stock_mutex_methods.xMutexTry(mutex);
+    held_mutex_count += result_code == SQLITE_OK;
+    return result_code;
+  };
+  methods.xMutexLeave = [](sqlite3_mutex* mutex) {
+    stock_mutex_methods.xMutexLeave(mutex);
+    --held_mutex_count;
+  };
+  COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_MUTEX, &methods) == SQLITE_OK);
+}
+
+}  // namespace
+
+AbandonableCall::AbandonableCall(const void* frame_address) : frame_address(frame_address) {
+  if (thread_stack_reserve == nullptr) [[unlikely]] {
+    thread_local StackReserve reserve;
+    thread_stack_reserve = &reserve;
+  }
+  thread_stack_reserve->RestoreProtection();
+  std::atomic_signal_fence(std::memory_order_release);
+  innermost_call = this;
+}
+
+void InstallAbandonmentHandlers() {
+  LocateSqliteCode();
+  InstallMutexHooks();
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
+  sigemptyset(&action.sa_mask);
+  sigaddset(&action.sa_mask, kStopSignal);
+  action.sa_sigaction = HandleStopSignal;
+  COLDPAGE_CHECK(sigaction(kStopSignal, &action, nullptr) == 0);
+  action.sa_sigaction = HandleFaultSignal;
+  COLDPAGE_CHECK(sigaction(SIGSEGV, &action, &previous_fault_action) == 0);
+}
+
+bool HoldsSqliteMutex() { return held_mutex_count != 0; }
+
+void TryAbandonCall(const void* hook_return_address) {
+  AbandonableCall& call = *AbandonableCall::innermost_call;
+  if (CanAbandonCall(call, hook_return_address)) siglongjmp(call.jump_buffer, 1);
+}
+
+StopTarget::StopTarget() : is_stop_requested_(is_thread_stop_requested) {}
+
+void StopTarget::RequestStop() {
+  is_stop_requested_ = true;
+  pthread_kill(thread_, kStopSignal);
+}
+
+}  // namespace coldpage

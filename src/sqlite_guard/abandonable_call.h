@@ -1,0 +1,67 @@
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <csetjmp>
+
+namespace coldpage {
+
+enum class AbandonReason { kNone, kStackExhausted, kStopRequested };
+
+// A call into SQLite that can end with a jump to `jump_buffer` instead of a return. The jump
+// happens only while the thread holds no mutex of SQLite, which protect all of its process-wide
+// state, and only if CanDiscardFrames allows it. Calls nest, and the innermost one is abandoned.
+struct AbandonableCall {
+  // `frame_address` is that of the function that calls sigsetjmp and then SQLite, directly.
+  explicit AbandonableCall(const void* frame_address);
+  AbandonableCall(const AbandonableCall&) = delete;
+  AbandonableCall& operator=(const AbandonableCall&) = delete;
+  ~AbandonableCall() { innermost_call = outer_call; }
+
+  static inline constinit thread_local AbandonableCall* volatile innermost_call = nullptr;
+
+  sigjmp_buf jump_buffer;
+  const void* const frame_address;
+  AbandonableCall* const outer_call = innermost_call;
+  // Set by a signal handler. If the handler cannot jump, the next safe point does.
+  volatile AbandonReason reason = AbandonReason::kNone;
+};
+
+// Installs the handlers of SIGSEGV and SIGURG, and the hooks that count SQLite's held mutexes.
+// SQLite must have been initialized and then shut down.
+void InstallAbandonmentHandlers();
+
+bool HoldsSqliteMutex();
+
+// Abandons the innermost call if that is safe. See CanDiscardFrames for `hook_return_address`.
+void TryAbandonCall(const void* hook_return_address);
+
+// Abandons the innermost call if a signal has asked for that. It must be the first statement of a
+// hook that SQLite calls.
+[[gnu::always_inline]] inline void PollSafePoint() {
+  const AbandonableCall* const call = AbandonableCall::innermost_call;
+  if (call != nullptr && call->reason != AbandonReason::kNone) [[unlikely]] {
+    TryAbandonCall(__builtin_return_address(0));
+  }
+}
+
+// Lets another thread abandon the calls of the thread that created it, while it exists. A thread
+// has one at a time.
+class StopTarget {
+ public:
+  StopTarget();
+  StopTarget(const StopTarget&) = delete;
+  StopTarget& operator=(const StopTarget&) = delete;
+  ~StopTarget() { is_stop_requested_ = false; }
+
+  // Affects only the call that is running when the signal arrives, so the caller repeats it.
+  void RequestStop();
+  pthread_t GetThread() const { return thread_; }
+
+ private:
+  const pthread_t thread_ = pthread_self();
+  std::atomic<bool>& is_stop_requested_;
+};
+
+}  // namespace coldpage

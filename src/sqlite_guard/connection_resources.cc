@@ -1,0 +1,136 @@
+#include "sqlite_guard/connection_resources.h"
+
+#include <cstdlib>
+#include <map>
+
+#include "sqlite_guard/sqlite_guard.h"
+#include "util/mutex.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int64_t kHeaderBytes = sizeof(BlockHeader);
+
+MemoryChargeFunction charge_memory = [](int64_t) { return true; };
+
+Mutex open_functions_mutex;
+std::map<sqlite3_vfs*, decltype(sqlite3_vfs::xOpen)>& GetStockOpenFunctions()
+    REQUIRES(open_functions_mutex) {
+  static auto* const functions = new std::map<sqlite3_vfs*, decltype(sqlite3_vfs::xOpen)>;
+  return *functions;
+}
+
+void* InitializeBlock(void* memory, ConnectionResources* owner, int64_t block_size) {
+  auto* const header = new (memory) BlockHeader{{}, owner, block_size};
+  if (owner != nullptr) owner->blocks.push_back(*header);
+  return header + 1;
+}
+
+void* AllocateBlock(int size) {
+  PollSafePoint();
+  if (!charge_memory(kHeaderBytes + size)) return nullptr;
+  void* const memory = malloc(kHeaderBytes + size);
+  if (memory == nullptr) {
+    charge_memory(-kHeaderBytes - size);
+    return nullptr;
+  }
+  // What SQLite allocates under a mutex is process-wide state.
+  return InitializeBlock(memory, HoldsSqliteMutex() ? nullptr : ConnectionResources::current_owner,
+                         size);
+}
+
+void FreeBlock(void* block) {
+  BlockHeader* const header = GetBlockHeader(block);
+  charge_memory(-kHeaderBytes - header->block_size);
+  header->~BlockHeader();
+  free(header);
+}
+
+void* ReallocateBlock(void* block, int size) {
+  PollSafePoint();
+  BlockHeader* const header = GetBlockHeader(block);
+  ConnectionResources* const owner = header->owner;
+  const int64_t old_size = header->block_size;
+  if (!charge_memory(size - old_size)) return nullptr;
+  header->~BlockHeader();
+  if (void* memory = realloc(static_cast<void*>(header), kHeaderBytes + size)) {
+    return InitializeBlock(memory, owner, size);
+  }
+  charge_memory(old_size - size);
+  InitializeBlock(header, owner, old_size);
+  return nullptr;
+}
+
+const TrackedFile& GetTrackedFile(sqlite3_file* file) {
+  return *static_cast<const TrackedFile*>(file->pMethods);
+}
+
+int CloseFile(sqlite3_file* file) {
+  const std::unique_ptr<const TrackedFile> tracked_file(&GetTrackedFile(file));
+  file->pMethods = tracked_file->stock_methods;
+  return file->pMethods->xClose(file);
+}
+
+// One instruction can read or write a whole table, and then a signal rarely arrives in SQLite.
+template <auto Method, typename Buffer>
+int TransferBytes(sqlite3_file* file, Buffer buffer, int length, sqlite3_int64 offset) {
+  PollSafePoint();
+  return (GetTrackedFile(file).stock_methods->*Method)(file, buffer, length, offset);
+}
+
+int OpenFile(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, int* output_flags) {
+  const auto open_stock_file = [&] {
+    const MutexLock lock(open_functions_mutex);
+    return GetStockOpenFunctions()[vfs];
+  }();
+  ConnectionResources* const owner = ConnectionResources::current_owner;
+  const ScopedResourceOwner owner_scope(nullptr);  // xClose frees what xOpen allocates.
+  const int result_code = open_stock_file(vfs, name, file, flags, output_flags);
+  if (owner == nullptr || file->pMethods == nullptr) return result_code;
+  auto* const tracked_file = new TrackedFile{*file->pMethods, {}, file->pMethods, file};
+  tracked_file->xClose = CloseFile;
+  tracked_file->xRead = TransferBytes<&sqlite3_io_methods::xRead>;
+  tracked_file->xWrite = TransferBytes<&sqlite3_io_methods::xWrite>;
+  owner->files.push_back(*tracked_file);
+  file->pMethods = tracked_file;
+  return result_code;
+}
+
+}  // namespace
+
+ConnectionResources::~ConnectionResources() {
+  if (!IsAbandoned()) {
+    for (BlockHeader& header : blocks) header.owner = nullptr;
+    return;
+  }
+  // A journal refers to its database file, so the files are closed in reverse order.
+  files.reverse();
+  files.clear_and_dispose([](TrackedFile* tracked_file) {
+    if (tracked_file->xShmUnmap != nullptr) tracked_file->xShmUnmap(tracked_file->file, 0);
+    CloseFile(tracked_file->file);
+  });
+  blocks.clear_and_dispose([](BlockHeader* header) { FreeBlock(header + 1); });
+}
+
+void SetSqliteMemoryChargeFunction(MemoryChargeFunction function) { charge_memory = function; }
+
+void TrackMemoryBlocks() {
+  const sqlite3_mem_methods methods{
+      .xMalloc = AllocateBlock,
+      .xFree = FreeBlock,
+      .xRealloc = ReallocateBlock,
+      .xSize = [](void* block) { return static_cast<int>(GetBlockHeader(block)->block_size); },
+      .xRoundup = [](int size) { return (size + 7) & ~7; },
+      .xInit = [](void*) { return SQLITE_OK; },
+      .xShutdown = [](void*) {}};
+  // SQLite's own statistics take a process-wide mutex for each allocation.
+  COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_MALLOC, &methods) == SQLITE_OK &&
+                 sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK);
+}
+
+void TrackOpenFiles(sqlite3_vfs& vfs) {
+  const MutexLock lock(open_functions_mutex);
+  GetStockOpenFunctions().try_emplace(&vfs, std::exchange(vfs.xOpen, OpenFile));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,184 @@
+#include "sqlite_guard/sqlite_guard.h"
+
+#include <tuple>
+
+#include "sqlite_guard/connection_resources.h"
+
+namespace coldpage {
+namespace {
+
+using Routines = sqlite3_api_routines;
+
+Routines stock_routines;
+Routines guarded_routines;
+
+// A connection is itself a memory block. A statement can be in its lookaside buffer instead.
+ConnectionResources* FindResources(sqlite3* connection) {
+  return connection == nullptr ? nullptr : GetBlockHeader(connection)->owner;
+}
+
+ConnectionResources* FindResources(sqlite3_stmt* statement) {
+  return FindResources(stock_routines.db_handle(statement));
+}
+
+bool IsAbandoned(const ConnectionResources* resources) {
+  return resources != nullptr && resources->IsAbandoned();
+}
+
+int GetAbandonmentCode(const ConnectionResources& resources) {
+  return resources.abandon_reason == AbandonReason::kStackExhausted ? SQLITE_TOOBIG
+                                                                    : SQLITE_INTERRUPT;
+}
+
+template <auto Routine>
+int GetErrorCode(sqlite3* connection) {
+  const ConnectionResources* const resources = FindResources(connection);
+  return IsAbandoned(resources) ? GetAbandonmentCode(*resources)
+                                : (stock_routines.*Routine)(connection);
+}
+
+const char* GetErrorMessage(sqlite3* connection) {
+  const ConnectionResources* const resources = FindResources(connection);
+  if (!IsAbandoned(resources)) return stock_routines.errmsg(connection);
+  return resources->abandon_reason == AbandonReason::kStackExhausted
+             ? "SQLite exceeded its stack limit: the statement, or a view, trigger or value that "
+               "it "
+               "uses, is nested too deeply"
+             : "the statement was stopped";
+}
+
+// For a routine that takes linear time. On an abandoned connection it returns zero or null.
+template <auto Routine, typename Value, typename Handle, typename... Arguments>
+Value CallToCompletion(Handle* handle, Arguments... arguments) {
+  ConnectionResources* const resources = FindResources(handle);
+  if (IsAbandoned(resources)) return Value();
+  const ScopedResourceOwner owner_scope(resources);
+  return (stock_routines.*Routine)(handle, arguments...);
+}
+
+template <auto Routine, typename... Arguments>
+int CallWithJumpTarget(ConnectionResources& resources, Arguments... arguments) {
+  AbandonableCall call(__builtin_frame_address(0));
+  if (sigsetjmp(call.jump_buffer, 0) == 0) return (stock_routines.*Routine)(arguments...);
+  resources.abandon_reason = call.reason;
+  return GetAbandonmentCode(resources);
+}
+
+template <auto Routine, typename Handle, typename... Arguments>
+int CallAbandonably(Handle* handle, Arguments... arguments) {
+  ConnectionResources* const resources = FindResources(handle);
+  if (IsAbandoned(resources)) return GetAbandonmentCode(*resources);
+  const ScopedResourceOwner owner_scope(resources);
+  // After a reentrant call, SQLite continues on the same connection.
+  if (resources == nullptr || std::exchange(resources->is_in_abandonable_call, true)) {
+    return (stock_routines.*Routine)(handle, arguments...);
+  }
+  const int result_code = CallWithJumpTarget<Routine>(*resources, handle, arguments...);
+  resources->is_in_abandonable_call = false;
+  return result_code;
+}
+
+int OpenConnection(const char* name, sqlite3** connection, int flags, const char* vfs_name) {
+  auto* const resources = new ConnectionResources;
+  const ScopedResourceOwner owner_scope(resources);
+  // A call that holds the connection's mutex could never be abandoned.
+  const int result_code =
+      stock_routines.open_v2(name, connection, flags | SQLITE_OPEN_NOMUTEX, vfs_name);
+  if (*connection == nullptr) {
+    delete resources;
+  } else {
+    COLDPAGE_CHECK(FindResources(*connection) == resources);
+  }
+  return result_code;
+}
+
+template <auto Routine, typename... Arguments>
+int PrepareStatement(sqlite3* connection, Arguments... arguments) {
+  const int result_code = CallAbandonably<Routine>(connection, arguments...);
+  sqlite3_stmt*& statement = *std::get<sqlite3_stmt**>(std::tuple(arguments...));
+  ConnectionResources* const resources = FindResources(connection);
+  if (IsAbandoned(resources)) statement = nullptr;
+  if (resources != nullptr && statement != nullptr) ++resources->handle_count;
+  return result_code;
+}
+
+template <auto Routine, typename Handle>
+int ReleaseHandle(Handle* handle) {
+  ConnectionResources* const resources = FindResources(handle);
+  const int result_code = CallToCompletion<Routine, int>(handle);
+  if (resources != nullptr && --resources->handle_count == 0) delete resources;
+  return result_code;
+}
+
+// Name resolution can call the authorizer at each level of a recursion that allocates nothing. Each
+// page of the stack reserve could then be touched first by the authorizer, and never by SQLite.
+int CallAuthorizer(void* context, int action, const char* first, const char* second,
+                   const char* schema_name, const char* trigger_name) {
+  PollSafePoint();
+  const auto& resources = *static_cast<ConnectionResources*>(context);
+  return resources.authorizer(resources.authorizer_context, action, first, second, schema_name,
+                              trigger_name);
+}
+
+int SetAuthorizer(sqlite3* connection, ConnectionResources::Authorizer authorizer, void* context) {
+  ConnectionResources* const resources = FindResources(connection);
+  if (resources != nullptr && authorizer != nullptr) {
+    resources->authorizer = std::exchange(authorizer, CallAuthorizer);
+    resources->authorizer_context = std::exchange(context, resources);
+  }
+  return CallToCompletion<&Routines::set_authorizer, int>(connection, authorizer, context);
+}
+
+template <auto... Routine>
+void GuardLinearRoutines() {
+  ((guarded_routines.*Routine = CallToCompletion<Routine>), ...);
+}
+
+// The other routines in use allocate nothing, and access only fields of the handle itself.
+void ReplaceRoutines() {
+  guarded_routines = stock_routines = *sqlite3_api;
+  guarded_routines.open_v2 = OpenConnection;
+  guarded_routines.prepare_v2 = PrepareStatement<&Routines::prepare_v2>;
+  guarded_routines.prepare_v3 = PrepareStatement<&Routines::prepare_v3>;
+  guarded_routines.step = CallAbandonably<&Routines::step>;
+  guarded_routines.exec = CallAbandonably<&Routines::exec>;
+  guarded_routines.finalize = ReleaseHandle<&Routines::finalize>;
+  guarded_routines.close_v2 = ReleaseHandle<&Routines::close_v2>;
+  guarded_routines.errcode = GetErrorCode<&Routines::errcode>;
+  guarded_routines.extended_errcode = GetErrorCode<&Routines::extended_errcode>;
+  guarded_routines.errmsg = GetErrorMessage;
+  GuardLinearRoutines<
+      &Routines::bind_blob, &Routines::bind_blob64, &Routines::bind_double, &Routines::bind_int,
+      &Routines::bind_int64, &Routines::bind_null, &Routines::bind_pointer, &Routines::bind_text,
+      &Routines::bind_text64, &Routines::clear_bindings, &Routines::column_blob,
+      &Routines::column_bytes, &Routines::column_decltype, &Routines::column_name,
+      &Routines::column_text, &Routines::create_collation, &Routines::create_function,
+      &Routines::create_module, &Routines::db_release_memory, &Routines::expanded_sql,
+      &Routines::file_control, &Routines::next_stmt, &Routines::reset, &Routines::txn_state>();
+  guarded_routines.set_authorizer = SetAuthorizer;
+  guarded_routines.vfs_register = [](sqlite3_vfs* vfs, int is_default) {
+    TrackOpenFiles(*vfs);
+    return stock_routines.vfs_register(vfs, is_default);
+  };
+  sqlite3_api = &guarded_routines;
+}
+
+}  // namespace
+
+void InstallSqliteGuard() {
+  COLDPAGE_CHECK(sqlite3_shutdown() == SQLITE_OK);
+  InstallAbandonmentHandlers();
+  TrackMemoryBlocks();
+  COLDPAGE_CHECK(sqlite3_initialize() == SQLITE_OK);
+  TrackOpenFiles(*sqlite3_vfs_find(nullptr));
+  ReplaceRoutines();
+}
+
+bool IsSqliteGuardInstalled() { return sqlite3_api == &guarded_routines; }
+
+Status CheckNotAbandoned(sqlite3* connection) {
+  if (!IsSqliteGuardInstalled() || !IsAbandoned(FindResources(connection))) return {};
+  return {StatusCode::kLimitExceeded, GetErrorMessage(connection)};
+}
+
+}  // namespace coldpage
