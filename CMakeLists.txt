@@ -6,6 +6,7 @@ set(COLDPAGE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,u
 
 include(cmake/toolchain_options.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/bundled_sqlite.cmake)
 include(cmake/targets.cmake)
 
 # Each directory depends only on those before it.

@@ -6,6 +6,9 @@ set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/coldpage)
 
 # `coldpage cluster` and coldpage-bench start the executables beside them.
 install(TARGETS coldpage coldpage-store coldpage-bench)
+# CMake would pad a separate build RPATH with an empty entry, which means the working directory.
+set_target_properties(coldpage coldpage-bench PROPERTIES BUILD_WITH_INSTALL_RPATH ON
+                      INSTALL_RPATH $ORIGIN/../${sqlite_library_directory})
 install(TARGETS coldpage_library EXPORT coldpage-targets INCLUDES
         DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/coldpage TYPE INCLUDE)

@@ -7,6 +7,7 @@
 
 // NOLINTNEXTLINE(bugprone-exception-escape): only a programming error in an option throws.
 int main(int argc, char** argv) {
+  coldpage::RequireBundledSqliteVersion();
   coldpage::InitializeLinkedSqlite();
   coldpage::InstallSqliteGuard();
   coldpage::CommandLine command_line;

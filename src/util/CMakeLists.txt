@@ -3,7 +3,7 @@ coldpage_add_module(util EXCLUDE linked_sqlite.cc
 
 # For executables only: the loadable extension uses the SQLite of its host program.
 add_library(coldpage_linked_sqlite STATIC linked_sqlite.cc)
-target_link_libraries(coldpage_linked_sqlite PUBLIC coldpage_util SQLite::SQLite3)
+target_link_libraries(coldpage_linked_sqlite PUBLIC coldpage_util coldpage_bundled_sqlite)
 
 # The fuzz targets replace this object with their own ComputeChecksum.
 set_source_files_properties(checksum.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

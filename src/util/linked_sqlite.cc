@@ -1,6 +1,9 @@
 #include "util/linked_sqlite.h"
 
+#include <fmt/core.h>
 #include <sqlite3.h>
+
+#include <cstdlib>
 
 #include "util/status.h"
 
@@ -24,6 +27,15 @@ void InitializeLinkedSqlite() {
   COLDPAGE_CHECK(sqlite3_open(":memory:", &connection) == SQLITE_OK);
   sqlite3_close(connection);
   sqlite3_cancel_auto_extension(entry_point);
+}
+
+void RequireBundledSqliteVersion() {
+  if (sqlite3_libversion_number() >= SQLITE_VERSION_NUMBER) return;
+  fmt::print(stderr,
+             "error: this program needs SQLite {} or later, but loaded SQLite {}. Keep "
+             "../lib/coldpage/libsqlite3.so.0 beside its directory, and preload no other SQLite.\n",
+             SQLITE_VERSION, sqlite3_libversion());
+  std::_Exit(EXIT_FAILURE);
 }
 
 }  // namespace coldpage

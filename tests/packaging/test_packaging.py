@@ -51,7 +51,7 @@ def check_main_job(prefix: Path, store_environment: dict[str, str], directory: P
     programs.run_command("import", source_path, "tenant")
     node = start_service(prefix, programs.environment, directory)
     try:
-        HranaClient(node.url, "tenant").execute("INSERT INTO t VALUES (2)")
+        HranaClient(node.url, "tenant").execute("INSERT INTO t VALUES (octet_length('ab'))")
     finally:
         node.kill()
     output = programs.run_shell(".open file:tenant?vfs=coldpage\nSELECT sum(x) FROM t;\n").stdout
@@ -78,7 +78,7 @@ def test_debian_package_does_main_job(build_directory: Path, store_environment: 
     run_quietly("cpack", "--config", build_directory / "CPackConfig.cmake", "-B", tmp_path)
     package_path, = tmp_path.glob("coldpage_*.deb")
     dependencies = run_quietly("dpkg-deb", "--field", package_path, "Depends")
-    assert "libsqlite3-0" in dependencies and "libcurl4" in dependencies
+    assert "libsqlite3-0" not in dependencies and "libcurl4" in dependencies
     run_quietly("dpkg-deb", "--extract", package_path, tmp_path / "root")
     check_main_job(tmp_path / "root" / "usr", store_environment, tmp_path)
 

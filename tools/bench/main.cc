@@ -285,6 +285,7 @@ class CommandLine {
 
 // NOLINTNEXTLINE(bugprone-exception-escape): an exception is a programmer error.
 int main(int argc, char** argv) {
+  coldpage::RequireBundledSqliteVersion();
   coldpage::ReserveDescriptors();
   // Memory statistics would make the threads of the answer checker share one lock.
   sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
