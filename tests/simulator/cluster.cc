@@ -9,6 +9,8 @@ constexpr std::array<std::string_view, 3> kKindNames = {"node", "embedded lease"
 
 }  // namespace
 
+std::string GetHostNodeId(size_t host_index) { return fmt::format("host{}", host_index); }
+
 // A node's URL is the index of its host.
 class Cluster::SimulatedPeerClient final : public PeerClient {
  public:
@@ -32,6 +34,10 @@ std::optional<size_t> Cluster::FindHost(ProcessId process) const {
   return std::nullopt;
 }
 
+void Cluster::StartAllHosts() {
+  for (size_t index = 0; index < hosts_.size(); ++index) StartHostProcess(index);
+}
+
 Process& Cluster::StartHostProcess(size_t host_index) {
   const ScheduleConfig& config = world_.config;
   const ProcessKind kind = config.process_kinds[host_index];
@@ -40,7 +46,8 @@ Process& Cluster::StartHostProcess(size_t host_index) {
   if (config.has_disk_caches) options.cache.disk_directory = PrepareCacheDirectory(host_index);
   const ProcessClock clock =
       DrawProcessClock(world_.random, config.has_bounded_drift || !world_.has_faults);
-  Process& process = StartProcess(std::move(options), clock);
+  Process::Server server = create_server_ ? create_server_(host_index, options) : nullptr;
+  Process& process = StartProcess(std::move(options), clock, std::move(server));
   world_.recorder.LogEvent("p{} starts on host {}: {}, clock rate {}", process.GetId(), host_index,
                            kKindNames[static_cast<size_t>(kind)], clock.rate);
   hosts_[host_index].push_back(&process);
@@ -49,17 +56,19 @@ Process& Cluster::StartHostProcess(size_t host_index) {
 
 Process& Cluster::StartTool(EngineOptions options) { return StartProcess(std::move(options), {}); }
 
-Process& Cluster::StartProcess(EngineOptions options, const ProcessClock& clock) {
+Process& Cluster::StartProcess(EngineOptions options, const ProcessClock& clock,
+                               Process::Server server) {
   const ProcessId id = processes_.size();
   options.peer_client = std::make_shared<SimulatedPeerClient>(*this, id);
-  Process& process = processes_.emplace_back(world_, id, std::move(options), clock);
+  Process& process =
+      processes_.emplace_back(world_, id, std::move(options), clock, std::move(server));
   process.GetStore().SetProcessFaultHook([this, &process] { inject_fault_(process); });
   return process;
 }
 
 LeaseOptions Cluster::CreateLeaseOptions(size_t host_index) const {
   const ScheduleConfig& config = world_.config;
-  LeaseOptions lease{.node_id = fmt::format("host{}", host_index),
+  LeaseOptions lease{.node_id = GetHostNodeId(host_index),
                      .duration = config.lease_duration,
                      .renewal_interval = config.lease_duration * 2 / 7};
   if (config.process_kinds[host_index] == ProcessKind::kNode) {

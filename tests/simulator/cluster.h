@@ -5,10 +5,15 @@
 
 namespace coldpage::simulator {
 
+std::string GetHostNodeId(size_t host_index);
+
 // The processes of a schedule, and the network between them. A host runs one kind of program, and
 // keeps its node id across restarts.
 class Cluster {
  public:
+  // Can change the options with which the host's process starts.
+  using ServerFactory = std::function<Process::Server(size_t host_index, EngineOptions& options)>;
+
   explicit Cluster(World& world) : world_(world), hosts_(world.config.process_kinds.size()) {}
 
   size_t GetHostCount() const { return hosts_.size(); }
@@ -17,16 +22,19 @@ class Cluster {
   std::optional<size_t> FindHost(ProcessId process) const;
   std::deque<Process>& GetProcesses() { return processes_; }
 
+  void StartAllHosts();
   // Leaves the host's previous process as it is.
   Process& StartHostProcess(size_t host_index);
   // Starts a process with correct clocks on no host.
   Process& StartTool(EngineOptions options);
   void SetProcessFaultHook(std::function<void(Process&)> hook) { inject_fault_ = std::move(hook); }
+  void SetServerFactory(ServerFactory factory) { create_server_ = std::move(factory); }
 
  private:
   class SimulatedPeerClient;
 
-  Process& StartProcess(EngineOptions options, const ProcessClock& clock);
+  Process& StartProcess(EngineOptions options, const ProcessClock& clock,
+                        Process::Server server = nullptr);
   LeaseOptions CreateLeaseOptions(size_t host_index) const;
   // Returns a new directory that is empty, or has the files of any earlier process of the host.
   std::string PrepareCacheDirectory(size_t host_index);
@@ -35,6 +43,7 @@ class Cluster {
 
   World& world_;
   std::function<void(Process&)> inject_fault_;
+  ServerFactory create_server_;
   std::optional<TemporaryDirectory> cache_root_;
   std::deque<Process> processes_;             // By ProcessId.
   std::vector<std::vector<Process*>> hosts_;  // Oldest first.

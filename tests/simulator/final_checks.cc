@@ -5,35 +5,7 @@
 namespace coldpage::simulator {
 namespace {
 
-// Covers the longest pause, the timeouts of lost requests, and then the revocation of a lease.
-constexpr Duration kProgressTimeout = 90s;
-constexpr Duration kRetryDelay = 250ms;
 constexpr int kMaxCleanupRunCount = 3;
-
-// Runs `task` as an operation of `process` once its engine has started, and returns its result.
-Status RunInProcess(World& world, Process& process, const std::function<Status()>& task) {
-  const Future<Status> result(world.runtime);
-  const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
-  while (!process.StartOperation([&] { result.SetValue(task()); }) &&
-         world.runtime.GetTime() < deadline) {
-    world.runtime.SleepFor(kRetryDelay);
-  }
-  if (!result.WaitUntil(deadline)) {
-    world.recorder.ReportViolation("progress", "p{} does not finish an operation", process.GetId());
-  }
-  return result.WaitForValue();
-}
-
-// Returns once no process of the past faults is left, and each host has one with a correct clock.
-void ReplaceFailedProcesses(World& world, Cluster& cluster) {
-  for (Process& process : cluster.GetProcesses()) {
-    const bool is_duplicate = !cluster.FindHost(process.GetId()) && !process.IsStopping();
-    if (is_duplicate || !world.config.has_bounded_drift) process.Crash();
-  }
-  for (size_t index = 0; index < cluster.GetHostCount(); ++index) {
-    if (cluster.GetHostProcess(index).IsStopping()) cluster.StartHostProcess(index);
-  }
-}
 
 void CommitWithRetries(World& world, Cluster& cluster, Process& process, DatabaseModel& model) {
   const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
@@ -80,6 +52,29 @@ Status CheckCleanup(World& world, Client& client, const DatabaseModel& model) {
 }
 
 }  // namespace
+
+Status RunInProcess(World& world, Process& process, const std::function<Status()>& task) {
+  const Future<Status> result(world.runtime);
+  const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
+  while (!process.StartOperation([&] { result.SetValue(task()); }) &&
+         world.runtime.GetTime() < deadline) {
+    world.runtime.SleepFor(kRetryDelay);
+  }
+  if (!result.WaitUntil(deadline)) {
+    world.recorder.ReportViolation("progress", "p{} does not finish an operation", process.GetId());
+  }
+  return result.WaitForValue();
+}
+
+void ReplaceFailedProcesses(World& world, Cluster& cluster) {
+  for (Process& process : cluster.GetProcesses()) {
+    const bool is_duplicate = !cluster.FindHost(process.GetId()) && !process.IsStopping();
+    if (is_duplicate || !world.config.has_bounded_drift) process.Crash();
+  }
+  for (size_t index = 0; index < cluster.GetHostCount(); ++index) {
+    if (cluster.GetHostProcess(index).IsStopping()) cluster.StartHostProcess(index);
+  }
+}
 
 void CheckProgress(World& world, Cluster& cluster) {
   ReplaceFailedProcesses(world, cluster);

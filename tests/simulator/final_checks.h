@@ -6,6 +6,15 @@
 
 namespace coldpage::simulator {
 
+// Covers the longest pause, the timeouts of lost requests, and then the revocation of a lease.
+inline constexpr Duration kProgressTimeout = 90s;
+inline constexpr Duration kRetryDelay = 250ms;
+
+// Runs `task` as an operation of `process` once its engine has started, and returns its result.
+Status RunInProcess(World& world, Process& process, const std::function<Status()>& task);
+// Returns once no process of the past faults is left, and each host has one with a correct clock.
+void ReplaceFailedProcesses(World& world, Cluster& cluster);
+
 // Checks that two hosts in turn can commit to each database, with the processes that survived.
 void CheckProgress(World& world, Cluster& cluster);
 

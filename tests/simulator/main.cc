@@ -10,8 +10,8 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
-#include "tests/simulator/page_states.h"
 #include "tests/simulator/schedule.h"
+#include "tests/simulator/sql/log_table.h"
 #include "tests/support/test_files.h"
 #include "util/linked_sqlite.h"
 
@@ -25,6 +25,7 @@ constexpr uint64_t kReplayInterval = 50;
 constexpr unsigned kScheduleTimeoutSeconds = 120;
 
 struct Options {
+  WorkloadKind workload = WorkloadKind::kPages;
   uint64_t first_seed = 1;
   uint64_t schedule_count = 1;
   size_t job_count = 1;
@@ -43,7 +44,7 @@ class Runner {
  public:
   explicit Runner(const Options& options) : options_(options) {
     COLDPAGE_CHECK(progress_ != MAP_FAILED);
-    WriteTestFile(import_path_, PageStates::CreateImportFile());
+    WriteImportFile(options.workload, import_path_);
     // The directories of a worker that fails are then removed with this one.
     setenv("TMPDIR", directory_.GetPath().c_str(), 1);
   }
@@ -58,11 +59,12 @@ class Runner {
       StartChild([&] {
         Counters counters;
         alarm(kScheduleTimeoutSeconds);
-        RunSchedule(*failed_seed, true, import_path_, counters);
+        RunSchedule(*failed_seed, options_.workload, true, import_path_, counters);
       });
       wait(nullptr);
     }
-    fmt::print("FAILED; to repeat: coldpage-simulator --seed {} --trace\n", *failed_seed);
+    fmt::print("FAILED; to repeat: coldpage-simulator{} --seed {} --trace\n",
+               options_.workload == WorkloadKind::kSql ? " --sql" : "", *failed_seed);
     return EXIT_FAILURE;
   }
 
@@ -105,10 +107,11 @@ class Runner {
       if (index >= options_.schedule_count) break;
       const uint64_t seed = progress_->running_seeds[job_index] = options_.first_seed + index;
       alarm(kScheduleTimeoutSeconds);
-      const uint64_t hash = RunSchedule(seed, options_.is_tracing, import_path_, counters);
+      const uint64_t hash =
+          RunSchedule(seed, options_.workload, options_.is_tracing, import_path_, counters);
       progress_->hash_sum += hash;
       if ((options_.is_tracing || seed % kReplayInterval == 0) &&
-          RunSchedule(seed, false, import_path_, replay_counters) != hash) {
+          RunSchedule(seed, options_.workload, false, import_path_, replay_counters) != hash) {
         Recorder(seed, false, counters).ReportViolation("determinism", "a second run differs");
       }
     }
@@ -143,6 +146,9 @@ int RunProgram(int argc, char** argv) {
   Options options;
   CLI::App app("Checks the commit, lease and cleanup protocol on seeded schedules with faults.");
   app.option_defaults()->always_capture_default();
+  app.add_flag_callback(
+      "--sql", [&] { options.workload = WorkloadKind::kSql; },
+      "Send Hrana requests to nodes, instead of synthetic pages to engines");
   app.add_option("--seed", options.first_seed, "Seed of the first schedule");
   app.add_option("--count", options.schedule_count, "Number of schedules")
       ->check(CLI::PositiveNumber);
@@ -151,6 +157,7 @@ int RunProgram(int argc, char** argv) {
   app.add_flag("--trace", options.is_tracing, "Print the events of every schedule");
   CLI11_PARSE(app, argc, argv);
   InitializeLinkedSqlite();
+  RegisterAppendFunction();
   return Runner(options).Run();
 }
 

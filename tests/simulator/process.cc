@@ -7,12 +7,14 @@ constexpr Duration kPollInterval = 500ms;
 
 }  // namespace
 
-Process::Process(World& world, ProcessId id, EngineOptions options, const ProcessClock& clock)
+Process::Process(World& world, ProcessId id, EngineOptions options, const ProcessClock& clock,
+                 Server server)
     : world_(world),
       id_(id),
       runtime_(world.scheduler, world.random, clock),
       store_(std::make_shared<StoreConnection>(world, id, runtime_)),
-      options_(std::move(options)) {
+      options_(std::move(options)),
+      server_(std::move(server)) {
   options_.runtime = &runtime_;
   options_.store = store_;
   runtime_.EnableSchedulingFaults();
@@ -34,6 +36,7 @@ void Process::RunEngine() {
       runtime_.SleepFor(kPollInterval);
     }
   }
+  if (server_) StartOperation([this] { server_(*this); });
   stop_request_.WaitForValue();
   const Status status = engine_->Shutdown();
   if (!is_crashed_) world_.recorder.LogEvent("p{} has shut down: {}", id_, status.ToString());

@@ -15,8 +15,13 @@ struct Connection {
 // One run of a program with an Engine, from its start to its exit or crash.
 class Process {
  public:
-  // Sets the runtime and store of `options`, and starts the engine in the background.
-  Process(World& world, ProcessId id, EngineOptions options, const ProcessClock& clock);
+  // Runs as an operation from the start of the engine. It must return after IsStopping is true.
+  using Server = std::function<void(Process&)>;
+
+  // Sets the runtime and store of `options`, and starts the engine in the background. `server` can
+  // be null.
+  Process(World& world, ProcessId id, EngineOptions options, const ProcessClock& clock,
+          Server server);
 
   ProcessId GetId() const { return id_; }
   const EngineOptions& GetOptions() const { return options_; }
@@ -52,6 +57,7 @@ class Process {
   ProcessRuntime runtime_;
   const std::shared_ptr<StoreConnection> store_;
   EngineOptions options_;
+  const Server server_;
   std::unique_ptr<Engine> engine_;
   std::multimap<std::string, Connection> idle_connections_;
   size_t operation_count_ = 0;

@@ -39,7 +39,7 @@ class ProcessRuntime final : public Runtime {
   Scheduler& scheduler_;
   Random& random_;
   ProcessClock clock_;
-  SchedulingGroup group_;
+  SchedulingGroup group_{.runtime = this};
 };
 
 }  // namespace coldpage::simulator

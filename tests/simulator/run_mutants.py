@@ -77,18 +77,20 @@ def build_mutant(build: Build, sources: dict[Path, str], output_directory: Path)
     return program
 
 
-def run_mutant(build: Build, sources: dict[Path, str], schedule_count: int) -> str | None:
+def run_mutant(
+    build: Build, sources: dict[Path, str], arguments: list[str], schedule_count: int
+) -> str | None:
     """Returns the first failing seed and what it violates, or None if the mutant survives."""
     with tempfile.TemporaryDirectory(prefix="coldpage-mutant-") as directory:
         program = build_mutant(build, sources, Path(directory))
         output = subprocess.run(
-            [program, "--count", str(schedule_count)], capture_output=True, text=True
+            [program, *arguments, "--count", str(schedule_count)], capture_output=True, text=True
         ).stdout
     failure = FAILURE_PATTERN.search(output)
     if not failure:
         return None
     # A seed that also fails without the edits proves nothing about them.
-    original = [str(build.directory / "bin" / TARGET), "--seed", failure[1]]
+    original = [str(build.directory / "bin" / TARGET), *arguments, "--seed", failure[1]]
     subprocess.run(original, stdout=subprocess.DEVNULL, check=True)
     return f"seed {failure[1]}: {failure[2] or 'crash'}"
 
@@ -111,7 +113,7 @@ def main() -> int:
     build = load_build(options.build_directory.resolve())
 
     def report_mutant(name: str) -> bool:
-        failure = run_mutant(build, mutants[name], options.count)
+        failure = run_mutant(build, mutants[name], table[name].get("arguments", []), options.count)
         print(f"{name:28} {failure or 'SURVIVED: ' + table[name]['rule']}", flush=True)
         return failure is not None
 

@@ -5,6 +5,8 @@
 
 #include "tests/simulator/fault_injector.h"
 #include "tests/simulator/final_checks.h"
+#include "tests/simulator/sql/log_table.h"
+#include "tests/simulator/sql/sql_schedule.h"
 #include "tests/simulator/workload.h"
 #include "util/log.h"
 
@@ -25,14 +27,34 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   const Recorder& recorder_;
 };
 
+void RunPageSchedule(World& world) {
+  Cluster cluster(world);
+  FaultInjector faults(world, cluster);
+  world.runtime.Spawn([&] {
+    faults.StartFaults();
+    cluster.StartAllHosts();
+    RunWorkload(world, cluster);
+    faults.StopFaults();
+    CheckProgress(world, cluster);
+    StopProcesses(world, cluster);
+    CheckStoredDatabases(world, cluster);
+  });
+  world.scheduler.RunEvents();
+}
+
 }  // namespace
 
-uint64_t RunSchedule(uint64_t seed, bool is_tracing, const std::string& import_path,
-                     Counters& counters) {
+void WriteImportFile(WorkloadKind workload, const std::string& path) {
+  if (workload == WorkloadKind::kSql) return CreateLogFile(path);
+  WriteTestFile(path, PageStates::CreateImportFile());
+}
+
+uint64_t RunSchedule(uint64_t seed, WorkloadKind workload, bool is_tracing,
+                     const std::string& import_path, Counters& counters) {
   Recorder recorder(seed, is_tracing, counters);
   GetLogger().sinks() = {std::make_shared<TraceSink>(recorder)};
   GetLogger().set_level(is_tracing ? spdlog::level::debug : spdlog::level::off);
-  World world(seed, recorder, import_path);
+  World world(seed, workload, recorder, import_path);
   const ScheduleConfig& config = world.config;
   recorder.LogEvent("seed {}: lease {} ms, store latency {} ms, {} drift", seed,
                     ToMilliseconds(config.lease_duration), ToMilliseconds(config.store_latency),
@@ -41,18 +63,11 @@ uint64_t RunSchedule(uint64_t seed, bool is_tracing, const std::string& import_p
   if (config.reader_grace_period) {
     world.checker.SetReaderGracePeriod(*config.reader_grace_period - kMaxWallClockSkew);
   }
-  Cluster cluster(world);
-  FaultInjector faults(world, cluster);
-  world.runtime.Spawn([&] {
-    faults.StartFaults();
-    for (size_t index = 0; index < cluster.GetHostCount(); ++index) cluster.StartHostProcess(index);
-    RunWorkload(world, cluster);
-    faults.StopFaults();
-    CheckProgress(world, cluster);
-    StopProcesses(world, cluster);
-    CheckStoredDatabases(world, cluster);
-  });
-  world.scheduler.RunEvents();
+  if (workload == WorkloadKind::kSql) {
+    RunSqlSchedule(world);
+  } else {
+    RunPageSchedule(world);
+  }
   recorder.AddToHash(world.random.DrawBits());
   return recorder.GetHash();
 }

@@ -18,7 +18,7 @@ StoreFaultRates DrawStoreFaultRates(Random& random, bool has_damage) {
 
 }  // namespace
 
-ScheduleConfig DrawScheduleConfig(Random& random) {
+ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload) {
   using enum ProcessKind;
   ScheduleConfig config;
   config.process_kinds.resize(random.DrawInteger(2, 4));
@@ -28,6 +28,10 @@ ScheduleConfig DrawScheduleConfig(Random& random) {
   }
   config.database_names = {"a"};
   if (random.DrawChance(0.35)) config.database_names.emplace_back("b");
+  if (workload == WorkloadKind::kSql) {
+    std::ranges::fill(config.process_kinds, kNode);
+    config.database_names.resize(1);
+  }
 
   config.store_latency = random.DrawOneOf<Duration>({1ms, 10ms, 40ms, 100ms});
   config.lease_duration = random.DrawOneOf<Duration>({1000ms, 2000ms, 3500ms});

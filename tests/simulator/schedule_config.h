@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 // The largest difference between two wall clocks while drift is bounded.
 inline constexpr Duration kMaxWallClockSkew = 200ms;
 
+// Clients either call an Engine with synthetic pages, or send SQL to nodes over HTTP.
+enum class WorkloadKind { kPages, kSql };
+
 enum class ProcessKind { kNode, kEmbeddedLease, kUnleased };
 
 // Probabilities for each request.
@@ -49,7 +52,7 @@ struct ScheduleConfig {
   bool has_single_placement_node = false;
 };
 
-ScheduleConfig DrawScheduleConfig(Random& random);
+ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload);
 ProcessClock DrawProcessClock(Random& random, bool has_bounded_drift);
 // Returns limits so low that flush, compaction, eviction and cleanup happen within a schedule.
 EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config);

@@ -4,6 +4,8 @@
 #include <boost/context/protected_fixedsize_stack.hpp>
 #include <utility>
 
+#include "tests/simulator/thread_local_storage.h"
+
 namespace coldpage::simulator {
 
 // Runs one task after another, so that its stack is allocated once.
@@ -26,6 +28,7 @@ struct Fiber {
 
   boost::context::fiber context;
   boost::context::fiber scheduler_context;
+  ThreadLocalStorage thread_local_storage;
   Task task;
   bool is_finished = false;
   const SchedulingGroup* group = nullptr;
@@ -39,6 +42,7 @@ constexpr Duration kMinStallDuration = std::chrono::milliseconds(1);
 constexpr uint64_t kMaxEventCount = 2'000'000;
 
 Scheduler* running_scheduler = nullptr;
+Runtime* running_runtime = nullptr;
 int held_mutex_count = 0;
 
 std::vector<Fiber*>& GetIdleFibers() {
@@ -103,7 +107,9 @@ void Scheduler::ScheduleFiber(Fiber& fiber, Duration max_delay) {
 
 void Scheduler::ResumeFiber(Fiber& fiber) {
   running_fiber_ = &fiber;
+  fiber.thread_local_storage.SwapWithThread();
   fiber.context = std::move(fiber.context).resume();
+  fiber.thread_local_storage.SwapWithThread();
   running_fiber_ = nullptr;
   if (!fiber.is_finished) return;
   --fiber_count_;
@@ -145,6 +151,7 @@ void Scheduler::PreemptFiberByChance() {
 
 void Scheduler::RunEvents() {
   Scheduler* const outer_scheduler = std::exchange(running_scheduler, this);
+  Runtime* const outer_runtime = running_runtime;
   while (!events_.empty()) {
     const Event event = events_.top();
     events_.pop();
@@ -160,13 +167,15 @@ void Scheduler::RunEvents() {
     if (event_count_ > kMaxEventCount) {
       recorder_.ReportViolation("progress", "the schedule exceeds {} events", kMaxEventCount);
     }
+    running_runtime = timer->group != nullptr ? timer->group->runtime : nullptr;
     RemoveTimer(event.timer)();
   }
   if (fiber_count_ > 0) recorder_.ReportViolation("progress", "{} tasks deadlock", fiber_count_);
   running_scheduler = outer_scheduler;
+  running_runtime = outer_runtime;
 }
 
-// The linker's --wrap option redirects the program's mutex calls to these.
+// The linker's --wrap option redirects the program's calls to these.
 // NOLINTBEGIN(bugprone-reserved-identifier)
 extern "C" int __real_pthread_mutex_unlock(pthread_mutex_t* mutex);
 
@@ -183,6 +192,14 @@ extern "C" int __wrap_pthread_mutex_lock(pthread_mutex_t* mutex) {
 extern "C" int __wrap_pthread_mutex_unlock(pthread_mutex_t* mutex) {
   --held_mutex_count;
   return __real_pthread_mutex_unlock(mutex);
+}
+
+// GetSystemRuntime, by its mangled name.
+Runtime& GetRealRuntime() asm("__real__ZN8coldpage16GetSystemRuntimeEv");
+Runtime& GetRunningRuntime() asm("__wrap__ZN8coldpage16GetSystemRuntimeEv");
+
+Runtime& GetRunningRuntime() {
+  return running_runtime != nullptr ? *running_runtime : GetRealRuntime();
 }
 // NOLINTEND(bugprone-reserved-identifier)
 

@@ -23,6 +23,7 @@ struct SchedulingFaults {
 struct SchedulingGroup {
   Duration resume_time{0};  // None of them runs earlier.
   bool has_faults = false;
+  Runtime* runtime = nullptr;  // What GetSystemRuntime returns to them.
 };
 
 struct Fiber;

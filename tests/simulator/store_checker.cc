@@ -25,7 +25,9 @@ std::set<std::string> ListLabels(const Manifest& manifest) {
 
 StoreChecker::StoreChecker(MemoryStore& bucket, const PageStates& states,
                            std::deque<DatabaseModel>& models, Recorder& recorder)
-    : bucket_(bucket), states_(states), recorder_(recorder) {
+    : bucket_(bucket),
+      read_state_(std::bind_front(&PageStates::ReadAllPages, &states)),
+      recorder_(recorder) {
   const std::shared_ptr<SharedCache> cache = *SharedCache::Open(runtime_, {});
   for (DatabaseModel& model : models) {
     databases_[model.GetName()] = {
@@ -166,7 +168,7 @@ StateId StoreChecker::ReadState(StoredDatabase& database, const Content& content
   Result<StateId> state = kEmptyState;
   runtime_.Spawn([&] {
     const auto snapshot = database.loader->LoadSnapshot(content, {});
-    state = snapshot.ok() ? states_.ReadAllPages(**snapshot) : snapshot.status();
+    state = snapshot.ok() ? read_state_(**snapshot) : snapshot.status();
   });
   scheduler_.RunEvents();
   if (!state.ok()) {

@@ -14,6 +14,8 @@ namespace coldpage::simulator {
 
 class StoreChecker {
  public:
+  using StateReader = std::function<Result<StateId>(Snapshot&)>;
+
   StoreChecker(MemoryStore& bucket, const PageStates& states, std::deque<DatabaseModel>& models,
                Recorder& recorder);
   ~StoreChecker();
@@ -23,6 +25,9 @@ class StoreChecker {
   // Requires that an object exists for `duration` after the write that drops it from the current
   // version, unless the database is deleted. Nullopt ends the check.
   void SetReaderGracePeriod(std::optional<Duration> duration) { reader_grace_period_ = duration; }
+
+  // Replaces PageStates::ReadAllPages as the check of each manifest's pages.
+  void SetStateReader(StateReader reader) { read_state_ = std::move(reader); }
 
   const Manifest& GetManifest(const std::string& name) const {
     return databases_.at(name).manifest;
@@ -51,7 +56,7 @@ class StoreChecker {
   StateId ReadState(StoredDatabase& database, const Content& content);
 
   MemoryStore& bucket_;
-  const PageStates& states_;
+  StateReader read_state_;
   Recorder& recorder_;
   // Pages are read on a second scheduler, so that no other event comes between a write and its
   // check.

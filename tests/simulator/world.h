@@ -7,13 +7,17 @@ namespace coldpage::simulator {
 
 // What all simulated processes of a schedule share.
 struct World {
-  World(uint64_t seed, Recorder& schedule_recorder, std::string import_file_path)
-      : recorder(schedule_recorder), random(seed), import_path(std::move(import_file_path)) {}
+  World(uint64_t seed, WorkloadKind workload, Recorder& schedule_recorder,
+        std::string import_file_path)
+      : recorder(schedule_recorder),
+        random(seed),
+        import_path(std::move(import_file_path)),
+        config(DrawScheduleConfig(random, workload)) {}
 
   Recorder& recorder;
   Random random;
-  const std::string import_path;  // The file of kImportedState.
-  const ScheduleConfig config = DrawScheduleConfig(random);
+  const std::string import_path;  // The file of WriteImportFile.
+  const ScheduleConfig config;
   Scheduler scheduler{random, recorder};
   ProcessRuntime runtime{scheduler, random};  // Of the store and the test driver: never paused.
   MemoryStore bucket{runtime};

@@ -1,0 +1,127 @@
+#include "tests/simulator/sql/node_server.h"
+
+#include "cluster/member_discovery.h"
+#include "server/hrana_endpoint.h"
+
+namespace coldpage::simulator {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 200ms;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kServerReceiveTimeout = 10s;
+
+Member GetHostMember(size_t host_index) {
+  return {GetHostNodeId(host_index), "http://" + GetHostAddress(host_index).ToString()};
+}
+
+// Returns limits so low that timeouts and refusals happen within a schedule.
+QueryOptions DrawQueryOptions(Random& random) {
+  QueryOptions options;
+  options.session.connection.writer_lock_timeout = random.DrawOneOf<Duration>({300ms, 5s, 5s});
+  options.cpu.slot_count = 1000;
+  options.cpu.max_request_count = random.DrawOneOf({6, 1024, 1024, 1024});
+  options.query_timeout = random.DrawOneOf<Duration>({500ms, 10min, 10min, 10min});
+  options.transaction_idle_timeout = random.DrawOneOf<Duration>({500ms, 3s});
+  return options;
+}
+
+// The parts of a Node between its HttpServer and its Engine. The members are fixed.
+class NodeServer {
+ public:
+  NodeServer(Process& process, Membership& membership, const QueryOptions& options)
+      : process_(process),
+        membership_(membership),
+        runner_(engine_, membership.GetLocalMember().node_id, options, budget_, metrics_) {}
+
+  void ServeUntilStopped(Network& network, uint16_t port) {
+    network.Listen(port, process_, [this](int descriptor) {
+      StartTask([this, descriptor] { ServeConnection(descriptor); });
+    });
+    StartTask([this] {
+      while (!process_.IsStopping()) {
+        discovery_.ProbeSuspectedMembers();
+        process_.GetRuntime().SleepFor(kProbeInterval);
+      }
+    });
+    while (!process_.IsStopping() || (request_count_ > 0 && !process_.IsCrashed())) {
+      RunMaintenance();
+    }
+    network.ResetSockets(process_);
+    while (task_count_ > 0) RunMaintenance();
+  }
+
+ private:
+  void StartTask(Task task) {
+    ++task_count_;
+    process_.GetRuntime().Spawn([this, task = std::move(task)] {
+      task();
+      --task_count_;
+    });
+  }
+
+  void RunMaintenance() {
+    is_serving_ = engine_.GetStats().has_valid_lease && !process_.IsStopping();
+    membership_.SetSuspected(membership_.GetLocalMember().node_id, !is_serving_);
+    runner_.GetStreams().CloseExpiredStreams();
+    runner_.GetSessions().CloseExpiredSessions();
+    process_.GetRuntime().SleepFor(kMaintenanceInterval);
+  }
+
+  void ServeConnection(int descriptor) {
+    HttpConnection connection(std::make_unique<Socket>(descriptor));
+    connection.GetSocket().SetReceiveTimeout(kServerReceiveTimeout);
+    for (bool is_open = true; is_open && connection.WaitForMessage().ok();) {
+      const Result<const HttpHead*> head = connection.ReadRequestHead();
+      if (!head.ok()) return;
+      HttpExchange exchange(connection, **head);
+      ++request_count_;
+      is_open = exchange.Finish(HandleRequest(exchange), /*allows_keep_alive=*/true);
+      --request_count_;
+    }
+  }
+
+  HttpResponse HandleRequest(HttpExchange& exchange) {
+    if (exchange.GetPath().starts_with("/db/")) {
+      return endpoint_.HandleRequest(exchange, {.is_admin = true});
+    }
+    return is_serving_ ? HttpResponse{.body = "{}"} : MakeNotServingResponse();  // A probe.
+  }
+
+  Process& process_;
+  Engine& engine_ = process_.GetEngine();
+  Membership& membership_;
+  bool is_serving_ = true;
+  size_t task_count_ = 0;
+  size_t request_count_ = 0;
+  Metrics metrics_;
+  MemoryBudget budget_{kGiB};
+  PeerTransport transport_{"", nullptr};
+  MemberDiscovery discovery_{engine_.GetScheduler(), transport_, membership_};
+  Forwarder forwarder_{transport_, membership_,
+                       [this](const std::string& node_id) { engine_.SuspectNode(node_id); }};
+  QueryRunner runner_;
+  HranaEndpoint endpoint_{{membership_, forwarder_, runner_, budget_, metrics_,
+                           engine_.GetScheduler(), [this] { return is_serving_; }}};
+};
+
+}  // namespace
+
+Address GetHostAddress(size_t host_index) {
+  return {"127.0.0.1", static_cast<uint16_t>(8000 + host_index)};
+}
+
+void ServeOnHosts(World& world, Cluster& cluster, Network& network) {
+  cluster.SetServerFactory([&](size_t host_index, EngineOptions& options) -> Process::Server {
+    const auto membership = std::make_shared<Membership>(GetHostMember(host_index));
+    for (size_t index = 0; index < cluster.GetHostCount(); ++index) {
+      membership->AddMember(GetHostMember(index));
+    }
+    options.lease->is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership);
+    return [&, membership, host_index](Process& process) {
+      NodeServer(process, *membership, DrawQueryOptions(world.random))
+          .ServeUntilStopped(network, GetHostAddress(host_index).port);
+    };
+  });
+}
+
+}  // namespace coldpage::simulator

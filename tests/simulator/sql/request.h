@@ -1,0 +1,100 @@
+#pragma once
+
+// What the clients of a SQL schedule send and receive. The database has one table, to which rows
+// are only appended. Each write has its own token, so a result names the writes that it saw.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace coldpage::simulator {
+
+using Token = int64_t;
+
+inline constexpr std::string_view kUnknownOutcomeCode = "COMMIT_OUTCOME_UNKNOWN";
+
+struct Row {
+  Token token = 0;
+  int64_t key = 0;  // Unique in the table. Zero stands for NULL.
+
+  auto operator<=>(const Row&) const = default;
+};
+
+enum class StatementType {
+  kRead,
+  kInsert,  // Fails with SQLITE_CONSTRAINT if its key exists.
+  kInsertOrIgnore,
+  kBegin,
+  kCommit,
+  kRollback,
+  kInvalid,  // Always fails.
+};
+
+struct Statement {
+  StatementType type = StatementType::kRead;
+  std::string sql;  // "{token}" stands for the token of `row`.
+  Row row;          // Of a write.
+  // Whether its result lists the tokens of the table, without its own.
+  bool returns_tokens = false;
+};
+
+struct StepReply {
+  bool is_skipped = false;
+  std::string error_code;  // Empty after success.
+  std::optional<std::vector<Token>> tokens;
+  std::optional<int64_t> affected_row_count;
+};
+
+// The first two refer to the previous step of the batch.
+enum class StepCondition { kPreviousOk, kPreviousNotOk, kInTransaction, kAlways };
+
+// The statements that share one result. Only a sequence has several.
+struct Step {
+  std::vector<Statement> statements;
+  StepCondition condition = StepCondition::kAlways;
+  StepReply reply;
+};
+
+// One entry of a pipeline. Only a batch has several steps.
+struct PipelineEntry {
+  enum class Type { kExecute, kBatch, kSequence };
+
+  Type type = Type::kExecute;
+  std::vector<Step> steps;
+};
+
+// One HTTP request, and its reply.
+struct ClientRequest {
+  std::vector<PipelineEntry> entries;
+  bool closes_stream = false;
+
+  size_t number = 0;  // Names it in the trace.
+  // Of the whole request, whose steps then have no replies. kUnknownOutcomeCode without a reply.
+  std::string error_code;
+  size_t min_row_count = 0;  // The rows that were acknowledged before it was sent.
+  size_t max_row_count = 0;  // The rows that were saved when its reply arrived.
+};
+
+// The requests of one Hrana stream.
+using StreamRecord = std::vector<ClientRequest>;
+
+std::string FormatSql(const Step& step);
+// Returns whether the reply has a code after which the documentation says to send the request
+// again.
+bool HasRetryableCode(const ClientRequest& request);
+bool HasUnknownOutcome(const ClientRequest& request);
+
+// Calls `visit` with each statement of `request` that can insert a row.
+template <typename Request, typename Visitor>
+void VisitWrites(Request& request, const Visitor& visit) {
+  using enum StatementType;
+  for (auto& entry : request.entries) {
+    for (auto& step : entry.steps) {
+      for (auto& statement : step.statements) {
+        if (statement.type == kInsert || statement.type == kInsertOrIgnore) visit(statement);
+      }
+    }
+  }
+}
+
+}  // namespace coldpage::simulator

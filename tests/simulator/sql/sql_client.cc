@@ -1,0 +1,85 @@
+#include "tests/simulator/sql/sql_client.h"
+
+#include "tests/simulator/sql/hrana_codec.h"
+#include "tests/simulator/sql/node_server.h"
+#include "tests/simulator/sql/stream_checker.h"
+
+namespace coldpage::simulator {
+namespace {
+
+constexpr Duration kReplyTimeout = 60s;
+
+Result<HttpResponse> PostRequest(size_t host_index, std::string_view target, std::string_view body,
+                                 Duration timeout) {
+  ASSIGN_OR_RETURN(auto socket, Socket::Connect(GetHostAddress(host_index), nullptr, timeout));
+  HttpConnection connection(std::move(socket));
+  RETURN_IF_ERROR(connection.WriteRequest("POST", target, {}, body));
+  ASSIGN_OR_RETURN(const HttpHead* head, connection.ReadResponseHead());
+  HttpResponse response{.status_code = head->status_code};
+  RETURN_IF_ERROR(connection.ReadBody(kMiB, [&](std::string_view bytes) {
+    response.body += bytes;
+    return Status();
+  }));
+  return response;
+}
+
+}  // namespace
+
+const StreamRecord& SqlClient::RunStream(std::span<const ClientRequest> requests) {
+  StreamRecord& stream = streams_.emplace_back();
+  std::string baton;
+  for (const ClientRequest& request : requests) {
+    baton = SendRequest(stream.emplace_back(request), baton);
+    CountResults(stream.back());
+    if (HasUnknownOutcome(stream.back())) break;
+    table_.RecordAcknowledgement(stream);
+    if (baton.empty()) break;
+    if (world_.random.DrawChance(0.2)) {
+      world_.runtime.SleepFor(world_.random.DrawLogUniform(1ms, world_.config.max_fault_duration));
+    }
+  }
+  return stream;
+}
+
+std::string SqlClient::SendRequest(ClientRequest& request, const std::string& baton) {
+  const ScheduleConfig& config = world_.config;
+  Random& random = world_.random;
+  const size_t host_index = random.DrawIndex(config.process_kinds.size());
+  const bool disconnects_early = world_.has_faults && random.DrawChance(0.03);
+  const std::string body = EncodeRequest(request, baton);
+  request.number = ++request_count_;
+  if (config.has_bounded_drift) request.min_row_count = table_.GetAcknowledgedRowCount();
+  world_.recorder.LogEvent("request {} to host {}: {}", request.number, host_index, body);
+  const Result<HttpResponse> response =
+      PostRequest(host_index, fmt::format("/db/{}/v3/pipeline", config.database_names[0]), body,
+                  disconnects_early ? random.DrawLogUniform(1ms, 1s) : kReplyTimeout);
+  world_.recorder.LogEvent("request {} returns {}", request.number,
+                           response.ok() ? response->body : response.status().ToString());
+  request.max_row_count = table_.GetSavedRows().size();
+  if (response.ok()) return DecodeResponse(*response, request);
+  request.error_code = kUnknownOutcomeCode;
+  return {};
+}
+
+void SqlClient::CountResults(const ClientRequest& request) {
+  const auto count_result = [this](std::string_view subject, std::string_view code) {
+    world_.recorder.CountEvent(fmt::format("result: {}: {}", subject, code.empty() ? "OK" : code));
+    world_.recorder.AddToHash(std::hash<std::string_view>()(code));
+  };
+  count_result("request", request.error_code);
+  if (!request.error_code.empty()) return;
+  for (const PipelineEntry& entry : request.entries) {
+    for (const Step& step : entry.steps) {
+      count_result(entry.type == PipelineEntry::Type::kSequence ? "sequence" : "statement",
+                   step.reply.is_skipped ? "skipped" : step.reply.error_code);
+    }
+  }
+}
+
+void SqlClient::CheckStreams() const {
+  for (const StreamRecord& stream : streams_) {
+    CheckStream(stream, table_.GetSavedRows(), world_.recorder);
+  }
+}
+
+}  // namespace coldpage::simulator

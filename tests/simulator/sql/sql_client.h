@@ -1,0 +1,30 @@
+#pragma once
+
+#include "tests/simulator/sql/table_model.h"
+#include "tests/simulator/world.h"
+
+namespace coldpage::simulator {
+
+// Sends requests to random hosts, and records them. Any number of fibers can use it.
+class SqlClient {
+ public:
+  SqlClient(World& world, TableModel& table) : world_(world), table_(table) {}
+
+  // Sends `requests` on a new stream, until one closes it or has an unknown outcome. Blocks.
+  const StreamRecord& RunStream(std::span<const ClientRequest> requests);
+
+  // Requires that no further commit can be saved.
+  void CheckStreams() const;
+
+ private:
+  // Returns the next baton, or an empty string.
+  std::string SendRequest(ClientRequest& request, const std::string& baton);
+  void CountResults(const ClientRequest& request);
+
+  World& world_;
+  TableModel& table_;
+  std::deque<StreamRecord> streams_;
+  size_t request_count_ = 0;
+};
+
+}  // namespace coldpage::simulator

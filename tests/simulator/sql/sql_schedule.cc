@@ -1,0 +1,124 @@
+#include "tests/simulator/sql/sql_schedule.h"
+
+#include "tests/simulator/client.h"
+#include "tests/simulator/fault_injector.h"
+#include "tests/simulator/final_checks.h"
+#include "tests/simulator/sql/log_table.h"
+#include "tests/simulator/sql/node_server.h"
+#include "tests/simulator/sql/request_generator.h"
+#include "tests/simulator/sql/sql_client.h"
+
+namespace coldpage::simulator {
+namespace {
+
+constexpr int kMaxStreamAttemptCount = 3;
+
+class SqlSchedule {
+ public:
+  explicit SqlSchedule(World& world) : world_(world) {
+    ServeOnHosts(world, cluster_, network_);
+    // The DatabaseModel sees one constant state, because the TableModel checks the commits.
+    world.checker.SetStateReader([this](Snapshot& snapshot) -> Result<StateId> {
+      ASSIGN_OR_RETURN(const std::vector<Row> rows, ReadLogRows(snapshot));
+      table_.RecordPublication(rows);
+      return kImportedState;
+    });
+  }
+
+  void RunPhases() {
+    ImportLogFile();
+    faults_.StartFaults();
+    cluster_.StartAllHosts();
+    StartStreams();
+    faults_.StopFaults();
+    ReplaceFailedProcesses(world_, cluster_);
+    CheckWriteProgress();
+    StopProcesses(world_, cluster_);
+  }
+
+  const SqlClient& GetClient() const { return client_; }
+
+ private:
+  void ImportLogFile() {
+    Process& tool = cluster_.StartTool({.is_short_lived = true});
+    Client client(world_, cluster_, tool, world_.databases.front());
+    COLDPAGE_CHECK(RunInProcess(world_, tool, [&] { return client.ImportDatabase(); }).ok());
+    tool.Stop();
+  }
+
+  void StartStreams() {
+    const ScheduleConfig& config = world_.config;
+    const Duration mean_interval = config.workload_duration / config.operation_count;
+    for (size_t started_count = 0; started_count < config.operation_count;) {
+      // The streams of a burst read each other's queued commits.
+      const size_t burst_count = random_.DrawInteger(1, 6);
+      world_.runtime.SleepFor(random_.DrawUniform(2 * burst_count * mean_interval));
+      generator_.AdvanceKey();
+      if (random_.DrawChance(0.2)) StartMaintenance();
+      for (size_t count = 0; count < burst_count; ++count, ++started_count) {
+        world_.runtime.Spawn([this] { RunStreamWithRetries(); });
+        world_.runtime.SleepFor(random_.DrawUniform(config.store_latency));
+      }
+    }
+    world_.runtime.SleepFor(config.lease_duration);
+  }
+
+  void StartMaintenance() {
+    Process& process = cluster_.GetHostProcess(random_.DrawIndex(cluster_.GetHostCount()));
+    const Client::Operation operation =
+        random_.DrawOneOf({&Client::CompactDatabase, &Client::CollectGarbage,
+                           &Client::ReleaseDatabase, &Client::DropCaches, &Client::SuspectNode});
+    process.StartOperation([this, &process, operation] {
+      std::ignore = Client(world_, cluster_, process, world_.databases.front())
+                        .RunOperation("maintenance", operation);
+    });
+  }
+
+  void RunStreamWithRetries() {
+    std::vector<ClientRequest> requests = generator_.DrawStream();
+    for (int attempt_count = 0; attempt_count < kMaxStreamAttemptCount; ++attempt_count) {
+      generator_.AssignTokens(requests);
+      if (!HasRetryableCode(client_.RunStream(requests).back())) break;
+      world_.recorder.CountEvent("path: client retry");
+      world_.runtime.SleepFor(random_.DrawUniform(kRetryDelay));
+    }
+    // A stale read has a short window after an acknowledgement.
+    if (random_.DrawChance(0.5)) client_.RunStream(CreateStream(CreateReadStatement()));
+  }
+
+  void CheckWriteProgress() {
+    const TimePoint deadline = world_.runtime.GetTime() + kProgressTimeout;
+    std::vector<ClientRequest> requests = CreateStream(generator_.DrawInsert());
+    for (;;) {
+      generator_.AssignTokens(requests);
+      const ClientRequest& request = client_.RunStream(requests).back();
+      const std::string code = request.error_code + request.entries[0].steps[0].reply.error_code;
+      if (code.empty()) return;
+      if (world_.runtime.GetTime() > deadline) {
+        world_.recorder.ReportViolation("progress", "request {} fails with {}", request.number,
+                                        code);
+      }
+      world_.runtime.SleepFor(kRetryDelay);
+    }
+  }
+
+  World& world_;
+  Random& random_ = world_.random;
+  Cluster cluster_{world_};
+  FaultInjector faults_{world_, cluster_};
+  Network network_{world_};
+  TableModel table_{world_.recorder};
+  SqlClient client_{world_, table_};
+  RequestGenerator generator_{random_};
+};
+
+}  // namespace
+
+void RunSqlSchedule(World& world) {
+  SqlSchedule schedule(world);
+  world.runtime.Spawn([&] { schedule.RunPhases(); });
+  world.scheduler.RunEvents();
+  schedule.GetClient().CheckStreams();
+}
+
+}  // namespace coldpage::simulator

@@ -1,0 +1,227 @@
+// A reply does not say which version a statement read, whether an error ended its transaction, or
+// how far a failed sequence ran. The checker therefore follows every possibility. Each saved state
+// is a prefix of the final table, so a row count names it.
+
+#include "tests/simulator/sql/stream_checker.h"
+
+#include <algorithm>
+#include <set>
+
+namespace coldpage::simulator {
+namespace {
+
+constexpr std::string_view kConstraintCode = "SQLITE_CONSTRAINT";
+
+// A model checks these up to a given one, so that a violation can name its rule.
+enum class Rule {
+  kSavedStates,  // Results derive from saved states, and agree with what was saved.
+  kRecency,      // P6.
+  kRetry,        // A request with a retryable code saves nothing.
+};
+
+struct SessionState {
+  bool is_in_transaction = false;
+  size_t min_row_count = 0;   // Of the next snapshot.
+  bool has_snapshot = false;  // If true, it has `min_row_count` rows.
+  std::vector<Row> uncommitted_rows;
+
+  auto operator<=>(const SessionState&) const = default;
+};
+
+using SessionStates = std::set<SessionState>;
+
+bool ContainsToken(std::span<const Row> rows, Token token) {
+  return std::ranges::count(rows, token, &Row::token) != 0;
+}
+
+class StreamModel {
+ public:
+  StreamModel(std::span<const Row> saved_rows, Rule last_rule)
+      : saved_rows_(saved_rows), last_rule_(last_rule) {}
+
+  // Describes the first reply that no execution explains.
+  std::optional<std::string> FindImpossibleReply(const StreamRecord& stream) {
+    SessionStates states = {SessionState()};
+    for (const ClientRequest& request : stream) {
+      if (request.error_code == kUnknownOutcomeCode) return std::nullopt;
+      request_ = &request;
+      for (const PipelineEntry& entry : request.entries) {
+        for (const Step& step : entry.steps) {
+          states = ApplyStep(std::move(states), step);
+          if (states.empty()) return DescribeStep(entry, step);
+        }
+      }
+    }
+    if (std::ranges::any_of(states, std::bind_front(&StreamModel::CanRollBack, this))) {
+      return std::nullopt;
+    }
+    return fmt::format("the transaction that is open after request {} is saved", request_->number);
+  }
+
+ private:
+  std::string DescribeStep(const PipelineEntry& entry, const Step& step) const {
+    std::string result = request_->error_code + step.reply.error_code;
+    if (result.empty()) result = step.reply.is_skipped ? "no result" : "OK";
+    if (step.reply.tokens) result = fmt::format("tokens [{}]", fmt::join(*step.reply.tokens, ","));
+    return fmt::format("request {} returns {} for {}\"{}\"", request_->number, result,
+                       entry.type == PipelineEntry::Type::kSequence ? "the sequence " : "",
+                       FormatSql(step));
+  }
+
+  SessionStates ApplyStep(SessionStates states, const Step& step) const {
+    std::span<const Statement> statements = step.statements;
+    const StepReply& reply = step.reply;
+    if (reply.is_skipped || !request_->error_code.empty()) {
+      return HasSavedWrite(statements) ? SessionStates() : states;
+    }
+    // Any statement of a failed sequence can be the one that failed.
+    const bool is_unknown = reply.error_code == kUnknownOutcomeCode;
+    SessionStates failed_states;
+    for (; !statements.empty(); statements = statements.subspan(1)) {
+      SessionStates next_states;
+      for (const SessionState& state : states) {
+        if (!HasSavedWrite(statements)) AddFailures(state, statements[0], reply, failed_states);
+        AddSuccesses(state, statements[0], reply, next_states);
+      }
+      states = std::move(next_states);
+    }
+    if (is_unknown) failed_states.merge(states);
+    return reply.error_code.empty() ? states : failed_states;
+  }
+
+  void AddFailures(const SessionState& state, const Statement& statement, const StepReply& reply,
+                   SessionStates& output) const {
+    if (reply.error_code == kConstraintCode) {
+      if (statement.type != StatementType::kInsert) return;
+      for (SessionState& next : ListSnapshots(state, reply)) {
+        if (HasKey(next, statement.row.key)) EndStatement(std::move(next), reply, output);
+      }
+      return;
+    }
+    output.insert(state);
+    if (CanRollBack(state)) output.insert(SessionState());
+  }
+
+  void AddSuccesses(SessionState state, const Statement& statement, const StepReply& reply,
+                    SessionStates& output) const {
+    switch (statement.type) {
+      case StatementType::kInvalid:
+        return;
+      case StatementType::kBegin:
+        if (!state.is_in_transaction) output.insert({true, GetMinRowCount(state)});
+        return;
+      case StatementType::kRollback:
+        if (state.is_in_transaction && CanRollBack(state)) output.insert(SessionState());
+        return;
+      case StatementType::kCommit:
+        if (std::exchange(state.is_in_transaction, false)) {
+          EndStatement(std::move(state), reply, output);
+        }
+        return;
+      default:
+        AddDataSuccesses(state, statement, reply, output);
+    }
+  }
+
+  void AddDataSuccesses(const SessionState& state, const Statement& statement,
+                        const StepReply& reply, SessionStates& output) const {
+    for (SessionState& next : ListSnapshots(state, reply)) {
+      if (reply.tokens && *reply.tokens != ListVisibleTokens(next)) continue;
+      const bool has_conflict = HasKey(next, statement.row.key);
+      if (statement.type == StatementType::kInsertOrIgnore) {
+        if (reply.affected_row_count == (has_conflict ? 1 : 0)) continue;
+      } else if (has_conflict) {
+        continue;
+      }
+      if (statement.row.token != 0 && !has_conflict) next.uncommitted_rows.push_back(statement.row);
+      EndStatement(std::move(next), reply, output);
+    }
+  }
+
+  // Outside a transaction, the uncommitted rows must directly follow the snapshot in the table.
+  void EndStatement(SessionState state, const StepReply& reply, SessionStates& output) const {
+    if (state.is_in_transaction) {
+      output.insert(std::move(state));
+      return;
+    }
+    const std::vector<Row>& rows = state.uncommitted_rows;
+    const bool is_unknown = reply.error_code == kUnknownOutcomeCode;
+    if (!rows.empty() && last_rule_ == Rule::kRetry && HasRetryableCode(*request_)) return;
+    const size_t row_count = state.min_row_count + rows.size();
+    if (row_count <= GetMaxRowCount(reply) &&
+        std::ranges::equal(rows, saved_rows_.subspan(state.min_row_count, rows.size()))) {
+      output.insert({.min_row_count = rows.empty() || is_unknown ? 0 : row_count});
+    }
+  }
+
+  size_t GetMinRowCount(const SessionState& state) const {
+    if (last_rule_ < Rule::kRecency) return 0;
+    return std::max(state.min_row_count, state.is_in_transaction ? 0 : request_->min_row_count);
+  }
+
+  // A commit of unknown outcome, and the commits that it read, can be saved after the reply.
+  size_t GetMaxRowCount(const StepReply& reply) const {
+    return reply.error_code == kUnknownOutcomeCode ? saved_rows_.size() : request_->max_row_count;
+  }
+
+  // Returns `state` with each snapshot that its next statement can read.
+  std::vector<SessionState> ListSnapshots(const SessionState& state, const StepReply& reply) const {
+    if (state.min_row_count > GetMaxRowCount(reply)) return {};
+    if (state.has_snapshot) return {state};
+    std::vector<SessionState> states;
+    for (size_t count = GetMinRowCount(state); count <= GetMaxRowCount(reply); ++count) {
+      states.push_back({state.is_in_transaction, count, true});
+    }
+    return states;
+  }
+
+  std::vector<Token> ListVisibleTokens(const SessionState& state) const {
+    std::vector<Token> tokens;
+    for (const Row& row : saved_rows_.first(state.min_row_count)) tokens.push_back(row.token);
+    for (const Row& row : state.uncommitted_rows) tokens.push_back(row.token);
+    return tokens;
+  }
+
+  bool HasKey(const SessionState& state, int64_t key) const {
+    return key != 0 &&
+           (std::ranges::count(saved_rows_.first(state.min_row_count), key, &Row::key) ||
+            std::ranges::count(state.uncommitted_rows, key, &Row::key));
+  }
+
+  bool CanRollBack(const SessionState& state) const {
+    return std::ranges::none_of(state.uncommitted_rows, [this](const Row& row) {
+      return ContainsToken(saved_rows_, row.token);
+    });
+  }
+
+  bool HasSavedWrite(std::span<const Statement> statements) const {
+    return std::ranges::any_of(statements, [this](const Statement& statement) {
+      return ContainsToken(saved_rows_, statement.row.token);
+    });
+  }
+
+  const std::span<const Row> saved_rows_;
+  const Rule last_rule_;
+  const ClientRequest* request_ = nullptr;
+};
+
+}  // namespace
+
+void CheckStream(const StreamRecord& stream, std::span<const Row> saved_rows,
+                 const Recorder& recorder) {
+  const auto find_reply = [&](Rule last_rule) {
+    return StreamModel(saved_rows, last_rule).FindImpossibleReply(stream);
+  };
+  const std::optional<std::string> retryable_reply = find_reply(Rule::kRetry);
+  if (!retryable_reply) return;
+  if (const auto reply = find_reply(Rule::kSavedStates)) {
+    recorder.ReportViolation("replies", "the saved rows contradict that {}", *reply);
+  }
+  if (const auto reply = find_reply(Rule::kRecency)) {
+    recorder.ReportViolation("P6", "only an outdated version explains that {}", *reply);
+  }
+  recorder.ReportViolation("retry rule", "{}, which saved rows, and the reply has a retryable code",
+                           *retryable_reply);
+}
+
+}  // namespace coldpage::simulator
