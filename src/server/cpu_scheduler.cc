@@ -73,7 +73,9 @@ void CpuScheduler::Ticket::WaitForSlot(std::unique_lock<std::mutex>& lock, size_
   tenant_->waiting_tickets[queue_index].push_back(this);
   ++queue.ticket_count;
   scheduler_.GrantSlots(scheduler_.runtime_.GetTime());
-  slot_granted_.wait(lock, [this] { return is_running_; });
+  if (is_running_) return;
+  if (!slot_granted_) slot_granted_ = scheduler_.runtime_.CreateCondition();
+  slot_granted_->WaitUntil(lock, kNoDeadline, [this] { return is_running_; });
 }
 
 void CpuScheduler::Ticket::Yield() {
@@ -99,7 +101,8 @@ CpuScheduler::CpuScheduler(Runtime& runtime, CpuSchedulerOptions options)
 
 CpuScheduler::~CpuScheduler() {
   MutexLock lock(mutex_);
-  timer_ended_.wait(lock, [this] { return !is_timer_started_; });
+  timer_ended_->WaitUntil(lock, kNoDeadline,
+                          [this]() REQUIRES(mutex_) { return !is_timer_started_; });
 }
 
 CpuSchedulerStats CpuScheduler::GetStats() const {
@@ -174,7 +177,7 @@ bool CpuScheduler::GrantSlot(size_t queue_index, size_t max_running_count, TimeP
   --queue.ticket_count;
   queue.last_grant_time = now;
   StartRunning(ticket, now);
-  ticket.slot_granted_.notify_one();
+  if (ticket.slot_granted_) ticket.slot_granted_->NotifyAll();
   return true;
 }
 
@@ -207,7 +210,7 @@ void CpuScheduler::ReclaimStalledSlots() {
   }
   is_timer_started_ = false;
   GrantSlots(now);
-  timer_ended_.notify_all();
+  timer_ended_->NotifyAll();
 }
 
 }  // namespace coldpage

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <condition_variable>
 #include <list>
 #include <optional>
 #include <unordered_map>
@@ -58,11 +57,12 @@ class CpuScheduler {
    private:
     friend class CpuScheduler;
 
-    void WaitForSlot(std::unique_lock<std::mutex>& lock, size_t queue_index);
+    void WaitForSlot(std::unique_lock<std::mutex>& lock, size_t queue_index)
+        REQUIRES(scheduler_.mutex_);
 
     CpuScheduler& scheduler_;
     Tenant* tenant_ = nullptr;
-    std::condition_variable slot_granted_;
+    std::unique_ptr<Condition> slot_granted_;  // Null until the request first has to wait.
     bool is_running_ = false;
     bool holds_slot_ = false;  // False for a running request that does not yield in time.
     bool is_long_running_ = false;
@@ -95,33 +95,35 @@ class CpuScheduler {
     TimePoint last_grant_time;
   };
 
-  // These require `mutex_`.
-  Status CheckAdmission(const Tenant& tenant, TimePoint now) const;
-  size_t GetSlotCount() const;
-  void StartRunning(Ticket& ticket, TimePoint now);
-  void ReleaseSlot(Ticket& ticket);
-  void StopRunning(Ticket& ticket);
-  void GrantSlots(TimePoint now);
+  Status CheckAdmission(const Tenant& tenant, TimePoint now) const REQUIRES(mutex_);
+  size_t GetSlotCount() const REQUIRES(mutex_);
+  void StartRunning(Ticket& ticket, TimePoint now) REQUIRES(mutex_);
+  void ReleaseSlot(Ticket& ticket) REQUIRES(mutex_);
+  void StopRunning(Ticket& ticket) REQUIRES(mutex_);
+  void GrantSlots(TimePoint now) REQUIRES(mutex_);
   // Skips the tenants with more than `max_running_count` running requests.
-  bool GrantSlot(size_t queue_index, size_t max_running_count, TimePoint now);
+  bool GrantSlot(size_t queue_index, size_t max_running_count, TimePoint now) REQUIRES(mutex_);
   void ReclaimStalledSlots();
   size_t GetCpuCount() const { return std::max<size_t>(options_.slot_count - 1, 1); }
-  size_t GetWaitingCount() const { return queues_[0].ticket_count + queues_[1].ticket_count; }
+  size_t GetWaitingCount() const REQUIRES(mutex_) {
+    return queues_[0].ticket_count + queues_[1].ticket_count;
+  }
 
   Runtime& runtime_;
   const CpuSchedulerOptions options_;
   mutable Mutex mutex_;
-  std::unordered_map<std::string, Tenant> tenants_;
-  std::list<Ticket*> slot_holders_;  // By the start of their slice.
-  std::array<Queue, 2> queues_;
-  size_t request_count_ = 0;
-  size_t running_tenant_count_ = 0;
-  size_t long_running_count_ = 0;
-  size_t long_running_holder_count_ = 0;  // Among `slot_holders_`.
-  Duration mean_cpu_time_ = std::chrono::milliseconds(1);
-  TimePoint backlog_start_time_;  // When the queue of new requests was last empty.
-  bool is_timer_started_ = false;
-  std::condition_variable timer_ended_;
+  std::unordered_map<std::string, Tenant> tenants_ GUARDED_BY(mutex_);
+  std::list<Ticket*> slot_holders_ GUARDED_BY(mutex_);  // By the start of their slice.
+  std::array<Queue, 2> queues_ GUARDED_BY(mutex_);
+  size_t request_count_ GUARDED_BY(mutex_) = 0;
+  size_t running_tenant_count_ GUARDED_BY(mutex_) = 0;
+  size_t long_running_count_ GUARDED_BY(mutex_) = 0;
+  size_t long_running_holder_count_ GUARDED_BY(mutex_) = 0;  // Among `slot_holders_`.
+  Duration mean_cpu_time_ GUARDED_BY(mutex_) = std::chrono::milliseconds(1);
+  // When the queue of new requests was last empty.
+  TimePoint backlog_start_time_ GUARDED_BY(mutex_);
+  bool is_timer_started_ GUARDED_BY(mutex_) = false;
+  const std::unique_ptr<Condition> timer_ended_ = runtime_.CreateCondition();
 };
 
 }  // namespace coldpage

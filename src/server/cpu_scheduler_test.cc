@@ -14,7 +14,9 @@ class FakeClockRuntime final : public Runtime {
   TimePoint GetTime() override { return time_; }
   WallTime GetWallTime() override { return {}; }
   uint64_t GenerateRandom() override { return 0; }
-  std::unique_ptr<Condition> CreateCondition() override { return nullptr; }
+  std::unique_ptr<Condition> CreateCondition() override {
+    return GetSystemRuntime().CreateCondition();
+  }
   void Spawn(Task /*task*/) override {}
   TimerId StartTimer(Duration /*delay*/, Task task) override {
     timer_task_ = std::move(task);
