@@ -1,1 +1,1 @@
-coldpage_add_module(btree DEPENDENCIES coldpage_util)
+coldpage_add_module(btree DEPENDENCIES coldpage_sql)

@@ -1,5 +1,7 @@
 #include "cli/script.h"
 
+#include "sql/prepare.h"
+
 namespace coldpage {
 namespace {
 
@@ -28,19 +30,15 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
   if (sql.find('\0') != std::string_view::npos) {
     return {StatusCode::kInvalidArgument, "the SQL has a NUL character; it must be UTF-8 text"};
   }
-  // Given a length, SQLite would copy the remaining text for each statement.
-  const std::string text(sql);
+  const std::string terminated_sql(sql);
   bool has_statement = false;
-  for (const char* remaining = text.c_str(); *remaining != '\0';) {
+  for (std::string_view remaining_sql = terminated_sql; !remaining_sql.empty();) {
     connection.SetCurrentStatement(0, options.takes_writer_lock);
-    sqlite3_stmt* prepared = nullptr;
-    if (sqlite3_prepare_v2(connection.GetHandle(), remaining, -1, &prepared, &remaining) !=
-        SQLITE_OK) {
-      return GetConnectionError(connection);
-    }
+    const PrepareResult result = PrepareFirstStatement(connection.GetHandle(), remaining_sql);
+    if (result.result_code != SQLITE_OK) return GetConnectionError(connection);
+    sqlite3_stmt* const prepared = result.statement.get();
     if (prepared == nullptr) continue;
     has_statement = true;
-    const StatementHandle statement(prepared);
     int result_code = SQLITE_OK;
     while ((result_code = sqlite3_step(prepared)) == SQLITE_ROW) {
       if (visit_row) visit_row(prepared);

@@ -4,6 +4,8 @@
 #include <charconv>
 #include <climits>
 
+#include "sql/tokenizer.h"
+
 namespace coldpage {
 namespace {
 

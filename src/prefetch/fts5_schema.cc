@@ -1,65 +1,45 @@
 #include "prefetch/fts5_schema.h"
 
 #include <algorithm>
-#include <cctype>
+
+#include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
 
 constexpr size_t kMaxTermCount = 64;
+// The porter tokenizer recurses for each argument, outside any call that bounds the stack.
+constexpr size_t kMaxTokenizerArgumentCount = 32;
 constexpr char kMainIndexByte = '0';
 
-struct Token {
-  std::string text;  // Without quotes.
-  bool is_word = false;
-  bool is_quoted = false;
-
-  bool Equals(const char* other) const {
-    return !is_quoted && sqlite3_stricmp(text.c_str(), other) == 0;
-  }
-};
-
-bool IsWordCharacter(char character) {
-  const auto byte = static_cast<unsigned char>(character);
-  return byte >= 0x80 || byte == '_' || std::isalnum(byte) != 0;
+// Returns the text of the next phrase of a MATCH expression, with any quotes, and removes it and
+// the white space after it from `query`. The expression is not SQL: FTS5 has its own syntax.
+std::string_view ConsumePhrase(std::string_view& query) {
+  const auto is_bare = [](char character) {
+    return static_cast<unsigned char>(character) >= 0x80 || character == '_' ||
+           IsDigit(character) || (FoldCase(character) >= 'a' && FoldCase(character) <= 'z');
+  };
+  while (!query.empty() && query[0] != '"' && !is_bare(query[0])) query.remove_prefix(1);
+  const std::string_view phrase =
+      query.starts_with('"')
+          ? SqlTokenizer(query).ReadToken().text
+          : std::string_view(query.begin(), std::ranges::find_if_not(query, is_bare));
+  query.remove_prefix(std::min(query.find_first_not_of(" \t\r\n", phrase.size()), query.size()));
+  return phrase;
 }
 
-// Splits SQL or a MATCH expression into words, quoted strings and single other characters.
-std::vector<Token> SplitTokens(std::string_view text) {
-  std::vector<Token> tokens;
-  for (size_t index = 0; index < text.size();) {
-    const char first = text[index++];
-    if (std::isspace(static_cast<unsigned char>(first)) != 0) continue;
-    Token& token = tokens.emplace_back();
-    token.is_quoted = std::string_view("'\"`[").find(first) != std::string_view::npos;
-    token.is_word = token.is_quoted || IsWordCharacter(first);
-    if (!token.is_quoted) {
-      token.text = first;
-      while (token.is_word && index < text.size() && IsWordCharacter(text[index])) {
-        token.text += text[index++];
-      }
-      continue;
-    }
-    const char quote = first == '[' ? ']' : first;
-    for (; index < text.size(); token.text += text[index++]) {
-      // A doubled quote stands for one.
-      if (text[index] == quote && (++index == text.size() || text[index] != quote)) break;
-    }
-  }
-  return tokens;
-}
-
-void ApplyOption(const Token& option, const std::string& value, Fts5Schema& schema,
+void ApplyOption(const SqlToken& option, const std::string& value, Fts5Schema& schema,
                  std::string& content_name) {
-  if (option.Equals("content")) {
+  if (option.Matches("content")) {
     content_name = value;
     schema.has_external_content = true;
   }
-  if (option.Equals("tokenize")) schema.tokenizer.clear();
-  for (const Token& token : SplitTokens(value)) {
-    if (option.Equals("tokenize")) schema.tokenizer.push_back(token.text);
-    if (option.Equals("prefix") && token.is_word) {
-      schema.prefix_lengths.push_back(std::strtoul(token.text.c_str(), nullptr, 10));
+  if (option.Matches("tokenize")) schema.tokenizer.clear();
+  SqlTokenizer tokenizer(value);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (option.Matches("tokenize")) schema.tokenizer.push_back(token.GetUnquotedText());
+    if (option.Matches("prefix") && token.kind == SqlTokenKind::kNumber) {
+      schema.prefix_lengths.push_back(ParseUnsigned(token.text).value_or(0));
     }
   }
 }
@@ -92,19 +72,20 @@ std::optional<Fts5Schema> ReadFts5Schema(const SideConnection& connection,
                                          const std::string& table_name) {
   const SchemaEntry* table = connection.FindSchemaEntry(table_name);
   if (table == nullptr) return std::nullopt;
-  const std::vector<Token> tokens = SplitTokens(table->sql);
-  const auto module = std::ranges::adjacent_find(tokens, [](const Token& left, const Token& right) {
-    return left.Equals("using") && sqlite3_stricmp(right.text.c_str(), "fts5") == 0;
-  });
-  if (module == tokens.end()) return std::nullopt;
+  SqlTokenizer tokenizer(table->sql);
+  while (!tokenizer.SkipToken("USING")) {
+    if (!tokenizer.ReadToken()) return std::nullopt;
+  }
+  if (ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText()) != "fts5") return std::nullopt;
   Fts5Schema schema{.name = table->name, .tokenizer = {"unicode61"}};
   std::string content_name = table->name + "_content";
-  for (size_t index = module - tokens.begin() + 2; index + 2 < tokens.size(); ++index) {
-    if (!tokens[index].Equals("(") && !tokens[index].Equals(",")) continue;
-    if (!tokens[index + 2].Equals("=")) {
-      schema.column_names.push_back(tokens[index + 1].text);
-    } else if (index + 3 < tokens.size()) {
-      ApplyOption(tokens[index + 1], tokens[index + 3].text, schema, content_name);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (!token.MatchesAny({"(", ","})) continue;
+    const SqlToken name = tokenizer.ReadToken();
+    if (tokenizer.SkipToken("=")) {
+      ApplyOption(name, tokenizer.ReadToken().GetUnquotedText(), schema, content_name);
+    } else {
+      schema.column_names.push_back(name.GetUnquotedText());
     }
   }
   const auto find_root = [&](const std::string& name) {
@@ -122,7 +103,10 @@ std::optional<Fts5Schema> ReadFts5Schema(const SideConnection& connection,
 std::vector<Fts5Term> ListFts5Terms(SideConnection& connection, const Fts5Schema& schema,
                                     std::string_view query) {
   fts5_api* api = FindFts5Api(connection.GetHandle());
-  if (api == nullptr || schema.tokenizer.empty()) return {};
+  if (api == nullptr || schema.tokenizer.empty() ||
+      schema.tokenizer.size() > kMaxTokenizerArgumentCount) {
+    return {};
+  }
   std::vector<const char*> arguments;
   arguments.reserve(schema.tokenizer.size());
   for (const std::string& argument : schema.tokenizer) arguments.push_back(argument.c_str());
@@ -135,23 +119,25 @@ std::vector<Fts5Term> ListFts5Terms(SideConnection& connection, const Fts5Schema
     return {};
   }
   std::vector<Fts5Term> terms;
-  const std::vector<Token> tokens = SplitTokens(query);
-  for (size_t index = 0; index < tokens.size() && terms.size() < kMaxTermCount; ++index) {
-    const Token& token = tokens[index];
-    const Token next = index + 1 < tokens.size() ? tokens[index + 1] : Token();
-    const bool is_operator = !token.is_quoted && (token.text == "AND" || token.text == "OR" ||
-                                                  token.text == "NOT" || token.text == "NEAR");
-    if (!token.is_word || is_operator || next.Equals(":")) continue;
+  while (!query.empty() && terms.size() < kMaxTermCount) {
+    const std::string_view phrase = ConsumePhrase(query);
+    const bool is_operator =
+        phrase == "AND" || phrase == "OR" || phrase == "NOT" || phrase == "NEAR";
+    if (is_operator || query.starts_with(':')) continue;
+    const std::string words = phrase.starts_with('"')
+                                  ? SqlTokenizer(phrase).ReadToken().GetUnquotedText()
+                                  : std::string(phrase);
+    const bool is_prefix = query.starts_with('*');
     const size_t earlier_count = terms.size();
     methods.xTokenize(tokenizer, &terms,
-                      FTS5_TOKENIZE_QUERY | (next.Equals("*") ? FTS5_TOKENIZE_PREFIX : 0),
-                      token.text.data(), static_cast<int>(token.text.size()),
+                      FTS5_TOKENIZE_QUERY | (is_prefix ? FTS5_TOKENIZE_PREFIX : 0), words.data(),
+                      static_cast<int>(words.size()),
                       [](void* context, int, const char* text, int size, int, int) {
                         auto& found_terms = *static_cast<std::vector<Fts5Term>*>(context);
                         found_terms.push_back({kMainIndexByte + std::string(text, size)});
                         return found_terms.size() < kMaxTermCount ? SQLITE_OK : SQLITE_DONE;
                       });
-    if (next.Equals("*") && terms.size() > earlier_count) MakePrefixTerm(schema, terms.back());
+    if (is_prefix && terms.size() > earlier_count) MakePrefixTerm(schema, terms.back());
   }
   methods.xDelete(tokenizer);
   return terms;

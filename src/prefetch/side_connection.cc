@@ -4,12 +4,14 @@
 #include <cstring>
 
 #include "btree/page_source_connection.h"
+#include "sql/analysis.h"
+#include "sql/prepare.h"
+#include "sql/tokenizer.h"
 #include "util/checksum.h"
 
 namespace coldpage {
 namespace {
 
-constexpr std::string_view kExplainPrefix = "EXPLAIN ";
 constexpr size_t kMaxSqlBytes = kMiB;
 constexpr int kMaxValueBytes = 2 * kMiB;
 constexpr int kMaxProgramLength = 50'000;
@@ -93,12 +95,6 @@ std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& 
     BindValue(handle, static_cast<int>(index) + 1, arguments[index], SQLITE_TRANSIENT);
   }
   return arguments;
-}
-
-std::string QuoteIdentifier(std::string_view name) {
-  std::string quoted = "\"";
-  for (const char character : name) quoted.append(character == '"' ? 2 : 1, character);
-  return quoted + '"';
 }
 
 Result<Bytes> SideConnection::ReadPage(PageNumber page_number) {
@@ -211,12 +207,13 @@ const SchemaEntry* SideConnection::FindSchemaEntry(const std::string& name) cons
   return entry == schema_.end() ? nullptr : &*entry;
 }
 
-StatementHandle SideConnection::Prepare(const char* sql, const char** tail) {
+StatementHandle SideConnection::Prepare(const std::string& sql) {
   constexpr std::string_view kUnknownFunction = "no such function: ";
   remaining_progress_count_ = kMaxProgressCallCount;
-  sqlite3_stmt* statement = nullptr;
   for (int attempt = 0; attempt <= kMaxUnknownFunctionCount; ++attempt) {
-    if (sqlite3_prepare_v2(connection_.get(), sql, -1, &statement, tail) == SQLITE_OK) break;
+    std::string_view remaining_sql = sql;
+    PrepareResult result = PrepareFirstStatement(connection_.get(), remaining_sql);
+    if (result.result_code == SQLITE_OK) return std::move(result.statement);
     const std::string message = sqlite3_errmsg(connection_.get());
     if (message.starts_with("foreign key mismatch")) {
       sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
@@ -229,7 +226,7 @@ StatementHandle SideConnection::Prepare(const char* sql, const char** tail) {
       break;
     }
   }
-  return StatementHandle(statement);
+  return nullptr;
 }
 
 // VOpen shows only the address of its virtual table, so each candidate is compiled for comparison.
@@ -245,7 +242,7 @@ void SideConnection::ResolveVirtualTables(Program& program) {
   for (const std::string& name : std::exchange(referenced_tables_, {})) {
     const SchemaEntry* entry = FindSchemaEntry(name);
     if (entry != nullptr && entry->root_page != 0) continue;
-    const auto handle = Prepare(("EXPLAIN SELECT 1 FROM " + QuoteIdentifier(name)).c_str());
+    const auto handle = Prepare("EXPLAIN SELECT 1 FROM " + QuoteIdentifier(name));
     for (const std::vector<ExplainRow>& rows : ReadExplainRows(handle.get())) {
       const auto row = std::ranges::find(rows, "VOpen", &ExplainRow::opcode_name);
       // A view compiles to the VOpen of the table that it reads.
@@ -258,25 +255,17 @@ void SideConnection::ResolveVirtualTables(Program& program) {
 std::vector<Program> SideConnection::ExplainStatement(const BoundStatement& statement,
                                                       size_t max_count) {
   std::vector<Program> programs;
-  // Each statement's prefix overwrites the end of the one before it.
-  std::string buffer = std::string(kExplainPrefix) + statement.sql.substr(0, kMaxSqlBytes);
-  size_t start = kExplainPrefix.size();
+  std::string_view remaining_sql = std::string_view(statement.sql).substr(0, kMaxSqlBytes);
   for (size_t attempt = 0; attempt < max_count; ++attempt) {
-    start = buffer.find_first_not_of(" \t\r\n;", start);
-    if (start == std::string::npos) break;
-    char* sql = &buffer[start - kExplainPrefix.size()];
-    kExplainPrefix.copy(sql, kExplainPrefix.size());
-    const char* tail = nullptr;
+    const std::string_view text = ConsumeStatement(remaining_sql).text;
+    if (text.empty()) break;
+    const std::string sql = "EXPLAIN " + std::string(text);
     referenced_tables_.clear();
-    const StatementHandle handle = Prepare(sql, &tail);
-    if (!handle) {
-      start = buffer.find(';', start);
-      continue;
-    }
+    const StatementHandle handle = Prepare(sql);
+    if (!handle) continue;
     // Bound values can change the plan.
     std::vector<SqlValue> arguments = BindArguments(handle.get(), statement);
-    Program program = DecodeProgram(ReadExplainRows(handle.get()), std::string_view(sql, tail));
-    start = std::max<size_t>(tail - buffer.data(), start + 1);
+    Program program = DecodeProgram(ReadExplainRows(handle.get()), sql);
     if (program.routines.empty()) continue;
     program.arguments = std::move(arguments);
     ResolveVirtualTables(program);
@@ -290,7 +279,7 @@ std::optional<std::vector<Row>> SideConnection::RunQuery(const std::string& sql,
   absent_page_ = 0;
   if (queries_.size() >= kMaxCachedQueryCount) queries_.clear();
   StatementHandle& handle = queries_[sql];
-  if (!handle) handle = Prepare(sql.c_str());
+  if (!handle) handle = Prepare(sql);
   if (!handle) return std::nullopt;
   for (size_t index = 0; index < arguments.size(); ++index) {
     BindValue(handle.get(), static_cast<int>(index) + 1,

@@ -53,7 +53,7 @@ class SideConnection : private PageSource {
 
   bool OpenConnection();
   uint64_t ComputeStatisticsChecksum();
-  StatementHandle Prepare(const char* sql, const char** tail = nullptr);
+  StatementHandle Prepare(const std::string& sql);
   void ResolveVirtualTables(Program& program);
   int AuthorizeAction(int action, const char* name);
 
@@ -72,7 +72,5 @@ class SideConnection : private PageSource {
 
 // Binds the arguments of `statement` to `handle`, and returns them by parameter index.
 std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& statement);
-// Returns `name` as a quoted SQL identifier.
-std::string QuoteIdentifier(std::string_view name);
 
 }  // namespace coldpage

@@ -4,7 +4,6 @@
 #include <array>
 
 #include "server/limits.h"
-#include "server/sql_text.h"
 
 namespace coldpage {
 namespace {
@@ -57,15 +56,18 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql) {
       settings.is_resolved = true;
     }
   }
+  for (size_t index = 0; index < pipeline.statements.size(); ++index) {
+    pipeline.settings[index].analysis = AnalyzeSql(pipeline.statements[index].sql);
+  }
   return {};
 }
 
 PipelineEffect ClassifyPipeline(const Pipeline& pipeline) {
   PipelineEffect effect = PipelineEffect::kReads;
-  for (const BoundStatement& statement : pipeline.statements) {
-    const SqlTextTraits traits = ClassifySql(statement.sql);
-    if (!traits.is_repeatable) return PipelineEffect::kCanCommit;
-    if (traits.begins_with_lock) effect = PipelineEffect::kLocks;
+  for (const StatementSettings& settings : pipeline.settings) {
+    const SqlAnalysis& analysis = settings.analysis;
+    if (!analysis.is_repeatable) return PipelineEffect::kCanCommit;
+    if (analysis.begins_with_lock) effect = PipelineEffect::kLocks;
   }
   return effect;
 }

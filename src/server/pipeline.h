@@ -8,6 +8,7 @@
 
 #include "prefetch/prefetcher.h"
 #include "server/api_error.h"
+#include "sql/analysis.h"
 
 namespace coldpage {
 
@@ -25,6 +26,7 @@ struct StatementSettings {
   bool wants_rows = true;
   bool is_resolved = true;  // False while `sql_id` has no text.
   BatchCondition condition;
+  SqlAnalysis analysis;  // Set by ResolveStoredSql.
 };
 
 enum class RequestType {

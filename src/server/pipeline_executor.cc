@@ -19,9 +19,9 @@ bool HasCode(const StatementOutcome& outcome, StatusCode code) {
 std::vector<bool> FindStatementsThatPrecedeWrites(const Pipeline& pipeline) {
   std::vector<bool> precedes_write(pipeline.statements.size());
   for (size_t index = precedes_write.size(); index-- > 1;) {
-    const SqlTextTraits traits = ClassifySql(pipeline.statements[index].sql);
-    precedes_write[index - 1] =
-        traits.writes_before_transaction_end || (!traits.ends_transaction && precedes_write[index]);
+    const SqlAnalysis& analysis = pipeline.settings[index].analysis;
+    precedes_write[index - 1] = analysis.writes_before_transaction_end ||
+                                (!analysis.ends_transaction && precedes_write[index]);
   }
   return precedes_write;
 }

@@ -22,12 +22,7 @@ bool ClosesStream(const Pipeline& pipeline) {
 }
 
 bool MayNeedWriterLock(const Query& query) {
-  const auto& statements = query.pipeline.statements;
-  return query.allows_writes &&
-         std::any_of(statements.begin(), statements.end(), [](const auto& statement) {
-           const SqlTextTraits traits = ClassifySql(statement.sql);
-           return !traits.is_repeatable || traits.begins_with_lock;
-         });
+  return query.allows_writes && ClassifyPipeline(query.pipeline) != PipelineEffect::kReads;
 }
 
 // Returns the error with which a new stream that changed nothing fails as a whole, if any.
@@ -113,8 +108,8 @@ Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
 
 void QueryRunner::PaceWake(const Query& query) {
   CostClass cost_class = CostClass::kLookup;
-  for (const BoundStatement& statement : query.pipeline.statements) {
-    cost_class = std::max(cost_class, EstimateCostClass(statement.sql));
+  for (const StatementSettings& settings : query.pipeline.settings) {
+    cost_class = std::max(cost_class, settings.analysis.cost_class);
   }
   Runtime& runtime = GetSystemRuntime();
   const WakePacer::Schedule schedule = wake_pacer_.ScheduleWake(cost_class, runtime.GetTime());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/statement_codec.h"
+#include "sql/prepare.h"
 #include "sqlite_guard/sqlite_guard.h"
 
 namespace coldpage {
@@ -103,15 +104,13 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
 std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
                                                  PreparedStatement& prepared) {
   if (HandleProgress()) return ToApiError(interruption_);
-  sqlite3_stmt* statement = nullptr;
-  const char* tail = nullptr;
-  // With a length that excludes the terminator, SQLite would copy the rest of a script each time.
-  const int result =
-      sqlite3_prepare_v2(handle_, sql.data(), static_cast<int>(sql.size() + 1), &statement, &tail);
-  prepared.handle.reset(statement);
-  if (result != SQLITE_OK) return MakeSqliteError(result);
-  prepared.kind = GetStatementKind(sql);
-  sql.remove_prefix(tail - sql.data());
+  const std::string_view original_sql = sql;
+  PrepareResult result = PrepareFirstStatement(handle_, sql);
+  if (result.result_code != SQLITE_OK) return MakeSqliteError(result.result_code);
+  prepared.handle = std::move(result.statement);
+  prepared.kind = GetStatementKind(original_sql);
+  // Many pragmas take effect while they are prepared.
+  prepared.is_cacheable = prepared.kind != StatementKind::kPragma && !result.is_rewritten;
   return std::nullopt;
 }
 
@@ -128,8 +127,7 @@ std::optional<ApiError> SqlSession::PrepareSingle(size_t statement_index,
 }
 
 void SqlSession::CacheStatement(const std::string& sql, PreparedStatement prepared) {
-  // Many pragmas take effect while they are prepared.
-  if (prepared.kind == StatementKind::kPragma || sql.size() > kMaxCachedSqlBytes ||
+  if (!prepared.is_cacheable || sql.size() > kMaxCachedSqlBytes ||
       sqlite3_stmt_isexplain(prepared.handle.get()) != 0) {
     return;
   }
@@ -175,7 +173,7 @@ std::optional<ApiError> SqlSession::ExecuteSequence(const StatementCall& call) {
     if (!prepared.handle) continue;
     if (auto error = RunStatement(current_call, prepared, nullptr)) return error;
     if (was_autocommit && !IsAutocommit()) {
-      const SqlTextTraits rest = ClassifySql(sql, /*stops_at_transaction_end=*/true);
+      const SqlAnalysis rest = AnalyzeSql(sql, /*stops_at_transaction_end=*/true);
       current_call.precedes_write =
           rest.writes_before_transaction_end || (!rest.ends_transaction && call.precedes_write);
     }

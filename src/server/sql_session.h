@@ -7,8 +7,8 @@
 #include "server/memory_budget.h"
 #include "server/pipeline.h"
 #include "server/sandbox.h"
-#include "server/sql_text.h"
 #include "server/sqlite_account.h"
+#include "sql/analysis.h"
 #include "vfs/connection.h"
 
 namespace coldpage {
@@ -70,7 +70,8 @@ class SqlSession {
  private:
   struct PreparedStatement {
     StatementHandle handle;  // Null if the text holds no statement.
-    StatementKind kind = StatementKind::kOther;
+    StatementKind kind = StatementKind::kNone;
+    bool is_cacheable = false;
     std::string columns_json;
     int columns_prepare_count = -1;  // SQLITE_STMTSTATUS_REPREPARE when the columns were encoded.
     uint64_t last_use_number = 0;

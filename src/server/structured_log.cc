@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "server/json_writer.h"
-#include "server/sql_text.h"
+#include "sql/analysis.h"
 #include "util/log.h"
 
 namespace coldpage {

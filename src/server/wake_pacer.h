@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/sql_text.h"
+#include "sql/analysis.h"
 #include "util/mutex.h"
 #include "util/runtime.h"
 

@@ -20,6 +20,8 @@ int CaptureApiRoutines(sqlite3* /*connection*/, char** /*error*/, const sqlite3_
 }  // namespace
 
 void InitializeLinkedSqlite() {
+  // Lookaside would add 48 kB to each connection, and a node keeps thousands of idle ones.
+  sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0);
   // SQLite reveals its table of API routines only to extensions.
   const auto entry_point = reinterpret_cast<void (*)()>(&CaptureApiRoutines);
   sqlite3_auto_extension(entry_point);

@@ -26,13 +26,6 @@ inline std::string ConvertToLowerCase(std::string_view text) {
   return result;
 }
 
-// Returns whether `character` can continue a keyword, an unquoted name or a parameter name.
-inline bool IsSqlWordCharacter(char character) {
-  const char folded = FoldCase(character);
-  return (folded >= 'a' && folded <= 'z') || IsDigit(character) || character == '_' ||
-         character == '$' || static_cast<unsigned char>(character) >= 0x80;
-}
-
 // Returns nullopt unless all of `text` is a decimal number that fits `Number`.
 template <typename Number>
 std::optional<Number> ParseNumber(std::string_view text) {

@@ -147,9 +147,13 @@ Result<std::unique_ptr<Connection>> Connection::Open(Engine& engine,
                                                       : SQLITE_OPEN_READONLY);
   sqlite3* raw_handle = nullptr;
   file_to_open = &file;
-  const int result_code = sqlite3_open_v2(database_name.c_str(), &raw_handle, flags, kVfsName);
+  int result_code = sqlite3_open_v2(database_name.c_str(), &raw_handle, flags, kVfsName);
   file_to_open = nullptr;
   SqliteHandle handle(raw_handle);
+  if (result_code == SQLITE_OK) {
+    // Deleted rows must not remain in the free space of stored and exported pages.
+    result_code = sqlite3_exec(raw_handle, "PRAGMA secure_delete=ON", nullptr, nullptr, nullptr);
+  }
   if (result_code != SQLITE_OK) {
     return MakeError(StatusCode::kInternal, "open database {}: {}", database_name,
                      sqlite3_errstr(result_code));

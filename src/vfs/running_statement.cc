@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <charconv>
 
-#include "util/text.h"
+#include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
-
-constexpr std::string_view kParameterPrefixes = "?:@$#";
 
 bool ConsumePrefix(std::string_view& text, std::string_view prefix) {
   if (!text.starts_with(prefix)) return false;
@@ -22,15 +20,11 @@ std::string_view ConsumeLength(std::string_view& text, size_t length) {
   return consumed;
 }
 
-// `text` starts after the opening quote.
-std::string ConsumeQuoted(std::string_view& text) {
-  std::string value;
-  for (;;) {
-    value += ConsumeLength(text, text.find('\''));
-    ConsumePrefix(text, "'");
-    if (!ConsumePrefix(text, "'")) return value;
-    value += '\'';
-  }
+SqlToken ConsumeToken(std::string_view& text) {
+  SqlTokenizer tokenizer(text);
+  const SqlToken token = tokenizer.ReadToken();
+  text = tokenizer.GetRemainingText();
+  return token;
 }
 
 Blob DecodeHexadecimal(std::string_view digits) {
@@ -46,8 +40,8 @@ Blob DecodeHexadecimal(std::string_view digits) {
 // Consumes one value in the notation of sqlite3_expanded_sql.
 SqlValue ConsumeLiteral(std::string_view& text) {
   if (ConsumePrefix(text, "NULL")) return {};
-  if (ConsumePrefix(text, "'")) return ConsumeQuoted(text);
-  if (ConsumePrefix(text, "x'")) return DecodeHexadecimal(ConsumeQuoted(text));
+  if (text.starts_with('\'')) return ConsumeToken(text).GetUnquotedText();
+  if (ConsumePrefix(text, "x")) return DecodeHexadecimal(ConsumeToken(text).GetUnquotedText());
   if (ConsumePrefix(text, "zeroblob(")) {
     ConsumeLength(text, text.find(')') + 1);
     return Blob{};
@@ -60,14 +54,8 @@ SqlValue ConsumeLiteral(std::string_view& text) {
   return integer_end == real_end ? SqlValue(integer) : SqlValue(real);
 }
 
-std::string_view ConsumeParameter(std::string_view& sql) {
-  const auto continues_parameter = sql[0] == '?' ? IsDigit : IsSqlWordCharacter;
-  return ConsumeLength(
-      sql, std::find_if_not(sql.begin() + 1, sql.end(), continues_parameter) - sql.begin());
-}
-
 // No literal starts with a parameter's prefix character, so the two texts first differ exactly at
-// a parameter. That makes a tokenizer unnecessary.
+// a parameter.
 std::vector<SqlValue> RecoverArguments(sqlite3_stmt* statement, std::string_view sql,
                                        std::string_view expanded_sql) {
   std::vector<SqlValue> arguments(sqlite3_bind_parameter_count(statement));
@@ -77,9 +65,10 @@ std::vector<SqlValue> RecoverArguments(sqlite3_stmt* statement, std::string_view
     sql.remove_prefix(equal_length);
     expanded_sql.remove_prefix(equal_length);
     if (sql.empty()) return arguments;
-    if (kParameterPrefixes.find(sql[0]) == std::string_view::npos) return {};
+    const SqlToken parameter = ConsumeToken(sql);
+    if (parameter.kind != SqlTokenKind::kParameter) return {};
 
-    const std::string name(ConsumeParameter(sql));
+    const std::string name(parameter.text);
     int number = max_number + 1;
     if (name[0] == '?') {
       std::from_chars(name.data() + 1, name.data() + name.size(), number);

@@ -3,7 +3,7 @@
 #include "db/lease_store.h"
 #include "fleet/statement_fingerprint.h"
 #include "server/pipeline_parser.h"
-#include "server/sql_text.h"
+#include "sql/analysis.h"
 #include "store/s3_protocol.h"
 #include "tests/fuzz/fuzz_target.h"
 
@@ -51,7 +51,7 @@ bool FuzzHrana(std::string_view input) {
 }
 
 bool FuzzSqlText(std::string_view input) {
-  std::ignore = ClassifySql(input);
+  std::ignore = AnalyzeSql(input);
   std::ignore = GetStatementKind(input);
   std::ignore = RedactLiterals(input, 100);
   std::ignore = ComputeStatementFingerprint(input);

@@ -1,0 +1,1 @@
+coldpage_add_module(sql DEPENDENCIES coldpage_util)

@@ -1,0 +1,139 @@
+#include "sql/analysis.h"
+
+#include <algorithm>
+
+#include "sql/tokenizer.h"
+
+namespace coldpage {
+namespace {
+
+// The clauses that were seen in a statement that starts with SELECT, VALUES or WITH.
+class QueryClauses {
+ public:
+  void AddToken(const SqlToken& token) {
+    if (token.kind == SqlTokenKind::kOperator) {
+      const bool is_range = token.MatchesAny({"<", "<=", ">", ">="});
+      is_bounded_ |= has_where_ && (is_range || token.MatchesAny({"=", "=="}));
+      is_simple_ &= !is_range;
+    } else if (token.kind == SqlTokenKind::kWord) {
+      const bool is_search = token.MatchesAny({"IN", "BETWEEN", "MATCH"});
+      has_table_ |= token.Matches("FROM");
+      has_where_ |= token.Matches("WHERE");
+      has_grouping_ |= token.Matches("GROUP");
+      is_bounded_ |= token.Matches("LIMIT") || (has_where_ && is_search);
+      is_simple_ &=
+          !is_search && !token.MatchesAny({"JOIN", "SELECT", "ORDER", "GROUP", "LIKE", "GLOB"});
+    }
+  }
+
+  CostClass EstimateCostClass() const {
+    if (has_table_ && (!is_bounded_ || (has_grouping_ && !has_where_))) return CostClass::kScan;
+    return is_simple_ ? CostClass::kLookup : CostClass::kModerate;
+  }
+
+ private:
+  bool has_table_ = false;
+  bool has_where_ = false;
+  bool has_grouping_ = false;
+  bool is_bounded_ = false;
+  bool is_simple_ = true;
+};
+
+StatementKind ClassifyFirstToken(const SqlToken& first) {
+  if (!first) return StatementKind::kNone;
+  if (first.MatchesAny({"SELECT", "VALUES", "WITH", "EXPLAIN"})) return StatementKind::kQuery;
+  if (first.MatchesAny({"INSERT", "UPDATE", "DELETE", "REPLACE", "CREATE", "DROP", "ALTER",
+                        "ANALYZE", "REINDEX"})) {
+    return StatementKind::kWrite;
+  }
+  if (first.Matches("BEGIN")) return StatementKind::kBegin;
+  if (first.MatchesAny({"COMMIT", "END", "ROLLBACK"})) return StatementKind::kEndTransaction;
+  if (first.MatchesAny({"SAVEPOINT", "RELEASE"})) return StatementKind::kSavepoint;
+  if (first.Matches("PRAGMA")) return StatementKind::kPragma;
+  return first.Matches("VACUUM") ? StatementKind::kVacuum : StatementKind::kInvalid;
+}
+
+// Returns the kind of a statement that starts with `first`, and was of `kind` before `token`.
+StatementKind RefineKind(StatementKind kind, const SqlToken& first, const SqlToken& token) {
+  if (first.Matches("WITH")) {
+    // These are reserved words. REPLACE is also a function, but its statement needs INTO.
+    if (token.MatchesAny({"INTO", "UPDATE", "DELETE"})) return StatementKind::kWrite;
+  } else if (first.Matches("BEGIN")) {
+    if (token.MatchesAny({"IMMEDIATE", "EXCLUSIVE"})) return StatementKind::kBeginWithLock;
+    // SQLite parses READONLY as the name of the transaction, and ignores it.
+    if (token.Matches("READONLY")) return StatementKind::kBeginReadOnly;
+  } else if (kind == StatementKind::kEndTransaction && token.Matches("TO")) {
+    return StatementKind::kSavepoint;
+  }
+  return kind;
+}
+
+bool StartsTriggerDefinition(SqlToken token, SqlTokenizer tokenizer) {
+  while (token.MatchesAny({"EXPLAIN", "QUERY", "PLAN"})) token = tokenizer.ReadToken();
+  if (!token.Matches("CREATE")) return false;
+  token = tokenizer.ReadToken();
+  if (token.MatchesAny({"TEMP", "TEMPORARY"})) token = tokenizer.ReadToken();
+  return token.Matches("TRIGGER");
+}
+
+}  // namespace
+
+StatementAnalysis ConsumeStatement(std::string_view& sql) {
+  SqlTokenizer tokenizer(sql);
+  SqlToken first = tokenizer.ReadToken();
+  while (first.Matches(";")) first = tokenizer.ReadToken();
+  StatementAnalysis analysis{.text = first.text, .kind = ClassifyFirstToken(first)};
+  bool is_in_trigger = StartsTriggerDefinition(first, tokenizer);
+  QueryClauses clauses;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.Matches(";")) {
+      if (!is_in_trigger) break;
+      // The END of a CASE expression never follows a semicolon.
+      is_in_trigger = !tokenizer.PeekToken().Matches("END");
+    }
+    analysis.text = {first.text.begin(), token.text.end()};
+    analysis.kind = RefineKind(analysis.kind, first, token);
+    if (analysis.kind == StatementKind::kQuery) clauses.AddToken(token);
+  }
+  sql = tokenizer.GetRemainingText();
+  if (analysis.kind == StatementKind::kQuery && !first.Matches("EXPLAIN")) {
+    analysis.cost_class = clauses.EstimateCostClass();
+  } else if (first && !first.MatchesAny({"BEGIN", "COMMIT", "END", "ROLLBACK"})) {
+    analysis.cost_class = CostClass::kModerate;
+  }
+  return analysis;
+}
+
+SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
+  SqlAnalysis analysis;
+  while (!stops_at_transaction_end || !analysis.ends_transaction) {
+    const StatementAnalysis statement = ConsumeStatement(sql);
+    const StatementKind kind = statement.kind;
+    if (kind == StatementKind::kNone) break;
+    const bool is_write = kind == StatementKind::kWrite || kind == StatementKind::kVacuum;
+    analysis.is_repeatable &=
+        !is_write && kind != StatementKind::kPragma && kind != StatementKind::kInvalid;
+    analysis.writes_before_transaction_end |= is_write && !analysis.ends_transaction;
+    analysis.ends_transaction |= kind == StatementKind::kEndTransaction;
+    analysis.begins_with_lock |= kind == StatementKind::kBeginWithLock;
+    analysis.cost_class = std::max(analysis.cost_class, statement.cost_class);
+  }
+  return analysis;
+}
+
+std::string RedactLiterals(std::string_view sql, size_t max_length) {
+  std::string redacted;
+  const char* previous_end = nullptr;
+  SqlTokenizer tokenizer(sql);
+  for (SqlToken token = tokenizer.ReadToken(); token && redacted.size() < max_length;
+       token = tokenizer.ReadToken()) {
+    if (previous_end != nullptr && previous_end != token.text.begin()) redacted += ' ';
+    previous_end = token.text.end();
+    const bool can_hold_data =
+        token.IsLiteral() || token.kind == SqlTokenKind::kIllegal || token.text[0] == '"';
+    redacted += can_hold_data ? "?" : token.text.substr(0, max_length);
+  }
+  return redacted;
+}
+
+}  // namespace coldpage

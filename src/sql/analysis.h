@@ -1,0 +1,64 @@
+#pragma once
+
+// What the tokens of a SQL text tell, without a schema. Routing and scheduling need this before any
+// database is open. The results are hints: SQLite and the VFS enforce what a request may do.
+
+#include <string>
+#include <string_view>
+
+namespace coldpage {
+
+enum class StatementKind {
+  kNone,   // There is only white space, comments and semicolons.
+  kQuery,  // Also EXPLAIN.
+  kWrite,  // Changes rows or the schema.
+  kVacuum,
+  kPragma,
+  kBegin,
+  kBeginWithLock,  // BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
+  kBeginReadOnly,
+  kSavepoint,       // SAVEPOINT, RELEASE or ROLLBACK TO.
+  kEndTransaction,  // COMMIT, END or ROLLBACK.
+  kInvalid,
+};
+
+// A guess at the work of a statement, from least to most. It orders requests, and limits none.
+enum class CostClass {
+  kLookup,    // One table, selected by equality.
+  kModerate,  // Joins, ranges, sorts and writes.
+  kScan,      // A query that probably reads a whole table.
+};
+
+struct StatementAnalysis {
+  std::string_view text;  // From the first token to the last, without the final semicolon.
+  StatementKind kind = StatementKind::kNone;
+  CostClass cost_class = CostClass::kLookup;
+};
+
+// Analyzes the first statement of `sql`, and removes it and its semicolon from `sql`. The body of a
+// trigger is part of its CREATE TRIGGER statement.
+StatementAnalysis ConsumeStatement(std::string_view& sql);
+
+inline StatementKind GetStatementKind(std::string_view sql) { return ConsumeStatement(sql).kind; }
+inline bool HasStatement(std::string_view sql) {
+  return GetStatementKind(sql) != StatementKind::kNone;
+}
+
+// A summary of the statements of one text.
+struct SqlAnalysis {
+  // The text holds only queries and transaction control, so on a new stream it changes nothing.
+  bool is_repeatable = true;
+  // A statement changes rows or the schema before the first COMMIT, END or ROLLBACK.
+  bool writes_before_transaction_end = false;
+  bool ends_transaction = false;
+  bool begins_with_lock = false;
+  CostClass cost_class = CostClass::kLookup;  // The highest of any statement.
+};
+
+SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end = false);
+
+// Returns about the first `max_length` bytes of `sql`, without comments, and with `?` in place of
+// every literal, malformed token and double-quoted name.
+std::string RedactLiterals(std::string_view sql, size_t max_length);
+
+}  // namespace coldpage

@@ -1,0 +1,71 @@
+#include "sql/analysis.h"
+
+#include <gtest/gtest.h>
+
+namespace coldpage {
+namespace {
+
+TEST(SqlAnalysisTest, QueriesAreRepeatable) {
+  for (const char* sql :
+       {"select 1", "\ufeffSELECT 1", "/* DELETE */ VALUES (1); -- ; DELETE",
+        "SELECT ';DELETE', \";DROP\", [;x]",
+        "WITH a AS (SELECT replace(x, 'into', '')) SELECT * FROM a", "BEGIN; SELECT 1; COMMIT"}) {
+    EXPECT_TRUE(AnalyzeSql(sql).is_repeatable) << sql;
+  }
+}
+
+TEST(SqlAnalysisTest, WritesAndUnknownStatementsAreNotRepeatable) {
+  for (const char* sql :
+       {"SELECT 1; delete FROM t", "SELECT 'it''s'; DROP TABLE t", "PRAGMA user_version = 1",
+        "WITH a AS (SELECT 1) REPLACE INTO t SELECT * FROM a",
+        "WITH a AS (SELECT 1) \ufeffUPDATE t SET x = 1", "SELEKT 1",
+        "SELECT $a(') ; DELETE FROM t; --'"}) {
+    EXPECT_FALSE(AnalyzeSql(sql).is_repeatable) << sql;
+  }
+}
+
+TEST(SqlAnalysisTest, FindsWritesOfTheCurrentTransaction) {
+  EXPECT_TRUE(AnalyzeSql("ROLLBACK TO s; UPDATE t SET x = 1").writes_before_transaction_end);
+  EXPECT_FALSE(AnalyzeSql("COMMIT; UPDATE t SET x = 1").writes_before_transaction_end);
+  EXPECT_TRUE(AnalyzeSql("SELECT 1; END").ends_transaction);
+}
+
+TEST(SqlAnalysisTest, TriggerBodyEndsNeitherStatementNorTransaction) {
+  const std::string trigger =
+      "CREATE TEMP TRIGGER r AFTER INSERT ON t BEGIN SELECT CASE 1 WHEN 1 THEN 2 END; SELECT 1; "
+      "END";
+  const std::string script = "; /* a */ " + trigger + " ; SELECT 2";
+  std::string_view sql = script;
+  EXPECT_EQ(ConsumeStatement(sql).text, trigger);
+  EXPECT_EQ(sql, " SELECT 2");
+  EXPECT_FALSE(AnalyzeSql(script).ends_transaction);
+}
+
+TEST(SqlAnalysisTest, RedactsMalformedLiterals) {
+  EXPECT_EQ(RedactLiterals("SELECT .5, 12ab, 'it''s', 'unterminated", 100), "SELECT ?, ?, ?, ?");
+}
+
+TEST(SqlAnalysisTest, RecognizesReadOnlyTransactions) {
+  EXPECT_EQ(GetStatementKind("begin /**/ transaction readonly"), StatementKind::kBeginReadOnly);
+  EXPECT_EQ(GetStatementKind("BEGIN; SELECT readonly"), StatementKind::kBegin);
+}
+
+TEST(SqlAnalysisTest, RedactsLiteralsAndComments) {
+  EXPECT_EQ(RedactLiterals("SELECT a1,\n 'x', x'ff', 4e2 /* y */ FROM t WHERE b=\"z\"", 100),
+            "SELECT a1, ?, ?, ? FROM t WHERE b=?");
+}
+
+TEST(SqlAnalysisTest, EstimatesCostClass) {
+  EXPECT_EQ(AnalyzeSql("SELECT 1").cost_class, CostClass::kLookup);
+  EXPECT_EQ(AnalyzeSql("BEGIN; select * from t where a = 'JOIN'; END").cost_class,
+            CostClass::kLookup);
+  EXPECT_EQ(AnalyzeSql("SELECT * FROM t JOIN u USING (a) WHERE b = ?").cost_class,
+            CostClass::kModerate);
+  EXPECT_EQ(AnalyzeSql("SELECT * FROM t ORDER BY a LIMIT 5").cost_class, CostClass::kModerate);
+  EXPECT_EQ(AnalyzeSql("DELETE FROM t").cost_class, CostClass::kModerate);
+  EXPECT_EQ(AnalyzeSql("SELECT 1; SELECT * FROM t WHERE a LIKE ?").cost_class, CostClass::kScan);
+  EXPECT_EQ(AnalyzeSql("SELECT a FROM t GROUP BY a LIMIT 5").cost_class, CostClass::kScan);
+}
+
+}  // namespace
+}  // namespace coldpage

@@ -1,0 +1,249 @@
+// The rewrite is the one that SQLite applies to its parse tree if it has the syntax:
+//
+//   DELETE FROM t WHERE a < 5 ORDER BY b LIMIT 1
+//   DELETE FROM t WHERE rowid IN (SELECT rowid FROM t WHERE a < 5 ORDER BY b LIMIT 1)
+
+#include "sql/prepare.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <optional>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "sql/analysis.h"
+#include "sql/tokenizer.h"
+
+namespace coldpage {
+namespace {
+
+// The rewrite holds several copies of the text, which no memory limit covers.
+constexpr size_t kMaxRewrittenSqlBytes = 1 << 20;
+
+PrepareResult PrepareUnchanged(sqlite3* connection, std::string_view& sql) {
+  sqlite3_stmt* statement = nullptr;
+  const char* tail = nullptr;
+  // Given a length without the terminator, SQLite would copy the rest of a script each time.
+  const int result_code = sqlite3_prepare_v2(connection, sql.data(), -1, &statement, &tail);
+  if (result_code == SQLITE_OK) sql.remove_prefix(tail - sql.data());
+  return {result_code, StatementHandle(statement)};
+}
+
+// The parts of an UPDATE or DELETE. Each clause includes its keyword, and is empty if absent.
+struct WriteClauses {
+  std::string_view head;  // Up to and including the table and its alias.
+  std::string_view indexed_by, set, from, where, returning, order_by, limit;
+  std::string schema_name;
+  std::string table_name;
+  std::string alias;
+};
+
+// Returns the next token that is outside parentheses.
+SqlToken ReadOuterToken(SqlTokenizer& tokenizer) {
+  SqlToken token = tokenizer.ReadToken();
+  for (size_t depth = 0; token && (depth > 0 || token.Matches("("));
+       token = tokenizer.ReadToken()) {
+    if (token.Matches("(")) ++depth;
+    if (token.Matches(")")) --depth;
+  }
+  return token;
+}
+
+bool ParseWriteTarget(SqlTokenizer& tokenizer, WriteClauses& clauses) {
+  SqlToken token = ReadOuterToken(tokenizer);
+  if (token.MatchesAny({"EXPLAIN", "WITH"})) {
+    while (token && !token.MatchesAny({"UPDATE", "DELETE", "INTO", "CREATE"}))
+      token = ReadOuterToken(tokenizer);
+  }
+  if (token.Matches("UPDATE")) {
+    if (tokenizer.SkipToken("OR")) tokenizer.ReadToken();
+  } else if (!token.Matches("DELETE") || !tokenizer.SkipToken("FROM")) {
+    return false;
+  }
+  clauses.table_name = tokenizer.ReadToken().GetUnquotedText();
+  if (tokenizer.SkipToken(".")) {
+    clauses.schema_name =
+        std::exchange(clauses.table_name, tokenizer.ReadToken().GetUnquotedText());
+  }
+  clauses.alias =
+      tokenizer.SkipToken("AS") ? tokenizer.ReadToken().GetUnquotedText() : clauses.table_name;
+  return true;
+}
+
+// Returns nullopt unless `sql` is an UPDATE or DELETE with a LIMIT clause.
+std::optional<WriteClauses> ParseLimitedWrite(std::string_view sql) {
+  WriteClauses clauses;
+  SqlTokenizer tokenizer(sql);
+  if (!ParseWriteTarget(tokenizer, clauses)) return std::nullopt;
+  clauses.head = {sql.begin(), tokenizer.GetRemainingText().begin()};
+  if (tokenizer.SkipToken("NOT") || (tokenizer.SkipToken("INDEXED") && tokenizer.SkipToken("BY"))) {
+    tokenizer.ReadToken();
+  }
+  clauses.indexed_by = {clauses.head.end(), tokenizer.GetRemainingText().begin()};
+  if (tokenizer.PeekToken().Matches("(")) return std::nullopt;
+
+  const std::array<std::pair<std::string_view, std::string_view*>, 6> keywords = {
+      {{"SET", &clauses.set},
+       {"FROM", &clauses.from},
+       {"WHERE", &clauses.where},
+       {"RETURNING", &clauses.returning},
+       {"ORDER", &clauses.order_by},
+       {"LIMIT", &clauses.limit}}};
+  const auto* current = keywords.end();
+  SqlToken previous;
+  while (const SqlToken token = ReadOuterToken(tokenizer)) {
+    const auto* keyword = std::ranges::find_if(
+        keywords, [&](const auto& entry) { return token.Matches(entry.first); });
+    // The operator IS DISTINCT FROM starts no clause.
+    if (keyword != keywords.end() && !previous.Matches("DISTINCT")) {
+      if (current != keywords.end()) {
+        if (keyword <= current) return std::nullopt;
+        *current->second = {current->second->begin(), token.text.begin()};
+      }
+      current = keyword;
+      *current->second = {token.text.begin(), sql.end()};
+    }
+    // These syntax errors would be valid in the subquery.
+    if (current == keywords.end() ||
+        token.MatchesAny({")", "GROUP", "HAVING", "UNION", "INTERSECT", "EXCEPT"})) {
+      return std::nullopt;
+    }
+    previous = token;
+  }
+  return clauses.limit.empty() ? std::nullopt : std::optional(clauses);
+}
+
+// Returns `sql` with the number that SQLite gives it after each `?`, so that it can be repeated.
+std::string NumberParameters(std::string_view sql) {
+  std::string numbered;
+  std::set<std::string_view> names;
+  uint64_t max_number = 0;
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.kind != SqlTokenKind::kParameter) continue;
+    if (token.text == "?") {
+      numbered.append(sql.begin(), token.text.end()).append(std::to_string(++max_number));
+      sql = tokenizer.GetRemainingText();
+    } else if (token.text[0] == '?') {
+      max_number = std::max(max_number, ParseUnsigned(token.text.substr(1)).value_or(0));
+    } else if (names.insert(token.text).second) {
+      ++max_number;
+    }
+  }
+  return numbered.append(sql);
+}
+
+// Returns the quoted and qualified columns that identify a row, or none for a view. `statement`
+// selects all columns of the table.
+std::vector<std::string> ListKeyColumns(sqlite3* connection, const WriteClauses& clauses,
+                                        sqlite3_stmt* statement) {
+  std::vector<std::string> rowid_names = {"_rowid_", "rowid", "oid"};
+  std::vector<std::string> key_names;
+  int is_not_null = 0;
+  const auto is_primary_key = [&](const char* name) {
+    int is_primary = 0;
+    sqlite3_table_column_metadata(connection, clauses.schema_name.c_str(),
+                                  clauses.table_name.c_str(), name, nullptr, nullptr, &is_not_null,
+                                  &is_primary, nullptr);
+    return is_primary != 0;
+  };
+  bool has_nullable_key = false;
+  for (int column = 0; column < sqlite3_column_count(statement); ++column) {
+    const char* name = sqlite3_column_origin_name(statement, column);
+    if (name == nullptr) return {};
+    std::erase(rowid_names, ConvertToLowerCase(name));
+    if (!is_primary_key(name)) continue;
+    key_names.emplace_back(name);
+    has_nullable_key |= is_not_null == 0;
+  }
+  if (!rowid_names.empty() && is_primary_key(rowid_names[0].c_str())) {
+    key_names = {rowid_names[0]};
+  } else if (has_nullable_key) {
+    return {};
+  }
+  for (std::string& name : key_names)
+    name = QuoteIdentifier(clauses.alias) + '.' + QuoteIdentifier(name);
+  return key_names;
+}
+
+// SQLite numbers named parameters in the order of their first occurrence, and RETURNING moves
+// behind LIMIT. The definition of an unused window keeps its parameters at their original position.
+std::string DeclareParameters(std::string_view returning) {
+  std::vector<std::string_view> parameters;
+  SqlTokenizer tokenizer(returning);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.kind == SqlTokenKind::kParameter) parameters.push_back(token.text);
+  }
+  if (parameters.empty()) return {};
+  return fmt::format("WINDOW parameters AS (PARTITION BY {})", fmt::join(parameters, ", "));
+}
+
+std::string FormatTableName(const WriteClauses& clauses) {
+  const std::string name = QuoteIdentifier(clauses.table_name);
+  return clauses.schema_name.empty() ? name : QuoteIdentifier(clauses.schema_name) + '.' + name;
+}
+
+std::string FormatLimitedWrite(const WriteClauses& clauses, const std::string& key) {
+  const std::string_view condition =
+      clauses.where.empty() ? "1" : clauses.where.substr(std::string_view("WHERE").size());
+  std::string source = fmt::format("{} AS {} {}", FormatTableName(clauses),
+                                   QuoteIdentifier(clauses.alias), clauses.indexed_by);
+  std::string join_condition;
+  if (clauses.from.empty()) {
+    source += fmt::format(" WHERE {}", condition);
+  } else {
+    source += fmt::format(", {} WHERE {} GROUP BY {}",
+                          clauses.from.substr(std::string_view("FROM").size()), condition, key);
+    join_condition = fmt::format("({}) AND", condition);
+  }
+  return fmt::format("{} {} {} WHERE {} ({}) IN (SELECT {} FROM {} {} {} {}) {}", clauses.head,
+                     clauses.set, clauses.from, join_condition, key, key, source,
+                     DeclareParameters(clauses.returning), clauses.order_by, clauses.limit,
+                     clauses.returning);
+}
+
+// Returns nullopt if the table has no key.
+std::optional<PrepareResult> PrepareLimitedWrite(sqlite3* connection, WriteClauses clauses) {
+  const std::string query = "SELECT * FROM " + FormatTableName(clauses);
+  std::string_view query_sql = query;
+  PrepareResult result = PrepareUnchanged(connection, query_sql);
+  const StatementHandle columns = std::move(result.statement);
+  if (!columns) return result;
+  // The subquery names the schema, because a common table expression can hide the table.
+  const char* schema_name = sqlite3_column_database_name(columns.get(), 0);
+  if (schema_name == nullptr) return std::nullopt;
+  clauses.schema_name = schema_name;
+  const std::string key =
+      fmt::to_string(fmt::join(ListKeyColumns(connection, clauses, columns.get()), ", "));
+  if (key.empty()) return std::nullopt;
+  const std::string rewritten = FormatLimitedWrite(clauses, key);
+  std::string_view rewritten_sql = rewritten;
+  result = PrepareUnchanged(connection, rewritten_sql);
+  result.is_rewritten = true;
+  return result;
+}
+
+}  // namespace
+
+PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) {
+  PrepareResult result = PrepareUnchanged(connection, sql);
+  // Some hosts of the extension omit the column metadata routines.
+  if (result.result_code != SQLITE_ERROR || sqlite3_api->column_origin_name == nullptr ||
+      !std::string_view(sqlite3_errmsg(connection)).ends_with("syntax error")) {
+    return result;
+  }
+  std::string_view remaining_sql = sql;
+  const std::string_view text = ConsumeStatement(remaining_sql).text;
+  if (text.size() > kMaxRewrittenSqlBytes) return result;
+  const std::string numbered_text = NumberParameters(text);
+  const std::optional<WriteClauses> clauses = ParseLimitedWrite(numbered_text);
+  if (!clauses) return result;
+  std::optional<PrepareResult> rewritten = PrepareLimitedWrite(connection, *clauses);
+  if (!rewritten) return PrepareUnchanged(connection, sql);  // Restores the error message.
+  if (rewritten->result_code == SQLITE_OK) sql = remaining_sql;
+  return *std::move(rewritten);
+}
+
+}  // namespace coldpage

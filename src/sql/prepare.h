@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string_view>
+
+#include "util/sqlite_api.h"
+
+namespace coldpage {
+
+struct PrepareResult {
+  int result_code = SQLITE_OK;
+  StatementHandle statement;  // Null after an error, or if there is no statement.
+  // The statement's text names the table's current key, so it must not outlive a schema change.
+  bool is_rewritten = false;
+};
+
+// Prepares the first statement of `sql`, and on success removes it from `sql`. A NUL character must
+// follow `sql`.
+//
+// Unlike sqlite3_prepare_v2, it accepts ORDER BY and LIMIT in an UPDATE or DELETE of a table with
+// every build of SQLite. Debian's parser has that syntax, and the official amalgamation's does not.
+PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql);
+
+}  // namespace coldpage

@@ -1,0 +1,102 @@
+// With Debian's SQLite, these tests check the expected values against its native syntax.
+
+#include "sql/prepare.h"
+
+#include <gtest/gtest.h>
+
+namespace coldpage {
+namespace {
+
+class LimitedWriteTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    sqlite3* connection = nullptr;
+    ASSERT_EQ(sqlite3_open(":memory:", &connection), SQLITE_OK);
+    connection_.reset(connection);
+    RunScript("CREATE TABLE t(a, b); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0), (4, 0)");
+  }
+
+  // Binds each parameter to its number. Returns the values of all rows, and then any error.
+  std::string RunScript(const std::string& script) {
+    std::string output;
+    for (std::string_view sql = script; !sql.empty();) {
+      const PrepareResult result = PrepareFirstStatement(connection_.get(), sql);
+      if (result.result_code != SQLITE_OK) return output + sqlite3_errmsg(connection_.get());
+      sqlite3_stmt* statement = result.statement.get();
+      for (int number = 1; number <= sqlite3_bind_parameter_count(statement); ++number) {
+        sqlite3_bind_int(statement, number, number);
+      }
+      while (sqlite3_step(statement) == SQLITE_ROW) {
+        for (int column = 0; column < sqlite3_column_count(statement); ++column) {
+          output += std::to_string(sqlite3_column_int(statement, column)) + ' ';
+        }
+      }
+    }
+    return output;
+  }
+
+ private:
+  SqliteHandle connection_;
+};
+
+TEST_F(LimitedWriteTest, DeletesInOrder) {
+  EXPECT_EQ(RunScript("DELETE FROM t WHERE a > 1 -- c\n ORDER BY a DESC LIMIT 1 OFFSET 1 -- d\n;"
+                      "delete from main.'t' limit (SELECT 1 LIMIT 1); SELECT a FROM t"),
+            "2 4 ");
+}
+
+TEST_F(LimitedWriteTest, UpdatesWithAliasAndIndex) {
+  EXPECT_EQ(RunScript("CREATE INDEX i ON t(a);"
+                      "UPDATE OR IGNORE t AS u INDEXED BY i SET b = a IS DISTINCT FROM 0 "
+                      "WHERE u.a > 1 LIMIT 2; SELECT b FROM t"),
+            "0 1 1 0 ");
+}
+
+TEST_F(LimitedWriteTest, KeepsParameterNumbers) {
+  EXPECT_EQ(RunScript("UPDATE t SET b = ? WHERE a > :low RETURNING a, b, ?, :name, :low "
+                      "ORDER BY a * ? LIMIT :count - 5"),
+            "3 1 3 4 2 ");
+}
+
+TEST_F(LimitedWriteTest, CountsRowsOfTargetInJoin) {
+  EXPECT_EQ(
+      RunScript("CREATE TABLE u(c, d); INSERT INTO u VALUES (4, 9), (4, 9), (2, 8), (1, 7);"
+                "UPDATE t SET b = d + ? FROM u WHERE c = a OR ? = 0 ORDER BY d DESC LIMIT ? - 1;"
+                "SELECT b FROM t"),
+      "0 9 0 10 ");
+}
+
+TEST_F(LimitedWriteTest, UsesPrimaryKeyWithoutRowid) {
+  EXPECT_EQ(RunScript("CREATE TABLE w(a, \"b\"\"\", c, PRIMARY KEY(\"b\"\"\", a)) WITHOUT ROWID;"
+                      "INSERT INTO w VALUES (1, 1, 1), (1, 2, 2), (2, 1, 3);"
+                      "DELETE FROM w ORDER BY c LIMIT 1; SELECT c FROM w ORDER BY c"),
+            "2 3 ");
+}
+
+TEST_F(LimitedWriteTest, UsesCollationOfKey) {
+  EXPECT_EQ(RunScript("CREATE TABLE w(a COLLATE NOCASE PRIMARY KEY, c) WITHOUT ROWID;"
+                      "INSERT INTO w VALUES ('a', 1), ('B', 2);"
+                      "DELETE FROM w ORDER BY a LIMIT 1; SELECT c FROM w"),
+            "2 ");
+}
+
+TEST_F(LimitedWriteTest, IsNotMisledByShadowedNames) {
+  EXPECT_EQ(RunScript("WITH t AS (SELECT 1) DELETE FROM t LIMIT 1; SELECT max(a) FROM t"), "4 ");
+  EXPECT_EQ(RunScript("CREATE TEMP TABLE t(_ROWID_, rowid); INSERT INTO t VALUES (1, 1), (1, 1);"
+                      "DELETE FROM t LIMIT 1; SELECT count(*) FROM t"),
+            "1 ");
+}
+
+TEST_F(LimitedWriteTest, ReportsErrors) {
+  EXPECT_EQ(RunScript("DELETE FROM missing LIMIT 1"), "no such table: missing");
+  EXPECT_EQ(RunScript("DELETE FROM t ORDER BY c LIMIT 1"), "no such column: c");
+  EXPECT_EQ(RunScript("DELETE FROM t GROUP BY a LIMIT 1"), "near \"GROUP\": syntax error");
+  for (const char* sql : {"DELETE FROM t LIMIT 1) OR (1", "DELETE FROM t LIMIT 1 WHERE a = 1",
+                          "DELETE FROM t WHERE LIMIT 1", "DELETE FROM t (a = 1) LIMIT 1"}) {
+    EXPECT_TRUE(RunScript(sql).ends_with("syntax error")) << sql;
+  }
+  EXPECT_EQ(RunScript("SELECT count(*) FROM t"), "4 ");
+}
+
+}  // namespace
+}  // namespace coldpage
