@@ -36,7 +36,8 @@ CommitQueue::CommitQueue(EngineContext& engine, std::shared_ptr<VersionReader> r
       publisher_finished_(engine.runtime.CreateCondition()),
       base_(std::move(base)),
       head_{.version = {.state_id = base_->manifest.state_id(),
-                        .lineage_id = base_->manifest.lineage_id()}} {}
+                        .lineage_id = base_->manifest.lineage_id(),
+                        .deletion_time = base_->manifest.deletion_time()}} {}
 
 ManifestPointer CommitQueue::GetBase() const {
   const MutexLock lock(mutex_);
@@ -135,7 +136,9 @@ Status CommitQueue::Drain() {
   MutexLock lock(mutex_);
   StartPublisherLocked();
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
-  if (publisher_finished_->WaitUntil(lock, deadline, [&] { return !is_publishing_; })) return {};
+  if (publisher_finished_->WaitUntil(lock, deadline,
+                                     [&]() REQUIRES(mutex_) { return !is_publishing_; }))
+    return {};
   return MakeError(StatusCode::kOverloaded, "an earlier write of database {:?} is unresolved",
                    database_name_);
 }
@@ -180,6 +183,7 @@ void CommitQueue::RunPublisher() {
 
 Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t commit_id) {
   const ManifestPointer base = GetBase();
+  RETURN_IF_ERROR(engine_.clock_calibrator.CalibrateIfNeeded());
   for (const auto& uploads : group.uploads) uploads->Close();
   WriteOutcome outcome =
       WriteManifest(engine_, *base, BuildManifest(base->manifest, group, commit_id), group.trace);
@@ -215,6 +219,11 @@ Manifest CommitQueue::BuildManifest(const Manifest& base, const Group& group,
     next.set_state_time(now);
   }
   for (const auto& edit : group.edits) edit(next);
+  // A tombstone of format 1 has the time of its deletion in `state_time` only.
+  for (const Manifest* manifest : {&base, &std::as_const(next)}) {
+    if (manifest->state() != Manifest::DELETED) continue;
+    next.set_deletion_time(std::max(next.deletion_time(), manifest->state_time()));
+  }
   ExpireRetainedVersions(next, engine_.options.retention, now);
   return next;
 }

@@ -81,11 +81,11 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     bool is_final = false;
   };
 
-  void StartPublisherLocked();
+  void StartPublisherLocked() REQUIRES(mutex_);
   void RunPublisher();
   Result<ManifestPointer> PublishGroup(const Group& group, uint64_t commit_id);
   Manifest BuildManifest(const Manifest& base, const Group& group, uint64_t commit_id) const;
-  void CloseLocked(const Status& reason);
+  void CloseLocked(const Status& reason) REQUIRES(mutex_);
 
   EngineContext& engine_;
   const std::shared_ptr<VersionReader> reader_;
@@ -96,13 +96,13 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   mutable Mutex mutex_;
   const std::unique_ptr<Condition> publisher_finished_;
-  ManifestPointer base_;
-  QueueHead head_;
-  std::optional<Group> next_group_;
-  bool is_publishing_ = false;
-  uint64_t in_flight_commit_id_ = 0;
-  TimePoint write_start_time_;
-  Status close_reason_;  // Success while changes are accepted.
+  ManifestPointer base_ GUARDED_BY(mutex_);
+  QueueHead head_ GUARDED_BY(mutex_);
+  std::optional<Group> next_group_ GUARDED_BY(mutex_);
+  bool is_publishing_ GUARDED_BY(mutex_) = false;
+  uint64_t in_flight_commit_id_ GUARDED_BY(mutex_) = 0;
+  TimePoint write_start_time_ GUARDED_BY(mutex_);
+  Status close_reason_ GUARDED_BY(mutex_);  // Success while changes are accepted.
 };
 
 }  // namespace coldpage

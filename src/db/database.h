@@ -18,6 +18,8 @@ struct DatabaseVersion {
   uint64_t state_id = 0;
   // Changes when all pages are replaced: by a creation, import, fork or restore.
   uint64_t lineage_id = 0;
+  // When an earlier database of this name was deleted, in Unix milliseconds, or zero.
+  uint64_t deletion_time = 0;
 };
 
 struct ReadOptions {

@@ -81,12 +81,12 @@ Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
                    ReadRetainedContent(engine_.scheduler, manifest, retained, context));
   ASSIGN_OR_RETURN(auto snapshot, reader_->GetLoader().LoadSnapshot(content, context));
   if (retained.version() == manifest.state_version()) {
-    return DatabaseVersion{snapshot, manifest.version(), manifest.state_id(),
-                           manifest.lineage_id()};
+    return DatabaseVersion{snapshot, manifest.version(), manifest.state_id(), manifest.lineage_id(),
+                           manifest.deletion_time()};
   }
   // Versions are never reused, so these ids are equal only for equal pages.
   const uint64_t past_id = ~retained.version();
-  return DatabaseVersion{snapshot, retained.version(), past_id, past_id};
+  return DatabaseVersion{snapshot, retained.version(), past_id, past_id, manifest.deletion_time()};
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadOptions& options,

@@ -31,8 +31,8 @@ class DatabaseRegistry {
  private:
   EngineContext& engine_;
   mutable Mutex mutex_;
-  std::unordered_map<std::string, std::shared_ptr<DatabaseHandle>> databases_;
-  size_t next_eviction_count_ = 0;
+  std::unordered_map<std::string, std::shared_ptr<DatabaseHandle>> databases_ GUARDED_BY(mutex_);
+  size_t next_eviction_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

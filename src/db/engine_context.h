@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "db/clock_calibrator.h"
 #include "db/fifo_semaphore.h"
 #include "db/node_lease.h"
 #include "db/retention.h"
@@ -40,9 +41,9 @@ struct EngineContext {
            (!options.lease->is_placement_node || options.lease->is_placement_node(database_name));
   }
 
-  // Returns the wall time in the unit of the manifest.
+  // Returns the time of the StoreClock in the unit of the manifest.
   uint64_t GetUnixMilliseconds() const {
-    return ToWholeMilliseconds(runtime.GetWallTime().time_since_epoch());
+    return ToWholeMilliseconds(scheduler.GetClock().GetTime().time_since_epoch());
   }
 
   const EngineOptions options;
@@ -54,6 +55,7 @@ struct EngineContext {
   StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
   StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.
   StoreProbe probe{scheduler, tasks};
+  ClockCalibrator clock_calibrator{scheduler};
   LeaseRevoker revoker{scheduler, tasks, shutdown};
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
   FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};

@@ -18,6 +18,16 @@ Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
                    manifest.database_name());
 }
 
+// A token states its issue time in whole seconds. One that is issued for a new database must not
+// share its second with the deletion of the previous one, which would revoke it.
+void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest) {
+  using std::chrono::seconds;
+  const WallTime deletion_time(std::chrono::milliseconds(manifest.deletion_time()));
+  const Duration delay = std::chrono::floor<seconds>(deletion_time) + seconds(1) -
+                         engine.scheduler.GetClock().GetTime();
+  if (delay > Duration::zero()) engine.runtime.SleepFor(std::min<Duration>(delay, seconds(1)));
+}
+
 }  // namespace
 
 Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
@@ -68,6 +78,8 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
     RETURN_IF_ERROR(CheckGracePeriodCount(engine, base->manifest));
     ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(base->manifest));
     database.GetMaintenance().ScheduleCleanup();
+  } else {
+    WaitForSecondAfterDeletion(engine, base->manifest);
   }
   return queue.Publish({.state_id = engine.runtime.GenerateRandom(),
                         .edit =

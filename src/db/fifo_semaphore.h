@@ -36,8 +36,8 @@ class FifoSemaphore {
 
   Runtime& runtime_;
   Mutex mutex_;
-  size_t free_count_;
-  std::list<Waiter*> waiters_;
+  size_t free_count_ GUARDED_BY(mutex_);
+  std::list<Waiter*> waiters_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

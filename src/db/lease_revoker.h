@@ -47,9 +47,9 @@ class LeaseRevoker {
   TaskGroup& tasks_;
   const StopSignal& shutdown_;
   mutable Mutex mutex_;
-  std::map<std::string, Watch> watches_;
-  std::set<uint64_t> ended_incarnations_;
-  std::deque<uint64_t> ended_order_;
+  std::map<std::string, Watch> watches_ GUARDED_BY(mutex_);
+  std::set<uint64_t> ended_incarnations_ GUARDED_BY(mutex_);
+  std::deque<uint64_t> ended_order_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

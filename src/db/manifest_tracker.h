@@ -41,9 +41,9 @@ class ManifestTracker : public std::enable_shared_from_this<ManifestTracker> {
   FetchScheduler& scheduler_;
   const std::string database_name_;
   mutable Mutex mutex_;
-  ManifestPointer latest_;
-  int in_flight_count_ = 0;
-  Request next_request_;  // Sent when a request in flight ends.
+  ManifestPointer latest_ GUARDED_BY(mutex_);
+  int in_flight_count_ GUARDED_BY(mutex_) = 0;
+  Request next_request_ GUARDED_BY(mutex_);  // Sent when a request in flight ends.
 };
 
 }  // namespace coldpage

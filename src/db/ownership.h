@@ -83,9 +83,9 @@ class Ownership {
   FifoSemaphore contender_lock_;
   std::atomic<uint64_t> finished_contention_count_ = 0;
   mutable Mutex mutex_;
-  std::shared_ptr<CommitQueue> queue_;
-  uint64_t released_version_ = 0;
-  TimePoint release_time_;
+  std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
+  uint64_t released_version_ GUARDED_BY(mutex_) = 0;
+  TimePoint release_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

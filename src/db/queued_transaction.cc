@@ -69,7 +69,8 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
       EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
                    {engine.runtime, *uploads, loader, engine.options.transfer_concurrency}));
   DatabaseVersion version{.state_id = engine.runtime.GenerateRandom(),
-                          .lineage_id = base_.version.lineage_id};
+                          .lineage_id = base_.version.lineage_id,
+                          .deletion_time = base_.version.deletion_time};
   ASSIGN_OR_RETURN(version.snapshot, loader.ExtendSnapshot(*base_.version.snapshot,
                                                            std::move(commit), changes, context_));
   const PublishOutcome outcome =

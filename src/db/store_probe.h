@@ -29,7 +29,7 @@ class StoreProbe {
   FetchScheduler& scheduler_;
   TaskGroup& tasks_;
   Mutex mutex_;
-  std::optional<Future<Status>> result_;
+  std::optional<Future<Status>> result_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -31,14 +31,15 @@ class TaskGroup {
 
   void WaitForTasks() {
     MutexLock lock(mutex_);
-    task_finished_->WaitUntil(lock, kNoDeadline, [&] { return task_count_ == 0; });
+    task_finished_->WaitUntil(lock, kNoDeadline,
+                              [&]() REQUIRES(mutex_) { return task_count_ == 0; });
   }
 
  private:
   Runtime& runtime_;
   Mutex mutex_;
   const std::unique_ptr<Condition> task_finished_;
-  size_t task_count_ = 0;
+  size_t task_count_ GUARDED_BY(mutex_) = 0;
 };
 
 // Ends background loops. Thread-safe.

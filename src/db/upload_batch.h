@@ -29,8 +29,8 @@ class UploadSequencer {
 
   const uint64_t epoch_;
   mutable Mutex mutex_;
-  uint64_t last_sequence_;
-  std::set<uint64_t> open_batches_;  // The first sequence of each.
+  uint64_t last_sequence_ GUARDED_BY(mutex_);
+  std::set<uint64_t> open_batches_ GUARDED_BY(mutex_);  // The first sequence of each.
 };
 
 // The uploads that one manifest change will reference. Thread-safe.
@@ -56,7 +56,7 @@ class UploadBatch final : public ObjectUploader {
   const std::string database_name_;
   const std::shared_ptr<UploadSequencer> sequencer_;
   const FetchContext context_;
-  uint64_t first_sequence_ = 0;  // Guarded by the sequencer's mutex.
+  uint64_t first_sequence_ GUARDED_BY(sequencer_->mutex_) = 0;
 };
 
 }  // namespace coldpage

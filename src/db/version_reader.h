@@ -56,8 +56,8 @@ class VersionReader {
   const std::shared_ptr<SnapshotLoader> loader_;
   std::atomic<bool> is_cold_load_running_ = false;
   mutable Mutex mutex_;
-  LoadedVersion loaded_;
-  uint64_t released_epoch_ = 0;
+  LoadedVersion loaded_ GUARDED_BY(mutex_);
+  uint64_t released_epoch_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

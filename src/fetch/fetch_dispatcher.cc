@@ -341,6 +341,9 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   const StatusCode code = result.status().code();
   const uint64_t body_size = result.ok() ? result->body.size() : 0;
   stats_.received_bytes += body_size;
+  if (result.ok() && result->store_time) {
+    clock_.RecordReply(*result->store_time, attempt.start_time);
+  }
   if (!IsTransientError(code)) silence_detector_.RecordReply();
   congestion_controller_.RecordReply(code == StatusCode::kThrottled, now);
   if (attempt.first_byte_time) {

@@ -32,6 +32,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   Duration GetSilenceDuration();
   void Shutdown();
   FetchStats GetStats();
+  StoreClock& GetClock() { return clock_; }
 
  private:
   using FetchPointer = std::shared_ptr<Fetch>;
@@ -65,6 +66,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   Runtime& runtime_;
   ObjectStore& store_;
   const FetchSchedulerOptions options_;
+  StoreClock clock_{runtime_};
 
   std::atomic<TimePoint> burst_start_time_ = TimePoint::min();
   std::atomic<TimePoint> burst_end_time_ = TimePoint::min();

@@ -56,6 +56,8 @@ Duration FetchScheduler::GetSilenceDuration() const { return dispatcher_->GetSil
 
 void FetchScheduler::Shutdown() { dispatcher_->Shutdown(); }
 
+StoreClock& FetchScheduler::GetClock() const { return dispatcher_->GetClock(); }
+
 FetchStats FetchScheduler::GetStats() const { return dispatcher_->GetStats(); }
 
 }  // namespace coldpage

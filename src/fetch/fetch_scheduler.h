@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fetch/query_trace.h"
+#include "fetch/store_clock.h"
 #include "store/object_store.h"
 
 namespace coldpage {
@@ -116,6 +117,7 @@ class FetchScheduler {
   void Shutdown();
 
   FetchStats GetStats() const;
+  StoreClock& GetClock() const;
   Runtime& GetRuntime() const { return runtime_; }
 
  private:

@@ -21,6 +21,8 @@ constexpr auto kAbandonedFileAge = std::chrono::hours(24);
 // The lock is held for microseconds, unless its holder is suspended.
 constexpr auto kLockTimeout = std::chrono::seconds(2);
 constexpr auto kLockRetryInterval = std::chrono::microseconds(200);
+// The kernel dates files with a clock that advances once for each timer interrupt.
+constexpr Duration kFileTimeResolution = std::chrono::milliseconds(10);
 
 using FileHeader = std::array<uint64_t, 2>;
 
@@ -209,7 +211,10 @@ Result<StoreResponse> ObjectDirectory::WriteObject(const StoreRequest& request) 
     }
     ASSIGN_OR_RETURN(const ListedObject staged, ReadMetadata(staged_path));
     RETURN_IF_ERROR(PublishFile(request, staged_path));
-    return StoreResponse{.etag = staged.etag};
+    // A copy is a link, which keeps the modification time of its source.
+    if (request.method != StoreMethod::kPut) return StoreResponse{.etag = staged.etag};
+    return StoreResponse{.etag = staged.etag,
+                         .store_time = StoreTime{staged.last_modified, kFileTimeResolution}};
   };
   Result<StoreResponse> result = stage_and_publish();
   unlink(staged_path.c_str());

@@ -51,6 +51,12 @@ struct ListedObject {
   WallTime last_modified;
 };
 
+// At some moment of a request, the store's clock was between `time` and `time + resolution`.
+struct StoreTime {
+  WallTime time;
+  Duration resolution = std::chrono::seconds(1);
+};
+
 struct StoreResponse {
   Bytes body;
   std::string etag;              // kGet and kPut. Opaque.
@@ -59,6 +65,7 @@ struct StoreResponse {
   std::vector<ListedObject> objects;
   std::vector<std::string> common_prefixes;
   std::string continuation_token;  // Empty on the last page of a listing.
+  std::optional<StoreTime> store_time;
 };
 
 using StoreCallback = std::function<void(Result<StoreResponse>)>;

@@ -5,6 +5,7 @@
 #include "store/credential_cache.h"
 #include "store/s3_protocol.h"
 #include "store/sigv4.h"
+#include "store/text_formats.h"
 
 namespace coldpage {
 namespace {
@@ -86,7 +87,9 @@ class S3Store final : public ObjectStore {
     if (response.ok() && IsExpiredTokenResponse(*response) && credential_cache_->RequestRefresh()) {
       error = {StatusCode::kUnavailable, "the AWS session token has expired"};
     } else if (response.ok()) {
+      const std::optional<WallTime> date = ParseHttpDate(std::string(response->GetHeader("date")));
       Result<StoreResponse> result = ParseS3Response(config_, request, *std::move(response));
+      if (result.ok() && date) result->store_time = {*date};
       if (result.ok()) return result;
       error = result.status();
       if (error.code() == StatusCode::kPermissionDenied && call.is_unsigned) {

@@ -1,9 +1,17 @@
 #include "store/text_formats.h"
 
+#include <curl/curl.h>
+
 #include <algorithm>
 #include <ctime>
 
 namespace coldpage {
+namespace {
+
+// Half of the range of WallTime, so that durations can be added to a parsed time.
+constexpr time_t kMaxSeconds = INT64_MAX / std::nano::den / 2;
+
+}  // namespace
 
 std::string_view TrimWhitespace(std::string_view text) {
   constexpr std::string_view kWhitespace = " \t\r\n";
@@ -18,9 +26,14 @@ bool HasControlCharacter(std::string_view text) {
 std::optional<WallTime> ParseUtcTime(const std::string& text) {
   std::tm fields{};
   if (strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields) == nullptr) return std::nullopt;
-  constexpr time_t kMaxSeconds = INT64_MAX / std::nano::den;
   return std::chrono::system_clock::from_time_t(
       std::clamp<time_t>(timegm(&fields), 0, kMaxSeconds));
+}
+
+std::optional<WallTime> ParseHttpDate(const std::string& text) {
+  const time_t seconds = curl_getdate(text.c_str(), nullptr);
+  if (seconds < 0 || seconds > kMaxSeconds) return std::nullopt;
+  return std::chrono::system_clock::from_time_t(seconds);
 }
 
 std::string EncodeUriComponent(std::string_view text, std::string_view kept_characters) {

@@ -1,5 +1,7 @@
 #include "tools/store/http_message.h"
 
+#include <fmt/chrono.h>
+
 #include <boost/beast/http/status.hpp>
 #include <charconv>
 
@@ -63,7 +65,10 @@ void Response::AddHeader(std::string_view name, std::string_view value) {
 std::string Response::FormatHead(bool keeps_alive) const {
   const std::string reason =
       boost::beast::http::obsolete_reason(boost::beast::http::int_to_status(status));
-  std::string head = fmt::format("HTTP/1.1 {} {}\r\n{}", status, reason, header_lines);
+  std::string head = fmt::format(
+      "HTTP/1.1 {} {}\r\nDate: {:%a, %d %b %Y %T} GMT\r\n{}", status, reason,
+      fmt::gmtime(std::chrono::system_clock::to_time_t(std::chrono::system_clock::now())),
+      header_lines);
   if (status != 204 && status != 304) {
     head += fmt::format("Content-Length: {}\r\n", GetContentLength());
   }

@@ -1,0 +1,46 @@
+#include "db/clock_calibrator.h"
+
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kRequestInterval = std::chrono::milliseconds(2);
+// The time of a store that works changes within a second.
+constexpr Duration kMaxCalibrationDuration = std::chrono::seconds(2);
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+Status ClockCalibrator::CalibrateIfNeeded() {
+  StoreClock& clock = scheduler_.GetClock();
+  if (!clock.NeedsCalibration()) return {};
+  const FifoSemaphore::Permit permit = calibration_lock_.Acquire(2 * kRequestTimeout);
+  if (!permit) return {StatusCode::kUnavailable, "timeout while reading the store's clock"};
+  Runtime& runtime = scheduler_.GetRuntime();
+  const TimePoint deadline = runtime.GetTime() + kMaxCalibrationDuration;
+  std::optional<WallTime> first_time;
+  while (clock.NeedsCalibration()) {
+    // A listing succeeds whatever the store holds, and only a success reports a time.
+    ASSIGN_OR_RETURN(
+        const StoreResponse response,
+        scheduler_.Execute({.method = StoreMethod::kList, .key = "probes/", .max_key_count = 1},
+                           {.context = {.priority = Priority::kControl, .reason = "clock"},
+                            .timeout = kRequestTimeout}));
+    if (!response.store_time || runtime.GetTime() >= deadline ||
+        response.store_time->time != first_time.value_or(response.store_time->time)) {
+      clock.FinishCalibration();
+      const Duration offset = clock.GetTime() - runtime.GetWallTime();
+      if (std::chrono::abs(offset) > kMaxCalibrationDuration) {
+        GetLogger().warn("the store's clock differs from this machine's by {:.0f} ms, and is used",
+                         ToMilliseconds(offset));
+      }
+      break;
+    }
+    first_time = response.store_time->time;
+    runtime.SleepFor(kRequestInterval);
+  }
+  return {};
+}
+
+}  // namespace coldpage

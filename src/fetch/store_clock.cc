@@ -1,0 +1,71 @@
+#include "fetch/store_clock.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+// Two synchronized clocks can differ by this much.
+constexpr Duration kClockTolerance = std::chrono::milliseconds(100);
+// Amazon S3 rounds its Date header up, so a correct clock appears to be this far behind.
+constexpr Duration kDateRoundingError = std::chrono::seconds(1);
+// Between replies the bounds widen by 50 parts per million, the error of a common oscillator.
+constexpr int kDriftDivisor = 20'000;
+// How far the bounds can widen after a calibration before the next one.
+constexpr Duration kMaxWidening = std::chrono::milliseconds(10);
+constexpr Duration kMaxReplyAge = std::chrono::minutes(10);
+
+}  // namespace
+
+StoreClock::Bounds StoreClock::GetBounds(TimePoint now) const {
+  const Duration elapsed_time = now - update_time_;
+  const Duration drift = elapsed_time / kDriftDivisor;
+  return {bounds_.earliest + elapsed_time - drift, bounds_.latest + elapsed_time + drift};
+}
+
+bool StoreClock::IsPlausible(WallTime local_time, const Bounds& bounds) {
+  return local_time >= bounds.earliest - kDateRoundingError - kClockTolerance &&
+         local_time <= bounds.latest + kClockTolerance;
+}
+
+void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
+  const MutexLock lock(mutex_);
+  const TimePoint now = runtime_.GetTime();
+  const Bounds reply{store_time.time, store_time.time + store_time.resolution + (now - send_time)};
+  const Bounds known = has_bounds_ ? GetBounds(now) : reply;
+  bounds_ = {std::max(known.earliest, reply.earliest), std::min(known.latest, reply.latest)};
+  // The store's clock was set, or the monotonic clock stopped while the machine was suspended.
+  if (bounds_.earliest > bounds_.latest) {
+    bounds_ = reply;
+    calibrated_width_ = Duration::zero();
+  }
+  has_bounds_ = true;
+  update_time_ = now;
+}
+
+WallTime StoreClock::GetTime() const {
+  const MutexLock lock(mutex_);
+  const WallTime local_time = runtime_.GetWallTime();
+  if (!has_bounds_) return local_time;
+  const Bounds bounds = GetBounds(runtime_.GetTime());
+  return IsPlausible(local_time, bounds) ? local_time : bounds.latest;
+}
+
+bool StoreClock::NeedsCalibration() const {
+  const MutexLock lock(mutex_);
+  if (!has_bounds_) return false;
+  const TimePoint now = runtime_.GetTime();
+  const Bounds bounds = GetBounds(now);
+  return now - update_time_ > kMaxReplyAge || (!IsPlausible(runtime_.GetWallTime(), bounds) &&
+                                               bounds.latest - bounds.earliest > calibrated_width_);
+}
+
+void StoreClock::FinishCalibration() {
+  const MutexLock lock(mutex_);
+  const TimePoint now = runtime_.GetTime();
+  bounds_ = GetBounds(now);
+  update_time_ = now;
+  calibrated_width_ = bounds_.latest - bounds_.earliest + kMaxWidening;
+}
+
+}  // namespace coldpage
