@@ -9,8 +9,6 @@
 namespace coldpage {
 namespace {
 
-constexpr char kVfsName[] = "coldpage-page-source";
-
 struct PageSourceFile {
   sqlite3_file base;
   PageSource* pages;
@@ -74,7 +72,7 @@ int OpenFile(sqlite3_vfs* /*vfs*/, const char* /*name*/, sqlite3_file* file, int
 int RegisterVfs() {
   static sqlite3_vfs vfs = *sqlite3_vfs_find(nullptr);
   vfs.szOsFile = sizeof(PageSourceFile);
-  vfs.zName = kVfsName;
+  vfs.zName = kPageSourceVfsName;
   vfs.xOpen = OpenFile;
   vfs.xDelete = [](sqlite3_vfs*, const char*, int) { return SQLITE_READONLY; };
   vfs.xAccess = [](sqlite3_vfs*, const char*, int, int* exists) { return *exists = 0; };
@@ -121,7 +119,7 @@ Result<SqliteHandle> OpenPageSourceConnection(PageSource& pages) {
     opening_source = &pages;
     code = sqlite3_open_v2("pages", &raw_connection,
                            SQLITE_OPEN_READONLY | SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_PRIVATECACHE,
-                           kVfsName);
+                           kPageSourceVfsName);
     opening_source = nullptr;
   }
   SqliteHandle connection(raw_connection);

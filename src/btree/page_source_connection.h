@@ -5,6 +5,8 @@
 
 namespace coldpage {
 
+inline constexpr char kPageSourceVfsName[] = "coldpage-page-source";
+
 // Opens a read-only, immutable SQLite connection over `pages`, for EXPLAIN and schema pragmas.
 // `pages` outlives the connection, which is not thread-safe. A failed read is SQLITE_IOERR_READ.
 //

@@ -20,6 +20,15 @@ std::map<sqlite3_vfs*, decltype(sqlite3_vfs::xOpen)>& GetStockOpenFunctions()
   return *functions;
 }
 
+bool TryChargeMemory(ConnectionResources* owner, int64_t byte_count) {
+  if (owner == nullptr) return charge_memory(byte_count);
+  if (owner->memory_bytes + byte_count > owner->max_memory_bytes || !charge_memory(byte_count)) {
+    return false;
+  }
+  owner->memory_bytes += byte_count;
+  return true;
+}
+
 void* InitializeBlock(void* memory, ConnectionResources* owner, int64_t block_size) {
   auto* const header = new (memory) BlockHeader{{}, owner, block_size};
   if (owner != nullptr) owner->blocks.push_back(*header);
@@ -28,20 +37,18 @@ void* InitializeBlock(void* memory, ConnectionResources* owner, int64_t block_si
 
 void* AllocateBlock(int size) {
   PollSafePoint();
-  if (!charge_memory(kHeaderBytes + size)) return nullptr;
-  void* const memory = malloc(kHeaderBytes + size);
-  if (memory == nullptr) {
-    charge_memory(-kHeaderBytes - size);
-    return nullptr;
-  }
   // What SQLite allocates under a mutex is process-wide state.
-  return InitializeBlock(memory, HoldsSqliteMutex() ? nullptr : ConnectionResources::current_owner,
-                         size);
+  ConnectionResources* const owner =
+      HoldsSqliteMutex() ? nullptr : ConnectionResources::current_owner;
+  if (!TryChargeMemory(owner, kHeaderBytes + size)) return nullptr;
+  if (void* memory = malloc(kHeaderBytes + size)) return InitializeBlock(memory, owner, size);
+  TryChargeMemory(owner, -kHeaderBytes - size);
+  return nullptr;
 }
 
 void FreeBlock(void* block) {
   BlockHeader* const header = GetBlockHeader(block);
-  charge_memory(-kHeaderBytes - header->block_size);
+  TryChargeMemory(header->owner, -kHeaderBytes - header->block_size);
   header->~BlockHeader();
   free(header);
 }
@@ -51,12 +58,12 @@ void* ReallocateBlock(void* block, int size) {
   BlockHeader* const header = GetBlockHeader(block);
   ConnectionResources* const owner = header->owner;
   const int64_t old_size = header->block_size;
-  if (!charge_memory(size - old_size)) return nullptr;
+  if (!TryChargeMemory(owner, size - old_size)) return nullptr;
   header->~BlockHeader();
   if (void* memory = realloc(static_cast<void*>(header), kHeaderBytes + size)) {
     return InitializeBlock(memory, owner, size);
   }
-  charge_memory(old_size - size);
+  TryChargeMemory(owner, old_size - size);
   InitializeBlock(header, owner, old_size);
   return nullptr;
 }

@@ -44,6 +44,8 @@ struct ConnectionResources {
   bool IsAbandoned() const { return abandon_reason != AbandonReason::kNone; }
 
   ResourceList<BlockHeader> blocks;
+  int64_t memory_bytes = 0;  // Of `blocks`, with their headers.
+  int64_t max_memory_bytes = INT64_MAX;
   ResourceList<TrackedFile> files;
   AbandonReason abandon_reason = AbandonReason::kNone;
   bool is_in_abandonable_call = false;

@@ -2,12 +2,17 @@
 
 #include <tuple>
 
+#include "btree/page_source_connection.h"
 #include "sqlite_guard/connection_resources.h"
 
 namespace coldpage {
 namespace {
 
 using Routines = sqlite3_api_routines;
+
+// These connections only compile SQL, also outside the memory account of a request. A view can
+// expand exponentially.
+constexpr int64_t kMaxPageSourceConnectionBytes = 256 * kMiB;
 
 Routines stock_routines;
 Routines guarded_routines;
@@ -80,6 +85,9 @@ int CallAbandonably(Handle* handle, Arguments... arguments) {
 
 int OpenConnection(const char* name, sqlite3** connection, int flags, const char* vfs_name) {
   auto* const resources = new ConnectionResources;
+  if (vfs_name != nullptr && std::string_view(vfs_name) == kPageSourceVfsName) {
+    resources->max_memory_bytes = kMaxPageSourceConnectionBytes;
+  }
   const ScopedResourceOwner owner_scope(resources);
   // A call that holds the connection's mutex could never be abandoned.
   const int result_code =

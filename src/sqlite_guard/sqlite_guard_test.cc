@@ -6,8 +6,10 @@
 #include <filesystem>
 #include <thread>
 
+#include "btree/page_source_connection.h"
 #include "sqlite_guard/abandonable_call.h"
 #include "tests/support/assertions.h"
+#include "tests/support/memory_page_source.h"
 #include "tests/support/test_files.h"
 
 namespace coldpage {
@@ -196,6 +198,16 @@ TEST_F(SqliteGuardTest, StopAtAnyInstructionLeaksNothingAndKeepsTransactionsAtom
   const TemporaryDirectory directory;
   const std::jthread first(AbandonTransfersRepeatedly, directory.GetPath("first.db"));
   const std::jthread second(AbandonTransfersRepeatedly, directory.GetPath("second.db"));
+}
+
+TEST_F(SqliteGuardTest, PageSourceConnectionHasAMemoryLimit) {
+  const TemporaryDirectory directory;
+  RunSqlOnFile(directory.GetPath("test.db"), "CREATE TABLE t(x)");
+  MemoryPageSource pages(ReadTestFile(directory.GetPath("test.db")));
+  const Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
+  ASSERT_OK(connection);
+  EXPECT_EQ(ExecuteSql(*connection, "SELECT randomblob(300000000)"), SQLITE_NOMEM);
+  EXPECT_EQ(QueryText(*connection, "SELECT count(*) FROM t"), "0");
 }
 
 TEST_F(SqliteGuardTest, StopSignalWithoutRequestIsIgnored) {
