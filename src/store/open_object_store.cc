@@ -2,14 +2,41 @@
 #include "store/file_store.h"
 #include "store/object_store.h"
 #include "store/s3_store.h"
+#include "store/text_formats.h"
 
 namespace coldpage {
+namespace {
+
+// Settings files, and the programs that read them, can leave a comment, quotes, a carriage return
+// or spaces in a value. Those are valid in a key or path, so they would select an empty store.
+Result<std::string> RefuseStrayText(const std::string& url) {
+  const auto make_error = [](std::string_view problem) {
+    // The URL is not repeated, because a user may have put a secret key into it.
+    return MakeError(StatusCode::kInvalidArgument,
+                     "the store URL {}; check --store or COLDPAGE_STORE", problem);
+  };
+  if (url.empty()) return make_error("is empty");
+  if (HasControlCharacter(url)) return make_error("has a control character, such as CR or a tab");
+  for (const std::string_view comment_start : {" #", " ;", " //"}) {
+    if (url.find(comment_start) != std::string::npos) return make_error("has a comment");
+  }
+  if (url.starts_with("s3://") && url.find_first_of("#?") != std::string::npos) {
+    return make_error("has a '#' or '?', but takes no comment or query");
+  }
+  for (const std::string_view space : {" ", "\u00A0", "\u200B", "\u3000", "\uFEFF"}) {
+    if (url.ends_with(space)) return make_error("ends in white space");
+  }
+  if (url.ends_with('"') || url.ends_with('\'') || url.ends_with(';') || url.ends_with(',')) {
+    return make_error("ends in a quotation mark or a separator");
+  }
+  return url;
+}
+
+}  // namespace
 
 Result<std::string> ResolveStoreUrl(const std::string& url) {
-  if (!url.empty()) return url;
-  if (std::string store_url = GetProcessVariable("COLDPAGE_STORE"); !store_url.empty()) {
-    return store_url;
-  }
+  if (!url.empty()) return RefuseStrayText(url);
+  if (const char* variable = std::getenv("COLDPAGE_STORE")) return RefuseStrayText(variable);
   // The XDG specification ignores relative paths.
   if (const std::string path = GetProcessVariable("XDG_DATA_HOME"); path.starts_with('/')) {
     return fmt::format("file://{}/coldpage/store", path);

@@ -65,3 +65,14 @@ def test_interrupted_export_leaves_only_the_old_file(build_directory: Path, tmp_
         rig.kill()
     assert list(path.parent.iterdir()) == [path]
     assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("suffix", [" ", "\r", "\t", "  # production", " ; note", '"', "\u00a0"])
+def test_stray_text_after_store_url_is_refused(programs: Programs, suffix: str) -> None:
+    programs.environment["COLDPAGE_STORE"] += suffix
+    assert "the store URL" in programs.run_command("list", exit_code=1).stderr
+
+
+def test_empty_store_variable_is_refused(programs: Programs) -> None:
+    programs.environment["COLDPAGE_STORE"] = ""
+    assert "is empty" in programs.run_command("list", exit_code=1).stderr
