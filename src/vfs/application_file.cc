@@ -4,6 +4,7 @@
 
 #include "util/log.h"
 #include "util/mutex.h"
+#include "vfs/last_error.h"
 
 namespace coldpage {
 namespace {
@@ -23,9 +24,9 @@ int ChangeOpenFileCount(const Database& database, int change) {
 
 }  // namespace
 
-Result<std::unique_ptr<DatabaseFile>> ApplicationFile::Open(Engine& engine,
-                                                            const std::string& database_name,
-                                                            const ConnectionOptions& options) {
+Result<std::unique_ptr<ApplicationFile>> ApplicationFile::Open(Engine& engine,
+                                                               const std::string& database_name,
+                                                               const ConnectionOptions& options) {
   ASSIGN_OR_RETURN(std::shared_ptr<Database> database, engine.OpenDatabase(database_name));
   auto file = std::make_unique<ApplicationFile>(engine, std::move(database), options);
   ASSIGN_OR_RETURN(file->opening_version_, file->GetSession().ReadCurrentVersion());
@@ -63,6 +64,13 @@ ApplicationFile::~ApplicationFile() {
 }
 
 int ApplicationFile::Lock(int level) {
+  if (refuses_attach_ && IsAttached()) {
+    return ReportError(SQLITE_CANTOPEN,
+                       MakeError(StatusCode::kNoSuchDatabase,
+                                 "database {0} does not exist; write './{0}' for a local file, or "
+                                 "'file:{0}?vfs=coldpage' to create it in the store",
+                                 GetSession().GetDatabase().GetName()));
+  }
   opening_version_.reset();
   return DatabaseFile::Lock(level);
 }

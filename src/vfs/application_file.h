@@ -11,9 +11,9 @@ namespace coldpage {
 class ApplicationFile final : public DatabaseFile {
  public:
   // Blocks for one read of the manifest.
-  static Result<std::unique_ptr<DatabaseFile>> Open(Engine& engine,
-                                                    const std::string& database_name,
-                                                    const ConnectionOptions& options);
+  static Result<std::unique_ptr<ApplicationFile>> Open(Engine& engine,
+                                                       const std::string& database_name,
+                                                       const ConnectionOptions& options);
   // If the main database of the new `connection` is an ApplicationFile, parses its schema with no
   // store request. Call it before sqlite3_open returns.
   static void LoadSchema(sqlite3* connection);
@@ -22,9 +22,16 @@ class ApplicationFile final : public DatabaseFile {
                   const ConnectionOptions& options);
   ~ApplicationFile() override;
 
+  // The file name may mean a local file. If the database does not exist, ATTACH and VACUUM INTO
+  // fail instead of creating it.
+  void RefuseCreationByAttach() {
+    refuses_attach_ = opening_version_ && !opening_version_->snapshot;
+  }
+
   int Lock(int level) override;
 
  private:
+  bool refuses_attach_ = false;
   std::optional<DatabaseVersion> opening_version_;
 };
 

@@ -54,6 +54,9 @@ class DatabaseFile : public File {
   uint64_t GetTransferredBytes() const { return transferred_bytes_; }
   void ResetTransferredBytes() { transferred_bytes_ = 0; }
 
+ protected:
+  bool IsAttached() const { return host_.IsAttached(); }
+
  private:
   bool AllowsWrites() const { return !is_read_only_ && session_.AllowsWrites(); }
   Status GuardAgainstExclusiveMode();

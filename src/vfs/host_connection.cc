@@ -55,7 +55,7 @@ std::string HostConnection::QueryPragma(const char* sql) const {
 }
 
 bool HostConnection::BypassesPragmaFilter() const {
-  return FindSchemaIndex() > 0 && FindSchemaFile(GetHandle(), "main") == nullptr;
+  return IsAttached() && FindSchemaFile(GetHandle(), "main") == nullptr;
 }
 
 int HostConnection::ResetLockingMode() const {

@@ -26,6 +26,7 @@ class HostConnection {
   // Null while the file is being opened.
   sqlite3* GetHandle() const { return location_ == nullptr ? nullptr : *location_; }
 
+  bool IsAttached() const { return FindSchemaIndex() > 0; }
   // Returns whether the file is attached to a main database that is not in a Coldpage VFS.
   bool BypassesPragmaFilter() const;
   // Makes sure that SQLite unlocks the file when its transaction ends. Returns a result code,

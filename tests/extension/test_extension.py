@@ -187,3 +187,16 @@ def test_extension_and_cli_take_database_from_live_node(build_directory: Path,
     programs.environment["COLDPAGE_TOKEN"] = "wrong"
     refused = programs.run_command("sql", "shared", "DELETE FROM t", exit_code=1)
     assert "COLDPAGE_TOKEN" in refused.stderr
+
+
+def test_local_file_name_creates_no_database(programs: Programs) -> None:
+    completed = programs.run_shell(".open file:tenant?vfs=coldpage\nVACUUM INTO 'backup.db';\n",
+                                   exit_code=1)
+    assert "./backup.db" in completed.stderr
+    assert programs.run_command("list").stdout.split() == ["tenant"]
+    output = programs.run_shell("""
+.open file:tenant?vfs=coldpage
+VACUUM INTO 'file:copy.db?vfs=coldpage';
+ATTACH 'copy.db' AS copy; SELECT x FROM copy.t;
+""").stdout
+    assert output == "1\n"

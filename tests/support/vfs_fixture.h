@@ -127,8 +127,11 @@ class VfsTest : public testing::Test {
   }
 
   static bool RegisterTestVfs() {
-    const auto open_database = [](const char* file_name, int& /*flags*/) {
-      return ApplicationFile::Open(*GetOpeningEngine(), file_name, {.creates_database = true});
+    const auto open_database = [](const char* file_name,
+                                  int& /*flags*/) -> Result<std::unique_ptr<DatabaseFile>> {
+      ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(*GetOpeningEngine(), file_name,
+                                                        {.creates_database = true}));
+      return file;
     };
     RegisterVfs({.name = "coldpage-test", .open_database = open_database});
     return true;

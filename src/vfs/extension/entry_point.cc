@@ -1,5 +1,8 @@
+#include <filesystem>
+
 #include "format/keys.h"
 #include "util/mutex.h"
+#include "util/text.h"
 #include "vfs/application_file.h"
 #include "vfs/extension/engine_registry.h"
 #include "vfs/last_error.h"
@@ -13,6 +16,14 @@ namespace {
 
 constexpr int kMinSqliteVersion = 3040001;
 
+// ATTACH and VACUUM INTO inherit the main database's VFS, also for a name such as "backup.db".
+bool ResemblesLocalFile(const char* file_name) {
+  const std::string extension =
+      ConvertToLowerCase(std::filesystem::path(file_name).extension().string());
+  return sqlite3_uri_parameter(file_name, "vfs") == nullptr &&
+         (extension.starts_with(".db") || extension.starts_with(".sqlite") || extension == ".bak");
+}
+
 Result<std::unique_ptr<DatabaseFile>> OpenDatabaseFile(const char* file_name, int& flags) {
   RETURN_IF_ERROR(ValidateDatabaseName(file_name));
   ASSIGN_OR_RETURN(OpenParameters parameters, ParseOpenParameters(file_name));
@@ -21,7 +32,9 @@ Result<std::unique_ptr<DatabaseFile>> OpenDatabaseFile(const char* file_name, in
     flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
   }
   parameters.connection.creates_database = (flags & SQLITE_OPEN_CREATE) != 0;
-  return ApplicationFile::Open(*engine, file_name, parameters.connection);
+  ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(*engine, file_name, parameters.connection));
+  if (ResemblesLocalFile(file_name)) file->RefuseCreationByAttach();
+  return file;
 }
 
 int InitializeConnection(sqlite3* connection, char** /*error_message*/,
