@@ -36,3 +36,20 @@ and the index took 2.5 s.
 
 Lease objects are never deleted, so commands reuse the ids `coldpage-command-N`. The first version
 failed when two commands chose one id at the same time; the loser now takes the next id.
+
+## Migration ids that an ORM cannot drop
+
+Each id has a copy in `sqlite_sequence`. `drizzle-kit push --force` drops every table that the
+application does not declare, and the next `sql --all` then multiplied a price a second time.
+
+| Option | Result |
+|---|---|
+| The ids in the manifest | Lost by export and import, and every cold read would carry them |
+| A table named `sqlite_coldpage_migrations` | SQLite refuses to drop it, so an ORM with a fixed list of internal tables would fail |
+| Ignore the `DROP TABLE` in an authorizer | The reply would misstate what was saved, and the extension has no authorizer |
+| The header's reserved bytes | `VACUUM` resets them |
+| Rows of `sqlite_sequence` | Chosen. It cannot be dropped, ORMs know it, and `VACUUM` copies it |
+
+The default id now ignores a byte order mark, the kind of line ends and final white space. A hash of
+the tokens was rejected: a changed comment is a way to run the same SQL again. The first release
+hashed the exact bytes, so a lookup also tries the hashes of the other forms, about 20 probes.

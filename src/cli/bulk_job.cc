@@ -50,7 +50,7 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
   size_t done_count = 0;
   size_t skipped_count = 0;
   size_t failed_count = 0;
-  Status last_error;
+  StatusCode error_code = StatusCode::kOk;
   const auto run_and_count = [&](size_t index) {
     rate_limiter.WaitForTurn();
     const Result<ItemOutcome> outcome = run_item(names[index]);
@@ -59,9 +59,10 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
       ++(*outcome == ItemOutcome::kDone ? done_count : skipped_count);
     } else {
       ++failed_count;
-      last_error = outcome.status();
+      // No later failure may hide that a commit can be saved.
+      if (error_code != StatusCode::kCommitUnknown) error_code = outcome.status().code();
       progress.Erase();
-      fmt::print(stderr, "coldpage: {}: {}\n", names[index], last_error.ToString());
+      fmt::print(stderr, "coldpage: {}: {}\n", names[index], outcome.status().ToString());
     }
     progress.Update(done_count + skipped_count + failed_count, names.size());
     return Status();
@@ -72,7 +73,7 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
   fmt::print(stderr, "{}: {} done, {} skipped ({}), {} failed\n", labels.action, done_count,
              skipped_count, labels.skipped, failed_count);
   if (failed_count == 0) return {};
-  return MakeError(last_error.code(), "{} of {} databases failed; run the command again to resume",
+  return MakeError(error_code, "{} of {} databases failed; run the command again to resume",
                    failed_count, names.size());
 }
 

@@ -10,6 +10,7 @@ constexpr int kExitUsage = 2;
 constexpr int kExitNotFound = 3;
 constexpr int kExitRetryable = 4;
 constexpr int kExitCommitUnknown = 5;
+constexpr int kExitPartiallySaved = 6;
 
 constexpr const char* kStoreHelp =
     "s3://BUCKET/PREFIX or file:///DIRECTORY. Default: COLDPAGE_STORE, or else the embedded store";
@@ -21,21 +22,22 @@ int GetExitCode(StatusCode code) {
     case StatusCode::kNoSuchDatabase:
     case StatusCode::kNotFound:
       return kExitNotFound;
-    case StatusCode::kUnavailable:
-    case StatusCode::kThrottled:
-    case StatusCode::kOverloaded:
-    case StatusCode::kBusy:
-    case StatusCode::kStaleSnapshot:
-    case StatusCode::kFenced:
-      return kExitRetryable;
+    case StatusCode::kPartiallySaved:
+      return kExitPartiallySaved;
     case StatusCode::kCommitUnknown:
       return kExitCommitUnknown;
     default:
-      return kExitFailure;
+      return IsTemporaryError(code) ? kExitRetryable : kExitFailure;
   }
 }
 
 }  // namespace
+
+bool IsTemporaryError(StatusCode code) {
+  return code == StatusCode::kUnavailable || code == StatusCode::kThrottled ||
+         code == StatusCode::kOverloaded || code == StatusCode::kBusy ||
+         code == StatusCode::kStaleSnapshot || code == StatusCode::kFenced;
+}
 
 std::string RefuseEmptyValue(const std::string& value) {
   return value.empty() ? "the value is empty" : "";

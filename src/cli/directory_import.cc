@@ -1,11 +1,9 @@
 #include "cli/directory_import.h"
 
-#include <algorithm>
 #include <atomic>
 #include <filesystem>
-#include <fstream>
 
-#include "btree/database_header.h"
+#include "cli/directory_listing.h"
 #include "db/lifecycle.h"
 #include "util/log.h"
 
@@ -15,47 +13,17 @@ namespace {
 // Size classes share fleet-wide objects, so they are stored in batches.
 constexpr size_t kImportsPerSizeClassBatch = 256;
 
-std::string_view GetDatabaseName(std::string_view file_name) {
-  for (const std::string_view extension : {".db", ".sqlite", ".sqlite3"}) {
-    if (file_name.ends_with(extension)) {
-      return file_name.substr(0, file_name.size() - extension.size());
-    }
-  }
-  return file_name;
-}
-
-bool HasDatabaseMagic(const std::filesystem::path& path) {
-  std::string bytes(kDatabaseMagic.size(), '?');
-  std::ifstream(path, std::ios::binary).read(bytes.data(), kDatabaseMagic.size());
-  return bytes == kDatabaseMagic;
-}
-
-bool IsDatabaseFile(const std::filesystem::path& path) {
-  const std::string name = path.filename();
-  if (name.starts_with('.')) return false;
-  const bool has_journal_suffix =
-      name.ends_with("-wal") || name.ends_with("-shm") || name.ends_with("-journal");
-  return !has_journal_suffix || HasDatabaseMagic(path);
-}
-
-Result<std::vector<std::string>> ListDatabaseFiles(const std::string& directory) {
-  std::vector<std::string> file_names;
+// A database that `create` made is not the result of an earlier import, so it must not count as
+// one.
+Result<ItemOutcome> SkipExistingDatabase(Engine& engine, const std::string& database_name,
+                                         const std::filesystem::path& path) {
+  ASSIGN_OR_RETURN(const DatabaseInfo info, InspectDatabase(engine, database_name));
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    std::error_code type_error;  // The import of such an entry reports it.
-    if (IsDatabaseFile(entry->path()) && !entry->is_directory(type_error)) {
-      file_names.push_back(entry->path().filename());
-    }
+  if (info.page_count != 0 || std::filesystem::file_size(path, error) == 0) {
+    return ItemOutcome::kSkipped;
   }
-  if (error) return MakeError(StatusCode::kIoError, "list {}: {}", directory, error.message());
-  std::ranges::sort(file_names, {}, GetDatabaseName);
-  const auto duplicate = std::ranges::adjacent_find(file_names, {}, GetDatabaseName);
-  if (duplicate != file_names.end()) {
-    return MakeError(StatusCode::kInvalidArgument, "{} and {} would both be database {}",
-                     duplicate[0], duplicate[1], GetDatabaseName(*duplicate));
-  }
-  return file_names;
+  return MakeError(StatusCode::kAlreadyExists,
+                   "database {} exists and is empty; import this file with --force", database_name);
 }
 
 void StoreSizeClasses(Engine& engine) {
@@ -67,15 +35,20 @@ void StoreSizeClasses(Engine& engine) {
 }  // namespace
 
 Status ImportDirectory(Engine& engine, const std::string& directory, bool should_overwrite,
-                       const BulkOptions& options) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> file_names, ListDatabaseFiles(directory));
+                       bool includes_subdirectories, const BulkOptions& options) {
+  ASSIGN_OR_RETURN(const auto database_names,
+                   ListDatabaseFiles(directory, includes_subdirectories));
+  std::vector<std::string> file_names;
+  file_names.reserve(database_names.size());
+  for (const auto& [file_name, database_name] : database_names) file_names.push_back(file_name);
   std::atomic<size_t> imported_count = 0;
   const auto import_file = [&](const std::string& file_name) -> Result<ItemOutcome> {
-    const Status status =
-        ImportDatabase(engine, std::filesystem::path(directory) / file_name,
-                       std::string(GetDatabaseName(file_name)),
-                       {.should_overwrite = should_overwrite, .stores_size_class = false});
-    if (status.code() == StatusCode::kAlreadyExists) return ItemOutcome::kSkipped;
+    const auto path = std::filesystem::path(directory) / file_name;
+    const std::string& name = database_names.at(file_name);
+    const Status status = ImportDatabase(
+        engine, path, name, {.should_overwrite = should_overwrite, .stores_size_class = false});
+    if (status.code() == StatusCode::kAlreadyExists)
+      return SkipExistingDatabase(engine, name, path);
     RETURN_IF_ERROR(status);
     if (++imported_count % kImportsPerSizeClassBatch == 0) StoreSizeClasses(engine);
     return ItemOutcome::kDone;

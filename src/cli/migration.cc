@@ -1,8 +1,12 @@
 #include "cli/migration.h"
 
+#include <boost/algorithm/string/replace.hpp>
+#include <set>
+
 #include "cli/script.h"
 #include "util/checksum.h"
 #include "util/text.h"
+#include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
@@ -12,9 +16,7 @@ constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
 // Rows are held back until the commit, so that a retry cannot print them twice.
 constexpr uint64_t kMaxResultBytes = 64 * kMiB;
 
-constexpr const char* kCreateTableSql =
-    "CREATE TABLE IF NOT EXISTS main._coldpage_migrations"
-    "(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID";
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 bool IsRetryable(StatusCode code) {
   return code == StatusCode::kBusy || code == StatusCode::kStaleSnapshot ||
@@ -22,10 +24,34 @@ bool IsRetryable(StatusCode code) {
          code == StatusCode::kOverloaded;
 }
 
-std::string QuoteText(const std::string& text) {
-  const std::unique_ptr<char, void (*)(void*)> quoted(sqlite3_mprintf("%Q", text.c_str()),
-                                                      sqlite3_free);
-  return quoted.get();
+std::string HashSql(std::string_view sql) { return fmt::format("{:016x}", ComputeChecksum(sql)); }
+
+// Editors, git and shells change a file's byte order mark, line ends and final newlines. The first
+// hash is that of the text without those differences. Version 0.1.0 recorded a hash of the exact
+// text, so the hashes of the other forms follow.
+std::vector<std::string> ListSqlHashes(const std::string& sql) {
+  std::string text = sql.substr(sql.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  boost::replace_all(text, "\r\n", "\n");
+  boost::replace_all(text, "\r", "\n");
+  const size_t length = text.find_last_not_of(" \t\n") + 1;
+  const std::string trimmed = text.substr(0, length);
+  const std::string lines = text.substr(0, text.find_last_not_of('\n') + 1);
+  std::set<std::string> other_hashes = {HashSql(sql)};
+  for (const std::string_view prefix : {std::string_view(), kByteOrderMark}) {
+    for (const char* line_end : {"\n", "\r\n", "\r"}) {
+      for (const char* suffix : {"", "\n", "\n\n"}) {
+        const std::string form =
+            boost::replace_all_copy(fmt::format("{}{}{}", prefix, lines, suffix), "\n", line_end);
+        other_hashes.insert(HashSql(form));
+        // A shell's command substitution removes the final LF, and keeps a CR before it.
+        other_hashes.insert(HashSql(form.substr(0, form.find_last_not_of('\n') + 1)));
+      }
+    }
+  }
+  std::vector<std::string> hashes = {HashSql(trimmed)};
+  other_hashes.erase(hashes.front());
+  hashes.insert(hashes.end(), other_hashes.begin(), other_hashes.end());
+  return hashes;
 }
 
 // Accepts the values that SQLite does for a Boolean pragma.
@@ -47,10 +73,7 @@ int AuthorizeMigration(void* context, int action, const char* name, const char* 
 class MigrationAttempt {
  public:
   MigrationAttempt(Connection& connection, const Migration& migration)
-      : connection_(connection),
-        sql_(migration.sql),
-        sql_hash_(fmt::format("{:016x}", ComputeChecksum(sql_))),
-        id_(migration.id.empty() ? sql_hash_ : migration.id) {}
+      : connection_(connection), migration_(migration) {}
 
   Result<ItemOutcome> Run(bool takes_writer_lock, const RowVisitor& visit_row) {
     RETURN_IF_ERROR(
@@ -67,7 +90,7 @@ class MigrationAttempt {
     };
     sqlite3_set_authorizer(handle, AuthorizeMigration, &enforces_foreign_keys);
     const Status status =
-        RunStatements(connection_, sql_, visit_row, {.finish_statement = apply_pragma});
+        RunStatements(connection_, migration_.sql, visit_row, {.finish_statement = apply_pragma});
     const bool is_denied = sqlite3_errcode(handle) == SQLITE_AUTH;
     sqlite3_set_authorizer(handle, nullptr, nullptr);
     if (is_denied) {
@@ -79,39 +102,28 @@ class MigrationAttempt {
   }
 
  private:
-  Result<std::optional<std::string>> QueryText(const std::string& sql) {
-    std::optional<std::string> text;
-    RETURN_IF_ERROR(RunStatements(connection_, sql, [&](sqlite3_stmt* row) {
-      text = reinterpret_cast<const char*>(sqlite3_column_text(row, 0));
-    }));
-    return text;
-  }
-
   Result<bool> IsApplied() {
-    ASSIGN_OR_RETURN(const auto table, QueryText("SELECT name FROM main.sqlite_schema "
-                                                 "WHERE name = '_coldpage_migrations'"));
-    if (!table) return false;
-    ASSIGN_OR_RETURN(const auto recorded_hash,
-                     QueryText("SELECT ifnull(sql_hash, '') FROM main._coldpage_migrations "
-                               "WHERE id = " +
-                               QuoteText(id_)));
-    if (recorded_hash && recorded_hash != sql_hash_) {
-      return MakeError(StatusCode::kAlreadyExists, "migration {} was applied with other SQL", id_);
+    const std::vector<std::string>& hashes = migration_.sql_hashes;
+    for (const std::string& id : migration_.ids) {
+      std::optional<std::string> recorded_hash;
+      if (FindMigration(connection_.GetHandle(), id, recorded_hash) != SQLITE_OK) {
+        return GetConnectionError(connection_);
+      }
+      if (!recorded_hash) continue;
+      if (std::ranges::count(hashes, *recorded_hash) != 0) return true;
+      return MakeError(StatusCode::kAlreadyExists, "migration {} was applied with other SQL", id);
     }
-    return recorded_hash.has_value();
+    return false;
   }
 
   Status RecordId() {
-    return RunStatements(
-        connection_,
-        fmt::format("{}; INSERT INTO main._coldpage_migrations VALUES ({}, '{}', datetime())",
-                    kCreateTableSql, QuoteText(id_), sql_hash_));
+    const int result_code = RecordMigration(connection_.GetHandle(), migration_.ids.front(),
+                                            migration_.sql_hashes.front());
+    return result_code == SQLITE_OK ? Status() : GetConnectionError(connection_);
   }
 
   Connection& connection_;
-  const std::string& sql_;
-  const std::string sql_hash_;
-  const std::string id_;
+  const Migration& migration_;
 };
 
 Result<ItemOutcome> AttemptMigration(Engine& engine, const std::string& database_name,
@@ -138,19 +150,32 @@ Result<ItemOutcome> AttemptMigration(Engine& engine, const std::string& database
 
 }  // namespace
 
+Migration::Migration(std::string sql_text, const std::string& id)
+    : sql(std::move(sql_text)),
+      sql_hashes(ListSqlHashes(sql)),
+      ids(id.empty() ? sql_hashes : std::vector{id}) {}
+
 Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
                                    const std::string& database_name, const Migration& migration,
                                    RowPrinter& printer) {
   Duration retry_delay = kFirstRetryDelay;
-  Engine* attempt_engine = &engine;
+  Result<Engine*> attempt_engine = &engine;
+  Status unknown_outcome;
   for (int attempt = 1;; ++attempt, retry_delay *= 2) {
     // The first attempt reads first, so that a query or a finished migration takes no ownership.
     Result<ItemOutcome> outcome =
-        AttemptMigration(*attempt_engine, database_name, migration, attempt > 1, printer);
-    if (attempt == kMaxAttemptCount || !IsRetryable(outcome.status().code())) return outcome;
-    if (outcome.status().code() == StatusCode::kFenced) {
-      ASSIGN_OR_RETURN(attempt_engine, leased_engine.GetEngine());
+        attempt_engine.ok()
+            ? AttemptMigration(**attempt_engine, database_name, migration, attempt > 1, printer)
+            : attempt_engine.status();
+    const StatusCode code = outcome.status().code();
+    if (code == StatusCode::kCommitUnknown) unknown_outcome = outcome.status();
+    if (attempt == kMaxAttemptCount || !IsRetryable(code)) {
+      if (unknown_outcome.ok()) return outcome;
+      // Only a successful attempt resolves the outcome of an earlier one.
+      if (outcome.ok()) return ItemOutcome::kDone;
+      return unknown_outcome;
     }
+    if (code == StatusCode::kFenced) attempt_engine = leased_engine.GetEngine();
     engine.GetRuntime().SleepFor(retry_delay);
   }
 }

@@ -2,7 +2,7 @@
 
 // Runs SQL on a database at most once.
 //
-// If the SQL writes, its id goes into the table _coldpage_migrations of the same database, in the
+// If the SQL writes, its id goes into the migration log of the same database, in the
 // same transaction. A later attempt therefore learns the outcome of an earlier one from the
 // database itself, after a crash or an unknown commit outcome too.
 
@@ -16,8 +16,13 @@
 namespace coldpage {
 
 struct Migration {
+  // An empty `id` stands for a hash of `sql_text`.
+  explicit Migration(std::string sql_text, const std::string& id = "");
+
   std::string sql;
-  std::string id;  // Empty for a hash of `sql`.
+  // In both lists, the first entry is recorded, and any entry identifies this migration.
+  std::vector<std::string> sql_hashes;
+  std::vector<std::string> ids;
 };
 
 // Prints the rows of the SQL after its commit. Retries conflicts and unknown outcomes, with

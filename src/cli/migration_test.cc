@@ -24,8 +24,29 @@ TEST_P(MigrationTest, IsAppliedOnceAfterUnknownOutcome) {
   options.store = store_;
   LeasedEngine leased_engine(engine, options);
   EXPECT_OK(ApplyMigration(engine, leased_engine, kName,
-                           {.sql = "UPDATE counter SET value = value + 1"}, printer));
+                           Migration("UPDATE counter SET value = value + 1"), printer));
   store_->SetFaultHook(nullptr);
+  EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");
+}
+
+TEST_F(MigrationTest, OutcomeStaysUnknownIfLaterAttemptsFail) {
+  ImportSql("CREATE TABLE counter(value); INSERT INTO counter VALUES (0)");
+  EngineOptions options;
+  options.limits.commit_timeout = std::chrono::milliseconds(200);
+  Engine& engine = CreateEngine(options);
+  store_->SetFaultHook([](const StoreRequest& request) {
+    const bool is_match =
+        request.method == StoreMethod::kPut && request.key == GetManifestKey(kName);
+    return is_match ? StoreFault::LoseReply() : StoreFault();
+  });
+
+  RowPrinter printer(/*prints_json=*/false);
+  options.store = store_;
+  LeasedEngine leased_engine(engine, options);
+  const auto outcome = ApplyMigration(engine, leased_engine, kName,
+                                      Migration("UPDATE counter SET value = value + 1"), printer);
+  store_->SetFaultHook(nullptr);
+  EXPECT_EQ(outcome.status().code(), StatusCode::kCommitUnknown);
   EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");
 }
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/terminal.h"
 
@@ -52,12 +53,20 @@ std::string FormatTextValue(sqlite3_stmt* statement, int column) {
 
 std::string RowPrinter::FormatRow(sqlite3_stmt* statement, std::string_view database_name) const {
   std::vector<std::string> fields;
+  std::set<std::string> keys;
+  // A JSON parser keeps one value of a repeated key. SQLite renames a view's columns in this way.
+  const auto format_key = [&](const std::string& name) {
+    std::string key = name;
+    for (int suffix = 1; !keys.insert(key).second; ++suffix)
+      key = fmt::format("{}:{}", name, suffix);
+    return FormatJsonString(key) + ':';
+  };
   if (!database_name.empty()) {
-    fields.push_back(prints_json_ ? R"("_database":)" + FormatJsonString(database_name)
+    fields.push_back(prints_json_ ? format_key("_database") + FormatJsonString(database_name)
                                   : std::string(database_name));
   }
   for (int column = 0; column < sqlite3_column_count(statement); ++column) {
-    fields.push_back(prints_json_ ? FormatJsonString(sqlite3_column_name(statement, column)) + ':' +
+    fields.push_back(prints_json_ ? format_key(sqlite3_column_name(statement, column)) +
                                         FormatJsonValue(statement, column)
                                   : FormatTextValue(statement, column));
   }

@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kBusyTimeoutMilliseconds = 1000;
 
+}  // namespace
+
 Status GetConnectionError(Connection& connection) {
   sqlite3* handle = connection.GetHandle();
   Status cause = connection.TakeVfsError();
@@ -23,8 +25,6 @@ Status GetConnectionError(Connection& connection) {
   }
 }
 
-}  // namespace
-
 Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row,
                      const ScriptOptions& options) {
   if (sql.find('\0') != std::string_view::npos) {
@@ -39,6 +39,7 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
     sqlite3_stmt* const prepared = result.statement.get();
     if (prepared == nullptr) continue;
     has_statement = true;
+    if (options.start_statement) RETURN_IF_ERROR(options.start_statement());
     int result_code = SQLITE_OK;
     while ((result_code = sqlite3_step(prepared)) == SQLITE_ROW) {
       if (visit_row) visit_row(prepared);

@@ -11,11 +11,15 @@ using RowVisitor = std::function<void(sqlite3_stmt*)>;
 
 struct ScriptOptions {
   bool takes_writer_lock = false;
-  std::function<void()> finish_statement;  // Optional. Runs after each successful statement.
+  std::function<Status()> start_statement;  // Optional. Runs after each statement is prepared.
+  std::function<void()> finish_statement;   // Optional. Runs after each successful statement.
 };
 
-// Runs the statements of `sql` inside a request, and stops at the first error. The error has the
-// VFS's cause if there is one, and kInvalidArgument for an error in the SQL.
+// Returns the error of the last SQLite call: the VFS's cause if there is one, and kInvalidArgument
+// for an error in the SQL.
+Status GetConnectionError(Connection& connection);
+
+// Runs the statements of `sql` inside a request, and stops at the first error.
 Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row = {},
                      const ScriptOptions& options = {});
 

@@ -6,6 +6,7 @@
 #include "cli/migration.h"
 #include "cli/script.h"
 #include "db/lifecycle.h"
+#include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
@@ -25,6 +26,30 @@ std::string ReadSql(const std::string& argument) {
   return {std::istreambuf_iterator<char>(std::cin), {}};
 }
 
+// As RunStatements, but a statement that drops the migration table does not lose its ids.
+Status RunUserStatements(Connection& connection, const std::string& sql,
+                         const RowVisitor& visit_row, bool takes_writer_lock) {
+  sqlite3* const handle = connection.GetHandle();
+  bool drops_migration_table = false;
+  const auto observe_action = [](void* output, int action, const char* name, const char*,
+                                 const char*, const char*) {
+    *static_cast<bool*>(output) |=
+        action == SQLITE_DROP_TABLE && sqlite3_stricmp(name, kMigrationTableName) == 0;
+    return SQLITE_OK;
+  };
+  const auto start_statement = [&] {
+    const bool is_ready =
+        !std::exchange(drops_migration_table, false) || CopyMigrationIds(handle) == SQLITE_OK;
+    return is_ready ? Status() : GetConnectionError(connection);
+  };
+  sqlite3_set_authorizer(handle, observe_action, &drops_migration_table);
+  Status status =
+      RunStatements(connection, sql, visit_row,
+                    {.takes_writer_lock = takes_writer_lock, .start_statement = start_statement});
+  sqlite3_set_authorizer(handle, nullptr, nullptr);
+  return status;
+}
+
 struct ScriptOutcome {
   Status status;
   bool has_effect = false;  // A commit was saved, or a row was printed.
@@ -41,11 +66,19 @@ ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const 
     printer.PrintRow(printer.FormatRow(row));
   };
   const Status status = RunRequest(**connection, sql, {}, [&] {
-    return RunStatements(**connection, sql, print_row, {.takes_writer_lock = takes_writer_lock});
+    return RunUserStatements(**connection, sql, print_row, takes_writer_lock);
   });
   const auto commit_count = (*connection)->GetSavedCommitCount();
   if (status.ok() || commit_count == 0) return {status, has_rows};
-  return {status.AddContext(fmt::format("after {} saved commits", commit_count)), true};
+  if (!IsTemporaryError(status.code())) {
+    return {status.AddContext(fmt::format("after {} saved commits", commit_count)), true};
+  }
+  // Repeating the script would save those commits again.
+  return {MakeError(StatusCode::kPartiallySaved,
+                    "the first {} commits of the script are saved; the next transaction failed "
+                    "with {}",
+                    commit_count, status.ToString()),
+          true};
 }
 
 Status RunOnDatabase(Engine& engine, LeasedEngine& leased_engine, const std::string& database_name,
@@ -76,11 +109,11 @@ Status RunSql(Engine& engine, LeasedEngine& leased_engine, const SqlArguments& a
     return {StatusCode::kInvalidArgument, "expected 'sql NAME SQL' or 'sql --all SQL'"};
   }
   RowPrinter printer(arguments.prints_json);
-  Status status =
-      second ? RunOnDatabase(engine, leased_engine, *first, ReadSql(*second), arguments.connection,
-                             printer)
-             : RunOnAllDatabases(engine, leased_engine, {ReadSql(*first), arguments.migration_id},
-                                 arguments.bulk, printer);
+  Status status = second ? RunOnDatabase(engine, leased_engine, *first, ReadSql(*second),
+                                         arguments.connection, printer)
+                         : RunOnAllDatabases(engine, leased_engine,
+                                             Migration(ReadSql(*first), arguments.migration_id),
+                                             arguments.bulk, printer);
   printer.Finish(status.ok());
   return status;
 }

@@ -16,6 +16,7 @@ struct TransferArguments {
   std::string database_name;
   TransferOptions options;
   BulkOptions bulk;
+  bool includes_subdirectories = false;
 };
 
 Status RunImport(const CommandLine& command_line, TransferArguments& arguments) {
@@ -34,7 +35,7 @@ Status RunImport(const CommandLine& command_line, TransferArguments& arguments) 
   return RunWithEngine(command_line, engine_options, [&](Engine& engine) {
     if (is_directory) {
       return ImportDirectory(engine, arguments.path, arguments.options.should_overwrite,
-                             arguments.bulk);
+                             arguments.includes_subdirectories, arguments.bulk);
     }
     ProgressBar progress("import", ProgressBar::Unit::kBytes);
     arguments.options.report_progress = progress.GetCallback();
@@ -50,6 +51,10 @@ void AddImportCommand(CommandLine& command_line) {
   command.add_option("FILE", arguments->path, "A SQLite file, or a directory of them")->required();
   command.add_option("NAME", arguments->database_name, "The database. Omit it for a directory");
   command.add_flag("--force", arguments->options.should_overwrite, "Replace an existing database");
+  command
+      .add_flag("--subdirectories", arguments->includes_subdirectories,
+                "Also store the SQLite file of each subdirectory, under the subdirectory's name")
+      ->excludes("NAME");
   AddBulkOptions(command, arguments->bulk);
 }
 

@@ -41,6 +41,8 @@ std::string_view GetStatusCodeName(StatusCode code) {
       return "FENCED";
     case StatusCode::kCommitUnknown:
       return "COMMIT_OUTCOME_UNKNOWN";
+    case StatusCode::kPartiallySaved:
+      return "PARTIALLY_SAVED";
     case StatusCode::kCommitNotAllowed:
       return "COMMIT_NOT_ALLOWED";
     case StatusCode::kSnapshotExpired:

@@ -22,10 +22,11 @@ enum class StatusCode {
   kThrottled,    // The store replied 429 or 503. A write may still apply.
   kOverloaded,   // This process refused the work before it started.
   kCancelled,
-  kBusy,           // Another transaction holds the writer lock.
-  kStaleSnapshot,  // A read transaction cannot write, because a newer version exists.
-  kFenced,         // Another writer owns the database. The commit was not saved.
-  kCommitUnknown,  // The commit may or may not be saved.
+  kBusy,            // Another transaction holds the writer lock.
+  kStaleSnapshot,   // A read transaction cannot write, because a newer version exists.
+  kFenced,          // Another writer owns the database. The commit was not saved.
+  kCommitUnknown,   // The commit may or may not be saved.
+  kPartiallySaved,  // A request saved some commits, and must not be repeated as a whole.
   // A request that may be resent tried to commit. It had no effect.
   kCommitNotAllowed,
   kSnapshotExpired,

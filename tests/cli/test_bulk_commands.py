@@ -113,3 +113,42 @@ def test_migration_applies_foreign_keys_pragma(programs: Programs) -> None:
                          "PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 2;"
                          "PRAGMA foreign_keys = 0; DELETE FROM parent WHERE id = 3")
     assert programs.query_json("sql", "tenant", "SELECT id FROM child") == [{"id": 1}, {"id": 3}]
+
+
+def test_import_names_every_omitted_or_doubtful_entry(programs: Programs,
+                                                      tenant_directory: Path) -> None:
+    file_bytes = (tenant_directory / "t0.db").read_bytes()
+    (tenant_directory / "archive").mkdir()
+    for name in ("archive/old.db", ".hidden.db", "t0.db.bak"):
+        (tenant_directory / name).write_bytes(file_bytes)
+    (tenant_directory / "orphan.db-wal").write_bytes(b"frames")
+    (tenant_directory / "LOCK").touch()
+    warnings = programs.run_command("import", tenant_directory).stderr
+    for name in ("archive", ".hidden.db", "t0.db.bak", "orphan.db-wal", "LOCK"):
+        assert f'warning: "{name}"' in warnings
+    assert warnings.count("warning") == 5
+
+
+def test_import_of_subdirectories_needs_option(programs: Programs, tmp_path: Path) -> None:
+    directory = tmp_path / "tenants"
+    for name in ("first", "second"):
+        (directory / name / "data").mkdir(parents=True)
+        create_sqlite_file(directory / name / "data" / "app.db",
+                           f"CREATE TABLE owner AS SELECT '{name}' AS name")
+    assert "--subdirectories" in programs.run_command("import", directory, exit_code=1).stderr
+
+    copy_path = create_sqlite_file(directory / "first" / "copy.db", "CREATE TABLE other(x)")
+    refusal = programs.run_command("import", directory, "--subdirectories", exit_code=1)
+    assert "2 SQLite files" in refusal.stderr
+    assert programs.run_command("list").stdout == ""
+
+    copy_path.unlink()
+    programs.run_command("import", directory, "--subdirectories")
+    rows = programs.run_command("sql", "--all", "SELECT name FROM owner").stdout.split()
+    assert sorted(rows) == ["first|first", "second|second"]
+
+
+def test_import_does_not_skip_empty_database(programs: Programs, tenant_directory: Path) -> None:
+    programs.run_command("create", "t1")
+    assert "t1 exists and is empty" in programs.run_command("import", tenant_directory,
+                                                            exit_code=1).stderr

@@ -163,3 +163,9 @@ def test_progress_is_drawn_only_on_terminal(programs: Programs, source_path: Pat
     os.close(terminal)
     assert b"import [" in os.read(controller, 4096)
     os.close(controller)
+
+
+def test_json_keeps_columns_of_the_same_name(programs: Programs) -> None:
+    programs.run_command("create", "repeated")
+    assert programs.query_json("sql", "repeated", "SELECT 1 AS id, 2 AS id, 3 AS id") == [
+        {"id": 1, "id:1": 2, "id:2": 3}]

@@ -1,0 +1,131 @@
+#include "cli/directory_listing.h"
+
+#include <filesystem>
+#include <fstream>
+#include <vector>
+
+#include "btree/database_header.h"
+
+namespace coldpage {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string RemoveSuffix(std::string name, std::initializer_list<std::string_view> suffixes) {
+  for (const std::string_view suffix : suffixes) {
+    if (name.ends_with(suffix)) return name.substr(0, name.size() - suffix.size());
+  }
+  return name;
+}
+
+std::string RemoveJournalSuffix(const std::string& name) {
+  return RemoveSuffix(name, {"-wal", "-shm", "-journal"});
+}
+
+bool HasDatabaseMagic(const fs::directory_entry& entry) {
+  if (!entry.is_regular_file()) return false;  // Opening a FIFO would block.
+  std::string bytes(kDatabaseMagic.size(), '?');
+  std::ifstream(entry.path(), std::ios::binary).read(bytes.data(), kDatabaseMagic.size());
+  return bytes == kDatabaseMagic;
+}
+
+// Its methods throw fs::filesystem_error.
+class DirectoryLister {
+ public:
+  DirectoryLister(fs::path directory, bool includes_subdirectories)
+      : directory_(std::move(directory)), includes_subdirectories_(includes_subdirectories) {}
+
+  Result<std::map<std::string, std::string>> ListFiles() {
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
+      RETURN_IF_ERROR(entry.is_directory() ? VisitSubdirectory(entry) : VisitFile(entry));
+    }
+    if (paths_by_name_.empty() && omitted_count_ > 0) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "directory {} has no database file, only the {} omitted entries above",
+                       directory_.string(), omitted_count_);
+    }
+    std::map<std::string, std::string> names_by_path;
+    for (const auto& [name, path] : paths_by_name_) names_by_path.emplace(path, name);
+    return names_by_path;
+  }
+
+ private:
+  Status VisitFile(const fs::directory_entry& entry) {
+    const std::string file_name = entry.path().filename();
+    if (file_name.starts_with('.')) {
+      if (HasDatabaseMagic(entry)) ReportOmission(entry, "its name starts with a dot");
+      return {};
+    }
+    const std::string main_file_name = RemoveJournalSuffix(file_name);
+    if (main_file_name != file_name && !HasDatabaseMagic(entry)) {
+      if (!fs::exists(directory_ / main_file_name)) {
+        ReportOmission(entry, "its database file is missing");
+      }
+      return {};
+    }
+    const std::string name = RemoveSuffix(file_name, {".db", ".sqlite", ".sqlite3"});
+    // Such as a backup, or a lock file, which SQLite takes for an empty database.
+    if (name == file_name &&
+        (entry.path().has_extension() || (entry.is_regular_file() && entry.file_size() == 0))) {
+      fmt::print(stderr,
+                 "coldpage: warning: {:?} does not end in .db, .sqlite or .sqlite3; if it is not a "
+                 "tenant, delete the database of that name\n",
+                 file_name);
+    }
+    return AddFile(name, file_name);
+  }
+
+  Status VisitSubdirectory(const fs::directory_entry& subdirectory) {
+    const std::string name = subdirectory.path().filename();
+    if (!includes_subdirectories_ || name.starts_with('.')) {
+      ReportOmission(subdirectory,
+                     name.starts_with('.')
+                         ? "it is a hidden directory"
+                         : "it is a directory; --subdirectories imports one database from each");
+      return {};
+    }
+    std::vector<std::string> paths;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(subdirectory)) {
+      if (HasDatabaseMagic(entry)) paths.push_back(entry.path().lexically_relative(directory_));
+    }
+    if (paths.size() > 1) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "subdirectory {:?} has {} SQLite files, such as {:?} and {:?}; expected one",
+                       name, paths.size(), paths[0], paths[1]);
+    }
+    if (paths.size() == 1) return AddFile(name, paths[0]);
+    ReportOmission(subdirectory, "the directory has no readable SQLite file");
+    return {};
+  }
+
+  Status AddFile(const std::string& name, const std::string& path) {
+    const auto [entry, is_new] = paths_by_name_.emplace(name, path);
+    if (is_new) return {};
+    return MakeError(StatusCode::kInvalidArgument, "{} and {} would both be database {}",
+                     entry->second, path, name);
+  }
+
+  void ReportOmission(const fs::directory_entry& entry, std::string_view reason) {
+    ++omitted_count_;
+    fmt::print(stderr, "coldpage: warning: {:?} is not imported: {}\n",
+               entry.path().filename().string(), reason);
+  }
+
+  const fs::path directory_;
+  const bool includes_subdirectories_;
+  std::map<std::string, std::string> paths_by_name_;
+  size_t omitted_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::map<std::string, std::string>> ListDatabaseFiles(const std::string& directory,
+                                                             bool includes_subdirectories) {
+  try {
+    return DirectoryLister(directory, includes_subdirectories).ListFiles();
+  } catch (const fs::filesystem_error& error) {
+    return MakeError(StatusCode::kIoError, "list {}: {}", directory, error.what());
+  }
+}
+
+}  // namespace coldpage

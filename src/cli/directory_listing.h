@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "util/status.h"
+
+namespace coldpage {
+
+// Returns the database name of each file to import, by the file's path relative to `directory`.
+// With `includes_subdirectories`, a subdirectory's only SQLite file is named after the
+// subdirectory.
+//
+// Prints a warning for every entry that may hold rows and is omitted, and for every file that may
+// not be a tenant. Fails if two files have the same name, or if nothing but omitted rows is found.
+Result<std::map<std::string, std::string>> ListDatabaseFiles(const std::string& directory,
+                                                             bool includes_subdirectories);
+
+}  // namespace coldpage

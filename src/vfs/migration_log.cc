@@ -1,0 +1,78 @@
+#include "vfs/migration_log.h"
+
+namespace coldpage {
+namespace {
+
+// Runs statements until one fails, and keeps that result code.
+class StatementRunner {
+ public:
+  explicit StatementRunner(sqlite3* connection) : connection_(connection) {}
+
+  int GetResultCode() const { return result_code_; }
+
+  // Returns the first value of the last row, if any.
+  std::optional<std::string> RunSql(const std::string& sql) {
+    std::optional<std::string> value;
+    const auto store_value = [](void* output, int, char** values, char**) {
+      *static_cast<std::optional<std::string>*>(output) = values[0] == nullptr ? "" : values[0];
+      return SQLITE_OK;
+    };
+    if (result_code_ == SQLITE_OK) {
+      result_code_ = sqlite3_exec(connection_, sql.c_str(), store_value, &value, nullptr);
+    }
+    return value;
+  }
+
+  bool HasTable(const char* name) {
+    return RunSql(FormatSql("SELECT 1 FROM main.sqlite_schema WHERE name = %Q", name)).has_value();
+  }
+
+ private:
+  sqlite3* const connection_;
+  int result_code_ = SQLITE_OK;
+};
+
+}  // namespace
+
+int FindMigration(sqlite3* connection, const std::string& id,
+                  std::optional<std::string>& sql_hash) {
+  StatementRunner runner(connection);
+  if (runner.HasTable(kMigrationTableName)) {
+    sql_hash = runner.RunSql(
+        FormatSql("SELECT sql_hash FROM main._coldpage_migrations WHERE id = %Q", id.c_str()));
+  }
+  if (!sql_hash && runner.HasTable("sqlite_sequence")) {
+    sql_hash = runner.RunSql(FormatSql(
+        "SELECT seq FROM main.sqlite_sequence WHERE name = '_coldpage_migrations:%q'", id.c_str()));
+  }
+  return runner.GetResultCode();
+}
+
+int RecordMigration(sqlite3* connection, const std::string& id, const std::string& sql_hash) {
+  StatementRunner runner(connection);
+  runner.RunSql(FormatSql(
+      "CREATE TABLE IF NOT EXISTS main._coldpage_migrations"
+      "(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID;"
+      "INSERT INTO main._coldpage_migrations VALUES (%Q, %Q, datetime())",
+      id.c_str(), sql_hash.c_str()));
+  return runner.GetResultCode() == SQLITE_OK ? CopyMigrationIds(connection)
+                                             : runner.GetResultCode();
+}
+
+int CopyMigrationIds(sqlite3* connection) {
+  StatementRunner runner(connection);
+  if (!runner.HasTable(kMigrationTableName)) return runner.GetResultCode();
+  // SQLite creates sqlite_sequence with the first AUTOINCREMENT table, and then keeps it.
+  if (!runner.HasTable("sqlite_sequence")) {
+    runner.RunSql(
+        "CREATE TABLE main._coldpage_sequence(id INTEGER PRIMARY KEY AUTOINCREMENT);"
+        "DROP TABLE main._coldpage_sequence");
+  }
+  runner.RunSql(
+      "INSERT INTO main.sqlite_sequence "
+      "SELECT '_coldpage_migrations:' || id, sql_hash FROM main._coldpage_migrations "
+      "EXCEPT SELECT name, seq FROM main.sqlite_sequence");
+  return runner.GetResultCode();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,61 @@
+"""What `sql --all` takes for the same migration, and where it keeps the ids."""
+
+from pathlib import Path
+
+import pytest
+
+from support.programs import Programs
+
+MIGRATION_LINES = ("-- Prices in cents.", "UPDATE item SET price = price * 100;")
+MIGRATION_SQL = "\n".join(MIGRATION_LINES)
+TEXT_FORMS = [prefix + line_end.join(MIGRATION_LINES) + suffix
+              for prefix in ("", "\ufeff") for line_end in ("\n", "\r\n")
+              for suffix in ("", line_end[0], line_end * 2)]
+# What version 0.1.0 recorded for the file with CRLF line ends.
+RELEASED_RECORD_SQL = """
+CREATE TABLE _coldpage_migrations(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL,
+                                  applied_at TEXT NOT NULL) WITHOUT ROWID;
+INSERT INTO _coldpage_migrations VALUES ('057bf251beb59667', '057bf251beb59667', datetime()),
+                                        ('0042', '057bf251beb59667', datetime())"""
+ID_ARGUMENTS = [(), ("--migration-id", "0042")]
+
+
+@pytest.fixture(autouse=True)
+def tenant(programs: Programs) -> None:
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", "CREATE TABLE item(price); INSERT INTO item VALUES (5)")
+
+
+def apply_migration(programs: Programs, *arguments: str, sql: str = MIGRATION_SQL) -> str:
+    """Returns the price afterwards."""
+    programs.run_command("sql", "--all", "-", *arguments, input_text=sql)
+    return programs.run_sql("tenant", "SELECT price FROM item")
+
+
+@pytest.mark.parametrize("id_arguments", ID_ARGUMENTS)
+def test_line_ends_do_not_matter(programs: Programs, id_arguments: tuple[str, ...]) -> None:
+    assert {apply_migration(programs, *id_arguments, sql=sql) for sql in TEXT_FORMS} == {"500"}
+
+
+@pytest.mark.parametrize("id_arguments", ID_ARGUMENTS)
+def test_ids_of_first_release_count(programs: Programs, id_arguments: tuple[str, ...]) -> None:
+    programs.run_sql("tenant", RELEASED_RECORD_SQL)
+    assert {apply_migration(programs, *id_arguments, sql=sql) for sql in TEXT_FORMS} == {"5"}
+    programs.run_sql("tenant", "DROP TABLE _coldpage_migrations")
+    assert apply_migration(programs, *id_arguments) == "5"
+
+
+def test_id_survives_drop_vacuum_and_export(programs: Programs, tmp_path: Path) -> None:
+    apply_migration(programs)
+    programs.run_sql("tenant", "DROP TABLE _coldpage_migrations; VACUUM")
+    programs.run_command("export", "tenant", tmp_path / "copy.db")
+    programs.run_command("import", tmp_path / "copy.db", "tenant", "--force")
+    assert apply_migration(programs) == "500"
+
+
+def test_restore_to_earlier_version_forgets_id(programs: Programs) -> None:
+    programs.run_command("snapshot", "tenant", "before")
+    apply_migration(programs)
+    programs.run_command("restore", "tenant", "before")
+    assert programs.run_sql("tenant", "SELECT price FROM item") == "5"
+    assert apply_migration(programs) == "500"
