@@ -63,7 +63,7 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
                                                           .request_count = 1,
                                                           .start_time = now});
   }
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   ++pending_callback_count_;
   const Status refusal = is_shut_down_ ? MakeShutdownError()
                                        : GetClass(*fetch).CheckQueueLimits(
@@ -71,8 +71,8 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
   if (!refusal.ok()) {
     stats_.refusal_count += !is_shut_down_;
     runtime_.StartTimer({}, [self = shared_from_this(), fetch, refusal] {
-      Lock timer_lock(self->mutex_);
-      self->RunCallback(timer_lock, *fetch, refusal);
+      MutexLock timer_lock(self->mutex_);
+      self->RunCallback(*fetch, refusal);
     });
     return;
   }
@@ -83,7 +83,7 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
 }
 
 int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_shut_down_) return 1;
   const StoreTraits traits = store_.GetTraits();
   if (!traits.is_remote || round.request_count == 0) return 1;
@@ -96,7 +96,7 @@ int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
 }
 
 MergeLimits FetchDispatcher::GetMergeLimits(Priority priority) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   MergeLimits limits =
       ChooseMergeLimits(latency_model_, congestion_controller_.GetBytesPerSecond(), priority);
   if (IsInBurst()) limits.max_gap_bytes = std::min(limits.max_gap_bytes, kMaxBurstGapBytes);
@@ -104,7 +104,7 @@ MergeLimits FetchDispatcher::GetMergeLimits(Priority priority) {
 }
 
 double FetchDispatcher::GetSpeculationFactor() {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return GetCapacityFactor();
 }
 
@@ -116,29 +116,30 @@ void FetchDispatcher::ReportBurst() {
 bool FetchDispatcher::IsInBurst() const { return runtime_.GetTime() < burst_end_time_.load(); }
 
 bool FetchDispatcher::IsOverloaded() {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return classes_[static_cast<size_t>(Priority::kInteractive)].IsBacklogged() ||
          throttled_fetch_counts_.size() > kMaxThrottledTenantCount;
 }
 
 Duration FetchDispatcher::GetSilenceDuration() {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return silence_detector_.GetSilenceDuration(latency_model_, runtime_.GetTime());
 }
 
 void FetchDispatcher::Shutdown() {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   is_shut_down_ = true;
   while (!fetches_.empty()) {
     const FetchPointer fetch = fetches_.extract(fetches_.begin()).mapped();
     CancelAttempts(*fetch);
-    FinishFetch(lock, fetch, MakeShutdownError());
+    FinishFetch(fetch, MakeShutdownError());
   }
-  callbacks_finished_->WaitUntil(lock, kNoDeadline, [&] { return pending_callback_count_ == 0; });
+  callbacks_finished_->WaitUntil(lock, kNoDeadline,
+                                 [&]() REQUIRES(mutex_) { return pending_callback_count_ == 0; });
 }
 
 FetchStats FetchDispatcher::GetStats() {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   FetchStats stats = stats_;
   for (const PriorityClass& priority_class : classes_) {
     stats.queued_count += priority_class.queue.GetItemCount();
@@ -148,13 +149,13 @@ FetchStats FetchDispatcher::GetStats() {
 }
 
 void FetchDispatcher::HandleTimer(const FetchPointer& fetch, uint64_t timer_generation) {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (timer_generation != fetch->timer_generation || is_shut_down_) return;
   const TimePoint now = runtime_.GetTime();
   if (now >= fetch->deadline) {
     CancelAttempts(*fetch);
     const Status& cause = fetch->last_error;
-    return FinishFetch(lock, fetch,
+    return FinishFetch(fetch,
                        MakeError(StatusCode::kUnavailable, "{} {} timed out after {} attempts{}{}",
                                  GetMethodName(fetch->request.method), fetch->request.key,
                                  fetch->attempts.size(), cause.ok() ? "" : ": ", cause.message()));
@@ -179,7 +180,7 @@ void FetchDispatcher::HandleTimer(const FetchPointer& fetch, uint64_t timer_gene
 
 void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_index,
                                     uint64_t body_size) {
-  const Lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!fetch->attempts[attempt_index].is_in_flight || is_shut_down_) return;
   const bool is_first_reply = !fetch->has_first_byte;
   RecordFirstByte(*fetch, attempt_index, body_size);
@@ -197,7 +198,7 @@ void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_in
 
 void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_index,
                                   Result<StoreResponse> result) {
-  Lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (!fetch->attempts[attempt_index].is_in_flight || is_shut_down_) return;
   RecordReply(*fetch, attempt_index, result);
   const StatusCode code = result.status().code();
@@ -209,7 +210,7 @@ void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_inde
     result = MakeError(StatusCode::kUnavailable, "an earlier attempt may have applied, then: {}",
                        result.status().message());
   }
-  FinishFetch(lock, fetch, std::move(result));
+  FinishFetch(fetch, std::move(result));
 }
 
 PriorityClass& FetchDispatcher::GetClass(const Fetch& fetch) {
@@ -412,8 +413,7 @@ void FetchDispatcher::ScheduleTimer(const FetchPointer& fetch) {
 }
 
 // Called again for each duplicate that ends after the result was delivered.
-void FetchDispatcher::FinishFetch(Lock& lock, const FetchPointer& fetch,
-                                  Result<StoreResponse> result) {
+void FetchDispatcher::FinishFetch(const FetchPointer& fetch, Result<StoreResponse> result) {
   const bool is_first_result = fetch->state != Fetch::State::kFinished;
   const TimePoint drain_deadline = std::min(fetch->deadline, fetch->state_end_time);
   LeaveState(*fetch);
@@ -423,19 +423,20 @@ void FetchDispatcher::FinishFetch(Lock& lock, const FetchPointer& fetch,
   if (!is_draining) fetches_.erase(fetch->id);
   ScheduleTimer(fetch);
   DispatchQueuedFetches();
-  if (is_first_result) RunCallback(lock, *fetch, std::move(result));
+  if (is_first_result) RunCallback(*fetch, std::move(result));
 }
 
-void FetchDispatcher::RunCallback(Lock& lock, Fetch& fetch, Result<StoreResponse> result) {
+void FetchDispatcher::RunCallback(Fetch& fetch, Result<StoreResponse> result) {
   const int request_count = fetch.attempts.size();
   const uint64_t byte_count =
       (result.ok() ? result->body.size() : 0) + request_count * fetch.request.body.size();
-  lock.unlock();
-  if (const auto& trace = fetch.options.context.trace) {
-    trace->FinishEvent(fetch.trace_event_index, runtime_.GetTime(), request_count, byte_count);
+  {
+    const ScopedUnlock unlock(mutex_);
+    if (const auto& trace = fetch.options.context.trace) {
+      trace->FinishEvent(fetch.trace_event_index, runtime_.GetTime(), request_count, byte_count);
+    }
+    std::exchange(fetch.callback, nullptr)(std::move(result));
   }
-  std::exchange(fetch.callback, nullptr)(std::move(result));
-  lock.lock();
   if (--pending_callback_count_ == 0 && is_shut_down_) callbacks_finished_->NotifyAll();
 }
 

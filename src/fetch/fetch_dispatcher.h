@@ -36,32 +36,32 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
 
  private:
   using FetchPointer = std::shared_ptr<Fetch>;
-  using Lock = MutexLock;
 
   // Entry points for timers and the store.
   void HandleTimer(const FetchPointer& fetch, uint64_t timer_generation);
   void HandleHeaders(const FetchPointer& fetch, size_t attempt_index, uint64_t body_size);
   void HandleReply(const FetchPointer& fetch, size_t attempt_index, Result<StoreResponse> result);
 
-  // The rest require `mutex_`.
-  PriorityClass& GetClass(const Fetch& fetch);
-  double GetCapacityFactor();
-  double GetDispatchFactor();
-  bool CanHedge(const Fetch& fetch) const;
-  void EnqueueFetch(const FetchPointer& fetch);
-  void DispatchQueuedFetches();
-  void ActivateFetch(const FetchPointer& fetch);
-  void SendAttempt(const FetchPointer& fetch);
-  void RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size);
-  void RecordReply(Fetch& fetch, size_t attempt_index, const Result<StoreResponse>& result);
-  void CancelAttempts(Fetch& fetch, std::optional<size_t> kept_index = std::nullopt);
-  void StartStallTimeout(Fetch& fetch, uint64_t byte_count);
-  void StartBackoff(const FetchPointer& fetch, Status error);
-  void LeaveState(Fetch& fetch);
-  void ScheduleTimer(const FetchPointer& fetch);
-  // Releases `lock` while the callback runs.
-  void FinishFetch(Lock& lock, const FetchPointer& fetch, Result<StoreResponse> result);
-  void RunCallback(Lock& lock, Fetch& fetch, Result<StoreResponse> result);
+  PriorityClass& GetClass(const Fetch& fetch) REQUIRES(mutex_);
+  double GetCapacityFactor() REQUIRES(mutex_);
+  double GetDispatchFactor() REQUIRES(mutex_);
+  bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
+  void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
+  void DispatchQueuedFetches() REQUIRES(mutex_);
+  void ActivateFetch(const FetchPointer& fetch) REQUIRES(mutex_);
+  void SendAttempt(const FetchPointer& fetch) REQUIRES(mutex_);
+  void RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size) REQUIRES(mutex_);
+  void RecordReply(Fetch& fetch, size_t attempt_index, const Result<StoreResponse>& result)
+      REQUIRES(mutex_);
+  void CancelAttempts(Fetch& fetch, std::optional<size_t> kept_index = std::nullopt)
+      REQUIRES(mutex_);
+  void StartStallTimeout(Fetch& fetch, uint64_t byte_count) REQUIRES(mutex_);
+  void StartBackoff(const FetchPointer& fetch, Status error) REQUIRES(mutex_);
+  void LeaveState(Fetch& fetch) REQUIRES(mutex_);
+  void ScheduleTimer(const FetchPointer& fetch) REQUIRES(mutex_);
+  // These release `mutex_` while the callback runs.
+  void FinishFetch(const FetchPointer& fetch, Result<StoreResponse> result) REQUIRES(mutex_);
+  void RunCallback(Fetch& fetch, Result<StoreResponse> result) REQUIRES(mutex_);
 
   Runtime& runtime_;
   ObjectStore& store_;
@@ -73,17 +73,19 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
 
   Mutex mutex_;
   const std::unique_ptr<Condition> callbacks_finished_;
-  std::map<uint64_t, FetchPointer> fetches_;  // Unfinished, or with attempts in flight.
-  std::array<PriorityClass, kPriorityCount> classes_;
-  std::map<std::string, size_t> throttled_fetch_counts_;  // Interactive, by tenant.
-  LatencyModel latency_model_;
-  HedgingPolicy hedging_policy_;
-  CongestionController congestion_controller_;
-  SilenceDetector silence_detector_;
-  FetchStats stats_;
-  uint64_t next_fetch_id_ = 1;
-  size_t pending_callback_count_ = 0;
-  bool is_shut_down_ = false;
+  std::map<uint64_t, FetchPointer> fetches_
+      GUARDED_BY(mutex_);  // Unfinished, or with attempts in flight.
+  std::array<PriorityClass, kPriorityCount> classes_ GUARDED_BY(mutex_);
+  std::map<std::string, size_t> throttled_fetch_counts_
+      GUARDED_BY(mutex_);  // Interactive, by tenant.
+  LatencyModel latency_model_ GUARDED_BY(mutex_);
+  HedgingPolicy hedging_policy_ GUARDED_BY(mutex_);
+  CongestionController congestion_controller_ GUARDED_BY(mutex_);
+  SilenceDetector silence_detector_ GUARDED_BY(mutex_);
+  FetchStats stats_ GUARDED_BY(mutex_);
+  uint64_t next_fetch_id_ GUARDED_BY(mutex_) = 1;
+  size_t pending_callback_count_ GUARDED_BY(mutex_) = 0;
+  bool is_shut_down_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace coldpage
