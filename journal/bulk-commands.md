@@ -48,7 +48,12 @@ application does not declare, and the next `sql --all` then multiplied a price a
 | A table named `sqlite_coldpage_migrations` | SQLite refuses to drop it, so an ORM with a fixed list of internal tables would fail |
 | Ignore the `DROP TABLE` in an authorizer | The reply would misstate what was saved, and the extension has no authorizer |
 | The header's reserved bytes | `VACUUM` resets them |
-| Rows of `sqlite_sequence` | Chosen. It cannot be dropped, ORMs know it, and `VACUUM` copies it |
+| Rows of `sqlite_sequence` | Chosen. It cannot be dropped, and ORMs know it |
+
+The guess that `VACUUM` copies `sqlite_sequence` was wrong: it does so only if an `AUTOINCREMENT` table
+exists. Nodes and the CLI therefore recreate the table from the copies before a `VACUUM`, and copy the
+ids of the first release before a `DROP TABLE`. The extension sees no statement before it runs, so
+there a drop followed by a `VACUUM`, in a schema without `AUTOINCREMENT`, still loses the ids.
 
 The default id now ignores a byte order mark, the kind of line ends and final white space. A hash of
 the tokens was rejected: a changed comment is a way to run the same SQL again. The first release

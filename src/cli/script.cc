@@ -1,6 +1,7 @@
 #include "cli/script.h"
 
 #include "sql/prepare.h"
+#include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
@@ -39,7 +40,7 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
     sqlite3_stmt* const prepared = result.statement.get();
     if (prepared == nullptr) continue;
     has_statement = true;
-    if (options.start_statement) RETURN_IF_ERROR(options.start_statement());
+    if (ProtectMigrationIds(prepared) != SQLITE_OK) return GetConnectionError(connection);
     int result_code = SQLITE_OK;
     while ((result_code = sqlite3_step(prepared)) == SQLITE_ROW) {
       if (visit_row) visit_row(prepared);

@@ -11,8 +11,7 @@ using RowVisitor = std::function<void(sqlite3_stmt*)>;
 
 struct ScriptOptions {
   bool takes_writer_lock = false;
-  std::function<Status()> start_statement;  // Optional. Runs after each statement is prepared.
-  std::function<void()> finish_statement;   // Optional. Runs after each successful statement.
+  std::function<void()> finish_statement;  // Optional. Runs after each successful statement.
 };
 
 // Returns the error of the last SQLite call: the VFS's cause if there is one, and kInvalidArgument

@@ -6,7 +6,6 @@
 #include "cli/migration.h"
 #include "cli/script.h"
 #include "db/lifecycle.h"
-#include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
@@ -26,30 +25,6 @@ std::string ReadSql(const std::string& argument) {
   return {std::istreambuf_iterator<char>(std::cin), {}};
 }
 
-// As RunStatements, but a statement that drops the migration table does not lose its ids.
-Status RunUserStatements(Connection& connection, const std::string& sql,
-                         const RowVisitor& visit_row, bool takes_writer_lock) {
-  sqlite3* const handle = connection.GetHandle();
-  bool drops_migration_table = false;
-  const auto observe_action = [](void* output, int action, const char* name, const char*,
-                                 const char*, const char*) {
-    *static_cast<bool*>(output) |=
-        action == SQLITE_DROP_TABLE && sqlite3_stricmp(name, kMigrationTableName) == 0;
-    return SQLITE_OK;
-  };
-  const auto start_statement = [&] {
-    const bool is_ready =
-        !std::exchange(drops_migration_table, false) || CopyMigrationIds(handle) == SQLITE_OK;
-    return is_ready ? Status() : GetConnectionError(connection);
-  };
-  sqlite3_set_authorizer(handle, observe_action, &drops_migration_table);
-  Status status =
-      RunStatements(connection, sql, visit_row,
-                    {.takes_writer_lock = takes_writer_lock, .start_statement = start_statement});
-  sqlite3_set_authorizer(handle, nullptr, nullptr);
-  return status;
-}
-
 struct ScriptOutcome {
   Status status;
   bool has_effect = false;  // A commit was saved, or a row was printed.
@@ -66,7 +41,7 @@ ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const 
     printer.PrintRow(printer.FormatRow(row));
   };
   const Status status = RunRequest(**connection, sql, {}, [&] {
-    return RunUserStatements(**connection, sql, print_row, takes_writer_lock);
+    return RunStatements(**connection, sql, print_row, {.takes_writer_lock = takes_writer_lock});
   });
   const auto commit_count = (*connection)->GetSavedCommitCount();
   if (status.ok() || commit_count == 0) return {status, has_rows};

@@ -1,7 +1,14 @@
 #include "vfs/migration_log.h"
 
+#include "sql/tokenizer.h"
+
 namespace coldpage {
 namespace {
+
+constexpr const char* kMigrationTableName = "_coldpage_migrations";
+constexpr const char* kCreateMigrationTableSql =
+    "CREATE TABLE IF NOT EXISTS main._coldpage_migrations"
+    "(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID";
 
 // Runs statements until one fails, and keeps that result code.
 class StatementRunner {
@@ -32,6 +39,34 @@ class StatementRunner {
   int result_code_ = SQLITE_OK;
 };
 
+int CopyMigrationIds(sqlite3* connection) {
+  StatementRunner runner(connection);
+  if (!runner.HasTable(kMigrationTableName)) return runner.GetResultCode();
+  // SQLite creates sqlite_sequence with the first AUTOINCREMENT table, and then keeps it.
+  if (!runner.HasTable("sqlite_sequence")) {
+    runner.RunSql(
+        "CREATE TABLE main._coldpage_sequence(id INTEGER PRIMARY KEY AUTOINCREMENT);"
+        "DROP TABLE main._coldpage_sequence");
+  }
+  runner.RunSql(
+      "INSERT INTO main.sqlite_sequence "
+      "SELECT '_coldpage_migrations:' || id, sql_hash FROM main._coldpage_migrations "
+      "EXCEPT SELECT name, seq FROM main.sqlite_sequence");
+  return runner.GetResultCode();
+}
+
+int RestoreMigrationTable(sqlite3* connection) {
+  StatementRunner runner(connection);
+  const std::string select_copies_sql =
+      "SELECT substr(name, instr(name, ':') + 1), seq, '' FROM main.sqlite_sequence "
+      "WHERE name GLOB '_coldpage_migrations:*'";
+  if (runner.HasTable("sqlite_sequence") && runner.RunSql(select_copies_sql)) {
+    runner.RunSql(kCreateMigrationTableSql);
+    runner.RunSql("INSERT OR IGNORE INTO main._coldpage_migrations " + select_copies_sql);
+  }
+  return runner.GetResultCode();
+}
+
 }  // namespace
 
 int FindMigration(sqlite3* connection, const std::string& id,
@@ -50,29 +85,24 @@ int FindMigration(sqlite3* connection, const std::string& id,
 
 int RecordMigration(sqlite3* connection, const std::string& id, const std::string& sql_hash) {
   StatementRunner runner(connection);
-  runner.RunSql(FormatSql(
-      "CREATE TABLE IF NOT EXISTS main._coldpage_migrations"
-      "(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID;"
-      "INSERT INTO main._coldpage_migrations VALUES (%Q, %Q, datetime())",
-      id.c_str(), sql_hash.c_str()));
+  runner.RunSql(kCreateMigrationTableSql);
+  runner.RunSql(FormatSql("INSERT INTO main._coldpage_migrations VALUES (%Q, %Q, datetime())",
+                          id.c_str(), sql_hash.c_str()));
   return runner.GetResultCode() == SQLITE_OK ? CopyMigrationIds(connection)
                                              : runner.GetResultCode();
 }
 
-int CopyMigrationIds(sqlite3* connection) {
-  StatementRunner runner(connection);
-  if (!runner.HasTable(kMigrationTableName)) return runner.GetResultCode();
-  // SQLite creates sqlite_sequence with the first AUTOINCREMENT table, and then keeps it.
-  if (!runner.HasTable("sqlite_sequence")) {
-    runner.RunSql(
-        "CREATE TABLE main._coldpage_sequence(id INTEGER PRIMARY KEY AUTOINCREMENT);"
-        "DROP TABLE main._coldpage_sequence");
+int ProtectMigrationIds(sqlite3_stmt* statement) {
+  SqlTokenizer tokenizer(sqlite3_sql(statement));
+  while (tokenizer.SkipToken(";")) continue;
+  if (tokenizer.SkipToken("VACUUM")) return RestoreMigrationTable(sqlite3_db_handle(statement));
+  if (!tokenizer.SkipToken("DROP")) return SQLITE_OK;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (ConvertToLowerCase(token.GetUnquotedText()) == kMigrationTableName) {
+      return CopyMigrationIds(sqlite3_db_handle(statement));
+    }
   }
-  runner.RunSql(
-      "INSERT INTO main.sqlite_sequence "
-      "SELECT '_coldpage_migrations:' || id, sql_hash FROM main._coldpage_migrations "
-      "EXCEPT SELECT name, seq FROM main.sqlite_sequence");
-  return runner.GetResultCode();
+  return SQLITE_OK;
 }
 
 }  // namespace coldpage
