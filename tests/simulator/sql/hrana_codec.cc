@@ -36,7 +36,12 @@ Json EncodeEntry(const PipelineEntry& entry) {
   return {{"type", "batch"}, {"batch", {{"steps", std::move(steps)}}}};
 }
 
-StepReply DecodeStep(const Step& step, const Json& result, const Json& error) {
+StepReply DecodeStep(const Step& step, const Json& result, const Json& error,
+                     ClientRequest& request) {
+  if (error.contains("saved")) {
+    request.last_saved_position = {error["saved"].at("request_index"),
+                                   error["saved"].at("statement_count")};
+  }
   if (!error.is_null()) return {.error_code = error.at("code")};
   if (result.is_null()) return {.is_skipped = true};
   StepReply reply{.affected_row_count = result.at("affected_row_count").get<int64_t>()};
@@ -47,17 +52,17 @@ StepReply DecodeStep(const Step& step, const Json& result, const Json& error) {
   return reply;
 }
 
-void DecodeEntry(const Json& reply, PipelineEntry& entry) {
+void DecodeEntry(const Json& reply, PipelineEntry& entry, ClientRequest& request) {
   for (size_t index = 0; index < entry.steps.size(); ++index) {
     Step& step = entry.steps[index];
     if (reply.at("type") == "error") {
-      step.reply = DecodeStep(step, nullptr, reply.at("error"));
+      step.reply = DecodeStep(step, nullptr, reply.at("error"), request);
     } else if (entry.type == PipelineEntry::Type::kExecute) {
-      step.reply = DecodeStep(step, reply.at("response").at("result"), nullptr);
+      step.reply = DecodeStep(step, reply.at("response").at("result"), nullptr, request);
     } else if (entry.type == PipelineEntry::Type::kBatch) {
       const Json& batch = reply.at("response").at("result");
-      step.reply =
-          DecodeStep(step, batch.at("step_results").at(index), batch.at("step_errors").at(index));
+      step.reply = DecodeStep(step, batch.at("step_results").at(index),
+                              batch.at("step_errors").at(index), request);
     }
   }
 }
@@ -80,7 +85,7 @@ std::string DecodeResponse(const HttpResponse& response, ClientRequest& request)
     return {};
   }
   for (size_t index = 0; index < request.entries.size(); ++index) {
-    DecodeEntry(body.at("results").at(index), request.entries[index]);
+    DecodeEntry(body.at("results").at(index), request.entries[index], request);
   }
   return body.at("baton").is_null() ? "" : body.at("baton").get<std::string>();
 }

@@ -8,9 +8,6 @@
 namespace coldpage::simulator {
 namespace {
 
-constexpr std::string_view kRetryableCodes[] = {"FENCED", "OVERLOADED", "UNAVAILABLE",
-                                                "STORE_THROTTLED"};
-
 bool HasErrorCode(const ClientRequest& request, std::string_view code) {
   for (const PipelineEntry& entry : request.entries) {
     for (const Step& step : entry.steps) {

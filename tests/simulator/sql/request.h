@@ -12,6 +12,12 @@ namespace coldpage::simulator {
 using Token = int64_t;
 
 inline constexpr std::string_view kUnknownOutcomeCode = "COMMIT_OUTCOME_UNKNOWN";
+inline constexpr std::string_view kPartiallySavedCode = "PARTIALLY_SAVED";
+inline constexpr std::string_view kConstraintCode = "SQLITE_CONSTRAINT";
+// After these, the documentation says to send the request again.
+inline constexpr std::string_view kRetryableCodes[] = {
+    "FENCED",      "OVERLOADED",       "UNAVAILABLE",   "STORE_THROTTLED",
+    "SQLITE_BUSY", "SNAPSHOT_EXPIRED", "STREAM_EXPIRED"};
 
 struct Row {
   Token token = 0;
@@ -63,6 +69,14 @@ struct PipelineEntry {
   std::vector<Step> steps;
 };
 
+// Names a statement of a request, as the field "saved" of an error does.
+struct StatementPosition {
+  size_t entry_index = 0;
+  size_t statement_number = 0;  // Counts from 1 within the entry.
+
+  auto operator<=>(const StatementPosition&) const = default;
+};
+
 // One HTTP request, and its reply.
 struct ClientRequest {
   std::vector<PipelineEntry> entries;
@@ -71,6 +85,7 @@ struct ClientRequest {
   size_t number = 0;  // Names it in the trace.
   // Of the whole request, whose steps then have no replies. kUnknownOutcomeCode without a reply.
   std::string error_code;
+  std::optional<StatementPosition> last_saved_position;  // If an error of the reply states it.
   size_t min_row_count = 0;  // The rows that were acknowledged before it was sent.
   size_t max_row_count = 0;  // The rows that were saved when its reply arrived.
 };
@@ -79,8 +94,7 @@ struct ClientRequest {
 using StreamRecord = std::vector<ClientRequest>;
 
 std::string FormatSql(const Step& step);
-// Returns whether the reply has a code after which the documentation says to send the request
-// again.
+// These consider the error of the whole request, and those of its steps.
 bool HasRetryableCode(const ClientRequest& request);
 bool HasUnknownOutcome(const ClientRequest& request);
 

@@ -9,6 +9,23 @@ namespace {
 
 constexpr Duration kReplyTimeout = 60s;
 
+constexpr std::string_view kSkippedCode = "skipped";
+// The first is that of success. The others are not retryable, and can occur in any schedule.
+constexpr std::string_view kOrdinaryCodes[] = {"",
+                                               kSkippedCode,
+                                               kUnknownOutcomeCode,
+                                               kPartiallySavedCode,
+                                               kConstraintCode,
+                                               "SQLITE_ERROR",
+                                               "LIMIT_EXCEEDED",
+                                               "CANCELLED"};
+
+bool IsExpectedCode(std::string_view code, const StoreFaultRates& faults) {
+  if (code == "PERMISSION_DENIED") return faults.denial > 0;
+  if (code == "CORRUPT_OBJECT" || code == "UNSUPPORTED") return faults.damaged_reply > 0;
+  return std::ranges::count(kOrdinaryCodes, code) + std::ranges::count(kRetryableCodes, code) != 0;
+}
+
 Result<HttpResponse> PostRequest(size_t host_index, std::string_view target, std::string_view body,
                                  Duration timeout) {
   ASSIGN_OR_RETURN(auto socket, Socket::Connect(GetHostAddress(host_index), nullptr, timeout));
@@ -62,23 +79,20 @@ std::string SqlClient::SendRequest(ClientRequest& request, const std::string& ba
 }
 
 void SqlClient::CountResults(const ClientRequest& request) {
-  const auto count_result = [this](std::string_view subject, std::string_view code) {
+  const auto count_result = [&](std::string_view subject, std::string_view code) {
     world_.recorder.CountEvent(fmt::format("result: {}: {}", subject, code.empty() ? "OK" : code));
     world_.recorder.AddToHash(std::hash<std::string_view>()(code));
+    if (!IsExpectedCode(code, world_.config.store_faults)) {
+      world_.recorder.ReportViolation("error codes", "request {} returns {}", request.number, code);
+    }
   };
   count_result("request", request.error_code);
   if (!request.error_code.empty()) return;
   for (const PipelineEntry& entry : request.entries) {
     for (const Step& step : entry.steps) {
       count_result(entry.type == PipelineEntry::Type::kSequence ? "sequence" : "statement",
-                   step.reply.is_skipped ? "skipped" : step.reply.error_code);
+                   step.reply.is_skipped ? kSkippedCode : step.reply.error_code);
     }
-  }
-}
-
-void SqlClient::CheckStreams() const {
-  for (const StreamRecord& stream : streams_) {
-    CheckStream(stream, table_.GetSavedRows(), world_.recorder);
   }
 }
 

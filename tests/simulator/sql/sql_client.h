@@ -13,12 +13,12 @@ class SqlClient {
   // Sends `requests` on a new stream, until one closes it or has an unknown outcome. Blocks.
   const StreamRecord& RunStream(std::span<const ClientRequest> requests);
 
-  // Requires that no further commit can be saved.
-  void CheckStreams() const;
+  const std::deque<StreamRecord>& GetStreams() const { return streams_; }
 
  private:
   // Returns the next baton, or an empty string.
   std::string SendRequest(ClientRequest& request, const std::string& baton);
+  // Also reports an error code that no injected fault explains.
   void CountResults(const ClientRequest& request);
 
   World& world_;

@@ -7,6 +7,7 @@
 #include "tests/simulator/sql/node_server.h"
 #include "tests/simulator/sql/request_generator.h"
 #include "tests/simulator/sql/sql_client.h"
+#include "tests/simulator/sql/stream_checker.h"
 
 namespace coldpage::simulator {
 namespace {
@@ -36,7 +37,10 @@ class SqlSchedule {
     StopProcesses(world_, cluster_);
   }
 
-  const SqlClient& GetClient() const { return client_; }
+  // Requires that no further commit can be saved.
+  void CheckReplies() const {
+    CheckStreams(client_.GetStreams(), table_.GetSavedRows(), world_.recorder);
+  }
 
  private:
   void ImportLogFile() {
@@ -118,7 +122,7 @@ void RunSqlSchedule(World& world) {
   SqlSchedule schedule(world);
   world.runtime.Spawn([&] { schedule.RunPhases(); });
   world.scheduler.RunEvents();
-  schedule.GetClient().CheckStreams();
+  schedule.CheckReplies();
 }
 
 }  // namespace coldpage::simulator

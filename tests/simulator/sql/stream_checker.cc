@@ -10,20 +10,23 @@
 namespace coldpage::simulator {
 namespace {
 
-constexpr std::string_view kConstraintCode = "SQLITE_CONSTRAINT";
-
 // A model checks these up to a given one, so that a violation can name its rule.
-enum class Rule {
-  kSavedStates,  // Results derive from saved states, and agree with what was saved.
-  kRecency,      // P6.
-  kRetry,        // A request with a retryable code saves nothing.
+enum Rule {
+  kSavedStatesRule,  // Results derive from saved states, and agree with what was saved.
+  kRecencyRule,
+  kRetryRule,  // A request with a retryable code saves nothing.
+  // A request saves nothing after a failure, and names the last commit that it saved.
+  kPartialSaveRule,
 };
+
+constexpr std::string_view kRuleNames[] = {"replies", "P6", "retry rule", "partial save rule"};
 
 struct SessionState {
   bool is_in_transaction = false;
   size_t min_row_count = 0;   // Of the next snapshot.
   bool has_snapshot = false;  // If true, it has `min_row_count` rows.
   std::vector<Row> uncommitted_rows;
+  bool has_just_committed = false;  // Its last successful statement saved rows.
 
   auto operator<=>(const SessionState&) const = default;
 };
@@ -45,11 +48,15 @@ class StreamModel {
     for (const ClientRequest& request : stream) {
       if (request.error_code == kUnknownOutcomeCode) return std::nullopt;
       request_ = &request;
+      position_ = {};
       for (const PipelineEntry& entry : request.entries) {
         for (const Step& step : entry.steps) {
+          std::erase_if(states,
+                        [&](const SessionState& state) { return !MatchesCondition(state, step); });
           states = ApplyStep(std::move(states), step);
           if (states.empty()) return DescribeStep(entry, step);
         }
+        position_ = {position_.entry_index + 1};
       }
     }
     if (std::ranges::any_of(states, std::bind_front(&StreamModel::CanRollBack, this))) {
@@ -68,29 +75,48 @@ class StreamModel {
                        FormatSql(step));
   }
 
-  SessionStates ApplyStep(SessionStates states, const Step& step) const {
+  bool MatchesCondition(const SessionState& state, const Step& step) const {
+    // A node can replace any result by an error, also that of a skipped step.
+    if (!request_->error_code.empty() || !step.reply.error_code.empty()) return true;
+    bool is_true = step.condition == StepCondition::kAlways || state.is_in_transaction;
+    if (step.condition <= StepCondition::kPreviousNotOk) {
+      const StepReply& previous = std::prev(&step)->reply;
+      is_true = (!previous.is_skipped && previous.error_code.empty()) ==
+                (step.condition == StepCondition::kPreviousOk);
+    }
+    return is_true != step.reply.is_skipped;
+  }
+
+  SessionStates ApplyStep(SessionStates states, const Step& step) {
     std::span<const Statement> statements = step.statements;
     const StepReply& reply = step.reply;
     if (reply.is_skipped || !request_->error_code.empty()) {
+      position_.statement_number += statements.size();
       return HasSavedWrite(statements) ? SessionStates() : states;
     }
     // Any statement of a failed sequence can be the one that failed.
-    const bool is_unknown = reply.error_code == kUnknownOutcomeCode;
     SessionStates failed_states;
     for (; !statements.empty(); statements = statements.subspan(1)) {
+      ++position_.statement_number;
+      const bool must_commit =
+          last_rule_ >= kPartialSaveRule && position_ == request_->last_saved_position;
       SessionStates next_states;
       for (const SessionState& state : states) {
-        if (!HasSavedWrite(statements)) AddFailures(state, statements[0], reply, failed_states);
-        AddSuccesses(state, statements[0], reply, next_states);
+        if (!HasSavedWrite(statements)) AddFailures(state, statements[0], step, failed_states);
+        AddSuccesses(state, statements[0], must_commit ? StepReply() : reply, next_states);
       }
       states = std::move(next_states);
+      if (!must_commit) continue;
+      failed_states.clear();
+      std::erase_if(states, [](const SessionState& state) { return !state.has_just_committed; });
     }
-    if (is_unknown) failed_states.merge(states);
+    if (reply.error_code == kUnknownOutcomeCode) failed_states.merge(states);
     return reply.error_code.empty() ? states : failed_states;
   }
 
-  void AddFailures(const SessionState& state, const Statement& statement, const StepReply& reply,
+  void AddFailures(const SessionState& state, const Statement& statement, const Step& step,
                    SessionStates& output) const {
+    const StepReply& reply = step.reply;
     if (reply.error_code == kConstraintCode) {
       if (statement.type != StatementType::kInsert) return;
       for (SessionState& next : ListSnapshots(state, reply)) {
@@ -98,8 +124,13 @@ class StreamModel {
       }
       return;
     }
+    // After an implicit rollback, the rest of the transaction must not run in autocommit mode.
+    const bool writes_later = last_rule_ >= kPartialSaveRule && HasAcknowledgedWriteAfter(step);
+    if (reply.error_code == kPartiallySavedCode && last_rule_ >= kPartialSaveRule &&
+        (writes_later || !request_->last_saved_position))
+      return;
     output.insert(state);
-    if (CanRollBack(state)) output.insert(SessionState());
+    if (CanRollBack(state) && !writes_later) output.insert(SessionState());
   }
 
   void AddSuccesses(SessionState state, const Statement& statement, const StepReply& reply,
@@ -140,22 +171,27 @@ class StreamModel {
 
   // Outside a transaction, the uncommitted rows must directly follow the snapshot in the table.
   void EndStatement(SessionState state, const StepReply& reply, SessionStates& output) const {
-    if (state.is_in_transaction) {
-      output.insert(std::move(state));
+    const std::vector<Row>& rows = state.uncommitted_rows;
+    if (state.is_in_transaction || rows.empty()) {
+      output.insert(state.is_in_transaction ? std::move(state) : SessionState());
       return;
     }
-    const std::vector<Row>& rows = state.uncommitted_rows;
-    const bool is_unknown = reply.error_code == kUnknownOutcomeCode;
-    if (!rows.empty() && last_rule_ == Rule::kRetry && HasRetryableCode(*request_)) return;
     const size_t row_count = state.min_row_count + rows.size();
-    if (row_count <= GetMaxRowCount(reply) &&
-        std::ranges::equal(rows, saved_rows_.subspan(state.min_row_count, rows.size()))) {
-      output.insert({.min_row_count = rows.empty() || is_unknown ? 0 : row_count});
+    if (row_count > GetMaxRowCount(reply) ||
+        !std::ranges::equal(rows, saved_rows_.subspan(state.min_row_count, rows.size())) ||
+        (last_rule_ >= kRetryRule && HasRetryableCode(*request_))) {
+      return;
+    }
+    if (reply.error_code == kUnknownOutcomeCode) {
+      output.insert(SessionState());
+    } else if (last_rule_ < kPartialSaveRule ||
+               position_ <= request_->last_saved_position.value_or(position_)) {
+      output.insert({.min_row_count = row_count, .has_just_committed = true});
     }
   }
 
   size_t GetMinRowCount(const SessionState& state) const {
-    if (last_rule_ < Rule::kRecency) return 0;
+    if (last_rule_ < kRecencyRule) return 0;
     return std::max(state.min_row_count, state.is_in_transaction ? 0 : request_->min_row_count);
   }
 
@@ -200,28 +236,40 @@ class StreamModel {
     });
   }
 
+  bool HasAcknowledgedWriteAfter(const Step& failed_step) const {
+    bool is_later = false;
+    for (const PipelineEntry& entry : request_->entries) {
+      for (const Step& step : entry.steps) {
+        if (is_later && step.reply.error_code.empty() && HasSavedWrite(step.statements))
+          return true;
+        is_later |= &step == &failed_step;
+      }
+    }
+    return false;
+  }
+
   const std::span<const Row> saved_rows_;
   const Rule last_rule_;
   const ClientRequest* request_ = nullptr;
+  StatementPosition position_;  // In `request_`.
 };
 
 }  // namespace
 
-void CheckStream(const StreamRecord& stream, std::span<const Row> saved_rows,
-                 const Recorder& recorder) {
-  const auto find_reply = [&](Rule last_rule) {
-    return StreamModel(saved_rows, last_rule).FindImpossibleReply(stream);
+void CheckStreams(const std::deque<StreamRecord>& streams, std::span<const Row> saved_rows,
+                  const Recorder& recorder) {
+  const auto find_reply = [&](Rule last_rule) -> std::optional<std::string> {
+    for (const StreamRecord& stream : streams) {
+      if (auto reply = StreamModel(saved_rows, last_rule).FindImpossibleReply(stream)) return reply;
+    }
+    return std::nullopt;
   };
-  const std::optional<std::string> retryable_reply = find_reply(Rule::kRetry);
-  if (!retryable_reply) return;
-  if (const auto reply = find_reply(Rule::kSavedStates)) {
-    recorder.ReportViolation("replies", "the saved rows contradict that {}", *reply);
+  if (!find_reply(kPartialSaveRule)) return;
+  for (const Rule rule : {kSavedStatesRule, kRecencyRule, kRetryRule, kPartialSaveRule}) {
+    if (const std::optional<std::string> reply = find_reply(rule)) {
+      recorder.ReportViolation(kRuleNames[rule], "the saved rows contradict that {}", *reply);
+    }
   }
-  if (const auto reply = find_reply(Rule::kRecency)) {
-    recorder.ReportViolation("P6", "only an outdated version explains that {}", *reply);
-  }
-  recorder.ReportViolation("retry rule", "{}, which saved rows, and the reply has a retryable code",
-                           *retryable_reply);
 }
 
 }  // namespace coldpage::simulator

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "tests/simulator/recorder.h"
@@ -7,9 +8,9 @@
 
 namespace coldpage::simulator {
 
-// Reports a violation unless SQLite could have given the stream's replies on saved states alone,
+// Reports a violation unless SQLite could have given each stream's replies on saved states alone,
 // and would then have saved exactly the stream's rows of `saved_rows`, which is the final table.
-void CheckStream(const StreamRecord& stream, std::span<const Row> saved_rows,
-                 const Recorder& recorder);
+void CheckStreams(const std::deque<StreamRecord>& streams, std::span<const Row> saved_rows,
+                  const Recorder& recorder);
 
 }  // namespace coldpage::simulator
