@@ -13,6 +13,7 @@ namespace {
 // Its default action is to ignore it, and the kernel sends it only to the owner of a socket.
 constexpr int kStopSignal = SIGURG;
 
+sigset_t stop_signal_set;
 struct sigaction previous_fault_action;
 sqlite3_mutex_methods stock_mutex_methods;
 
@@ -30,8 +31,7 @@ void AbandonFromSignalHandler(AbandonReason reason, void* signal_context) {
   if (call == nullptr) return;
   call->reason = reason;
   if (!CanAbandonCall(*call, nullptr)) return;
-  // sigsetjmp does not save the mask, because that would cost a system call for each row.
-  pthread_sigmask(SIG_SETMASK, &static_cast<ucontext_t*>(signal_context)->uc_sigmask, nullptr);
+  call->signal_mask = static_cast<ucontext_t*>(signal_context)->uc_sigmask;
   siglongjmp(call->jump_buffer, 1);
 }
 
@@ -87,10 +87,11 @@ AbandonableCall::AbandonableCall(const void* frame_address) : frame_address(fram
 void InstallAbandonmentHandlers() {
   LocateSqliteCode();
   InstallMutexHooks();
+  sigemptyset(&stop_signal_set);
+  sigaddset(&stop_signal_set, kStopSignal);
   struct sigaction action {};
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
-  sigemptyset(&action.sa_mask);
-  sigaddset(&action.sa_mask, kStopSignal);
+  action.sa_mask = stop_signal_set;
   action.sa_sigaction = HandleStopSignal;
   COLDPAGE_CHECK(sigaction(kStopSignal, &action, nullptr) == 0);
   action.sa_sigaction = HandleFaultSignal;
@@ -101,7 +102,9 @@ bool HoldsSqliteMutex() { return held_mutex_count != 0; }
 
 void TryAbandonCall(const void* hook_return_address) {
   AbandonableCall& call = *AbandonableCall::innermost_call;
-  if (CanAbandonCall(call, hook_return_address)) siglongjmp(call.jump_buffer, 1);
+  if (!CanAbandonCall(call, hook_return_address)) return;
+  pthread_sigmask(SIG_BLOCK, &stop_signal_set, &call.signal_mask);
+  siglongjmp(call.jump_buffer, 1);
 }
 
 StopTarget::StopTarget() : is_stop_requested_(is_thread_stop_requested) {}

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <csetjmp>
+#include <csignal>
 
 namespace coldpage {
 
@@ -22,6 +23,9 @@ struct AbandonableCall {
   static inline constinit thread_local AbandonableCall* volatile innermost_call = nullptr;
 
   sigjmp_buf jump_buffer;
+  // The target of a jump restores this. Saving it in sigsetjmp would cost a system call for each
+  // row.
+  sigset_t signal_mask;
   const void* const frame_address;
   AbandonableCall* const outer_call = innermost_call;
   // Set by a signal handler. If the handler cannot jump, the next safe point does.

@@ -65,6 +65,7 @@ template <auto Routine, typename... Arguments>
 int CallWithJumpTarget(ConnectionResources& resources, Arguments... arguments) {
   AbandonableCall call(__builtin_frame_address(0));
   if (sigsetjmp(call.jump_buffer, 0) == 0) return (stock_routines.*Routine)(arguments...);
+  pthread_sigmask(SIG_SETMASK, &call.signal_mask, nullptr);
   resources.abandon_reason = call.reason;
   return GetAbandonmentCode(resources);
 }
