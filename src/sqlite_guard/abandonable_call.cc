@@ -18,7 +18,6 @@ struct sigaction previous_fault_action;
 sqlite3_mutex_methods stock_mutex_methods;
 
 constinit thread_local StackReserve* thread_stack_reserve = nullptr;
-constinit thread_local int held_mutex_count = 0;
 // False for a signal that arrives after its StopTarget is destroyed, or from another process.
 constinit thread_local std::atomic<bool> is_thread_stop_requested = false;
 
@@ -57,17 +56,17 @@ void InstallMutexHooks() {
   COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMUTEX, &stock_mutex_methods) == SQLITE_OK);
   sqlite3_mutex_methods methods = stock_mutex_methods;
   methods.xMutexEnter = [](sqlite3_mutex* mutex) {
-    ++held_mutex_count;
+    ++held_sqlite_mutex_count;
     stock_mutex_methods.xMutexEnter(mutex);
   };
   methods.xMutexTry = [](sqlite3_mutex* mutex) {
     const int result_code = stock_mutex_methods.xMutexTry(mutex);
-    held_mutex_count += result_code == SQLITE_OK;
+    held_sqlite_mutex_count += result_code == SQLITE_OK;
     return result_code;
   };
   methods.xMutexLeave = [](sqlite3_mutex* mutex) {
     stock_mutex_methods.xMutexLeave(mutex);
-    --held_mutex_count;
+    --held_sqlite_mutex_count;
   };
   COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_MUTEX, &methods) == SQLITE_OK);
 }
@@ -97,8 +96,6 @@ void InstallAbandonmentHandlers() {
   action.sa_sigaction = HandleFaultSignal;
   COLDPAGE_CHECK(sigaction(SIGSEGV, &action, &previous_fault_action) == 0);
 }
-
-bool HoldsSqliteMutex() { return held_mutex_count != 0; }
 
 void TryAbandonCall(const void* hook_return_address) {
   AbandonableCall& call = *AbandonableCall::innermost_call;

@@ -36,7 +36,8 @@ struct AbandonableCall {
 // SQLite must have been initialized and then shut down.
 void InstallAbandonmentHandlers();
 
-bool HoldsSqliteMutex();
+inline constinit thread_local int held_sqlite_mutex_count = 0;
+inline bool HoldsSqliteMutex() { return held_sqlite_mutex_count != 0; }
 
 // Abandons the innermost call if that is safe. See CanDiscardFrames for `hook_return_address`.
 void TryAbandonCall(const void* hook_return_address);
