@@ -84,6 +84,20 @@ Status Sandbox::Install(sqlite3* connection) {
     sqlite3_result_int64(context,
                          self.GetTotalChanges() == 0 ? 0 : sqlite3_changes64(self.connection_));
   };
+  // SQLite does not authorize the expressions that it reads from a schema, such as a CHECK that
+  // ALTER TABLE added to a temporary table. So the denied functions are also replaced.
+  const auto deny_call = [](sqlite3_context* context, int, sqlite3_value**) {
+    sqlite3_result_error_code(context, SQLITE_AUTH);
+  };
+  for (const char* name : kDeniedFunctions) {
+    for (const int argument_count : {1, 2}) {
+      if (sqlite3_create_function(connection, name, argument_count, SQLITE_UTF8, nullptr, deny_call,
+                                  nullptr, nullptr) != SQLITE_OK) {
+        return MakeError(StatusCode::kInternal, "replace function {}: {}", name,
+                         sqlite3_errmsg(connection));
+      }
+    }
+  }
   const auto authorize = [](void* self, int action, const char* first, const char* second,
                             const char* schema_name, const char*) {
     return static_cast<Sandbox*>(self)->Authorize(action, first, second, schema_name);

@@ -4,10 +4,10 @@ import sqlite3
 from pathlib import Path
 
 from support.cluster import Cluster, Node
+from support.expensive_sql import COUNTER
 from support.hrana import expect_error, send_request
 from support.processes import wait_until
 
-COUNTER = "WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter)"
 SCAN = "SELECT count(*) FROM items WHERE instr(body, x'00') >= 0"
 ROW_BYTES = 1000
 

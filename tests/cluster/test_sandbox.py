@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster, Node
+from support.expensive_sql import COUNTER
 from support.hrana import HranaClient, expect_error, make_execute_request, send_request
 from support.processes import wait_until
 
-COUNTER = "WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter)"
 ENDLESS_QUERY = f"{COUNTER} SELECT count(*) FROM counter"
 
 
@@ -25,6 +25,22 @@ def test_statement_is_denied(client: HranaClient, tmp_path: Path, sql: str) -> N
     with expect_error("SQLITE_AUTH"):
         client.execute(sql.format(path=tmp_path / "target"))
     assert not (tmp_path / "target").exists()
+
+
+@pytest.mark.parametrize("call", ["fts3_tokenizer(x)", "fts3_tokenizer(x, x)", "load_extension(x)"])
+def test_denied_function_does_not_run_from_a_schema(client: HranaClient, call: str) -> None:
+    client.execute("CREATE TEMP TABLE t(x)", keeps_open=True)
+    with expect_error("SQLITE_AUTH"):
+        client.execute(f"ALTER TABLE t ADD COLUMN y CHECK ({call})", keeps_open=True)
+        client.execute("INSERT INTO t(x) VALUES (?)", ["absent"])
+
+
+def test_only_reviewed_virtual_table_modules_exist(client: HranaClient) -> None:
+    """Another build of SQLite can add modules, such as sqlite_dbpage or sqlite_memstat."""
+    rows = client.execute("SELECT name FROM pragma_module_list "
+                          "WHERE name NOT LIKE 'pragma%' AND name NOT LIKE 'json%'")
+    assert {name for name, in rows} == {"dbstat", "fts3", "fts3tokenize", "fts4", "fts4aux", "fts5",
+                                        "fts5vocab", "geopoly", "rtree", "rtree_i32"}
 
 
 def test_ordinary_statements_work(client: HranaClient) -> None:
