@@ -54,12 +54,6 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
   return hashes;
 }
 
-// Accepts the values that SQLite does for a Boolean pragma.
-bool ParsePragmaBoolean(const char* value) {
-  const std::string text = ConvertToLowerCase(value);
-  return text == "on" || text == "yes" || text == "true" || ParseUnsigned(text).value_or(0) != 0;
-}
-
 // Denies BEGIN and COMMIT. `context` is an int that receives each value of PRAGMA foreign_keys.
 int AuthorizeMigration(void* context, int action, const char* name, const char* value,
                        const char* /*schema_name*/, const char* /*trigger_name*/) {

@@ -132,6 +132,11 @@ void AddServeCommand(CommandLine& command_line) {
                     "How often the node looks for due cleanups. Default: 5m");
   AddDurationOption(command, "--slow-query-time", arguments->node.query.slow_query_threshold,
                     "Requests that take this long are logged. Default: 500ms");
+  command
+      .add_option("--foreign-keys", arguments->node.query.session.enforces_foreign_keys,
+                  "The value of PRAGMA foreign_keys with which each stream starts. Default: on")
+      ->type_name("TEXT")
+      ->check(CLI::IsMember({"on", "off"}));
   command.add_option("--log-level", arguments->log_level, "Default: warning")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
 }

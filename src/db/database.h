@@ -59,6 +59,9 @@ class WriteTransaction {
   // began. Nothing read from the base may reach a client before this or Commit succeeds. May be
   // called after ReleaseLock.
   virtual Status WaitUntilBaseIsPublished() = 0;
+  // Returns whether a success of Commit proves that the base of `earlier`, a transaction of the
+  // same database that ended before this one began, is published.
+  virtual bool DependsOnBaseOf(const WriteTransaction& earlier) const = 0;
   // Ends the transaction without changes, and lets the next writer start.
   virtual void ReleaseLock() = 0;
   // Queues `changes`, releases the writer lock, and blocks until the outcome. Success means saved.

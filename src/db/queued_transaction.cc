@@ -36,6 +36,11 @@ Status QueuedTransaction::WaitUntilBaseIsPublished() {
   return {};
 }
 
+bool QueuedTransaction::DependsOnBaseOf(const WriteTransaction& earlier) const {
+  // A queue publishes in order, and closes at its first failure.
+  return access_.queue == static_cast<const QueuedTransaction&>(earlier).access_.queue;
+}
+
 Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
   COLDPAGE_CHECK(access_.writer_lock.head != nullptr);
   EngineContext& engine = database_->GetEngine();

@@ -20,6 +20,7 @@ class QueuedTransaction final : public WriteTransaction {
 
   const DatabaseVersion& GetBase() const override { return base_.version; }
   Status WaitUntilBaseIsPublished() override;
+  bool DependsOnBaseOf(const WriteTransaction& earlier) const override;
   void ReleaseLock() override { access_.writer_lock.Release(); }
   Result<DatabaseVersion> Commit(PageChanges& changes) override;
 

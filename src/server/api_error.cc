@@ -35,13 +35,40 @@ int GetHttpStatusCode(StatusCode code) {
 
 }  // namespace
 
+bool IsRetryableByClient(StatusCode code) {
+  switch (code) {
+    case StatusCode::kBusy:
+    case StatusCode::kStaleSnapshot:
+    case StatusCode::kFenced:
+    case StatusCode::kCommitNotAllowed:
+    case StatusCode::kSnapshotExpired:
+    case StatusCode::kOverloaded:
+    case StatusCode::kThrottled:
+    case StatusCode::kUnavailable:
+      return true;
+    default:
+      return false;
+  }
+}
+
 ApiError ToApiError(const Status& status) {
-  return {GetStatusCodeName(status.code()), status.message()};
+  return {GetStatusCodeName(status.code()), status.message(), status.code()};
+}
+
+ApiError ToStatementError(const Status& status) {
+  if (status.code() == StatusCode::kBusy || status.code() == StatusCode::kStaleSnapshot) {
+    return {"SQLITE_BUSY", status.message(), StatusCode::kBusy};
+  }
+  return ToApiError(status);
 }
 
 void AppendApiError(std::string& output, const ApiError& error) {
   output += R"({"message":)";
   AppendJsonString(output, error.message);
+  if (const std::optional<SavedPosition>& saved = error.saved_position) {
+    output += fmt::format(R"(,"saved":{{"request_index":{},"statement_count":{}}})",
+                          saved->request_index, saved->statement_count);
+  }
   output.append(R"(,"code":")").append(error.code).append(R"("})");
 }
 

@@ -4,13 +4,29 @@
 
 namespace coldpage {
 
+// The position of the last saved commit in a pipeline.
+struct SavedPosition {
+  size_t request_index = 0;
+  size_t statement_count = 0;  // Of that batch or sequence, through the one that committed.
+};
+
 // Hrana's Error structure, which every endpoint uses. docs/http-api.md lists the codes.
 struct ApiError {
   std::string_view code;  // Refers to a string literal.
   std::string message;
+  // The default stands for errors that the request itself causes, such as those of its SQL.
+  StatusCode status_code = StatusCode::kInvalidArgument;
+  std::optional<SavedPosition> saved_position;
+
+  Status ToStatus() const { return {status_code, message}; }
 };
 
+// Returns whether clients repeat a request after `code`. If so, nothing of it may be saved.
+bool IsRetryableByClient(StatusCode code);
+
 ApiError ToApiError(const Status& status);
+// As ToApiError, but a lock conflict has SQLite's code, which drivers recognize.
+ApiError ToStatementError(const Status& status);
 void AppendApiError(std::string& output, const ApiError& error);
 
 HttpResponse MakeErrorResponse(int status_code, const ApiError& error);

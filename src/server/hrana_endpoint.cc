@@ -115,10 +115,11 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   };
   request.check_progress = std::cref(check_progress);
 
+  query.ResolveStatelessBaton();
   if (query.pipeline.baton)
     return ContinueStream(query, *query.pipeline.baton, is_forwarded ? nullptr : &request);
 
-  RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql));
+  RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql, *query.account));
   const PipelineEffect effect =
       query.allows_writes ? ClassifyPipeline(query.pipeline) : PipelineEffect::kReads;
   query.allows_commit = !is_forwarded || IsCommitAllowedBySender(exchange.GetHead());

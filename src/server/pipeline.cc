@@ -8,6 +8,9 @@
 namespace coldpage {
 namespace {
 
+// The node and the bucket of the hash table, and the allocator's headers.
+constexpr uint64_t kStoredSqlOverheadBytes = 96;
+
 std::optional<ApiError> StoreSqlText(StreamRequest& request, StoredSql& stored_sql) {
   if (stored_sql.texts.contains(request.sql_id)) {
     return ToApiError(
@@ -33,7 +36,7 @@ std::string_view GetRequestTypeName(RequestType type) {
   return kNames.at(static_cast<size_t>(type));
 }
 
-Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql) {
+Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount& account) {
   uint64_t copied_bytes = 0;
   for (StreamRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) request.error = StoreSqlText(request, stored_sql);
@@ -52,6 +55,7 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql) {
         return MakeError(StatusCode::kLimitExceeded, "the pipeline's stored SQL exceeds {} bytes",
                          kMaxPipelineSqlBytes);
       }
+      RETURN_IF_ERROR(account.Add(text->second.size()));
       pipeline.statements[index].sql = text->second;
       settings.is_resolved = true;
     }
@@ -60,6 +64,19 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql) {
     pipeline.settings[index].analysis = AnalyzeSql(pipeline.statements[index].sql);
   }
   return {};
+}
+
+Status ChargeStoredSql(StoredSql& stored_sql, MemoryBudget& budget,
+                       const std::string& database_name) {
+  std::unique_ptr<MemoryAccount>& account = stored_sql.account;
+  if (stored_sql.texts.empty()) {
+    account.reset();
+    return {};
+  }
+  if (!account) account = std::make_unique<MemoryAccount>(budget, database_name);
+  const auto byte_count = static_cast<int64_t>(stored_sql.byte_count +
+                                               stored_sql.texts.size() * kStoredSqlOverheadBytes);
+  return account->TryAdd(byte_count - account->GetUsedBytes()) ? Status() : account->GetLastError();
 }
 
 PipelineEffect ClassifyPipeline(const Pipeline& pipeline) {

@@ -8,6 +8,7 @@
 
 #include "prefetch/prefetcher.h"
 #include "server/api_error.h"
+#include "server/memory_budget.h"
 #include "sql/analysis.h"
 
 namespace coldpage {
@@ -64,11 +65,15 @@ struct Pipeline {
 struct StoredSql {
   std::unordered_map<int32_t, std::string> texts;
   uint64_t byte_count = 0;
+  std::unique_ptr<MemoryAccount> account;  // Counts the texts between requests. May be null.
 };
 
 // Applies the store_sql and close_sql requests to `stored_sql` in order, and copies the stored
-// texts into the statements that refer to them. Call it once.
-Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql);
+// texts into the statements that refer to them. The copies count against `account`. Call it once.
+Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount& account);
+// Makes the texts of a stream that stays open count against `budget`.
+Status ChargeStoredSql(StoredSql& stored_sql, MemoryBudget& budget,
+                       const std::string& database_name);
 
 enum class PipelineEffect {
   kReads,

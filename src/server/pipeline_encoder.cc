@@ -87,7 +87,7 @@ void AppendStreamResults(std::string& output, const Pipeline& pipeline,
   for (size_t index = 0; index < pipeline.requests.size(); ++index) {
     if (index != 0) output += ',';
     if (index >= outcome.executed_request_count) {
-      AppendErrorResult(output, {"STREAM_EXPIRED", "the request follows a close request"});
+      AppendErrorResult(output, {"INVALID_ARGUMENT", "the request follows a close request"});
       continue;
     }
     const StreamRequest& request = pipeline.requests[index];

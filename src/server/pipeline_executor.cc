@@ -11,10 +11,6 @@ namespace {
 // A result is in memory twice: in its outcome, and in the response.
 constexpr uint64_t kResultCopyCount = 2;
 
-bool HasCode(const StatementOutcome& outcome, StatusCode code) {
-  return outcome.error && outcome.error->code == GetStatusCodeName(code);
-}
-
 // Returns, for each statement, whether a later one writes before the transaction ends.
 std::vector<bool> FindStatementsThatPrecedeWrites(const Pipeline& pipeline) {
   std::vector<bool> precedes_write(pipeline.statements.size());
@@ -24,6 +20,20 @@ std::vector<bool> FindStatementsThatPrecedeWrites(const Pipeline& pipeline) {
                                 (!analysis.ends_transaction && precedes_write[index]);
   }
   return precedes_write;
+}
+
+bool EvaluateCondition(const BatchCondition& condition, std::span<const StatementOutcome> steps,
+                       bool is_autocommit) {
+  using Type = BatchCondition::Type;
+  const auto evaluate = [&](const BatchCondition& operand) {
+    return EvaluateCondition(operand, steps, is_autocommit);
+  };
+  if (condition.type == Type::kAnd) return std::ranges::all_of(condition.operands, evaluate);
+  if (condition.type == Type::kOr) return std::ranges::any_of(condition.operands, evaluate);
+  if (condition.type == Type::kNot) return !evaluate(condition.operands.front());
+  if (condition.type == Type::kIsAutocommit) return is_autocommit;
+  const StatementOutcome& step = steps[condition.step];
+  return !step.is_skipped && step.error.has_value() == (condition.type == Type::kError);
 }
 
 class PipelineRun {
@@ -50,20 +60,33 @@ class PipelineRun {
     if (begun.ok()) RunRequests();
     const Status ended = session_.EndRequest();
     RETURN_IF_ERROR(begun);
+    // The client must not continue a transaction that has lost a statement or was rolled back.
+    const bool has_failed_transaction = is_transaction_failed_ && !outcome_.is_stream_closed;
+    if (!ended.ok() && failure_.code() != StatusCode::kCommitUnknown) failure_ = ended;
+    // Unlike a null baton, which @libsql/client ignores, an HTTP error ends a stream in every
+    // client.
+    if (!saved_position_ && (!ended.ok() || has_failed_transaction || ShouldRestart())) {
+      return failure_;
+    }
     if (!ended.ok()) DiscardUnpublishedResults(ended);
-    // An interrupt can roll back a transaction, and the client must not continue outside it.
-    outcome_.is_stream_closed |= session_.IsInterrupted();
+    ReplaceRetryableErrors();
+    outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction || session_.IsInterrupted();
     return std::move(outcome_);
   }
 
  private:
+  // Returns whether the entry node or the client should send this new stream again as a whole.
+  bool ShouldRestart() const {
+    return !pipeline_.baton &&
+           (failure_.code() == StatusCode::kFenced || failure_.code() == StatusCode::kOverloaded);
+  }
+
   void RunRequests() {
     for (const StreamRequest& request : pipeline_.requests) {
       for (size_t step = 0; step < request.statement_count; ++step) {
         const size_t index = request.first_statement_index + step;
-        if (Evaluate(pipeline_.settings[index].condition, request.first_statement_index)) {
-          RunStatement(request.type, index);
-        }
+        outcome_.statements[index].was_autocommit = session_.IsAutocommit();
+        if (IsConditionTrue(request, index)) RunStatement(request, index);
       }
       outcome_.autocommit_states.push_back(session_.IsAutocommit());
       ++outcome_.executed_request_count;
@@ -72,41 +95,37 @@ class PipelineRun {
     }
   }
 
-  bool Evaluate(const BatchCondition& condition, size_t first_index) const {
-    using Type = BatchCondition::Type;
-    const auto evaluate = [&](const auto& operand) { return Evaluate(operand, first_index); };
-    const std::vector<BatchCondition>& operands = condition.operands;
-    if (condition.type == Type::kAnd)
-      return std::all_of(operands.begin(), operands.end(), evaluate);
-    if (condition.type == Type::kOr) return std::any_of(operands.begin(), operands.end(), evaluate);
-    if (condition.type == Type::kNot) return !evaluate(operands.front());
-    if (condition.type == Type::kIsAutocommit) return session_.IsAutocommit();
-    const StatementOutcome& step = outcome_.statements[first_index + condition.step];
-    return !step.is_skipped && step.error.has_value() == (condition.type == Type::kError);
+  bool IsConditionTrue(const StreamRequest& request, size_t index) const {
+    return EvaluateCondition(pipeline_.settings[index].condition,
+                             std::span(outcome_.statements).subspan(request.first_statement_index),
+                             outcome_.statements[index].was_autocommit);
   }
 
-  void RunStatement(RequestType type, size_t index) {
+  void RunStatement(const StreamRequest& request, size_t index) {
     const StatementSettings& settings = pipeline_.settings[index];
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.is_skipped = false;
-    const uint64_t earlier_commit_count = session_.GetSavedCommitCount();
     const TimePoint start_time = GetSystemRuntime().GetTime();
     StatementCall call{.index = index, .precedes_write = precedes_write_[index]};
+    const auto record_result = [&](StatementResult result) {
+      RecordResult(std::move(result), index, index - request.first_statement_index + 1,
+                   outcome.was_autocommit);
+    };
     if (!settings.is_resolved) {
-      outcome.error = ToApiError(MakeError(StatusCode::kInvalidArgument, "sql_id {} is not stored",
-                                           settings.sql_id.value_or(0)));
+      record_result({ToApiError(MakeError(StatusCode::kInvalidArgument, "sql_id {} is not stored",
+                                          settings.sql_id.value_or(0)))});
     } else if (Status status = ChargeResultBytes(0); !status.ok()) {
-      outcome.error = ToApiError(status);  // Columns and messages of earlier statements count too.
-    } else if (type == RequestType::kSequence) {
-      outcome.error = session_.ExecuteSequence(call);
-    } else if (type == RequestType::kDescribe) {
-      outcome.error = session_.Describe(index, outcome.json);
+      record_result({ToApiError(status)});  // Columns and messages of earlier statements count too.
+    } else if (request.type == RequestType::kSequence) {
+      RunSequence(call);
+    } else if (request.type == RequestType::kDescribe) {
+      record_result({session_.Describe(index, outcome.json)});
       result_bytes_ += outcome.json.size();
     } else {
       if (settings.wants_rows) {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
-      outcome.error = session_.Execute(call, outcome.summary);
+      record_result(session_.Execute(call, outcome.summary));
       result_bytes_ += outcome.summary.columns_json.size();
     }
     outcome.duration = GetSystemRuntime().GetTime() - start_time;
@@ -115,9 +134,58 @@ class PipelineRun {
       std::string().swap(outcome.json);
       result_bytes_ += outcome.error->message.size();
     }
-    const bool is_saved = session_.GetSavedCommitCount() != earlier_commit_count;
-    if (is_saved) published_count_ = index + 1;
-    outcome_.may_have_committed |= is_saved || HasCode(outcome, StatusCode::kCommitUnknown);
+  }
+
+  void RunSequence(StatementCall call) {
+    std::string_view sql = pipeline_.statements[call.index].sql;
+    StatementOutcome& outcome = outcome_.statements[call.index];
+    for (size_t number = 1; !outcome.error; ++number) {
+      const bool was_autocommit = session_.IsAutocommit();
+      std::optional<StatementResult> result = session_.ExecuteNext(call, sql);
+      if (!result) return;
+      RecordResult(*std::move(result), call.index, number, was_autocommit);
+      // The rest of the script is classified once for each transaction that it begins.
+      if (was_autocommit && !session_.IsAutocommit()) {
+        const SqlAnalysis rest = AnalyzeSql(sql, /*stops_at_transaction_end=*/true);
+        call.precedes_write = rest.writes_before_transaction_end ||
+                              (!rest.ends_transaction && precedes_write_[call.index]);
+      }
+    }
+    if (outcome.commit == CommitOutcome::kSaved) AddSavedPosition(*outcome.error);
+  }
+
+  // Records one SQL statement of `pipeline_.statements[index]`. `number` counts from 1 within its
+  // batch or sequence.
+  void RecordResult(StatementResult result, size_t index, size_t number, bool was_autocommit) {
+    StatementOutcome& outcome = outcome_.statements[index];
+    outcome.commit = std::max(outcome.commit, result.commit);
+    outcome_.may_have_committed |= result.commit != CommitOutcome::kNotSaved;
+    if (result.commit == CommitOutcome::kSaved) {
+      saved_position_ = {outcome_.executed_request_count, number};
+      published_count_ = index + 1;
+    } else {
+      published_count_ = std::min(published_count_, index);  // A sequence has read again.
+    }
+    if (result.error) RecordError(*result.error, was_autocommit);
+    // An interrupted session prepares nothing, and its stream closes with either form of reply.
+    if (session_.IsInterrupted() ? pipeline_.settings[index].analysis.ends_transaction
+                                 : result.ends_transaction && session_.IsAutocommit()) {
+      is_transaction_failed_ = false;
+    }
+    outcome.error = std::move(result.error);
+  }
+
+  void RecordError(const ApiError& error, bool was_autocommit) {
+    const StatusCode code = error.status_code;
+    // A rollback that the SQL asked for, as with OR ROLLBACK, has SQLite's usual consequences.
+    const bool is_rolled_back = !was_autocommit && code != StatusCode::kInvalidArgument &&
+                                (session_.IsAutocommit() || session_.IsInterrupted());
+    if (!IsRetryableByClient(code) && code != StatusCode::kCommitUnknown && !is_rolled_back) return;
+    // A transaction that could not take the writer lock has no changes, and continues as in SQLite.
+    is_transaction_failed_ |= !was_autocommit && code != StatusCode::kBusy;
+    if (!failure_.ok()) return;
+    failure_ = error.ToStatus();
+    session_.RefuseWrites(failure_.AddContext("refused after the error of an earlier statement"));
   }
 
   Status AddRow(sqlite3_stmt* row, StatementOutcome& outcome) {
@@ -149,14 +217,44 @@ class PipelineRun {
   }
 
   // A saved commit proves that everything before it was published. Later results, errors included,
-  // may derive from commits that were never saved.
+  // may derive from commits that were never saved, and so may the conditions that depend on them.
   void DiscardUnpublishedResults(const Status& cause) {
-    for (size_t index = published_count_; index < outcome_.statements.size(); ++index) {
-      StatementOutcome& outcome = outcome_.statements[index];
-      if (outcome.is_skipped || HasCode(outcome, StatusCode::kCommitUnknown)) continue;
-      outcome = {.is_skipped = false, .error = ToApiError(cause)};
+    for (const StreamRequest& request :
+         std::span(pipeline_.requests).first(outcome_.executed_request_count)) {
+      const size_t end_index = request.first_statement_index + request.statement_count;
+      for (size_t index = std::max(request.first_statement_index, published_count_);
+           index < end_index; ++index) {
+        StatementOutcome& outcome = outcome_.statements[index];
+        if (outcome.commit == CommitOutcome::kUnknown) continue;
+        outcome = {.is_skipped = !IsConditionTrue(request, index), .commit = outcome.commit};
+        if (!outcome.is_skipped) AddSavedPosition(outcome.error.emplace(ToApiError(cause)));
+      }
     }
-    outcome_.is_stream_closed = true;
+  }
+
+  // Keeps a client from repeating what is saved, and tells it how much that is.
+  void ReplaceRetryableErrors() {
+    if (!outcome_.may_have_committed) return;
+    const bool is_unknown = failure_.code() == StatusCode::kCommitUnknown;
+    for (StatementOutcome& outcome : outcome_.statements) {
+      if (!outcome.error) continue;
+      ApiError& error = *outcome.error;
+      if (IsRetryableByClient(error.status_code)) {
+        error.status_code = is_unknown ? StatusCode::kCommitUnknown : StatusCode::kPartiallySaved;
+        error.code = GetStatusCodeName(error.status_code);
+      }
+      if (error.status_code == StatusCode::kCommitUnknown ||
+          error.status_code == StatusCode::kPartiallySaved) {
+        AddSavedPosition(error);
+      }
+    }
+  }
+
+  void AddSavedPosition(ApiError& error) const {
+    if (!saved_position_ || error.saved_position) return;
+    error.saved_position = saved_position_;
+    error.message += fmt::format("; the request is saved through statement {} of requests[{}]",
+                                 saved_position_->statement_count, saved_position_->request_index);
   }
 
   const Pipeline& pipeline_;
@@ -164,19 +262,15 @@ class PipelineRun {
   const ExecutionOptions& options_;
   const std::vector<bool> precedes_write_;
   PipelineOutcome outcome_;
-  size_t published_count_ = 0;  // The statements up to the last saved commit.
+  size_t published_count_ = 0;  // The statements that end at or before the last saved commit.
+  std::optional<SavedPosition> saved_position_;
+  Status failure_;                      // The error after which the pipeline saves nothing more.
+  bool is_transaction_failed_ = false;  // Until the client's COMMIT or ROLLBACK.
   uint64_t result_bytes_ = 0;
   uint64_t charged_bytes_ = 0;
 };
 
 }  // namespace
-
-const ApiError* PipelineOutcome::FindError(StatusCode code) const {
-  for (const StatementOutcome& outcome : statements) {
-    if (outcome.error && HasCode(outcome, code)) return &*outcome.error;
-  }
-  return nullptr;
-}
 
 Result<PipelineOutcome> ExecutePipeline(const Pipeline& pipeline, SqlSession& session,
                                         const ExecutionOptions& options) {

@@ -6,6 +6,8 @@ namespace coldpage {
 
 struct StatementOutcome {
   bool is_skipped = true;
+  bool was_autocommit = true;                       // Before the statement.
+  CommitOutcome commit = CommitOutcome::kNotSaved;  // For a sequence, of all its statements.
   std::optional<ApiError> error;
   StatementSummary summary;
   // The rows, separated by commas, or for a cursor as lines. For describe, its result.
@@ -21,9 +23,6 @@ struct PipelineOutcome {
   bool is_stream_closed = false;
   // A commit was saved or has an unknown outcome, so the pipeline must not run again.
   bool may_have_committed = false;
-
-  // Returns the first error that has the name of `code`, or null.
-  const ApiError* FindError(StatusCode code) const;
 };
 
 struct ExecutionOptions {
@@ -34,8 +33,14 @@ struct ExecutionOptions {
   MemoryAccount* result_account = nullptr;
 };
 
-// Runs the requests of a resolved pipeline. An error means that no statement ran. The outcome holds
-// only rows that may reach the client.
+// Runs the requests of a resolved pipeline. See journal/statement-outcomes.md.
+//
+// Invariants:
+//  1. Every result and SQL error in the outcome derives only from saved commits.
+//  2. After a retryable error or a commit of unknown outcome, the pipeline saves nothing more.
+//  3. No error is retryable if a commit of the pipeline is saved, or may be.
+//
+// After an error the caller must close the session. Nothing was saved, unless it is kCommitUnknown.
 Result<PipelineOutcome> ExecutePipeline(const Pipeline& pipeline, SqlSession& session,
                                         const ExecutionOptions& options);
 

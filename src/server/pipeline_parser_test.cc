@@ -65,7 +65,9 @@ TEST(PipelineParserTest, LimitsExpansionOfStoredSql) {
   for (int index = 0; index < 100; ++index) requests += R"(,{"type":"sequence","sql_id":1})";
   Pipeline pipeline = GetValueOrThrow(Parse(WrapRequests(requests)));
   StoredSql stored_sql;
-  EXPECT_STATUS(ResolveStoredSql(pipeline, stored_sql), kLimitExceeded);
+  MemoryBudget budget(1024 * kMiB);
+  MemoryAccount account(budget, "tenant");
+  EXPECT_STATUS(ResolveStoredSql(pipeline, stored_sql, account), kLimitExceeded);
 }
 
 TEST(PipelineParserTest, MutatedBodyIsParsedOrRefused) {

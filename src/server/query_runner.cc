@@ -25,17 +25,15 @@ bool MayNeedWriterLock(const Query& query) {
   return query.allows_writes && ClassifyPipeline(query.pipeline) != PipelineEffect::kReads;
 }
 
-// Returns the error with which a new stream that changed nothing fails as a whole, if any.
-Status FindRetryableError(const PipelineOutcome& outcome) {
-  if (outcome.may_have_committed) return {};
-  for (const StatusCode code :
-       {StatusCode::kCommitNotAllowed, StatusCode::kFenced, StatusCode::kOverloaded}) {
-    if (const ApiError* error = outcome.FindError(code)) return {code, error->message};
-  }
-  return {};
-}
-
 }  // namespace
+
+void Query::ResolveStatelessBaton() {
+  if (!pipeline.baton) return;
+  if (const auto state = DecodeStatelessBaton(*pipeline.baton, database_name)) {
+    stream_state = *state;
+    pipeline.baton.reset();
+  }
+}
 
 Duration GetThreadCpuTime() {
   timespec time{};
@@ -46,7 +44,9 @@ Duration GetThreadCpuTime() {
 QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
                          MemoryBudget& budget, Metrics& metrics)
     : engine_(engine),
+      node_id_(node_id),
       options_(options),
+      budget_(budget),
       metrics_(metrics),
       cpu_scheduler_(GetSystemRuntime(), options.cpu),
       wake_limiter_(GetSystemRuntime(), options.max_wake_count),
@@ -70,20 +70,11 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
   const auto trace = std::make_shared<QueryTrace>(query.start_time);
   ASSIGN_OR_RETURN(const PipelineOutcome outcome, Execute(query, *stream.session, ticket, trace));
-  if (is_new_stream) RETURN_IF_ERROR(FindRetryableError(outcome));
   for (const StatementOutcome& statement : outcome.statements) {
     if (statement.error) metrics_.RecordStatementError(statement.error->code);
   }
 
-  std::string baton;
-  // A client that left while it waited for the writer lock never receives the baton.
-  if (outcome.is_stream_closed ||
-      (stream.session->IsInWriteTransaction() && query.is_client_disconnected())) {
-    sessions_.ReleaseSession(std::move(stream.session));
-  } else {
-    if (is_new_stream) stream.stored_sql = std::move(query.stored_sql);
-    baton = streams_.AddStream(std::move(stream));
-  }
+  ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome));
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
   const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
   ticket.SetCpuTime(cpu_time);
@@ -95,7 +86,6 @@ Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
   if (has_memory_pressure_ && GetCpuStats().request_count >= options_.cpu.slot_count) {
     return Status(StatusCode::kOverloaded, "the node is near its memory limit");
   }
-  if (!ClosesStream(query.pipeline)) RETURN_IF_ERROR(streams_.CheckCapacity(query.database_name));
   if (sessions_.HasIdleSession(query.database_name) ||
       cpu_scheduler_.HasRequests(query.database_name)) {
     return FifoSemaphore::Permit();
@@ -120,17 +110,45 @@ void QueryRunner::PaceWake(const Query& query) {
 }
 
 Result<Stream> QueryRunner::OpenStream(Query& query) {
+  // This precedes the statements, since a request that has committed can no longer be refused.
+  const auto charge_stored_sql = [&](StoredSql& stored_sql) {
+    return ClosesStream(query.pipeline) ? Status()
+                                        : ChargeStoredSql(stored_sql, budget_, query.database_name);
+  };
   if (query.pipeline.baton) {
     std::optional<Stream> stream = streams_.TakeStream(*query.pipeline.baton);
     if (!stream) return Status(StatusCode::kNotFound, "the baton has expired or was already used");
-    RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, stream->stored_sql));
+    RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, stream->stored_sql, *query.account));
+    RETURN_IF_ERROR(charge_stored_sql(stream->stored_sql));
     return *std::move(stream);
   }
-  if (std::unique_ptr<SqlSession> session = sessions_.TakeIdleSession(query.database_name)) {
-    return Stream{std::move(session)};
+  RETURN_IF_ERROR(charge_stored_sql(query.stored_sql));
+  std::unique_ptr<SqlSession> session = sessions_.TakeIdleSession(query.database_name);
+  if (!session) {
+    ASSIGN_OR_RETURN(session, sessions_.OpenSession(query.database_name));
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<SqlSession> session, sessions_.OpenSession(query.database_name));
+  session->SetPortableState(query.stream_state);
   return Stream{std::move(session)};
+}
+
+Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
+                                               const PipelineOutcome& outcome) {
+  using Admission = StreamRegistry::Admission;
+  const SqlSession& session = *stream.session;
+  if (!query.pipeline.baton) stream.stored_sql = std::move(query.stored_sql);
+  // A client that left while it waited for the writer lock never receives the baton.
+  const bool is_closed = outcome.is_stream_closed ||
+                         (session.IsInWriteTransaction() && query.is_client_disconnected());
+  if (is_closed || (session.IsStreamPortable() && stream.stored_sql.texts.empty())) {
+    std::string baton =
+        is_closed ? ""
+                  : EncodeStatelessBaton(node_id_, query.database_name, session.GetPortableState());
+    sessions_.ReleaseSession(std::move(stream.session));
+    return baton;
+  }
+  if (query.pipeline.baton) return streams_.AddStream(std::move(stream), Admission::kContinued);
+  return streams_.AddStream(
+      std::move(stream), outcome.may_have_committed ? Admission::kRequired : Admission::kOptional);
 }
 
 Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& session,

@@ -25,13 +25,17 @@ struct QueryOptions {
 
 // A client's request, as far as it has been checked.
 struct Query {
+  // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
+  void ResolveStatelessBaton();
+
   std::string database_name;
   bool allows_writes = true;
   // False for a new stream that its sender may resend. The VFS then refuses every commit with
   // changes, and RunQuery returns kCommitNotAllowed.
   bool allows_commit = true;
   Pipeline pipeline;
-  StoredSql stored_sql;  // Of a new stream, whose pipeline is already resolved.
+  StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
+  PortableStreamState stream_state;  // With which a new stream starts.
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
@@ -47,8 +51,9 @@ class QueryRunner {
   QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
               MemoryBudget& budget, Metrics& metrics);
 
-  // An error means that the query changed nothing, and that its stream, if any, is closed. An
-  // unknown baton is kNotFound. After kFenced, a query without a baton can run again.
+  // An error means that the query's stream, if any, is closed, and, except for kCommitUnknown, that
+  // the query changed nothing. An unknown baton is kNotFound. After kFenced or kCommitNotAllowed, a
+  // query without a baton can run again.
   Result<HttpResponse> RunQuery(Query& query);
 
   // While true, new streams are refused unless the node is almost idle.
@@ -62,6 +67,8 @@ class QueryRunner {
   Result<FifoSemaphore::Permit> AdmitNewStream(const Query& query);
   void PaceWake(const Query& query);
   Result<Stream> OpenStream(Query& query);
+  // Returns the next baton, which is empty if the stream is closed.
+  Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome);
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
                                   CpuScheduler::Ticket& ticket,
                                   const std::shared_ptr<QueryTrace>& trace);
@@ -70,7 +77,9 @@ class QueryRunner {
                     HttpResponse& response);
 
   Engine& engine_;
+  const std::string node_id_;
   const QueryOptions options_;
+  MemoryBudget& budget_;
   Metrics& metrics_;
   CpuScheduler cpu_scheduler_;
   WakeLimiter wake_limiter_;

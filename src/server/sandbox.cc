@@ -28,7 +28,6 @@ constexpr NameList kSessionPragmas = {"analysis_limit",
                                       "count_changes",
                                       "defer_foreign_keys",
                                       "encoding",
-                                      "foreign_keys",
                                       "full_column_names",
                                       "ignore_check_constraints",
                                       "journal_mode",
@@ -75,15 +74,6 @@ Status Sandbox::Install(sqlite3* connection) {
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0, nullptr);
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, 0, nullptr);
 
-  const auto get_total_changes = [](sqlite3_context* context, int, sqlite3_value**) {
-    sqlite3_result_int64(context,
-                         static_cast<Sandbox*>(sqlite3_user_data(context))->GetTotalChanges());
-  };
-  const auto get_changes = [](sqlite3_context* context, int, sqlite3_value**) {
-    const auto& self = *static_cast<Sandbox*>(sqlite3_user_data(context));
-    sqlite3_result_int64(context,
-                         self.GetTotalChanges() == 0 ? 0 : sqlite3_changes64(self.connection_));
-  };
   // SQLite does not authorize the expressions that it reads from a schema, such as a CHECK that
   // ALTER TABLE added to a temporary table. So the denied functions are also replaced.
   const auto deny_call = [](sqlite3_context* context, int, sqlite3_value**) {
@@ -102,28 +92,12 @@ Status Sandbox::Install(sqlite3* connection) {
                             const char* schema_name, const char*) {
     return static_cast<Sandbox*>(self)->Authorize(action, first, second, schema_name);
   };
-  constexpr int kFlags = SQLITE_UTF8 | SQLITE_INNOCUOUS;
   // The virtual table sqlite_stmt would show the cached statements of earlier streams.
   if (sqlite3_create_module(connection, "sqlite_stmt", nullptr, nullptr) != SQLITE_OK ||
-      sqlite3_create_function(connection, "total_changes", 0, kFlags, this, get_total_changes,
-                              nullptr, nullptr) != SQLITE_OK ||
-      sqlite3_create_function(connection, "changes", 0, kFlags, this, get_changes, nullptr,
-                              nullptr) != SQLITE_OK ||
       sqlite3_set_authorizer(connection, authorize, this) != SQLITE_OK) {
     return MakeError(StatusCode::kInternal, "install sandbox: {}", sqlite3_errmsg(connection));
   }
-  connection_ = connection;
-  ResetCounters();
   return {};
-}
-
-int64_t Sandbox::GetTotalChanges() const {
-  return sqlite3_total_changes64(connection_) - earlier_change_count_;
-}
-
-void Sandbox::ResetCounters() {
-  earlier_change_count_ = sqlite3_total_changes64(connection_);
-  sqlite3_set_last_insert_rowid(connection_, 0);
 }
 
 int Sandbox::Deny(std::string reason) {
@@ -132,9 +106,10 @@ int Sandbox::Deny(std::string reason) {
 }
 
 int Sandbox::Authorize(int action, const char* first, const char* second, const char* schema_name) {
+  actions_.RecordAction(action, first, second);
   switch (action) {
     case SQLITE_ATTACH:
-      if (is_vacuum_running_ && first != nullptr && *first == '\0') return SQLITE_OK;
+      if (is_stepping_ && first != nullptr && *first == '\0') return SQLITE_OK;
       return Deny("ATTACH and VACUUM INTO are not allowed on a node");
     case SQLITE_PRAGMA:
       has_session_state_ |= IsTemporarySchema(schema_name);  // Such as temp.user_version.
@@ -151,7 +126,11 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
 }
 
 int Sandbox::AuthorizePragma(const char* name, const char* argument) {
-  if (ContainsName(kStatelessPragmas, name)) return SQLITE_OK;
+  // The value of foreign_keys is part of PortableStreamState.
+  if (ContainsName(kStatelessPragmas, name) || ContainsName({"foreign_keys"}, name))
+    return SQLITE_OK;
+  // Two values of data_version are comparable only on one connection. FTS5 reads it while stepping.
+  has_session_state_ |= !is_stepping_ && ContainsName({"data_version"}, name);
   if (ContainsName(kSessionPragmas, name)) {
     has_session_state_ |= argument != nullptr;
     return SQLITE_OK;

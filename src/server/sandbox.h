@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/statement_actions.h"
 #include "util/sqlite_api.h"
 #include "util/status.h"
 
@@ -15,12 +16,13 @@ class Sandbox {
 
   Status Install(sqlite3* connection);
 
-  // VACUUM attaches a temporary database, which no other statement may do.
-  void SetVacuumRunning(bool is_running) { is_vacuum_running_ = is_running; }
-  // Returns whether SQL has changed a setting or made a temporary object.
+  // VACUUM attaches a temporary database while it steps. An ATTACH statement is refused before
+  // that, when it is prepared.
+  void SetStepping(bool is_stepping) { is_stepping_ = is_stepping; }
+  // Returns whether SQL has left state on the connection that is not in PortableStreamState.
   bool HasSessionState() const { return has_session_state_; }
-  // Makes changes(), total_changes() and last_insert_rowid() return zero, as on a new connection.
-  void ResetCounters();
+  // Returns the actions since the last call.
+  StatementActions TakeActions() { return std::exchange(actions_, {}); }
   // Returns and clears the reason for the last refusal.
   std::string TakeDenialReason() { return std::exchange(denial_reason_, {}); }
 
@@ -28,11 +30,9 @@ class Sandbox {
   int Authorize(int action, const char* first, const char* second, const char* schema_name);
   int AuthorizePragma(const char* name, const char* argument);
   int Deny(std::string reason);
-  int64_t GetTotalChanges() const;
 
-  sqlite3* connection_ = nullptr;
-  int64_t earlier_change_count_ = 0;
-  bool is_vacuum_running_ = false;
+  StatementActions actions_;
+  bool is_stepping_ = false;
   bool has_session_state_ = false;
   std::string denial_reason_;
 };

@@ -5,6 +5,7 @@
 #include "server/statement_codec.h"
 #include "sql/prepare.h"
 #include "sqlite_guard/sqlite_guard.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -13,6 +14,23 @@ constexpr size_t kMaxCachedStatementCount = 64;
 constexpr size_t kMaxCachedSqlBytes = 16 * kKiB;
 constexpr int kProgressInstructionCount = 500;
 
+// SQLite parses the READONLY of libSQL's BEGIN TRANSACTION READONLY as the transaction's name, and
+// reports it nowhere. A reserved word in its place is a syntax error exactly if it is a token, and
+// not part of a comment or of a longer name.
+bool HasReadOnlyToken(sqlite3* connection, std::string_view begin_sql) {
+  constexpr std::string_view kKeyword = "readonly";
+  std::string sql = ConvertToLowerCase(begin_sql);
+  size_t offset = sql.find(kKeyword);
+  if (offset == std::string::npos) return false;
+  for (; offset != std::string::npos; offset = sql.find(kKeyword, offset)) {
+    sql.replace(offset, kKeyword.size(), "distinct");
+  }
+  sqlite3_stmt* statement = nullptr;
+  const int result = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  sqlite3_finalize(statement);
+  return result != SQLITE_OK;
+}
+
 }  // namespace
 
 SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
@@ -20,7 +38,8 @@ SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionO
     : engine_(engine),
       database_name_(std::move(database_name)),
       connection_options_(options.connection),
-      account_(budget, database_name_, options.max_memory_bytes) {}
+      account_(budget, database_name_, options.max_memory_bytes),
+      foreign_keys_(options.enforces_foreign_keys) {}
 
 Result<std::unique_ptr<SqlSession>> SqlSession::Open(Engine& engine,
                                                      const std::string& database_name,
@@ -36,6 +55,7 @@ Status SqlSession::OpenConnection() {
   ASSIGN_OR_RETURN(auto connection, Connection::Open(engine_, database_name_, connection_options_));
   sqlite3* const handle = connection->GetHandle();
   RETURN_IF_ERROR(sandbox_.Install(handle));
+  RETURN_IF_ERROR(change_counters_.Install(handle));
   sqlite3_progress_handler(
       handle, kProgressInstructionCount,
       [](void* self) { return static_cast<SqlSession*>(self)->HandleProgress() ? 1 : 0; }, this);
@@ -50,11 +70,13 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   account_scope_.emplace(account_);
   request_ = &options;
   has_stepped_ = false;
+  write_refusal_ = {};
   check_progress_ = &check_progress;
   RETURN_IF_ERROR(connection_->BeginRequest(options));
-  if (!connection_->IsDatabaseReplaced() || !IsAutocommit() || sandbox_.HasSessionState())
-    return {};
+  if (!connection_->IsDatabaseReplaced() || !IsStreamPortable()) return {};
+  const PortableStreamState state = GetPortableState();
   RETURN_IF_ERROR(OpenConnection());
+  SetPortableState(state);
   return connection_->BeginRequest(options);
 }
 
@@ -65,6 +87,11 @@ Status SqlSession::EndRequest() {
   is_read_only_transaction_ &= !IsAutocommit();
   account_scope_.reset();
   return status;
+}
+
+void SqlSession::RefuseWrites(const Status& reason) {
+  write_refusal_ = reason;
+  connection_->RefuseCommits(reason);
 }
 
 bool SqlSession::HandleProgress() {
@@ -90,10 +117,9 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
     return ToApiError(interruption_);
   }
   if (primary_code == SQLITE_NOMEM) return ToApiError(account_.GetLastError());
-  if (!vfs_error.ok()) {
-    const bool is_lock_conflict =
-        vfs_error.code() == StatusCode::kBusy || vfs_error.code() == StatusCode::kStaleSnapshot;
-    return is_lock_conflict ? ApiError{"SQLITE_BUSY", vfs_error.message()} : ToApiError(vfs_error);
+  if (!vfs_error.ok()) return ToStatementError(vfs_error);
+  if (primary_code == SQLITE_BUSY) {
+    return ToStatementError({StatusCode::kBusy, sqlite3_errmsg(handle_)});
   }
   if (std::string reason = sandbox_.TakeDenialReason(); !reason.empty()) {
     return {"SQLITE_AUTH", std::move(reason)};
@@ -104,13 +130,16 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
 std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
                                                  PreparedStatement& prepared) {
   if (HandleProgress()) return ToApiError(interruption_);
-  const std::string_view original_sql = sql;
+  const char* const text_start = sql.data();
+  sandbox_.TakeActions();
   PrepareResult result = PrepareFirstStatement(handle_, sql);
   if (result.result_code != SQLITE_OK) return MakeSqliteError(result.result_code);
   prepared.handle = std::move(result.statement);
-  prepared.kind = GetStatementKind(original_sql);
+  prepared.actions = sandbox_.TakeActions();
+  prepared.begins_read_only_transaction =
+      prepared.actions.begins_transaction && HasReadOnlyToken(handle_, {text_start, sql.data()});
   // Many pragmas take effect while they are prepared.
-  prepared.is_cacheable = prepared.kind != StatementKind::kPragma && !result.is_rewritten;
+  prepared.is_cacheable = !prepared.actions.is_pragma && !result.is_rewritten;
   return std::nullopt;
 }
 
@@ -140,43 +169,34 @@ void SqlSession::CacheStatement(const std::string& sql, PreparedStatement prepar
   cached_statements_.emplace(sql, std::move(prepared));
 }
 
-std::optional<ApiError> SqlSession::Execute(const StatementCall& call, StatementSummary& summary) {
+StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary& summary) {
   const BoundStatement& source = request_->statements[call.index];
   const auto cached = cached_statements_.find(source.sql);
   const bool is_cached = cached != cached_statements_.end();
   PreparedStatement uncached;
   if (!is_cached) {
-    if (auto error = PrepareSingle(call.index, uncached)) return error;
+    if (auto error = PrepareSingle(call.index, uncached)) return {std::move(error)};
   } else if (HandleProgress()) {
-    return ToApiError(interruption_);
+    return {ToApiError(interruption_)};
   }
   PreparedStatement& prepared = is_cached ? cached->second : uncached;
   prepared.last_use_number = ++use_count_;
 
   const Status bound = BindArguments(prepared.handle.get(), source);
-  std::optional<ApiError> error = bound.ok() ? RunStatement(call, prepared, &summary)
-                                             : ApiError{"ARGS_INVALID", bound.message()};
+  StatementResult result = bound.ok() ? RunStatement(call, prepared, &summary)
+                                      : StatementResult{ApiError{"ARGS_INVALID", bound.message()}};
   sqlite3_clear_bindings(prepared.handle.get());
   if (!is_cached) CacheStatement(source.sql, std::move(uncached));
-  return error;
+  return result;
 }
 
-std::optional<ApiError> SqlSession::ExecuteSequence(const StatementCall& call) {
-  std::string_view sql = request_->statements[call.index].sql;
-  StatementCall current_call = call;
+std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call,
+                                                       std::string_view& sql) {
+  connection_->SetCurrentStatement(call.index, false);
   while (!sql.empty()) {
-    // The rest of the script is classified once for each transaction that it begins.
-    const bool was_autocommit = IsAutocommit();
-    connection_->SetCurrentStatement(call.index, false);
     PreparedStatement prepared;
-    if (auto error = PrepareFirst(sql, prepared)) return error;
-    if (!prepared.handle) continue;
-    if (auto error = RunStatement(current_call, prepared, nullptr)) return error;
-    if (was_autocommit && !IsAutocommit()) {
-      const SqlAnalysis rest = AnalyzeSql(sql, /*stops_at_transaction_end=*/true);
-      current_call.precedes_write =
-          rest.writes_before_transaction_end || (!rest.ends_transaction && call.precedes_write);
-    }
+    if (auto error = PrepareFirst(sql, prepared)) return StatementResult{std::move(error)};
+    if (prepared.handle) return RunStatement(call, prepared, nullptr);
   }
   return std::nullopt;
 }
@@ -194,28 +214,41 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index,
   return std::nullopt;
 }
 
-std::optional<ApiError> SqlSession::RunStatement(const StatementCall& call,
-                                                 PreparedStatement& prepared,
-                                                 StatementSummary* summary) {
-  sqlite3_stmt* const statement = prepared.handle.get();
-  const bool is_write = !sqlite3_stmt_readonly(statement) && !sqlite3_stmt_isexplain(statement);
-  const bool allows_writes = request_->allows_writes && !is_read_only_transaction_;
-  if (is_write && !allows_writes) {
-    return ApiError{"SQLITE_READONLY", is_read_only_transaction_
-                                           ? "attempt to write in a READONLY transaction"
-                                           : "attempt to write with a read-only token"};
+std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
+  if (is_read_only_transaction_) {
+    return ApiError{"SQLITE_READONLY", "attempt to write in a READONLY transaction"};
   }
-  const bool will_write = is_write || (call.precedes_write && !IsAutocommit());
-  connection_->SetCurrentStatement(call.index, will_write && allows_writes);
+  if (!request_->allows_writes) {
+    return ApiError{"SQLITE_READONLY", "attempt to write with a read-only token"};
+  }
+  if (!write_refusal_.ok()) return ToStatementError(write_refusal_);
+  return std::nullopt;
+}
+
+StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStatement& prepared,
+                                         StatementSummary* summary) {
+  sqlite3_stmt* const statement = prepared.handle.get();
+  const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
+  const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain;
+  bool takes_writer_lock = is_write || (call.precedes_write && !IsAutocommit());
+  if (takes_writer_lock) {
+    std::optional<ApiError> refusal = CheckWriteIsAllowed();
+    if (refusal && is_write) return {std::move(refusal)};
+    takes_writer_lock = !refusal;
+  }
+  connection_->SetCurrentStatement(call.index, takes_writer_lock);
   connection_->SetReadOnly(is_read_only_transaction_);
 
   const int64_t earlier_change_count = sqlite3_total_changes64(handle_);
-  sandbox_.SetVacuumRunning(prepared.kind == StatementKind::kVacuum);
-  std::optional<ApiError> error = StepToEnd(statement, call.consume_row);
-  sandbox_.SetVacuumRunning(false);
-  is_read_only_transaction_ |= !error && prepared.kind == StatementKind::kBeginReadOnly;
+  foreign_keys_.BeginStatement(handle_, prepared.actions);
+  StatementResult result = StepToEnd(statement, call.consume_row);
+  foreign_keys_.EndStatement(handle_, prepared.actions);
+  if (is_write && prepared.actions.SetsChangeCount()) change_counters_.RecordWriteStatement();
+  result.ends_transaction = prepared.actions.ends_transaction && !is_explain;
+  is_read_only_transaction_ |=
+      prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();
-  if (error || summary == nullptr) return error;
+  if (result.error || summary == nullptr) return result;
 
   const int prepare_count = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_REPREPARE, 0);
   if (std::exchange(prepared.columns_prepare_count, prepare_count) != prepare_count) {
@@ -227,12 +260,13 @@ std::optional<ApiError> SqlSession::RunStatement(const StatementCall& call,
   if (sqlite3_total_changes64(handle_) != earlier_change_count) {
     summary->affected_row_count = sqlite3_changes64(handle_);
   }
-  return std::nullopt;
+  return result;
 }
 
-std::optional<ApiError> SqlSession::StepToEnd(sqlite3_stmt* statement,
-                                              const RowConsumer& consume_row) {
-  const uint64_t earlier_commit_count = GetSavedCommitCount();
+StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row) {
+  // An earlier error that SQLite ignored must not become the cause of this statement's error.
+  std::ignore = connection_->TakeVfsError();
+  sandbox_.SetStepping(true);
   running_statement_ = statement;
   has_stepped_ = true;
   Status consumed;
@@ -250,19 +284,35 @@ std::optional<ApiError> SqlSession::StepToEnd(sqlite3_stmt* statement,
     }
   } else if (result != SQLITE_DONE) {
     error = MakeSqliteError(result);
-    // OR FAIL and RAISE(FAIL) report a constraint error and keep earlier changes by definition.
-    const bool is_saved = GetSavedCommitCount() != earlier_commit_count;
-    if (is_saved && (result & 0xff) != SQLITE_CONSTRAINT) error.reset();
   }
   sqlite3_reset(statement);
   running_statement_ = nullptr;
-  return error;
+  sandbox_.SetStepping(false);
+
+  const CommitOutcome commit = connection_->TakeCommitOutcome();
+  // OR FAIL and RAISE(FAIL) report a constraint error and keep earlier changes by definition.
+  if (commit == CommitOutcome::kSaved && consumed.ok() && (result & 0xff) != SQLITE_CONSTRAINT) {
+    error.reset();
+  }
+  if (commit == CommitOutcome::kUnknown &&
+      (!error || error->status_code != StatusCode::kCommitUnknown)) {
+    error = ToApiError({StatusCode::kCommitUnknown, "the commit may or may not be saved"});
+  }
+  return {std::move(error), commit};
+}
+
+PortableStreamState SqlSession::GetPortableState() const {
+  return {change_counters_.GetCounts(handle_), foreign_keys_.GetStreamSetting()};
+}
+
+void SqlSession::SetPortableState(const PortableStreamState& state) {
+  change_counters_.SetCounts(handle_, state.counts);
+  foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
 }
 
 bool SqlSession::ResetForNextStream() {
-  if (IsInterrupted() || sandbox_.HasSessionState() || !IsAutocommit()) return false;
   if (!CheckNotAbandoned(handle_).ok()) return false;
-  sandbox_.ResetCounters();
+  if (IsInterrupted() || !IsStreamPortable()) return false;
   if (account_.GetUsedBytes() <= MemoryAccount::kAllowanceBytes) return true;
   const ScopedSqliteAccount account_scope(account_);
   sqlite3_db_release_memory(handle_);

@@ -4,6 +4,8 @@
 #include <optional>
 #include <unordered_map>
 
+#include "server/baton.h"
+#include "server/foreign_key_policy.h"
 #include "server/memory_budget.h"
 #include "server/pipeline.h"
 #include "server/sandbox.h"
@@ -16,6 +18,7 @@ namespace coldpage {
 struct SessionOptions {
   ConnectionOptions connection;
   uint64_t max_memory_bytes = 256 * kMiB;  // Of SQLite's allocations for one connection.
+  bool enforces_foreign_keys = true;       // The setting with which each stream starts.
 };
 
 // Called for each row. After an error the statement is aborted, and its changes are rolled back.
@@ -36,6 +39,15 @@ struct StatementSummary {
   std::optional<int64_t> last_insert_rowid;
 };
 
+// The outcome of one SQL statement.
+struct StatementResult {
+  // With kSaved, it can only be the constraint error of OR FAIL or RAISE(FAIL). With kUnknown, it
+  // is kCommitUnknown.
+  std::optional<ApiError> error;
+  CommitOutcome commit = CommitOutcome::kNotSaved;
+  bool ends_transaction = false;  // See StatementActions.
+};
+
 // A sandboxed connection with a cache of prepared statements. Not thread-safe. Between
 // BeginRequest and EndRequest it stays on one thread.
 class SqlSession {
@@ -50,27 +62,35 @@ class SqlSession {
   // Required after every BeginRequest, also a failed one. See Connection::EndRequest.
   Status EndRequest();
 
-  // Each returns its error, if any. A statement that saved a commit has none.
-  std::optional<ApiError> Execute(const StatementCall& call, StatementSummary& summary);
-  std::optional<ApiError> ExecuteSequence(const StatementCall& call);
+  StatementResult Execute(const StatementCall& call, StatementSummary& summary);
+  // Runs the first statement of `sql`, a suffix of the call's text, and removes it from `sql`.
+  // Returns nullopt if there is none.
+  std::optional<StatementResult> ExecuteNext(const StatementCall& call, std::string_view& sql);
   std::optional<ApiError> Describe(size_t statement_index, std::string& description_json);
+  // Makes every later write and commit of this request fail with `reason`.
+  void RefuseWrites(const Status& reason);
 
   bool IsAutocommit() const { return sqlite3_get_autocommit(handle_) != 0; }
   bool IsInWriteTransaction() const {
     return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
   }
   bool IsInterrupted() const { return !interruption_.ok(); }
-  uint64_t GetSavedCommitCount() const { return connection_->GetSavedCommitCount(); }
   const std::string& GetDatabaseName() const { return database_name_; }
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
 
-  // Removes what the last stream left behind. Returns false if the session cannot be reused.
+  // Returns whether the stream has no state other than GetPortableState.
+  bool IsStreamPortable() const { return IsAutocommit() && !sandbox_.HasSessionState(); }
+  PortableStreamState GetPortableState() const;
+  // Each stream starts with this call.
+  void SetPortableState(const PortableStreamState& state);
+  // Releases memory. Returns false if the session cannot be reused.
   bool ResetForNextStream();
 
  private:
   struct PreparedStatement {
     StatementHandle handle;  // Null if the text holds no statement.
-    StatementKind kind = StatementKind::kNone;
+    StatementActions actions;
+    bool begins_read_only_transaction = false;
     bool is_cacheable = false;
     std::string columns_json;
     int columns_prepare_count = -1;  // SQLITE_STMTSTATUS_REPREPARE when the columns were encoded.
@@ -86,9 +106,10 @@ class SqlSession {
   std::optional<ApiError> PrepareFirst(std::string_view& sql, PreparedStatement& prepared);
   std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
   void CacheStatement(const std::string& sql, PreparedStatement prepared);
-  std::optional<ApiError> RunStatement(const StatementCall& call, PreparedStatement& prepared,
-                                       StatementSummary* summary);
-  std::optional<ApiError> StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);
+  std::optional<ApiError> CheckWriteIsAllowed() const;
+  StatementResult RunStatement(const StatementCall& call, PreparedStatement& prepared,
+                               StatementSummary* summary);
+  StatementResult StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);
   ApiError MakeSqliteError(int result_code);
   // Returns whether SQLite should interrupt the running statement.
   bool HandleProgress();
@@ -98,6 +119,8 @@ class SqlSession {
   const ConnectionOptions connection_options_;
   MemoryAccount account_;
   Sandbox sandbox_;
+  ChangeCounters change_counters_;
+  ForeignKeyPolicy foreign_keys_;
   std::unique_ptr<Connection> connection_;
   sqlite3* handle_ = nullptr;
   std::unordered_map<std::string, PreparedStatement> cached_statements_;
@@ -111,6 +134,7 @@ class SqlSession {
   sqlite3_stmt* running_statement_ = nullptr;
   bool has_stepped_ = false;
   Status interruption_;
+  Status write_refusal_;
 };
 
 }  // namespace coldpage

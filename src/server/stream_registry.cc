@@ -1,19 +1,10 @@
 #include "server/stream_registry.h"
 
+#include <algorithm>
+
 #include "server/limits.h"
 
 namespace coldpage {
-
-std::optional<std::string_view> FindBatonNode(std::string_view baton,
-                                              std::string_view database_name) {
-  const size_t first_colon = baton.find(':');
-  const size_t last_colon = baton.rfind(':');
-  if (first_colon == last_colon ||
-      baton.substr(first_colon + 1, last_colon - first_colon - 1) != database_name) {
-    return std::nullopt;
-  }
-  return baton.substr(0, first_colon);
-}
 
 StreamRegistry::LockWaiter::LockWaiter(StreamRegistry& registry, const std::string& database_name)
     : registry_(registry) {
@@ -26,31 +17,49 @@ StreamRegistry::LockWaiter::~LockWaiter() {
   registry_.awaited_database_names_.erase(entry_);
 }
 
-Status StreamRegistry::CheckCapacity(const std::string& database_name) const {
-  const MutexLock lock(mutex_);
-  if (entries_.size() >= kMaxOpenStreamCount) {
-    return MakeError(StatusCode::kOverloaded, "the node has {} open streams", entries_.size());
+Result<Stream> StreamRegistry::EvictStream(const std::string& database_name, Admission admission) {
+  const auto own_entry = stream_counts_.find(database_name);
+  const size_t own_count = own_entry == stream_counts_.end() ? 0 : own_entry->second;
+  const bool is_database_full = own_count >= kMaxOpenStreamCountPerDatabase;
+  if (!is_database_full && entries_.size() < kMaxOpenStreamCount) return Stream();
+
+  // The lowest rank is a stream that may be closed, of the database with the most streams, without
+  // a transaction, and idle for the longest time.
+  const auto get_rank = [&](const EntryMap::value_type& item) REQUIRES(mutex_) {
+    const Entry& entry = item.second;
+    const std::string& name = entry.stream.session->GetDatabaseName();
+    const size_t count = stream_counts_.at(name);
+    const bool is_excluded = is_database_full && name != database_name;
+    const bool is_protected = entry.has_transaction && count <= own_count + 1;
+    return std::tuple(is_excluded, is_protected, SIZE_MAX - count, entry.has_transaction,
+                      entry.expiry_time);
+  };
+  const auto evicted = std::ranges::min_element(entries_, {}, get_rank);
+  const bool is_protected = std::get<1>(get_rank(*evicted));
+  if (is_protected && admission == Admission::kOptional) {
+    return MakeError(StatusCode::kOverloaded,
+                     "the database has {} open transactions, and the node has {} open streams",
+                     own_count, entries_.size());
   }
-  const auto count = stream_counts_.find(database_name);
-  if (count != stream_counts_.end() && count->second >= kMaxOpenStreamCountPerDatabase) {
-    return MakeError(StatusCode::kOverloaded, "the database has {} open streams", count->second);
-  }
-  return {};
+  return RemoveEntry(evicted);
 }
 
-std::string StreamRegistry::AddStream(Stream stream) {
-  Runtime& runtime = GetSystemRuntime();
+Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission) {
   const std::string& database_name = stream.session->GetDatabaseName();
-  std::string baton = fmt::format("{}:{}:{:016x}{:016x}", node_id_, database_name,
-                                  runtime.GenerateRandom(), runtime.GenerateRandom());
-  const Duration timeout =
-      stream.session->IsAutocommit() ? kStreamIdleTimeout : transaction_idle_timeout_;
+  std::string baton = GenerateRandomBaton(node_id_, database_name);
+  const bool has_transaction = !stream.session->IsAutocommit();
+  const Duration timeout = has_transaction ? transaction_idle_timeout_ : kStreamIdleTimeout;
   const Duration contended_timeout =
       stream.session->IsInWriteTransaction() ? std::min(timeout, kContendedIdleTimeout) : timeout;
-  const TimePoint now = runtime.GetTime();
+  const TimePoint now = GetSystemRuntime().GetTime();
+  Stream evicted;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
+  if (admission != Admission::kContinued) {
+    ASSIGN_OR_RETURN(evicted, EvictStream(database_name, admission));
+  }
   ++stream_counts_[database_name];
-  entries_.emplace(baton, Entry{std::move(stream), now + timeout, now + contended_timeout});
+  entries_.emplace(
+      baton, Entry{std::move(stream), has_transaction, now + timeout, now + contended_timeout});
   return baton;
 }
 

@@ -13,14 +13,9 @@ struct Stream {
   StoredSql stored_sql;
 };
 
-// Returns the id of the node that issued `baton`, or nullopt if it is no baton for the database.
-std::optional<std::string_view> FindBatonNode(std::string_view baton,
-                                              std::string_view database_name);
-
-// The streams that wait for their next request. Thread-safe.
-//
-// A baton is "<node id>:<database name>:<128 random bits>". It is valid once, and only if it equals
-// the issued one entirely, so it can be neither guessed nor changed to name another database.
+// The streams that hold a transaction, stored SQL or session state, and wait for their next
+// request. At the node's limit, the database with the most streams loses one to a database with
+// fewer, so each has an equal share. Thread-safe.
 class StreamRegistry {
  public:
   // While it exists, a stream that holds the database's writer lock expires after a short idle
@@ -37,14 +32,19 @@ class StreamRegistry {
     std::multiset<std::string>::iterator entry_;
   };
 
+  // What AddStream does when a limit is reached.
+  enum class Admission {
+    kContinued,  // Nothing: the stream was admitted before.
+    kOptional,   // It closes another stream, but no transaction within its database's share.
+    kRequired,   // It closes another stream. The request has committed, so it cannot be refused.
+  };
+
   // A stream in a transaction expires after `transaction_idle_timeout`.
   StreamRegistry(std::string node_id, Duration transaction_idle_timeout)
       : node_id_(std::move(node_id)), transaction_idle_timeout_(transaction_idle_timeout) {}
 
-  // Returns kOverloaded if no further stream should be opened for the database.
-  Status CheckCapacity(const std::string& database_name) const;
-  // Returns the stream's next baton.
-  std::string AddStream(Stream stream);
+  // Returns the stream's next baton, or closes it and returns kOverloaded.
+  Result<std::string> AddStream(Stream stream, Admission admission);
   std::optional<Stream> TakeStream(const std::string& baton);
 
   // These roll back the streams' transactions.
@@ -55,21 +55,24 @@ class StreamRegistry {
  private:
   struct Entry {
     Stream stream;
+    bool has_transaction = false;
     TimePoint expiry_time;
     TimePoint contended_expiry_time;
   };
   using EntryMap = std::unordered_map<std::string, Entry>;
 
   void CloseStreams(TimePoint max_expiry_time);
-  // Requires `mutex_`.
-  Stream RemoveEntry(EntryMap::iterator entry);
+  // Removes and returns the stream that a new one replaces. It is empty below the limits.
+  Result<Stream> EvictStream(const std::string& database_name, Admission admission)
+      REQUIRES(mutex_);
+  Stream RemoveEntry(EntryMap::iterator entry) REQUIRES(mutex_);
 
   const std::string node_id_;
   const Duration transaction_idle_timeout_;
   mutable Mutex mutex_;
-  std::multiset<std::string> awaited_database_names_;
-  EntryMap entries_;                                       // By baton.
-  std::unordered_map<std::string, size_t> stream_counts_;  // By database name.
+  std::multiset<std::string> awaited_database_names_ GUARDED_BY(mutex_);
+  EntryMap entries_ GUARDED_BY(mutex_);                                       // By baton.
+  std::unordered_map<std::string, size_t> stream_counts_ GUARDED_BY(mutex_);  // By database name.
 };
 
 }  // namespace coldpage

@@ -38,4 +38,16 @@ inline std::optional<uint64_t> ParseUnsigned(std::string_view text) {
   return ParseNumber<uint64_t>(text);
 }
 
+// Accepts the values that SQLite does for a Boolean pragma.
+inline bool ParsePragmaBoolean(std::string_view value) {
+  const std::string text = ConvertToLowerCase(value);
+  // SQLite reads the leading digits of a number, and keeps the low byte.
+  const bool is_hexadecimal = text.starts_with("0x");
+  uint32_t number = 0;
+  std::from_chars(text.data() + (is_hexadecimal ? 2 : 0), text.data() + text.size(), number,
+                  is_hexadecimal ? 16 : 10);
+  return text == "on" || text == "yes" || text == "true" ||
+         (number <= INT32_MAX && number % 256 != 0);
+}
+
 }  // namespace coldpage

@@ -70,6 +70,8 @@ class SqliteConnection final : public Connection {
 
   void SetReadOnly(bool is_read_only) override { file_.SetReadOnly(is_read_only); }
 
+  void RefuseCommits(Status reason) override { session_.RefuseCommits(std::move(reason)); }
+
   Status EndRequest() override {
     Status status = file_.EndRequest();
     if (!status.ok()) {
@@ -85,6 +87,7 @@ class SqliteConnection final : public Connection {
   }
 
   Status TakeVfsError() override { return std::exchange(GetLastError(), {}); }
+  CommitOutcome TakeCommitOutcome() override { return session_.TakeCommitOutcome(); }
   uint64_t GetVersion() const override { return session_.GetVersionNumber(); }
   uint64_t GetSavedCommitCount() const override { return session_.GetSavedCommitCount(); }
 

@@ -38,12 +38,16 @@ class Connection {
   // Refuses writes in the VFS. PRAGMA optimize and the FTS function optimize() write, although
   // sqlite3_stmt_readonly is true for them.
   virtual void SetReadOnly(bool is_read_only) = 0;
-  // Blocks until everything that the request read is published. After an error, no row of the
-  // request's unpublished reads may reach the client, and an open transaction is rolled back.
+  // Makes every later commit with changes of this request fail with `reason`.
+  virtual void RefuseCommits(Status reason) = 0;
+  // Blocks until everything that the request read is published. After an error, no result that
+  // follows the last saved commit may reach the client, and an open transaction is rolled back.
   virtual Status EndRequest() = 0;
 
   // Returns and clears the cause of the last SQLITE_IOERR or SQLITE_BUSY that the VFS returned.
   virtual Status TakeVfsError() = 0;
+  // Returns the outcome of the commits since the last call. SQLite's result code does not tell it.
+  virtual CommitOutcome TakeCommitOutcome() = 0;
   // The manifest version of the last transaction.
   virtual uint64_t GetVersion() const = 0;
   // Counts the commits with changes that this connection saved.

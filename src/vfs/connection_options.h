@@ -20,6 +20,10 @@ struct ConnectionOptions {
   bool creates_database = false;
 };
 
+// What became of the commits with changes that a statement attempted. A later value takes
+// precedence over an earlier one.
+enum class CommitOutcome { kNotSaved, kSaved, kUnknown };
+
 struct RequestOptions {
   // Everything that the request will run, in order. Must stay valid until EndRequest.
   std::span<const BoundStatement> statements;

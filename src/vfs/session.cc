@@ -1,5 +1,6 @@
 #include "vfs/session.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "db/lifecycle.h"
@@ -60,6 +61,7 @@ Status Session::EndRequest() {
     is_base_confirmed_ = confirmation_status_.ok();
   }
   request_.reset();
+  commit_refusal_ = {};
   request_version_.reset();
   context_.trace.reset();
   ResetPrefetcher();
@@ -168,19 +170,36 @@ Status Session::CreateMissingDatabase(Duration lock_timeout) {
   return UpgradeToWrite(lock_timeout);
 }
 
-Status Session::Commit(PageChanges& changes) {
+Status Session::CheckCommitIsAllowed() {
+  RETURN_IF_ERROR(commit_refusal_);
   if (request_ && !request_->allows_commit) {
     confirmation_status_ = {StatusCode::kCommitNotAllowed,
                             "the request was sent as a read, but it commits a change"};
-    return confirmation_status_;
   }
+  // After a takeover, this commit could succeed although an earlier base was refused. Otherwise it
+  // shares their outcome, and a wait under the writer lock would only delay the other writers.
+  if (!std::ranges::all_of(unconfirmed_writers_, [this](const auto& earlier) {
+        return writer_->DependsOnBaseOf(*earlier);
+      })) {
+    ConfirmBases();
+  }
+  return confirmation_status_;
+}
+
+Status Session::Commit(PageChanges& changes) {
+  RETURN_IF_ERROR(CheckCommitIsAllowed());
   Result<DatabaseVersion> committed = writer_->Commit(changes);
   if (!committed.ok()) {
+    if (committed.status().code() == StatusCode::kCommitUnknown) {
+      commit_outcome_ = CommitOutcome::kUnknown;
+    }
     RetireWriter();
     request_version_.reset();
     return committed.status();
   }
   writer_.reset();
+  unconfirmed_writers_.clear();
+  commit_outcome_ = std::max(commit_outcome_, CommitOutcome::kSaved);
   ++saved_commit_count_;
   restartable_start_time_.reset();
   SetVersion(*std::move(committed));

@@ -17,6 +17,7 @@ namespace coldpage {
 //  2. Inside a request, each transaction reads the newest state that the request has seen. Outside
 //     a request, each transaction validates its own version.
 //  3. An unpublished state is read only inside a request, and EndRequest waits for its publication.
+//  4. A commit is saved only if every state that its request read before it is published.
 class Session {
  public:
   // Returns the running statement. It is used outside requests.
@@ -33,6 +34,8 @@ class Session {
   // Begins a read-only request on a version that ReadCurrentVersion returned earlier.
   void BeginRequestAt(DatabaseVersion version);
   void SetStatementIndex(size_t statement_index) { statement_index_ = statement_index; }
+  void RefuseCommits(Status reason) { commit_refusal_ = std::move(reason); }
+  CommitOutcome TakeCommitOutcome() { return std::exchange(commit_outcome_, {}); }
   Status EndRequest();
   // Empty if the request continues a transaction that has already read.
   const std::optional<DatabaseVersion>& GetRequestVersion() const { return request_version_; }
@@ -68,6 +71,7 @@ class Session {
   ReadOptions MakeReadOptions();
   void SetVersion(DatabaseVersion version);
   Status CreateMissingDatabase(Duration lock_timeout);
+  Status CheckCommitIsAllowed();
   void RetireWriter();
   void ConfirmBases();
   Result<Bytes> ReadPage(PageNumber page_number);
@@ -98,7 +102,9 @@ class Session {
   bool is_base_confirmed_ = true;
   // Ended write transactions whose bases were read, and may not be published yet.
   std::vector<std::unique_ptr<WriteTransaction>> unconfirmed_writers_;
-  Status confirmation_status_;
+  Status confirmation_status_;  // The result of EndRequest.
+  Status commit_refusal_;
+  CommitOutcome commit_outcome_ = CommitOutcome::kNotSaved;
 
   uint64_t version_number_ = 0;
   uint64_t saved_commit_count_ = 0;

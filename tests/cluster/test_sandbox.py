@@ -64,7 +64,7 @@ def test_ordinary_statements_work(client: HranaClient) -> None:
     ("PRAGMA temp.user_version = 7", "PRAGMA temp.user_version"),
     ("PRAGMA TEMP.application_id = 7", "PRAGMA temp.application_id"),
     ("EXPLAIN PRAGMA query_only = ON", "PRAGMA query_only"),
-    ("PRAGMA foreign_keys = ON", "PRAGMA foreign_keys"),
+    ("PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys"),
     ("PRAGMA journal_mode = WAL", "PRAGMA journal_mode"),
     ("INSERT INTO items VALUES (5, 'x')", "SELECT last_insert_rowid(), changes(), total_changes()"),
     ("BEGIN; DELETE FROM items", "SELECT count(*) FROM items")])
@@ -105,10 +105,12 @@ def test_memory_and_temporary_files_are_limited(cluster: Cluster) -> None:
 def test_timeout_ends_the_pipeline(cluster: Cluster) -> None:
     client = cluster.start_node("--query-timeout", "2s").create_items_database("tenant")
     statements = ["BEGIN", "DELETE FROM items", ENDLESS_QUERY, "COMMIT"]
-    results = client.send_pipeline([make_execute_request(sql) for sql in statements],
-                                   keeps_open=True)
+    requests = [make_execute_request(sql) for sql in statements]
+    results = client.send_pipeline(requests, keeps_open=True)
     assert [result["error"]["code"] for result in results[2:]] == ["LIMIT_EXCEEDED"] * 2
     assert client.baton is None
+    with expect_error("LIMIT_EXCEEDED"):
+        client.send_pipeline(requests[:3], keeps_open=True)
     assert client.execute("SELECT count(*) FROM items") == [(1,)]
 
 
@@ -151,9 +153,12 @@ def test_bad_body_is_refused(node: Node, body: bytes, status: int) -> None:
     assert send_request("POST", f"{node.url}/db/name/v2/pipeline", body).status == status
 
 
-def test_open_streams_are_limited(node: Node, client: HranaClient) -> None:
+def test_open_transactions_are_limited(cluster: Cluster) -> None:
+    node = cluster.start_node("--transaction-idle-timeout", "1h")
+    client = node.create_items_database("tenant")
     url = f"{node.url}/db/{client.database_name}/v2/pipeline"
-    responses = [send_request("POST", url, b'{"requests": []}') for _ in range(513)]
+    body = json.dumps({"requests": [make_execute_request("BEGIN")]}).encode()
+    responses = [send_request("POST", url, body) for _ in range(513)]
     assert [response.status for response in responses] == [200] * 512 + [503]
     assert responses[-1].headers["Retry-After"] == "1"
     assert client.execute("SELECT 1") == [(1,)]

@@ -42,7 +42,9 @@ bool FuzzHrana(std::string_view input) {
     std::string body(input);
     Result<Pipeline> pipeline = ParsePipeline(body, is_cursor);
     StoredSql stored_sql;
-    if (!pipeline.ok() || !ResolveStoredSql(*pipeline, stored_sql).ok()) continue;
+    MemoryBudget budget(1024 * kMiB);
+    MemoryAccount account(budget, "tenant");
+    if (!pipeline.ok() || !ResolveStoredSql(*pipeline, stored_sql, account).ok()) continue;
     COLDPAGE_CHECK(pipeline->settings.size() == pipeline->statements.size());
     std::ignore = ClassifyPipeline(*pipeline);
     is_accepted = true;

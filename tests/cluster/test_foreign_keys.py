@@ -1,0 +1,102 @@
+"""Nodes enforce foreign keys by default, and table rebuilds keep the child rows."""
+
+from typing import Callable
+
+import pytest
+
+from support.cluster import Cluster
+from support.hrana import HranaClient, expect_error, make_execute_request
+
+SCHEMA = ("CREATE TABLE parent(id INTEGER PRIMARY KEY);"
+          "CREATE TABLE child(parent_id REFERENCES parent ON DELETE {action});"
+          "INSERT INTO parent VALUES (1), (2); INSERT INTO child VALUES (1), (2)")
+INSERT_ORPHAN = "INSERT INTO child VALUES (99)"
+DISABLE, ENABLE = "PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON"
+REBUILD = ["CREATE TABLE new_parent(id INTEGER PRIMARY KEY, name TEXT)",
+           "INSERT INTO new_parent(id) SELECT id FROM parent", "DROP TABLE parent",
+           "ALTER TABLE new_parent RENAME TO parent"]
+MIGRATIONS = {
+    "drizzle": [DISABLE, *REBUILD, ENABLE],
+    "prisma": ["PRAGMA defer_foreign_keys=ON", DISABLE, *REBUILD, ENABLE,
+               "PRAGMA defer_foreign_keys=OFF"],
+    "no_pragma": REBUILD,
+    "rename_first": [DISABLE, "PRAGMA legacy_alter_table=ON",
+                     "ALTER TABLE parent RENAME TO old_parent",
+                     "CREATE TABLE parent(id INTEGER PRIMARY KEY, name TEXT)",
+                     "INSERT INTO parent(id) SELECT id FROM old_parent", "DROP TABLE old_parent"]}
+
+
+def send_as_pipeline(client: HranaClient, statements: list[str]) -> None:
+    results = client.send_pipeline([make_execute_request(sql) for sql in statements])
+    assert [result.get("error") for result in results] == [None] * len(statements)
+
+
+def send_as_transaction(client: HranaClient, statements: list[str]) -> None:
+    send_as_pipeline(client, ["BEGIN", *statements, "COMMIT"])
+
+
+def send_as_migrate_call(client: HranaClient, statements: list[str]) -> None:
+    send_as_pipeline(client, [DISABLE, "BEGIN", *statements, "COMMIT", ENABLE])
+
+
+def send_as_sequence(client: HranaClient, statements: list[str]) -> None:
+    client.execute_script(";".join(statements))
+
+
+def send_on_one_stream(client: HranaClient, statements: list[str]) -> None:
+    for sql in statements:
+        client.execute(sql, keeps_open=True)
+    client.send_pipeline([])
+
+
+def send_on_separate_streams(client: HranaClient, statements: list[str]) -> None:
+    for sql in statements:
+        client.execute(sql, keeps_open="legacy_alter_table" in sql)
+
+
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "RESTRICT"])
+@pytest.mark.parametrize("migration_name", MIGRATIONS)
+@pytest.mark.parametrize("send_statements", [
+    send_as_transaction, send_as_migrate_call, send_as_sequence, send_on_one_stream,
+    send_on_separate_streams])
+def test_table_rebuild_keeps_child_rows(
+        client: HranaClient, send_statements: Callable[[HranaClient, list[str]], None],
+        migration_name: str, action: str) -> None:
+    client.execute_script(SCHEMA.format(action=action))
+    send_statements(client, MIGRATIONS[migration_name])
+    assert client.execute("SELECT id, name FROM child JOIN parent ON id = parent_id") == [
+        (1, None), (2, None)]
+    with expect_error("SQLITE_CONSTRAINT"):
+        client.execute(INSERT_ORPHAN)
+
+
+def test_each_stream_starts_with_enforcement(client: HranaClient) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    send_as_pipeline(client, [DISABLE, INSERT_ORPHAN])
+    with expect_error("SQLITE_CONSTRAINT"):
+        client.execute(INSERT_ORPHAN)
+    # SQLite applies the pragma when it prepares it, which `describe` does too.
+    client.send({"type": "describe", "sql": DISABLE}, keeps_open=True)
+    client.execute("DELETE FROM parent WHERE id = 1")
+    assert client.execute("SELECT * FROM child") == [(2,), (99,)]
+
+
+def test_pragma_inside_transaction_ends_with_it(client: HranaClient) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    with expect_error("SQLITE_CONSTRAINT"):
+        client.execute_script(f"BEGIN; {DISABLE}; DELETE FROM parent; COMMIT; {INSERT_ORPHAN}")
+    assert client.execute("SELECT count(*), (SELECT count(*) FROM parent) FROM child") == [(2, 0)]
+
+
+def test_drop_table_cascades_after_explicit_pragma(client: HranaClient) -> None:
+    client.execute_script(f"{SCHEMA.format(action='CASCADE')}; {ENABLE}; DROP TABLE parent")
+    assert client.execute("SELECT * FROM child") == []
+
+
+def test_option_turns_enforcement_off(cluster: Cluster) -> None:
+    client = cluster.start_node("--foreign-keys", "off").create_items_database("tenant")
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    with expect_error("SQLITE_CONSTRAINT"):
+        client.execute_script(f"{ENABLE}; {INSERT_ORPHAN}")
+    client.execute(INSERT_ORPHAN)
+    assert client.execute("PRAGMA foreign_keys") == [(0,)]
