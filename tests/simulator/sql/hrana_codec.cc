@@ -36,13 +36,19 @@ Json EncodeEntry(const PipelineEntry& entry) {
   return {{"type", "batch"}, {"batch", {{"steps", std::move(steps)}}}};
 }
 
+StepReply DecodeError(const Json& error, ClientRequest& request) {
+  StepReply reply{.error_code = error.at("code")};
+  if (!error.contains("saved")) return reply;
+  const bool ends_writes =
+      reply.error_code == kPartiallySavedCode || reply.error_code == kUnknownOutcomeCode;
+  (ends_writes ? request.last_saved_position : reply.last_saved_position) = {
+      error["saved"].at("request_index"), error["saved"].at("statement_count")};
+  return reply;
+}
+
 StepReply DecodeStep(const Step& step, const Json& result, const Json& error,
                      ClientRequest& request) {
-  if (error.contains("saved")) {
-    request.last_saved_position = {error["saved"].at("request_index"),
-                                   error["saved"].at("statement_count")};
-  }
-  if (!error.is_null()) return {.error_code = error.at("code")};
+  if (!error.is_null()) return DecodeError(error, request);
   if (result.is_null()) return {.is_skipped = true};
   StepReply reply{.affected_row_count = result.at("affected_row_count").get<int64_t>()};
   if (step.statements[0].returns_tokens) {

@@ -34,12 +34,12 @@ Network& Network::GetInstance() {
 }
 
 void Network::Listen(uint16_t port, Process& process, std::function<void(int)> accept) {
-  listeners_[port] = {&process, std::move(accept)};
+  listeners_[process.GetId()] = {port, &process, std::move(accept)};
   processes_by_runtime_[&process.GetRuntime()] = &process;
 }
 
 void Network::ResetSockets(const Process& process) {
-  std::erase_if(listeners_, [&](const auto& entry) { return entry.second.process == &process; });
+  listeners_.erase(process.GetId());
   for (Endpoint& endpoint : endpoints_) {
     if (endpoint.process != &process || endpoint.is_closed) continue;
     SendSegment(endpoint, {Segment::Type::kReset});
@@ -56,7 +56,8 @@ int Network::OpenSocket() { return AddEndpoint(processes_by_runtime_[&GetSystemR
 
 int Network::ConnectSocket(int descriptor, uint16_t port) {
   Endpoint& client = GetEndpoint(descriptor);
-  const auto entry = listeners_.find(port);
+  const auto entry =
+      std::ranges::find(listeners_, port, [](const auto& pair) { return pair.second.port; });
   if (entry == listeners_.end() || entry->second.process->IsCrashed()) return -ECONNREFUSED;
   const Listener listener = entry->second;
   if (IsPartitioned(client.process, listener.process)) {

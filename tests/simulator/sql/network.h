@@ -22,7 +22,8 @@ class Network {
   static Network& GetInstance();
   static bool IsSimulatedDescriptor(int descriptor) { return descriptor >= kFirstDescriptor; }
 
-  // Calls `accept` with the descriptor of each new connection. Replaces the port's listener.
+  // Calls `accept` with the descriptor of each new connection. Of several processes that
+  // listen on one port, the newest receives the connections.
   void Listen(uint16_t port, Process& process, std::function<void(int)> accept);
   // Ends the listening of `process`, and resets its connections.
   void ResetSockets(const Process& process);
@@ -65,6 +66,7 @@ class Network {
   };
 
   struct Listener {
+    uint16_t port = 0;
     const Process* process = nullptr;
     std::function<void(int)> accept;
   };
@@ -82,7 +84,7 @@ class Network {
   const double loss_rate_;
   const double stall_rate_;
   std::deque<Endpoint> endpoints_;
-  std::map<uint16_t, Listener> listeners_;
+  std::map<ProcessId, Listener, std::greater<>> listeners_;
   std::map<const Runtime*, const Process*> processes_by_runtime_;
 };
 

@@ -44,11 +44,20 @@ struct Statement {
   bool returns_tokens = false;
 };
 
+// Names a statement of a request, as the field "saved" of an error does.
+struct StatementPosition {
+  size_t entry_index = 0;
+  size_t statement_number = 0;  // Counts from 1 within the entry.
+
+  auto operator<=>(const StatementPosition&) const = default;
+};
+
 struct StepReply {
   bool is_skipped = false;
   std::string error_code;  // Empty after success.
   std::optional<std::vector<Token>> tokens;
   std::optional<int64_t> affected_row_count;
+  std::optional<StatementPosition> last_saved_position;  // Of a sequence that failed by itself.
 };
 
 // The first two refer to the previous step of the batch.
@@ -69,14 +78,6 @@ struct PipelineEntry {
   std::vector<Step> steps;
 };
 
-// Names a statement of a request, as the field "saved" of an error does.
-struct StatementPosition {
-  size_t entry_index = 0;
-  size_t statement_number = 0;  // Counts from 1 within the entry.
-
-  auto operator<=>(const StatementPosition&) const = default;
-};
-
 // One HTTP request, and its reply.
 struct ClientRequest {
   std::vector<PipelineEntry> entries;
@@ -85,7 +86,7 @@ struct ClientRequest {
   size_t number = 0;  // Names it in the trace.
   // Of the whole request, whose steps then have no replies. kUnknownOutcomeCode without a reply.
   std::string error_code;
-  std::optional<StatementPosition> last_saved_position;  // If an error of the reply states it.
+  std::optional<StatementPosition> last_saved_position;  // If an error ended its writes.
   size_t min_row_count = 0;  // The rows that were acknowledged before it was sent.
   size_t max_row_count = 0;  // The rows that were saved when its reply arrived.
 };

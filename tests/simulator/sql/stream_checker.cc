@@ -94,12 +94,13 @@ class StreamModel {
       position_.statement_number += statements.size();
       return HasSavedWrite(statements) ? SessionStates() : states;
     }
+    last_saved_position_ =
+        reply.last_saved_position ? reply.last_saved_position : request_->last_saved_position;
     // Any statement of a failed sequence can be the one that failed.
     SessionStates failed_states;
     for (; !statements.empty(); statements = statements.subspan(1)) {
       ++position_.statement_number;
-      const bool must_commit =
-          last_rule_ >= kPartialSaveRule && position_ == request_->last_saved_position;
+      const bool must_commit = last_rule_ >= kPartialSaveRule && position_ == last_saved_position_;
       SessionStates next_states;
       for (const SessionState& state : states) {
         if (!HasSavedWrite(statements)) AddFailures(state, statements[0], step, failed_states);
@@ -185,7 +186,7 @@ class StreamModel {
     if (reply.error_code == kUnknownOutcomeCode) {
       output.insert(SessionState());
     } else if (last_rule_ < kPartialSaveRule ||
-               position_ <= request_->last_saved_position.value_or(position_)) {
+               position_ <= last_saved_position_.value_or(position_)) {
       output.insert({.min_row_count = row_count, .has_just_committed = true});
     }
   }
@@ -251,7 +252,8 @@ class StreamModel {
   const std::span<const Row> saved_rows_;
   const Rule last_rule_;
   const ClientRequest* request_ = nullptr;
-  StatementPosition position_;  // In `request_`.
+  StatementPosition position_;                            // In `request_`.
+  std::optional<StatementPosition> last_saved_position_;  // As reported for the current step.
 };
 
 }  // namespace
