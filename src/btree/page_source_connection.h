@@ -1,11 +1,16 @@
 #pragma once
 
+#include <chrono>
+
 #include "btree/page_source.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
 
 inline constexpr char kPageSourceVfsName[] = "coldpage-page-source";
+
+// For work on a whole schema outside a request. 10,000 ordinary tables take a fraction of it.
+inline constexpr std::chrono::seconds kMaxSchemaCpuTime(5);
 
 // Opens a read-only, immutable SQLite connection over `pages`, for EXPLAIN and schema pragmas.
 // `pages` outlives the connection, which is not thread-safe. A failed read is SQLITE_IOERR_READ.

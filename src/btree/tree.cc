@@ -133,8 +133,7 @@ Result<std::string> ReadPayload(PageSource& pages, uint32_t usable_size, const C
 Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHeader& header) {
   ASSIGN_OR_RETURN(const TreePages tree, ListTreePages(pages, header.usable_size, 1));
   std::vector<SchemaEntry> entries;
-  // Cells that share one overflow chain would otherwise take quadratic memory.
-  int64_t remaining_bytes = int64_t{pages.GetPageCount()} * header.page_size;
+  uint64_t schema_bytes = 0;
   Bytes image;
   for (const TreeLeaf& leaf : tree.leaves) {
     ASSIGN_OR_RETURN(const BtreePage page,
@@ -142,8 +141,11 @@ Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHea
     if (page.GetType() != PageType::kTableLeaf) return MakePageError(leaf.page_number);
     for (size_t index = 0; index < page.GetCellCount(); ++index) {
       const std::optional<Cell> cell = page.GetCell(index);
-      if (!cell || cell->payload_size > remaining_bytes) return MakePageError(leaf.page_number);
-      remaining_bytes -= cell->payload_size;
+      if (!cell) return MakePageError(leaf.page_number);
+      schema_bytes += sizeof(SchemaEntry) + cell->payload_size;
+      if (schema_bytes > kMaxSchemaBytes) {
+        return MakeError(StatusCode::kCorrupt, "the schema exceeds {} bytes", kMaxSchemaBytes);
+      }
       ASSIGN_OR_RETURN(const std::string record, ReadPayload(pages, header.usable_size, *cell));
       entries.push_back(ParseSchemaRow(record, header.encoding));
     }

@@ -12,6 +12,8 @@
 namespace coldpage {
 
 inline constexpr size_t kMaxTreeDepth = 20;  // As in SQLite.
+// A database with a larger schema works, but without a join index or planning.
+inline constexpr uint64_t kMaxSchemaBytes = 16 * kMiB;
 
 struct TreeLeaf {
   PageNumber page_number = 0;
@@ -45,6 +47,7 @@ struct SchemaEntry {
 };
 
 // Returns the rows in rowid order. sqlite_schema itself, whose root is page 1, is not among them.
+// A schema above kMaxSchemaBytes counts as malformed.
 Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHeader& header);
 
 }  // namespace coldpage

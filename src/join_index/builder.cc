@@ -19,6 +19,9 @@ constexpr uint64_t kTaskLeafBytes = 4 * kMiB;
 constexpr uint64_t kMaxBatchSectionBytes = 64 * kMiB;
 // The sections of a tree are chosen again when its leaf count has changed by this factor.
 constexpr uint64_t kReplanFactor = 2;
+// A build reads a page for two samples and for the sections, each of which can follow an overflow
+// chain up to three times. Only trees or cells that share pages, in a malformed file, need more.
+constexpr uint64_t kMaxReadsPerPage = 16;
 
 // Tells failed reads, which fail the build, from malformed trees, which are left out.
 class ErrorRecordingSource : public PageSource {
@@ -31,6 +34,9 @@ class ErrorRecordingSource : public PageSource {
     pages_.PrefetchPages(page_numbers);
   }
   Result<Bytes> ReadPage(PageNumber page_number) override {
+    if (++read_count_ > kMaxReadsPerPage * GetPageCount()) {
+      return Status(StatusCode::kCorrupt, "pages belong to several B-trees or overflow chains");
+    }
     Result<Bytes> page = pages_.ReadPage(page_number);
     if (!page.ok()) {
       const MutexLock lock(mutex_);
@@ -47,7 +53,8 @@ class ErrorRecordingSource : public PageSource {
  private:
   PageSource& pages_;
   Mutex mutex_;
-  Status read_status_;
+  std::atomic<uint64_t> read_count_ = 0;
+  Status read_status_ GUARDED_BY(mutex_);
 };
 
 uint64_t ComputeLeafChecksum(std::span<const TreeLeaf> leaves) {

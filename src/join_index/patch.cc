@@ -25,6 +25,8 @@ constexpr int64_t kMaxStateInteger = 15;
 constexpr size_t kMinPatchIdentifierBytes = 12;
 constexpr size_t kMinIndexKeyBytes = 40;
 constexpr size_t kIndexKeyMarginBytes = 8;  // For keys that are inserted beside this one later.
+// A chain is followed up to four times. Only cells that share a chain, or a cycle, need many more.
+constexpr size_t kMaxFollowedLinksPerPage = 64;
 
 enum Image : uint8_t { kOldImage, kNewImage };
 
@@ -49,11 +51,12 @@ struct CellSource {
 // The old cells that can have moved, by their bytes.
 using CellSourceMap = std::unordered_map<std::string_view, CellSource>;
 
-bool ListCells(const BtreePage& page, std::vector<std::string_view>& cells) {
+bool ListCells(const BtreePage& page, size_t usable_size, std::vector<std::string_view>& cells) {
   cells.reserve(page.GetCellCount());
   for (size_t index = 0; index < page.GetCellCount(); ++index) {
     const std::optional<Cell> cell = page.GetCell(index);
-    if (!cell) return false;
+    if (!cell || cell->bytes.size() > usable_size) return false;
+    usable_size -= cell->bytes.size();  // Cells that overlap exceed the page.
     cells.push_back(cell->bytes);
   }
   return true;
@@ -172,14 +175,14 @@ class PatchBuilder {
   void CompareImages(size_t page_index) {
     CommitPage& page = pages_[page_index];
     const bool is_leaf = page.new_page && page.new_page->IsLeaf();
-    if (is_leaf) page.is_malformed = !ListCells(*page.new_page, page.new_cells);
+    if (is_leaf) page.is_malformed = !ListCells(*page.new_page, usable_size_, page.new_cells);
     if (!page.old_page) return;
     const size_t group = FindGroup(page_index, kOldImage);
     if (!page.old_page->IsLeaf()) {
       if (!page.has_changed_parent) top_pages_[group] = GetPageNumber(page);
       return;
     }
-    if (!ListCells(*page.old_page, page.old_cells)) return page.old_cells.clear();
+    if (!ListCells(*page.old_page, usable_size_, page.old_cells)) return page.old_cells.clear();
     const auto& old_cells = page.old_cells;
     const auto& new_cells = page.new_cells;
     if (is_leaf && page.old_page->GetType() == page.new_page->GetType() &&
@@ -218,6 +221,7 @@ class PatchBuilder {
     while (chain.pages.size() < std::min<size_t>(cell.overflow_page_count, pages_.size() + 1)) {
       const std::optional<size_t> index = FindPageIndex(chain.pages.back());
       if (!index || pages_[*index].change->new_image.size() < 4) break;
+      if (++followed_link_count_ > kMaxFollowedLinksPerPage * pages_.size()) break;
       chain.pages.push_back(LoadBigEndian32(pages_[*index].change->new_image.data()));
     }
     return chain;
@@ -328,6 +332,7 @@ class PatchBuilder {
   std::map<PageNumber, CellSource> chain_sources_;  // By first overflow page.
   std::map<size_t, PageNumber> top_pages_;          // The highest old interior page of each group.
   std::deque<std::string> literals_;
+  mutable size_t followed_link_count_ = 0;
 };
 
 }  // namespace

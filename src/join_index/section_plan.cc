@@ -20,6 +20,9 @@ constexpr size_t kKeySizeToleranceBytes = 2;  // A sample can miss the extreme s
 // A further key column is essential if the columns before it leave this many rows to choose from.
 constexpr size_t kMinSelectiveGroupSize = 16;
 constexpr size_t kSectionOverheadBytes = 24;
+// Each section parses every record again, and each column is compared with every key domain.
+constexpr size_t kMaxSectionsPerTree = 2 * kMaxProfiledColumnCount;
+constexpr size_t kMaxKeyDomainCount = 1024;
 
 struct TreeSample {
   std::vector<LeafCells> leaves;
@@ -196,6 +199,7 @@ uint64_t EstimateRowidSize(const TreeSample& sample) {
 }  // namespace
 
 void KeyDomains::AddDomains(const KeyDomains& other) {
+  if (rowid_limits.size() + key_size_ranges.size() >= kMaxKeyDomainCount) return;
   rowid_limits.insert(rowid_limits.end(), other.rowid_limits.begin(), other.rowid_limits.end());
   std::ranges::copy(other.key_size_ranges, std::back_inserter(key_size_ranges));
   for (const auto& [key_size, prefix_bytes] : other.prefix_bytes_by_key_size) {
@@ -252,6 +256,7 @@ std::vector<SectionEntry> PlanSections(PageSource& pages, uint32_t usable_size,
     const bool is_in_first_section = !schema.is_table && (position == 0 || column.is_locator) &&
                                      sections[0].columns.size() < kMaxSectionColumnCount;
     if (!is_in_first_section) {
+      if (sections.size() >= kMaxSectionsPerTree) continue;
       const auto priority = ChoosePriority(column, profile, is_key, is_selective_key, domains);
       // A resident tree has sections only so that later commits can refer to its cells.
       if (!priority || (schema.is_resident && !IsEssential(*priority))) continue;

@@ -21,9 +21,10 @@ Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size, PageNum
     return MakeError(StatusCode::kCorrupt, "page {} is not a leaf of its B-tree", page_number);
   }
   leaf.cells.reserve(page->GetCellCount());
+  size_t cell_bytes = 0;  // Exceeds the page if cells overlap.
   for (size_t index = 0; index < page->GetCellCount(); ++index) {
     const std::optional<Cell> cell = page->GetCell(index);
-    if (!cell)
+    if (!cell || (cell_bytes += cell->bytes.size()) > usable_size)
       return MakeError(StatusCode::kCorrupt, "cell {} of page {} is malformed", index, page_number);
     leaf.cells.push_back(*cell);
   }

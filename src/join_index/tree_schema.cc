@@ -5,6 +5,8 @@
 
 #include "btree/page_source_connection.h"
 #include "btree/tree.h"
+#include "sql/cpu_limit.h"
+#include "sql/tokenizer.h"
 #include "util/checksum.h"
 #include "util/text.h"
 
@@ -14,6 +16,12 @@ namespace {
 // The part of a column's name that names its parent table.
 constexpr size_t kMinStemBytes = 3;
 constexpr size_t kMaxStemBytes = 64;
+constexpr size_t kMaxParentNameBytes = 2 * kMaxStemBytes;  // Each inferred key holds a copy.
+// Each index repeats the primary key's columns, so pragmas can return far more than the schema
+// holds.
+constexpr uint64_t kMaxPragmaBytes = 8 * kMaxSchemaBytes;
+// Each foreign key is compared with the columns and the foreign keys of two tables.
+constexpr size_t kMaxForeignKeysPerTable = 256;
 
 using PragmaRow = std::vector<std::string>;
 
@@ -47,24 +55,38 @@ struct DeclaredTable {
 
 using TableMap = std::map<std::string, DeclaredTable>;  // By lower-case name.
 
-// The statement form, unlike the table-valued function, cannot be shadowed by a user's view.
-std::vector<PragmaRow> QueryPragma(sqlite3* connection, const char* pragma,
-                                   const std::string& name) {
-  char* sql = sqlite3_mprintf("PRAGMA main.%s(%Q)", pragma, name.c_str());
-  sqlite3_stmt* statement = nullptr;
-  if (sql != nullptr) sqlite3_prepare_v2(connection, sql, -1, &statement, nullptr);
-  sqlite3_free(sql);
-  const StatementHandle handle(statement);
-  std::vector<PragmaRow> rows;
-  while (handle && sqlite3_step(statement) == SQLITE_ROW) {
-    PragmaRow& row = rows.emplace_back();
-    for (int index = 0; index < sqlite3_column_count(statement); ++index) {
-      const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, index));
-      row.emplace_back(text != nullptr ? text : "");
+class PragmaReader {
+ public:
+  explicit PragmaReader(sqlite3* connection) : connection_(connection) {}
+
+  // The statement form, unlike the table-valued function, cannot be shadowed by a user's view.
+  std::vector<PragmaRow> QueryRows(const char* pragma, const std::string& name) {
+    const std::string sql = fmt::format("PRAGMA main.{}({})", pragma, QuoteIdentifier(name));
+    sqlite3_stmt* statement = nullptr;
+    if (!has_failed_) sqlite3_prepare_v2(connection_, sql.c_str(), -1, &statement, nullptr);
+    const StatementHandle handle(statement);
+    std::vector<PragmaRow> rows;
+    int code = SQLITE_ERROR;
+    while (handle && byte_count_ <= kMaxPragmaBytes &&
+           (code = sqlite3_step(statement)) == SQLITE_ROW) {
+      PragmaRow& row = rows.emplace_back();
+      for (int index = 0; index < sqlite3_column_count(statement); ++index) {
+        const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, index));
+        byte_count_ += sizeof(std::string) + row.emplace_back(text != nullptr ? text : "").size();
+      }
     }
+    has_failed_ = code != SQLITE_DONE;
+    if (has_failed_) rows.clear();
+    return rows;
   }
-  return rows;
-}
+
+  bool HasFailed() const { return has_failed_; }
+
+ private:
+  sqlite3* const connection_;
+  uint64_t byte_count_ = 0;
+  bool has_failed_ = false;
+};
 
 bool HasIdentifierName(const std::string& declared_name) {
   if (declared_name.ends_with("Id") || declared_name.ends_with("By")) return true;
@@ -78,19 +100,19 @@ bool HasIdentifierName(const std::string& declared_name) {
   return has_id_suffix || name.starts_with("_id_") || name.starts_with("_fk_");
 }
 
-DeclaredTable ReadDeclaredTable(sqlite3* connection, const SchemaEntry& entry) {
+DeclaredTable ReadDeclaredTable(PragmaReader& pragmas, const SchemaEntry& entry) {
   DeclaredTable table{.entry = &entry};
-  for (const PragmaRow& row : QueryPragma(connection, "table_xinfo", entry.name)) {
+  for (const PragmaRow& row : pragmas.QueryRows("table_xinfo", entry.name)) {
     const JoinRole role = HasIdentifierName(row[1]) ? JoinRole::kJoin : JoinRole::kNone;
     const bool is_virtual = row[6] == "2";
     if (!is_virtual) table.record_column_ids.push_back(std::stoi(row[0]));
     table.columns.push_back({{ConvertToLowerCase(row[1]), role}, row[5] != "0"});
   }
   if (table.columns.empty()) return table;
-  for (const PragmaRow& row : QueryPragma(connection, "index_list", entry.name)) {
+  for (const PragmaRow& row : pragmas.QueryRows("index_list", entry.name)) {
     DeclaredIndex index{
         .name = row[1], .is_unique = row[2] == "1", .is_primary_key = row[3] == "pk"};
-    for (const PragmaRow& column : QueryPragma(connection, "index_xinfo", index.name)) {
+    for (const PragmaRow& column : pragmas.QueryRows("index_xinfo", index.name)) {
       index.column_ids.push_back(std::stoi(column[1]));
       index.key_column_count += column[5] == "1";
     }
@@ -111,17 +133,33 @@ DeclaredTable ReadDeclaredTable(sqlite3* connection, const SchemaEntry& entry) {
   const bool has_rowid_alias = std::ranges::none_of(table.indexes, &DeclaredIndex::is_primary_key);
   for (DeclaredColumn& column : table.columns)
     column.schema.is_rowid_alias = has_rowid_alias && column.is_primary_key;
-  for (const PragmaRow& row : QueryPragma(connection, "foreign_key_list", entry.name)) {
+  for (const PragmaRow& row : pragmas.QueryRows("foreign_key_list", entry.name)) {
+    if (table.foreign_keys.size() == kMaxForeignKeysPerTable) break;
     table.foreign_keys.push_back(
         {ConvertToLowerCase(row[3]), ConvertToLowerCase(row[2]), ConvertToLowerCase(row[4])});
   }
   return table;
 }
 
+// Returns no tables after any failure.
+TableMap ReadDeclaredTables(sqlite3* connection, const std::vector<SchemaEntry>& entries) {
+  TableMap tables;
+  PragmaReader pragmas(connection);
+  for (const SchemaEntry& entry : entries) {
+    if (entry.root_page <= 1 || entry.type != "table" || entry.name.starts_with("sqlite_"))
+      continue;
+    DeclaredTable table = ReadDeclaredTable(pragmas, entry);
+    if (table.columns.empty() || pragmas.HasFailed()) return {};
+    tables[ConvertToLowerCase(entry.name)] = std::move(table);
+  }
+  return tables;
+}
+
 // Treats a column that is named after another table, such as `author` or `authorid`, as a foreign
 // key.
 void InferForeignKeys(DeclaredTable& table, const TableMap& tables) {
   for (const DeclaredColumn& column : table.columns) {
+    if (table.foreign_keys.size() >= kMaxForeignKeysPerTable) return;
     const std::string& name = column.schema.name;
     if (column.schema.is_rowid_alias ||
         std::ranges::count(table.foreign_keys, name, &ForeignKey::column) != 0)
@@ -135,12 +173,14 @@ void InferForeignKeys(DeclaredTable& table, const TableMap& tables) {
 }
 
 // The tables that have a unique index on just one column, by that column's name.
-std::multimap<std::string, std::string> ListUniqueColumns(const TableMap& tables) {
-  std::multimap<std::string, std::string> tables_by_column;
+using UniqueColumnMap = std::map<std::string_view, std::set<std::string_view>>;
+
+UniqueColumnMap ListUniqueColumns(const TableMap& tables) {
+  UniqueColumnMap tables_by_column;
   for (const auto& [table_name, table] : tables) {
     for (const DeclaredIndex& index : table.indexes) {
       if (index.is_unique && index.key_column_count == 1 && index.column_ids[0] >= 0)
-        tables_by_column.emplace(table.columns[index.column_ids[0]].schema.name, table_name);
+        tables_by_column[table.columns[index.column_ids[0]].schema.name].insert(table_name);
     }
   }
   return tables_by_column;
@@ -149,24 +189,29 @@ std::multimap<std::string, std::string> ListUniqueColumns(const TableMap& tables
 // Treats `sku` as a foreign key to the only table whose `sku` is unique, and `customer_email` as
 // one to the unique `email` of `customers`.
 void InferNaturalKeys(const std::string& table_name, DeclaredTable& table,
-                      const std::multimap<std::string, std::string>& tables_by_unique_column) {
+                      const UniqueColumnMap& tables_by_unique_column) {
   for (const DeclaredColumn& column : table.columns) {
+    if (table.foreign_keys.size() >= kMaxForeignKeysPerTable) return;
     const std::string& name = column.schema.name;
     if (column.schema.role != JoinRole::kNone || column.is_primary_key ||
         std::ranges::count(table.foreign_keys, name, &ForeignKey::column) != 0) {
       continue;
     }
     for (size_t stem_size = 0; stem_size < std::min(name.size(), kMaxStemBytes); ++stem_size) {
-      const std::string key = name.substr(stem_size);
-      const std::string stem = name.substr(0, name.find_last_not_of('_', stem_size - 1) + 1);
-      const auto [first, last] = tables_by_unique_column.equal_range(key);
-      const bool has_one_candidate = first != last && std::next(first) == last;
-      const auto parent = std::find_if(first, last, [&](const auto& entry) {
-        if (stem_size > 0) return stem.size() >= kMinStemBytes && entry.second.starts_with(stem);
-        return has_one_candidate && key != "name" && key != "title";
-      });
-      if (parent != last && parent->second != table_name)
-        table.foreign_keys.push_back({name, parent->second, key});
+      const auto candidates =
+          tables_by_unique_column.find(std::string_view(name).substr(stem_size));
+      if (candidates == tables_by_unique_column.end()) continue;
+      const auto& [key, parents] = *candidates;
+      const std::string stem =
+          stem_size == 0 ? "" : name.substr(0, name.find_last_not_of('_', stem_size - 1) + 1);
+      const auto parent = parents.lower_bound(stem);
+      const bool is_specific = stem_size == 0
+                                   ? parents.size() == 1 && key != "name" && key != "title"
+                                   : stem.size() >= kMinStemBytes;
+      if (is_specific && parent != parents.end() && parent->starts_with(stem) &&
+          *parent != table_name && parent->size() <= kMaxParentNameBytes) {
+        table.foreign_keys.push_back({name, std::string(*parent), std::string(key)});
+      }
     }
   }
 }
@@ -257,14 +302,11 @@ std::vector<TreeSchema> ReadTreeSchemas(PageSource& pages, const JoinIndexBuildO
   if (!entries.ok() || !connection.ok()) return {};
 
   TableMap tables;
+  RunWithSqliteCpuLimit(kMaxSchemaCpuTime,
+                        [&] { tables = ReadDeclaredTables(connection->get(), *entries); });
   std::map<std::string, PageNumber> root_pages;
   for (const SchemaEntry& entry : *entries) {
-    if (entry.root_page <= 1) continue;
-    root_pages[entry.name] = entry.root_page;
-    if (entry.type != "table" || entry.name.starts_with("sqlite_")) continue;
-    DeclaredTable table = ReadDeclaredTable(connection->get(), entry);
-    if (table.columns.empty()) return {};
-    tables[ConvertToLowerCase(entry.name)] = std::move(table);
+    if (entry.root_page > 1) root_pages[entry.name] = entry.root_page;
   }
   const auto tables_by_unique_column = ListUniqueColumns(tables);
   for (auto& [name, table] : tables) {

@@ -172,8 +172,10 @@ class LayoutPlanner {
     inventory_.TakePage(header.first_freelist_trunk, plan_.embedded_pages);
     ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema,
                      ReplaceCorruptWithEmpty(ReadSchema(source_, header)));
+    // A malformed schema can repeat a name, and each tree is walked once.
+    std::set<std::string> statistics_names = {"sqlite_stat1", "sqlite_stat4"};
     for (const SchemaEntry& entry : schema) {
-      if (entry.name.starts_with("sqlite_stat")) RETURN_IF_ERROR(EmbedWholeTree(entry.root_page));
+      if (statistics_names.erase(entry.name) != 0) RETURN_IF_ERROR(EmbedWholeTree(entry.root_page));
     }
     RETURN_IF_ERROR(EmbedFullTextStructures(schema));
     return schema;

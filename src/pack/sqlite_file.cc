@@ -181,11 +181,11 @@ Status CopyWithJournals(const std::string& path, const std::string& copy_path) {
 
 Status RecoverCopy(const std::string& copy_path) {
   ASSIGN_OR_RETURN(const SqliteHandle connection, OpenConnection(copy_path, SQLITE_OPEN_READWRITE));
-  // With writable_schema, a schema that this SQLite version cannot parse is no error.
-  if (sqlite3_exec(connection.get(),
-                   "PRAGMA writable_schema=ON; PRAGMA synchronous=OFF; PRAGMA schema_version;"
-                   "PRAGMA wal_checkpoint(TRUNCATE)",
-                   nullptr, nullptr, nullptr) != SQLITE_OK) {
+  // Unlike PRAGMA wal_checkpoint, these calls do not parse the schema.
+  if (sqlite3_exec(connection.get(), "PRAGMA schema_version", nullptr, nullptr, nullptr) !=
+          SQLITE_OK ||
+      sqlite3_wal_checkpoint_v2(connection.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr,
+                                nullptr) != SQLITE_OK) {
     return MakeSqliteError(connection.get(), "apply the journal or WAL");
   }
   return {};

@@ -8,9 +8,6 @@
 namespace coldpage {
 namespace {
 
-// Later statements are planned when one of them misses.
-constexpr size_t kMaxProgramCount = 128;
-constexpr size_t kMaxInstructionCount = 50'000;
 // A larger tree would take longer in round 2 than its section's parallel ranges take in round 1.
 constexpr uint64_t kMaxWholeTreeBytes = 2 * kMiB;
 constexpr double kAssumedCompressionRatio = 0.4;
@@ -89,17 +86,14 @@ CompiledStatements CompileStatements(SideConnection& connection, PageView& view,
   CompiledStatements compiled;
   std::vector<Program>& programs = compiled.programs;
   std::map<PageNumber, uint64_t> all_whole_trees;
-  size_t instruction_count = 0;
+  CompileBudget budget;
   for (const BoundStatement& statement :
-       statements.first(std::min(statements.size(), kMaxProgramCount))) {
-    if (programs.size() >= kMaxProgramCount || instruction_count >= kMaxInstructionCount) break;
+       statements.first(std::min<size_t>(statements.size(), budget.statement_count))) {
+    if (budget.IsExhausted()) break;  // Later statements are planned when one of them misses.
     ColumnUses uses;
-    for (Program& program :
-         connection.ExplainStatement(statement, kMaxProgramCount - programs.size())) {
+    for (Program& program : connection.ExplainStatement(statement, budget)) {
       AnalyzeDataFlow(program, view, uses);
       AddVirtualTableUses(program, connection, uses);
-      for (const Routine& routine : program.routines)
-        instruction_count += routine.instructions.size();
       programs.push_back(std::move(program));
     }
     const std::map<PageNumber, uint64_t> whole_trees = ChooseWholeTrees(uses, view);

@@ -15,6 +15,9 @@ using enum Opcode;
 constexpr size_t kMaxNodeCount = 200'000;
 constexpr size_t kMaxTrackedColumnCount = 2048;
 constexpr size_t kMaxJoinedCursorCount = 64;
+// One instruction can read thousands of registers. The analysis ends after this many values.
+constexpr size_t kMaxVisitedValuesPerInstruction = 64;
+constexpr size_t kMaxVisitedValueCount = 1'000'000;
 
 enum Mark : uint8_t { kEmbeddedSeekMark = 1, kRelevantMark = 2, kConditionMark = 4, kKeyMark = 8 };
 
@@ -57,7 +60,13 @@ struct CursorState {
 
 class DataFlowGraph {
  public:
-  DataFlowGraph(Program& program, PageView& view) : program_(program), view_(view), nodes_(1) {}
+  DataFlowGraph(Program& program, PageView& view) : program_(program), view_(view), nodes_(1) {
+    size_t instruction_count = 0;
+    for (const Routine& routine : program.routines)
+      instruction_count += routine.instructions.size();
+    max_visited_count_ =
+        std::min(kMaxVisitedValuesPerInstruction * instruction_count, kMaxVisitedValueCount);
+  }
 
   void Analyze(std::map<TreeColumn, ColumnUse>& uses);
 
@@ -73,8 +82,10 @@ class DataFlowGraph {
   void MarkReachable(const Sink& start);
   void AddUse(const Node& node, ColumnUse& use) const;
 
+  bool IsExhausted() const { return visited_count_ > max_visited_count_; }
   int AddNode(Node node) {
-    if (nodes_.size() >= kMaxNodeCount) return 0;
+    visited_count_ += 1 + node.inputs.size() + node.fields.size();
+    if (nodes_.size() >= kMaxNodeCount || IsExhausted()) return 0;
     nodes_.push_back(std::move(node));
     return static_cast<int>(nodes_.size()) - 1;
   }
@@ -94,6 +105,7 @@ class DataFlowGraph {
     last_read_address_ = std::max(last_read_address_, address_);
   }
   int Read(int index) {
+    ++visited_count_;
     registers_[index].is_read = true;
     return registers_[index].node;
   }
@@ -124,6 +136,8 @@ class DataFlowGraph {
   std::vector<Node> nodes_;
   std::vector<RegisterState> registers_;
   std::vector<CursorState> cursors_;
+  size_t visited_count_ = 0;
+  size_t max_visited_count_ = 0;
   size_t routine_index_ = 0;
   int address_ = 0;
   int last_read_address_ = 0;
@@ -308,7 +322,7 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
   } else if ((opcode == kInsert || opcode == kIdxInsert) && cursor.root_page == 0) {
     const std::vector<int> fields = GetFields(p2);
     if (opcode == kInsert) AddInput(GetEphemeralColumn(cursor, kRowidColumn), Read(p3));
-    for (size_t column = 0; column < fields.size(); ++column) {
+    for (size_t column = 0; column < fields.size() && !IsExhausted(); ++column) {
       const int node = GetEphemeralColumn(cursor, static_cast<int>(column));
       AddInput(node, fields[column]);
       std::vector<int> inner_fields = nodes_[fields[column]].fields;
@@ -358,7 +372,7 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
     const size_t first_condition = conditions_.size();
     const size_t guarding_count = guarding_condition_count_;
     expression_end_ = 0;
-    for (address_ = 0; address_ < std::ssize(routine.instructions); ++address_) {
+    for (address_ = 0; address_ < std::ssize(routine.instructions) && !IsExhausted(); ++address_) {
       Instruction& instruction = routine.instructions[address_];
       if ((instruction.operand_uses & kCursorInP1) != 0) {
         VisitCursor(instruction);
@@ -367,6 +381,7 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
         VisitSeek(instruction, table, ReadRange(instruction.p3, std::min(instruction.p2, 2)));
       } else if (instruction.opcode == kProgram) {
         RecordPageRead();
+        visited_count_ += program_.routines[instruction.count].instructions.size();
         for (const Instruction& callee : program_.routines[instruction.count].instructions) {
           if (callee.opcode != kParam) continue;
           int& parameter = parameters_[{instruction.count, callee.p1}];
@@ -412,7 +427,8 @@ void DataFlowGraph::AddUse(const Node& node, ColumnUse& use) const {
 }
 
 void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
-  for (size_t index = 0; index < program_.routines.size(); ++index) VisitRoutine(index);
+  for (size_t index = 0; index < program_.routines.size() && !IsExhausted(); ++index)
+    VisitRoutine(index);
   for (const Sink& sink : sinks_) MarkReachable(sink);
   for (size_t index = 0; index < conditions_.size(); ++index) {
     if (has_limit_ || has_calls_ || index < guarding_condition_count_) {

@@ -49,7 +49,8 @@ void EphemeralCursor::SortAppendedRows() {
   Table& table = *table_;
   if (table.is_unique || !table.is_ordered || table.sorted_count == table.rows.size()) return;
   std::ranges::stable_sort(table.rows, [&](const StoredRow& left, const StoredRow& right) {
-    return std::is_lt(view_.GetValues().CompareKeys(left.key, right.key, table.key_info));
+    return !view_.IsExhausted() &&
+           std::is_lt(view_.GetValues().CompareKeys(left.key, right.key, table.key_info));
   });
   view_.AddSteps(table.rows.size() * std::bit_width(table.rows.size()));
   table.sorted_count = table.rows.size();

@@ -77,6 +77,7 @@ Register Fts5Cursor::FindIndexEntry(int64_t segment, const Register& term, bool 
 }
 
 void Fts5Cursor::PredictDoclist(int64_t segment, const Fts5Term& term) {
+  if (view_.IsFull()) return;
   ValueContext& values = view_.GetValues();
   const Register first = FindIndexEntry(segment, values.CreateBlob(term.key), true);
   const Register next = FindIndexEntry(
@@ -100,6 +101,7 @@ void Fts5Cursor::PredictDoclist(int64_t segment, const Fts5Term& term) {
 }
 
 void Fts5Cursor::PredictDoclists(std::string_view query) {
+  view_.AddSteps(query.size());
   bool is_complete = true;
   const std::vector<int64_t> segments = ListSegments(is_complete);
   for (const Fts5Term& term : ListFts5Terms(connection_, schema_, query)) {
@@ -171,7 +173,7 @@ Truth Fts5Cursor::Filter(int plan_flags, std::string_view plan, Key arguments) {
                       : "MATCH");
     if (kind == 'r') continue;
     is_scan_ = false;
-    if (arguments[index].IsExact())
+    if (arguments[index].IsExact() && !view_.IsFull())
       PredictDoclists(view_.GetValues().ConvertToUtf8Text(arguments[index]));
   }
   if (is_scan_ && scan.is_single_row) matches_ = {{scan.key[0]}};

@@ -73,10 +73,7 @@ std::optional<Fts5Schema> ReadFts5Schema(const SideConnection& connection,
   const SchemaEntry* table = connection.FindSchemaEntry(table_name);
   if (table == nullptr) return std::nullopt;
   SqlTokenizer tokenizer(table->sql);
-  while (!tokenizer.SkipToken("USING")) {
-    if (!tokenizer.ReadToken()) return std::nullopt;
-  }
-  if (ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText()) != "fts5") return std::nullopt;
+  if (ReadModuleName(tokenizer) != "fts5") return std::nullopt;
   Fts5Schema schema{.name = table->name, .tokenizer = {"unicode61"}};
   std::string content_name = table->name + "_content";
   while (const SqlToken token = tokenizer.ReadToken()) {

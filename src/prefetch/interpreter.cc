@@ -218,7 +218,6 @@ void Interpreter::ExecuteComparison(const Instruction& instruction) {
   if (left.HasBytes() || right.HasBytes()) {
     values_.ApplyAffinity(left, static_cast<char>(instruction.p5 & kAffinityMask));
     values_.ApplyAffinity(right, static_cast<char>(instruction.p5 & kAffinityMask));
-    view_.AddSteps((left.bytes.size() + right.bytes.size()) / 256);
   }
   last_order_ = values_.CompareKeyColumn(left, right, instruction.key_info, 0);
   const Truth truth = TestOrder(instruction.opcode, last_order_);

@@ -11,6 +11,7 @@ namespace {
 using enum Opcode;
 
 constexpr size_t kFunctionStepCount = 40;
+constexpr size_t kAssignedRegistersPerStep = 16;
 constexpr size_t kMaxRowSetSize = 100'000;
 
 Register CreateInteger(int64_t integer) { return Value::CreateInteger(integer); }
@@ -20,9 +21,13 @@ Register CreateInteger(int64_t integer) { return Value::CreateInteger(integer); 
 Register Interpreter::ConvertConstant(const SqlValue& value) {
   if (const auto* integer = std::get_if<int64_t>(&value)) return CreateInteger(*integer);
   if (const auto* real = std::get_if<double>(&value)) return Value::CreateReal(*real);
-  if (const auto* blob = std::get_if<Blob>(&value)) return Value::CreateBlob(blob->bytes);
+  if (const auto* blob = std::get_if<Blob>(&value)) {
+    if (blob->bytes.size() > kMaxPlannedValueBytes) return Register::CreateUnknown(1);
+    return Value::CreateBlob(blob->bytes);
+  }
   const auto* text = std::get_if<std::string>(&value);
   if (text == nullptr) return Value::CreateNull();
+  if (text->size() > kMaxPlannedValueBytes) return Register::CreateUnknown(1);
   if (values_.GetEncoding() == TextEncoding::kUtf8) return Value::CreateText(*text);
   return values_.CreateText(*text);
 }
@@ -48,6 +53,7 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
       frame_->return_locations.erase(p2);
       [[fallthrough]];
     case kNull:
+      view_.AddSteps(std::max(p3 - p2, 0) / kAssignedRegistersPerStep);
       std::fill(registers + p2, registers + std::max(p2, p3) + 1, Value::CreateNull());
       break;
     case kSoftNull:
@@ -55,6 +61,7 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
       break;
     case kMove:
     case kCopy:
+      view_.AddSteps(std::max(p3, 0) / kAssignedRegistersPerStep);
       for (int offset = 0; offset <= p3; ++offset) registers[p2 + offset] = registers[p1 + offset];
       break;
     case kAddImm:
@@ -88,6 +95,7 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
                                                                 : Value::CreateInteger(0);
       break;
     case kAffinity:
+      view_.AddSteps(instruction.text.size() / kAssignedRegistersPerStep);
       for (int offset = 0; offset < std::min<int>(p2, instruction.text.size()); ++offset) {
         values_.ApplyAffinity(registers[p1 + offset], instruction.text[offset]);
       }

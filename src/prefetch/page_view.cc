@@ -7,6 +7,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kPageLoadStepCount = 20;
+constexpr size_t kDecodedPagesPerStep = 32;
 constexpr size_t kMaxEmbeddedLeafCount = 256;
 constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
@@ -120,8 +121,12 @@ void PageView::PredictPage(PageNumber root_page, PageNumber page_number) {
 
 void PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column) {
   AddSteps(2);
+  if (IsExhausted()) return;
   for (const OverflowChain& chain : join_index_->FindOverflowChains(leaf, rowid)) {
-    if (column < chain.first_column) continue;
+    if (column < chain.first_column) {
+      AddSteps(chain.pages.size() / kDecodedPagesPerStep);
+      continue;
+    }
     AddSteps(chain.pages.size());
     for (const PageNumber page_number : chain.pages) PredictPage(leaf.root_page, page_number);
   }
@@ -130,7 +135,7 @@ void PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> r
 void PageView::PredictCellOverflow(PageNumber root_page, const Cell& cell) {
   PageNumber page_number = cell.first_overflow_page;
   const uint32_t page_count = std::min(cell.overflow_page_count, kMaxGuessedOverflowPageCount);
-  for (uint32_t index = 0; index < page_count; ++index) {
+  for (uint32_t index = 0; index < page_count && !IsExhausted(); ++index) {
     if (page_number == 0 || page_number > snapshot_.GetPageCount()) return;
     AddSteps(kPageLoadStepCount);
     PredictPage(root_page, page_number);
@@ -172,6 +177,7 @@ bool PageView::StartRowidSearch(PageNumber root_page) {
 std::vector<PageNumber> PageView::TakeNewPages(std::set<PageNumber>& root_pages) {
   // The step limit ends the lookahead with its batch.
   if (lookahead_) lookahead_->max_step_count = 0;
+  if (!IsExhausted()) max_step_count_ = GetStepCount() + kMaxStepsPerBatch;
   root_pages.merge(new_root_pages_);
   new_root_pages_.clear();
   return std::exchange(new_pages_, {});

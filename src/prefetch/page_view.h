@@ -8,6 +8,7 @@
 
 #include "btree/database_header.h"
 #include "btree/page.h"
+#include "prefetch/memory_charge.h"
 #include "prefetch/register.h"
 #include "snapshot/snapshot.h"
 
@@ -50,7 +51,15 @@ class PageView {
   ValueContext& GetValues() { return values_; }
   JoinIndexReader& GetJoinIndex() { return *join_index_; }
   // A full view is dropped, and the next miss starts another.
-  bool IsFull() const { return memory_bytes_ + values_.GetMemoryBytes() >= kMaxMemoryBytes; }
+  bool IsFull() {
+    is_full_ = is_full_ || IsExhausted() ||
+               memory_bytes_ + values_.GetMemoryBytes() >= kMaxMemoryBytes ||
+               !value_charge_.TryRaiseTo(values_.GetMemoryBytes());
+    return is_full_;
+  }
+  // One instruction, or one walk of a malformed tree, can take any number of steps. Such loops end
+  // early once the view is exhausted, which it then stays.
+  bool IsExhausted() const { return GetStepCount() >= max_step_count_; }
 
   // Returns null if the page is absent or malformed. The page lives as long as this view.
   const BtreePage* FindPage(PageNumber page_number);
@@ -96,10 +105,14 @@ class PageView {
   std::map<std::pair<PageNumber, int64_t>, Key>& GetWrittenRows() { return written_rows_; }
   // Charges work that takes about as long as `step_count` instructions.
   void AddSteps(size_t step_count) { step_count_ += step_count; }
-  uint64_t GetStepCount() const { return step_count_; }
+  uint64_t GetStepCount() const {
+    return step_count_ + values_.GetProcessedBytes() / kBytesPerStep;
+  }
 
  private:
   static constexpr size_t kMaxMemoryBytes = 32 * kMiB;
+  static constexpr uint64_t kMaxStepsPerBatch = 5'000'000;  // About 0.15 s.
+  static constexpr uint64_t kBytesPerStep = 64;
 
   struct ResidentPage {
     Bytes image;
@@ -133,6 +146,9 @@ class PageView {
   size_t rowid_search_count_ = 0;
   size_t memory_bytes_ = 0;
   uint64_t step_count_ = 0;
+  uint64_t max_step_count_ = kMaxStepsPerBatch;
+  MemoryCharge value_charge_;  // The pages belong to the shared cache.
+  bool is_full_ = false;
 };
 
 }  // namespace coldpage

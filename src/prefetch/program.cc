@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <charconv>
 
 #include "prefetch/bytecode_patterns.h"
+#include "sql/tokenizer.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -14,6 +14,10 @@ using enum Opcode;
 
 // How far before a call the instructions that compute its arguments are searched.
 constexpr int kMaxArgumentInstructionCount = 256;
+constexpr size_t kMaxSharedRegisterCount = 1024;  // Each change of the execution path copies them.
+// For each instruction, on average: the distance from a counter back to its reset.
+constexpr size_t kMaxLoopSearchStepCount = 512;
+constexpr size_t kMaxLoopDepth = 128;
 constexpr int kUpdateFlag = 0x04;  // In P5 of Insert.
 
 // Splits "k(2,-B,NOCASE)" or "[3,1]" at its commas, without the brackets.
@@ -42,27 +46,26 @@ KeyInfo ParseKeyInfo(std::string_view text) {
   return key_info;
 }
 
-// Returns the first literal in `sql` with `size` bytes that starts with `prefix`, or else `prefix`.
-std::string FindBlobLiteral(std::string_view sql, std::string_view prefix, size_t size) {
-  if (prefix.size() >= size) return std::string(prefix.substr(0, size));
-  for (size_t quote = sql.find('\'', 1); quote < sql.size(); quote = sql.find('\'', quote + 1)) {
-    const size_t end = quote + 1 + 2 * size;
-    if ((sql[quote - 1] | 0x20) != 'x' || end >= sql.size() || sql[end] != '\'') continue;
-    std::string bytes;
-    for (size_t offset = quote + 1; offset < end; offset += 2) {
-      uint8_t byte = 0;
-      if (std::from_chars(&sql[offset], &sql[offset + 2], byte, 16).ec != std::errc()) break;
-      bytes.push_back(static_cast<char>(byte));
-    }
-    if (bytes.size() == size && bytes.starts_with(prefix) && bytes[prefix.size()] == 0)
-      return bytes;
+// The first blob literal of each size and each prefix before a zero byte.
+using BlobLiterals = std::map<std::pair<size_t, std::string>, std::string>;
+
+BlobLiterals ListBlobLiterals(std::string_view sql) {
+  BlobLiterals literals;
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.kind != SqlTokenKind::kBlob) continue;
+    const std::string bytes = token.DecodeBlob();
+    literals.try_emplace({bytes.size(), bytes.substr(0, bytes.find('\0'))}, bytes);
   }
-  return std::string(prefix);
+  return literals;
 }
 
-SqlValue ParseConstant(const ExplainRow& row, std::string_view sql) {
+SqlValue ParseConstant(const ExplainRow& row, const BlobLiterals& blobs) {
   const std::string text = row.p4.value_or("");
-  if (row.opcode_name == "Blob") return Blob{FindBlobLiteral(sql, text, row.p1)};
+  if (row.opcode_name == "Blob") {
+    const auto literal = blobs.find({row.p1, text});
+    return Blob{literal == blobs.end() ? text.substr(0, row.p1) : literal->second};
+  }
   if (row.opcode_name.starts_with("String")) return text;
   if (!row.p4 || text == "NULL") return {};
   if (const auto integer = ParseNumber<int64_t>(text); integer && row.opcode_name != "Real") {
@@ -72,13 +75,13 @@ SqlValue ParseConstant(const ExplainRow& row, std::string_view sql) {
   return text;
 }
 
-Instruction DecodeInstruction(const ExplainRow& row, std::string_view sql) {
+Instruction DecodeInstruction(const ExplainRow& row, const BlobLiterals& blobs) {
   Instruction instruction{FindOpcode(row.opcode_name), row.p1, row.p2, row.p3, row.p5};
   const Opcode opcode = instruction.opcode;
   std::string& text = instruction.text = row.p4.value_or("");
   instruction.count = ParseNumber<int>(text).value_or(0);
   if (opcode == kConstant || opcode == kColumn) {
-    instruction.constant = ParseConstant(row, sql);
+    instruction.constant = ParseConstant(row, blobs);
   } else if (opcode >= kEq && opcode <= kGe && !text.empty()) {
     instruction.key_info = {{ParseCollation(text.substr(0, text.rfind('-')))}};
   } else if (opcode == kPermutation || opcode == kDeferredSeek || opcode == kReadAllTrees) {
@@ -164,8 +167,10 @@ bool IsCounter(const Instruction& instruction) {
          (instruction.opcode == kIfPos && instruction.p3 > 0);
 }
 
-void ResolveLoops(Routine& routine) {
+// Returns false if that would take quadratic time.
+bool ResolveLoops(Routine& routine) {
   std::vector<Instruction>& instructions = routine.instructions;
+  size_t step_count = 0;
   std::vector<int> loop_ends(routine.cursor_count);
   std::vector<int> enclosing_loops;  // Addresses of Next and Prev, outermost first.
   for (int address = static_cast<int>(instructions.size()) - 1; address >= 0; --address) {
@@ -175,6 +180,7 @@ void ResolveLoops(Routine& routine) {
     if (opcode == kNext || opcode == kPrev) {
       loop_ends[instruction.p1] = address;
       if (instruction.p2 <= address) enclosing_loops.push_back(address);
+      if (enclosing_loops.size() > kMaxLoopDepth) return false;
     }
     if ((instruction.operand_uses & kCursorInP1) != 0) {
       instruction.loop_end = loop_ends[instruction.p1];
@@ -187,12 +193,15 @@ void ResolveLoops(Routine& routine) {
       if (earlier.opcode != kAggStep && earlier.GetOutputRegister() == counter) break;
       if (earlier.opcode == kNull && earlier.p2 <= counter && counter <= earlier.p3) break;
     }
+    step_count += address - reset_address;
+    if (step_count > kMaxLoopSearchStepCount * instructions.size()) return false;
     for (const int end : enclosing_loops) {
       if (instructions[end].p2 > reset_address) {
         instruction.loop_cursors.push_back(instructions[end].p1);
       }
     }
   }
+  return true;
 }
 
 // Returns false if an operand is out of range.
@@ -220,7 +229,8 @@ bool ResolveOperands(Routine& routine) {
   if (std::max(register_count, cursor_count) > kMaxRegisterCount) return false;
   routine.register_count = static_cast<int>(register_count);
   routine.cursor_count = static_cast<int>(cursor_count);
-  ResolveLoops(routine);
+  if (routine.shared_registers.size() > kMaxSharedRegisterCount || !ResolveLoops(routine))
+    return false;
   ResolveSeekGuards(routine);
   SkipConflictErrors(routine);
   return true;
@@ -280,11 +290,12 @@ int Instruction::GetOutputRegister() const {
 
 Program DecodeProgram(const std::vector<std::vector<ExplainRow>>& rows, std::string_view sql) {
   Program program;
+  const BlobLiterals blobs = ListBlobLiterals(sql);
   for (const std::vector<ExplainRow>& routine_rows : rows) {
     Routine& routine = program.routines.emplace_back();
     routine.instructions.reserve(routine_rows.size());
     for (const ExplainRow& row : routine_rows) {
-      routine.instructions.push_back(DecodeInstruction(row, sql));
+      routine.instructions.push_back(DecodeInstruction(row, blobs));
     }
     if (!ResolveOperands(routine)) return {};
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "prefetch/memory_charge.h"
 #include "prefetch/prefetcher.h"
 #include "prefetch/register.h"
 
@@ -62,10 +63,11 @@ struct Program {
   std::vector<Routine> routines;  // The main program, then its triggers.
   std::vector<SqlValue> arguments;
   std::map<std::string, std::string> virtual_table_names;  // By the P4 text of VOpen.
+  MemoryCharge memory_charge;
 };
 
 // `rows` holds one list for each routine. `sql` supplies the blob literals, which EXPLAIN cuts at a
-// zero byte. Returns no routines if the program exceeds kMaxRegisterCount.
+// zero byte. Returns no routines if the program has too many registers, loops or counters.
 Program DecodeProgram(const std::vector<std::vector<ExplainRow>>& rows, std::string_view sql);
 
 }  // namespace coldpage

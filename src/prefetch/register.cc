@@ -11,7 +11,7 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kMaxConcatenatedBytes = 1 << 20;
+constexpr size_t kMaxMergedValueBytes = 1024;
 constexpr double kTwoToThe63 = 9223372036854775808.0;
 constexpr std::string_view kSpaces = " \t\n\v\f\r";
 
@@ -136,7 +136,10 @@ Register MergeRegisters(const Register& left, const Register& right) {
   const bool is_same = left.type == right.type && left.is_prefix == right.is_prefix &&
                        left.integer == right.integer && left.real == right.real &&
                        left.is_bounded == right.is_bounded &&
-                       left.max_integer == right.max_integer && left.bytes == right.bytes;
+                       left.max_integer == right.max_integer &&
+                       left.bytes.size() == right.bytes.size() &&
+                       (left.bytes.data() == right.bytes.data() ||
+                        (left.bytes.size() <= kMaxMergedValueBytes && left.bytes == right.bytes));
   return is_same ? result : Register::CreateUnknown(std::max<int>(result.round_count, 1));
 }
 
@@ -170,6 +173,7 @@ Key ValueContext::CopyRecord(Key fields) {
 }
 
 std::string ValueContext::ConvertToUtf8Text(const Value& value) const {
+  processed_bytes_ += value.bytes.size();
   if (value.HasBytes()) return ConvertToUtf8(value.bytes, encoding_);
   if (value.type != ValueType::kReal) return std::to_string(value.integer);
   char text[32];
@@ -184,6 +188,7 @@ Value ValueContext::ConvertToNumber(const Value& value) const {
 
 std::partial_ordering ValueContext::Compare(const Register& left, const Register& right,
                                             Collation collation) const {
+  processed_bytes_ += sizeof(int64_t) + left.bytes.size() + right.bytes.size();
   if (left.IsInteger() && right.IsInteger()) return left.integer <=> right.integer;
   if (!left.is_bounded && !right.is_bounded) {
     return CompareValues(left, right, collation, encoding_);
@@ -275,7 +280,7 @@ Register ValueContext::ComputeBinary(Opcode opcode, const Register& left, const 
   if (opcode == Opcode::kAnd || opcode == Opcode::kOr) return ComputeLogical(opcode, left, right);
   if (left.IsNull() || right.IsNull()) return Value::CreateNull();
   if (!left.IsExact() || !right.IsExact() ||
-      left.bytes.size() + right.bytes.size() > kMaxConcatenatedBytes) {
+      left.bytes.size() + right.bytes.size() > kMaxPlannedValueBytes) {
     return Register::CreateUnknown(std::max(left.round_count, right.round_count));
   }
   if (opcode == Opcode::kConcat) {

@@ -13,6 +13,9 @@
 
 namespace coldpage {
 
+// A longer text or blob is unknown to the planner.
+inline constexpr size_t kMaxPlannedValueBytes = 256 << 10;
+
 enum class Truth : uint8_t { kFalse, kTrue, kUnknown };
 
 inline Truth ToTruth(bool value) { return value ? Truth::kTrue : Truth::kFalse; }
@@ -73,6 +76,8 @@ class ValueContext {
 
   TextEncoding GetEncoding() const { return encoding_; }
   size_t GetMemoryBytes() const { return memory_bytes_; }
+  // Returns the size of the values that were compared or converted.
+  uint64_t GetProcessedBytes() const { return processed_bytes_; }
 
   Register CreateText(std::string_view utf8_text);
   Register CreateBlob(std::string_view bytes);
@@ -106,6 +111,7 @@ class ValueContext {
   TextEncoding encoding_;
   std::pmr::monotonic_buffer_resource arena_;
   size_t memory_bytes_ = 0;
+  mutable uint64_t processed_bytes_ = 0;
 };
 
 }  // namespace coldpage

@@ -15,7 +15,8 @@ namespace {
 constexpr size_t kMaxSqlBytes = kMiB;
 constexpr int kMaxValueBytes = 2 * kMiB;
 constexpr int kMaxProgramLength = 50'000;
-constexpr int kMaxUnknownFunctionCount = 16;
+// SQLite searches all parameters for each name.
+constexpr size_t kMaxParameterNameComparisonCount = 4'000'000;
 // Some text functions take quadratic time.
 constexpr size_t kMaxFunctionArgumentBytes = 16 * kKiB;
 constexpr size_t kMaxCachedQueryCount = 64;
@@ -67,16 +68,36 @@ Register ReadRegister(sqlite3_stmt* statement, int column, ValueContext& values)
   }
 }
 
-std::vector<std::vector<ExplainRow>> ReadExplainRows(sqlite3_stmt* handle) {
+// Subtracts the size of the decoded rows from `remaining_bytes`, and returns none if that is
+// exceeded.
+std::vector<std::vector<ExplainRow>> ReadExplainRows(sqlite3_stmt* handle,
+                                                     int64_t& remaining_bytes) {
   std::vector<std::vector<ExplainRow>> routines;
   // EXPLAIN QUERY PLAN has other columns.
   while (sqlite3_stmt_isexplain(handle) == 1 && sqlite3_step(handle) == SQLITE_ROW) {
     if (routines.empty() || sqlite3_column_int(handle, 0) == 0) routines.emplace_back();
-    routines.back().push_back({ReadText(handle, 1).value_or(""), sqlite3_column_int(handle, 2),
-                               sqlite3_column_int(handle, 3), sqlite3_column_int(handle, 4),
-                               ReadText(handle, 5), sqlite3_column_int(handle, 6)});
+    const ExplainRow& row = routines.back().emplace_back(
+        ExplainRow{ReadText(handle, 1).value_or(""), sqlite3_column_int(handle, 2),
+                   sqlite3_column_int(handle, 3), sqlite3_column_int(handle, 4),
+                   ReadText(handle, 5), sqlite3_column_int(handle, 6)});
+    // An instruction holds P4 as text and as a value.
+    remaining_bytes -= int64_t{sizeof(Instruction)} + (row.p4 ? 2 * std::ssize(*row.p4) : 0) +
+                       (row.opcode_name == "Blob" ? row.p1 : 0);
+    if (remaining_bytes < 0) return {};
   }
   return routines;
+}
+
+// Returns the memory that a program needs for the values of its parameters.
+int64_t CountArgumentBytes(size_t parameter_count, const BoundStatement& statement) {
+  size_t byte_count = parameter_count * sizeof(SqlValue);
+  const auto add_value = [&](const SqlValue& value) {
+    if (const auto* text = std::get_if<std::string>(&value)) byte_count += text->size();
+    if (const auto* blob = std::get_if<Blob>(&value)) byte_count += blob->bytes.size();
+  };
+  std::ranges::for_each(statement.arguments, add_value);
+  std::ranges::for_each(statement.named_arguments, add_value, &NamedArgument::value);
+  return static_cast<int64_t>(byte_count);
 }
 
 }  // namespace
@@ -107,7 +128,8 @@ Result<Bytes> SideConnection::ReadPage(PageNumber page_number) {
 bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchContext& context) {
   context_ = context;
   context_.reason = "schema";
-  if (snapshot == snapshot_ && connection_) return true;
+  // After a failure, the schema is not read again for each missed page.
+  if (snapshot == snapshot_) return connection_ != nullptr;
   snapshot_ = std::move(snapshot);
   const DatabaseHeader previous = std::exchange(header_, {});
   if (snapshot_->GetPageCount() > 0) {
@@ -128,8 +150,7 @@ bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchConte
        (!has_virtual_tables && ComputeStatisticsChecksum() == statistics_checksum_))) {
     return true;
   }
-  queries_.clear();
-  connection_.reset();
+  CloseConnection();
   return header_.page_size != 0 && OpenConnection();
 }
 
@@ -150,12 +171,28 @@ uint64_t SideConnection::ComputeStatisticsChecksum() {
 void SideConnection::Detach() {
   snapshot_.reset();
   context_ = {};
+  // A connection whose call was abandoned (see sqlite_guard.h) keeps one of these codes.
+  const int code = connection_ ? sqlite3_errcode(connection_.get()) : SQLITE_OK;
+  if (code == SQLITE_TOOBIG || code == SQLITE_INTERRUPT) CloseConnection();
+}
+
+void SideConnection::CloseConnection() {
+  queries_.clear();
+  connection_.reset();
+  schema_.clear();
+  schema_charge_ = {};
 }
 
 bool SideConnection::OpenConnection() {
   Result<std::vector<SchemaEntry>> schema = ReadSchema(*this, header_);
   Result<SqliteHandle> connection = OpenPageSourceConnection(*this);
   if (!schema.ok() || !connection.ok()) return false;
+  size_t schema_bytes = 0;
+  for (const SchemaEntry& entry : *schema) {
+    schema_bytes += sizeof(entry) + entry.type.size() + entry.name.size() +
+                    entry.table_name.size() + entry.sql.size();
+  }
+  if (!schema_charge_.TryRaiseTo(schema_bytes)) return false;
   schema_ = *std::move(schema);
   statistics_checksum_ = ComputeStatisticsChecksum();
   connection_ = *std::move(connection);
@@ -208,29 +245,18 @@ const SchemaEntry* SideConnection::FindSchemaEntry(const std::string& name) cons
 }
 
 StatementHandle SideConnection::Prepare(const std::string& sql) {
-  constexpr std::string_view kUnknownFunction = "no such function: ";
   remaining_progress_count_ = kMaxProgressCallCount;
-  for (int attempt = 0; attempt <= kMaxUnknownFunctionCount; ++attempt) {
-    std::string_view remaining_sql = sql;
-    PrepareResult result = PrepareFirstStatement(connection_.get(), remaining_sql);
-    if (result.result_code == SQLITE_OK) return std::move(result.statement);
-    const std::string message = sqlite3_errmsg(connection_.get());
-    if (message.starts_with("foreign key mismatch")) {
-      sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
-    } else if (const size_t start = message.find(kUnknownFunction); start != std::string::npos) {
-      sqlite3_create_function(
-          connection_.get(), message.c_str() + start + kUnknownFunction.size(), -1,
-          SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, nullptr,
-          [](sqlite3_context*, int, sqlite3_value**) {}, nullptr, nullptr);
-    } else {
-      break;
-    }
+  sqlite3* const handle = connection_.get();
+  StatementHandle statement = PrepareWithPlaceholderFunctions(handle, sql);
+  if (statement || !std::string_view(sqlite3_errmsg(handle)).starts_with("foreign key mismatch")) {
+    return statement;
   }
-  return nullptr;
+  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
+  return PrepareWithPlaceholderFunctions(handle, sql);
 }
 
 // VOpen shows only the address of its virtual table, so each candidate is compiled for comparison.
-void SideConnection::ResolveVirtualTables(Program& program) {
+void SideConnection::ResolveVirtualTables(Program& program, CompileBudget& budget) {
   const auto is_virtual = [](const Instruction& instruction) {
     return instruction.opcode == Opcode::kVOpen || instruction.opcode == Opcode::kVUpdate;
   };
@@ -241,34 +267,42 @@ void SideConnection::ResolveVirtualTables(Program& program) {
   }
   for (const std::string& name : std::exchange(referenced_tables_, {})) {
     const SchemaEntry* entry = FindSchemaEntry(name);
-    if (entry != nullptr && entry->root_page != 0) continue;
+    // A view would compile to the VOpen of the table that it reads.
+    if (entry != nullptr ? entry->root_page != 0 : !name.starts_with("json")) continue;
     const auto handle = Prepare("EXPLAIN SELECT 1 FROM " + QuoteIdentifier(name));
-    for (const std::vector<ExplainRow>& rows : ReadExplainRows(handle.get())) {
+    for (const std::vector<ExplainRow>& rows : ReadExplainRows(handle.get(), budget.byte_count)) {
       const auto row = std::ranges::find(rows, "VOpen", &ExplainRow::opcode_name);
-      // A view compiles to the VOpen of the table that it reads.
-      if (row == rows.end() || (entry == nullptr && !name.starts_with("json"))) continue;
+      if (row == rows.end()) continue;
       program.virtual_table_names[row->p4.value_or("")] = name;
     }
   }
 }
 
 std::vector<Program> SideConnection::ExplainStatement(const BoundStatement& statement,
-                                                      size_t max_count) {
+                                                      CompileBudget& budget) {
   std::vector<Program> programs;
   std::string_view remaining_sql = std::string_view(statement.sql).substr(0, kMaxSqlBytes);
-  for (size_t attempt = 0; attempt < max_count; ++attempt) {
+  for (; !budget.IsExhausted(); --budget.statement_count) {
     const std::string_view text = ConsumeStatement(remaining_sql).text;
     if (text.empty()) break;
     const std::string sql = "EXPLAIN " + std::string(text);
     referenced_tables_.clear();
     const StatementHandle handle = Prepare(sql);
     if (!handle) continue;
+    const size_t parameter_count = sqlite3_bind_parameter_count(handle.get());
+    const int64_t earlier_bytes = budget.byte_count;
+    budget.byte_count -= CountArgumentBytes(parameter_count, statement);
+    if (budget.IsExhausted() ||
+        parameter_count * statement.named_arguments.size() > kMaxParameterNameComparisonCount)
+      break;
     // Bound values can change the plan.
     std::vector<SqlValue> arguments = BindArguments(handle.get(), statement);
-    Program program = DecodeProgram(ReadExplainRows(handle.get()), sql);
-    if (program.routines.empty()) continue;
+    Program program = DecodeProgram(ReadExplainRows(handle.get(), budget.byte_count), sql);
+    if (program.routines.empty() ||
+        !program.memory_charge.TryRaiseTo(earlier_bytes - budget.byte_count))
+      continue;
     program.arguments = std::move(arguments);
-    ResolveVirtualTables(program);
+    ResolveVirtualTables(program, budget);
     programs.push_back(std::move(program));
   }
   return programs;

@@ -14,6 +14,14 @@ namespace coldpage {
 
 using Row = std::vector<Register>;
 
+// What remains of the work that one planning pass may spend on compiling statements.
+struct CompileBudget {
+  int64_t statement_count = 128;
+  int64_t byte_count = 16 * kMiB;  // Of instructions and arguments.
+
+  bool IsExhausted() const { return statement_count <= 0 || byte_count <= 0; }
+};
+
 // A read-only SQLite connection over a snapshot, for the planner's own use. It compiles a tenant's
 // SQL and never runs it. Not thread-safe.
 class SideConnection : private PageSource {
@@ -35,8 +43,8 @@ class SideConnection : private PageSource {
   const SchemaEntry* FindSchemaEntry(const std::string& name) const;
   sqlite3* GetHandle() const { return connection_.get(); }
 
-  // Returns the programs of the statements in `statement` that compile, at most `max_count`.
-  std::vector<Program> ExplainStatement(const BoundStatement& statement, size_t max_count);
+  // Returns the programs of the statements in `statement` that compile within `budget`.
+  std::vector<Program> ExplainStatement(const BoundStatement& statement, CompileBudget& budget);
   // Returns an unknown value unless `name` is a built-in function without effects.
   Register EvaluateFunction(const std::string& name, Key arguments, ValueContext& values);
   // Runs the planner's own `sql` with exact `arguments`, over resident pages only and for a bounded
@@ -52,15 +60,17 @@ class SideConnection : private PageSource {
   Result<Bytes> ReadPage(PageNumber page_number) override;
 
   bool OpenConnection();
+  void CloseConnection();
   uint64_t ComputeStatisticsChecksum();
   StatementHandle Prepare(const std::string& sql);
-  void ResolveVirtualTables(Program& program);
+  void ResolveVirtualTables(Program& program, CompileBudget& budget);
   int AuthorizeAction(int action, const char* name);
 
   std::shared_ptr<Snapshot> snapshot_;
   FetchContext context_;
   DatabaseHeader header_;
   std::vector<SchemaEntry> schema_;
+  MemoryCharge schema_charge_;
   uint64_t statistics_checksum_ = 0;
   bool can_block_ = true;
   PageNumber absent_page_ = 0;

@@ -46,7 +46,7 @@ size_t TreePath::FindTurningDepth(bool is_backward) const {
 
 bool TreePath::Advance(bool is_backward) {
   const size_t depth = FindTurningDepth(is_backward);
-  if (depth == 0) return false;
+  if (depth == 0 || view_->IsExhausted()) return false;
   levels_.resize(depth);
   levels_.back().child_index += is_backward ? -1 : 1;
   ExtendToLeaf([&](const BtreePage& page) { return is_backward ? page.GetCellCount() : 0; });
@@ -55,11 +55,11 @@ bool TreePath::Advance(bool is_backward) {
 
 bool TreePath::FindLeaf(PageNumber leaf_page) {
   DescendToEnd(false);
-  // The page count bounds the search in a malformed tree whose pages have several parents.
-  for (size_t visited_count = 0; visited_count < view_->GetSnapshot().GetPageCount();) {
+  while (!view_->IsExhausted()) {
     if (levels_.empty()) return leaf_.leaf_page == leaf_page;
     Level& parent = levels_.back();
-    for (size_t index = 0; index <= parent.page->GetCellCount(); ++index, ++visited_count) {
+    view_->AddSteps(parent.page->GetCellCount() / 8);
+    for (size_t index = 0; index <= parent.page->GetCellCount(); ++index) {
       parent.child_index = index;
       if (parent.page->GetChild(index) != leaf_page) continue;
       ExtendToLeaf([](const BtreePage&) { return 0; });

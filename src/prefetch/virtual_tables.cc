@@ -67,7 +67,7 @@ std::unique_ptr<Cursor> VirtualTables::OpenCursor(const Program& program,
   std::optional<Fts5Schema>& schema = schema_entry->second;
   if (is_new) schema = ReadFts5Schema(connection_, name);
   if (!schema) return std::make_unique<Cursor>();
-  view_.AddSteps(program.routines[0].instructions.size() / 8);
+  view_.AddSteps(program.routines[0].instructions.size() / 8 + schema->column_names.size());
   return std::make_unique<Fts5Cursor>(view_, connection_, *schema, CallsFunction(program, "bm25"));
 }
 

@@ -21,6 +21,7 @@ namespace {
 
 // The rewrite holds several copies of the text, which no memory limit covers.
 constexpr size_t kMaxRewrittenSqlBytes = 1 << 20;
+constexpr int kMaxUnknownFunctionCount = 16;  // For each statement.
 
 PrepareResult PrepareUnchanged(sqlite3* connection, std::string_view& sql) {
   sqlite3_stmt* statement = nullptr;
@@ -225,6 +226,17 @@ std::optional<PrepareResult> PrepareLimitedWrite(sqlite3* connection, WriteClaus
   return result;
 }
 
+// SQLite has the second wording for functions in the definition of a table or an index.
+std::optional<std::string> FindUnknownFunction(std::string_view message) {
+  for (const std::string_view prefix : {"no such function: ", "unknown function: "}) {
+    const size_t start = message.find(prefix);
+    if (start == std::string_view::npos) continue;
+    if (message.ends_with("()")) message.remove_suffix(2);
+    return ConvertToLowerCase(message.substr(start + prefix.size()));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) {
@@ -244,6 +256,21 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
   if (!rewritten) return PrepareUnchanged(connection, sql);  // Restores the error message.
   if (rewritten->result_code == SQLITE_OK) sql = remaining_sql;
   return *std::move(rewritten);
+}
+
+StatementHandle PrepareWithPlaceholderFunctions(sqlite3* connection, const std::string& sql,
+                                                std::set<std::string>* function_names) {
+  for (int function_count = 0;; ++function_count) {
+    std::string_view remaining_sql = sql;
+    PrepareResult result = PrepareFirstStatement(connection, remaining_sql);
+    if (result.result_code == SQLITE_OK) return std::move(result.statement);
+    const std::optional<std::string> name = FindUnknownFunction(sqlite3_errmsg(connection));
+    if (!name || function_count == kMaxUnknownFunctionCount) return nullptr;
+    if (function_names != nullptr) function_names->insert(*name);
+    sqlite3_create_function(
+        connection, name->c_str(), -1, SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS,
+        nullptr, [](sqlite3_context*, int, sqlite3_value**) {}, nullptr, nullptr);
+  }
 }
 
 }  // namespace coldpage

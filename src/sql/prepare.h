@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <string_view>
 
 #include "util/sqlite_api.h"
@@ -19,5 +21,11 @@ struct PrepareResult {
 // Unlike sqlite3_prepare_v2, it accepts ORDER BY and LIMIT in an UPDATE or DELETE of a table with
 // every build of SQLite. Debian's parser has that syntax, and the official amalgamation's does not.
 PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql);
+
+// Prepares the first statement of `sql` for inspection only. Each function that SQLite lacks is
+// defined as one that returns NULL, and its name is added in lower case to `function_names`, which
+// can be null. Returns null after any other error.
+StatementHandle PrepareWithPlaceholderFunctions(sqlite3* connection, const std::string& sql,
+                                                std::set<std::string>* function_names = nullptr);
 
 }  // namespace coldpage

@@ -1,5 +1,7 @@
 #include "sql/tokenizer.h"
 
+#include <charconv>
+
 namespace coldpage {
 namespace {
 
@@ -182,6 +184,16 @@ std::string SqlToken::GetUnquotedText() const {
   return value;
 }
 
+std::string SqlToken::DecodeBlob() const {
+  std::string bytes;
+  for (size_t index = 2; kind == SqlTokenKind::kBlob && index + 2 < text.size(); index += 2) {
+    uint8_t byte = 0;
+    std::from_chars(&text[index], &text[index + 2], byte, 16);
+    bytes.push_back(static_cast<char>(byte));
+  }
+  return bytes;
+}
+
 SqlToken SqlTokenizer::ReadToken() {
   CharacterCursor cursor(remaining_text_);
   while (SkipSpaceOrComment(cursor)) {
@@ -191,6 +203,12 @@ SqlToken SqlTokenizer::ReadToken() {
   const SqlToken token{kind, remaining_text_.substr(start, cursor.GetOffset() - start)};
   remaining_text_.remove_prefix(cursor.GetOffset());
   return token;
+}
+
+std::string ReadModuleName(SqlTokenizer& tokenizer) {
+  while (!tokenizer.SkipToken("USING") && tokenizer.ReadToken()) {
+  }
+  return ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
 }
 
 std::string QuoteIdentifier(std::string_view name) {

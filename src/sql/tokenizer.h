@@ -48,6 +48,8 @@ struct SqlToken {
 
   // Returns the value of a string or a quoted name, and the text of any other token.
   std::string GetUnquotedText() const;
+  // Returns the value of a blob, and an empty string for any other token.
+  std::string DecodeBlob() const;
 };
 
 // Splits a text into the same tokens as SQLite does, in linear time and without allocating. As in
@@ -68,6 +70,10 @@ class SqlTokenizer {
  private:
   std::string_view remaining_text_;
 };
+
+// Reads a CREATE VIRTUAL TABLE statement up to its arguments. Returns the module's name in lower
+// case, or an empty text.
+std::string ReadModuleName(SqlTokenizer& tokenizer);
 
 // Returns `name` as a quoted SQL identifier.
 std::string QuoteIdentifier(std::string_view name);

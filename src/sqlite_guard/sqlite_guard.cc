@@ -3,7 +3,9 @@
 #include <tuple>
 
 #include "btree/page_source_connection.h"
+#include "sql/cpu_limit.h"
 #include "sqlite_guard/connection_resources.h"
+#include "sqlite_guard/statement_watch.h"
 
 namespace coldpage {
 namespace {
@@ -181,6 +183,7 @@ void InstallSqliteGuard() {
   COLDPAGE_CHECK(sqlite3_initialize() == SQLITE_OK);
   TrackOpenFiles(*sqlite3_vfs_find(nullptr));
   ReplaceRoutines();
+  SetSqliteCpuLimiter(RunWithCpuTimeWatch);
 }
 
 bool IsSqliteGuardInstalled() { return sqlite3_api == &guarded_routines; }

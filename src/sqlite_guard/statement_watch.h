@@ -31,4 +31,7 @@ class StatementWatch : public boost::intrusive::list_base_hook<> {
   std::optional<Duration> cpu_time_at_stop_;
 };
 
+// Implements RunWithSqliteCpuLimit.
+void RunWithCpuTimeWatch(Duration max_cpu_time, const std::function<void()>& run);
+
 }  // namespace coldpage

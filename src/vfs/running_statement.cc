@@ -27,21 +27,11 @@ SqlToken ConsumeToken(std::string_view& text) {
   return token;
 }
 
-Blob DecodeHexadecimal(std::string_view digits) {
-  Blob blob{std::string(digits.size() / 2, '\0')};
-  for (size_t index = 0; index < blob.bytes.size(); ++index) {
-    uint8_t byte = 0;
-    std::from_chars(digits.data() + 2 * index, digits.data() + 2 * index + 2, byte, 16);
-    blob.bytes[index] = static_cast<char>(byte);
-  }
-  return blob;
-}
-
 // Consumes one value in the notation of sqlite3_expanded_sql.
 SqlValue ConsumeLiteral(std::string_view& text) {
   if (ConsumePrefix(text, "NULL")) return {};
   if (text.starts_with('\'')) return ConsumeToken(text).GetUnquotedText();
-  if (ConsumePrefix(text, "x")) return DecodeHexadecimal(ConsumeToken(text).GetUnquotedText());
+  if (text.starts_with('x')) return Blob{ConsumeToken(text).DecodeBlob()};
   if (ConsumePrefix(text, "zeroblob(")) {
     ConsumeLength(text, text.find(')') + 1);
     return Blob{};

@@ -4,6 +4,8 @@
 #include "fleet/statement_fingerprint.h"
 #include "server/pipeline_parser.h"
 #include "sql/analysis.h"
+#include "sql/prepare.h"
+#include "sql/tokenizer.h"
 #include "store/s3_protocol.h"
 #include "tests/fuzz/fuzz_target.h"
 
@@ -52,9 +54,56 @@ bool FuzzHrana(std::string_view input) {
   return is_accepted;
 }
 
+// Checks that SQLite finds the same end, parameters, malformed token and effect in the first
+// statement.
+void CompareAnalysisWithSqlite(const std::string& sql) {
+  sqlite3* connection = nullptr;
+  COLDPAGE_CHECK(sqlite3_open(":memory:", &connection) == SQLITE_OK);
+  const SqliteHandle handle(connection);
+  sqlite3_exec(connection, "CREATE TABLE t(a, b)", nullptr, nullptr, nullptr);
+  // Some pragmas change the whole process when they are prepared.
+  sqlite3_set_authorizer(
+      connection,
+      [](void*, int action, const char*, const char*, const char*, const char*) {
+        return action == SQLITE_PRAGMA ? SQLITE_IGNORE : SQLITE_OK;
+      },
+      nullptr);
+  std::string_view expected_tail = sql;
+  const PrepareResult result = PrepareFirstStatement(connection, expected_tail);
+  std::string_view tail = sql;
+  const StatementAnalysis analysis = ConsumeStatement(tail);
+  SqlTokenizer tokenizer(analysis.text);
+  SqlToken token = tokenizer.ReadToken();
+  bool has_parameter = false;
+  for (; token && token.kind != SqlTokenKind::kIllegal; token = tokenizer.ReadToken()) {
+    has_parameter |= token.kind == SqlTokenKind::kParameter;
+  }
+  if (result.result_code != SQLITE_OK) {
+    const std::string_view message = sqlite3_errmsg(connection);
+    // The parser gives the same message for a misplaced digit separator.
+    if (message.starts_with("unrecognized token") && sql.find('_') == std::string::npos) {
+      COLDPAGE_CHECK(message == fmt::format("unrecognized token: \"{}\"", token.text));
+    }
+    return;
+  }
+  sqlite3_stmt* const statement = result.statement.get();
+  COLDPAGE_CHECK(!token && tail == expected_tail && analysis.kind != StatementKind::kInvalid);
+  COLDPAGE_CHECK((statement == nullptr) == (analysis.kind == StatementKind::kNone));
+  COLDPAGE_CHECK(has_parameter || sqlite3_bind_parameter_count(statement) == 0);
+  COLDPAGE_CHECK(analysis.kind != StatementKind::kQuery || sqlite3_stmt_readonly(statement) != 0 ||
+                 sqlite3_stmt_isexplain(statement) != 0);
+}
+
+Inputs CreateSqlTexts() {
+  return {
+      "WITH x AS (SELECT 1.e5, x'00', \"a\", ?1, :b) /* c */ \ufeffDELETE FROM t; END",
+      "UPDATE t AS u SET a = $a::b(;) FROM t WHERE [u].b ->> 0x1 RETURNING ? ORDER BY 1 LIMIT ?;",
+      "CREATE TEMP TRIGGER r INSERT ON t BEGIN SELECT CASE 1 WHEN 'a''b' THEN .5 END; END; -- c"};
+}
+
 bool FuzzSqlText(std::string_view input) {
+  CompareAnalysisWithSqlite(std::string(input));
   std::ignore = AnalyzeSql(input);
-  std::ignore = GetStatementKind(input);
   std::ignore = RedactLiterals(input, 100);
   std::ignore = ComputeStatementFingerprint(input);
   return HasStatement(input);
@@ -105,13 +154,10 @@ bool FuzzS3Reply(std::string_view input) {
 }  // namespace
 
 std::vector<FuzzTarget> ListProtocolTargets() {
-  return {
-      {"lease", CreateLeases, FuzzLease},
-      {"hrana", CreateHranaBodies, FuzzHrana},
-      {"sql_text",
-       [] { return Inputs{"WITH x AS (SELECT 1.e5, x'00', \"a\", ?1, :b) /* c */ DELETE; END"}; },
-       FuzzSqlText},
-      {"s3_reply", CreateS3Replies, FuzzS3Reply}};
+  return {{"lease", CreateLeases, FuzzLease},
+          {"hrana", CreateHranaBodies, FuzzHrana},
+          {"sql_text", CreateSqlTexts, FuzzSqlText},
+          {"s3_reply", CreateS3Replies, FuzzS3Reply}};
 }
 
 }  // namespace coldpage::fuzz

@@ -133,8 +133,9 @@ TEST(ChangedDatabaseTest, TakesTwoRoundsAfterCommitsAndAFlush) {
   SideConnection connection;
   const auto count_table_scans = [&] {
     EXPECT_TRUE(connection.Attach(database.GetPacked().GetSnapshot(), {}));
-    const auto programs =
-        connection.ExplainStatement({"SELECT memo FROM items WHERE order_id BETWEEN 5 AND 6"}, 1);
+    CompileBudget budget;
+    const auto programs = connection.ExplainStatement(
+        {"SELECT memo FROM items WHERE order_id BETWEEN 5 AND 6"}, budget);
     return std::ranges::count(programs.at(0).routines[0].instructions, Opcode::kRewind,
                               &Instruction::opcode);
   };

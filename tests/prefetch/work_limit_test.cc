@@ -1,0 +1,70 @@
+// The planner's work and memory are bounded, whatever the statement.
+
+#include <gtest/gtest.h>
+
+#include "prefetch/compile_statements.h"
+#include "prefetch/plan.h"
+#include "prefetch/tree_path.h"
+#include "tests/prefetch/shop_database.h"
+
+namespace coldpage {
+namespace {
+
+std::string RepeatSql(std::string_view text, size_t count) {
+  std::string result;
+  for (size_t index = 0; index < count; ++index) result += text;
+  return result;
+}
+
+class WorkLimitTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(connection_.Attach(GetShopDatabase().GetPacked().GetSnapshot(), {}));
+    plan_.emplace(connection_, programs_, PageViewOptions());
+  }
+
+  // Returns the number of programs.
+  size_t CompileStatement(const BoundStatement& statement) {
+    *programs_ =
+        CompileStatements(connection_, plan_->GetView(), {&statement, 1}, nullptr).programs;
+    return programs_->size();
+  }
+
+  SideConnection connection_;
+  std::shared_ptr<std::vector<Program>> programs_ = std::make_shared<std::vector<Program>>();
+  std::optional<Plan> plan_;
+};
+
+TEST_F(WorkLimitTest, StatementsOfOneTextShareTheBudget) {
+  EXPECT_EQ(CompileStatement({RepeatSql("SELECT ?1;", 100)}), 100U);
+  EXPECT_EQ(CompileStatement({RepeatSql("SELECT ?250000;", 100)}), 1U);
+  EXPECT_EQ(CompileStatement({RepeatSql("SELECT ?1;", 100), {std::string(10 * kMiB, 'a')}}), 1U);
+}
+
+TEST_F(WorkLimitTest, SkipsStatementWithTooManyNamedArguments) {
+  EXPECT_EQ(CompileStatement({.sql = "SELECT ?5000", .named_arguments{5000, {"name", {}}}}), 0U);
+}
+
+TEST_F(WorkLimitTest, ConversionsOfLongValuesCountAsSteps) {
+  const std::string digits(200 * kKiB, '0');
+  ASSERT_EQ(CompileStatement({"WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT n + ? FROM c) "
+                              "SELECT memo FROM c CROSS JOIN items ON items.rowid = n",
+                              {digits}}),
+            1U);
+  plan_->PredictBatch(1000);
+  const uint64_t byte_count = plan_->GetView().GetValues().GetProcessedBytes();
+  EXPECT_GT(byte_count, digits.size());
+  EXPECT_LT(byte_count, 100 * digits.size());
+}
+
+TEST_F(WorkLimitTest, EndlessTreeWalkExhaustsTheView) {
+  PageView& view = plan_->GetView();
+  TreePath path(view, connection_.FindSchemaEntry("items")->root_page);
+  path.DescendToEnd(false);
+  while (path.Advance(false) && path.Advance(true)) {
+  }
+  EXPECT_TRUE(view.IsFull());
+}
+
+}  // namespace
+}  // namespace coldpage
