@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "cli/directory_listing.h"
+#include "cli/terminal.h"
 #include "db/lifecycle.h"
 #include "util/log.h"
 
@@ -45,8 +46,11 @@ Status ImportDirectory(Engine& engine, const std::string& directory, bool should
   const auto import_file = [&](const std::string& file_name) -> Result<ItemOutcome> {
     const auto path = std::filesystem::path(directory) / file_name;
     const std::string& name = database_names.at(file_name);
-    const Status status = ImportDatabase(
-        engine, path, name, {.should_overwrite = should_overwrite, .stores_size_class = false});
+    const Status status =
+        ImportDatabase(engine, path, name,
+                       {.should_overwrite = should_overwrite,
+                        .stores_size_class = false,
+                        .report_warning = std::bind_front(PrintWarning, file_name)});
     if (status.code() == StatusCode::kAlreadyExists)
       return SkipExistingDatabase(engine, name, path);
     RETURN_IF_ERROR(status);

@@ -31,6 +31,10 @@ std::string FormatWallTime(WallTime time) {
                      milliseconds % 1000);
 }
 
+void PrintWarning(std::string_view subject, std::string_view message) {
+  std::fputs(fmt::format("warning: {}: {}\n", subject, message).c_str(), stderr);
+}
+
 void PrintText(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
 
 ProgressBar::ProgressBar(std::string label, Unit unit)

@@ -20,6 +20,9 @@ void PrintLine(fmt::format_string<Args...> format, Args&&... args) {
   PrintText(fmt::format(format, std::forward<Args>(args)...) + '\n');
 }
 
+// Writes "warning: SUBJECT: MESSAGE" to standard error. Thread-safe.
+void PrintWarning(std::string_view subject, std::string_view message);
+
 // Draws progress on standard error if that is a terminal, and erases it on destruction.
 // Thread-safe.
 class ProgressBar {

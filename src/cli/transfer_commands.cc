@@ -39,6 +39,10 @@ Status RunImport(const CommandLine& command_line, TransferArguments& arguments) 
     }
     ProgressBar progress("import", ProgressBar::Unit::kBytes);
     arguments.options.report_progress = progress.GetCallback();
+    arguments.options.report_warning = [&](const std::string& message) {
+      progress.Erase();
+      PrintWarning(arguments.database_name, message);
+    };
     return ImportDatabase(engine, arguments.path, arguments.database_name, arguments.options);
   });
 }

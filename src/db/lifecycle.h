@@ -24,6 +24,8 @@ struct TransferOptions {
   // False if the caller runs FleetState::StoreChanges after a batch of imports or forks.
   bool stores_size_class = true;
   ProgressCallback report_progress;  // Optional. Counts bytes.
+  // Optional. An import passes it each result of ListSchemaProblems.
+  std::function<void(const std::string&)> report_warning;
   // Optional. An import calls it after reading the file, and publishes nothing if it fails.
   std::function<Status()> verify_file;
   // Optional. An export passes it each page that it writes, from several tasks at once.

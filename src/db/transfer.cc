@@ -12,6 +12,7 @@
 #include "db/references.h"
 #include "format/keys.h"
 #include "pack/export_file.h"
+#include "pack/schema_check.h"
 #include "pack/sqlite_file.h"
 
 namespace coldpage {
@@ -134,6 +135,9 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
         return content;
       }));
   LogHintError(*database, loader.StoreBootHint(*snapshot));
+  if (options.report_warning) {
+    std::ranges::for_each(ListSchemaProblems(*pages), options.report_warning);
+  }
   RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
   return {};
 }

@@ -143,7 +143,7 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   if (route == "PUT NAME") return MakeResponse(CreateDatabase(engine_, name));
   if (route == "DELETE NAME") return MakeResponse(DeleteDatabase(engine_, name));
   if (route == "GET NAME") return MakeResponse(InspectDatabase(engine_, name));
-  if (route == "PUT NAME/file") return MakeResponse(ImportFile(exchange, name, transfer));
+  if (route == "PUT NAME/file") return ImportFile(exchange, name, transfer);
   if (route == "GET NAME/file") return MakeResponse(ExportFile(exchange, name, transfer));
   if (route == "GET NAME/versions") return MakeResponse(ListVersions(engine_, name));
   if (route == "PUT NAME/snapshot") return MakeResponse(CreateSnapshotLabel(engine_, name, label));
@@ -168,8 +168,9 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   return MakeError(StatusCode::kNotFound, "no such endpoint: {:.200}", route);
 }
 
-Status AdminEndpoint::ImportFile(HttpExchange& exchange, const std::string& database_name,
-                                 const TransferOptions& options) {
+Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
+                                               const std::string& database_name,
+                                               const TransferOptions& options) {
   // Import reads pages in B-tree order, so the body is written to a file first.
   const TransferDirectory directory(temporary_directory_);
   UploadFile file(directory.GetFilePath());
@@ -177,7 +178,12 @@ Status AdminEndpoint::ImportFile(HttpExchange& exchange, const std::string& data
   RETURN_IF_ERROR(file.Finish());
   TransferOptions import_options = options;
   import_options.verify_file = [&file] { return file.Verify(); };
-  return ImportDatabase(engine_, directory.GetFilePath(), database_name, import_options);
+  nlohmann::json reply = nlohmann::json::object();
+  import_options.report_warning = [&](const std::string& text) {
+    reply["warnings"].push_back(text);
+  };
+  RETURN_IF_ERROR(ImportDatabase(engine_, directory.GetFilePath(), database_name, import_options));
+  return MakeJsonResponse(reply);
 }
 
 Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& database_name,

@@ -24,8 +24,8 @@ class AdminEndpoint {
 
  private:
   Result<HttpResponse> RouteRequest(HttpExchange& exchange);
-  Status ImportFile(HttpExchange& exchange, const std::string& database_name,
-                    const TransferOptions& options);
+  Result<HttpResponse> ImportFile(HttpExchange& exchange, const std::string& database_name,
+                                  const TransferOptions& options);
   Status ExportFile(HttpExchange& exchange, const std::string& database_name,
                     const TransferOptions& options);
 
