@@ -21,6 +21,8 @@ Status GetConnectionError(Connection& connection) {
       return cause.ok() ? Status(StatusCode::kIoError, sqlite3_errmsg(handle)) : cause;
     case SQLITE_CORRUPT:
       return {StatusCode::kCorrupt, sqlite3_errmsg(handle)};
+    case SQLITE_TOOBIG:
+      return {StatusCode::kLimitExceeded, sqlite3_errmsg(handle)};
     default:
       return {StatusCode::kInvalidArgument, sqlite3_errmsg(handle)};
   }

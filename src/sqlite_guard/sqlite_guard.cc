@@ -1,5 +1,6 @@
 #include "sqlite_guard/sqlite_guard.h"
 
+#include <cstdarg>
 #include <tuple>
 
 #include "btree/page_source_connection.h"
@@ -140,6 +141,17 @@ int SetAuthorizer(sqlite3* connection, ConnectionResources::Authorizer authorize
   return CallToCompletion<&Routines::set_authorizer, int>(connection, authorizer, context);
 }
 
+// A change of an option walks the connection's list of statements.
+int ConfigureConnection(sqlite3* connection, int option, ...) {
+  COLDPAGE_CHECK(option >= SQLITE_DBCONFIG_ENABLE_FKEY);  // Earlier options take other arguments.
+  va_list arguments;
+  va_start(arguments, option);
+  const int value = va_arg(arguments, int);
+  int* const new_value = va_arg(arguments, int*);
+  va_end(arguments);
+  return CallToCompletion<&Routines::db_config, int>(connection, option, value, new_value);
+}
+
 template <auto... Routine>
 void GuardLinearRoutines() {
   ((guarded_routines.*Routine = CallToCompletion<Routine>), ...);
@@ -153,6 +165,7 @@ void ReplaceRoutines() {
   guarded_routines.prepare_v3 = PrepareStatement<&Routines::prepare_v3>;
   guarded_routines.step = CallAbandonably<&Routines::step>;
   guarded_routines.exec = CallAbandonably<&Routines::exec>;
+  guarded_routines.table_column_metadata = CallAbandonably<&Routines::table_column_metadata>;
   guarded_routines.finalize = ReleaseHandle<&Routines::finalize>;
   guarded_routines.close_v2 = ReleaseHandle<&Routines::close_v2>;
   guarded_routines.errcode = GetErrorCode<&Routines::errcode>;
@@ -162,10 +175,12 @@ void ReplaceRoutines() {
       &Routines::bind_blob, &Routines::bind_blob64, &Routines::bind_double, &Routines::bind_int,
       &Routines::bind_int64, &Routines::bind_null, &Routines::bind_pointer, &Routines::bind_text,
       &Routines::bind_text64, &Routines::clear_bindings, &Routines::column_blob,
-      &Routines::column_bytes, &Routines::column_decltype, &Routines::column_name,
-      &Routines::column_text, &Routines::create_collation, &Routines::create_function,
-      &Routines::create_module, &Routines::db_release_memory, &Routines::expanded_sql,
-      &Routines::file_control, &Routines::next_stmt, &Routines::reset, &Routines::txn_state>();
+      &Routines::column_bytes, &Routines::column_database_name, &Routines::column_decltype,
+      &Routines::column_origin_name, &Routines::column_name, &Routines::column_text,
+      &Routines::create_collation, &Routines::create_function, &Routines::create_module,
+      &Routines::db_release_memory, &Routines::expanded_sql, &Routines::file_control,
+      &Routines::next_stmt, &Routines::reset, &Routines::txn_state>();
+  guarded_routines.db_config = ConfigureConnection;
   guarded_routines.set_authorizer = SetAuthorizer;
   guarded_routines.vfs_register = [](sqlite3_vfs* vfs, int is_default) {
     TrackOpenFiles(*vfs);

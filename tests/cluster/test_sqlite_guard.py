@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import re
 import urllib.parse
 from pathlib import Path
 
@@ -71,7 +72,7 @@ def test_imported_deep_schema_crashes_no_node(node: Node, tmp_path: Path) -> Non
 def test_command_refuses_deep_statement(programs: Programs) -> None:
     programs.run_command("create", "tenant")
     completed = programs.run_command("sql", "tenant", "-", input_text=CTE_CHAIN, exit_code=1)
-    assert "nested too deeply" in completed.stderr
+    assert re.search(STACK_ERROR_PATTERN, completed.stderr)
 
 
 def test_abandoned_connection_releases_its_resources(cluster: Cluster) -> None:
@@ -87,8 +88,8 @@ def test_abandoned_connection_releases_its_resources(cluster: Cluster) -> None:
         assert "nested too deeply" in results[3]["error"]["message"]
         assert [result["type"] for result in results] == ["ok"] * 3 + ["error"] * 2
         assert client.baton is None
-    descriptor_paths = map(os.path.realpath, Path(f"/proc/{node.process.pid}/fd").iterdir())
-    assert [path for path in descriptor_paths if "/temporary/" in path] == []
+    descriptor_paths = Path(f"/proc/{node.process.pid}/fd").iterdir()
+    assert [path for path in descriptor_paths if "/temporary/" in os.path.realpath(path)] == []
     assert client.execute("UPDATE items SET id = 2 RETURNING name") == [("first",)]
 
 
