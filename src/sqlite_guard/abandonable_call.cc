@@ -18,8 +18,6 @@ struct sigaction previous_fault_action;
 sqlite3_mutex_methods stock_mutex_methods;
 
 constinit thread_local StackReserve* thread_stack_reserve = nullptr;
-// False for a signal that arrives after its StopTarget is destroyed, or from another process.
-constinit thread_local std::atomic<bool> is_thread_stop_requested = false;
 
 bool CanAbandonCall(const AbandonableCall& call, const void* hook_return_address) {
   return !HoldsSqliteMutex() && CanDiscardFrames(call.frame_address, hook_return_address);
@@ -35,7 +33,8 @@ void AbandonFromSignalHandler(AbandonReason reason, void* signal_context) {
 }
 
 void HandleStopSignal(int /*signal_number*/, siginfo_t* /*info*/, void* signal_context) {
-  if (is_thread_stop_requested) {
+  // The signal can arrive after its StopTarget is destroyed, or from another process.
+  if (StopTarget::IsStopRequested()) {
     AbandonFromSignalHandler(AbandonReason::kStopRequested, signal_context);
   }
 }
@@ -104,7 +103,15 @@ void TryAbandonCall(const void* hook_return_address) {
   siglongjmp(call.jump_buffer, 1);
 }
 
-StopTarget::StopTarget() : is_stop_requested_(is_thread_stop_requested) {}
+bool StopTarget::IsStopRequested() {
+  for (const StopTarget* target = innermost_target_; target != nullptr;
+       target = target->outer_target_) {
+    if (target->is_stop_requested_ && target->enclosing_call_ != AbandonableCall::innermost_call) {
+      return true;
+    }
+  }
+  return false;
+}
 
 void StopTarget::RequestStop() {
   is_stop_requested_ = true;

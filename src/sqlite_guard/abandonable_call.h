@@ -51,22 +51,28 @@ void TryAbandonCall(const void* hook_return_address);
   }
 }
 
-// Lets another thread abandon the calls of the thread that created it, while it exists. A thread
-// has one at a time.
+// Lets another thread abandon the calls that the creating thread starts while it exists.
 class StopTarget {
  public:
-  StopTarget();
+  StopTarget() { innermost_target_ = this; }
   StopTarget(const StopTarget&) = delete;
   StopTarget& operator=(const StopTarget&) = delete;
-  ~StopTarget() { is_stop_requested_ = false; }
+  ~StopTarget() { innermost_target_ = outer_target_; }
+
+  // Returns whether a target has asked to stop this thread's innermost call. Async-signal-safe.
+  static bool IsStopRequested();
 
   // Affects only the call that is running when the signal arrives, so the caller repeats it.
   void RequestStop();
   pthread_t GetThread() const { return thread_; }
 
  private:
+  static inline constinit thread_local std::atomic<StopTarget*> innermost_target_ = nullptr;
+
+  StopTarget* const outer_target_ = innermost_target_;
+  const AbandonableCall* const enclosing_call_ = AbandonableCall::innermost_call;
   const pthread_t thread_ = pthread_self();
-  std::atomic<bool>& is_stop_requested_;
+  std::atomic<bool> is_stop_requested_ = false;
 };
 
 }  // namespace coldpage

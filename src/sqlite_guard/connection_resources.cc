@@ -4,6 +4,7 @@
 #include <map>
 
 #include "sqlite_guard/sqlite_guard.h"
+#include "util/bytes.h"
 #include "util/mutex.h"
 
 namespace coldpage {
@@ -20,12 +21,18 @@ std::map<sqlite3_vfs*, decltype(sqlite3_vfs::xOpen)>& GetStockOpenFunctions()
   return *functions;
 }
 
-bool TryChargeMemory(ConnectionResources* owner, int64_t byte_count) {
+// A connection is charged in steps, so that most small blocks need no call of `charge_memory`.
+int64_t GetChargedBytes(int64_t memory_bytes) {
+  constexpr int64_t kStepBytes = 4 * kKiB;
+  return (memory_bytes + kStepBytes - 1) & -kStepBytes;
+}
+
+[[gnu::always_inline]] inline bool TryChargeMemory(ConnectionResources* owner, int64_t byte_count) {
   if (owner == nullptr) return charge_memory(byte_count);
-  if (owner->memory_bytes + byte_count > owner->max_memory_bytes || !charge_memory(byte_count)) {
-    return false;
-  }
-  owner->memory_bytes += byte_count;
+  const int64_t new_bytes = owner->memory_bytes + byte_count;
+  const int64_t charge = GetChargedBytes(new_bytes) - GetChargedBytes(owner->memory_bytes);
+  if (charge != 0 && (new_bytes > owner->max_memory_bytes || !charge_memory(charge))) return false;
+  owner->memory_bytes = new_bytes;
   return true;
 }
 
@@ -108,6 +115,7 @@ int OpenFile(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, 
 ConnectionResources::~ConnectionResources() {
   if (!IsAbandoned()) {
     for (BlockHeader& header : blocks) header.owner = nullptr;
+    charge_memory(memory_bytes - GetChargedBytes(memory_bytes));
     return;
   }
   // A journal refers to its database file, so the files are closed in reverse order.

@@ -182,6 +182,10 @@ void ReplaceRoutines() {
       &Routines::next_stmt, &Routines::reset, &Routines::txn_state>();
   guarded_routines.db_config = ConfigureConnection;
   guarded_routines.set_authorizer = SetAuthorizer;
+  guarded_routines.malloc = [](int size) {
+    const ScopedResourceOwner owner_scope(nullptr);  // The caller frees the block.
+    return stock_routines.malloc(size);
+  };
   guarded_routines.vfs_register = [](sqlite3_vfs* vfs, int is_default) {
     TrackOpenFiles(*vfs);
     return stock_routines.vfs_register(vfs, is_default);

@@ -218,6 +218,13 @@ TEST_F(SqliteGuardTest, StopSignalWithoutRequestIsIgnored) {
   EXPECT_EQ(ExecuteSql(connection, "SELECT callback(), randomblob(100000)"), SQLITE_OK);
 }
 
+TEST_F(SqliteGuardTest, StopTargetInACallbackLeavesTheEnclosingCallRunning) {
+  const SqliteHandle connection = OpenDatabase(":memory:");
+  std::function<void()> callback = [] { StopTarget().RequestStop(); };
+  DefineCallback(connection, callback);
+  EXPECT_EQ(ExecuteSql(connection, "SELECT callback(), randomblob(100000)"), SQLITE_OK);
+}
+
 TEST_F(SqliteGuardTest, OtherFaultsStayFatal) {
   EXPECT_DEATH(*static_cast<volatile char*>(
                    mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 1,
