@@ -114,7 +114,7 @@ def main() -> int:
 
     def report_mutant(name: str) -> bool:
         failure = run_mutant(build, mutants[name], table[name].get("arguments", []), options.count)
-        print(f"{name:28} {failure or 'SURVIVED: ' + table[name]['rule']}", flush=True)
+        print(f"{name:30} {failure or 'SURVIVED: ' + table[name]['rule']}", flush=True)
         return failure is not None
 
     with ThreadPoolExecutor(options.jobs) as executor:
