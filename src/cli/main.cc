@@ -2,6 +2,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/serve_command.h"
+#include "server/crash_reporter.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/linked_sqlite.h"
 
@@ -9,6 +10,7 @@
 int main(int argc, char** argv) {
   coldpage::RequireBundledSqliteVersion();
   coldpage::InitializeLinkedSqlite();
+  coldpage::InstallCrashHandler();
   coldpage::InstallSqliteGuard();
   coldpage::CommandLine command_line;
   coldpage::AddTransferCommands(command_line);

@@ -10,7 +10,10 @@ namespace {
 constexpr Duration kContinueTimeout = 2 * kReadSilenceTimeout;
 // Used where giving up fails the client's request.
 constexpr Duration kLongTimeout = std::chrono::seconds(2);
-constexpr int kMaxAttemptCount = 8;
+
+bool NeedsOwnership(const ForwardedRequest& request) {
+  return request.can_commit || request.begins_with_lock;
+}
 
 bool MayHaveCommitted(const ForwardedRequest& request, const PeerReply& reply) {
   return request.can_commit && reply.outcome != PeerOutcome::kNotRun;
@@ -50,21 +53,31 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
     GetLogger().warn("suspecting node {}: {}", peer.node_id, reply.error.message());
     report_suspicion_(peer.node_id);
   }
+  if (reply.outcome == PeerOutcome::kNoReply && reply.error.code() == StatusCode::kIoError) {
+    quarantine_.ReportLostRequest(request.database_name, {request.fingerprint, reply.crash_count});
+  }
   return reply;
 }
 
-Result<std::optional<HttpResponse>> Forwarder::ForwardToPlacement(std::string_view database_name,
-                                                                  const ForwardedRequest& request) {
-  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    const std::optional<Member> peer = membership_.FindRemotePlacement(database_name);
+Result<std::optional<Member>> Forwarder::ChoosePeer(const ForwardedRequest& request) const {
+  ASSIGN_OR_RETURN(const CrashRecord record, quarantine_.CheckRequest(request.fingerprint));
+  std::optional<Member> placement = membership_.FindRemotePlacement(request.database_name);
+  if (placement || record.crash_count == 0 || NeedsOwnership(request)) return placement;
+  // A node cannot report its own SIGKILL, so this one watches another node run the request.
+  const std::vector<Member> peers = membership_.RankPeers(request.database_name, 1);
+  return peers.empty() ? std::nullopt : std::optional(peers.front());
+}
+
+Result<std::optional<HttpResponse>> Forwarder::ForwardToPlacement(const ForwardedRequest& request) {
+  for (size_t attempt = 0; attempt < kMaxForwardingAttemptCount; ++attempt) {
+    ASSIGN_OR_RETURN(const std::optional<Member> peer, ChoosePeer(request));
     if (!peer) break;
     PeerReply reply = Send(*peer, request, kReadSilenceTimeout, kContinueTimeout);
     if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
     if (MayHaveCommitted(request, reply)) return MakeUnknownOutcomeError(*peer, reply);
     if (reply.outcome == PeerOutcome::kAbandoned) return reply.error;
     // A read needs no ownership, so it does not risk a second timeout at the next choice.
-    const bool needs_ownership = request.can_commit || request.begins_with_lock;
-    if (!needs_ownership && reply.error.code() == StatusCode::kUnavailable) break;
+    if (!NeedsOwnership(request) && reply.error.code() == StatusCode::kUnavailable) break;
   }
   return std::nullopt;
 }

@@ -1,10 +1,12 @@
 #pragma once
 
-#include "cluster/membership.h"
+#include "cluster/request_quarantine.h"
 
 namespace coldpage {
 
 struct ForwardedRequest {
+  std::string_view database_name;
+  uint64_t fingerprint = 0;  // See RequestQuarantine.
   std::string_view target;
   std::string_view body;
   bool is_read_only = false;      // The client must not write.
@@ -19,24 +21,27 @@ class Forwarder {
  public:
   // `report_suspicion` is called with the id of a member that is stalled, or has just become
   // suspected.
-  Forwarder(PeerTransport& transport, Membership& membership,
+  Forwarder(PeerTransport& transport, Membership& membership, RequestQuarantine& quarantine,
             std::function<void(const std::string&)> report_suspicion)
       : transport_(transport),
         membership_(membership),
+        quarantine_(quarantine),
         report_suspicion_(std::move(report_suspicion)) {}
 
   // Returns the placement node's response, or nullopt if this node should run the request.
-  Result<std::optional<HttpResponse>> ForwardToPlacement(std::string_view database_name,
-                                                         const ForwardedRequest& request);
+  Result<std::optional<HttpResponse>> ForwardToPlacement(const ForwardedRequest& request);
   // Returns kNotFound if the node is unknown or unreachable and the request has no lasting effect.
   Result<HttpResponse> ForwardToNode(std::string_view node_id, const ForwardedRequest& request);
 
  private:
+  // Returns nullopt if this node should run the request.
+  Result<std::optional<Member>> ChoosePeer(const ForwardedRequest& request) const;
   PeerReply Send(const Member& peer, const ForwardedRequest& request, Duration connect_timeout,
                  Duration continue_timeout);
 
   PeerTransport& transport_;
   Membership& membership_;
+  RequestQuarantine& quarantine_;
   const std::function<void(const std::string&)> report_suspicion_;
 };
 

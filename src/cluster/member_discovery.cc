@@ -11,7 +11,6 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kRequestConcurrency = 32;
 constexpr size_t kLeaseReadConcurrency = 128;
 // In the whole cluster, in each refresh interval.
 constexpr size_t kMeanListingCount = 6;
@@ -204,7 +203,7 @@ void MemberDiscovery::SendToMembers(
     }
     return Status();
   };
-  COLDPAGE_CHECK(RunInParallel(runtime, members.size(), kRequestConcurrency, send_request).ok());
+  COLDPAGE_CHECK(RunInParallel(runtime, members.size(), kBroadcastConcurrency, send_request).ok());
 }
 
 void MemberDiscovery::ProbeSuspectedMembers() {

@@ -75,7 +75,7 @@ class MemberDiscovery {
   size_t node_count_ = 0;  // That share the listings, by the last listing or new directory.
   TimePoint next_announcement_time_{};
   Mutex mutex_;
-  std::map<std::string, HolderState> holders_;  // Without this node.
+  std::map<std::string, HolderState> holders_ GUARDED_BY(mutex_);  // Without this node.
 };
 
 }  // namespace coldpage

@@ -34,7 +34,7 @@ Membership::Membership(Member local_member) : local_member_(std::move(local_memb
 }
 
 void Membership::AddMember(const Member& member) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = FindEntry(entries_, member.node_id); entry != entries_.end()) {
     entry->member.url = member.url;
     return;
@@ -44,7 +44,7 @@ void Membership::AddMember(const Member& member) {
 }
 
 void Membership::RemoveMember(std::string_view node_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto entry = FindEntry(entries_, node_id); entry != entries_.end()) {
     removed_members_[entry->member.node_id] = entry->member;
     entries_.erase(entry);
@@ -52,14 +52,14 @@ void Membership::RemoveMember(std::string_view node_id) {
 }
 
 bool Membership::SetSuspected(std::string_view node_id, bool is_suspected) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = FindEntry(entries_, node_id);
   return entry != entries_.end() &&
          std::exchange(entry->is_suspected, is_suspected) != is_suspected;
 }
 
 std::optional<Member> Membership::FindMember(std::string_view node_id) const {
-  const std::shared_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = FindEntry(entries_, node_id);
   if (entry != entries_.end()) return entry->member;
   const auto removed = removed_members_.find(node_id);
@@ -67,7 +67,7 @@ std::optional<Member> Membership::FindMember(std::string_view node_id) const {
 }
 
 std::vector<Member> Membership::GetMembers(bool is_suspected) const {
-  const std::shared_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<Member> members;
   for (const Entry& entry : entries_) {
     if (entry.is_suspected == is_suspected) members.push_back(entry.member);
@@ -89,16 +89,27 @@ const Member* Membership::FindPlacement(std::string_view database_name) const {
 }
 
 std::optional<Member> Membership::FindRemotePlacement(std::string_view database_name) const {
-  const std::shared_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Member* member = FindPlacement(database_name);
   if (member == nullptr || member->node_id == local_member_.node_id) return std::nullopt;
   return *member;
 }
 
 bool Membership::IsPlacedLocally(std::string_view database_name) const {
-  const std::shared_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const Member* member = FindPlacement(database_name);
   return member != nullptr && member->node_id == local_member_.node_id;
+}
+
+std::vector<Member> Membership::RankPeers(std::string_view database_name, size_t max_count) const {
+  std::vector<Member> peers = GetActiveMembers();
+  std::erase(peers, local_member_);
+  const uint64_t database_hash = ComputeChecksum(database_name);
+  std::ranges::sort(peers, std::greater(), [&](const Member& peer) {
+    return ComputeScore(ComputeChecksum(peer.node_id), database_hash);
+  });
+  peers.resize(std::min(peers.size(), max_count));
+  return peers;
 }
 
 }  // namespace coldpage

@@ -2,10 +2,10 @@
 
 #include <map>
 #include <optional>
-#include <shared_mutex>
 #include <vector>
 
 #include "cluster/peer_transport.h"
+#include "util/mutex.h"
 
 namespace coldpage {
 
@@ -36,6 +36,8 @@ class Membership {
   std::optional<Member> FindRemotePlacement(std::string_view database_name) const;
   // False while this node suspects itself.
   bool IsPlacedLocally(std::string_view database_name) const;
+  // Returns at most `max_count` active members other than this node, highest score first.
+  std::vector<Member> RankPeers(std::string_view database_name, size_t max_count) const;
 
  private:
   struct Entry {
@@ -44,14 +46,15 @@ class Membership {
     Member member;
   };
 
-  // Returns null if no member is active. Requires `mutex_`.
-  const Member* FindPlacement(std::string_view database_name) const;
+  // Returns null if no member is active.
+  const Member* FindPlacement(std::string_view database_name) const REQUIRES(mutex_);
   std::vector<Member> GetMembers(bool is_suspected) const;
 
   const Member local_member_;
-  mutable std::shared_mutex mutex_;
-  std::vector<Entry> entries_;                                  // Sorted by node id.
-  std::map<std::string, Member, std::less<>> removed_members_;  // At most one for each lease.
+  mutable Mutex mutex_;
+  std::vector<Entry> entries_ GUARDED_BY(mutex_);  // Sorted by node id.
+  // At most one for each lease.
+  std::map<std::string, Member, std::less<>> removed_members_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

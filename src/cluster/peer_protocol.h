@@ -19,6 +19,8 @@ inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
 inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
 // Present in a heartbeat if its sender does not serve, or gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
+// In a heartbeat that precedes a request under which nodes have died: its CrashRecord::crash_count.
+inline constexpr std::string_view kCrashCountField = "Coldpage-Crash-Count";
 // The sender of an announcement.
 inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";
 inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";
@@ -26,6 +28,12 @@ inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";
 inline constexpr std::string_view kJoinPath = "/internal/join";
 inline constexpr std::string_view kLeavePath = "/internal/leave";
 inline constexpr std::string_view kProbePath = "/internal/probe";
+inline constexpr std::string_view kCrashesPath = "/internal/crashes";
+
+// The nodes to which one client request can be forwarded, one after another.
+inline constexpr size_t kMaxForwardingAttemptCount = 8;
+// The requests in flight while a node sends one message to many peers.
+inline constexpr size_t kBroadcastConcurrency = 32;
 
 // 421 Misdirected Request: the node did not run the request, and is not serving.
 inline constexpr int kNotServingStatusCode = 421;

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <charconv>
+
 #include "cluster/peer_protocol.h"
 
 namespace coldpage {
@@ -46,6 +48,8 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
                                        request.check_progress(head->content_length.value_or(0))));
     }
     if (head->status_code >= 200) break;
+    const std::string_view crash_count = head->FindField(kCrashCountField);
+    std::from_chars(crash_count.begin(), crash_count.end(), reply.crash_count);
     if (request.handle_stall && !head->FindField(kStalledField).empty()) {
       RETURN_IF_ERROR(abandon_on_error(PeerOutcome::kStalled, request.handle_stall()));
     }
@@ -78,6 +82,8 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   if (!authorization_.empty()) request.fields.Add("Authorization", authorization_);
   if (request.continue_timeout) request.fields.Add("Expect", "100-continue");
 
+  // An attempt that did not run says nothing about an earlier one, which may have killed the peer.
+  std::optional<PeerReply> lost_reply;
   idle_connections_.Trim(kMaxIdleConnectionCount, kIdleConnectionTimeout);
   while (std::unique_ptr<HttpConnection> connection = idle_connections_.Take(peer.url)) {
     // An idle connection is readable only if the peer has closed it.
@@ -86,17 +92,20 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
     const bool can_repeat = reply.outcome == PeerOutcome::kNotRun ||
                             (reply.outcome == PeerOutcome::kNoReply && !request.continue_timeout);
     if (!can_repeat || reply.error.code() != StatusCode::kIoError) return reply;
+    if (reply.outcome == PeerOutcome::kNoReply && !lost_reply) lost_reply = std::move(reply);
   }
   auto connection = Connect(peer.url, request.connect_timeout);
-  if (!connection.ok()) return {PeerOutcome::kNotRun, connection.status()};
-  return SendOnConnection(*std::move(connection), peer, request);
+  PeerReply reply = connection.ok() ? SendOnConnection(*std::move(connection), peer, request)
+                                    : PeerReply{PeerOutcome::kNotRun, connection.status()};
+  if (lost_reply && reply.error.code() == StatusCode::kIoError) return *std::move(lost_reply);
+  return reply;
 }
 
 PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                           const Member& peer, const PeerRequest& request) {
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
-  if (!is_reusable.ok()) return {reply.outcome, is_reusable.status()};
+  if (!is_reusable.ok()) return {reply.outcome, is_reusable.status(), {}, reply.crash_count};
   if (reply.response.status_code == kNotServingStatusCode) {
     return {PeerOutcome::kNotRun, {StatusCode::kCancelled, "the node is not serving"}};
   }

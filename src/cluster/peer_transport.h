@@ -40,8 +40,9 @@ enum class PeerOutcome {
 
 struct PeerReply {
   PeerOutcome outcome = PeerOutcome::kReplied;
-  Status error;           // Unless kReplied.
-  HttpResponse response;  // If kReplied.
+  Status error;             // Unless kReplied.
+  HttpResponse response;    // If kReplied.
+  uint8_t crash_count = 0;  // The value of kCrashCountField in a heartbeat.
 };
 
 // Sends requests to other nodes over pooled keep-alive connections. Repeats a request only if its

@@ -24,6 +24,8 @@ int GetHttpStatusCode(StatusCode code) {
       return 410;
     case StatusCode::kLimitExceeded:
       return 413;
+    case StatusCode::kQuarantined:
+      return 422;
     case StatusCode::kOverloaded:
     case StatusCode::kThrottled:
     case StatusCode::kUnavailable:

@@ -12,6 +12,12 @@ constexpr Duration kMinHeartbeatGap = kHeartbeatInterval * 3 / 4;
 
 }  // namespace
 
+void HeartbeatSender::Entry::SendHeartbeat(const HttpFields& fields, TimePoint now) {
+  // A full socket buffer must not block the heartbeats of other connections.
+  if (!connection->GetSocket().HasEvents(POLLOUT)) return;
+  last_time = connection->WriteInterimResponse(102, fields).ok() ? now : kNoDeadline;
+}
+
 HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnection& connection)
     : sender_(sender) {
   const MutexLock lock(sender_.mutex_);
@@ -24,6 +30,11 @@ HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnect
 HeartbeatSender::Registration::~Registration() {
   const MutexLock lock(sender_.mutex_);
   sender_.entries_.erase(entry_);
+}
+
+void HeartbeatSender::Registration::SendHeartbeat(const HttpFields& fields) {
+  const MutexLock lock(sender_.mutex_);
+  entry_->SendHeartbeat(fields, sender_.runtime_.GetTime());
 }
 
 HeartbeatSender::HeartbeatSender(std::function<bool()> is_stalled)
@@ -53,15 +64,10 @@ void HeartbeatSender::SendHeartbeats() {
                               [this]() REQUIRES(mutex_) { return is_stopping_; });
     const TimePoint now = runtime_.GetTime();
     for (Entry& entry : entries_) {
-      // A full socket buffer must not block the heartbeats of other connections.
-      if (now - entry.last_time < kMinHeartbeatGap ||
-          !entry.connection->GetSocket().HasEvents(POLLOUT)) {
-        continue;
-      }
+      if (now - entry.last_time < kMinHeartbeatGap) continue;
       HttpFields fields;
       if (is_stalled_()) fields.Add(kStalledField, "true");
-      const bool is_sent = entry.connection->WriteInterimResponse(102, fields).ok();
-      entry.last_time = is_sent ? now : kNoDeadline;
+      entry.SendHeartbeat(fields, now);
     }
   }
 }

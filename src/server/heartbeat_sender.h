@@ -15,6 +15,8 @@ class HeartbeatSender {
   struct Entry {
     HttpConnection* connection = nullptr;
     TimePoint last_time;
+
+    void SendHeartbeat(const HttpFields& fields, TimePoint now);
   };
 
  public:
@@ -25,6 +27,9 @@ class HeartbeatSender {
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();
+
+    // Sends one heartbeat with `fields` at once.
+    void SendHeartbeat(const HttpFields& fields);
 
    private:
     HeartbeatSender& sender_;

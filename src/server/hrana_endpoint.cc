@@ -5,6 +5,7 @@
 #include "server/limits.h"
 #include "server/pipeline_encoder.h"
 #include "server/pipeline_parser.h"
+#include "server/request_fingerprint.h"
 
 namespace coldpage {
 namespace {
@@ -104,7 +105,11 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor));
 
   ForwardedRequest request{
-      .target = exchange.GetPath(), .body = body, .is_read_only = !query.allows_writes};
+      .database_name = query.database_name,
+      .fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline),
+      .target = exchange.GetPath(),
+      .body = body,
+      .is_read_only = !query.allows_writes};
   const auto check_progress = [&](uint64_t body_bytes) -> Status {
     if (body_bytes == 0 && exchange.IsClientDisconnected()) {
       return {StatusCode::kCancelled, "the client disconnected"};
@@ -114,10 +119,11 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
     return request.can_commit ? Status() : charged;
   };
   request.check_progress = std::cref(check_progress);
+  if (heartbeat) RETURN_IF_ERROR(AdmitForwardedRequest(request.fingerprint, *heartbeat));
 
   query.ResolveStatelessBaton();
   if (query.pipeline.baton)
-    return ContinueStream(query, *query.pipeline.baton, is_forwarded ? nullptr : &request);
+    return ContinueStream(query, *query.pipeline.baton, request, is_forwarded);
 
   RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql, *query.account));
   const PipelineEffect effect =
@@ -133,12 +139,13 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
 }
 
 Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::string& baton,
-                                                   const ForwardedRequest* request) {
+                                                   const ForwardedRequest& request,
+                                                   bool is_forwarded) {
   const std::optional<std::string_view> node_id = FindBatonNode(baton, query.database_name);
   if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
-  const bool is_local = request == nullptr || *node_id == node_.membership.GetLocalMember().node_id;
-  Result<HttpResponse> response =
-      is_local ? node_.runner.RunQuery(query) : node_.forwarder.ForwardToNode(*node_id, *request);
+  const bool is_local = is_forwarded || *node_id == node_.membership.GetLocalMember().node_id;
+  Result<HttpResponse> response = is_local ? RunLocally(query, request.fingerprint)
+                                           : node_.forwarder.ForwardToNode(*node_id, request);
   if (!is_local) RecordForwarding(query);
   if (response.status().code() != StatusCode::kNotFound) return response;
   return MakeStreamExpiredResponse(response.status().message());
@@ -155,17 +162,35 @@ Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedReq
     // Each hop leads to a node with a higher placement score, so there is no cycle.
     if (!is_forwarded || attempt > 1) {
       ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,
-                       node_.forwarder.ForwardToPlacement(query.database_name, request));
+                       node_.forwarder.ForwardToPlacement(request));
       if (forwarded_response) {
         RecordForwarding(query);
         return *std::move(forwarded_response);
       }
     }
-    Result<HttpResponse> response = node_.runner.RunQuery(query);
+    Result<HttpResponse> response = RunLocally(query, request.fingerprint);
     if (response.status().code() != StatusCode::kFenced || attempt == kMaxFencedAttemptCount) {
       return response;
     }
   }
+}
+
+Status HranaEndpoint::AdmitForwardedRequest(uint64_t fingerprint,
+                                            HeartbeatSender::Registration& heartbeat) {
+  ASSIGN_OR_RETURN(const CrashRecord record, node_.quarantine.AdmitRequest(fingerprint));
+  if (record.crash_count == 0) return {};
+  HttpFields fields;
+  fields.Add(kCrashCountField, std::to_string(record.crash_count));
+  heartbeat.SendHeartbeat(fields);
+  return {};
+}
+
+Result<HttpResponse> HranaEndpoint::RunLocally(Query& query, uint64_t fingerprint) {
+  ASSIGN_OR_RETURN(const CrashRecord record, node_.quarantine.AdmitRequest(fingerprint));
+  const RequestQuarantine::Execution execution(node_.quarantine, record);
+  Result<HttpResponse> response = node_.runner.RunQuery(query);
+  if (response.ok()) node_.quarantine.ReportCompletedRequest(query.database_name, record);
+  return response;
 }
 
 void HranaEndpoint::RecordForwarding(const Query& query) {

@@ -15,6 +15,7 @@ class HranaEndpoint {
   struct Dependencies {
     Membership& membership;
     Forwarder& forwarder;
+    RequestQuarantine& quarantine;
     QueryRunner& runner;
     MemoryBudget& budget;
     Metrics& metrics;
@@ -29,11 +30,13 @@ class HranaEndpoint {
  private:
   Result<HttpResponse> HandleQuery(HttpExchange& exchange, Query& query, bool is_cursor,
                                    bool is_forwarded);
-  // `request` is null if the query came from another node, and must run here.
+  // Tells the sender of a request how many nodes have died under it, in case this one dies too.
+  Status AdmitForwardedRequest(uint64_t fingerprint, HeartbeatSender::Registration& heartbeat);
   Result<HttpResponse> ContinueStream(Query& query, const std::string& baton,
-                                      const ForwardedRequest* request);
+                                      const ForwardedRequest& request, bool is_forwarded);
   Result<HttpResponse> StartStream(Query& query, const ForwardedRequest& request,
                                    bool is_forwarded);
+  Result<HttpResponse> RunLocally(Query& query, uint64_t fingerprint);
   void RecordForwarding(const Query& query);
 
   const Dependencies node_;

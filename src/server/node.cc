@@ -123,6 +123,9 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
   Node* const self = node.get();
   RETURN_IF_ERROR(self->discovery_.LoadMembers().AddContext("list the members"));
+  if (const Status status = self->quarantine_.LoadRecords(); !status.ok()) {
+    GetLogger().warn("cannot list the quarantined requests: {}", status.ToString());
+  }
   RETURN_IF_ERROR(self->server_->Start(std::bind_front(&Node::HandleRequest, self)));
   self->discovery_.AnnounceJoin();
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
@@ -142,10 +145,11 @@ Node::Node(NodeOptions options, Resources resources)
       memory_budget_(GetRequestMemoryBytes(options_)),
       transport_(options_.credentials.admin_token, std::move(resources.client_tls_context)),
       discovery_(engine_->GetScheduler(), transport_, *membership_),
-      forwarder_(transport_, *membership_,
+      quarantine_(engine_->GetScheduler(), transport_, *membership_),
+      forwarder_(transport_, *membership_, quarantine_,
                  [this](const std::string& node_id) { engine_->SuspectNode(node_id); }),
       runner_(*engine_, options_.node_id, options_.query, memory_budget_, metrics_),
-      hrana_endpoint_({*membership_, forwarder_, runner_, memory_budget_, metrics_,
+      hrana_endpoint_({*membership_, forwarder_, quarantine_, runner_, memory_budget_, metrics_,
                        engine_->GetScheduler(), [this] { return is_serving_.load(); }}),
       admin_endpoint_(*engine_, *membership_,
                       options_.query.session.connection.temporary_directory),

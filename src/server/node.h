@@ -2,6 +2,7 @@
 
 #include "cluster/member_discovery.h"
 #include "server/admin_endpoint.h"
+#include "server/crash_reporter.h"
 #include "server/hrana_endpoint.h"
 #include "server/http_server.h"
 #include "server/node_options.h"
@@ -59,6 +60,8 @@ class Node {
   MemoryBudget memory_budget_;
   PeerTransport transport_;
   MemberDiscovery discovery_;
+  RequestQuarantine quarantine_;
+  CrashReporter crash_reporter_{quarantine_};
   Forwarder forwarder_;
   QueryRunner runner_;
   HranaEndpoint hrana_endpoint_;

@@ -80,6 +80,14 @@ HttpResponse Node::RouteAdminRequest(HttpExchange& exchange) {
 Status Node::HandlePeerRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
   if (path == kProbePath) return {};
+  if (path == kCrashesPath) {
+    std::string body;
+    RETURN_IF_ERROR(exchange.ReadBody(kMiB, [&body](std::string_view bytes) {
+      body.append(bytes);
+      return Status();
+    }));
+    return quarantine_.HandleReport(body);
+  }
   if (path.starts_with(kReleasePathPrefix)) {
     const std::string database_name(path.substr(kReleasePathPrefix.size()));
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));

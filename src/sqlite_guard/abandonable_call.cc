@@ -46,7 +46,11 @@ void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context)
     AbandonFromSignalHandler(AbandonReason::kStackExhausted, signal_context);
     return;
   }
-  // Any other fault is fatal: the instruction runs again, under the previous action.
+  // Any other fault is fatal. The previous handler needs the original sender of the signal.
+  if ((previous_fault_action.sa_flags & SA_SIGINFO) != 0) {
+    return previous_fault_action.sa_sigaction(signal_number, info, signal_context);
+  }
+  // The instruction runs again, under the previous action.
   sigaction(signal_number, &previous_fault_action, nullptr);
   if (!is_from_kernel) raise(signal_number);
 }

@@ -45,6 +45,8 @@ std::string_view GetStatusCodeName(StatusCode code) {
       return "PARTIALLY_SAVED";
     case StatusCode::kCommitNotAllowed:
       return "COMMIT_NOT_ALLOWED";
+    case StatusCode::kQuarantined:
+      return "REQUEST_QUARANTINED";
     case StatusCode::kSnapshotExpired:
       return "SNAPSHOT_EXPIRED";
     case StatusCode::kCorrupt:

@@ -29,6 +29,7 @@ enum class StatusCode {
   kPartiallySaved,  // A request saved some commits, and must not be repeated as a whole.
   // A request that may be resent tried to commit. It had no effect.
   kCommitNotAllowed,
+  kQuarantined,  // The request was not run, because it has crashed nodes.
   kSnapshotExpired,
   kCorrupt,
   kUnsupported,

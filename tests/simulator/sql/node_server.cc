@@ -97,10 +97,11 @@ class NodeServer {
   MemoryBudget budget_{kGiB};
   PeerTransport transport_{"", nullptr};
   MemberDiscovery discovery_{engine_.GetScheduler(), transport_, membership_};
-  Forwarder forwarder_{transport_, membership_,
+  RequestQuarantine quarantine_{engine_.GetScheduler(), transport_, membership_};
+  Forwarder forwarder_{transport_, membership_, quarantine_,
                        [this](const std::string& node_id) { engine_.SuspectNode(node_id); }};
   QueryRunner runner_;
-  HranaEndpoint endpoint_{{membership_, forwarder_, runner_, budget_, metrics_,
+  HranaEndpoint endpoint_{{membership_, forwarder_, quarantine_, runner_, budget_, metrics_,
                            engine_.GetScheduler(), [this] { return is_serving_; }}};
 };
 

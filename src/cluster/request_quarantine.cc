@@ -1,0 +1,162 @@
+#include "cluster/request_quarantine.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "cluster/peer_protocol.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+// The key of a record is this prefix, one digit of crash count, "-" and the fingerprint.
+constexpr std::string_view kQuarantinePrefix = "quarantine/";
+// A request runs again only this long after a death. Nodes that are killed together are then all
+// dead, so they count as one death for the requests that they ran.
+constexpr Duration kRerunDelay = std::chrono::milliseconds(200);
+
+thread_local uint64_t thread_fingerprint = 0;
+
+FetchOptions MakeQuarantineFetchOptions() {
+  return {.context = {.priority = Priority::kControl, .reason = "quarantine"},
+          .timeout = std::chrono::seconds(2)};
+}
+
+std::string FormatRecordKey(const CrashRecord& record) {
+  return fmt::format("{}{}-{:016x}", kQuarantinePrefix, record.crash_count, record.fingerprint);
+}
+
+std::optional<CrashRecord> ParseRecordKey(std::string_view key) {
+  CrashRecord record;
+  std::from_chars(key.begin() + kQuarantinePrefix.size(), key.end(), record.crash_count);
+  std::from_chars(key.begin() + (key.rfind('-') + 1), key.end(), record.fingerprint, 16);
+  return FormatRecordKey(record) == key ? std::optional(record) : std::nullopt;
+}
+
+bool IsRefused(const CrashRecord& record) {
+  return record.crash_count >= CrashRecord::kRefusedCount;
+}
+
+}  // namespace
+
+RequestQuarantine::Execution::Execution(RequestQuarantine& quarantine, const CrashRecord& record)
+    : quarantine_(quarantine) {
+  const MutexLock lock(quarantine_.mutex_);
+  record_ = quarantine_.running_records_.insert(quarantine_.running_records_.end(), record);
+  thread_fingerprint = record.fingerprint;
+}
+
+RequestQuarantine::Execution::~Execution() {
+  thread_fingerprint = 0;
+  const MutexLock lock(quarantine_.mutex_);
+  quarantine_.running_records_.erase(record_);
+}
+
+uint64_t RequestQuarantine::GetThreadFingerprint() { return thread_fingerprint; }
+
+Status RequestQuarantine::LoadRecords() {
+  const auto load_page = [this](const StoreResponse& page) -> Status {
+    for (const ListedObject& object : page.objects) {
+      const std::optional<CrashRecord> record = ParseRecordKey(object.key);
+      if (!record) continue;
+      const auto age = std::max<Duration>(runtime_.GetWallTime() - object.last_modified, {});
+      if (age < CrashTable::kRecordLifetime) {
+        table_.MergeRecord(*record, runtime_.GetTime() - age);
+      } else {
+        RETURN_IF_ERROR(scheduler_.Execute({.method = StoreMethod::kDelete, .key = object.key},
+                                           MakeQuarantineFetchOptions()));
+      }
+    }
+    return {};
+  };
+  return scheduler_.ListAll({.key = std::string(kQuarantinePrefix)}, MakeQuarantineFetchOptions(),
+                            load_page);
+}
+
+Status RequestQuarantine::HandleReport(std::string_view body) {
+  ASSIGN_OR_RETURN(const std::vector<CrashRecord> records, DecodeCrashRecords(body));
+  for (const CrashRecord& record : records) table_.MergeRecord(record, runtime_.GetTime());
+  return {};
+}
+
+Result<CrashRecord> RequestQuarantine::CheckRequest(uint64_t fingerprint) const {
+  const TimePoint now = runtime_.GetTime();
+  const CrashTable::Entry entry = table_.FindEntry(fingerprint, now);
+  if (now >= entry.GetRefusalEndTime()) return CrashRecord{fingerprint, entry.crash_count};
+  return MakeError(
+      StatusCode::kQuarantined,
+      "a node crashed while it ran request {:016x}, which has these statements and "
+      "arguments; it is refused for {} s",
+      fingerprint,
+      std::chrono::ceil<std::chrono::seconds>(entry.GetRefusalEndTime() - now).count());
+}
+
+Result<CrashRecord> RequestQuarantine::AdmitRequest(uint64_t fingerprint) const {
+  const TimePoint now = runtime_.GetTime();
+  const CrashTable::Entry entry = table_.FindEntry(fingerprint, now);
+  if (entry.crash_count == 0) return CrashRecord{fingerprint};
+  if (now < entry.crash_time + kRerunDelay) runtime_.SleepFor(entry.crash_time + kRerunDelay - now);
+  return CheckRequest(fingerprint);
+}
+
+void RequestQuarantine::ReportLostRequest(std::string_view database_name, CrashRecord record) {
+  ++record.crash_count;
+  table_.MergeRecord(record, runtime_.GetTime());
+  const size_t peer_count = IsRefused(record) ? SIZE_MAX : kMaxForwardingAttemptCount;
+  PublishRecords({record}, membership_.RankPeers(database_name, peer_count));
+}
+
+void RequestQuarantine::ReportCompletedRequest(std::string_view database_name,
+                                               const CrashRecord& record) {
+  // Of several concurrent copies of the request, only the first one reports.
+  if (record.crash_count == 0 ||
+      table_.FindEntry(record.fingerprint, runtime_.GetTime()).crash_count == 0) {
+    return;
+  }
+  const CrashRecord cleared_record{record.fingerprint};
+  table_.MergeRecord(cleared_record, runtime_.GetTime());
+  tasks_.Spawn([this, cleared_record,
+                peers = membership_.RankPeers(database_name, kMaxForwardingAttemptCount)] {
+    PublishRecords({cleared_record}, peers);
+  });
+}
+
+void RequestQuarantine::ReportOwnCrash(uint64_t fingerprint) {
+  std::vector<CrashRecord> records = {{fingerprint, CrashRecord::kCertainCount}};
+  if (fingerprint == 0) {
+    const MutexLock lock(mutex_);
+    records.assign(running_records_.begin(), running_records_.end());
+    for (CrashRecord& record : records) ++record.crash_count;
+  }
+  if (!records.empty()) PublishRecords(records, membership_.RankPeers("", SIZE_MAX));
+}
+
+void RequestQuarantine::PublishRecords(const std::vector<CrashRecord>& records,
+                                       const std::vector<Member>& peers) {
+  const std::string body = EncodeCrashRecords(records);
+  const PeerRequest request{.target = kCrashesPath,
+                            .body = body,
+                            .connect_timeout = kRerunDelay,
+                            .silence_timeout = kRerunDelay};
+  std::vector<CrashRecord> refused_records;
+  std::ranges::copy_if(records, std::back_inserter(refused_records), IsRefused);
+  const auto send_request = [&](size_t index) {
+    if (index < refused_records.size()) {
+      StoreRecord(refused_records[index]);
+    } else {
+      transport_.Send(peers[index - refused_records.size()], request);
+    }
+    return Status();
+  };
+  std::ignore = RunInParallel(runtime_, refused_records.size() + peers.size(),
+                              kBroadcastConcurrency, send_request);
+}
+
+void RequestQuarantine::StoreRecord(const CrashRecord& record) {
+  const Result<StoreResponse> response = scheduler_.Execute(
+      {.method = StoreMethod::kPut, .key = FormatRecordKey(record)}, MakeQuarantineFetchOptions());
+  GetLogger().error("request {:016x} is quarantined after a crash; storing its record: {}",
+                    record.fingerprint, response.status().ToString());
+}
+
+}  // namespace coldpage

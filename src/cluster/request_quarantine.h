@@ -1,0 +1,73 @@
+#pragma once
+
+#include <list>
+
+#include "cluster/crash_table.h"
+#include "cluster/membership.h"
+#include "db/task_group.h"
+#include "fetch/fetch_scheduler.h"
+
+namespace coldpage {
+
+// Keeps a request that crashes nodes from reaching more of them. Thread-safe.
+//
+// A request is identified by a fingerprint that its retries share. A death is reported by the node
+// that dies, if it gets a fatal signal, and by each node that was forwarding to it. The record of a
+// first death goes to the next nodes of the database, and is removed when the request completes.
+// The record of a refused request goes to all nodes, and to the store for nodes that start later.
+// See journal/crash-containment.md.
+class RequestQuarantine {
+ public:
+  // Marks the calling thread as running a request. `record` is the result of AdmitRequest.
+  class Execution {
+   public:
+    Execution(RequestQuarantine& quarantine, const CrashRecord& record);
+    Execution(const Execution&) = delete;
+    Execution& operator=(const Execution&) = delete;
+    ~Execution();
+
+   private:
+    RequestQuarantine& quarantine_;
+    std::list<CrashRecord>::iterator record_;
+  };
+
+  // Returns the fingerprint of the calling thread's Execution, or zero. Async-signal-safe.
+  static uint64_t GetThreadFingerprint();
+
+  RequestQuarantine(FetchScheduler& scheduler, PeerTransport& transport, Membership& membership)
+      : scheduler_(scheduler), transport_(transport), membership_(membership) {}
+  ~RequestQuarantine() { tasks_.WaitForTasks(); }
+
+  // Reads the stored records, and deletes those that have expired. Blocks.
+  Status LoadRecords();
+  // Handles the body of another node's request to kCrashesPath.
+  Status HandleReport(std::string_view body);
+
+  // Returns the request's record, or kQuarantined.
+  Result<CrashRecord> CheckRequest(uint64_t fingerprint) const;
+  // As CheckRequest, before this node runs the request. Blocks briefly after a recent death.
+  Result<CrashRecord> AdmitRequest(uint64_t fingerprint) const;
+
+  // A peer closed its connection under the request, which it had admitted with `record`. Blocks.
+  void ReportLostRequest(std::string_view database_name, CrashRecord record);
+  // The request has run to its end on this node, which admitted it with `record`. Does not block.
+  void ReportCompletedRequest(std::string_view database_name, const CrashRecord& record);
+  // This node is about to die. `fingerprint` is that of the faulting thread, or zero. Blocks.
+  void ReportOwnCrash(uint64_t fingerprint);
+
+ private:
+  // Sends `records` to `peers`, and stores those of refused requests.
+  void PublishRecords(const std::vector<CrashRecord>& records, const std::vector<Member>& peers);
+  void StoreRecord(const CrashRecord& record);
+
+  FetchScheduler& scheduler_;
+  PeerTransport& transport_;
+  Membership& membership_;
+  Runtime& runtime_ = scheduler_.GetRuntime();
+  CrashTable table_;
+  TaskGroup tasks_{runtime_};
+  Mutex mutex_;
+  std::list<CrashRecord> running_records_ GUARDED_BY(mutex_);
+};
+
+}  // namespace coldpage

@@ -1,0 +1,2 @@
+add_library(crash_injector MODULE crash_injector.cc)
+set_target_properties(crash_injector PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -1,0 +1,92 @@
+"""One request takes down at most two nodes, and other requests do not fail because of it."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster, Node
+from support.hrana import HranaError, expect_error
+from support.processes import wait_until
+
+READ_SQL = "SELECT acosh(?) FROM items"
+WRITE_SQL = "UPDATE items SET name = acosh(?)"
+
+
+@pytest.fixture
+def placement_node(cluster: Cluster, build_directory: Path) -> Node:
+    """The node of the database `tenant`, among four nodes that load crash_injector.cc."""
+    cluster.environment |= {
+        "LD_PRELOAD": str(build_directory / "tests" / "libcrash_injector.so"),
+        "ASAN_OPTIONS": cluster.environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    entry_node = cluster.start_nodes(4)[0]
+    entry_node.create_items_database("tenant")
+    return cluster.find_placement_node("tenant", entry_node)
+
+
+def list_live_nodes(cluster: Cluster) -> list[Node]:
+    return [node for node in cluster.nodes if node.process.poll() is None]
+
+
+def retry_through_nodes(nodes: list[Node], sql: str, signal_number: int) -> None:
+    for node in nodes:
+        with suppress(HranaError, ConnectionError):
+            node.connect("tenant").execute(sql, [int(signal_number)])
+
+
+def assert_quarantine_survives_restart(cluster: Cluster, sql: str, signal_number: int) -> None:
+    def assert_only_request_is_refused(node: Node) -> None:
+        with expect_error("REQUEST_QUARANTINED"):
+            node.connect("tenant").execute(sql, [int(signal_number)])
+        assert node.connect("tenant").execute(READ_SQL, [0]) == [(0.0,)]
+
+    for node in list_live_nodes(cluster):
+        assert_only_request_is_refused(node)
+    cluster.kill_nodes()
+    assert_only_request_is_refused(cluster.start_node())
+
+
+@pytest.mark.parametrize("sql, signal_number, is_direct", [
+    (READ_SQL, signal.SIGSEGV, False), (READ_SQL, signal.SIGABRT, True),
+    (WRITE_SQL, signal.SIGSEGV, True)])
+def test_fatal_signal_quarantines_request(cluster: Cluster, placement_node: Node, sql: str,
+                                          signal_number: int, is_direct: bool) -> None:
+    nodes = sorted(cluster.nodes, key=lambda node: (node is placement_node) != is_direct)
+    retry_through_nodes(nodes, sql, signal_number)
+    placement_node.process.wait(60)
+    assert len(list_live_nodes(cluster)) >= 2
+    assert_quarantine_survives_restart(cluster, sql, signal_number)
+
+
+@pytest.mark.parametrize("entry_index", range(3))
+def test_second_sigkill_quarantines_forwarded_request(cluster: Cluster, placement_node: Node,
+                                                      entry_index: int) -> None:
+    entry_node = [node for node in cluster.nodes if node is not placement_node][entry_index]
+    retry_through_nodes([entry_node, *cluster.nodes], READ_SQL, signal.SIGKILL)
+    wait_until(lambda: len(list_live_nodes(cluster)) <= 2)
+    assert len(list_live_nodes(cluster)) == 2
+    assert_quarantine_survives_restart(cluster, READ_SQL, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("failure", ["crash of another request", "external signal", "three kills"])
+def test_read_in_flight_on_failed_node_succeeds(cluster: Cluster, placement_node: Node,
+                                                failure: str) -> None:
+    row_count = 5_000_000
+    slow_sql = ("WITH RECURSIVE series(value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM series "
+                "LIMIT ?) SELECT count(*) FROM series")
+    entry_node, *other_nodes = [node for node in cluster.nodes if node is not placement_node]
+    with ThreadPoolExecutor() as executor:
+        rows = executor.submit(entry_node.connect("tenant").execute, slow_sql, [row_count])
+        wait_until(lambda: rows.done()
+                   or placement_node.read_metric("coldpage_running_requests") > 0)
+        if failure == "crash of another request":
+            retry_through_nodes([entry_node], READ_SQL, signal.SIGSEGV)
+        elif failure == "external signal":
+            placement_node.process.send_signal(signal.SIGSEGV)
+        else:
+            for node in (placement_node, *other_nodes):
+                node.process.kill()
+        assert rows.result() == [(row_count,)]
+    placement_node.process.wait(60)
