@@ -16,6 +16,13 @@ StoreFaultRates DrawStoreFaultRates(Random& random, bool has_damage) {
           .process_fault = draw_rate() / 4};
 }
 
+void AdaptToSql(ScheduleConfig& config, Random& random) {
+  std::ranges::fill(config.process_kinds, ProcessKind::kNode);
+  config.database_names.resize(1);
+  // A 403 refuses queued commits, as a takeover does, but does not take a lease duration.
+  if (random.DrawChance(0.3)) config.store_faults.denial = 0.15;
+}
+
 }  // namespace
 
 ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload) {
@@ -28,10 +35,6 @@ ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload) {
   }
   config.database_names = {"a"};
   if (random.DrawChance(0.35)) config.database_names.emplace_back("b");
-  if (workload == WorkloadKind::kSql) {
-    std::ranges::fill(config.process_kinds, kNode);
-    config.database_names.resize(1);
-  }
 
   config.store_latency = random.DrawOneOf<Duration>({1ms, 10ms, 40ms, 100ms});
   config.lease_duration = random.DrawOneOf<Duration>({1000ms, 2000ms, 3500ms});
@@ -53,6 +56,7 @@ ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload) {
       .max_preemption_duration = random.DrawOneOf<Duration>({100us, config.store_latency}),
       .stall_probability = random.DrawOneOf({0.0, 0.003, 0.02}),
       .max_stall_duration = config.max_fault_duration};
+  if (workload == WorkloadKind::kSql) AdaptToSql(config, random);
   return config;
 }
 

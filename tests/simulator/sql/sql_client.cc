@@ -8,6 +8,7 @@ namespace coldpage::simulator {
 namespace {
 
 constexpr Duration kReplyTimeout = 60s;
+constexpr int kMaxConnectAttemptCount = 4;
 
 constexpr std::string_view kSkippedCode = "skipped";
 // The first is that of success. The others are not retryable, and can occur in any schedule.
@@ -26,9 +27,19 @@ bool IsExpectedCode(std::string_view code, const StoreFaultRates& faults) {
   return std::ranges::count(kOrdinaryCodes, code) + std::ranges::count(kRetryableCodes, code) != 0;
 }
 
-Result<HttpResponse> PostRequest(size_t host_index, std::string_view target, std::string_view body,
-                                 Duration timeout) {
-  ASSIGN_OR_RETURN(auto socket, Socket::Connect(GetHostAddress(host_index), nullptr, timeout));
+// Tries a few random hosts, as a load balancer does.
+Result<std::unique_ptr<Socket>> ConnectToAnyHost(World& world, Duration timeout) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const size_t host_index = world.random.DrawIndex(world.config.process_kinds.size());
+    auto socket = Socket::Connect(GetHostAddress(host_index), nullptr, timeout);
+    world.recorder.LogEvent("  connect to host {}: {}", host_index, socket.status().ToString());
+    if (socket.ok() || attempt_count == kMaxConnectAttemptCount) return socket;
+  }
+}
+
+Result<HttpResponse> PostPipeline(World& world, std::string_view body, Duration timeout) {
+  ASSIGN_OR_RETURN(auto socket, ConnectToAnyHost(world, timeout));
+  const std::string target = fmt::format("/db/{}/v3/pipeline", world.config.database_names[0]);
   HttpConnection connection(std::move(socket));
   RETURN_IF_ERROR(connection.WriteRequest("POST", target, {}, body));
   ASSIGN_OR_RETURN(const HttpHead* head, connection.ReadResponseHead());
@@ -59,17 +70,14 @@ const StreamRecord& SqlClient::RunStream(std::span<const ClientRequest> requests
 }
 
 std::string SqlClient::SendRequest(ClientRequest& request, const std::string& baton) {
-  const ScheduleConfig& config = world_.config;
   Random& random = world_.random;
-  const size_t host_index = random.DrawIndex(config.process_kinds.size());
   const bool disconnects_early = world_.has_faults && random.DrawChance(0.03);
   const std::string body = EncodeRequest(request, baton);
   request.number = ++request_count_;
-  if (config.has_bounded_drift) request.min_row_count = table_.GetAcknowledgedRowCount();
-  world_.recorder.LogEvent("request {} to host {}: {}", request.number, host_index, body);
-  const Result<HttpResponse> response =
-      PostRequest(host_index, fmt::format("/db/{}/v3/pipeline", config.database_names[0]), body,
-                  disconnects_early ? random.DrawLogUniform(1ms, 1s) : kReplyTimeout);
+  if (world_.config.has_bounded_drift) request.min_row_count = table_.GetAcknowledgedRowCount();
+  world_.recorder.LogEvent("request {} is sent: {}", request.number, body);
+  const Result<HttpResponse> response = PostPipeline(
+      world_, body, disconnects_early ? random.DrawLogUniform(1ms, 1s) : kReplyTimeout);
   world_.recorder.LogEvent("request {} returns {}", request.number,
                            response.ok() ? response->body : response.status().ToString());
   request.max_row_count = table_.GetSavedRows().size();
