@@ -203,8 +203,8 @@ the code does not take a missing lease for a revoked one; the mutant now does, a
 
 ## Not covered
 
-- SQLite, the VFS, prefetch, the server and `S3Store`. Pages are synthetic, so there are no B-trees,
-  join index sections or page size changes.
+- `S3Store`, join index sections and page size changes. These schedules have synthetic pages;
+  [simulated-replies.md](simulated-replies.md) describes those with SQLite, the VFS and the server.
 - Data races, and preemption between atomic operations or inside a timer. The simulator is left out
   of sanitizer builds, which do not follow its stack switches.
 - Permanent damage to immutable objects or manifests. Replies, boot hints and cache files are damaged.

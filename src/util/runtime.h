@@ -2,9 +2,10 @@
 
 // Clocks, randomness, threads and blocking, behind one interface.
 //
-// The simulator implements Runtime with fibers on one thread. Code in src/fetch through src/db
-// therefore follows three rules:
-//  1. It blocks only in Condition::WaitUntil, or in Future and SleepFor, which are built on it.
+// The simulator implements Runtime with fibers on one thread. Code in src/fetch through src/db, and
+// all that HranaEndpoint calls, therefore follows three rules:
+//  1. It blocks only in Condition::WaitUntil, in Future and SleepFor, which are built on it, or on
+//     a Socket.
 //  2. It holds no Mutex while it blocks, other than the one that it passes to WaitUntil.
 //  3. Its behavior depends on no other clock, random source or pointer value.
 

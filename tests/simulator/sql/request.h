@@ -23,6 +23,7 @@ struct Row {
   Token token = 0;
   int64_t key = 0;  // Unique in the table. Zero stands for NULL.
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const Row&) const = default;
 };
 
@@ -49,6 +50,7 @@ struct StatementPosition {
   size_t entry_index = 0;
   size_t statement_number = 0;  // Counts from 1 within the entry.
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const StatementPosition&) const = default;
 };
 

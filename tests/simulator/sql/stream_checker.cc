@@ -28,6 +28,7 @@ struct SessionState {
   std::vector<Row> uncommitted_rows;
   bool has_just_committed = false;  // Its last successful statement saved rows.
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads the generated comparison.
   auto operator<=>(const SessionState&) const = default;
 };
 
