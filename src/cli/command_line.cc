@@ -2,6 +2,8 @@
 
 #include <cstdio>
 
+#include "util/exceptions.h"
+
 namespace coldpage {
 namespace {
 
@@ -69,7 +71,7 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     fmt::print(stderr, "{}", application_.help());
     return kExitUsage;
   }
-  Status status = selected_command_();
+  Status status = CatchExceptions(selected_command_);
   if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && status.ok()) {
     status = MakeErrnoError("write to standard output");
   }

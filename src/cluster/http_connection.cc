@@ -16,12 +16,12 @@ using BeastString = boost::beast::string_view;
 constexpr size_t kInitialInputBytes = 4 * kKiB;
 constexpr size_t kMaxInputBytes = 128 * kKiB;
 constexpr size_t kMaxCopiedBodyBytes = 32 * kKiB;  // A larger body is sent by a second system call.
-constexpr Duration kHeadTimeout = std::chrono::seconds(30);
 
 struct MessageState {
   HttpHead head;
   const BodyConsumer* consume_body = nullptr;
   Status consumer_status;
+  uint64_t received_body_bytes = 0;
 };
 
 template <bool kIsRequest>
@@ -74,6 +74,7 @@ class HttpConnection::Parser {
     state.head.fields.clear();
     state.head.content_length.reset();
     state.consumer_status = {};
+    state.received_body_bytes = 0;
     request_.reset();
     response_.reset();
     if (is_request) {
@@ -142,11 +143,20 @@ bool HttpConnection::HasBufferedInput() const {
   return input_start_ != input_end_ || socket_->HasBufferedInput();
 }
 
-void HttpConnection::ReleaseBuffer() {
-  input_ = std::vector<char>();
-  input_start_ = input_end_ = 0;
-  output_.clear();
-  output_.shrink_to_fit();
+void HttpConnection::ShrinkBuffers() {
+  input_ = std::vector<char>(input_.begin() + input_start_, input_.begin() + input_end_);
+  input_start_ = 0;
+  input_end_ = input_.size();
+  if (unsent_output_.empty()) std::string().swap(output_);
+}
+
+uint64_t HttpConnection::EstimateMemoryBytes() const {
+  const HttpHead& head = parser_->state.head;
+  uint64_t byte_count = sizeof(Parser) + socket_->EstimateMemoryBytes() + input_.capacity() +
+                        output_.capacity() + head.method.capacity() + head.target.capacity() +
+                        head.fields.capacity() * sizeof(head.fields[0]);
+  for (const auto& [name, value] : head.fields) byte_count += name.size() + value.size();
+  return byte_count;
 }
 
 Status HttpConnection::AdvanceParser() {
@@ -162,16 +172,16 @@ Status HttpConnection::AdvanceParser() {
 }
 
 Result<const HttpHead*> HttpConnection::ReadHead(bool is_request) {
-  parser_->StartMessage(is_request);
+  if (!std::exchange(is_reading_head_, true)) parser_->StartMessage(is_request);
   RETURN_IF_ERROR(AdvanceParser());
-  if (parser_->IsHeadDone()) return &parser_->state.head;
-  const TimePoint deadline = GetSystemRuntime().GetTime() + kHeadTimeout;
-  while (!parser_->IsHeadDone()) {
-    if (GetSystemRuntime().GetTime() > deadline) {
-      return Status(StatusCode::kUnavailable, "receive HTTP head: timeout");
-    }
+  // Most heads arrive at once, and then the clock is not read.
+  for (TimePoint deadline = kNoDeadline; !parser_->IsHeadDone();) {
+    const TimePoint now = GetSystemRuntime().GetTime();
+    if (now > deadline) return Status(StatusCode::kUnavailable, "receive HTTP head: timeout");
+    deadline = std::min(deadline, now + kHttpHeadTimeout);
     RETURN_IF_ERROR(AdvanceParser());
   }
+  is_reading_head_ = false;
   return &parser_->state.head;
 }
 
@@ -187,7 +197,7 @@ Status HttpConnection::ReadBody(uint64_t max_bytes, const BodyConsumer& consume)
     return MakeError(StatusCode::kLimitExceeded, "HTTP body exceeds {} bytes", max_bytes);
   };
   RETURN_IF_ERROR(check_size(parser_->state.head.content_length.value_or(0)));
-  uint64_t received_bytes = 0;
+  uint64_t& received_bytes = parser_->state.received_body_bytes;
   const auto consume_within_limit = [&](std::string_view bytes) -> Status {
     received_bytes += bytes.size();
     RETURN_IF_ERROR(check_size(received_bytes));
@@ -199,10 +209,20 @@ Status HttpConnection::ReadBody(uint64_t max_bytes, const BodyConsumer& consume)
   return {};
 }
 
+void HttpConnection::QueueOutput(std::string_view body) {
+  const bool is_copied = body.size() <= kMaxCopiedBodyBytes;
+  unsent_output_ = is_copied ? output_.append(body) : output_;
+  unsent_body_ = is_copied ? std::string_view() : body;
+}
+
+Status HttpConnection::FlushOutput() {
+  RETURN_IF_ERROR(socket_->SendRemaining(unsent_output_));
+  return socket_->SendRemaining(unsent_body_);
+}
+
 Status HttpConnection::SendOutput(std::string_view body) {
-  if (body.size() <= kMaxCopiedBodyBytes) return socket_->Send(output_.append(body));
-  RETURN_IF_ERROR(socket_->Send(output_));
-  return socket_->Send(body);
+  QueueOutput(body);
+  return FlushOutput();
 }
 
 void HttpConnection::FormatRequestHead(std::string_view method, std::string_view target,
@@ -231,11 +251,16 @@ void HttpConnection::FormatResponseHead(const HttpResponse& response, bool is_ke
   output_.append(response.fields.GetText());
 }
 
-Status HttpConnection::WriteResponse(const HttpResponse& response, bool is_keep_alive) {
+void HttpConnection::QueueResponse(const HttpResponse& response, bool is_keep_alive) {
   FormatResponseHead(response, is_keep_alive);
   output_.append("Content-Length: ").append(std::to_string(response.body.size()));
   output_.append("\r\n\r\n");
-  return SendOutput(response.body);
+  QueueOutput(response.body);
+}
+
+Status HttpConnection::WriteResponse(const HttpResponse& response, bool is_keep_alive) {
+  QueueResponse(response, is_keep_alive);
+  return FlushOutput();
 }
 
 Status HttpConnection::WriteInterimResponse(int status_code, const HttpFields& fields) {

@@ -10,6 +10,7 @@
 namespace coldpage {
 
 inline constexpr uint32_t kMaxHttpHeadBytes = 16 * kKiB;
+inline constexpr Duration kHttpHeadTimeout = std::chrono::seconds(30);
 
 // The start line and the header fields of a received message.
 struct HttpHead {
@@ -44,8 +45,9 @@ struct HttpResponse {
 
 using BodyConsumer = std::function<Status(std::string_view)>;
 
-// HTTP/1.1 messages on a blocking socket, for either side. A malformed message is
-// kInvalidArgument, and one that is too large is kLimitExceeded. Not thread-safe.
+// HTTP/1.1 messages on a socket, for either side. A malformed message is kInvalidArgument, and one
+// that is too large is kLimitExceeded. After a timeout of the socket, which is kUnavailable, a read
+// or FlushOutput can be called again to continue. Not thread-safe.
 class HttpConnection {
  public:
   explicit HttpConnection(std::unique_ptr<Socket> socket);
@@ -56,8 +58,9 @@ class HttpConnection {
   // Blocks until at least one byte of the next message has arrived.
   Status WaitForMessage();
   bool HasBufferedInput() const;
-  // Frees the buffers of an idle connection. Requires that no input is buffered.
-  void ReleaseBuffer();
+  // Frees the unused capacity of the buffers.
+  void ShrinkBuffers();
+  uint64_t EstimateMemoryBytes() const;
 
   // The result is valid until the next head is read.
   Result<const HttpHead*> ReadRequestHead();
@@ -72,6 +75,9 @@ class HttpConnection {
   Status WriteRequestHead(std::string_view method, std::string_view target,
                           const HttpFields& fields, size_t body_size);
   Status WriteResponse(const HttpResponse& response, bool is_keep_alive);
+  // The two steps of WriteResponse. `response` must stay unchanged until FlushOutput has succeeded.
+  void QueueResponse(const HttpResponse& response, bool is_keep_alive);
+  Status FlushOutput();
   // Writes a 1xx response.
   Status WriteInterimResponse(int status_code, const HttpFields& fields = {});
   // Writes the head of `response`. WriteChunk sends the body, and an empty chunk ends it.
@@ -85,7 +91,8 @@ class HttpConnection {
   Status ReceiveMore();
   // Parses buffered bytes, and receives more if they do not suffice.
   Status AdvanceParser();
-  // Sends `output_` and then `body`.
+  // These queue, or send, `output_` and then `body`.
+  void QueueOutput(std::string_view body);
   Status SendOutput(std::string_view body);
   void FormatRequestHead(std::string_view method, std::string_view target, const HttpFields& fields,
                          size_t body_size);
@@ -97,6 +104,9 @@ class HttpConnection {
   size_t input_start_ = 0;  // The bytes from here to `input_end_` are received and not parsed.
   size_t input_end_ = 0;
   std::string output_;
+  std::string_view unsent_output_;
+  std::string_view unsent_body_;
+  bool is_reading_head_ = false;
 };
 
 }  // namespace coldpage

@@ -5,6 +5,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include "util/bytes.h"
@@ -13,6 +14,9 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxTransferBytes = kGiB;  // OpenSSL takes an int.
+// OpenSSL's state for one connection, without and with its record and handshake buffers.
+constexpr uint64_t kIdleTlsBytes = 16 * kKiB;
+constexpr uint64_t kActiveTlsBytes = 64 * kKiB;
 
 void SetTimeoutOption(int descriptor, int option, Duration timeout) {
   const int64_t microseconds = std::chrono::ceil<std::chrono::microseconds>(timeout).count();
@@ -86,6 +90,12 @@ void Socket::SetSendTimeout(Duration timeout) {
   SetTimeoutOption(descriptor_, SO_SNDTIMEO, timeout);
 }
 
+void Socket::SetBlocking(bool is_blocking) {
+  if (std::exchange(is_blocking_, is_blocking) == is_blocking) return;
+  int is_non_blocking = is_blocking ? 0 : 1;
+  ioctl(descriptor_, FIONBIO, &is_non_blocking);
+}
+
 Status Socket::GetTransferError(std::string_view operation, int result) const {
   const int system_error = errno;
   if (tls_ != nullptr) {
@@ -111,7 +121,7 @@ Result<size_t> Socket::Receive(std::span<char> buffer) {
   }
 }
 
-Status Socket::Send(std::string_view bytes) {
+Status Socket::SendRemaining(std::string_view& bytes) {
   while (!bytes.empty()) {
     const int size = static_cast<int>(std::min(bytes.size(), kMaxTransferBytes));
     if (tls_ != nullptr) ERR_clear_error();
@@ -129,6 +139,16 @@ Status Socket::Send(std::string_view bytes) {
 void Socket::ShutdownSending() const { shutdown(descriptor_, SHUT_WR); }
 
 bool Socket::HasBufferedInput() const { return tls_ != nullptr && SSL_pending(tls_) > 0; }
+
+bool Socket::HasUnsentTlsOutput() const { return tls_ != nullptr && SSL_want_write(tls_); }
+
+bool Socket::IsInTlsHandshake() const { return tls_ != nullptr && SSL_is_init_finished(tls_) == 0; }
+
+uint64_t Socket::EstimateMemoryBytes() const {
+  if (tls_ == nullptr) return sizeof(*this);
+  const bool has_buffers = IsInTlsHandshake() || HasUnsentTlsOutput() || SSL_has_pending(tls_) != 0;
+  return has_buffers ? kActiveTlsBytes : kIdleTlsBytes;
+}
 
 bool Socket::HasEvents(int events) const {
   pollfd request{.fd = descriptor_, .events = static_cast<int16_t>(events)};

@@ -8,8 +8,8 @@
 
 namespace coldpage {
 
-// A blocking TCP connection, with or without TLS. A timeout is kUnavailable, and any other failure
-// is kIoError. The process must ignore SIGPIPE. Not thread-safe.
+// A TCP connection, with or without TLS, which blocks by default. A timeout is kUnavailable, and
+// any other failure is kIoError. The process must ignore SIGPIPE. Not thread-safe.
 class Socket {
  public:
   // Takes ownership of a connected `descriptor`.
@@ -27,16 +27,24 @@ class Socket {
   // Each limits the time without progress.
   void SetReceiveTimeout(Duration timeout);
   void SetSendTimeout(Duration timeout);
+  // A non-blocking socket behaves as if both timeouts were zero.
+  void SetBlocking(bool is_blocking);
 
   // Returns the number of bytes received, which is zero at the end of the stream.
   Result<size_t> Receive(std::span<char> buffer);
-  Status Send(std::string_view bytes);
+  Status Send(std::string_view bytes) { return SendRemaining(bytes); }
+  // Removes what it has sent from `bytes`. After a timeout, a call with the rest continues.
+  Status SendRemaining(std::string_view& bytes);
   void ShutdownSending() const;
 
   // Returns whether one of the poll(2) `events`, or an error, is pending. Does not block.
   bool HasEvents(int events) const;
   // Returns whether received bytes wait in the TLS layer, where poll(2) does not see them.
   bool HasBufferedInput() const;
+  // Returns whether the TLS layer must send before it can receive.
+  bool HasUnsentTlsOutput() const;
+  bool IsInTlsHandshake() const;
+  uint64_t EstimateMemoryBytes() const;
   int GetDescriptor() const { return descriptor_; }
 
  private:
@@ -48,6 +56,7 @@ class Socket {
   SSL* tls_ = nullptr;
   Duration receive_timeout_{0};
   Duration send_timeout_{0};
+  bool is_blocking_ = true;
 };
 
 }  // namespace coldpage

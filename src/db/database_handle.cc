@@ -188,7 +188,7 @@ void DatabaseHandle::SpawnTask(Task task) {
   tasks_->AddTask();
   engine_.tasks.Spawn(
       [self = shared_from_this(), tasks = tasks_, task = std::move(task)]() mutable {
-        task();
+        LogExceptions(task);
         self.reset();  // Whoever waits for the task can then evict the handle.
         tasks->FinishTask();
       });

@@ -4,6 +4,7 @@
 
 #include "db/clock_calibrator.h"
 #include "db/fifo_semaphore.h"
+#include "db/memory_pool.h"
 #include "db/node_lease.h"
 #include "db/retention.h"
 #include "db/store_probe.h"
@@ -60,6 +61,9 @@ struct EngineContext {
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
   FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};
   FifoSemaphore compaction_permits{runtime, kMaxConcurrentCompactionCount};
+  // Lock order: bulk memory, then a writer lock, then commit memory.
+  MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};
+  MemoryPool commit_memory{runtime, options.commit_memory_bytes};
   EngineCounters counters;
 };
 

@@ -112,7 +112,7 @@ void EngineImplementation::StartPeriodicTask(std::string_view name, Duration int
                                              std::function<Status()> task) {
   context_.tasks.Spawn([this, name, interval, task = std::move(task)] {
     while (context_.shutdown.SleepFor(interval)) {
-      const Status status = task();
+      const Status status = CatchExceptions(task);
       if (!status.ok() && !context_.shutdown.IsSet()) {
         GetLogger().warn("periodic task \"{}\" failed: {}", name, status.ToString());
       }

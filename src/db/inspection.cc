@@ -25,7 +25,7 @@ std::string DescribeOwner(const Owner& owner) {
   return fmt::format("node {} (incarnation {:016x})", owner.node_id(), owner.id());
 }
 
-Result<VerifyReport> VerifyManifest(FetchScheduler& scheduler, const Manifest& manifest,
+Result<VerifyReport> VerifyManifest(EngineContext& engine, const Manifest& manifest,
                                     const ProgressCallback& report_progress) {
   VerifyReport report;
   std::set<uint64_t> versions = {manifest.state_version()};
@@ -33,11 +33,18 @@ Result<VerifyReport> VerifyManifest(FetchScheduler& scheduler, const Manifest& m
   report.version_count = versions.size();
   // Every retained version is a prefix of the log of the manifest or of a copy.
   const std::vector<ObjectName> copies = ListManifestCopies(manifest);
-  ContentVerifier verifier(scheduler, manifest.database_name());
-  RETURN_IF_ERROR(verifier.VerifyContent(manifest.content()));
+  ContentVerifier verifier(engine.scheduler, manifest.database_name());
+  const auto verify_content = [&](const Content& content) {
+    uint64_t object_bytes = 0;
+    for (const ObjectRef& object : content.objects()) object_bytes += object.size();
+    const MemoryPool::Grant memory = engine.bulk_memory.ReserveWithLowPriority(
+        object_bytes, ContentVerifier::kMaxConcurrentObjectCount);
+    return verifier.VerifyContent(content, memory.concurrency);
+  };
+  RETURN_IF_ERROR(verify_content(manifest.content()));
   for (size_t index = 0; index < copies.size(); ++index) {
     if (report_progress) report_progress(index + 1, copies.size() + 1);
-    const Result<Manifest> copy = ReadManifestCopy(scheduler, manifest.database_name(),
+    const Result<Manifest> copy = ReadManifestCopy(engine.scheduler, manifest.database_name(),
                                                    copies[index], {.priority = Priority::kLarge});
     const StatusCode code = copy.status().code();
     if (code == StatusCode::kSnapshotExpired) continue;  // Since the manifest was read.
@@ -46,7 +53,7 @@ Result<VerifyReport> VerifyManifest(FetchScheduler& scheduler, const Manifest& m
       continue;
     }
     RETURN_IF_ERROR(copy);
-    RETURN_IF_ERROR(verifier.VerifyContent(copy->content()));
+    RETURN_IF_ERROR(verify_content(copy->content()));
   }
   if (report_progress) report_progress(copies.size() + 1, copies.size() + 1);
   report.object_count = verifier.GetObjectCount() + copies.size();
@@ -79,10 +86,11 @@ Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database
 
 Result<VerifyReport> VerifyDatabase(Engine& engine, const std::string& database_name,
                                     const ProgressCallback& report_progress) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored, ReadLiveManifest(engine, database_name));
   for (int verification_count = 1;; ++verification_count) {
     ASSIGN_OR_RETURN(VerifyReport report,
-                     VerifyManifest(engine.GetScheduler(), stored->manifest, report_progress));
+                     VerifyManifest(database->GetEngine(), stored->manifest, report_progress));
     if (report.problems.empty() || verification_count == kMaxVerificationCount) return report;
     // An object of a version that expired meanwhile is not a problem.
     ASSIGN_OR_RETURN(ManifestPointer current, ReadLiveManifest(engine, database_name));

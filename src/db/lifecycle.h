@@ -28,8 +28,9 @@ struct TransferOptions {
   std::function<void(const std::string&)> report_warning;
   // Optional. An import calls it after reading the file, and publishes nothing if it fails.
   std::function<Status()> verify_file;
-  // Optional. An export passes it each page that it writes, from several tasks at once.
-  std::function<void(uint64_t offset, std::string_view page)> observe_write;
+  // Optional. An export passes it each page that it writes, from several tasks at once. An error
+  // ends the export.
+  std::function<Status(uint64_t offset, std::string_view page)> observe_write;
 };
 
 Status ImportDatabase(Engine& engine, const std::string& file_path,

@@ -24,6 +24,20 @@ Status CheckIsOpen(const CommitQueue& queue) {
   return {StatusCode::kFenced, "another writer took the database over"};
 }
 
+MemoryPool::Grant ReserveRewriteMemory(EngineContext& engine, const Content& content,
+                                       RewriteKind kind) {
+  const size_t concurrency =
+      engine.options.is_short_lived ? engine.options.transfer_concurrency : kBackgroundConcurrency;
+  const uint64_t database_bytes = uint64_t{content.page_count()} * content.page_size();
+  if (kind == RewriteKind::kCompaction)
+    return engine.bulk_memory.Reserve(database_bytes, concurrency);
+  uint64_t flushed_bytes = content.overlay().length();
+  for (const CommitRecord& record : content.log()) {
+    flushed_bytes += uint64_t{record.inline_page_count()} * record.page_size();
+  }
+  return engine.commit_memory.Reserve(std::min(flushed_bytes, database_bytes), concurrency);
+}
+
 }  // namespace
 
 Maintenance::Maintenance(EngineContext& engine, std::string database_name,
@@ -142,24 +156,24 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
       (kind == RewriteKind::kFlush ? engine_.flush_permits : engine_.compaction_permits)
           .Acquire(kLockTimeout);
   if (!permit) return MakeBusyError();
+  MemoryPool::Grant memory = ReserveRewriteMemory(engine_, source->manifest.content(), kind);
   ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
   std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context);
-  const size_t concurrency = engine_.options.is_short_lived ? engine_.options.transfer_concurrency
-                                                            : kBackgroundConcurrency;
   Content rewritten;
   ObjectName copy;
   RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
     if (index == 0) {
-      ASSIGN_OR_RETURN(rewritten,
-                       RewriteContent(snapshot, kind,
-                                      {engine_.runtime, *uploads, reader_->GetLoader(), concurrency,
-                                       engine_.fleet_state->GetObservedJoinColumns()}));
+      ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, kind,
+                                                 {engine_.runtime, *uploads, reader_->GetLoader(),
+                                                  memory.concurrency,
+                                                  engine_.fleet_state->GetObservedJoinColumns()}));
     } else {
       ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(source->manifest));
       ScheduleCleanup();
     }
     return {};
   }));
+  memory.reservation.reset();
   permit.reset();
 
   ASSIGN_OR_RETURN(const auto writer_lock, LockWriter());

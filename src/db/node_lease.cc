@@ -58,7 +58,7 @@ void NodeLease::SetIncarnation(uint64_t incarnation) {
 
 void NodeLease::RunRenewals() {
   for (;;) {
-    const Status status = RunIncarnation();
+    const Status status = CatchExceptions([this] { return RunIncarnation(); });
     start_result_.SetValue(status);
     if (shutdown_.IsSet()) return;
     expiry_time_ = TimePoint::min();

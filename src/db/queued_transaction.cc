@@ -69,15 +69,18 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
     PageChanges& changes, const std::shared_ptr<UploadBatch>& uploads) {
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
-  ASSIGN_OR_RETURN(
-      Content commit,
-      EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
-                   {engine.runtime, *uploads, loader, engine.options.transfer_concurrency}));
+  MemoryPool::Grant memory =
+      engine.commit_memory.Reserve(changes.ListChangedPages().size() * changes.GetPageSize(),
+                                   engine.options.transfer_concurrency);
+  ASSIGN_OR_RETURN(Content commit,
+                   EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
+                                {engine.runtime, *uploads, loader, memory.concurrency}));
   DatabaseVersion version{.state_id = engine.runtime.GenerateRandom(),
                           .lineage_id = base_.version.lineage_id,
                           .deletion_time = base_.version.deletion_time};
   ASSIGN_OR_RETURN(version.snapshot, loader.ExtendSnapshot(*base_.version.snapshot,
                                                            std::move(commit), changes, context_));
+  memory.reservation.reset();
   const PublishOutcome outcome =
       access_.queue->Enqueue({.snapshot = version.snapshot,
                               .state_id = version.state_id,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "util/exceptions.h"
 #include "util/future.h"
 
 namespace coldpage {
@@ -13,7 +14,7 @@ class TaskGroup {
   void Spawn(Task task) {
     AddTask();
     runtime_.Spawn([this, task = std::move(task)]() mutable {
-      task();
+      LogExceptions(task);
       task = nullptr;  // Its captures can refer to the owner.
       FinishTask();
     });

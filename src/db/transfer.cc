@@ -96,6 +96,8 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
   return RunInParallel(
       engine.runtime, content.objects_size() + 1, kCopyConcurrency, [&](size_t index) -> Status {
         if (index == 0) {
+          // The store copies the objects. Only the boot hint can pass through memory.
+          const MemoryPool::Grant memory = engine.bulk_memory.Reserve(content.boot().length(), 1);
           LogHintError(destination, source.GetReader().GetLoader().CopyHints(
                                         snapshot, destination.GetName(), content));
           return {};
@@ -120,16 +122,17 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
   ASSIGN_OR_RETURN(const std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
   RETURN_IF_ERROR(PrepareDestination(*database));
   EngineContext& context = database->GetEngine();
+  const MemoryPool::Grant memory = context.bulk_memory.ReserveWithLowPriority(
+      uint64_t{pages->GetPageCount()} * pages->GetPageSize(), context.options.transfer_concurrency);
   SnapshotLoader& loader = database->GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
   RETURN_IF_ERROR(ReplaceDatabase(
       *database, options.should_overwrite,
       [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
-        ASSIGN_OR_RETURN(
-            Content content,
-            PackDatabase(*pages,
-                         {context.runtime, uploads, loader, context.options.transfer_concurrency,
-                          context.fleet_state->GetObservedJoinColumns(), options.report_progress}));
+        ASSIGN_OR_RETURN(Content content,
+                         PackDatabase(*pages, {context.runtime, uploads, loader, memory.concurrency,
+                                               context.fleet_state->GetObservedJoinColumns(),
+                                               options.report_progress}));
         if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
         ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
         return content;
@@ -172,10 +175,13 @@ Status ExportDatabase(Engine& engine, const std::string& database_name,
                       const std::string& file_path, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   ASSIGN_OR_RETURN(const auto snapshot, ReadSource(*database, options.version_selector));
-  return ExportSnapshot(
-      engine.GetRuntime(), snapshot, file_path,
-      {options.should_overwrite, database->GetEngine().options.transfer_concurrency,
-       options.report_progress, options.observe_write});
+  EngineContext& context = database->GetEngine();
+  const MemoryPool::Grant memory = context.bulk_memory.ReserveWithLowPriority(
+      uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize(),
+      context.options.transfer_concurrency);
+  return ExportSnapshot(engine.GetRuntime(), snapshot, file_path,
+                        {options.should_overwrite, memory.concurrency, options.report_progress,
+                         options.observe_write});
 }
 
 }  // namespace coldpage

@@ -62,7 +62,7 @@ class PageWriter {
 
   Status WritePage(PageNumber page_number, std::string_view page) const {
     const uint64_t offset = (page_number - 1) * page_size_;
-    if (options_.observe_write) options_.observe_write(offset, page);
+    if (options_.observe_write) RETURN_IF_ERROR(options_.observe_write(offset, page));
     return WriteAt(file_, offset, page);
   }
 

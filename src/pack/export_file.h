@@ -11,8 +11,9 @@ struct ExportOptions {
   bool should_overwrite = false;
   size_t concurrency = 12;
   std::function<void(uint64_t finished_bytes, uint64_t total_bytes)> report_progress;  // Optional.
-  // Optional. Receives each page that is written, from several tasks at once.
-  std::function<void(uint64_t offset, std::string_view page)> observe_write;
+  // Optional. Receives each page that is written, from several tasks at once. An error ends the
+  // export.
+  std::function<Status(uint64_t offset, std::string_view page)> observe_write;
 };
 
 // Writes `snapshot` to an ordinary SQLite file, which appears at `path` complete or not at all.

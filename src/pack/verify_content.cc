@@ -11,7 +11,6 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kMaxConcurrentObjectCount = 8;
 constexpr size_t kMaxConcurrentFrameCount = 64;
 constexpr int kMaxAttemptCount = 3;
 
@@ -48,8 +47,8 @@ std::string_view GetRoleName(GroupRole role) {
 
 }  // namespace
 
-Status ContentVerifier::VerifyContent(const Content& content) {
-  RETURN_IF_ERROR(VerifyObjects(content));
+Status ContentVerifier::VerifyContent(const Content& content, size_t concurrency) {
+  RETURN_IF_ERROR(VerifyObjects(content, concurrency));
   // A damaged object is reported once, and not again for each version that needs it.
   if (!problems_.empty()) return {};
   Status status = VerifyWithRefetch([&] { return VerifyPages(content); });
@@ -65,7 +64,7 @@ Status ContentVerifier::RecordProblem(const Status& status) {
   return {};
 }
 
-Status ContentVerifier::VerifyObjects(const Content& content) {
+Status ContentVerifier::VerifyObjects(const Content& content, size_t concurrency) {
   std::vector<const ObjectRef*> objects;
   for (const ObjectRef& object : content.objects()) {
     if (checked_keys_.insert(GetObjectKey(database_name_, object.name())).second) {
@@ -81,8 +80,7 @@ Status ContentVerifier::VerifyObjects(const Content& content) {
     checked_bytes_ += status.ok() ? object.size() : 0;
     return RecordProblem(status);
   };
-  return RunInParallel(scheduler_.GetRuntime(), objects.size(), kMaxConcurrentObjectCount,
-                       verify_object);
+  return RunInParallel(scheduler_.GetRuntime(), objects.size(), concurrency, verify_object);
 }
 
 Result<Bytes> ContentVerifier::ReadRange(const Content& content, uint64_t object_identity,

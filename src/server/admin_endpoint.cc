@@ -1,9 +1,7 @@
 #include "server/admin_endpoint.h"
 
 #include <fmt/chrono.h>
-#include <sys/stat.h>
 
-#include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -38,28 +36,7 @@ static void to_json(nlohmann::json& json, const VersionInfo& version) {
 
 namespace {
 
-constexpr size_t kReadBufferBytes = kMiB;
-
-// A directory for one transfer, which is removed with its contents on destruction.
-class TransferDirectory {
- public:
-  explicit TransferDirectory(const std::string& parent)
-      : path_(fmt::format("{}/{}{:016x}", parent, AdminEndpoint::kTransferPrefix,
-                          GetSystemRuntime().GenerateRandom())) {
-    mkdir(path_.c_str(), S_IRWXU);  // Opening the file reports a failure.
-  }
-  TransferDirectory(const TransferDirectory&) = delete;
-  TransferDirectory& operator=(const TransferDirectory&) = delete;
-  ~TransferDirectory() {
-    std::error_code ignored;
-    std::filesystem::remove_all(path_, ignored);
-  }
-
-  std::string GetFilePath() const { return path_ / "database.db"; }
-
- private:
-  const std::filesystem::path path_;
-};
+constexpr size_t kReadBufferBytes = 64 * kKiB;
 
 Result<HttpResponse> MakeJsonResponse(const nlohmann::json& json) {
   return HttpResponse{.body = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
@@ -172,9 +149,12 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
                                                const std::string& database_name,
                                                const TransferOptions& options) {
   // Import reads pages in B-tree order, so the body is written to a file first.
-  const TransferDirectory directory(temporary_directory_);
+  TransferDirectory directory(temporary_directory_);
   UploadFile file(directory.GetFilePath());
-  RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, std::bind_front(&UploadFile::Append, &file)));
+  RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, [&](std::string_view bytes) {
+    RETURN_IF_ERROR(directory.ReserveBytes(bytes.size()));
+    return file.Append(bytes);
+  }));
   RETURN_IF_ERROR(file.Finish());
   TransferOptions import_options = options;
   import_options.verify_file = [&file] { return file.Verify(); };
@@ -188,11 +168,12 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
 
 Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& database_name,
                                  const TransferOptions& options) {
-  const TransferDirectory directory(temporary_directory_);
+  TransferDirectory directory(temporary_directory_);
   std::atomic<uint64_t> written_checksum = 0;
   TransferOptions export_options = options;
   export_options.observe_write = [&](uint64_t offset, std::string_view page) {
     written_checksum += SumBlockChecksums(offset, page);
+    return directory.ReserveBytes(page.size());
   };
   RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), export_options));
   return exchange.StreamResponse("application/vnd.sqlite3", [&](const BodyConsumer& send) {

@@ -3,6 +3,7 @@
 #include "cluster/membership.h"
 #include "db/lifecycle.h"
 #include "server/http_exchange.h"
+#include "server/temporary_directory.h"
 
 namespace coldpage {
 
@@ -11,14 +12,11 @@ namespace coldpage {
 class AdminEndpoint {
  public:
   static constexpr std::string_view kPathPrefix = "/admin/databases";
-  // Of the entries that this class makes in the temporary directory.
-  static constexpr std::string_view kTransferPrefix = "transfer-";
 
   // Imported and exported files pass through `temporary_directory`.
-  AdminEndpoint(Engine& engine, Membership& membership, std::string temporary_directory)
-      : engine_(engine),
-        membership_(membership),
-        temporary_directory_(std::move(temporary_directory)) {}
+  AdminEndpoint(Engine& engine, Membership& membership,
+                const NodeTemporaryDirectory& temporary_directory)
+      : engine_(engine), membership_(membership), temporary_directory_(temporary_directory) {}
 
   HttpResponse HandleRequest(HttpExchange& exchange);
 
@@ -31,7 +29,7 @@ class AdminEndpoint {
 
   Engine& engine_;
   Membership& membership_;
-  const std::string temporary_directory_;
+  const NodeTemporaryDirectory& temporary_directory_;
 };
 
 }  // namespace coldpage

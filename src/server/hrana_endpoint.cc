@@ -11,8 +11,6 @@ namespace coldpage {
 namespace {
 
 constexpr std::string_view kPathPrefix = "/db/";
-// The body, the parser's index and the parsed statements.
-constexpr uint64_t kMemoryBytesPerBodyByte = 4;
 // A write that races with a change of ownership is fenced, and certainly not saved.
 constexpr int kMaxFencedAttemptCount = 3;
 // Without a reply from the store for this long, a write is left to another node. Its outcome here
@@ -43,17 +41,6 @@ HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
                                  " /db/NAME/v3/pipeline and /db/NAME/v3/cursor"});
 }
 
-Result<std::string> ReadRequestBody(HttpExchange& exchange, MemoryAccount& account) {
-  std::string body;
-  const uint64_t announced_size = exchange.GetHead().content_length.value_or(0);
-  body.reserve(std::min<uint64_t>(announced_size, kMiB) + kJsonPaddingBytes);
-  RETURN_IF_ERROR(exchange.ReadBody(kMaxRequestBodyBytes, [&](std::string_view bytes) {
-    body.append(bytes);
-    return account.Add(kMemoryBytesPerBodyByte * bytes.size());
-  }));
-  return body;
-}
-
 }  // namespace
 
 HttpResponse MakeNotServingResponse() {
@@ -65,11 +52,16 @@ HranaEndpoint::HranaEndpoint(Dependencies dependencies)
         return !node_.is_serving() || node_.scheduler.GetSilenceDuration() >= kReadSilenceTimeout;
       }) {}
 
+std::string_view HranaEndpoint::GetDatabaseName(std::string_view path) {
+  path.remove_prefix(kPathPrefix.size());
+  return path.substr(0, path.find('/'));
+}
+
 HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& access) {
   const HttpHead& head = exchange.GetHead();
-  const std::string_view path = exchange.GetPath().substr(kPathPrefix.size());
-  const std::string_view database_name = path.substr(0, path.find('/'));
-  const std::string_view endpoint = path.substr(database_name.size());
+  const std::string_view path = exchange.GetPath();
+  const std::string_view database_name = GetDatabaseName(path);
+  const std::string_view endpoint = path.substr(kPathPrefix.size() + database_name.size());
   const bool is_cursor = endpoint == "/v3/cursor";
   const bool is_query = head.method == "POST" &&
                         (endpoint == "/v2/pipeline" || endpoint == "/v3/pipeline" || is_cursor);
@@ -80,14 +72,15 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   }
   if (is_version_probe) return {.body = "{}"};
 
-  const auto account = std::make_shared<MemoryAccount>(node_.budget, std::string(database_name));
-  exchange.KeepUntilSent(account);
+  if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
+    return MakeErrorResponse(status);
+  }
   Query query{.database_name = std::string(database_name),
               .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
                                                : access.grant.allows_writes,
               .start_time = GetSystemRuntime().GetTime(),
               .start_cpu_time = GetThreadCpuTime(),
-              .account = account.get(),
+              .account = &exchange.GetAccount(),
               .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
   const bool is_forwarded = access.is_admin && !head.FindField(kTargetNodeField).empty();
   Result<HttpResponse> response = HandleQuery(exchange, query, is_cursor, is_forwarded);
@@ -99,10 +92,10 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
 Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& query,
                                                 bool is_cursor, bool is_forwarded) {
   RETURN_IF_ERROR(ValidateDatabaseName(query.database_name));
-  ASSIGN_OR_RETURN(std::string body, ReadRequestBody(exchange, *query.account));
+  std::string& body = exchange.GetBody();
   std::optional<HeartbeatSender::Registration> heartbeat;
   if (is_forwarded) heartbeat.emplace(heartbeats_, exchange.GetConnection());
-  ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor));
+  ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor, *query.account));
 
   ForwardedRequest request{
       .database_name = query.database_name,

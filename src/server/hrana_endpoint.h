@@ -25,6 +25,8 @@ class HranaEndpoint {
 
   explicit HranaEndpoint(Dependencies dependencies);
 
+  // Requires that `path` starts with /db/.
+  static std::string_view GetDatabaseName(std::string_view path);
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
 
  private:

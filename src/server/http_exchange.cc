@@ -5,12 +5,13 @@
 
 #include <algorithm>
 
+#include "server/limits.h"
+#include "server/pipeline_parser.h"
+
 namespace coldpage {
 namespace {
 
-constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
 constexpr size_t kChunkBytes = 64 * kKiB;
-constexpr Duration kLingerTimeout = std::chrono::seconds(2);
 
 std::string DecodePercentEscapes(const std::string& text) {
   int size = 0;
@@ -58,11 +59,46 @@ Status HttpExchange::CheckQueryParameters(std::span<const std::string_view> name
 }
 
 Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
-  has_started_body_ = true;
-  if (!head_.FindField("Expect").empty() && head_.content_length.value_or(0) <= max_bytes) {
-    RETURN_IF_ERROR(connection_.WriteInterimResponse(100));
+  if (!std::exchange(has_started_body_, true) && !head_.FindField("Expect").empty() &&
+      head_.content_length.value_or(0) <= max_bytes) {
+    // A partly sent interim response cannot be continued, so no failure of it is kUnavailable.
+    const Status status = connection_.WriteInterimResponse(100);
+    if (!status.ok()) return {StatusCode::kIoError, status.message()};
   }
   return connection_.ReadBody(max_bytes, consume);
+}
+
+Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {
+  if (account_ && connection_.IsBodyRead()) return {};
+  if (!account_) account_.emplace(budget, std::string(tenant));
+  return ReadBody(kMaxRequestBodyBytes, [this](std::string_view bytes) -> Status {
+    // The capacity follows the bytes that have arrived, since an announcement costs a client
+    // nothing.
+    const size_t size = body_.size() + bytes.size();
+    if (size + kJsonPaddingBytes > body_.capacity()) {
+      const size_t capacity =
+          std::min(2 * size, head_.content_length.value_or(kMaxRequestBodyBytes)) +
+          kJsonPaddingBytes;
+      RETURN_IF_ERROR(account_->Add(capacity - body_.capacity()));
+      std::string resized_body;  // On `body_`, reserve would round up to twice the old capacity.
+      resized_body.reserve(capacity);
+      resized_body.append(body_).swap(body_);
+    }
+    body_.append(bytes);
+    return {};
+  });
+}
+
+void HttpExchange::ReleaseMemory(uint64_t kept_bytes) {
+  if (!account_) return;
+  std::string().swap(body_);
+  const uint64_t used_bytes = account_->GetUsedBytes();
+  if (used_bytes > kept_bytes) account_->Subtract(used_bytes - kept_bytes);
+}
+
+bool HttpExchange::CanSkipBody(uint64_t max_bytes) const {
+  return !has_started_body_ && head_.FindField("Expect").empty() &&
+         head_.content_length.value_or(UINT64_MAX) <= max_bytes;
 }
 
 bool HttpExchange::IsClientDisconnected() const {
@@ -71,10 +107,9 @@ bool HttpExchange::IsClientDisconnected() const {
 
 Status HttpExchange::StreamResponse(const std::string& content_type,
                                     const std::function<Status(const BodyConsumer&)>& produce) {
-  bool has_sent_head = false;
   std::string chunk;
   const auto flush_chunk = [&]() -> Status {
-    if (!std::exchange(has_sent_head, true)) {
+    if (!std::exchange(is_streamed_, true)) {
       RETURN_IF_ERROR(connection_.WriteChunkedResponseHead({.content_type = content_type}, false));
     }
     return chunk.empty() ? Status() : connection_.WriteChunk(std::exchange(chunk, {}));
@@ -85,36 +120,7 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
   });
   if (status.ok()) status = flush_chunk();
   if (status.ok()) status = connection_.WriteChunk({});
-  is_streamed_ = has_sent_head;
   return status;
-}
-
-bool HttpExchange::SkipBody() {
-  if (connection_.IsBodyRead()) return true;
-  return !has_started_body_ && head_.FindField("Expect").empty() &&
-         connection_.ReadBody(kMaxSkippedBodyBytes, [](std::string_view) { return Status(); }).ok();
-}
-
-bool HttpExchange::Finish(const HttpResponse& response, bool allows_keep_alive) {
-  if (is_streamed_) return false;
-  const bool is_request_read = SkipBody();
-  // The response to HEAD has a body too, which the client does not expect.
-  const bool is_keep_alive =
-      allows_keep_alive && is_request_read && head_.is_keep_alive && head_.method != "HEAD";
-  if (!connection_.WriteResponse(response, is_keep_alive).ok()) return false;
-  if (!is_request_read) LingerBeforeClose(connection_.GetSocket());
-  return is_keep_alive;
-}
-
-void LingerBeforeClose(Socket& socket) {
-  socket.ShutdownSending();
-  socket.SetReceiveTimeout(kLingerTimeout);
-  const TimePoint deadline = GetSystemRuntime().GetTime() + kLingerTimeout;
-  std::string discarded(kChunkBytes, '\0');
-  while (GetSystemRuntime().GetTime() < deadline) {
-    const Result<size_t> size = socket.Receive(discarded);
-    if (!size.ok() || *size == 0) return;
-  }
 }
 
 }  // namespace coldpage

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/http_connection.h"
+#include "server/memory_budget.h"
 
 namespace coldpage {
 
@@ -18,33 +19,34 @@ class HttpExchange {
   // Returns an error unless each query parameter is one of `names`, and has a value.
   Status CheckQueryParameters(std::span<const std::string_view> names) const;
 
-  // Call it at most once.
+  // Passes the body to `consume`, in pieces. After kUnavailable, another call continues.
   Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
-  // Keeps `resource` alive until the response is sent.
-  void KeepUntilSent(std::shared_ptr<void> resource) { resource_ = std::move(resource); }
+  // Reads the rest of the body into memory. The first call opens the request's account for
+  // `tenant`.
+  Status BufferBody(MemoryBudget& budget, std::string_view tenant);
+  // These require BufferBody.
+  std::string& GetBody() { return body_; }
+  MemoryAccount& GetAccount() { return *account_; }
+  // Frees the body, and shrinks the account to at most `kept_bytes`.
+  void ReleaseMemory(uint64_t kept_bytes);
+  // Returns whether the client sends, unasked, an unread body of at most `max_bytes`.
+  bool CanSkipBody(uint64_t max_bytes) const;
   // Costs one system call.
   bool IsClientDisconnected() const;
 
   // Sends a 200 response with the body that `produce` passes to its argument. After an early
-  // failure, Finish can still send an error. A later failure truncates the response.
+  // failure, an error can still be sent. A later failure truncates the response.
   Status StreamResponse(const std::string& content_type,
                         const std::function<Status(const BodyConsumer&)>& produce);
-  // Sends `response`, unless one was streamed. Returns whether the connection can be used again.
-  bool Finish(const HttpResponse& response, bool allows_keep_alive);
+  bool IsResponseStreamed() const { return is_streamed_; }
 
  private:
-  // Reads a short body that the handler ignored. Returns whether the request is completely read.
-  bool SkipBody();
-
   HttpConnection& connection_;
   const HttpHead& head_;
-  std::shared_ptr<void> resource_;
+  std::optional<MemoryAccount> account_;
+  std::string body_;
   bool has_started_body_ = false;
   bool is_streamed_ = false;
 };
-
-// Discards input for a short time. Closing with unread input would reset the connection, and the
-// client could lose the response.
-void LingerBeforeClose(Socket& socket);
 
 }  // namespace coldpage

@@ -6,24 +6,24 @@
 
 #include <array>
 
-#include "server/api_error.h"
-#include "server/limits.h"
+#include "util/exceptions.h"
 #include "util/log.h"
 
 namespace coldpage {
 namespace {
 
-// The longest time without progress inside a message, and the idle time before parking.
-constexpr Duration kSocketTimeout = std::chrono::seconds(10);
-// Above this many threads, a connection is parked as soon as its response is sent.
-constexpr size_t kMaxWaitingThreadCount = 512;
-constexpr std::chrono::milliseconds kIdleScanInterval = std::chrono::seconds(10);
-constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(10);
+// They only parse and run TLS handshakes, so more of them than CPUs gain nothing.
+constexpr size_t kMaxIoWorkerCount = 16;
+constexpr std::chrono::milliseconds kDeadlineScanInterval = std::chrono::seconds(1);
+// After the system has refused a descriptor or a thread.
+constexpr std::chrono::milliseconds kResourceRetryDelay(10);
 constexpr int kListenBacklog = 8192;
+// Bounds the connections that can be evicted before any of them is read.
+constexpr int kMaxAcceptBatchCount = 16;
 
-bool WatchDescriptor(int epoll, int descriptor) {
-  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
-  return epoll_ctl(epoll, EPOLL_CTL_ADD, descriptor, &event) == 0;
+bool WatchDescriptor(int epoll, int operation, int descriptor, uint32_t events, uint64_t event_id) {
+  epoll_event event{.events = events, .data = {.u64 = event_id}};
+  return epoll_ctl(epoll, operation, descriptor, &event) == 0;
 }
 
 }  // namespace
@@ -36,7 +36,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Bind(const Address& address,
   server->is_loopback_ = IsLoopbackAddress(*resolved->ai_addr);
   server->is_wildcard_ = IsWildcardAddress(*resolved->ai_addr);
   server->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
-  server->stop_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
+  server->wake_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
   server->listener_ =
       FileDescriptor(socket(resolved->ai_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   const int listener = server->listener_.get();
@@ -59,140 +59,203 @@ size_t HttpServer::GetConnectionCount() const {
   return clients_.size();
 }
 
-Status HttpServer::Start(HttpHandler handler) {
-  handler_ = std::move(handler);
+bool HttpServer::HasRequests() const {
+  const MutexLock lock(mutex_);
+  return request_count_ != 0 || io_worker_count_ != 0 || !ready_connection_ids_.empty();
+}
+
+Status HttpServer::Start(HttpService service, const HttpServerLimits& limits) {
+  service_ = std::move(service);
+  limits_ = limits;
   if (listen(listener_.get(), kListenBacklog) != 0 ||
-      !WatchDescriptor(epoll_.get(), listener_.get()) ||
-      !WatchDescriptor(epoll_.get(), stop_event_.get())) {
+      !WatchDescriptor(epoll_.get(), EPOLL_CTL_ADD, listener_.get(), EPOLLIN, kListenerId) ||
+      !WatchDescriptor(epoll_.get(), EPOLL_CTL_ADD, wake_event_.get(), EPOLLIN | EPOLLET,
+                       kWakeEventId)) {
     return MakeErrnoError(fmt::format("listen on port {}", port_));
   }
-  event_thread_ = std::thread([this] { RunEventLoop(); });
+  const MutexLock lock(mutex_);
+  is_event_loop_running_ = true;
+  GetSystemRuntime().Spawn([this] {
+    while (!CatchExceptions([this] { RunEventLoop(); }).ok()) {
+      GetSystemRuntime().SleepFor(kResourceRetryDelay);
+    }
+  });
   return {};
 }
 
 void HttpServer::StopAccepting() {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, listener_.get(), nullptr);
-  AcceptConnections();  // The shutdown resets the connections that are still in the backlog.
+  // The shutdown resets the connections that are still in the backlog.
+  while (AcceptConnection()) StartWorker();
   shutdown(listener_.get(), SHUT_RDWR);
 }
 
 void HttpServer::Stop() {
-  if (!event_thread_.joinable()) return;
   DisableKeepAlive();
   StopAccepting();
-  eventfd_write(stop_event_.get(), 1);
-  event_thread_.join();
   MutexLock lock(mutex_);
-  for (const auto& [descriptor, client] : clients_) shutdown(descriptor, SHUT_RD);
-  thread_ended_.wait(lock, [this] { return thread_count_ == 0; });
-  clients_.clear();
+  is_stopping_ = true;
+  eventfd_write(wake_event_.get(), 1);
+  for (auto& [connection_id, client] : clients_)
+    shutdown(client.GetSocket().GetDescriptor(), SHUT_RD);
+  while (is_event_loop_running_ || worker_count_ != 0) task_ended_.wait(lock);
+  while (!clients_.empty()) CloseConnection(clients_.begin()->first);
 }
 
 void HttpServer::RunEventLoop() {
   std::array<epoll_event, 64> events{};
   TimePoint scan_time = GetSystemRuntime().GetTime();
   for (;;) {
-    const int event_count =
-        epoll_wait(epoll_.get(), events.data(), events.size(), kIdleScanInterval.count());
+    const auto timeout = is_out_of_threads_ ? kResourceRetryDelay : kDeadlineScanInterval;
+    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout.count());
+    int accept_count = 0;
+    MutexLock lock(mutex_);
+    if (is_stopping_) {
+      is_event_loop_running_ = false;
+      return task_ended_.notify_all();
+    }
     for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
-      const int descriptor = event.data.fd;
-      if (descriptor == stop_event_.get()) return;
-      if (descriptor == listener_.get()) {
-        AcceptConnections();
-        continue;
-      }
-      epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
-      const MutexLock lock(mutex_);
-      StartThread(clients_.at(descriptor));
+      const ConnectionId connection_id = event.data.u64;
+      if (connection_id == kListenerId) accept_count = kMaxAcceptBatchCount;
+      if (connection_id > kWakeEventId) ready_connection_ids_.push_back(connection_id);
     }
-    if (const TimePoint now = GetSystemRuntime().GetTime(); now - scan_time >= kIdleScanInterval) {
+    if (const TimePoint now = GetSystemRuntime().GetTime();
+        now - scan_time >= kDeadlineScanInterval) {
       scan_time = now;
-      CloseIdleConnections();
+      for (const ConnectionId expired_id : waiting_connections_.ListExpired(now))
+        CloseConnection(expired_id);
     }
+    lock.unlock();
+    StartWorker();
+    for (; accept_count > 0 && AcceptConnection(); --accept_count) StartWorker();
   }
 }
 
-void HttpServer::AcceptConnections() {
-  for (;;) {
-    const int descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC);
-    if (descriptor < 0) {
-      if (errno != EMFILE && errno != ENFILE) return;
-      GetLogger().error("{}", MakeErrnoError("accept connection").message());
-      GetSystemRuntime().SleepFor(kAcceptRetryDelay);
-      return;
-    }
-    auto socket = std::make_unique<Socket>(descriptor);
-    socket->SetReceiveTimeout(kSocketTimeout);
-    socket->SetSendTimeout(kSocketTimeout);
-    if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) continue;
-    const MutexLock lock(mutex_);
-    if (clients_.size() >= kMaxClientConnectionCount) continue;
-    Client& client = clients_[descriptor];
-    client.connection = std::make_unique<HttpConnection>(std::move(socket));
-    if (thread_count_ < kMaxWaitingThreadCount) {
-      StartThread(client);
+bool HttpServer::AcceptConnection() {
+  const int descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC);
+  if (descriptor < 0) {
+    if (errno != EMFILE && errno != ENFILE) return false;
+    GetLogger().error("{}", MakeErrnoError("accept connection").message());
+    GetSystemRuntime().SleepFor(kResourceRetryDelay);
+    return false;
+  }
+  auto socket = std::make_unique<Socket>(descriptor);
+  if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) return true;
+  const MutexLock lock(mutex_);
+  const ConnectionId connection_id = ++last_connection_id_;
+  ClientConnection& client = clients_
+                                 .try_emplace(connection_id, std::move(socket), service_,
+                                              allows_keep_alive_, request_count_)
+                                 .first->second;
+  client.Suspend();
+  ready_connection_ids_.push_back(connection_id);
+  AddWaitingConnection(connection_id, client);
+  return true;
+}
+
+void HttpServer::StartWorker() {
+  MutexLock lock(mutex_);
+  if (ready_connection_ids_.size() <= starting_worker_count_ ||
+      io_worker_count_ >= kMaxIoWorkerCount) {
+    is_out_of_threads_ = false;
+    return;
+  }
+  ++worker_count_;
+  ++io_worker_count_;
+  ++starting_worker_count_;
+  lock.unlock();
+  if (GetSystemRuntime().TrySpawn([this] { RunWorker(); })) return;
+  lock.lock();
+  --starting_worker_count_;
+  --io_worker_count_;
+  --worker_count_;
+  if (!is_out_of_threads_.exchange(true)) eventfd_write(wake_event_.get(), 1);
+}
+
+void HttpServer::RunWorker() {
+  MutexLock lock(mutex_);
+  --starting_worker_count_;
+  while (!ready_connection_ids_.empty() && io_worker_count_ <= kMaxIoWorkerCount) {
+    const ConnectionId connection_id = ready_connection_ids_.front();
+    ready_connection_ids_.pop_front();
+    if (!waiting_connections_.Remove(connection_id)) continue;
+    ClientConnection& client = clients_.at(connection_id);
+    lock.unlock();
+    StartWorker();
+    bool is_io_worker = true;
+    bool is_open = false;
+    LogExceptions([&] { is_open = ServeConnection(client, is_io_worker); });
+    lock.lock();
+    if (!is_io_worker) ++io_worker_count_;
+    if (is_open) {
+      ParkConnection(connection_id, client);
     } else {
-      ParkConnection(client);
+      CloseConnection(connection_id);
     }
   }
+  --io_worker_count_;
+  if (--worker_count_ == 0) task_ended_.notify_all();
 }
 
-void HttpServer::CloseIdleConnections() {
-  const TimePoint oldest_time = GetSystemRuntime().GetTime() - kConnectionIdleTimeout;
-  const MutexLock lock(mutex_);
-  std::erase_if(clients_, [&](const auto& entry) {
-    return entry.second.park_time.value_or(kNoDeadline) < oldest_time;
-  });
-}
-
-void HttpServer::StartThread(Client& client) {
-  client.park_time.reset();
-  ++thread_count_;
-  GetSystemRuntime().Spawn([this, &client] { ServeConnection(*client.connection); });
-}
-
-void HttpServer::ParkConnection(Client& client) {
-  const int descriptor = client.connection->GetSocket().GetDescriptor();
-  client.connection->ReleaseBuffer();
-  client.park_time = GetSystemRuntime().GetTime();
-  if (!WatchDescriptor(epoll_.get(), descriptor)) clients_.erase(descriptor);
-}
-
-void HttpServer::ServeConnection(HttpConnection& connection) {
-  bool is_open = true;
-  do {
-    if (const Status status = connection.WaitForMessage(); !status.ok()) {
-      is_open = status.code() == StatusCode::kUnavailable;
-      break;
+bool HttpServer::ServeConnection(ClientConnection& client, bool& is_io_worker) {
+  using Event = ClientConnection::Event;
+  for (Event event = client.Advance(); event != Event::kClosed; event = client.Advance()) {
+    if (event == Event::kRequestReceived) {
+      if (std::exchange(is_io_worker, false)) {
+        MutexLock lock(mutex_);
+        --io_worker_count_;
+        lock.unlock();
+        StartWorker();
+      }
+      client.RunHandler();
+    } else if (event == Event::kResponseSent && !is_io_worker && !is_out_of_threads_ &&
+               worker_count_ <= limits_.max_keep_alive_worker_count) {
+      client.AllowBlocking();
+    } else {
+      client.Suspend();
+      return GetSystemRuntime().GetTime() < client.GetDeadline();
     }
-    ++running_request_count_;
-    is_open = ServeRequest(connection);
-    --running_request_count_;
-  } while (is_open && (thread_count_ <= kMaxWaitingThreadCount || connection.HasBufferedInput()));
-
-  const int descriptor = connection.GetSocket().GetDescriptor();
-  const MutexLock lock(mutex_);
-  if (is_open) {
-    ParkConnection(clients_.at(descriptor));
-  } else {
-    clients_.erase(descriptor);
-  }
-  if (--thread_count_ == 0) thread_ended_.notify_all();
-}
-
-bool HttpServer::ServeRequest(HttpConnection& connection) {
-  const Result<const HttpHead*> head = connection.ReadRequestHead();
-  if (head.ok()) {
-    HttpExchange exchange(connection, **head);
-    const HttpResponse response = handler_(exchange);
-    return exchange.Finish(response, allows_keep_alive_);
-  }
-  const StatusCode code = head.status().code();
-  if ((code == StatusCode::kInvalidArgument || code == StatusCode::kLimitExceeded) &&
-      connection.WriteResponse(MakeErrorResponse(head.status()), false).ok()) {
-    LingerBeforeClose(connection.GetSocket());
   }
   return false;
+}
+
+void HttpServer::ParkConnection(ConnectionId connection_id, ClientConnection& client) {
+  const auto watch_socket = [&](int operation) {
+    return WatchDescriptor(epoll_.get(), operation, client.GetSocket().GetDescriptor(),
+                           (client.IsWaitingToSend() ? EPOLLOUT : EPOLLIN) | EPOLLONESHOT,
+                           connection_id);
+  };
+  if (client.HasBufferedRequest()) {
+    ready_connection_ids_.push_back(connection_id);
+  } else if (!watch_socket(EPOLL_CTL_MOD) && !watch_socket(EPOLL_CTL_ADD)) {
+    return CloseConnection(connection_id);
+  }
+  AddWaitingConnection(connection_id, client);
+}
+
+void HttpServer::AddWaitingConnection(ConnectionId connection_id, ClientConnection& client) {
+  // The weight is the larger of the connection's fractions of the two limits, in bytes.
+  const uint64_t min_weight = limits_.max_waiting_connection_bytes / limits_.max_connection_count;
+  waiting_connections_.Add(connection_id,
+                           {.tenant = client.GetTenant(),
+                            .weight = std::max(client.EstimateMemoryBytes(), min_weight),
+                            .start_time = client.GetWaitStartTime(),
+                            .deadline = client.GetDeadline()});
+  EvictConnections();
+}
+
+void HttpServer::EvictConnections() {
+  while (clients_.size() > limits_.max_connection_count ||
+         waiting_connections_.GetTotalWeight() > limits_.max_waiting_connection_bytes) {
+    const std::optional<ConnectionId> connection_id = waiting_connections_.FindEvictionCandidate();
+    if (!connection_id) return;
+    CloseConnection(*connection_id);
+  }
+}
+
+void HttpServer::CloseConnection(ConnectionId connection_id) {
+  waiting_connections_.Remove(connection_id);
+  clients_.erase(connection_id);
 }
 
 }  // namespace coldpage

@@ -51,6 +51,22 @@ void AppendJsonString(std::string& output, std::string_view text) {
   output += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
+size_t GetMaxJsonStringSize(std::string_view text) {
+  // An invalid byte becomes U+FFFD, which has three bytes.
+  const size_t non_ascii_size = simdjson::validate_utf8(text.data(), text.size()) ? 1 : 3;
+  size_t size = 2;
+  for (const unsigned char character : text) {
+    if (character >= 0x80) {
+      size += non_ascii_size;
+    } else if (character == '"' || character == '\\' || character == '\n') {
+      size += 2;
+    } else {
+      size += character < ' ' ? 6 : 1;
+    }
+  }
+  return size;
+}
+
 void AppendNullableJsonString(std::string& output, const char* text) {
   if (text == nullptr) {
     output += "null";

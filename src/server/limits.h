@@ -25,5 +25,7 @@ inline constexpr Duration kWriterLockTimeout = std::chrono::seconds(20);
 
 inline constexpr size_t kMaxClientConnectionCount = 20'000;
 inline constexpr Duration kConnectionIdleTimeout = std::chrono::minutes(5);
+// The longest time without progress in a request body or a response.
+inline constexpr Duration kTransferProgressTimeout = std::chrono::seconds(10);
 
 }  // namespace coldpage

@@ -1,61 +1,48 @@
 #pragma once
 
-#include <unordered_map>
+#include <algorithm>
 
 #include "util/bytes.h"
-#include "util/mutex.h"
+#include "util/resource_budget.h"
 #include "util/status.h"
 
 namespace coldpage {
 
-// The memory that all requests of a node share, beyond the allowance of each account. The accounts
-// of one database, allowances included, have three quarters of it at most. Thread-safe.
-class MemoryBudget {
+// The bytes of memory that the requests and streams of a node share. Thread-safe.
+class MemoryBudget : public ResourceBudget {
  public:
-  explicit MemoryBudget(uint64_t limit_bytes) : limit_bytes_(static_cast<int64_t>(limit_bytes)) {}
+  explicit MemoryBudget(uint64_t limit_bytes)
+      : ResourceBudget(static_cast<int64_t>(limit_bytes), /*tenant_fraction=*/0.6) {}
 
-  int64_t GetUsedBytes() const;
-
- private:
-  friend class MemoryAccount;
-
-  int64_t GetDatabaseLimitBytes() const { return limit_bytes_ / 4 * 3; }
-  // Changes the size of one account of `database_name`. Returns false, with no change, past a
-  // limit.
-  bool TryResize(const std::string& database_name, int64_t old_bytes, int64_t new_bytes);
-
-  const int64_t limit_bytes_;
-  mutable Mutex mutex_;
-  int64_t used_bytes_ = 0;
-  std::unordered_map<std::string, int64_t> database_bytes_;
+  bool IsMajorConsumer(const std::string& database_name) const {
+    return GetUsage(database_name) > GetLimit() / 8;
+  }
 };
 
 // Counts the memory of one request or SQLite connection. Not thread-safe.
 class MemoryAccount {
  public:
-  // Other databases cannot make an account fail below this size.
+  // An idle SQLite connection above this size is not kept for later requests.
   static constexpr int64_t kAllowanceBytes = 4 * kMiB;
   // The budget counts whole multiples of this, so most allocations do not take its mutex.
-  static constexpr int64_t kGranuleBytes = 128 * kKiB;
+  static constexpr int64_t kGranuleBytes = 64 * kKiB;
 
   MemoryAccount(MemoryBudget& budget, std::string database_name, int64_t limit_bytes = INT64_MAX)
       : budget_(budget),
-        database_name_(std::move(database_name)),
-        limit_bytes_(std::min(limit_bytes, budget.GetDatabaseLimitBytes())) {}
-  MemoryAccount(const MemoryAccount&) = delete;
-  MemoryAccount& operator=(const MemoryAccount&) = delete;
-  ~MemoryAccount() { TryAdd(-used_bytes_); }
+        reservation_(&budget, std::move(database_name)),
+        limit_bytes_(std::min(limit_bytes, budget.GetShare())) {}
 
   // Adds `byte_count`, which may be negative. Returns false, with no change, past a limit.
   bool TryAdd(int64_t byte_count);
   Status Add(uint64_t byte_count);
+  void Subtract(uint64_t byte_count) { TryAdd(-static_cast<int64_t>(byte_count)); }
   // The cause of the last failure: kLimitExceeded for this account, or kOverloaded for the budget.
   Status GetLastError() const;
   int64_t GetUsedBytes() const { return used_bytes_; }
 
  private:
-  MemoryBudget& budget_;
-  const std::string database_name_;
+  const MemoryBudget& budget_;
+  ResourceReservation reservation_;
   const int64_t limit_bytes_;
   int64_t used_bytes_ = 0;
   bool has_exceeded_own_limit_ = false;

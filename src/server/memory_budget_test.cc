@@ -5,29 +5,21 @@
 namespace coldpage {
 namespace {
 
-TEST(MemoryBudgetTest, ExhaustedBudgetRefusesOnlyLargeAccounts) {
-  MemoryBudget budget(40 * kMiB);
+TEST(MemoryBudgetTest, AccountsOfOneDatabaseHaveOneShare) {
+  MemoryBudget budget(50 * kMiB);
   {
-    MemoryAccount first(budget, "a");
-    MemoryAccount second(budget, "b");
-    ASSERT_OK(first.Add(MemoryAccount::kAllowanceBytes + 20 * kMiB));
-    ASSERT_OK(second.Add(MemoryAccount::kAllowanceBytes + 20 * kMiB));
-    MemoryAccount small(budget, "c");
-    EXPECT_OK(small.Add(MemoryAccount::kAllowanceBytes));
-    EXPECT_STATUS(small.Add(MemoryAccount::kGranuleBytes), kOverloaded);
-    EXPECT_STATUS(first.Add(7 * kMiB), kLimitExceeded);  // A retry could never succeed.
+    MemoryAccount large(budget, "a");
+    ASSERT_OK(large.Add(29 * kMiB));
+    MemoryAccount small(budget, "a");
+    ASSERT_OK(small.Add(kMiB));
+    EXPECT_STATUS(small.Add(kMiB), kOverloaded);
+    EXPECT_STATUS(large.Add(2 * kMiB), kLimitExceeded);  // A retry could never succeed.
+    MemoryAccount other(budget, "b");
+    EXPECT_OK(other.Add(5 * kMiB));
+    EXPECT_TRUE(budget.IsMajorConsumer("a"));
+    EXPECT_FALSE(budget.IsMajorConsumer("b"));
   }
-  EXPECT_EQ(budget.GetUsedBytes(), 0);
-}
-
-TEST(MemoryBudgetTest, OneDatabaseLeavesAQuarterToTheOthers) {
-  MemoryBudget budget(40 * kMiB);
-  MemoryAccount large(budget, "a");
-  ASSERT_OK(large.Add(29 * kMiB));
-  MemoryAccount small(budget, "a");
-  ASSERT_OK(small.Add(kMiB));
-  EXPECT_STATUS(small.Add(kMiB), kOverloaded);
-  EXPECT_OK(MemoryAccount(budget, "b").Add(MemoryAccount::kAllowanceBytes + 10 * kMiB));
+  EXPECT_EQ(budget.GetUsage(), 0);
 }
 
 TEST(MemoryBudgetTest, FreedMemoryCanBeUsedAgain) {
@@ -36,7 +28,7 @@ TEST(MemoryBudgetTest, FreedMemoryCanBeUsedAgain) {
   ASSERT_OK(account.Add(8 * kMiB));
   EXPECT_STATUS(account.Add(1), kLimitExceeded);
   EXPECT_TRUE(account.TryAdd(-static_cast<int64_t>(8 * kMiB)));
-  EXPECT_EQ(budget.GetUsedBytes(), 0);
+  EXPECT_EQ(budget.GetUsage(), 0);
   EXPECT_OK(account.Add(8 * kMiB));
 }
 

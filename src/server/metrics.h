@@ -17,11 +17,14 @@ struct NodeGauges {
   size_t member_count = 0;
   size_t suspected_member_count = 0;
   size_t connection_count = 0;
+  size_t http_worker_count = 0;
   size_t running_request_count = 0;
   size_t waiting_request_count = 0;
   size_t open_stream_count = 0;
   size_t idle_session_count = 0;
   uint64_t resident_bytes = 0;
+  uint64_t request_memory_bytes = 0;
+  uint64_t temporary_file_bytes = 0;
 };
 
 // Thread-safe.

@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 
-#include <filesystem>
 #include <fstream>
 
 #include "server/slot_releasing_runtime.h"
@@ -20,7 +19,17 @@ constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
 // A restarted node serves while it waits for its earlier incarnation's lease to expire.
 constexpr Duration kLeaseAcquisitionTime = std::chrono::seconds(6);
 constexpr Duration kMinPauseTime = std::chrono::seconds(2);
+constexpr uint64_t kMemoryBytesPerArena = 128 * kMiB;
 constexpr double kMemoryPressureFraction = 0.85;
+// Freed memory stays resident in each arena, and no budget counts it. It is returned once the node
+// uses half of its limit, and again after each further step.
+constexpr double kFirstTrimFraction = 0.5;
+constexpr double kTrimStepFraction = 0.125;
+constexpr Duration kMemoryCheckInterval = std::chrono::milliseconds(50);
+constexpr double kTenantRequestFraction = 0.75;
+// For commits and background work, once requests have taken every other thread that the system
+// allows.
+constexpr size_t kReservedThreadCount = 16;
 
 // Excludes file-backed pages, which the kernel can reclaim.
 uint64_t ReadAnonymousResidentBytes() {
@@ -33,26 +42,21 @@ uint64_t ReadAnonymousResidentBytes() {
 
 void ConfigureAllocator(const NodeOptions& options) {
   // By default glibc makes 8 arenas for each CPU of the machine, and each keeps its free memory.
-  mallopt(M_ARENA_MAX, static_cast<int>(2 * options.thread_count));
+  const uint64_t arena_count =
+      std::min(2 * options.thread_count, options.memory_limit_bytes / kMemoryBytesPerArena);
+  mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
   // Response bodies reuse mapped memory: mmap, mprotect and page faults contend for one lock.
-  // RunMaintenance returns free memory when the node nears its limit.
+  // ReclaimMemory returns free memory when the node nears its limit.
   mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
-  mallopt(M_TOP_PAD, 64 * kMiB);
+  // malloc_trim does not return the padding of an arena, so their sum is an eighth of the limit at
+  // most.
+  mallopt(M_TOP_PAD,
+          static_cast<int>(std::min(64 * kMiB, options.memory_limit_bytes / 8 / arena_count)));
 }
 
-// Removes the transfers that a killed node left behind. Requires the cache directory's lock.
-Status PrepareTemporaryDirectory(const std::string& path) {
-  namespace fs = std::filesystem;
-  std::error_code error;
-  if (fs::create_directory(path, error)) fs::permissions(path, fs::perms::owner_all, error);
-  for (fs::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (entry->path().filename().string().starts_with(AdminEndpoint::kTransferPrefix)) {
-      fs::remove_all(entry->path(), error);
-    }
-  }
-  if (!error) return {};
-  return MakeError(StatusCode::kIoError, "prepare directory {}: {}", path, error.message());
+QueryOptions AddTemporaryBudgets(QueryOptions options, const TemporaryBudgets& budgets) {
+  options.session.connection.temporary_budgets = budgets;
+  return options;
 }
 
 void WaitUntil(TimePoint deadline, const std::function<bool()>& is_finished) {
@@ -111,12 +115,13 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
                             return membership->IsPlacedLocally(database_name);
                           }};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
-  return PrepareTemporaryDirectory(options.query.session.connection.temporary_directory);
+  return {};
 }
 
 Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CompleteNodeOptions(options));
   ConfigureAllocator(options);
+  GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   Resources resources;
   RETURN_IF_ERROR(BindServer(options, resources));
   RETURN_IF_ERROR(CreateEngine(options, resources));
@@ -126,12 +131,13 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   if (const Status status = self->quarantine_.LoadRecords(); !status.ok()) {
     GetLogger().warn("cannot list the quarantined requests: {}", status.ToString());
   }
-  RETURN_IF_ERROR(self->server_->Start(std::bind_front(&Node::HandleRequest, self)));
+  RETURN_IF_ERROR(self->StartServer());
   self->discovery_.AnnounceJoin();
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
                                      [self] { self->RefreshMembers(); });
   self->periodic_tasks_.emplace_back(kProbeInterval, [self] { self->ContactMembers(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
+  self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
   return node;
 }
 
@@ -143,19 +149,34 @@ Node::Node(NodeOptions options, Resources resources)
       engine_(std::move(resources.engine)),
       authenticator_(options_.credentials),
       memory_budget_(GetRequestMemoryBytes(options_)),
+      request_budget_(options_.max_request_count, kTenantRequestFraction),
+      temporary_directory_(options_.query.session.connection.temporary_directory, memory_budget_,
+                           options_.max_temporary_file_count),
       transport_(options_.credentials.admin_token, std::move(resources.client_tls_context)),
       discovery_(engine_->GetScheduler(), transport_, *membership_),
       quarantine_(engine_->GetScheduler(), transport_, *membership_),
       forwarder_(transport_, *membership_, quarantine_,
                  [this](const std::string& node_id) { engine_->SuspectNode(node_id); }),
-      runner_(*engine_, options_.node_id, options_.query, memory_budget_, metrics_),
+      runner_(*engine_, options_.node_id,
+              AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()),
+              memory_budget_, metrics_),
       hrana_endpoint_({*membership_, forwarder_, quarantine_, runner_, memory_budget_, metrics_,
                        engine_->GetScheduler(), [this] { return is_serving_.load(); }}),
-      admin_endpoint_(*engine_, *membership_,
-                      options_.query.session.connection.temporary_directory),
+      admin_endpoint_(*engine_, *membership_, temporary_directory_),
       server_(std::move(resources.server)) {}
 
 Node::~Node() { server_->Stop(); }
+
+Status Node::StartServer() {
+  RETURN_IF_ERROR(temporary_directory_.Prepare());
+  UpdateTemporaryLimit();
+  return server_->Start(
+      {.route_request = std::bind_front(&Node::RouteRequest, this),
+       .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
+       .memory_budget = &memory_budget_,
+       .request_budget = &request_budget_},
+      options_.http);
+}
 
 void Node::RefreshMembers() {
   // Just after an outage of the store, the first renewal would make all other leases look expired.
@@ -172,19 +193,41 @@ void Node::ContactMembers() {
 
 void Node::RunMaintenance() {
   UpdateServingState();
+  UpdateTemporaryLimit();
   runner_.GetStreams().CloseExpiredStreams();
   runner_.GetSessions().CloseExpiredSessions();
-  const auto has_memory_pressure = [this] {
+}
+
+void Node::ReclaimMemory() {
+  const auto exceeds_fraction = [this](double fraction) {
     resident_bytes_ = ReadAnonymousResidentBytes();
-    return resident_bytes_ > kMemoryPressureFraction * options_.memory_limit_bytes;
+    return resident_bytes_ > fraction * options_.memory_limit_bytes;
   };
-  bool is_near_limit = has_memory_pressure();
-  if (is_near_limit) {
+  const auto trim_and_check_pressure = [&] {
     malloc_trim(0);
-    is_near_limit = has_memory_pressure();
+    const bool has_pressure = exceeds_fraction(kMemoryPressureFraction);
+    next_trim_fraction_ = std::clamp(
+        static_cast<double>(resident_bytes_) / options_.memory_limit_bytes + kTrimStepFraction,
+        kFirstTrimFraction, kMemoryPressureFraction);
+    return has_pressure;
+  };
+  // Each step costs the tenants more than the one before.
+  bool has_pressure = exceeds_fraction(next_trim_fraction_) && trim_and_check_pressure();
+  if (has_pressure) {
+    runner_.GetSessions().CloseAllSessions();
+    has_pressure = trim_and_check_pressure();
   }
-  if (is_near_limit) runner_.GetSessions().CloseAllSessions();
-  runner_.SetMemoryPressure(is_near_limit);
+  if (has_pressure) {
+    engine_->GetCache().ClearMemory();
+    has_pressure = trim_and_check_pressure();
+  }
+  runner_.SetMemoryPressure(has_pressure);
+}
+
+void Node::UpdateTemporaryLimit() {
+  const uint64_t max_bytes = options_.engine.cache.disk_bytes;
+  temporary_directory_.UpdateLimit(max_bytes -
+                                   std::min(max_bytes, engine_->GetCache().GetStats().disk_bytes));
 }
 
 void Node::UpdateServingState() {
@@ -224,7 +267,7 @@ Status Node::Shutdown() {
   WaitUntil(start_time + options_.drain_time, [] { return false; });
   server_->StopAccepting();
   WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout,
-            [this] { return server_->GetRunningRequestCount() == 0; });
+            [this] { return !server_->HasRequests(); });
   server_->Stop();
   runner_.GetStreams().CloseAllStreams();
   return has_peers ? status : engine_->Shutdown();

@@ -35,11 +35,12 @@ class Node {
   static Status BindServer(const NodeOptions& options, Resources& resources);
   static Status CreateEngine(const NodeOptions& options, Resources& resources);
   Node(NodeOptions options, Resources resources);
+  Status StartServer();
 
   // Defined in node_routes.cc.
-  HttpResponse HandleRequest(HttpExchange& exchange);
-  HttpResponse RouteRequest(HttpExchange& exchange);
-  HttpResponse RouteAdminRequest(HttpExchange& exchange);
+  HttpRouteOrResponse RouteRequest(const HttpExchange& exchange);
+  HttpRoute RouteDatabaseRequest(std::string_view path, Access access);
+  HttpResponse HandleAdminRequest(HttpExchange& exchange);
   Status HandlePeerRequest(HttpExchange& exchange);
   Status DropCaches(const HttpExchange& exchange);
   HttpResponse MakeMetricsResponse();
@@ -47,7 +48,9 @@ class Node {
   void RefreshMembers();
   void ContactMembers();
   void RunMaintenance();
+  void ReclaimMemory();
   void UpdateServingState();
+  void UpdateTemporaryLimit();
 
   const NodeOptions options_;
   const std::string listen_url_;
@@ -58,6 +61,8 @@ class Node {
   Authenticator authenticator_;
   Metrics metrics_;
   MemoryBudget memory_budget_;
+  ResourceBudget request_budget_;
+  NodeTemporaryDirectory temporary_directory_;
   PeerTransport transport_;
   MemberDiscovery discovery_;
   RequestQuarantine quarantine_;
@@ -74,7 +79,8 @@ class Node {
   // False while the node drains or has lost its lease. Other nodes then take its databases.
   std::atomic<bool> is_serving_ = true;
   std::atomic<uint64_t> resident_bytes_ = 0;
-  bool had_valid_lease_ = true;  // At the last call of RefreshMembers.
+  double next_trim_fraction_ = 0;  // Of the memory limit. Only ReclaimMemory uses it.
+  bool had_valid_lease_ = true;    // At the last call of RefreshMembers.
 
   // These call into everything above, so they are destroyed first.
   const std::unique_ptr<HttpServer> server_;

@@ -3,9 +3,11 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "format/keys.h"
 #include "server/limits.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
@@ -25,10 +27,32 @@ size_t GetAvailableCpuCount() {
   return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
 }
 
+// A cache that filled the disk would leave no space for the write buffers of large commits.
+uint64_t GetMaxCacheBytes(const std::string& cache_directory) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(cache_directory, error);
+  while (path.has_relative_path() && !std::filesystem::exists(path, error))
+    path = path.parent_path();
+  return std::filesystem::space(path, error).capacity / 4 * 3;
+}
+
+// Clients get half of the descriptors, requests a quarter for forwarding, and temporary files an
+// eighth. Requests get half of the threads, and idle connections an eighth at most.
+void DivideProcessLimits(NodeOptions& options) {
+  const uint64_t descriptor_count = GetDescriptorLimit();
+  const uint64_t thread_count = GetThreadLimit();
+  options.max_request_count =
+      std::min({options.query.cpu.max_request_count, thread_count / 2, descriptor_count / 4});
+  options.max_temporary_file_count = descriptor_count / 8;
+  options.http.max_connection_count = std::min(kMaxClientConnectionCount, descriptor_count / 2);
+  options.http.max_keep_alive_worker_count =
+      std::min(options.http.max_keep_alive_worker_count, thread_count / 8);
+}
+
 }  // namespace
 
 uint64_t GetRequestMemoryBytes(const NodeOptions& options) {
-  return options.memory_limit_bytes / 4;
+  return options.memory_limit_bytes / 16 * 5;
 }
 
 Status CompleteNodeOptions(NodeOptions& options) {
@@ -47,16 +71,22 @@ Status CompleteNodeOptions(NodeOptions& options) {
   }
   if (options.thread_count == 0) options.thread_count = GetAvailableCpuCount();
 
-  // A quarter each for the page cache and for requests, 3/8 for open databases, and 1/16 for idle
-  // connections. The rest is for threads, transfers and fragmentation. An idle connection keeps its
-  // database open, so a larger share for them would exceed that of the databases.
+  // 6/16 for open databases, 5/16 for requests, 2/16 for bulk work, and 1/16 each for large
+  // commits, HTTP connections and threads. They are rarely full together, so the page cache gets a
+  // quarter too, and is cleared if the node nears its limit. Idle SQLite connections count as
+  // requests. Each keeps its database open, so a larger share for them would exceed that of the
+  // databases.
   options.engine.cache.memory_bytes = memory_bytes / 4;
   options.engine.fetch.first_reply_timeout = kFirstReplyTimeout;
-  options.engine.cache.disk_bytes = options.cache_bytes;
+  options.engine.cache.disk_bytes =
+      std::min(options.cache_bytes, GetMaxCacheBytes(options.cache_directory));
   options.engine.cache.disk_directory = options.cache_directory;
   options.engine.limits.max_open_database_bytes = memory_bytes / 8 * 3;
+  options.engine.bulk_memory_bytes = memory_bytes / 8;
+  options.engine.commit_memory_bytes = memory_bytes / 16;
+  options.http.max_waiting_connection_bytes = memory_bytes / 16;
   options.query.max_idle_session_bytes = memory_bytes / 16;
-  options.query.session.max_memory_bytes = GetRequestMemoryBytes(options) / 2;
+  options.query.session.max_memory_bytes = memory_bytes / 8;
   options.query.session.connection.temporary_directory = options.cache_directory + "/temporary";
   options.query.session.connection.writer_lock_timeout = kWriterLockTimeout;
   // The extra slot keeps every CPU busy while a slot passes from one thread to the next.
@@ -66,6 +96,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.query.wake_interval = kCpuTimePerWake / options.thread_count;
   options.query.max_wake_count =
       std::min(options.thread_count * kWakesPerCpu, memory_bytes / kMemoryBytesPerWake);
+  DivideProcessLimits(options);
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include "db/engine.h"
 #include "server/authenticator.h"
+#include "server/http_server.h"
 #include "server/query_runner.h"
 
 namespace coldpage {
@@ -24,6 +25,10 @@ struct NodeOptions {
   // Node::Start derives the other fields of these two from the fields above.
   EngineOptions engine{.loads_fleet_state = true};
   QueryOptions query{.session = {.connection = {.max_temporary_bytes = 16 * kGiB}}};
+  // Node::Start derives these from the memory limit and from the limits of the process.
+  HttpServerLimits http;
+  size_t max_request_count = 0;
+  size_t max_temporary_file_count = 0;
 
   // On shutdown: how long /health fails before the port closes, and how long running requests and
   // open transactions may take.

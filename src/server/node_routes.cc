@@ -23,19 +23,19 @@ HttpResponse MakeMembersResponse(const Membership& membership) {
   return {.body = nlohmann::json({{"members", members}}).dump()};
 }
 
-}  // namespace
-
-HttpResponse Node::HandleRequest(HttpExchange& exchange) {
-  HttpResponse response = RouteRequest(exchange);
-  if (response.status_code >= 400) metrics_.RecordErrorResponse(response.status_code);
-  return response;
+// Queued transfers must not use up the share of other administration, nor that the share of peers.
+const char* GetAdminTenant(std::string_view path) {
+  if (!path.starts_with(AdminEndpoint::kPathPrefix)) return "(cluster)";
+  return path.ends_with("/file") ? TransferDirectory::kTenant : "(administration)";
 }
 
-HttpResponse Node::RouteRequest(HttpExchange& exchange) {
+}  // namespace
+
+HttpRouteOrResponse Node::RouteRequest(const HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
   if (path == "/health") {
-    if (is_serving_) return {.body = "{}"};
+    if (is_serving_) return HttpResponse{.body = "{}"};
     return MakeErrorResponse(503, {"NOT_SERVING", "the node is draining, or has lost its lease"});
   }
   // Any web page can make a browser on this machine send requests to a loopback address.
@@ -46,22 +46,34 @@ HttpResponse Node::RouteRequest(HttpExchange& exchange) {
                               "a request from a browser, or with the Host of another server, needs "
                               "a node with COLDPAGE_TOKEN"});
   }
-  const Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
-                                                            GetSystemRuntime().GetWallTime());
+  Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
+                                                      GetSystemRuntime().GetWallTime());
   if (!access.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", access.status().message()});
   // Another node can have taken over the address that the sender knows.
   const std::string_view target_node_id = head.FindField(kTargetNodeField);
   if (access->is_admin && !target_node_id.empty() && target_node_id != options_.node_id) {
     return MakeNotServingResponse();
   }
-  if (path.starts_with("/db/")) return hrana_endpoint_.HandleRequest(exchange, *access);
+  if (path.starts_with("/db/")) return RouteDatabaseRequest(path, *std::move(access));
   if (!access->is_admin) {
     return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
   }
-  return RouteAdminRequest(exchange);
+  return HttpRoute{.tenant = GetAdminTenant(path),
+                   .buffers_body = false,
+                   .handle = std::bind_front(&Node::HandleAdminRequest, this)};
 }
 
-HttpResponse Node::RouteAdminRequest(HttpExchange& exchange) {
+HttpRoute Node::RouteDatabaseRequest(std::string_view path, Access access) {
+  // The holder of a database token cannot spend another database's share by naming it in the path.
+  std::string tenant(access.is_admin ? HranaEndpoint::GetDatabaseName(path)
+                                     : access.grant.database_name);
+  return {.tenant = std::move(tenant),
+          .handle = [this, access = std::move(access)](HttpExchange& exchange) {
+            return hrana_endpoint_.HandleRequest(exchange, access);
+          }};
+}
+
+HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
   const bool is_get = exchange.GetHead().method == "GET";
   const bool is_post = exchange.GetHead().method == "POST";
@@ -121,11 +133,15 @@ HttpResponse Node::MakeMetricsResponse() {
   const NodeGauges gauges{.member_count = membership_->GetActiveMembers().size(),
                           .suspected_member_count = membership_->GetSuspectedMembers().size(),
                           .connection_count = server_->GetConnectionCount(),
+                          .http_worker_count = server_->GetWorkerCount(),
                           .running_request_count = cpu.request_count,
                           .waiting_request_count = cpu.waiting_count,
                           .open_stream_count = runner_.GetStreams().GetStreamCount(),
                           .idle_session_count = runner_.GetSessions().GetIdleCount(),
-                          .resident_bytes = resident_bytes_};
+                          .resident_bytes = resident_bytes_,
+                          .request_memory_bytes = static_cast<uint64_t>(memory_budget_.GetUsage()),
+                          .temporary_file_bytes = static_cast<uint64_t>(
+                              temporary_directory_.GetBudgets().disk_bytes->GetUsage())};
   return {.content_type = "text/plain; version=0.0.4",
           .body = metrics_.Serialize(*engine_, gauges)};
 }

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "util/exceptions.h"
 #include "util/future.h"
 
 namespace coldpage {
@@ -14,7 +15,7 @@ class PeriodicTask {
           Runtime& runtime = GetSystemRuntime();
           for (TimePoint time = runtime.GetTime(); !stop_request_.WaitUntil(time + interval);) {
             time = runtime.GetTime();
-            task();
+            LogExceptions(task);
           }
         }) {}
 

@@ -191,23 +191,32 @@ class PipelineRun {
   Status AddRow(sqlite3_stmt* row, StatementOutcome& outcome) {
     std::string& json = outcome.json;
     const size_t earlier_size = json.size();
-    const size_t max_size = earlier_size + kMaxResultBytes - result_bytes_;
+    Status reservation_status;
+    const auto reserve_size = [&](size_t size) {
+      reservation_status = ReserveResultBytes(result_bytes_ + size - earlier_size);
+      return reservation_status.ok();
+    };
     if (pipeline_.is_cursor) json += R"({"type":"row","row":)";
     if (!pipeline_.is_cursor && outcome.row_count != 0) json += ',';
-    const bool is_complete = AppendRow(json, row, max_size);
+    const bool is_complete = AppendRow(json, row, std::cref(reserve_size));
     if (pipeline_.is_cursor) json += "}\n";
     ++outcome.row_count;
     RETURN_IF_ERROR(ChargeResultBytes(json.size() - earlier_size));
+    RETURN_IF_ERROR(reservation_status);
     return is_complete ? Status() : MakeResultTooLargeError();
   }
 
   Status ChargeResultBytes(uint64_t byte_count) {
     result_bytes_ += byte_count;
-    if (result_bytes_ > kMaxResultBytes) return MakeResultTooLargeError();
-    if (result_bytes_ <= charged_bytes_) return {};
+    return ReserveResultBytes(result_bytes_);
+  }
+
+  Status ReserveResultBytes(uint64_t total_bytes) {
+    if (total_bytes > kMaxResultBytes) return MakeResultTooLargeError();
+    if (total_bytes <= charged_bytes_) return {};
     RETURN_IF_ERROR(
-        options_.result_account->Add(kResultCopyCount * (result_bytes_ - charged_bytes_)));
-    charged_bytes_ = result_bytes_;
+        options_.result_account->Add(kResultCopyCount * (total_bytes - charged_bytes_)));
+    charged_bytes_ = total_bytes;
     return {};
   }
 

@@ -3,6 +3,7 @@
 #include <openssl/evp.h>
 #include <simdjson.h>
 
+#include <array>
 #include <charconv>
 #include <utility>
 
@@ -16,6 +17,10 @@ namespace json = simdjson::ondemand;
 static_assert(kJsonPaddingBytes >= simdjson::SIMDJSON_PADDING);
 // A thread keeps a parser only for bodies up to this size, since a parser is 6 times its input.
 constexpr size_t kMaxReusedParserBytes = 8 * kKiB;
+// The value, condition or statement that a JSON object becomes, in a vector that doubles.
+constexpr uint64_t kParsedBytesPerObject = 96;
+// For each statement: its request, its outcome, and the fixed text of its result.
+constexpr uint64_t kExecutionBytesPerStatement = 512;
 
 // simdjson reports errors by exception, and so does this file, up to ParsePipeline.
 struct ParseError {
@@ -245,6 +250,26 @@ void ParseRequests(json::object object, Pipeline& pipeline) {
   Require(has_requests, "the body has no field \"requests\"");
 }
 
+struct ParserMemory {
+  uint64_t temporary_bytes = 0;  // simdjson's index of tokens, and its unescaped strings.
+  uint64_t result_bytes = 0;
+};
+
+// Neither size follows from that of the body: "0,0,0" has a token for each byte, and a blob has
+// one.
+ParserMemory EstimateParserMemory(std::string_view body) {
+  if (body.size() <= kMaxReusedParserBytes) return {.result_bytes = body.size()};
+  std::array<uint64_t, 256> byte_counts{};
+  for (const unsigned char byte : body) ++byte_counts[byte];
+  // Each token is a delimiter, or follows one.
+  uint64_t token_count = 0;
+  for (const unsigned char delimiter : std::string_view("{}[],:\" \t\r\n")) {
+    token_count += 2 * byte_counts[delimiter];
+  }
+  return {.temporary_bytes = body.size() + sizeof(uint32_t) * std::min(token_count, body.size()),
+          .result_bytes = body.size() + kParsedBytesPerObject * byte_counts['{']};
+}
+
 }  // namespace
 
 Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor) {
@@ -263,6 +288,16 @@ Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor) {
   } catch (const ParseError& error) {
     return error.status;
   }
+  return pipeline;
+}
+
+Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor, MemoryAccount& account) {
+  const ParserMemory memory = EstimateParserMemory(body);
+  RETURN_IF_ERROR(account.Add(memory.temporary_bytes + memory.result_bytes));
+  Result<Pipeline> pipeline = ParsePipeline(body, is_cursor);
+  account.Subtract(memory.temporary_bytes);
+  if (pipeline.ok())
+    RETURN_IF_ERROR(account.Add(kExecutionBytesPerStatement * pipeline->statements.size()));
   return pipeline;
 }
 

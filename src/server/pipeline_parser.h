@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/memory_budget.h"
 #include "server/pipeline.h"
 
 namespace coldpage {
@@ -10,5 +11,7 @@ inline constexpr size_t kJsonPaddingBytes = 64;
 // Parses Hrana's PipelineReqBody, or with `is_cursor` its CursorReqBody. Changes only the capacity
 // of `body`. Errors are kInvalidArgument and kLimitExceeded.
 Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor);
+// The same, but first charges `account` for the parser. The charge for the result stays.
+Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor, MemoryAccount& account);
 
 }  // namespace coldpage

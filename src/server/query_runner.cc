@@ -48,6 +48,7 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       options_(options),
       budget_(budget),
       metrics_(metrics),
+      memory_budget_(budget),
       cpu_scheduler_(GetSystemRuntime(), options.cpu),
       wake_limiter_(GetSystemRuntime(), options.max_wake_count),
       wake_pacer_(options.wake_interval),
@@ -83,8 +84,10 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
 }
 
 Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
-  if (has_memory_pressure_ && GetCpuStats().request_count >= options_.cpu.slot_count) {
-    return Status(StatusCode::kOverloaded, "the node is near its memory limit");
+  if (has_memory_pressure_ && memory_budget_.IsMajorConsumer(query.database_name)) {
+    return Status(
+        StatusCode::kOverloaded,
+        "the node is near its memory limit, and the database holds much of its request memory");
   }
   if (sessions_.HasIdleSession(query.database_name) ||
       cpu_scheduler_.HasRequests(query.database_name)) {

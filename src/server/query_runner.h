@@ -56,7 +56,7 @@ class QueryRunner {
   // query without a baton can run again.
   Result<HttpResponse> RunQuery(Query& query);
 
-  // While true, new streams are refused unless the node is almost idle.
+  // While true, new streams are refused for the databases that hold much memory.
   void SetMemoryPressure(bool has_pressure) { has_memory_pressure_ = has_pressure; }
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
@@ -81,6 +81,7 @@ class QueryRunner {
   const QueryOptions options_;
   MemoryBudget& budget_;
   Metrics& metrics_;
+  const MemoryBudget& memory_budget_;
   CpuScheduler cpu_scheduler_;
   WakeLimiter wake_limiter_;
   WakePacer wake_pacer_;

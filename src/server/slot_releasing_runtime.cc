@@ -30,6 +30,7 @@ class SlotReleasingRuntime final : public Runtime {
     return std::make_unique<SlotReleasingCondition>();
   }
   void Spawn(Task task) override { system_.Spawn(std::move(task)); }
+  bool TrySpawn(Task task) override { return system_.TrySpawn(std::move(task)); }
   TimerId StartTimer(Duration delay, Task task) override {
     return system_.StartTimer(delay, std::move(task));
   }

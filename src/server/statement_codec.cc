@@ -7,6 +7,9 @@
 namespace coldpage {
 namespace {
 
+// A shorter value is counted after it is encoded, which saves a pass over its bytes.
+constexpr size_t kMaxUnreservedValueBytes = kKiB;
+
 // Sets the values of the parameters that `source` names, with or without their prefix.
 Status AssignNamedArguments(sqlite3_stmt* statement, const BoundStatement& source,
                             std::vector<const SqlValue*>& values) {
@@ -26,14 +29,18 @@ Status AssignNamedArguments(sqlite3_stmt* statement, const BoundStatement& sourc
 }
 
 bool AppendBytesValue(std::string& output, sqlite3_stmt* statement, int column, bool is_text,
-                      size_t max_size) {
+                      const SizeReserver& reserve_size) {
   const void* data =
       is_text ? sqlite3_column_text(statement, column) : sqlite3_column_blob(statement, column);
   if (data == nullptr && sqlite3_errcode(sqlite3_db_handle(statement)) == SQLITE_NOMEM)
     return false;
   const std::string_view bytes(static_cast<const char*>(data),
                                sqlite3_column_bytes(statement, column));
-  if (output.size() + bytes.size() > max_size) return false;
+  if (bytes.size() > kMaxUnreservedValueBytes &&
+      !reserve_size(output.size() +
+                    (is_text ? GetMaxJsonStringSize(bytes) : bytes.size() / 3 * 4))) {
+    return false;
+  }
   if (is_text) {
     output += R"({"type":"text","value":)";
     AppendJsonString(output, bytes);
@@ -99,7 +106,7 @@ void AppendDescription(std::string& output, sqlite3_stmt* statement) {
                   sqlite3_stmt_readonly(statement) != 0);
 }
 
-bool AppendRow(std::string& output, sqlite3_stmt* statement, size_t max_size) {
+bool AppendRow(std::string& output, sqlite3_stmt* statement, const SizeReserver& reserve_size) {
   output += '[';
   const int column_count = sqlite3_column_count(statement);
   for (int column = 0; column < column_count; ++column) {
@@ -115,12 +122,12 @@ bool AppendRow(std::string& output, sqlite3_stmt* statement, size_t max_size) {
       output += '}';
     } else if (type == SQLITE_NULL) {
       output += R"({"type":"null"})";
-    } else if (!AppendBytesValue(output, statement, column, type == SQLITE_TEXT, max_size)) {
+    } else if (!AppendBytesValue(output, statement, column, type == SQLITE_TEXT, reserve_size)) {
       return false;
     }
   }
   output += ']';
-  return output.size() <= max_size;
+  return true;
 }
 
 std::string_view GetSqliteCodeName(int result_code) {

@@ -7,7 +7,7 @@ namespace coldpage {
 namespace {
 
 // Every block but the last has this size. The last is shorter, and can be empty.
-constexpr size_t kBlockBytes = kMiB;
+constexpr size_t kBlockBytes = 64 * kKiB;
 
 }  // namespace
 

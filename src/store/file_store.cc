@@ -1,6 +1,7 @@
 #include "store/file_store.h"
 
 #include <map>
+#include <utility>
 
 #include "store/object_directory.h"
 
@@ -17,15 +18,22 @@ class FileStore final : public ObjectStore {
   ~FileStore() override {
     MutexLock lock(mutex_);
     while (!queue_.empty()) CancelQueuedRequest(queue_.begin()->first);
-    workers_ended_->WaitUntil(lock, kNoDeadline, [&] { return worker_count_ == 0; });
+    is_closing_ = true;
+    state_changed_->NotifyAll();
+    state_changed_->WaitUntil(lock, kNoDeadline, [&] { return worker_count_ == 0; });
   }
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
     const MutexLock lock(mutex_);
     queue_.emplace(next_request_id_, QueuedRequest{std::move(request), std::move(callback)});
-    if (worker_count_ < kMaxWorkerCount) {
+    if (std::exchange(is_first_worker_idle_, false)) {
+      state_changed_->NotifyAll();
+    } else if (worker_count_ == 0) {
       ++worker_count_;
-      GetSystemRuntime().Spawn([this] { RunWorker(); });
+      GetSystemRuntime().Spawn([this] { RunWorker(/*is_first=*/true); });
+    } else if (worker_count_ < kMaxWorkerCount &&
+               GetSystemRuntime().TrySpawn([this] { RunWorker(/*is_first=*/false); })) {
+      ++worker_count_;
     }
     return next_request_id_++;
   }
@@ -58,23 +66,31 @@ class FileStore final : public ObjectStore {
     queued.callback(std::move(result));
   }
 
-  void RunWorker() {
+  // The first worker stays until destruction, so that a lease renewal never waits for a thread.
+  void RunWorker(bool is_first) {
     MutexLock lock(mutex_);
-    while (!queue_.empty()) {
+    while (!queue_.empty() || (is_first && !is_closing_)) {
+      if (queue_.empty()) {
+        is_first_worker_idle_ = true;
+        state_changed_->WaitUntil(lock, kNoDeadline);
+        continue;
+      }
       auto entry = queue_.extract(queue_.begin());
       lock.unlock();
       RunRequest(std::move(entry.mapped()));
       lock.lock();
     }
-    if (--worker_count_ == 0) workers_ended_->NotifyAll();
+    if (--worker_count_ == 0) state_changed_->NotifyAll();
   }
 
   const ObjectDirectory directory_;
   Mutex mutex_;
-  const std::unique_ptr<Condition> workers_ended_ = GetSystemRuntime().CreateCondition();
+  const std::unique_ptr<Condition> state_changed_ = GetSystemRuntime().CreateCondition();
   std::map<StoreRequestId, QueuedRequest> queue_;
   StoreRequestId next_request_id_ = 1;
   size_t worker_count_ = 0;
+  bool is_first_worker_idle_ GUARDED_BY(mutex_) = false;
+  bool is_closing_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/exceptions.h"
+
 namespace coldpage {
 
 void Runtime::SleepFor(Duration duration) {
@@ -28,15 +30,16 @@ Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
       const size_t index = state->next_index++;
       ++state->running_count;
       lock.unlock();
-      Status status = run_item(index);
+      Status status = CatchExceptions([&] { return run_item(index); });
       lock.lock();
       if (state->first_error.ok()) state->first_error = std::move(status);
       --state->running_count;
     }
     state->item_finished->NotifyAll();
   };
-  for (size_t count = 1; count < std::min(item_count, concurrency); ++count)
-    runtime.Spawn(run_items);
+  for (size_t count = 1; count < std::min(item_count, concurrency); ++count) {
+    if (!runtime.TrySpawn(run_items)) break;
+  }
   run_items();
   MutexLock lock(state->mutex);
   state->item_finished->WaitUntil(lock, kNoDeadline, [&] { return state->running_count == 0; });

@@ -61,8 +61,16 @@ class Runtime {
   virtual uint64_t GenerateRandom() = 0;
   virtual std::unique_ptr<Condition> CreateCondition() = 0;
 
-  // Runs `task` concurrently, without queueing. The task may block. Callers bound their task count.
+  // Runs `task` concurrently. The task may block. Callers bound their task count. It is queued only
+  // while the system refuses another thread.
   virtual void Spawn(Task task) = 0;
+  // For work that can do without another task. Returns false instead of queueing.
+  virtual bool TrySpawn(Task task) {
+    Spawn(std::move(task));
+    return true;
+  }
+  // Keeps `thread_count` threads from TrySpawn, so that Spawn makes progress at a thread limit.
+  virtual void ReserveThreads(size_t /*thread_count*/) {}
   // Runs `task` after `delay`. The task must not block.
   virtual TimerId StartTimer(Duration delay, Task task) = 0;
   // Returns true if the timer's task will not run. Does not wait for a running task.

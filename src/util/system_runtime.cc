@@ -2,17 +2,15 @@
 
 #include <condition_variable>
 #include <ctime>
-#include <deque>
 #include <map>
-#include <thread>
 #include <unordered_map>
 
+#include "util/exceptions.h"
 #include "util/runtime.h"
+#include "util/thread_pool.h"
 
 namespace coldpage {
 namespace {
-
-constexpr Duration kIdleThreadTimeout = std::chrono::seconds(60);
 
 TimePoint GetBootTime() {
   timespec time{};
@@ -39,51 +37,13 @@ class SystemCondition final : public Condition {
   std::condition_variable condition_;
 };
 
-// Starts a thread whenever none is idle, so that a blocked task never delays another.
-class ElasticThreadPool {
- public:
-  void Spawn(Task task) {
-    MutexLock lock(mutex_);
-    tasks_.push_back(std::move(task));
-    const bool has_idle_thread = tasks_.size() <= idle_thread_count_;
-    lock.unlock();
-    if (has_idle_thread) {
-      task_added_.notify_one();
-    } else {
-      std::thread([this] { RunTasks(); }).detach();
-    }
-  }
-
- private:
-  void RunTasks() {
-    MutexLock lock(mutex_);
-    for (;;) {
-      ++idle_thread_count_;
-      const bool has_task =
-          task_added_.wait_for(lock, kIdleThreadTimeout, [&] { return !tasks_.empty(); });
-      --idle_thread_count_;
-      if (!has_task) return;
-      Task task = std::move(tasks_.front());
-      tasks_.pop_front();
-      lock.unlock();
-      task();
-      task = nullptr;
-      lock.lock();
-    }
-  }
-
-  Mutex mutex_;
-  std::condition_variable task_added_;
-  std::deque<Task> tasks_;
-  size_t idle_thread_count_ = 0;
-};
-
-// Runs timer tasks on one thread, which starts with the first timer.
+// Runs timer tasks on one thread, which starts with the first timer. If the system refuses that
+// thread, the next timer tries again.
 class TimerQueue {
  public:
   TimerId StartTimer(Duration delay, Task task) {
     const MutexLock lock(mutex_);
-    if (next_timer_ == 1) std::thread([this] { RunTimers(); }).detach();
+    if (!has_thread_) has_thread_ = StartDetachedThread([this] { RunTimers(); });
     const TimerId timer = next_timer_++;
     const TimePoint deadline = GetBootTime() + delay;
     deadlines_.emplace(timer, deadline);
@@ -113,7 +73,7 @@ class TimerQueue {
       auto due = tasks_.extract(tasks_.begin());
       deadlines_.erase(due.key().second);
       lock.unlock();
-      due.mapped()();
+      LogExceptions(due.mapped());
       due = {};
       lock.lock();
     }
@@ -121,10 +81,11 @@ class TimerQueue {
 
   Mutex mutex_;
   SystemCondition timer_added_;
-  TimerId next_timer_ = 1;
-  TimePoint wake_time_ = kNoDeadline;
-  std::map<std::pair<TimePoint, TimerId>, Task> tasks_;
-  std::unordered_map<TimerId, TimePoint> deadlines_;
+  bool has_thread_ GUARDED_BY(mutex_) = false;
+  TimerId next_timer_ GUARDED_BY(mutex_) = 1;
+  TimePoint wake_time_ GUARDED_BY(mutex_) = kNoDeadline;
+  std::map<std::pair<TimePoint, TimerId>, Task> tasks_ GUARDED_BY(mutex_);
+  std::unordered_map<TimerId, TimePoint> deadlines_ GUARDED_BY(mutex_);
 };
 
 class SystemRuntime final : public Runtime {
@@ -143,13 +104,18 @@ class SystemRuntime final : public Runtime {
     return std::make_unique<SystemCondition>();
   }
   void Spawn(Task task) override { thread_pool_.Spawn(std::move(task)); }
+  bool TrySpawn(Task task) override { return thread_pool_.TrySpawn(std::move(task)); }
+  void ReserveThreads(size_t thread_count) override {
+    timers_.StartTimer({}, [] {});  // Starts the thread of the timers.
+    thread_pool_.ReserveThreads(thread_count);
+  }
   TimerId StartTimer(Duration delay, Task task) override {
     return timers_.StartTimer(delay, std::move(task));
   }
   bool CancelTimer(TimerId timer) override { return timers_.CancelTimer(timer); }
 
  private:
-  ElasticThreadPool thread_pool_;
+  ThreadPool thread_pool_{*this};
   TimerQueue timers_;
 };
 

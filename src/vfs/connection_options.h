@@ -5,6 +5,7 @@
 #include <string>
 
 #include "prefetch/prefetcher.h"
+#include "vfs/spill_file.h"
 
 namespace coldpage {
 
@@ -15,6 +16,7 @@ struct ConnectionOptions {
   // The total size of the write buffer, journals, sorts and temporary tables, past which a
   // statement fails with SQLITE_FULL. Zero for no limit.
   uint64_t max_temporary_bytes = 0;
+  TemporaryBudgets temporary_budgets;  // They must outlive the connection.
   Duration writer_lock_timeout = std::chrono::seconds(5);
   // Whether a missing database reads as empty, and is created by the first write.
   bool creates_database = false;

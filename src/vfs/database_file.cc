@@ -78,6 +78,16 @@ class Journal final : public PrivateFile {
   const HostConnection& host_;
 };
 
+std::shared_ptr<TemporarySpace> CreateTemporarySpace(const ConnectionOptions& options,
+                                                     const std::string& database_name) {
+  auto space = std::make_shared<TemporarySpace>();
+  space->directory = options.temporary_directory;
+  space->max_bytes = options.max_temporary_bytes;
+  space->budgets = options.temporary_budgets;
+  space->tenant = database_name;
+  return space;
+}
+
 }  // namespace
 
 Status MakeMultipleFileError() {
@@ -93,12 +103,9 @@ DatabaseFile* FindDatabaseFile(sqlite3* connection, const char* schema_name) {
 DatabaseFile::DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
                            const ConnectionOptions& options)
     : writer_lock_timeout_(options.writer_lock_timeout),
-      temporary_space_(std::make_shared<TemporarySpace>()),
+      temporary_space_(CreateTemporarySpace(options, database->GetName())),
       host_(*this),
-      session_(engine, std::move(database), options, [this] { return FindBoundStatement(); }) {
-  temporary_space_->directory = options.temporary_directory;
-  temporary_space_->max_bytes = options.max_temporary_bytes;
-}
+      session_(engine, std::move(database), options, [this] { return FindBoundStatement(); }) {}
 
 std::unique_ptr<File> DatabaseFile::CreateJournal() {
   return std::make_unique<Journal>(temporary_space_, host_);

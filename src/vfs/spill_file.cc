@@ -11,6 +11,18 @@
 namespace coldpage {
 namespace {
 
+// Budgets count whole multiples of this, so most writes do not take their mutexes.
+constexpr uint64_t kSpillGranuleBytes = 64 * kKiB;
+
+int64_t GetCountedBytes(uint64_t size) {
+  return static_cast<int64_t>(size / kSpillGranuleBytes * kSpillGranuleBytes);
+}
+
+Status MakeShareError(const ResourceBudget& budget, std::string_view unit) {
+  return MakeError(StatusCode::kLimitExceeded,
+                   "the database has used its share of the node's {} {}", budget.GetLimit(), unit);
+}
+
 Status MakeFileError(std::string_view operation) {
   const bool is_full = errno == ENOSPC || errno == EDQUOT;
   const Status status = MakeErrnoError(operation);
@@ -67,14 +79,28 @@ Status SpillFile::SetSize(uint64_t size) {
                      "the temporary files of the connection exceed the limit of {} bytes",
                      space_->max_bytes);
   }
-  if (!file_.IsOpen() && size > kMaxMemoryBytes) RETURN_IF_ERROR(MoveToDisk());
-  if (!file_.IsOpen()) memory_.resize(size);
+  if (!file_.IsOpen() && size <= kMaxMemoryBytes &&
+      memory_bytes_.TryResize(GetCountedBytes(size))) {
+    memory_.resize(size);
+    if (GetCountedBytes(size) < GetCountedBytes(size_)) memory_.shrink_to_fit();
+  } else {
+    RETURN_IF_ERROR(ReserveDiskSpace(size));
+  }
   space_->used_bytes += size - size_;
   size_ = size;
   return {};
 }
 
+Status SpillFile::ReserveDiskSpace(uint64_t size) {
+  if (!disk_bytes_.TryResize(GetCountedBytes(size))) {
+    return MakeShareError(*space_->budgets.disk_bytes, "bytes for temporary files");
+  }
+  return file_.IsOpen() ? Status() : MoveToDisk();
+}
+
 Status SpillFile::MoveToDisk() {
+  if (!open_files_.TryResize(1))
+    return MakeShareError(*space_->budgets.open_files, "open temporary files");
   const std::string directory =
       space_->directory.empty() ? GetDefaultDirectory() : space_->directory;
   std::string path = directory + "/coldpage-XXXXXX";
@@ -84,6 +110,7 @@ Status SpillFile::MoveToDisk() {
   RETURN_IF_ERROR(WriteTemporaryFile(file, 0, memory_));
   file_ = std::move(file);
   std::string().swap(memory_);
+  memory_bytes_.TryResize(0);
   return {};
 }
 

@@ -30,5 +30,30 @@ TEST(SpillFileTest, FailedWriteKeepsSize) {
   EXPECT_EQ(space->used_bytes, bytes.size());
 }
 
+TEST(SpillFileTest, StaysWithinTheSharesOfItsTenant) {
+  ResourceBudget memory_bytes(kMiB, 0.5);
+  ResourceBudget disk_bytes(8 * kMiB, 0.5);
+  ResourceBudget open_files(2, 0.5);
+  const auto create_space = [&](const std::string& tenant) {
+    auto space = std::make_shared<TemporarySpace>();
+    space->budgets = {&memory_bytes, &disk_bytes, &open_files};
+    space->tenant = tenant;
+    return space;
+  };
+  {
+    SpillFile file(create_space("heavy"));
+    ASSERT_OK(file.Resize(kMiB / 2));
+    EXPECT_EQ(memory_bytes.GetUsage(), kMiB / 2);
+    ASSERT_OK(file.Resize(kMiB));
+    EXPECT_EQ(memory_bytes.GetUsage(), 0);
+    EXPECT_STATUS(SpillFile(create_space("heavy")).Resize(kMiB), kLimitExceeded);
+    ASSERT_OK(file.Resize(4 * kMiB));
+    EXPECT_STATUS(file.Resize(5 * kMiB), kLimitExceeded);
+    EXPECT_OK(SpillFile(create_space("other")).Resize(2 * kMiB));
+  }
+  EXPECT_EQ(disk_bytes.GetUsage(), 0);
+  EXPECT_EQ(open_files.GetUsage(), 0);
+}
+
 }  // namespace
 }  // namespace coldpage

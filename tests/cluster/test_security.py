@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from support.certificates import create_certificate
 from support.cluster import Cluster, Node
 from support.hrana import HranaClient, Json, expect_error, send_request
 
@@ -194,16 +195,6 @@ def test_browser_cannot_use_a_node_without_a_token(cluster: Cluster) -> None:
                          ("localhost:1", 200), ("127.0.0.1", 200), ("[::1]:1", 200)):
         response = send_request("GET", f"{url}/admin/databases", headers={"Host": host})
         assert response.status == status, host
-
-
-def create_certificate(directory: Path, ip_address: str) -> list[str | Path]:
-    """Returns the options of a node that presents and trusts a new self-signed certificate."""
-    certificate, key = directory / "certificate.pem", directory / "key.pem"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
-                    "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=node", "-addext",
-                    f"subjectAltName=IP:{ip_address}", "-keyout", key, "-out", certificate],
-                   check=True, capture_output=True)
-    return ["--tls-cert", certificate, "--tls-key", key, "--tls-ca", certificate]
 
 
 def test_tls_for_clients_and_peers(cluster: Cluster, tmp_path: Path) -> None:

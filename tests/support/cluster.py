@@ -36,8 +36,8 @@ class Node(ServerProcess):
                               "INSERT INTO items VALUES (1, 'first')")
         return client
 
-    def read_metric(self, name: str) -> float:
-        response = send_request("GET", f"{self.url}/metrics", token=self.token)
+    def read_metric(self, name: str, ca_file: str | None = None) -> float:
+        response = send_request("GET", f"{self.url}/metrics", token=self.token, ca_file=ca_file)
         samples = (line.rpartition(" ") for line in response.body.decode().splitlines())
         return next((float(value) for key, _, value in samples if key == name), 0.0)
 
@@ -58,11 +58,12 @@ class Cluster:
         self.work_directory = work_directory
         self.nodes: list[Node] = []
 
-    def start_node(self, *options: str | Path, node_id: str | None = None) -> Node:
+    def start_node(self, *options: str | Path, node_id: str | None = None,
+                   command_prefix: Sequence[str] = ()) -> Node:
         node_id = node_id or f"node-{len(self.nodes)}"
         arguments: list[str | Path] = [
-            self.executable, "serve", "--listen", "127.0.0.1:0", "--node-id", node_id,
-            "--cache-dir", self.work_directory / node_id, *options]
+            *command_prefix, self.executable, "serve", "--listen", "127.0.0.1:0",
+            "--node-id", node_id, "--cache-dir", self.work_directory / node_id, *options]
         log_path = self.work_directory / f"{node_id}.log"
         self.nodes.append(Node(node_id, arguments, self.environment, log_path))
         return self.nodes[-1]

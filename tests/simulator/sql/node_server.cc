@@ -75,7 +75,9 @@ class NodeServer {
       if (!head.ok()) return;
       HttpExchange exchange(connection, **head);
       ++request_count_;
-      is_open = exchange.Finish(HandleRequest(exchange), /*allows_keep_alive=*/true);
+      const HttpResponse response = HandleRequest(exchange);
+      const bool is_keep_alive = connection.IsBodyRead();
+      is_open = connection.WriteResponse(response, is_keep_alive).ok() && is_keep_alive;
       --request_count_;
     }
   }

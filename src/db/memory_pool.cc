@@ -1,0 +1,51 @@
+#include "db/memory_pool.h"
+
+#include <algorithm>
+
+#include "pack/pack.h"
+
+namespace coldpage {
+namespace {
+
+// An operation up to this size never waits. The limits on requests and flushes bound their number.
+constexpr uint64_t kMaxUnreservedPageBytes = kMiB;
+// The page inventory, the page map and the join index take about 128 bytes for a page of 4 KiB.
+constexpr uint64_t kPageBytesPerMetadataByte = 32;
+
+// Each task holds one group. One more group is for sections, diffs and the copy of the last object.
+uint64_t EstimatePeakBytes(uint64_t page_bytes, size_t concurrency) {
+  const uint64_t group_bytes = LayoutOptions().group_bytes;
+  return std::min(page_bytes, concurrency * group_bytes) + std::min(2 * page_bytes, group_bytes) +
+         page_bytes / kPageBytesPerMetadataByte;
+}
+
+}  // namespace
+
+MemoryPool::Grant MemoryPool::Reserve(uint64_t page_bytes, size_t max_concurrency) {
+  if (limit_bytes_ == 0 || page_bytes <= kMaxUnreservedPageBytes) return {max_concurrency};
+  const uint64_t max_bytes = limit_bytes_ / 4 * 3;
+  size_t concurrency = max_concurrency;
+  while (concurrency > 1 && EstimatePeakBytes(page_bytes, concurrency) > max_bytes) --concurrency;
+  const uint64_t byte_count = std::min(EstimatePeakBytes(page_bytes, concurrency), max_bytes);
+
+  const FifoSemaphore::Permit turn = queue_.Acquire(Duration::max());
+  MutexLock lock(mutex_);
+  while (reserved_bytes_ + byte_count > limit_bytes_)
+    memory_released_->WaitUntil(lock, kNoDeadline);
+  reserved_bytes_ += byte_count;
+  return {concurrency, {this, Releaser{byte_count}}};
+}
+
+MemoryPool::Grant MemoryPool::ReserveWithLowPriority(uint64_t page_bytes, size_t max_concurrency) {
+  if (page_bytes <= kMaxUnreservedPageBytes) return {max_concurrency};
+  const FifoSemaphore::Permit turn = low_priority_queue_.Acquire(Duration::max());
+  return Reserve(page_bytes, max_concurrency);
+}
+
+void MemoryPool::Release(uint64_t byte_count) {
+  const MutexLock lock(mutex_);
+  reserved_bytes_ -= byte_count;
+  memory_released_->NotifyAll();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,110 @@
+#include "util/thread_pool.h"
+
+#include <pthread.h>
+
+#include <utility>
+
+#include "util/bytes.h"
+#include "util/exceptions.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kIdleThreadTimeout = std::chrono::seconds(60);
+constexpr Duration kThreadRetryDelay = std::chrono::milliseconds(50);
+// SQLite runs on these threads, and the depth that it may reach must not depend on `ulimit -s`.
+constexpr size_t kThreadStackBytes = 4 * kMiB;
+
+void* RunThreadTask(void* task) {
+  const std::unique_ptr<Task> owned_task(static_cast<Task*>(task));
+  (*owned_task)();
+  return nullptr;
+}
+
+}  // namespace
+
+bool StartDetachedThread(Task task) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kThreadStackBytes);
+  pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
+  auto* const thread_task = new Task(std::move(task));
+  pthread_t thread{};
+  const bool is_started = pthread_create(&thread, &attributes, RunThreadTask, thread_task) == 0;
+  pthread_attr_destroy(&attributes);
+  if (!is_started) delete thread_task;
+  return is_started;
+}
+
+void ThreadPool::Spawn(Task task) {
+  MutexLock lock(mutex_);
+  if (!HasSpareThread()) StartThread();
+  tasks_.push_back(std::move(task));
+  StartThreadsForQueuedTasks();
+  lock.unlock();
+  task_added_.notify_one();
+}
+
+bool ThreadPool::TrySpawn(Task task) {
+  MutexLock lock(mutex_);
+  while (!HasSpareThread()) {
+    if (!StartThread()) {
+      // Meanwhile, Spawn can have counted the refused thread as idle.
+      StartThreadsForQueuedTasks();
+      return false;
+    }
+  }
+  tasks_.push_back(std::move(task));
+  lock.unlock();
+  task_added_.notify_one();
+  return true;
+}
+
+void ThreadPool::ReserveThreads(size_t thread_count) {
+  const MutexLock lock(mutex_);
+  reserved_thread_count_ = thread_count;
+  while (!HasSpareThread()) {
+    if (!StartThread()) return;
+  }
+}
+
+bool ThreadPool::StartThread() {
+  ++idle_thread_count_;
+  bool is_started = false;
+  {
+    const ScopedUnlock unlock(mutex_);
+    is_started = start_thread_([this] { RunTasks(); });
+  }
+  if (!is_started) --idle_thread_count_;
+  return is_started;
+}
+
+void ThreadPool::StartThreadsForQueuedTasks() {
+  while (tasks_.size() > idle_thread_count_ && !is_retry_scheduled_) {
+    if (StartThread() || std::exchange(is_retry_scheduled_, true)) continue;
+    runtime_.StartTimer(kThreadRetryDelay, [this] {
+      const MutexLock lock(mutex_);
+      is_retry_scheduled_ = false;
+      StartThreadsForQueuedTasks();
+    });
+  }
+}
+
+void ThreadPool::RunTasks() {
+  MutexLock lock(mutex_);
+  const auto has_task = [this]() REQUIRES(mutex_) { return !tasks_.empty(); };
+  while (task_added_.wait_for(lock, kIdleThreadTimeout, has_task) || !HasSpareThread()) {
+    if (!has_task()) continue;
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    --idle_thread_count_;
+    lock.unlock();
+    LogExceptions(task);
+    task = nullptr;
+    lock.lock();
+    ++idle_thread_count_;
+  }
+  --idle_thread_count_;
+}
+
+}  // namespace coldpage
