@@ -30,7 +30,10 @@ void ForeignKeyPolicy::BeginStatement(sqlite3* connection, const StatementAction
 void ForeignKeyPolicy::EndStatement(sqlite3* connection, const StatementActions& actions) {
   if (sqlite3_get_autocommit(connection) != 0) {
     is_off_in_transaction_ = false;
-    if (actions.foreign_keys_value) stream_setting_ = actions.foreign_keys_value;
+    if (const std::optional<bool> value = actions.foreign_keys_value) {
+      const bool restores_default = *value && default_setting_ && !IsEnforced();
+      stream_setting_ = restores_default ? std::nullopt : value;
+    }
   } else if (!actions.foreign_keys_value.value_or(true)) {
     is_off_in_transaction_ = true;
   }

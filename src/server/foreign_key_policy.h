@@ -9,10 +9,12 @@ namespace coldpage {
 //
 // A migration rebuilds a table after PRAGMA foreign_keys=OFF, because DROP TABLE would otherwise
 // cascade to the child rows. HTTP clients send that pragma inside a transaction, where SQLite
-// ignores it, or on another stream. Two rules keep the rows (journal/foreign-keys.md):
+// ignores it, or on another stream. Three rules keep the rows (journal/foreign-keys.md):
 //  1. Inside a transaction, PRAGMA foreign_keys=OFF applies until the transaction ends.
 //  2. The node's default does not apply to DROP TABLE, or to ALTER TABLE under legacy_alter_table,
 //     which would redirect the references to the renamed table. The stream's own pragma does.
+//  3. ON after OFF restores a default of on, because Drizzle's scripts rebuild more tables after
+//  it.
 class ForeignKeyPolicy {
  public:
   explicit ForeignKeyPolicy(bool default_setting) : default_setting_(default_setting) {}

@@ -1,5 +1,7 @@
 """Nodes enforce foreign keys by default, and table rebuilds keep the child rows."""
 
+import re
+import sqlite3
 from typing import Callable
 
 import pytest
@@ -16,7 +18,7 @@ REBUILD = ["CREATE TABLE new_parent(id INTEGER PRIMARY KEY, name TEXT)",
            "INSERT INTO new_parent(id) SELECT id FROM parent", "DROP TABLE parent",
            "ALTER TABLE new_parent RENAME TO parent"]
 MIGRATIONS = {
-    "drizzle": [DISABLE, *REBUILD, ENABLE],
+    "drizzle": [DISABLE, *REBUILD, ENABLE, *REBUILD],
     "prisma": ["PRAGMA defer_foreign_keys=ON", DISABLE, *REBUILD, ENABLE,
                "PRAGMA defer_foreign_keys=OFF"],
     "no_pragma": REBUILD,
@@ -100,3 +102,24 @@ def test_option_turns_enforcement_off(cluster: Cluster) -> None:
         client.execute_script(f"{ENABLE}; {INSERT_ORPHAN}")
     client.execute(INSERT_ORPHAN)
     assert client.execute("PRAGMA foreign_keys") == [(0,)]
+
+
+def test_cold_write_prefetches_parent_rows(cluster: Cluster,
+                                           delayed_store_environment: dict[str, str]) -> None:
+    table_names = [f"parent_{index}" for index in range(8)]
+    database = sqlite3.connect(":memory:")
+    for name in table_names:
+        database.execute(f"CREATE TABLE {name}(id INTEGER PRIMARY KEY, body)")
+        database.executemany(f"INSERT INTO {name}(body) VALUES (randomblob(500))", [()] * 2000)
+    columns = ", ".join(f"{name}_id REFERENCES {name}" for name in table_names)
+    database.execute(f"CREATE TABLE child({columns})")
+    database.commit()
+    cluster.environment |= delayed_store_environment
+    importing_node = cluster.start_node()
+    importing_node.call_admin("PUT", "tenant/file", database.serialize())
+    importing_node.kill()
+
+    client = cluster.start_node().connect("tenant")
+    client.execute(f"INSERT INTO child VALUES ({', '.join(['1000'] * len(table_names))})")
+    round_count = int(re.findall(r"rounds;desc=(\d+)", client.last_headers["Server-Timing"])[0])
+    assert 2 <= round_count < len(table_names)
