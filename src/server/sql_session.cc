@@ -6,6 +6,7 @@
 #include "sql/prepare.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/text.h"
+#include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
@@ -225,6 +226,17 @@ std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
   return std::nullopt;
 }
 
+StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
+  const ChangeCounts counts = change_counters_.GetCounts(handle_);
+  const int result_code = ProtectMigrationIds(statement);
+  change_counters_.SetCounts(handle_, counts);
+  // That commit is harmless to repeat, so it does not count as one of the request.
+  const bool is_unknown = connection_->TakeCommitOutcome() == CommitOutcome::kUnknown;
+  if (result_code == SQLITE_OK) return {};
+  return {MakeSqliteError(result_code),
+          is_unknown ? CommitOutcome::kUnknown : CommitOutcome::kNotSaved};
+}
+
 StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStatement& prepared,
                                          StatementSummary* summary) {
   sqlite3_stmt* const statement = prepared.handle.get();
@@ -238,6 +250,9 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   connection_->SetCurrentStatement(call.index, takes_writer_lock);
   connection_->SetReadOnly(is_read_only_transaction_);
+  if (is_write) {
+    if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;
+  }
 
   const int64_t earlier_change_count = sqlite3_total_changes64(handle_);
   foreign_keys_.BeginStatement(handle_, prepared.actions);

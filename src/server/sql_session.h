@@ -107,6 +107,8 @@ class SqlSession {
   std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
   void CacheStatement(const std::string& sql, PreparedStatement prepared);
   std::optional<ApiError> CheckWriteIsAllowed() const;
+  // Calls ProtectMigrationIds, and hides its writes from the stream.
+  StatementResult PreserveMigrationIds(sqlite3_stmt* statement);
   StatementResult RunStatement(const StatementCall& call, PreparedStatement& prepared,
                                StatementSummary* summary);
   StatementResult StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);

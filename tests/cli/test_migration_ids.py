@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.programs import Programs
 
 MIGRATION_LINES = ("-- Prices in cents.", "UPDATE item SET price = price * 100;")
@@ -51,6 +52,21 @@ def test_id_survives_drop_vacuum_and_export(programs: Programs, tmp_path: Path) 
     programs.run_command("export", "tenant", tmp_path / "copy.db")
     programs.run_command("import", tmp_path / "copy.db", "tenant", "--force")
     assert apply_migration(programs) == "500"
+
+
+@pytest.fixture
+def store_environment(store_url: str) -> dict[str, str]:
+    """Makes `cluster` share the store of `programs`."""
+    return {"COLDPAGE_STORE": store_url}
+
+
+def test_id_survives_drop_and_vacuum_on_node(programs: Programs, cluster: Cluster) -> None:
+    programs.run_sql("tenant", RELEASED_RECORD_SQL)
+    client = cluster.start_node().connect("tenant")
+    client.execute("DROP TABLE _coldpage_migrations", keeps_open=True)
+    client.execute("VACUUM", keeps_open=True)
+    assert client.execute("SELECT last_insert_rowid(), changes(), total_changes()") == [(0, 0, 0)]
+    assert apply_migration(programs) == "5"
 
 
 def test_restore_to_earlier_version_forgets_id(programs: Programs) -> None:
