@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "server/api_error.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -29,17 +30,11 @@ int GetExitCode(StatusCode code) {
     case StatusCode::kCommitUnknown:
       return kExitCommitUnknown;
     default:
-      return IsTemporaryError(code) ? kExitRetryable : kExitFailure;
+      return IsRetryableByClient(code) ? kExitRetryable : kExitFailure;
   }
 }
 
 }  // namespace
-
-bool IsTemporaryError(StatusCode code) {
-  return code == StatusCode::kUnavailable || code == StatusCode::kThrottled ||
-         code == StatusCode::kOverloaded || code == StatusCode::kBusy ||
-         code == StatusCode::kStaleSnapshot || code == StatusCode::kFenced;
-}
 
 std::string RefuseEmptyValue(const std::string& value) {
   return value.empty() ? "the value is empty" : "";

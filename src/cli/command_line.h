@@ -8,9 +8,6 @@
 
 namespace coldpage {
 
-// Returns whether the exit code of `code` tells the user to repeat the command.
-bool IsTemporaryError(StatusCode code);
-
 // Parses the arguments of `coldpage` and runs the selected command.
 class CommandLine {
  public:

@@ -6,6 +6,7 @@
 #include "cli/migration.h"
 #include "cli/script.h"
 #include "db/lifecycle.h"
+#include "server/api_error.h"
 
 namespace coldpage {
 namespace {
@@ -45,7 +46,7 @@ ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const 
   });
   const auto commit_count = (*connection)->GetSavedCommitCount();
   if (status.ok() || commit_count == 0) return {status, has_rows};
-  if (!IsTemporaryError(status.code())) {
+  if (!IsRetryableByClient(status.code())) {
     return {status.AddContext(fmt::format("after {} saved commits", commit_count)), true};
   }
   // Repeating the script would save those commits again.

@@ -12,7 +12,8 @@ constexpr Duration kReadTakeoverDelay = std::chrono::minutes(1);
 
 Status MakeReplacedError(const std::string& database_name) {
   return MakeError(StatusCode::kFenced,
-                   "this writer no longer owns database {:?}; nothing was saved", database_name);
+                   "this writer no longer owns database {:?}; the commit was refused",
+                   database_name);
 }
 
 void StartEpoch(const Manifest& base, int history_epoch_count, Manifest& next) {

@@ -64,7 +64,7 @@ Status ResolveOutcome(const Manifest& sent, const Manifest& current) {
   }
   if (last_commit_id == sent.commit_id()) return {};
   return MakeError(StatusCode::kFenced,
-                   "another writer changed database {:?} (now epoch {}); nothing was saved",
+                   "another writer changed database {:?} (now epoch {}); the commit was refused",
                    sent.database_name(), current.epoch());
 }
 

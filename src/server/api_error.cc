@@ -86,6 +86,10 @@ HttpResponse MakeErrorResponse(int status_code, const ApiError& error) {
   return response;
 }
 
+HttpResponse MakeQueryErrorResponse(const Status& status) {
+  return MakeErrorResponse(GetHttpStatusCode(status.code()), ToStatementError(status));
+}
+
 HttpResponse MakeErrorResponse(const Status& status) {
   return MakeErrorResponse(GetHttpStatusCode(status.code()), ToApiError(status));
 }

@@ -30,7 +30,8 @@ ApiError ToStatementError(const Status& status);
 void AppendApiError(std::string& output, const ApiError& error);
 
 HttpResponse MakeErrorResponse(int status_code, const ApiError& error);
-// Chooses the HTTP status from the code of `status`.
+// These choose the HTTP status from the StatusCode.
+HttpResponse MakeQueryErrorResponse(const Status& status);  // See ToStatementError.
 HttpResponse MakeErrorResponse(const Status& status);
 
 }  // namespace coldpage

@@ -84,7 +84,7 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
               .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
   const bool is_forwarded = access.is_admin && !head.FindField(kTargetNodeField).empty();
   Result<HttpResponse> response = HandleQuery(exchange, query, is_cursor, is_forwarded);
-  if (!response.ok()) return MakeErrorResponse(response.status());
+  if (!response.ok()) return MakeQueryErrorResponse(response.status());
   AdaptResponseToClient(head, *response);
   return *std::move(response);
 }

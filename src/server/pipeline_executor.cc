@@ -182,7 +182,7 @@ class PipelineRun {
                                 (session_.IsAutocommit() || session_.IsInterrupted());
     if (!IsRetryableByClient(code) && code != StatusCode::kCommitUnknown && !is_rolled_back) return;
     // A transaction that could not take the writer lock has no changes, and continues as in SQLite.
-    is_transaction_failed_ |= !was_autocommit && code != StatusCode::kBusy;
+    is_transaction_failed_ |= is_rolled_back || (!was_autocommit && code != StatusCode::kBusy);
     if (!failure_.ok()) return;
     failure_ = error.ToStatus();
     session_.RefuseWrites(failure_.AddContext("refused after the error of an earlier statement"));
@@ -262,8 +262,9 @@ class PipelineRun {
   void AddSavedPosition(ApiError& error) const {
     if (!saved_position_ || error.saved_position) return;
     error.saved_position = saved_position_;
-    error.message += fmt::format("; the request is saved through statement {} of requests[{}]",
-                                 saved_position_->statement_count, saved_position_->request_index);
+    error.message +=
+        fmt::format("; the last saved commit before this error is statement {} of requests[{}]",
+                    saved_position_->statement_count, saved_position_->request_index);
   }
 
   const Pipeline& pipeline_;

@@ -117,6 +117,7 @@ Status Session::BeginRead() {
     SetVersion(*request_version_);
     return {};
   }
+  ConfirmBases();  // The published version must not be older than a base that the request read.
   ASSIGN_OR_RETURN(DatabaseVersion version, ReadCurrentVersion());
   if (request_) request_version_ = version;
   SetVersion(std::move(version));
