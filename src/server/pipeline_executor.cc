@@ -68,7 +68,7 @@ class PipelineRun {
     if (!saved_position_ && (!ended.ok() || has_failed_transaction || ShouldRestart())) {
       return failure_;
     }
-    if (!ended.ok()) DiscardUnpublishedResults(ended);
+    if (!ended.ok()) DiscardUnpublishedResults(failure_);
     ReplaceRetryableErrors();
     outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction || session_.IsInterrupted();
     return std::move(outcome_);
@@ -235,7 +235,10 @@ class PipelineRun {
            index < end_index; ++index) {
         StatementOutcome& outcome = outcome_.statements[index];
         if (outcome.commit == CommitOutcome::kUnknown) continue;
-        outcome = {.is_skipped = !IsConditionTrue(request, index), .commit = outcome.commit};
+        // A step that ran can still be saved by a commit of unknown outcome.
+        const bool may_be_saved = !outcome.is_skipped && cause.code() == StatusCode::kCommitUnknown;
+        outcome = {.is_skipped = !may_be_saved && !IsConditionTrue(request, index),
+                   .commit = outcome.commit};
         if (!outcome.is_skipped) AddSavedPosition(outcome.error.emplace(ToApiError(cause)));
       }
     }
