@@ -62,12 +62,15 @@ On a node with `--query-timeout 3s`, the slow statements above, a sort, `integri
 Instructions in `QueryRunner::RunQuery` for one request, by callgrind, as the mean of 200. Both builds
 use SQLite 3.53.4, and the earlier one has only the accounting allocator.
 
-| Request | Before | With the guard |
+| Request | Before | First version of the guard |
 |---|---|---|
 | Point lookup, including the first, cold request | 125,543 | 124,109 |
 | A join that is compiled each time | 144,229 | 148,631 |
 | 1,000 rows of 4 columns | 3,694,835 | 3,661,899 |
 | `LIKE` and `GROUP BY` over 2,000 rows | 2,065,068 | 2,063,943 |
+
+Compiling was 3% slower because of the block lists: an allocation and its release took 485 instructions
+instead of 430, `malloc` included. Charging each connection in steps of 4 KiB then reduced that to 396.
 
 Each memory block has a header of 32 bytes, which counts against the memory limits.
 

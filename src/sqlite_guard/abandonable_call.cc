@@ -108,7 +108,7 @@ void TryAbandonCall(const void* hook_return_address) {
 }
 
 bool StopTarget::IsStopRequested() {
-  for (const StopTarget* target = innermost_target_; target != nullptr;
+  for (const StopTarget* target = innermost_target; target != nullptr;
        target = target->outer_target_) {
     if (target->is_stop_requested_ && target->enclosing_call_ != AbandonableCall::innermost_call) {
       return true;

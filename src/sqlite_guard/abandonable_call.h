@@ -54,10 +54,10 @@ void TryAbandonCall(const void* hook_return_address);
 // Lets another thread abandon the calls that the creating thread starts while it exists.
 class StopTarget {
  public:
-  StopTarget() { innermost_target_ = this; }
+  StopTarget() { innermost_target = this; }
   StopTarget(const StopTarget&) = delete;
   StopTarget& operator=(const StopTarget&) = delete;
-  ~StopTarget() { innermost_target_ = outer_target_; }
+  ~StopTarget() { innermost_target = outer_target_; }
 
   // Returns whether a target has asked to stop this thread's innermost call. Async-signal-safe.
   static bool IsStopRequested();
@@ -67,9 +67,9 @@ class StopTarget {
   pthread_t GetThread() const { return thread_; }
 
  private:
-  static inline constinit thread_local std::atomic<StopTarget*> innermost_target_ = nullptr;
+  static inline constinit thread_local std::atomic<StopTarget*> innermost_target = nullptr;
 
-  StopTarget* const outer_target_ = innermost_target_;
+  StopTarget* const outer_target_ = innermost_target;
   const AbandonableCall* const enclosing_call_ = AbandonableCall::innermost_call;
   const pthread_t thread_ = pthread_self();
   std::atomic<bool> is_stop_requested_ = false;
