@@ -15,5 +15,6 @@ foreach(symbol pthread_mutex_lock pthread_mutex_unlock _ZN8coldpage16GetSystemRu
   target_link_options(coldpage-simulator PRIVATE -Wl,--wrap=${symbol})
 endforeach()
 add_test(NAME simulator COMMAND coldpage-simulator --seed 1 --count 2000 --jobs 2)
+add_test(NAME simulator_sql COMMAND coldpage-simulator --sql --seed 1 --count 200 --jobs 2)
 add_test(NAME simulator_mutant_edits
          COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/run_mutants.py --check-edits)

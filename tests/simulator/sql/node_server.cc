@@ -1,6 +1,7 @@
 #include "tests/simulator/sql/node_server.h"
 
 #include "cluster/member_discovery.h"
+#include "cluster/peer_protocol.h"
 #include "server/hrana_endpoint.h"
 
 namespace coldpage::simulator {
@@ -86,7 +87,10 @@ class NodeServer {
     if (exchange.GetPath().starts_with("/db/")) {
       return endpoint_.HandleRequest(exchange, {.is_admin = true});
     }
-    return is_serving_ ? HttpResponse{.body = "{}"} : MakeNotServingResponse();  // A probe.
+    if (exchange.GetPath() == kCrashesPath && exchange.BufferBody(budget_, "").ok()) {
+      COLDPAGE_CHECK(quarantine_.HandleReport(exchange.GetBody()).ok());
+    }
+    return is_serving_ ? HttpResponse{.body = "{}"} : MakeNotServingResponse();
   }
 
   Process& process_;

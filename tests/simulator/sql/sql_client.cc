@@ -19,7 +19,8 @@ constexpr std::string_view kOrdinaryCodes[] = {"",
                                                kConstraintCode,
                                                "SQLITE_ERROR",
                                                "LIMIT_EXCEEDED",
-                                               "CANCELLED"};
+                                               "CANCELLED",
+                                               "REQUEST_QUARANTINED"};
 
 bool IsExpectedCode(std::string_view code, const StoreFaultRates& faults) {
   if (code == "PERMISSION_DENIED") return faults.denial > 0;

@@ -50,6 +50,9 @@ class StreamModel {
       if (request.error_code == kUnknownOutcomeCode) return std::nullopt;
       request_ = &request;
       position_ = {};
+      // Outside a transaction, the stream can move to another node, where only P6 applies.
+      if (std::erase_if(states, std::not_fn(&SessionState::is_in_transaction)) > 0)
+        states.emplace();
       for (const PipelineEntry& entry : request.entries) {
         for (const Step& step : entry.steps) {
           std::erase_if(states,
