@@ -22,6 +22,9 @@ counted, and took a node with a limit of 2 GiB to between 3.3 and 6.1 GiB.
 | A fixed quota for each tenant | Either too small for one busy tenant, or a few tenants still fill the node. |
 | Evict from the largest holder | Chosen. It scans the 4,096 entries, but only at a limit. |
 
+A tenant's share of memory alone is not enough, since a dozen tenants together leave almost nothing.
+So held streams are also evicted above three quarters of the budget.
+
 `PRAGMA data_version` is comparable only on one connection, so reading it holds the stream.
 
 ## Results

@@ -36,6 +36,10 @@ std::string_view GetRequestTypeName(RequestType type) {
   return kNames.at(static_cast<size_t>(type));
 }
 
+uint64_t StoredSql::GetMemoryBytes() const {
+  return byte_count + texts.size() * kStoredSqlOverheadBytes;
+}
+
 Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount& account) {
   uint64_t copied_bytes = 0;
   for (StreamRequest& request : pipeline.requests) {
@@ -74,8 +78,7 @@ Status ChargeStoredSql(StoredSql& stored_sql, MemoryBudget& budget,
     return {};
   }
   if (!account) account = std::make_unique<MemoryAccount>(budget, database_name);
-  const auto byte_count = static_cast<int64_t>(stored_sql.byte_count +
-                                               stored_sql.texts.size() * kStoredSqlOverheadBytes);
+  const auto byte_count = static_cast<int64_t>(stored_sql.GetMemoryBytes());
   return account->TryAdd(byte_count - account->GetUsedBytes()) ? Status() : account->GetLastError();
 }
 

@@ -63,6 +63,8 @@ struct Pipeline {
 
 // The SQL texts that a stream has stored.
 struct StoredSql {
+  uint64_t GetMemoryBytes() const;
+
   std::unordered_map<int32_t, std::string> texts;
   uint64_t byte_count = 0;
   std::unique_ptr<MemoryAccount> account;  // Counts the texts between requests. May be null.

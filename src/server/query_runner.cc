@@ -53,7 +53,8 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       wake_limiter_(GetSystemRuntime(), options.max_wake_count),
       wake_pacer_(options.wake_interval),
       sessions_(engine, options.session, budget, options.max_idle_session_bytes),
-      streams_(node_id, options.transaction_idle_timeout) {}
+      // One database cannot reach this size, and the rest is always left for running requests.
+      streams_(node_id, options.transaction_idle_timeout, budget.GetLimit() / 4 * 3) {}
 
 Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   const bool is_new_stream = !query.pipeline.baton;

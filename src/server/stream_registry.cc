@@ -18,8 +18,8 @@ StreamRegistry::LockWaiter::~LockWaiter() {
 }
 
 Result<Stream> StreamRegistry::EvictStream(const std::string& database_name, Admission admission) {
-  const auto own_entry = stream_counts_.find(database_name);
-  const size_t own_count = own_entry == stream_counts_.end() ? 0 : own_entry->second;
+  const auto own_entry = usages_.find(database_name);
+  const size_t own_count = own_entry == usages_.end() ? 0 : own_entry->second.stream_count;
   const bool is_database_full = own_count >= kMaxOpenStreamCountPerDatabase;
   if (!is_database_full && entries_.size() < kMaxOpenStreamCount) return Stream();
 
@@ -28,7 +28,7 @@ Result<Stream> StreamRegistry::EvictStream(const std::string& database_name, Adm
   const auto get_rank = [&](const EntryMap::value_type& item) REQUIRES(mutex_) {
     const Entry& entry = item.second;
     const std::string& name = entry.stream.session->GetDatabaseName();
-    const size_t count = stream_counts_.at(name);
+    const size_t count = usages_.at(name).stream_count;
     const bool is_excluded = is_database_full && name != database_name;
     const bool is_protected = entry.has_transaction && count <= own_count + 1;
     return std::tuple(is_excluded, is_protected, SIZE_MAX - count, entry.has_transaction,
@@ -44,6 +44,15 @@ Result<Stream> StreamRegistry::EvictStream(const std::string& database_name, Adm
   return RemoveEntry(evicted);
 }
 
+Stream StreamRegistry::EvictStreamForMemory() {
+  const auto get_rank = [this](const EntryMap::value_type& item) REQUIRES(mutex_) {
+    const Entry& entry = item.second;
+    return std::tuple(UINT64_MAX - usages_.at(entry.stream.session->GetDatabaseName()).byte_count,
+                      entry.has_transaction, entry.expiry_time);
+  };
+  return RemoveEntry(std::ranges::min_element(entries_, {}, get_rank));
+}
+
 Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission) {
   const std::string& database_name = stream.session->GetDatabaseName();
   std::string baton = GenerateRandomBaton(node_id_, database_name);
@@ -52,22 +61,31 @@ Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission
   const Duration contended_timeout =
       stream.session->IsInWriteTransaction() ? std::min(timeout, kContendedIdleTimeout) : timeout;
   const TimePoint now = GetSystemRuntime().GetTime();
-  Stream evicted;  // Destroyed after the lock is released.
+  const uint64_t byte_count = stream.session->GetMemoryBytes() + stream.stored_sql.GetMemoryBytes();
+  std::vector<Stream> evicted;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
   if (admission != Admission::kContinued) {
-    ASSIGN_OR_RETURN(evicted, EvictStream(database_name, admission));
+    ASSIGN_OR_RETURN(evicted.emplace_back(), EvictStream(database_name, admission));
   }
-  ++stream_counts_[database_name];
-  entries_.emplace(
-      baton, Entry{std::move(stream), has_transaction, now + timeout, now + contended_timeout});
+  while (!entries_.empty() && byte_count_ + byte_count > max_bytes_) {
+    evicted.push_back(EvictStreamForMemory());
+  }
+  Usage& usage = usages_[database_name];
+  ++usage.stream_count;
+  usage.byte_count += byte_count;
+  byte_count_ += byte_count;
+  entries_.emplace(baton, Entry{std::move(stream), has_transaction, now + timeout,
+                                now + contended_timeout, byte_count});
   return baton;
 }
 
 Stream StreamRegistry::RemoveEntry(EntryMap::iterator entry) {
   Stream stream = std::move(entry->second.stream);
+  const auto usage = usages_.find(stream.session->GetDatabaseName());
+  usage->second.byte_count -= entry->second.byte_count;
+  byte_count_ -= entry->second.byte_count;
+  if (--usage->second.stream_count == 0) usages_.erase(usage);
   entries_.erase(entry);
-  const auto count = stream_counts_.find(stream.session->GetDatabaseName());
-  if (--count->second == 0) stream_counts_.erase(count);
   return stream;
 }
 

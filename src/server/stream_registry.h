@@ -39,9 +39,12 @@ class StreamRegistry {
     kRequired,   // It closes another stream. The request has committed, so it cannot be refused.
   };
 
-  // A stream in a transaction expires after `transaction_idle_timeout`.
-  StreamRegistry(std::string node_id, Duration transaction_idle_timeout)
-      : node_id_(std::move(node_id)), transaction_idle_timeout_(transaction_idle_timeout) {}
+  // A stream in a transaction expires after `transaction_idle_timeout`. While the streams hold more
+  // than `max_bytes` of memory, those of the database with the most memory are closed.
+  StreamRegistry(std::string node_id, Duration transaction_idle_timeout, uint64_t max_bytes)
+      : node_id_(std::move(node_id)),
+        transaction_idle_timeout_(transaction_idle_timeout),
+        max_bytes_(max_bytes) {}
 
   // Returns the stream's next baton, or closes it and returns kOverloaded.
   Result<std::string> AddStream(Stream stream, Admission admission);
@@ -58,6 +61,11 @@ class StreamRegistry {
     bool has_transaction = false;
     TimePoint expiry_time;
     TimePoint contended_expiry_time;
+    uint64_t byte_count = 0;
+  };
+  struct Usage {
+    size_t stream_count = 0;
+    uint64_t byte_count = 0;
   };
   using EntryMap = std::unordered_map<std::string, Entry>;
 
@@ -65,14 +73,17 @@ class StreamRegistry {
   // Removes and returns the stream that a new one replaces. It is empty below the limits.
   Result<Stream> EvictStream(const std::string& database_name, Admission admission)
       REQUIRES(mutex_);
+  Stream EvictStreamForMemory() REQUIRES(mutex_);
   Stream RemoveEntry(EntryMap::iterator entry) REQUIRES(mutex_);
 
   const std::string node_id_;
   const Duration transaction_idle_timeout_;
+  const uint64_t max_bytes_;
   mutable Mutex mutex_;
   std::multiset<std::string> awaited_database_names_ GUARDED_BY(mutex_);
-  EntryMap entries_ GUARDED_BY(mutex_);                                       // By baton.
-  std::unordered_map<std::string, size_t> stream_counts_ GUARDED_BY(mutex_);  // By database name.
+  EntryMap entries_ GUARDED_BY(mutex_);                               // By baton.
+  std::unordered_map<std::string, Usage> usages_ GUARDED_BY(mutex_);  // By database name.
+  uint64_t byte_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

@@ -1,5 +1,7 @@
 """What an open stream holds on a node, and how tenants share the limits on that."""
 
+import contextlib
+
 import pytest
 
 from support.cluster import Cluster, Node
@@ -96,6 +98,19 @@ def test_stored_sql_counts_against_memory_limit(cluster: Cluster) -> None:
     for client in clients:
         client.send_pipeline([])
     clients[0].send(store_request, keeps_open=True)
+
+
+def test_streams_of_many_tenants_leave_memory_for_requests(cluster: Cluster) -> None:
+    node = cluster.start_node("--memory-limit", "256MiB", "--transaction-idle-timeout", "1h")
+    client = node.create_items_database("tenant")
+    client.execute("BEGIN", keeps_open=True)
+    store_request = {"type": "store_sql", "sql_id": 1, "sql": "SELECT 1 --".ljust(2**18, "x")}
+    for index in range(16):
+        node.create_database(f"full-{index}")
+        with contextlib.suppress(HranaError):
+            for _ in range(20):
+                node.connect(f"full-{index}").send(store_request, keeps_open=True)
+    assert client.execute("SELECT length(randomblob(4000000))") == [(4000000,)]
 
 
 def test_transaction_that_the_node_rolled_back_ends_its_stream(client: HranaClient) -> None:
