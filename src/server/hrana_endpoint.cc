@@ -6,6 +6,7 @@
 #include "server/pipeline_encoder.h"
 #include "server/pipeline_parser.h"
 #include "server/request_fingerprint.h"
+#include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
@@ -83,10 +84,16 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
               .account = &exchange.GetAccount(),
               .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
   const bool is_forwarded = access.is_admin && !head.FindField(kTargetNodeField).empty();
-  Result<HttpResponse> response = HandleQuery(exchange, query, is_cursor, is_forwarded);
-  if (!response.ok()) return MakeQueryErrorResponse(response.status());
-  AdaptResponseToClient(head, *response);
-  return *std::move(response);
+  try {
+    Result<HttpResponse> response = HandleQuery(exchange, query, is_cursor, is_forwarded);
+    if (!response.ok()) return MakeQueryErrorResponse(response.status());
+    AdaptResponseToClient(head, *response);
+    return *std::move(response);
+  } catch (const std::exception& exception) {
+    // An allocation can fail after a commit, and every other code promises that nothing was saved.
+    return MakeErrorResponse(
+        Status(StatusCode::kCommitUnknown, ReportException(exception).message()));
+  }
 }
 
 Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& query,
