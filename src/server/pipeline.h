@@ -71,7 +71,8 @@ struct StoredSql {
 };
 
 // Applies the store_sql and close_sql requests to `stored_sql` in order, and copies the stored
-// texts into the statements that refer to them. The copies count against `account`. Call it once.
+// texts into the statements that refer to them, which it then analyzes. The copies count against
+// `account`. Call it once.
 Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount& account);
 // Makes the texts of a stream that stays open count against `budget`.
 Status ChargeStoredSql(StoredSql& stored_sql, MemoryBudget& budget,

@@ -43,14 +43,13 @@ StatementKind ClassifyFirstToken(const SqlToken& first) {
   if (!first) return StatementKind::kNone;
   if (first.MatchesAny({"SELECT", "VALUES", "WITH", "EXPLAIN"})) return StatementKind::kQuery;
   if (first.MatchesAny({"INSERT", "UPDATE", "DELETE", "REPLACE", "CREATE", "DROP", "ALTER",
-                        "ANALYZE", "REINDEX"})) {
+                        "ANALYZE", "REINDEX", "VACUUM"})) {
     return StatementKind::kWrite;
   }
   if (first.Matches("BEGIN")) return StatementKind::kBegin;
   if (first.MatchesAny({"COMMIT", "END", "ROLLBACK"})) return StatementKind::kEndTransaction;
   if (first.MatchesAny({"SAVEPOINT", "RELEASE"})) return StatementKind::kSavepoint;
-  if (first.Matches("PRAGMA")) return StatementKind::kPragma;
-  return first.Matches("VACUUM") ? StatementKind::kVacuum : StatementKind::kInvalid;
+  return first.Matches("PRAGMA") ? StatementKind::kPragma : StatementKind::kInvalid;
 }
 
 // Returns the kind of a statement that starts with `first`, and was of `kind` before `token`.
@@ -60,8 +59,6 @@ StatementKind RefineKind(StatementKind kind, const SqlToken& first, const SqlTok
     if (token.MatchesAny({"INTO", "UPDATE", "DELETE"})) return StatementKind::kWrite;
   } else if (first.Matches("BEGIN")) {
     if (token.MatchesAny({"IMMEDIATE", "EXCLUSIVE"})) return StatementKind::kBeginWithLock;
-    // SQLite parses READONLY as the name of the transaction, and ignores it.
-    if (token.Matches("READONLY")) return StatementKind::kBeginReadOnly;
   } else if (kind == StatementKind::kEndTransaction && token.Matches("TO")) {
     return StatementKind::kSavepoint;
   }
@@ -110,7 +107,7 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
     const StatementAnalysis statement = ConsumeStatement(sql);
     const StatementKind kind = statement.kind;
     if (kind == StatementKind::kNone) break;
-    const bool is_write = kind == StatementKind::kWrite || kind == StatementKind::kVacuum;
+    const bool is_write = kind == StatementKind::kWrite;
     analysis.is_repeatable &=
         !is_write && kind != StatementKind::kPragma && kind != StatementKind::kInvalid;
     analysis.writes_before_transaction_end |= is_write && !analysis.ends_transaction;

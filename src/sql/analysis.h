@@ -12,11 +12,9 @@ enum class StatementKind {
   kNone,   // There is only white space, comments and semicolons.
   kQuery,  // Also EXPLAIN.
   kWrite,  // Changes rows or the schema.
-  kVacuum,
   kPragma,
   kBegin,
-  kBeginWithLock,  // BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
-  kBeginReadOnly,
+  kBeginWithLock,   // BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
   kSavepoint,       // SAVEPOINT, RELEASE or ROLLBACK TO.
   kEndTransaction,  // COMMIT, END or ROLLBACK.
   kInvalid,
@@ -39,9 +37,8 @@ struct StatementAnalysis {
 // trigger is part of its CREATE TRIGGER statement.
 StatementAnalysis ConsumeStatement(std::string_view& sql);
 
-inline StatementKind GetStatementKind(std::string_view sql) { return ConsumeStatement(sql).kind; }
 inline bool HasStatement(std::string_view sql) {
-  return GetStatementKind(sql) != StatementKind::kNone;
+  return ConsumeStatement(sql).kind != StatementKind::kNone;
 }
 
 // A summary of the statements of one text.

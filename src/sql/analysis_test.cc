@@ -45,9 +45,9 @@ TEST(SqlAnalysisTest, RedactsMalformedLiterals) {
   EXPECT_EQ(RedactLiterals("SELECT .5, 12ab, 'it''s', 'unterminated", 100), "SELECT ?, ?, ?, ?");
 }
 
-TEST(SqlAnalysisTest, RecognizesReadOnlyTransactions) {
-  EXPECT_EQ(GetStatementKind("begin /**/ transaction readonly"), StatementKind::kBeginReadOnly);
-  EXPECT_EQ(GetStatementKind("BEGIN; SELECT readonly"), StatementKind::kBegin);
+TEST(SqlAnalysisTest, RecognizesTransactionsThatBeginWithLock) {
+  EXPECT_TRUE(AnalyzeSql("begin /**/ immediate transaction").begins_with_lock);
+  EXPECT_FALSE(AnalyzeSql("BEGIN; SELECT immediate").begins_with_lock);
 }
 
 TEST(SqlAnalysisTest, RedactsLiteralsAndComments) {

@@ -101,6 +101,15 @@ def test_malformed_tree(cluster: Cluster, tmp_path: Path,
     assert client.execute("SELECT x FROM intact") == [(7,)]
 
 
+def test_many_blob_literals(cluster: Cluster, tmp_path: Path) -> None:
+    content = create_sqlite_file(tmp_path / "tenant.db", SCRIPT).read_bytes()
+    client = import_database(cluster, content).connect("tenant")
+    # EXPLAIN cuts a blob at its first zero byte, so the planner looks each one up in the text.
+    rows = ",".join(f"(x'{f'{index:05}'.encode().hex()}00{'ab' * 20}')" for index in range(16_000))
+    client.execute(f"INSERT INTO t(body) VALUES {rows}")
+    assert client.execute("SELECT count(*) FROM t") == [(36_000,)]
+
+
 @pytest.mark.parametrize("script", LARGE_SCHEMAS.values(), ids=LARGE_SCHEMAS)
 def test_large_schema(cluster: Cluster, tmp_path: Path, script: str) -> None:
     content = create_sqlite_file(tmp_path / "tenant.db", SCRIPT + script).read_bytes()
