@@ -19,4 +19,5 @@ the schema, which routing does not have.
 
 Ours was compared with `sqlite3GetToken` of 3.53.4, compiled into a test program: 20 million random
 texts gave the same 78.9 million tokens, by kind and extent. The fuzz target `sql_text` keeps comparing
-statement ends, malformed tokens and effects through SQLite's public interface.
+statement ends, malformed tokens and effects through SQLite's public interface. It found that the
+arguments of a virtual table can hold semicolons.

@@ -49,7 +49,8 @@ StatementKind ClassifyFirstToken(const SqlToken& first) {
   if (first.Matches("BEGIN")) return StatementKind::kBegin;
   if (first.MatchesAny({"COMMIT", "END", "ROLLBACK"})) return StatementKind::kEndTransaction;
   if (first.MatchesAny({"SAVEPOINT", "RELEASE"})) return StatementKind::kSavepoint;
-  return first.Matches("PRAGMA") ? StatementKind::kPragma : StatementKind::kInvalid;
+  return first.MatchesAny({"PRAGMA", "ATTACH", "DETACH"}) ? StatementKind::kConfiguration
+                                                          : StatementKind::kInvalid;
 }
 
 // Returns the kind of a statement that starts with `first`, and was of `kind` before `token`.
@@ -82,8 +83,11 @@ StatementAnalysis ConsumeStatement(std::string_view& sql) {
   StatementAnalysis analysis{.text = first.text, .kind = ClassifyFirstToken(first)};
   bool is_in_trigger = StartsTriggerDefinition(first, tokenizer);
   QueryClauses clauses;
+  int64_t depth = 0;  // The arguments of a virtual table can hold semicolons.
   while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.Matches(";")) {
+    if (token.Matches("(")) ++depth;
+    if (token.Matches(")")) --depth;
+    if (token.Matches(";") && depth <= 0) {
       if (!is_in_trigger) break;
       // The END of a CASE expression never follows a semicolon.
       is_in_trigger = !tokenizer.PeekToken().Matches("END");
@@ -109,7 +113,7 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
     if (kind == StatementKind::kNone) break;
     const bool is_write = kind == StatementKind::kWrite;
     analysis.is_repeatable &=
-        !is_write && kind != StatementKind::kPragma && kind != StatementKind::kInvalid;
+        !is_write && kind != StatementKind::kConfiguration && kind != StatementKind::kInvalid;
     analysis.writes_before_transaction_end |= is_write && !analysis.ends_transaction;
     analysis.ends_transaction |= kind == StatementKind::kEndTransaction;
     analysis.begins_with_lock |= kind == StatementKind::kBeginWithLock;

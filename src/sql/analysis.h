@@ -9,10 +9,10 @@
 namespace coldpage {
 
 enum class StatementKind {
-  kNone,   // There is only white space, comments and semicolons.
-  kQuery,  // Also EXPLAIN.
-  kWrite,  // Changes rows or the schema.
-  kPragma,
+  kNone,           // There is only white space, comments and semicolons.
+  kQuery,          // Also EXPLAIN.
+  kWrite,          // Changes rows or the schema.
+  kConfiguration,  // PRAGMA, ATTACH or DETACH.
   kBegin,
   kBeginWithLock,   // BEGIN IMMEDIATE or BEGIN EXCLUSIVE.
   kSavepoint,       // SAVEPOINT, RELEASE or ROLLBACK TO.

@@ -41,6 +41,10 @@ TEST(SqlAnalysisTest, TriggerBodyEndsNeitherStatementNorTransaction) {
   EXPECT_FALSE(AnalyzeSql(script).ends_transaction);
 }
 
+TEST(SqlAnalysisTest, ArgumentsOfVirtualTableCanHoldSemicolons) {
+  EXPECT_FALSE(AnalyzeSql("CREATE VIRTUAL TABLE v USING m(a; END)").ends_transaction);
+}
+
 TEST(SqlAnalysisTest, RedactsMalformedLiterals) {
   EXPECT_EQ(RedactLiterals("SELECT .5, 12ab, 'it''s', 'unterminated", 100), "SELECT ?, ?, ?, ?");
 }

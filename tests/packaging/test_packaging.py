@@ -38,7 +38,7 @@ def start_service(prefix: Path, environment: dict[str, str], directory: Path) ->
     unit = configparser.ConfigParser(interpolation=None)
     unit.read_string((prefix / "lib/systemd/system/coldpage.service").read_text())
     command = string.Template(unit["Service"]["ExecStart"].replace("\\\n", " ")).substitute(
-        COLDPAGE_NODE_ID="host.example", COLDPAGE_LISTEN="127.0.0.1:0",
+        environment, COLDPAGE_NODE_ID="host.example", COLDPAGE_LISTEN="127.0.0.1:0",
         CACHE_DIRECTORY=directory / "cache", COLDPAGE_OPTIONS="--cache-size 64MiB")
     return ServerProcess(shlex.split(command), {**environment, "PATH": str(prefix / "bin")},
                          directory / "service.log")
