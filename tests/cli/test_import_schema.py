@@ -98,7 +98,8 @@ def test_directory_import_names_file(programs: Programs, tmp_path: Path) -> None
     directory = tmp_path / "tenants"
     directory.mkdir()
     create_tenant_file(directory, CASES["view"][0])
-    assert 'tenant.db: nodes cannot use view "x"' in programs.run_command("import", directory).stderr
+    completed = programs.run_command("import", directory)
+    assert 'tenant.db: nodes cannot use view "x"' in completed.stderr
 
 
 def test_admin_api_returns_warnings(node: Node, tmp_path: Path) -> None:
