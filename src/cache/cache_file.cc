@@ -6,6 +6,7 @@
 #include <array>
 
 #include "util/checksum.h"
+#include "util/file_io.h"
 
 namespace coldpage {
 namespace {
@@ -87,6 +88,19 @@ std::optional<Bytes> CacheFile::ReadRecord(const Record& record) const {
     return std::nullopt;
   }
   return Bytes(std::move(value));
+}
+
+bool CacheFile::EraseRecords(std::span<const Record> records) const {
+  for (const Record& record : records) {
+    // The header stays valid, so that ScanRecords reaches the later records.
+    RecordHeader header{.value_bytes = record.value_bytes};
+    header.header_checksum = ComputeHeaderChecksum(header);
+    std::string bytes;
+    AppendFixed(bytes, header);
+    bytes.resize(GetRecordBytes(record.value_bytes));
+    if (!WriteAt(descriptor_, record.offset, bytes).ok()) return false;
+  }
+  return records.empty() || fdatasync(descriptor_.get()) == 0;
 }
 
 void CacheFile::Unlink() const { unlink(path_.c_str()); }

@@ -12,8 +12,9 @@
 
 namespace coldpage {
 
-// An append-only file of checksummed records. It is never synced: a record that is torn or damaged
-// reads as absent. ReadRecord is thread-safe, and one thread at a time may call the others.
+// An append-only file of checksummed records. Appends are not synced: a record that is torn or
+// damaged reads as absent. ReadRecord and EraseRecords are thread-safe, and one thread at a time
+// may call the others.
 class CacheFile {
  public:
   struct Record {
@@ -37,9 +38,10 @@ class CacheFile {
   // Appends at most kMaxAppendCount values with one write. Returns no record on failure.
   std::vector<Record> AppendRecords(std::span<const KeyedValue> values);
   std::optional<Bytes> ReadRecord(const Record& record) const;
+  // Durably overwrites the keys and values with zeros. Returns false on failure.
+  bool EraseRecords(std::span<const Record> records) const;
   // Reads that have started still succeed.
   void Unlink() const;
-  uint64_t GetSize() const { return size_; }
 
  private:
   const std::filesystem::path path_;

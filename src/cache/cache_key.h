@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <unordered_set>
 
 namespace coldpage {
 
@@ -16,6 +17,8 @@ struct CacheKey {
 
   bool operator==(const CacheKey&) const = default;
 };
+
+using DatabaseIdSet = std::unordered_set<uint64_t>;
 
 struct CacheKeyHash {
   size_t operator()(const CacheKey& key) const noexcept {

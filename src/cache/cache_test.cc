@@ -127,6 +127,21 @@ TEST_F(DiskCacheTest, DamagedAndTruncatedFilesGiveMisses) {
   EXPECT_EQ(CountValues(EntryKind::kSection, 40), 20);
 }
 
+TEST_F(DiskCacheTest, ErasesEveryCopyOfOneDatabase) {
+  const CacheKey key{.database_id = 99, .kind = EntryKind::kBootHint};
+  cache_->Insert(key, Bytes(std::string("replaced secret")));
+  InsertValues(EntryKind::kSection, 40);
+  cache_->Insert(key, Bytes(std::string("queued secret")));
+  cache_->EraseDatabases({key.database_id});
+  EXPECT_FALSE(cache_->Contains(key));
+  Reopen();
+  for (const auto& file : std::filesystem::directory_iterator(cache_path_)) {
+    EXPECT_EQ(ReadTestFile(file.path()).find("secret"), std::string::npos);
+  }
+  EXPECT_FALSE(cache_->Contains(key));
+  EXPECT_EQ(CountValues(EntryKind::kSection, 40), 40);
+}
+
 TEST_F(DiskCacheTest, RefusesASecondUserAndLeavesOtherFiles) {
   EXPECT_STATUS(DiskCache::Open(GetSystemRuntime(), cache_path_, kCapacityBytes), kBusy);
   WriteTestFile(cache_path_ + "/notes.txt", "text");

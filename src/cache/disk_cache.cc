@@ -51,6 +51,7 @@ DiskCache::DiskCache(Runtime& runtime, std::filesystem::path directory,
 DiskCache::~DiskCache() { WaitForWrites(); }
 
 void DiskCache::LoadFiles() {
+  const MutexLock lock(mutex_);
   std::map<uint64_t, std::filesystem::path> metadata_paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
@@ -72,9 +73,8 @@ void DiskCache::LoadFiles() {
     if (!file) continue;
     metadata_.files.push_back({.file = file});
     for (const CacheFile::Record& record : file->ScanRecords()) IndexRecord(metadata_, record);
-    // Bytes after a damaged header occupy the disk too.
-    metadata_.used_bytes += file->GetSize() - metadata_.files.back().size;
-    metadata_.files.back().size = file->GetSize();
+    // EraseDatabases could not find the records after a damaged header.
+    std::filesystem::resize_file(path, metadata_.files.back().size, error);
   }
   EvictUntilFree(0);
 }
@@ -119,6 +119,38 @@ void DiskCache::Erase(const CacheKey& key) {
   index_.erase(key);
 }
 
+void DiskCache::EraseDatabases(const DatabaseIdSet& database_ids) {
+  MutexLock lock(mutex_);
+  WaitForWrites(lock);
+  std::vector<std::shared_ptr<CacheFile>> files;
+  for (const Pool* pool : {&frames_, &metadata_}) {
+    for (const PoolFile& pool_file : pool->files) files.push_back(pool_file.file);
+  }
+  lock.unlock();
+  // Queries wait for the search of one file at most, and never for a write.
+  for (const std::shared_ptr<CacheFile>& file : files) {
+    if (!file->EraseRecords(TakeRecords(*file, database_ids))) return Clear();
+  }
+}
+
+std::vector<CacheFile::Record> DiskCache::TakeRecords(const CacheFile& file,
+                                                      const DatabaseIdSet& database_ids) {
+  std::vector<CacheFile::Record> records;
+  const auto take_record = [&](const CacheFile::Record& record) {
+    const bool is_taken = database_ids.contains(record.key.database_id);
+    if (is_taken) records.push_back(record);
+    return is_taken;
+  };
+  const MutexLock lock(mutex_);
+  for (Pool* pool : {&frames_, &metadata_}) {
+    for (PoolFile& pool_file : pool->files) {
+      if (pool_file.file.get() == &file) std::erase_if(pool_file.records, take_record);
+    }
+  }
+  for (const CacheFile::Record& record : records) index_.erase(record.key);
+  return records;
+}
+
 void DiskCache::Clear() {
   MutexLock lock(mutex_);
   WaitForWrites(lock);
@@ -140,7 +172,7 @@ uint64_t DiskCache::GetUsedBytes() const {
   return frames_.used_bytes + metadata_.used_bytes;
 }
 
-void DiskCache::WaitForWrites(std::unique_lock<std::mutex>& lock) {
+void DiskCache::WaitForWrites(MutexLock& lock) {
   is_writer_awaited_ = is_writer_running_;
   writer_changed_->NotifyAll();
   writer_changed_->WaitUntil(lock, kNoDeadline, [&] { return !is_writer_running_; });
@@ -155,14 +187,14 @@ void DiskCache::WriteQueuedValues() {
     writer_changed_->WaitUntil(lock, end_time, [&] { return is_writer_awaited_; });
   }
   while (!metadata_.write_queue.empty() || !frames_.write_queue.empty()) {
-    WriteBatch(lock, metadata_.write_queue.empty() ? frames_ : metadata_);
+    WriteBatch(metadata_.write_queue.empty() ? frames_ : metadata_);
   }
   is_writer_running_ = false;
   is_writer_awaited_ = false;
   writer_changed_->NotifyAll();
 }
 
-void DiskCache::WriteBatch(std::unique_lock<std::mutex>& lock, Pool& pool) {
+void DiskCache::WriteBatch(Pool& pool) {
   const uint64_t file_bytes = capacity_bytes_ / kFileCount;
   std::vector<CacheFile::KeyedValue> values;
   uint64_t batch_bytes = 0;
@@ -183,10 +215,12 @@ void DiskCache::WriteBatch(std::unique_lock<std::mutex>& lock, Pool& pool) {
     pool.is_last_file_writable = true;
   }
   const std::shared_ptr<CacheFile> file = pool.files.back().file;
-  lock.unlock();
-  const std::vector<CacheFile::Record> records = file->AppendRecords(values);
-  values.clear();
-  lock.lock();
+  std::vector<CacheFile::Record> records;
+  {
+    const ScopedUnlock unlock(mutex_);
+    records = file->AppendRecords(values);
+    values.clear();
+  }
   for (const CacheFile::Record& record : records) IndexRecord(pool, record);
   // After a failure the disk is probably full, so later values need the space of older ones.
   if (records.empty()) EvictOldestFile(frames_.files.empty() ? metadata_ : frames_);
@@ -194,7 +228,7 @@ void DiskCache::WriteBatch(std::unique_lock<std::mutex>& lock, Pool& pool) {
 
 void DiskCache::IndexRecord(Pool& pool, const CacheFile::Record& record) {
   PoolFile& last = pool.files.back();
-  last.keys.push_back(record.key);
+  last.records.push_back(record);
   last.size += CacheFile::GetRecordBytes(record.value_bytes);
   pool.used_bytes += CacheFile::GetRecordBytes(record.value_bytes);
   index_[record.key] = {last.file, record};
@@ -210,8 +244,8 @@ void DiskCache::EvictUntilFree(uint64_t free_bytes) {
 
 void DiskCache::EvictOldestFile(Pool& pool) {
   const PoolFile& oldest = pool.files.front();
-  for (const CacheKey& key : oldest.keys) {
-    const auto found = index_.find(key);
+  for (const CacheFile::Record& record : oldest.records) {
+    const auto found = index_.find(record.key);
     if (found != index_.end() && found->second.file == oldest.file) index_.erase(found);
   }
   oldest.file->Unlink();

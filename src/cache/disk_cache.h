@@ -29,6 +29,8 @@ class DiskCache {
   std::optional<Bytes> Find(const CacheKey& key);
   bool Contains(const CacheKey& key) const;
   void Erase(const CacheKey& key);
+  // Also removes the bytes of the databases from the files, replaced values included. Blocks.
+  void EraseDatabases(const DatabaseIdSet& database_ids);
   void Clear();
   // Leaves the CPUs to a burst of queries. Each batch of writes waits for a second at most.
   void PostponeWrites();
@@ -43,7 +45,7 @@ class DiskCache {
 
   struct PoolFile {
     std::shared_ptr<CacheFile> file;
-    std::vector<CacheKey> keys;
+    std::vector<CacheFile::Record> records;
     uint64_t size = 0;
   };
 
@@ -55,15 +57,20 @@ class DiskCache {
     bool is_last_file_writable = false;
   };
 
-  Pool& GetPool(const CacheKey& key) { return key.kind == EntryKind::kFrame ? frames_ : metadata_; }
+  Pool& GetPool(const CacheKey& key) REQUIRES(mutex_) {
+    return key.kind == EntryKind::kFrame ? frames_ : metadata_;
+  }
   void LoadFiles();
   void WriteQueuedValues();
-  // The functions below require `mutex_`. Those that take `lock` release it while they block.
-  void WaitForWrites(std::unique_lock<std::mutex>& lock);
-  void WriteBatch(std::unique_lock<std::mutex>& lock, Pool& pool);
-  void IndexRecord(Pool& pool, const CacheFile::Record& record);
-  void EvictUntilFree(uint64_t free_bytes);
-  void EvictOldestFile(Pool& pool);
+  // Removes the records of the databases in `file` from the index, and returns them.
+  std::vector<CacheFile::Record> TakeRecords(const CacheFile& file,
+                                             const DatabaseIdSet& database_ids);
+  // These two release `mutex_` while they block.
+  void WaitForWrites(MutexLock& lock) REQUIRES(mutex_);
+  void WriteBatch(Pool& pool) REQUIRES(mutex_);
+  void IndexRecord(Pool& pool, const CacheFile::Record& record) REQUIRES(mutex_);
+  void EvictUntilFree(uint64_t free_bytes) REQUIRES(mutex_);
+  void EvictOldestFile(Pool& pool) REQUIRES(mutex_);
 
   Runtime& runtime_;
   const std::filesystem::path directory_;
@@ -72,14 +79,14 @@ class DiskCache {
 
   mutable Mutex mutex_;
   const std::unique_ptr<Condition> writer_changed_;
-  boost::unordered_flat_map<CacheKey, IndexEntry, CacheKeyHash> index_;
-  Pool frames_{.file_prefix = "frames"};
-  Pool metadata_{.file_prefix = "metadata"};
-  uint64_t next_file_number_ = 0;
-  uint64_t queued_bytes_ = 0;
-  TimePoint postponement_end_time_ = TimePoint::min();
-  bool is_writer_running_ = false;
-  bool is_writer_awaited_ = false;
+  boost::unordered_flat_map<CacheKey, IndexEntry, CacheKeyHash> index_ GUARDED_BY(mutex_);
+  Pool frames_ GUARDED_BY(mutex_){.file_prefix = "frames"};
+  Pool metadata_ GUARDED_BY(mutex_){.file_prefix = "metadata"};
+  uint64_t next_file_number_ GUARDED_BY(mutex_) = 0;
+  uint64_t queued_bytes_ GUARDED_BY(mutex_) = 0;
+  TimePoint postponement_end_time_ GUARDED_BY(mutex_) = TimePoint::min();
+  bool is_writer_running_ GUARDED_BY(mutex_) = false;
+  bool is_writer_awaited_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace coldpage

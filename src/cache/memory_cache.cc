@@ -82,6 +82,14 @@ void MemoryCache::Erase(const CacheKey& key) {
   RemoveEntry(key, removed);
 }
 
+void MemoryCache::EraseDatabase(uint64_t database_id) {
+  EntryList removed;
+  const MutexLock lock(mutex_);
+  while (databases_.contains(database_id)) {
+    RemoveEntry(databases_[database_id].ChooseEvictedEntry().key, removed);
+  }
+}
+
 void MemoryCache::Clear() {
   EntryList removed;
   const MutexLock lock(mutex_);

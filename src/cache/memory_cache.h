@@ -40,6 +40,7 @@ class MemoryCache {
 
   bool Contains(const CacheKey& key) const;
   void Erase(const CacheKey& key);
+  void EraseDatabase(uint64_t database_id);
   void Clear();
   uint64_t GetUsedBytes() const;
 

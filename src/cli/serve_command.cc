@@ -150,13 +150,16 @@ void AddTokenCommand(CommandLine& command_line) {
   const auto arguments = std::make_shared<Arguments>();
   const auto print_token = [arguments]() -> Status {
     RETURN_IF_ERROR(ValidateDatabaseName(arguments->database_name));
-    const WallTime expiry_time = GetSystemRuntime().GetWallTime() + arguments->lifetime;
+    const WallTime now = GetSystemRuntime().GetWallTime();
+    const WallTime expiry_time = now + arguments->lifetime;
     ASSIGN_OR_RETURN(
         const std::string token,
-        CreateDatabaseToken(GetCredentialsFromEnvironment().jwt_key,
-                            {.database_name = arguments->database_name,
-                             .allows_writes = !arguments->is_read_only,
-                             .expiry_seconds = std::chrono::system_clock::to_time_t(expiry_time)}));
+        CreateDatabaseToken(
+            GetCredentialsFromEnvironment().jwt_key,
+            {.database_name = arguments->database_name,
+             .allows_writes = !arguments->is_read_only,
+             .expiry_seconds = std::chrono::system_clock::to_time_t(expiry_time),
+             .issue_milliseconds = static_cast<uint64_t>(ToMilliseconds(now.time_since_epoch()))}));
     PrintLine("{}", token);
     return {};
   };

@@ -6,7 +6,8 @@ namespace coldpage {
 
 struct ForwardedRequest {
   std::string_view database_name;
-  uint64_t fingerprint = 0;  // See RequestQuarantine.
+  uint64_t fingerprint = 0;                  // See RequestQuarantine.
+  std::optional<uint64_t> token_issue_time;  // See kTokenIssueTimeField.
   std::string_view target;
   std::string_view body;
   bool is_read_only = false;      // The client must not write.

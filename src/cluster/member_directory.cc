@@ -16,15 +16,11 @@ Bytes EncodeHolders(const HolderUrls& holders) {
     AppendLengthPrefixed(payload, node_id);
     AppendLengthPrefixed(payload, url);
   }
-  std::string bytes;
-  AppendFixed(bytes, ComputeChecksum(payload, kDirectoryFormatVersion));
-  return Bytes(bytes + payload);
+  return Bytes(PrependChecksum(payload, kDirectoryFormatVersion));
 }
 
 std::optional<HolderUrls> DecodeHolders(std::string_view bytes) {
-  ByteReader reader(bytes);
-  const auto checksum = reader.ReadFixed<uint64_t>();
-  if (checksum != ComputeChecksum(reader.GetRemaining(), kDirectoryFormatVersion)) return {};
+  ByteReader reader = OpenChecksummedPayload(bytes, kDirectoryFormatVersion);
   HolderUrls holders;
   while (!reader.IsAtEnd()) {
     const std::string_view node_id = reader.ReadLengthPrefixed();

@@ -14,6 +14,8 @@ namespace coldpage {
 inline constexpr std::string_view kTargetNodeField = "Coldpage-Target-Node";
 // Present if the client on whose behalf the request is forwarded must not write.
 inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
+// When the token of that client was issued, in milliseconds since 1970. Absent for an admin.
+inline constexpr std::string_view kTokenIssueTimeField = "Coldpage-Token-Issue-Time";
 // Present if the sender resends the request only after a proof that it did not run. "Expect:
 // 100-continue" implies it. The receiver lets no other request of a new stream commit.
 inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";

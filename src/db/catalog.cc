@@ -6,12 +6,18 @@
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
 #include "format/keys.h"
+#include "util/log.h"
 
 namespace coldpage {
 
 Status CreateDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  return RunExclusiveWrite(*database, true, CheckIsNotLive, [&](WriteAccess& access) {
+  return RunExclusiveWrite(*database, true, CheckIsNotLive, [&](WriteAccess& access) -> Status {
+    // A cold query of the new database would cache the rows in the boot hint of the deleted one.
+    if (access.queue->GetBase()->manifest.state() != Manifest::ABSENT) {
+      RETURN_IF_ERROR(engine.GetScheduler().Execute(
+          {.method = StoreMethod::kDelete, .key = GetBootHintKey(database_name)}, {}));
+    }
     return PublishReplacement(*database, *access.queue, {}, nullptr).status();
   });
 }
@@ -29,6 +35,11 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name) {
                    .is_final = true})
         .status();
   }));
+  if (const Status status = database->GetEngine().deletion_log.AppendName(database_name);
+      !status.ok()) {
+    GetLogger().warn("nodes can keep deleted database {} in their caches until its cleanup: {}",
+                     database_name, status.ToString());
+  }
   RecordSizeClass(*database, {}, true);
   return {};
 }

@@ -94,13 +94,18 @@ Result<CleanupResult> CleanupRun::Run() {
   RETURN_IF_ERROR(DeleteObjects(dead_objects));
   ASSIGN_OR_RETURN(const auto outdated_hints, FindOutdatedHints());
   RETURN_IF_ERROR(DeleteObjects(outdated_hints));
+  const bool has_emptied_prefix =
+      manifest_.state() == Manifest::DELETED && report_.deleted_object_count > 0;
+  // The process that wrote the tombstone can have ended before it told the nodes.
+  if (has_emptied_prefix && !is_dry_run_) {
+    RETURN_IF_ERROR(engine_.deletion_log.AppendName(database_.GetName()));
+  }
 
   // Late uploads can reappear under a deleted prefix, so it is listed again. The writer that a due
   // compaction was left to can end without running it.
-  const bool needs_another_run =
-      is_compaction_deferred || (pending.exists && !pending.is_abandoned) ||
-      manifest_.state() == Manifest::CREATING ||
-      (manifest_.state() == Manifest::DELETED && report_.deleted_object_count > 0);
+  const bool needs_another_run = is_compaction_deferred ||
+                                 (pending.exists && !pending.is_abandoned) ||
+                                 manifest_.state() == Manifest::CREATING || has_emptied_prefix;
   return CleanupResult{report_, needs_another_run
                                     ? GetGarbageDueTime(engine_)
                                     : GetNextExpiryTime(manifest_, engine_.options.retention)};

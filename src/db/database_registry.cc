@@ -96,4 +96,15 @@ void DatabaseRegistry::Evict(TimePoint idle_since) {
   next_eviction_count_ = databases_.size() + batch_count;
 }
 
+bool DatabaseRegistry::TryClose(const std::string& database_name) {
+  std::shared_ptr<DatabaseHandle> database;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  const auto entry = databases_.find(database_name);
+  if (entry == databases_.end()) return true;
+  if (entry->second.use_count() > 1 || entry->second->HasUnresolvedWrite()) return false;
+  database = std::move(entry->second);
+  databases_.erase(entry);
+  return true;
+}
+
 }  // namespace coldpage

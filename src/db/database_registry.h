@@ -27,6 +27,8 @@ class DatabaseRegistry {
   // Evicts the databases that were last used by `idle_since`, and then the least recently used
   // ones until the count and memory limits hold.
   void Evict(TimePoint idle_since);
+  // Evicts the database unless it is in use. Returns whether it is now closed.
+  bool TryClose(const std::string& database_name);
 
  private:
   EngineContext& engine_;

@@ -120,6 +120,11 @@ class Engine {
   // Finishes due background work, then evicts every unreferenced database and clears the caches.
   // With `keeps_disk_cache`, only memory is cleared.
   virtual Status DropCaches(bool keeps_disk_cache) = 0;
+  // Removes the databases that any process has deleted from memory and from the disk cache.
+  // `close_connections` should close the idle connections of the named database. Call it
+  // periodically, from one thread at a time. Each call sends one store request.
+  virtual Status PurgeDeletedDatabases(
+      const std::function<void(const std::string&)>& close_connections) = 0;
   // Finishes queued commits. A node revokes its lease, and an unleased process runs due flushes.
   // Afterwards validated reads still work, and writes are refused with kOverloaded.
   virtual Status Shutdown() = 0;

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "db/clock_calibrator.h"
+#include "db/deletion_log.h"
 #include "db/fifo_semaphore.h"
 #include "db/memory_pool.h"
 #include "db/node_lease.h"
@@ -52,6 +53,7 @@ struct EngineContext {
   FetchScheduler scheduler{runtime, options.store, options.fetch};
   const std::shared_ptr<SharedCache> cache;
   const std::shared_ptr<FleetState> fleet_state = FleetState::Create(scheduler);
+  DeletionLog deletion_log{scheduler};
   TaskGroup tasks{runtime};
   StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
   StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.

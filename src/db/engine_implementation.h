@@ -1,6 +1,6 @@
 #pragma once
 
-#include "db/database_registry.h"
+#include "db/deletion_purger.h"
 
 namespace coldpage {
 
@@ -20,6 +20,10 @@ class EngineImplementation final : public Engine {
   Status ReleaseDatabase(const std::string& database_name) override;
   void SuspectNode(const std::string& node_id) override;
   Status DropCaches(bool keeps_disk_cache) override;
+  Status PurgeDeletedDatabases(
+      const std::function<void(const std::string&)>& close_connections) override {
+    return purger_.PurgeDatabases(close_connections);
+  }
   Status Shutdown() override;
 
   Runtime& GetRuntime() override { return context_.runtime; }
@@ -37,6 +41,7 @@ class EngineImplementation final : public Engine {
 
   EngineContext context_;
   DatabaseRegistry registry_{context_};
+  DeletionPurger purger_{context_, registry_};
   FifoSemaphore idle_work_lock_{context_.runtime, 1};
   std::atomic<bool> has_shutdown_started_ = false;
   Future<Status> shutdown_result_{context_.runtime};

@@ -11,6 +11,8 @@ int GetHttpStatusCode(StatusCode code) {
     case StatusCode::kInvalidArgument:
     case StatusCode::kUnsupported:
       return 400;
+    case StatusCode::kTokenRevoked:
+      return 401;
     case StatusCode::kNotFound:
     case StatusCode::kNoSuchDatabase:
       return 404;

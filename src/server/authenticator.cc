@@ -17,7 +17,7 @@ constexpr size_t kMaxCachedTokenCount = 16'384;
 constexpr size_t kMaxCachedTokenBytes = 1024;
 constexpr std::string_view kBearerPrefix = "Bearer ";
 constexpr const char* kAudience = "coldpage";
-constexpr double kMaxClaimSeconds = 1e18;
+constexpr double kMaxClaimSeconds = 1e15;
 
 using JwtHandle = std::unique_ptr<jwt_t, void (*)(jwt_t*)>;
 
@@ -43,6 +43,7 @@ bool IsForThisService(const nlohmann::json& audience) {
 Result<DatabaseGrant> ParseClaims(nlohmann::json claims) {
   if (!claims.is_object()) claims = nlohmann::json::object();
   if (!claims.contains("nbf")) claims["nbf"] = 0;
+  if (!claims["iat"].is_number()) claims["iat"] = 0;
   if (!claims["db"].is_string() || (claims["access"] != "ro" && claims["access"] != "rw") ||
       !claims["exp"].is_number() || !claims["nbf"].is_number()) {
     return Status(StatusCode::kPermissionDenied,
@@ -55,10 +56,12 @@ Result<DatabaseGrant> ParseClaims(nlohmann::json claims) {
   const auto get_seconds = [&](const char* name) {
     return std::clamp(claims[name].get<double>(), 0.0, kMaxClaimSeconds);
   };
-  return DatabaseGrant{.database_name = claims["db"],
-                       .allows_writes = claims["access"] == "rw",
-                       .expiry_seconds = static_cast<int64_t>(get_seconds("exp")),
-                       .start_seconds = static_cast<int64_t>(std::ceil(get_seconds("nbf")))};
+  return DatabaseGrant{
+      .database_name = claims["db"],
+      .allows_writes = claims["access"] == "rw",
+      .expiry_seconds = static_cast<int64_t>(get_seconds("exp")),
+      .start_seconds = static_cast<int64_t>(std::ceil(get_seconds("nbf"))),
+      .issue_milliseconds = static_cast<uint64_t>(std::llround(get_seconds("iat") * 1000))};
 }
 
 Result<DatabaseGrant> DecodeToken(const std::string& token, const std::string& key) {
@@ -115,12 +118,13 @@ Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const Databa
   jwt_t* created = nullptr;
   COLDPAGE_CHECK(jwt_new(&created) == 0);
   const JwtHandle jwt(created, jwt_free);
-  const bool is_complete =
-      jwt_add_grant(created, "db", grant.database_name.c_str()) == 0 &&
-      jwt_add_grant(created, "access", grant.allows_writes ? "rw" : "ro") == 0 &&
-      jwt_add_grant_int(created, "exp", grant.expiry_seconds) == 0 &&
-      jwt_set_alg(created, JWT_ALG_HS256, GetKeyBytes(jwt_key), static_cast<int>(jwt_key.size())) ==
-          0;
+  const nlohmann::json claims = {{"db", grant.database_name},
+                                 {"access", grant.allows_writes ? "rw" : "ro"},
+                                 {"exp", grant.expiry_seconds},
+                                 {"iat", static_cast<double>(grant.issue_milliseconds) / 1000}};
+  const bool is_complete = jwt_add_grants_json(created, claims.dump().c_str()) == 0 &&
+                           jwt_set_alg(created, JWT_ALG_HS256, GetKeyBytes(jwt_key),
+                                       static_cast<int>(jwt_key.size())) == 0;
   const std::unique_ptr<char, void (*)(char*)> text(is_complete ? jwt_encode_str(created) : nullptr,
                                                     [](char* encoded) { free(encoded); });
   if (!text) return Status(StatusCode::kInternal, "the token could not be encoded");

@@ -27,6 +27,7 @@ struct DatabaseGrant {
   bool allows_writes = false;
   int64_t expiry_seconds = 0;  // Since 1970.
   int64_t start_seconds = 0;
+  uint64_t issue_milliseconds = 0;  // Since 1970. Zero if the token has no "iat".
 };
 
 Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant);
@@ -52,7 +53,7 @@ class Authenticator {
   const Credentials credentials_;
   Mutex mutex_;
   // Decoding a token costs as much as a warm query.
-  std::unordered_map<std::string, DatabaseGrant> verified_tokens_;
+  std::unordered_map<std::string, DatabaseGrant> verified_tokens_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

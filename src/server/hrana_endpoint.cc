@@ -1,5 +1,7 @@
 #include "server/hrana_endpoint.h"
 
+#include <charconv>
+
 #include "cluster/peer_protocol.h"
 #include "format/keys.h"
 #include "server/limits.h"
@@ -24,6 +26,15 @@ HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
       400,
       {"STREAM_EXPIRED",
        fmt::format("the stream cannot be continued, and this request did not run: {}", reason)});
+}
+
+std::optional<uint64_t> GetTokenIssueTime(const HttpHead& head, const Access& access) {
+  if (!access.is_admin) return access.grant.issue_milliseconds;
+  const std::string_view text = head.FindField(kTokenIssueTimeField);
+  if (text.empty()) return std::nullopt;
+  uint64_t issue_time = 0;
+  std::from_chars(text.begin(), text.end(), issue_time);
+  return issue_time;
 }
 
 bool IsCommitAllowedBySender(const HttpHead& head) {
@@ -79,6 +90,7 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   Query query{.database_name = std::string(database_name),
               .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
                                                : access.grant.allows_writes,
+              .token_issue_time = GetTokenIssueTime(head, access),
               .start_time = GetSystemRuntime().GetTime(),
               .start_cpu_time = GetThreadCpuTime(),
               .account = &exchange.GetAccount(),
@@ -107,6 +119,7 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   ForwardedRequest request{
       .database_name = query.database_name,
       .fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline),
+      .token_issue_time = query.token_issue_time,
       .target = exchange.GetPath(),
       .body = body,
       .is_read_only = !query.allows_writes};

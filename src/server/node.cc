@@ -15,6 +15,7 @@ constexpr size_t kIdleStoreConnectionCount = 64;
 constexpr size_t kMaxTransferThreadCount = 3;  // One for each copy of a hedged request.
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
+constexpr Duration kPurgeInterval = std::chrono::seconds(2);
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
 // A restarted node serves while it waits for its earlier incarnation's lease to expire.
 constexpr Duration kLeaseAcquisitionTime = std::chrono::seconds(6);
@@ -128,6 +129,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
   Node* const self = node.get();
   RETURN_IF_ERROR(self->discovery_.LoadMembers().AddContext("list the members"));
+  self->PurgeDeletedDatabases();
   if (const Status status = self->quarantine_.LoadRecords(); !status.ok()) {
     GetLogger().warn("cannot list the quarantined requests: {}", status.ToString());
   }
@@ -136,6 +138,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
                                      [self] { self->RefreshMembers(); });
   self->periodic_tasks_.emplace_back(kProbeInterval, [self] { self->ContactMembers(); });
+  self->periodic_tasks_.emplace_back(kPurgeInterval, [self] { self->PurgeDeletedDatabases(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
   return node;
@@ -189,6 +192,12 @@ void Node::RefreshMembers() {
 void Node::ContactMembers() {
   if (is_serving_ && needs_announcement_.exchange(false)) discovery_.AnnounceJoin();
   discovery_.ProbeSuspectedMembers();
+}
+
+void Node::PurgeDeletedDatabases() {
+  const Status status = engine_->PurgeDeletedDatabases(
+      std::bind_front(&SessionPool::CloseIdleSessions, &runner_.GetSessions()));
+  if (!status.ok()) GetLogger().warn("cannot purge deleted databases: {}", status.ToString());
 }
 
 void Node::RunMaintenance() {

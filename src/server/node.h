@@ -47,6 +47,7 @@ class Node {
 
   void RefreshMembers();
   void ContactMembers();
+  void PurgeDeletedDatabases();
   void RunMaintenance();
   void ReclaimMemory();
   void UpdateServingState();

@@ -55,6 +55,7 @@ class PipelineRun {
                                  .trace = options_.trace,
                                  .allows_writes = options_.allows_writes,
                                  .allows_commit = options_.allows_commit,
+                                 .token_issue_time = options_.token_issue_time,
                                  .is_restartable = !pipeline_.baton};
     const Status begun = session_.BeginRequest(request, options_.check_progress);
     if (begun.ok()) RunRequests();

@@ -27,7 +27,8 @@ struct PipelineOutcome {
 
 struct ExecutionOptions {
   bool allows_writes = true;
-  bool allows_commit = true;  // See RequestOptions.
+  bool allows_commit = true;                 // See RequestOptions.
+  std::optional<uint64_t> token_issue_time;  // See RequestOptions.
   std::shared_ptr<QueryTrace> trace;
   ProgressCheck check_progress;  // See SqlSession::BeginRequest.
   MemoryAccount* result_account = nullptr;

@@ -183,6 +183,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,
                           .allows_commit = query.allows_commit,
+                          .token_issue_time = query.token_issue_time,
                           .trace = trace,
                           .check_progress = std::cref(check_progress),
                           .result_account = query.account});

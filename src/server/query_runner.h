@@ -33,6 +33,7 @@ struct Query {
   // False for a new stream that its sender may resend. The VFS then refuses every commit with
   // changes, and RunQuery returns kCommitNotAllowed.
   bool allows_commit = true;
+  std::optional<uint64_t> token_issue_time;  // See RequestOptions.
   Pipeline pipeline;
   StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
   PortableStreamState stream_state;  // With which a new stream starts.

@@ -25,6 +25,10 @@ class SessionPool {
 
   void CloseExpiredSessions();
   void CloseAllSessions();
+  void CloseIdleSessions(const std::string& database_name) {
+    while (sessions_.Take(database_name)) {
+    }
+  }
   size_t GetIdleCount() const { return sessions_.GetSize(); }
 
  private:

@@ -35,6 +35,8 @@ class SharedCache {
   // Removes every entry, in memory and on disk.
   virtual void Clear() = 0;
   virtual void ClearMemory() = 0;
+  // Removes the entries of the databases, and overwrites their bytes on disk. Blocks.
+  virtual void EraseDatabases(std::span<const std::string> database_names) = 0;
   // See DiskCache::PostponeWrites.
   virtual void PostponeDiskWrites() = 0;
 };

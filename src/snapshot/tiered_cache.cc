@@ -1,5 +1,7 @@
 #include "snapshot/tiered_cache.h"
 
+#include "util/checksum.h"
+
 namespace coldpage {
 
 Result<std::shared_ptr<SharedCache>> SharedCache::Open(Runtime& runtime,
@@ -27,6 +29,14 @@ void TieredCache::Clear() {
 void TieredCache::ClearMemory() {
   memory_.Clear();
   if (disk_) disk_->WaitForWrites();
+}
+
+void TieredCache::EraseDatabases(std::span<const std::string> database_names) {
+  DatabaseIdSet database_ids;
+  for (const std::string& name : database_names) database_ids.insert(ComputeChecksum(name));
+  // The disk comes first, because a read copies its entries to memory.
+  if (disk_) disk_->EraseDatabases(database_ids);
+  for (const uint64_t database_id : database_ids) memory_.EraseDatabase(database_id);
 }
 
 void TieredCache::PostponeDiskWrites() {

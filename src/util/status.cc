@@ -25,6 +25,8 @@ std::string_view GetStatusCodeName(StatusCode code) {
       return "OUT_OF_RANGE";
     case StatusCode::kPermissionDenied:
       return "PERMISSION_DENIED";
+    case StatusCode::kTokenRevoked:
+      return "UNAUTHORIZED";
     case StatusCode::kUnavailable:
       return "UNAVAILABLE";
     case StatusCode::kThrottled:

@@ -18,9 +18,10 @@ enum class StatusCode {
   kPreconditionFailed,  // The store refused a conditional write (412, or 404 for If-Match).
   kOutOfRange,          // The requested range starts past the end of the object (416).
   kPermissionDenied,
-  kUnavailable,  // No definite reply: timeout, reset, 409 or 5xx. A write may still apply.
-  kThrottled,    // The store replied 429 or 503. A write may still apply.
-  kOverloaded,   // This process refused the work before it started.
+  kTokenRevoked,  // The client's token can be for a deleted database of the same name.
+  kUnavailable,   // No definite reply: timeout, reset, 409 or 5xx. A write may still apply.
+  kThrottled,     // The store replied 429 or 503. A write may still apply.
+  kOverloaded,    // This process refused the work before it started.
   kCancelled,
   kBusy,            // Another transaction holds the writer lock.
   kStaleSnapshot,   // A read transaction cannot write, because a newer version exists.

@@ -33,6 +33,9 @@ struct RequestOptions {
   bool allows_writes = true;          // If false, a write fails with SQLITE_READONLY.
   // If false, every commit with changes is refused, and EndRequest returns kCommitNotAllowed.
   bool allows_commit = true;
+  // When the client's token was issued, in milliseconds since 1970. If a database of this name has
+  // been deleted since, no transaction begins, and the error is kTokenRevoked.
+  std::optional<uint64_t> token_issue_time;
   // Whether the caller runs the request again, on any node, if it is fenced before it has saved
   // anything.
   bool is_restartable = false;

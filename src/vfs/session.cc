@@ -43,7 +43,7 @@ Status Session::BeginRequest(const RequestOptions& options) {
   context_.trace = options.trace;
   statement_index_ = 0;
   request_version_.reset();
-  if (version_) return {};
+  if (version_) return CheckToken(*version_);
   ASSIGN_OR_RETURN(request_version_, ReadCurrentVersion());
   version_number_ = request_version_->version;
   return {};
@@ -100,9 +100,22 @@ Result<DatabaseVersion> Session::ReadCurrentVersion() {
   if (may_create_database_ && version.status().code() == StatusCode::kNoSuchDatabase) {
     return DatabaseVersion();
   }
+  RETURN_IF_ERROR(version);
+  RETURN_IF_ERROR(CheckToken(*version));
   // A database that is deleted under an open connection stays deleted.
-  if (version.ok()) may_create_database_ = false;
+  may_create_database_ = false;
   return version;
+}
+
+Status Session::CheckToken(const DatabaseVersion& version) const {
+  if (version.deletion_time == 0 || !request_ ||
+      request_->token_issue_time.value_or(UINT64_MAX) > version.deletion_time) {
+    return {};
+  }
+  return MakeError(
+      StatusCode::kTokenRevoked,
+      R"(an earlier database {:?} was deleted, so a token needs an "iat" above {}.{:03})",
+      database_->GetName(), version.deletion_time / 1000, version.deletion_time % 1000);
 }
 
 void Session::SetVersion(DatabaseVersion version) {
@@ -134,6 +147,7 @@ Status Session::BeginWrite(Duration lock_timeout) {
     prefetcher_->LoadStatementPages(snapshot, GetRemainingStatements(), context_);
   };
   ASSIGN_OR_RETURN(auto writer, database_->BeginWrite(options, writer_session_, lock_timeout));
+  RETURN_IF_ERROR(CheckToken(writer->GetBase()));
   // Outside a request, rows reach the application as SQLite reads them.
   if (!request_) RETURN_IF_ERROR(writer->WaitUntilBaseIsPublished());
   writer_ = std::move(writer);

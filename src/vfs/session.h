@@ -69,6 +69,7 @@ class Session {
 
  private:
   ReadOptions MakeReadOptions();
+  Status CheckToken(const DatabaseVersion& version) const;
   void SetVersion(DatabaseVersion version);
   Status CreateMissingDatabase(Duration lock_timeout);
   Status CheckCommitIsAllowed();

@@ -1,8 +1,5 @@
 """Tokens, TLS and the contents of logs."""
 
-import base64
-import hashlib
-import hmac
 import json
 import subprocess
 import time
@@ -14,31 +11,15 @@ import pytest
 from support.certificates import create_certificate
 from support.cluster import Cluster, Node
 from support.hrana import HranaClient, Json, expect_error, send_request
+from support.tokens import ADMIN_TOKEN, JWT_KEY, TOKEN_ENVIRONMENT, create_token, sign_token
 
-ADMIN_TOKEN = "admin-credential"
-JWT_KEY = "k" * 32
 VALID_CLAIMS = {"db": "alpha", "access": "rw", "exp": int(time.time()) + 86400}
-
-
-def sign_token(claims: Json, key: str = JWT_KEY, algorithm: str = "HS256") -> str:
-    def encode(data: bytes) -> str:
-        return base64.urlsafe_b64encode(data).decode().rstrip("=")
-
-    header = {"alg": algorithm, "typ": "JWT"}
-    message = ".".join(encode(json.dumps(part).encode()) for part in (header, claims))
-    signature = hmac.digest(key.encode(), message.encode(), hashlib.sha256)
-    return f"{message}.{'' if algorithm == 'none' else encode(signature)}"
-
-
-def create_token(cluster: Cluster, *arguments: str) -> str:
-    return subprocess.check_output([cluster.executable, "token", *arguments], text=True,
-                                   env=cluster.environment).strip()
 
 
 @pytest.fixture(scope="module")
 def nodes(module_cluster: Cluster) -> list[Node]:
     """Two nodes, so that one of them forwards, with the databases alpha and beta."""
-    module_cluster.environment |= {"COLDPAGE_TOKEN": ADMIN_TOKEN, "COLDPAGE_JWT_KEY": JWT_KEY}
+    module_cluster.environment |= TOKEN_ENVIRONMENT
     started_nodes = module_cluster.start_nodes(2, "--slow-query-time", "0s")
     for database_name in ("alpha", "beta"):
         started_nodes[0].create_items_database(database_name)

@@ -1,0 +1,81 @@
+#include "db/deletion_purger.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+#include "util/file_io.h"
+
+namespace coldpage {
+
+Status DeletionPurger::PurgeDatabases(
+    const std::function<void(const std::string&)>& close_connections) {
+  RETURN_IF_ERROR(ReadDeletionLog());
+  // A query of a deleted database fetches its hints before the manifest says that it is deleted.
+  for (const auto& database : registry_.ListDatabases()) {
+    const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
+    if (latest && latest->manifest.state() == Manifest::DELETED) SchedulePurge(database->GetName());
+  }
+  AdvancePurges(close_connections);
+  SaveSequence();
+  return engine_.deletion_log.StoreChanges();
+}
+
+Status DeletionPurger::ReadDeletionLog() {
+  RETURN_IF_ERROR(engine_.deletion_log.RefreshList(list_));
+  if (next_sequence_ == kUnknownSequence) std::ifstream(GetSequencePath()) >> next_sequence_;
+  if (next_sequence_ < list_.first_sequence || next_sequence_ > list_.GetEndSequence()) {
+    engine_.cache->Clear();
+    next_sequence_ = list_.GetEndSequence();
+    for (const auto& database : registry_.ListDatabases()) SchedulePurge(database->GetName());
+  }
+  for (; next_sequence_ < list_.GetEndSequence(); ++next_sequence_) {
+    SchedulePurge(list_.database_names[next_sequence_ - list_.first_sequence]);
+  }
+  return {};
+}
+
+void DeletionPurger::SchedulePurge(const std::string& database_name) {
+  PendingPurge& purge =
+      pending_purges_.emplace(database_name, PendingPurge{next_sequence_}).first->second;
+  purge.deadline = engine_.runtime.GetTime() + engine_.options.retention.reader_grace_period;
+  purge.state = PendingPurge::State::kNew;
+}
+
+void DeletionPurger::AdvancePurges(
+    const std::function<void(const std::string&)>& close_connections) {
+  using State = PendingPurge::State;
+  std::vector<std::string> erased_names;
+  for (auto entry = pending_purges_.begin(); entry != pending_purges_.end();) {
+    auto& [database_name, purge] = *entry;
+    const bool is_final =
+        purge.state == State::kClosed ||
+        (purge.state == State::kOpen && engine_.runtime.GetTime() > purge.deadline);
+    if (is_final || purge.state == State::kNew) erased_names.push_back(database_name);
+    if (is_final) {
+      entry = pending_purges_.erase(entry);
+      continue;
+    }
+    close_connections(database_name);
+    purge.state = registry_.TryClose(database_name) ? State::kClosed : State::kOpen;
+    ++entry;
+  }
+  if (!erased_names.empty()) engine_.cache->EraseDatabases(erased_names);
+}
+
+std::string DeletionPurger::GetSequencePath() const {
+  const std::string& directory = engine_.options.cache.disk_directory;
+  return directory.empty() ? "" : directory + "/deletion-sequence";
+}
+
+// If the file is outdated or missing, the next start only purges more than it has to.
+void DeletionPurger::SaveSequence() {
+  uint64_t sequence = next_sequence_;
+  for (const auto& entry : pending_purges_) sequence = std::min(sequence, entry.second.sequence);
+  if (sequence == saved_sequence_) return;
+  const FileDescriptor file(
+      open(GetSequencePath().c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (WriteAt(file, 0, std::to_string(sequence)).ok()) saved_sequence_ = sequence;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,113 @@
+"""Neither the tokens nor the cached rows of a deleted database outlive it."""
+
+import json
+import subprocess
+import time
+
+import pytest
+
+from support.cluster import Cluster, Node
+from support.hrana import HranaClient, expect_error, make_execute_request, send_request
+from support.processes import wait_until
+from support.tokens import TOKEN_ENVIRONMENT, create_token, sign_token
+
+# Frames are compressed, and random bytes are what compression leaves readable.
+FILL_SQL = ("WITH RECURSIVE series(value) AS (SELECT 2 UNION ALL SELECT value + 1 FROM series "
+            "LIMIT 100) INSERT INTO items SELECT value, randomblob(2000) FROM series")
+
+
+def run_command(cluster: Cluster, *arguments: str) -> None:
+    subprocess.run([cluster.executable, *arguments], env=cluster.environment, check=True,
+                   capture_output=True)
+
+
+def create_filled_database(cluster: Cluster, database_name: str) -> None:
+    run_command(cluster, "create", database_name)
+    run_command(cluster, "sql", database_name,
+                f"CREATE TABLE items(id INTEGER PRIMARY KEY, name); {FILL_SQL};"
+                "CREATE TABLE settings AS SELECT randomblob(2000) AS name")
+    run_command(cluster, "compact", database_name)
+
+
+def cache_rows(node: Node, database_name: str) -> list[bytes]:
+    """Reads every row on `node`, whatever the placement, and returns a part of each."""
+    sql = "SELECT hex(substr(name, 100, 32)) FROM (SELECT name FROM items UNION SELECT * FROM settings)"
+    body = {"requests": [make_execute_request(sql), {"type": "close"}]}
+    reply = send_request("POST", f"{node.url}/db/{database_name}/v3/pipeline",
+                         json.dumps(body).encode(),
+                         headers={"Coldpage-Target-Node": node.node_id}).parse_json()
+    rows = reply["results"][0]["response"]["result"]["rows"]
+    return [bytes.fromhex(row[0]["value"]) for row in rows]
+
+
+def count_cached_values(cluster: Cluster, node: Node, values: list[bytes]) -> int:
+    paths = (cluster.work_directory / node.node_id).glob("*.coldpage-cache")
+    content = b"".join(path.read_bytes() for path in paths)
+    return sum(value in content for value in values)
+
+
+@pytest.mark.parametrize("interface", ["command", "node"])
+def test_delete_purges_every_node(cluster: Cluster, interface: str) -> None:
+    for database_name in ("deleted", "kept"):
+        create_filled_database(cluster, database_name)
+    nodes = cluster.start_nodes(3)
+    for node in nodes:
+        deleted_values, kept_values = cache_rows(node, "deleted"), cache_rows(node, "kept")
+    wait_until(lambda: all(count_cached_values(cluster, node, values) > 0
+                           for node in nodes for values in (deleted_values, kept_values)))
+    stopped_node = nodes.pop()
+    stopped_node.kill()
+
+    if interface == "command":
+        run_command(cluster, "delete", "deleted")
+    else:
+        nodes[0].call_admin("DELETE", "deleted")
+    nodes.append(cluster.start_node(node_id=stopped_node.node_id))
+    wait_until(lambda: not any(count_cached_values(cluster, node, deleted_values) for node in nodes))
+    assert all(count_cached_values(cluster, node, kept_values) > 0 for node in nodes)
+
+
+def test_purge_follows_transaction_that_outlives_delete(cluster: Cluster) -> None:
+    def has_empty_memory() -> bool:
+        return not any(node.read_metric(f"coldpage_{name}")
+                       for name in ("open_databases", "idle_sessions", "cache_memory_bytes"))
+
+    create_filled_database(cluster, "deleted")
+    node = cluster.start_node("--transaction-idle-timeout", "5m")
+    values = cache_rows(node, "deleted")
+    wait_until(lambda: count_cached_values(cluster, node, values) > 0)
+    client = node.connect("deleted")
+    client.execute("BEGIN", keeps_open=True)
+    client.execute("SELECT count(*) FROM settings", keeps_open=True)
+    node.call_admin("DELETE", "deleted")
+    wait_until(lambda: count_cached_values(cluster, node, values) == 0)
+
+    client.execute("PRAGMA shrink_memory", keeps_open=True)
+    assert client.execute("SELECT count(DISTINCT name) FROM items", keeps_open=True) == [(100,)]
+    assert not has_empty_memory()
+    client.execute("COMMIT")
+    wait_until(lambda: has_empty_memory() and count_cached_values(cluster, node, values) == 0)
+
+
+def test_token_from_before_delete_is_refused(cluster: Cluster) -> None:
+    cluster.environment |= TOKEN_ENVIRONMENT
+    nodes = cluster.start_nodes(2)
+    claims = {"db": "tenant", "access": "rw", "exp": int(time.time()) + 3600}
+    old_tokens = [create_token(cluster, "tenant"), sign_token(claims),
+                  sign_token({**claims, "iat": int(time.time())})]
+    nodes[0].create_items_database("tenant")
+    old_clients = [HranaClient(node.url, "tenant", token) for node in nodes for token in old_tokens]
+    for client in old_clients:
+        assert client.execute("SELECT count(*) FROM items", keeps_open=True) == [(1,)]
+
+    nodes[0].call_admin("DELETE", "tenant")
+    nodes[0].create_items_database("tenant")
+    new_tokens = [sign_token({**claims, "iat": int(time.time())}), create_token(cluster, "tenant")]
+    for client in old_clients:
+        for sql in ("SELECT * FROM items", "DELETE FROM items"):  # On the old and a new stream.
+            with expect_error("UNAUTHORIZED"):
+                client.execute(sql)
+    for node in nodes:
+        for token in new_tokens:
+            assert HranaClient(node.url, "tenant", token).execute(
+                "UPDATE items SET name = 'new' RETURNING id") == [(1,)]
