@@ -19,7 +19,11 @@ A read gives up after 240 ms of silence, and a write after 2 s, because giving u
 its outcome unknown. A write is sent again only after a failed connect, an incomplete send or a 421
 reply. Whether a request can write is decided from its tokens, and anything unrecognized counts as a
 write. A first version missed the write in `SELECT $a(') ; DELETE FROM t; --'`, since SQLite allows
-quotes inside a parameter's Tcl suffix.
+quotes inside a parameter's Tcl suffix. Release 0.1.0 still missed one after U+FEFF, and ran it twice.
+The tokens are therefore only a hint now: the executing node refuses the commit of a request that was
+sent as a read, with status 428, and the entry node then sends it as a write. The header field marks
+writes, not reads, so a read from a node of 0.1.0 cannot commit either. Its writes are recognized by
+their `Expect` field.
 
 Seconds from the fault to the first success through another node; three nodes, reference profile,
 one run each:

@@ -11,6 +11,8 @@ constexpr const char* kDeletionLogKey = "deletions";
 constexpr uint64_t kDeletionLogFormatVersion = 1;
 constexpr int kMaxDeletionLogReadCount = 3;
 constexpr int kMaxDeletionLogWriteCount = 32;
+// Without a random delay, a writer that is in phase with a busy one loses every race.
+constexpr Duration kMaxDeletionLogRetryDelay = std::chrono::milliseconds(200);
 
 FetchOptions MakeDeletionLogFetchOptions() {
   return {.context = {.priority = Priority::kLarge, .reason = "deletion log"},
@@ -42,12 +44,16 @@ Status DeletionLog::AppendName(const std::string& database_name) {
 }
 
 Status DeletionLog::StoreChanges() {
+  Runtime& runtime = scheduler_.GetRuntime();
   const FifoSemaphore::Permit permit = write_lock_.Acquire(Duration::max());
   MutexLock lock(mutex_);
   if (unstored_names_.empty()) return {};
   for (int write_count = 1;; ++write_count) {
     const std::vector<std::string> names = unstored_names_;
     lock.unlock();
+    if (write_count > 1) {
+      runtime.SleepFor(Duration(runtime.GenerateRandom() % kMaxDeletionLogRetryDelay.count()));
+    }
     Status status = TryAppendNames(names);
     lock.lock();
     if (status.ok()) {
