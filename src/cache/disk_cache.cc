@@ -175,16 +175,18 @@ uint64_t DiskCache::GetUsedBytes() const {
 void DiskCache::WaitForWrites(MutexLock& lock) {
   is_writer_awaited_ = is_writer_running_;
   writer_changed_->NotifyAll();
-  writer_changed_->WaitUntil(lock, kNoDeadline, [&] { return !is_writer_running_; });
+  writer_changed_->WaitUntil(lock, kNoDeadline,
+                             [this]() REQUIRES(mutex_) { return !is_writer_running_; });
 }
 
 void DiskCache::WriteQueuedValues() {
   MutexLock lock(mutex_);
-  writer_changed_->WaitUntil(lock, runtime_.GetTime() + kWriteDelay, [&] {
+  writer_changed_->WaitUntil(lock, runtime_.GetTime() + kWriteDelay, [this]() REQUIRES(mutex_) {
     return is_writer_awaited_ || queued_bytes_ > kMaxQueuedBytes / 4;
   });
   if (const TimePoint end_time = postponement_end_time_; runtime_.GetTime() < end_time) {
-    writer_changed_->WaitUntil(lock, end_time, [&] { return is_writer_awaited_; });
+    writer_changed_->WaitUntil(lock, end_time,
+                               [this]() REQUIRES(mutex_) { return is_writer_awaited_; });
   }
   while (!metadata_.write_queue.empty() || !frames_.write_queue.empty()) {
     WriteBatch(metadata_.write_queue.empty() ? frames_ : metadata_);

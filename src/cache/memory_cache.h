@@ -82,16 +82,17 @@ class MemoryCache {
   using EntryList = std::vector<std::unique_ptr<Entry>>;
 
   std::shared_ptr<const void> FindValue(const CacheKey& key);
-  const Entry& ChooseEvictedEntry(uint64_t inserting_database_id) const;
+  const Entry& ChooseEvictedEntry(uint64_t inserting_database_id) const REQUIRES(mutex_);
   // Moves the entry to `removed`, which the caller destroys after it releases `mutex_`.
-  void RemoveEntry(const CacheKey& key, EntryList& removed);
+  void RemoveEntry(const CacheKey& key, EntryList& removed) REQUIRES(mutex_);
 
   const uint64_t capacity_bytes_;
   mutable Mutex mutex_;
   // Declared first, so that the entries outlive the queues.
-  boost::unordered_flat_map<CacheKey, std::unique_ptr<Entry>, CacheKeyHash> index_;
-  ClassQueues<&Entry::cache_hook> entries_;
-  std::unordered_map<uint64_t, DatabaseEntries> databases_;
+  boost::unordered_flat_map<CacheKey, std::unique_ptr<Entry>, CacheKeyHash> index_
+      GUARDED_BY(mutex_);
+  ClassQueues<&Entry::cache_hook> entries_ GUARDED_BY(mutex_);
+  std::unordered_map<uint64_t, DatabaseEntries> databases_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

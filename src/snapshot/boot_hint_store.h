@@ -54,9 +54,9 @@ class BootHintStore : public std::enable_shared_from_this<BootHintStore> {
 
   const PageStores stores_;
   Mutex mutex_;
-  std::optional<StoredHint> stored_hint_;
-  std::optional<Future<Status>> cold_load_;
-  std::deque<uint64_t> written_segment_checksums_;
+  std::optional<StoredHint> stored_hint_ GUARDED_BY(mutex_);
+  std::optional<Future<Status>> cold_load_ GUARDED_BY(mutex_);
+  std::deque<uint64_t> written_segment_checksums_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

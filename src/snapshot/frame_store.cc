@@ -115,7 +115,7 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
 
 void FrameStore::DecodeUntilArrival(const FrameLocation& location, const SharedRequest& request) {
   MutexLock lock(mutex_);
-  const auto is_in_flight = [&] {
+  const auto is_in_flight = [&]() REQUIRES(mutex_) {
     const auto found = in_flight_.find(location);
     return found != in_flight_.end() && found->second.get() == &request;
   };

@@ -67,9 +67,10 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   std::atomic<TimePoint> last_miss_time_ = TimePoint::min();
   std::atomic<TimePoint> promotion_end_time_ = TimePoint::min();  // Of a token bucket.
   Mutex mutex_;
-  std::map<FrameLocation, std::shared_ptr<SharedRequest>> in_flight_;
+  std::map<FrameLocation, std::shared_ptr<SharedRequest>> in_flight_ GUARDED_BY(mutex_);
   const std::unique_ptr<Condition> range_finished_;
-  std::vector<FrameLocation> undecoded_frames_;  // Empty unless a request is in flight.
+  std::vector<FrameLocation> undecoded_frames_
+      GUARDED_BY(mutex_);  // Empty unless a request is in flight.
 };
 
 }  // namespace coldpage

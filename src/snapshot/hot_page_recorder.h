@@ -46,8 +46,8 @@ class HotPageRecorder {
   Runtime& runtime_;
   std::atomic<bool> is_recording_ = false;
   mutable Mutex mutex_;
-  TimePoint end_time_;
-  std::vector<PageNumber> pages_;
+  TimePoint end_time_ GUARDED_BY(mutex_);
+  std::vector<PageNumber> pages_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

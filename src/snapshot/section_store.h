@@ -36,18 +36,17 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   void RequestSections(std::span<const SectionEstimate> sections, const FetchOptions& options,
                        std::vector<std::shared_ptr<SharedRequest>>& requests);
   void FinishSection(const std::string& section_name, Result<Bytes> bytes);
-  // Requires `mutex_`.
-  bool IsRecentlyMismatched(const SectionInfo& section) const;
+  bool IsRecentlyMismatched(const SectionInfo& section) const REQUIRES(mutex_);
 
   const std::shared_ptr<const DatabaseAccess> access_;
   Mutex mutex_;
-  std::map<std::string, std::shared_ptr<SharedRequest>> in_flight_;
+  std::map<std::string, std::shared_ptr<SharedRequest>> in_flight_ GUARDED_BY(mutex_);
   // By name: what the store held when it was last read or written. A missing object has checksum 0.
   struct Observation {
     uint64_t checksum = 0;
     TimePoint time;
   };
-  std::map<std::string, Observation> observations_;
+  std::map<std::string, Observation> observations_ GUARDED_BY(mutex_);
 };
 
 // Hints are not worth a long wait: without them a query takes a few more rounds.

@@ -6,18 +6,17 @@ Future<Status> SharedRequest::JoinAll(Runtime& runtime,
                                       const std::vector<std::shared_ptr<SharedRequest>>& requests) {
   struct Progress {
     Mutex mutex;
-    size_t remaining_count = 0;
-    Status first_error;
+    size_t finished_count GUARDED_BY(mutex) = 0;
+    Status first_error GUARDED_BY(mutex);
   };
   Future<Status> joined(runtime);
   if (requests.empty()) joined.SetValue({});
   const auto progress = std::make_shared<Progress>();
-  progress->remaining_count = requests.size();
   for (const auto& request : requests) {
-    request->AddListener([progress, joined](const Status& status) {
+    request->AddListener([progress, joined, request_count = requests.size()](const Status& status) {
       const MutexLock lock(progress->mutex);
       if (progress->first_error.ok()) progress->first_error = status;
-      if (--progress->remaining_count == 0) joined.SetValue(progress->first_error);
+      if (++progress->finished_count == request_count) joined.SetValue(progress->first_error);
     });
   }
   return joined;

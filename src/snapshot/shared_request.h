@@ -29,7 +29,7 @@ class SharedRequest {
   const uint64_t offset_;
   const Future<Result<Bytes>> result_;
   Mutex mutex_;
-  std::vector<std::function<void(const Status&)>> listeners_;
+  std::vector<std::function<void(const Status&)>> listeners_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -186,7 +186,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   const PageStores stores_;
   const std::shared_ptr<BootHintStore> hints_;
   mutable Mutex mutex_;
-  std::weak_ptr<CachedSnapshot> last_snapshot_;
+  std::weak_ptr<CachedSnapshot> last_snapshot_ GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -18,15 +18,17 @@ class StripeAssembler {
     MutexLock lock(mutex_);
     if (error_.ok()) error_ = CopyStripe(offset, response);
     if (--remaining_count_ > 0) return;
-    lock.unlock();
     if (error_.ok() && (!buffer_ || copied_bytes_ != size_)) {
       error_ = MakeError(StatusCode::kOutOfRange, "received {} of {} bytes", copied_bytes_, size_);
     }
-    callback_(error_.ok() ? Result<Bytes>(Bytes(buffer_, {buffer_.get(), size_})) : error_);
+    Result<Bytes> result =
+        error_.ok() ? Result<Bytes>(Bytes(buffer_, {buffer_.get(), size_})) : error_;
+    lock.unlock();
+    callback_(std::move(result));
   }
 
  private:
-  Status CopyStripe(uint64_t offset, const Result<StoreResponse>& response) {
+  Status CopyStripe(uint64_t offset, const Result<StoreResponse>& response) REQUIRES(mutex_) {
     // The size estimate was too high, or AddStripe finds bytes missing.
     if (response.status().code() == StatusCode::kOutOfRange) return {};
     RETURN_IF_ERROR(response);
@@ -48,12 +50,12 @@ class StripeAssembler {
 
   const ByteRange range_;
   Mutex mutex_;
-  size_t remaining_count_;
+  size_t remaining_count_ GUARDED_BY(mutex_);
   const std::function<void(Result<Bytes>)> callback_;
-  std::shared_ptr<char[]> buffer_;
-  uint64_t size_ = 0;
-  uint64_t copied_bytes_ = 0;
-  Status error_;
+  std::shared_ptr<char[]> buffer_ GUARDED_BY(mutex_);
+  uint64_t size_ GUARDED_BY(mutex_) = 0;
+  uint64_t copied_bytes_ GUARDED_BY(mutex_) = 0;
+  Status error_ GUARDED_BY(mutex_);
 };
 
 }  // namespace

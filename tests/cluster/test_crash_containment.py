@@ -18,9 +18,12 @@ WRITE_SQL = "UPDATE items SET name = acosh(?)"
 @pytest.fixture
 def placement_node(cluster: Cluster, build_directory: Path) -> Node:
     """The node of the database `tenant`, among four nodes that load crash_injector.cc."""
-    cluster.environment |= {
-        "LD_PRELOAD": str(build_directory / "tests" / "libcrash_injector.so"),
-        "ASAN_OPTIONS": cluster.environment.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    environment = cluster.environment
+    environment["LD_PRELOAD"] = str(build_directory / "tests" / "libcrash_injector.so")
+    # The sanitizers must neither report the injected faults nor insist on being loaded first.
+    for name in ("ASAN_OPTIONS", "TSAN_OPTIONS"):
+        environment[name] = environment.get(name, "") + ":handle_segv=0"
+    environment["ASAN_OPTIONS"] += ":verify_asan_link_order=0"
     entry_node = cluster.start_nodes(4)[0]
     entry_node.create_items_database("tenant")
     return cluster.find_placement_node("tenant", entry_node)

@@ -31,7 +31,8 @@ def create_filled_database(cluster: Cluster, database_name: str) -> None:
 
 def cache_rows(node: Node, database_name: str) -> list[bytes]:
     """Reads every row on `node`, whatever the placement, and returns a part of each."""
-    sql = "SELECT hex(substr(name, 100, 32)) FROM (SELECT name FROM items UNION SELECT * FROM settings)"
+    sql = ("SELECT hex(substr(name, 100, 32)) "
+           "FROM (SELECT name FROM items UNION SELECT * FROM settings)")
     body = {"requests": [make_execute_request(sql), {"type": "close"}]}
     reply = send_request("POST", f"{node.url}/db/{database_name}/v3/pipeline",
                          json.dumps(body).encode(),
@@ -63,7 +64,8 @@ def test_delete_purges_every_node(cluster: Cluster, interface: str) -> None:
     else:
         nodes[0].call_admin("DELETE", "deleted")
     nodes.append(cluster.start_node(node_id=stopped_node.node_id))
-    wait_until(lambda: not any(count_cached_values(cluster, node, deleted_values) for node in nodes))
+    wait_until(lambda: not any(count_cached_values(cluster, node, deleted_values)
+                               for node in nodes))
     assert all(count_cached_values(cluster, node, kept_values) > 0 for node in nodes)
 
 
