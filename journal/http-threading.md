@@ -12,7 +12,8 @@ blocks its thread for 100 to 300 ms, and a node holds thousands of idle connecti
 | Asio event loop with a worker pool | 4 or more calls, two hand-offs | Not built. A hand-off costs 5 to 10 µs on a virtual machine, and Beast with Asio took 37 s to compile in an earlier experiment. |
 | All threads wait in one epoll set | 4 calls, one switch | Not built. Two more calls than the next, for no gain. |
 | One thread for each connection | 2 calls, one switch | 20,000 idle connections would be 20,000 threads. |
-| The same, parked in epoll after 10 s, or at once above 512 threads | 2 calls, one switch | Chosen. |
+| The same, parked in epoll after 10 s, or at once above 512 threads | 2 calls, one switch | A client that sent a byte every 4 s kept its thread. |
+| A state machine in epoll. After an authenticated request, the thread waits 100 ms for the next, below 512 threads | 2 calls, one switch | Chosen. See [node-limits.md](node-limits.md). |
 
 Beast supplies only `basic_parser`, in one file. simdjson's On-Demand parser fills the request
 directly. Its DOM parser was rejected: JavaScript prints 1e20 as 21 digits, which that parser refuses

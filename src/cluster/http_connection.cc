@@ -244,8 +244,12 @@ Status HttpConnection::WriteRequestHead(std::string_view method, std::string_vie
 }
 
 void HttpConnection::FormatResponseHead(const HttpResponse& response, bool is_keep_alive) {
-  output_.assign("HTTP/1.1 ").append(std::to_string(response.status_code)).append(" ");
-  output_.append(GetReasonPhrase(response.status_code)).append("\r\nContent-Type: ");
+  if (response.status_code == 200) {
+    output_.assign("HTTP/1.1 200 OK\r\nContent-Type: ");
+  } else {
+    output_ = fmt::format("HTTP/1.1 {} {}\r\nContent-Type: ", response.status_code,
+                          GetReasonPhrase(response.status_code));
+  }
   output_.append(response.content_type);
   output_.append(is_keep_alive ? "\r\nConnection: keep-alive\r\n" : "\r\nConnection: close\r\n");
   output_.append(response.fields.GetText());

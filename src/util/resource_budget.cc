@@ -8,6 +8,7 @@ namespace {
 // The last eighth of the limit is given out a quarter at a time, so that it lasts for many tenants.
 constexpr int64_t kReserveDivisor = 8;
 constexpr int64_t kReserveShareDivisor = 4;
+constexpr size_t kRemovalBatchCount = 1024;
 
 }  // namespace
 
@@ -22,14 +23,17 @@ int64_t ResourceBudget::GetShare(int64_t other_usage) const {
 
 bool ResourceBudget::TryAdd(const std::string& tenant, int64_t amount) {
   const MutexLock lock(mutex_);
-  const auto entry = usage_by_tenant_.try_emplace(tenant).first;
-  int64_t& tenant_usage = entry->second;
+  int64_t& tenant_usage = usage_by_tenant_[tenant];
   const bool is_granted = amount <= 0 || tenant_usage + amount <= GetShare(usage_ - tenant_usage);
   if (is_granted) {
     usage_ += amount;
     tenant_usage += amount;
   }
-  if (tenant_usage == 0) usage_by_tenant_.erase(entry);
+  // Empty entries are removed in batches, so that a request allocates none.
+  if (usage_by_tenant_.size() > max_entry_count_) {
+    std::erase_if(usage_by_tenant_, [](const auto& entry) { return entry.second == 0; });
+    max_entry_count_ = usage_by_tenant_.size() + kRemovalBatchCount;
+  }
   return is_granted;
 }
 

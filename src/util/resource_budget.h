@@ -36,6 +36,7 @@ class ResourceBudget {
   mutable Mutex mutex_;
   int64_t usage_ GUARDED_BY(mutex_) = 0;
   std::unordered_map<std::string, int64_t> usage_by_tenant_ GUARDED_BY(mutex_);
+  size_t max_entry_count_ GUARDED_BY(mutex_) = 0;
 };
 
 // An amount that a tenant holds in a budget until destruction. Not thread-safe.
