@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: check_models.sh [MODEL...]   (default: commit lease cleanup)
+# Usage: check_models.sh [MODEL...]   (default: commit lease cleanup archive)
 # Verifies each model exhaustively, then each of its MUTATE_* macros.
 # Exits with 1 if a model has an error, a search is incomplete, or a mutation violates no assertion.
 set -euo pipefail
@@ -19,7 +19,7 @@ run_verifier() {
 
 exit_status=0
 models=("$@")
-[[ $# -gt 0 ]] || models=(commit lease cleanup)
+[[ $# -gt 0 ]] || models=(commit lease cleanup archive)
 for model in "${models[@]}"; do
   output=$(run_verifier "$model" NO_MUTATION)
   if grep -q 'errors: 0' <<<"$output" &&

@@ -1,5 +1,7 @@
 #include "cli/command_engine.h"
 
+#include "db/lifecycle.h"
+#include "db/version_selector.h"
 #include "util/log.h"
 #include "vfs/http_peer_client.h"
 
@@ -42,6 +44,15 @@ void AddVersionOption(CLI::App& command, std::string& version_selector) {
   command.add_option("--at", version_selector, "Read a retained version, not the current one")
       ->type_name("LABEL|VERSION|TIME")
       ->check(RefuseEmptyValue);
+}
+
+Status ReportSelectedVersion(Engine& engine, const std::string& database_name,
+                             std::string& version_selector, std::FILE* stream) {
+  if (version_selector.empty()) return {};
+  ASSIGN_OR_RETURN(const VersionInfo info,
+                   ResolveSelector(engine, database_name, version_selector));
+  std::fputs(fmt::format("selected {}\n", FormatVersion(info.version, info.time)).c_str(), stream);
+  return {};
 }
 
 }  // namespace coldpage

@@ -23,5 +23,8 @@ CLI::App& AddEngineCommand(CommandLine& command_line, const std::string& name,
 void AddDatabaseArgument(CLI::App& command, std::string& database_name);
 // Adds --at, which selects a retained version.
 void AddVersionOption(CLI::App& command, std::string& version_selector);
+// Unless `version_selector` is empty, resolves it to a number and names that version on `stream`.
+Status ReportSelectedVersion(Engine& engine, const std::string& database_name,
+                             std::string& version_selector, std::FILE* stream);
 
 }  // namespace coldpage

@@ -3,6 +3,8 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
+#include "db/version_selector.h"
+#include "server/history_routes.h"
 
 namespace coldpage {
 namespace {
@@ -10,34 +12,32 @@ namespace {
 struct HistoryArguments {
   std::string database_name;
   std::string selector;
+  VersionRange range;
   bool prints_json = false;
   bool deletes_label = false;
 };
 
-void PrintVersionsAsJson(const std::vector<VersionInfo>& versions) {
-  auto array = nlohmann::ordered_json::array();
-  for (const VersionInfo& info : versions) {
-    array.push_back({{"version", info.version},
-                     {"time", FormatWallTime(info.time)},
-                     {"label", info.label},
-                     {"database_bytes", info.database_bytes},
-                     {"is_current", info.is_current}});
-  }
-  PrintLine("{}", array.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+void PrintVersionAsJson(const VersionInfo& info, bool is_first) {
+  PrintText(fmt::format(
+      "{}\n  {}", is_first ? "[" : ",",
+      ConvertToJson(info).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)));
 }
 
-void PrintVersionsAsText(const std::vector<VersionInfo>& versions) {
-  PrintLine("{:>8}  {:<24}  {:>9}  label", "version", "time", "size");
-  for (const VersionInfo& info : versions) {
-    PrintLine("{:>8}  {:<24}  {:>9}  {}{}", info.version, FormatWallTime(info.time),
-              FormatByteCount(info.database_bytes), info.is_current ? "(current) " : "",
-              info.label);
-  }
+void PrintVersionAsText(const VersionInfo& info, bool is_first) {
+  if (is_first) PrintLine("{:>8}  {:<24}  {:>9}  label", "version", "time", "size");
+  PrintLine("{:>8}  {:<24}  {:>9}  {}{}", info.version, FormatWallTime(info.time),
+            FormatByteCount(info.database_bytes), info.is_current ? "(current) " : "", info.label);
 }
 
 Status RunVersions(Engine& engine, const HistoryArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto versions, ListVersions(engine, arguments.database_name));
-  (arguments.prints_json ? PrintVersionsAsJson : PrintVersionsAsText)(versions);
+  const auto print_version = arguments.prints_json ? PrintVersionAsJson : PrintVersionAsText;
+  bool is_first = true;
+  RETURN_IF_ERROR(
+      ListVersions(engine, arguments.database_name, arguments.range, [&](const VersionInfo& info) {
+        print_version(info, std::exchange(is_first, false));
+        return Status();
+      }));
+  if (arguments.prints_json) PrintLine("{}]", is_first ? "[" : "\n");
   return {};
 }
 
@@ -52,9 +52,10 @@ Status RunSnapshot(Engine& engine, const HistoryArguments& arguments) {
 }
 
 Status RunRestore(Engine& engine, const HistoryArguments& arguments) {
-  ASSIGN_OR_RETURN(const VersionInfo info,
+  ASSIGN_OR_RETURN(const RestoreReport report,
                    RestoreDatabase(engine, arguments.database_name, arguments.selector));
-  PrintLine("restored {} as version {}", arguments.selector, info.version);
+  PrintLine("selected {}", FormatVersion(report.source.version, report.source.time));
+  PrintLine("restored {} as version {}", arguments.selector, report.published.version);
   return {};
 }
 
@@ -69,8 +70,14 @@ void AddHistoryCommands(CommandLine& command_line) {
     return command;
   };
 
-  add_command("versions", "List the retained versions of a database", RunVersions)
-      .add_flag("--json", arguments->prints_json, "Print one JSON array");
+  CLI::App& versions = add_command(
+      "versions", "List the retained versions of a database, oldest first", RunVersions);
+  versions.add_flag("--json", arguments->prints_json, "Print one JSON array");
+  versions.add_option("--from", arguments->range.start, "Start at this version")
+      ->type_name("VERSION|TIME")
+      ->check(RefuseEmptyValue);
+  versions.add_option("--limit", arguments->range.max_count, "List at most this many versions")
+      ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
 
   CLI::App& snapshot =
       add_command("snapshot", "Retain the current version under a label", RunSnapshot);

@@ -28,7 +28,10 @@ void AddForkCommand(CommandLine& command_line) {
   };
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = AddEngineCommand(
-      command_line, "fork", "Copy a database inside the store", [arguments](Engine& engine) {
+      command_line, "fork", "Copy a database inside the store",
+      [arguments](Engine& engine) -> Status {
+        RETURN_IF_ERROR(ReportSelectedVersion(engine, arguments->source_name,
+                                              arguments->options.version_selector, stdout));
         ProgressBar progress("fork", ProgressBar::Unit::kBytes);
         arguments->options.report_progress = progress.GetCallback();
         return ForkDatabase(engine, arguments->source_name, arguments->database_name,

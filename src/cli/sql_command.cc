@@ -79,11 +79,14 @@ Status RunOnAllDatabases(Engine& engine, LeasedEngine& leased_engine, const Migr
                     });
 }
 
-Status RunSql(Engine& engine, LeasedEngine& leased_engine, const SqlArguments& arguments) {
+Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& arguments) {
   const auto& [first, second] = std::tie(arguments.first_positional, arguments.second_positional);
   if (!first || arguments.selects_all == second.has_value()) {
     return {StatusCode::kInvalidArgument, "expected 'sql NAME SQL' or 'sql --all SQL'"};
   }
+  // Standard output holds rows only.
+  RETURN_IF_ERROR(
+      ReportSelectedVersion(engine, *first, arguments.connection.version_selector, stderr));
   RowPrinter printer(arguments.prints_json);
   Status status = second ? RunOnDatabase(engine, leased_engine, *first, ReadSql(*second),
                                          arguments.connection, printer)

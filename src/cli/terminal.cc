@@ -1,6 +1,5 @@
 #include "cli/terminal.h"
 
-#include <fmt/chrono.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -22,13 +21,6 @@ std::string FormatByteCount(uint64_t byte_count) {
     if (value < 1000) return fmt::format("{:.1f} {}", value, unit);
   }
   return fmt::format("{:.1f} TB", value / 1000);
-}
-
-std::string FormatWallTime(WallTime time) {
-  const int64_t milliseconds =
-      std::chrono::ceil<std::chrono::milliseconds>(time.time_since_epoch()).count();
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(milliseconds / 1000),
-                     milliseconds % 1000);
 }
 
 void PrintWarning(std::string_view subject, std::string_view message) {

@@ -9,8 +9,6 @@ namespace coldpage {
 
 // Such as "1.5 MB".
 std::string FormatByteCount(uint64_t byte_count);
-// RFC 3339 in UTC, with milliseconds, rounded up: as a version selector it includes `time`.
-std::string FormatWallTime(WallTime time);
 
 // Writes to standard output. CommandLine reports a write error when the command ends.
 void PrintText(std::string_view text);

@@ -65,7 +65,10 @@ void AddImportCommand(CommandLine& command_line) {
 void AddExportCommand(CommandLine& command_line) {
   const auto arguments = std::make_shared<TransferArguments>();
   CLI::App& command = AddEngineCommand(
-      command_line, "export", "Write a database to a SQLite file", [arguments](Engine& engine) {
+      command_line, "export", "Write a database to a SQLite file",
+      [arguments](Engine& engine) -> Status {
+        RETURN_IF_ERROR(ReportSelectedVersion(engine, arguments->database_name,
+                                              arguments->options.version_selector, stdout));
         ProgressBar progress("export", ProgressBar::Unit::kBytes);
         arguments->options.report_progress = progress.GetCallback();
         return ExportDatabase(engine, arguments->database_name, arguments->path,

@@ -4,6 +4,7 @@
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
 #include "db/references.h"
+#include "db/version_history.h"
 #include "format/keys.h"
 #include "snapshot/boot_hint_store.h"
 
@@ -20,6 +21,11 @@ uint64_t GetModificationTime(const ListedObject& object) {
 bool IsSealed(const ObjectName& name, const Manifest& manifest) {
   return name.epoch() < manifest.epoch() ||
          (name.epoch() == manifest.epoch() && name.sequence() <= manifest.sealed_sequence());
+}
+
+// Returns the version that follows the last archived one, or zero.
+uint64_t GetArchiveEnd(const Manifest& manifest) {
+  return manifest.archive().empty() ? 0 : manifest.archive().rbegin()->last_version() + 1;
 }
 
 // The uploads that a manifest neither references nor has sealed.
@@ -48,7 +54,9 @@ class CleanupRun {
   PendingUploads FindPendingUploads() const;
   // Replaces `manifest_` by a successor without expired entries and abandoned uploads.
   Status ExpireAndSeal(const PendingUploads& pending);
-  Status PublishExpiry(const PendingUploads& pending);
+  // Returns the version below which no leaf is needed, or zero if all are.
+  Result<uint64_t> FindArchiveStart(const Manifest& expired);
+  Status PublishExpiry(const PendingUploads& pending, uint64_t archive_start);
   Result<std::vector<ListedObject>> FindDeadObjects() const;
   Result<std::vector<ListedObject>> FindOutdatedHints() const;
   Status DeleteObjects(const std::vector<ListedObject>& objects);
@@ -56,6 +64,8 @@ class CleanupRun {
   DatabaseHandle& database_;
   EngineContext& engine_;
   const bool is_dry_run_;
+  const FetchContext context_{.priority = Priority::kBackground, .reason = "cleanup"};
+  ArchiveReader archive_{engine_.scheduler, context_, /*caches_nodes=*/true};
   std::vector<ListedObject> objects_;
   Manifest manifest_;  // Published, except in a dry run.
   CleanupReport report_;
@@ -112,7 +122,7 @@ Result<CleanupResult> CleanupRun::Run() {
 }
 
 PendingUploads CleanupRun::FindPendingUploads() const {
-  const std::set<ObjectId> referenced = ListReferencedObjects(manifest_, {});
+  const std::set<ObjectId> referenced = ListContentObjects(manifest_.content());
   PendingUploads pending;
   // An import that has uploaded nothing yet is pending too.
   pending.exists = manifest_.state() == Manifest::CREATING;
@@ -132,37 +142,59 @@ PendingUploads CleanupRun::FindPendingUploads() const {
   return pending;
 }
 
+Result<uint64_t> CleanupRun::FindArchiveStart(const Manifest& expired) {
+  ASSIGN_OR_RETURN(const auto oldest,
+                   archive_.FindFirstLeaf(expired, [](const ArchiveEntry&) { return true; }));
+  if (!oldest) return 0;
+  ASSIGN_OR_RETURN(const auto retained,
+                   archive_.FindFirstLeaf(expired, [&](const ArchiveEntry& entry) {
+                     return !HasExpired(expired, entry);
+                   }));
+  if (!retained) return GetArchiveEnd(expired);
+  return retained->base_version() > oldest->first_version() ? retained->base_version() : 0;
+}
+
 Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
   Manifest expired = manifest_;
   ExpireRetainedVersions(expired, engine_.options.retention, engine_.GetUnixMilliseconds());
+  ASSIGN_OR_RETURN(const uint64_t archive_start, FindArchiveStart(expired));
   // A takeover fences the owner, so an expiry that frees nothing, or that would end an import in
   // progress, waits for the owner's next write.
   const bool frees_objects =
-      expired.grace_periods_size() < manifest_.grace_periods_size() ||
+      archive_start != 0 || expired.grace_periods_size() < manifest_.grace_periods_size() ||
       ListManifestCopies(expired).size() < ListManifestCopies(manifest_).size();
   if (pending.exists ? !pending.is_abandoned : !frees_objects) return {};
-  const int retained_count = manifest_.retained_size();
+  ASSIGN_OR_RETURN(const uint64_t previous_count, CountPastVersions(archive_, manifest_));
   if (is_dry_run_) {
     manifest_ = std::move(expired);
+    DropArchivePrefix(manifest_, archive_start);
     if (pending.is_abandoned) manifest_.set_epoch(UINT64_MAX);
   } else {
-    RETURN_IF_ERROR(PublishExpiry(pending));
+    RETURN_IF_ERROR(PublishExpiry(pending, archive_start));
   }
-  report_.expired_version_count = std::max(retained_count - manifest_.retained_size(), 0);
+  ASSIGN_OR_RETURN(const uint64_t count, CountPastVersions(archive_, manifest_));
+  report_.expired_version_count = previous_count - std::min(count, previous_count);
   return {};
 }
 
-Status CleanupRun::PublishExpiry(const PendingUploads& pending) {
+Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive_start) {
   // The uploads of a takeover that was never published are sealed only after their epoch.
   const uint64_t min_epoch = manifest_.epoch() + (pending.has_later_epoch ? 2 : 0);
   const uint64_t listed_epoch = manifest_.epoch();
+  const uint64_t listed_end = GetArchiveEnd(manifest_);
+  const auto drop_expired_leaves = [=](Manifest& next) {
+    // A leaf that was added since the manifest was read can need the last of the expired bases.
+    if (archive_start == listed_end && GetArchiveEnd(next) != listed_end) return;
+    DropArchivePrefix(next, archive_start);
+  };
   const auto publish = [&](WriteAccess& access) -> Status {
     if (access.queue->GetEpoch() == listed_epoch) {
       access.queue->GetSequencer().SkipSequences(pending.last_sequence);
     }
     const Manifest::State state = access.queue->GetBase()->manifest.state();
     // A process that did not own the database leaves it without an owner.
-    ManifestChange change{.is_final = state != Manifest::LIVE || !access.queue->IsOwner()};
+    ManifestChange change{.edit = drop_expired_leaves,
+                          .is_final = state != Manifest::LIVE || !access.queue->IsOwner()};
     if (state != Manifest::LIVE) change.edit = ConvertToTombstone;
     ASSIGN_OR_RETURN(const ManifestPointer saved, access.queue->Publish(std::move(change)));
     manifest_ = saved->manifest;
@@ -175,13 +207,14 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending) {
 }
 
 Result<std::vector<ListedObject>> CleanupRun::FindDeadObjects() const {
-  ASSIGN_OR_RETURN(const ManifestCopies copies,
-                   ReadManifestCopies(engine_.scheduler, manifest_, Priority::kBackground));
-  const std::set<ObjectId> referenced = ListReferencedObjects(manifest_, copies);
-  const Manifest& oldest_readable =
-      manifest_.grace_periods().empty()
-          ? manifest_
-          : copies.at(GetObjectId(manifest_.grace_periods(0).manifest_copy()));
+  ASSIGN_OR_RETURN(const auto referenced,
+                   ReadReferencedObjects(engine_.scheduler, manifest_, context_.priority));
+  Manifest oldest_readable = manifest_;
+  if (!manifest_.grace_periods().empty()) {
+    ASSIGN_OR_RETURN(oldest_readable,
+                     ReadManifestCopy(engine_.scheduler, database_.GetName(),
+                                      manifest_.grace_periods(0).manifest_copy(), context_));
+  }
   std::vector<ListedObject> dead_objects;
   for (const ListedObject& object : objects_) {
     const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
@@ -224,15 +257,14 @@ Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
   for (const ListedObject& object : objects) report_.deleted_bytes += object.size;
   report_.deleted_object_count += objects.size();
   if (is_dry_run_) return {};
-  return RunInParallel(engine_.runtime, objects.size(), kDeleteConcurrency,
-                       [&](size_t index) -> Status {
-                         RETURN_IF_ERROR(engine_.scheduler.Execute(
-                             {.method = StoreMethod::kDelete, .key = objects[index].key},
-                             {.context = {.priority = Priority::kBackground, .reason = "cleanup"},
-                              .tenant = database_.GetName()}));
-                         ++engine_.counters.deleted_object_count;
-                         return {};
-                       });
+  return RunInParallel(
+      engine_.runtime, objects.size(), kDeleteConcurrency, [&](size_t index) -> Status {
+        RETURN_IF_ERROR(
+            engine_.scheduler.Execute({.method = StoreMethod::kDelete, .key = objects[index].key},
+                                      {.context = context_, .tenant = database_.GetName()}));
+        ++engine_.counters.deleted_object_count;
+        return {};
+      });
 }
 
 }  // namespace

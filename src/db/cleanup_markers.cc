@@ -16,6 +16,7 @@ constexpr size_t kCleanupConcurrency = 4;
 constexpr uint64_t kDistantBucketCount = 8;
 // Most forks and small imports end sooner, and need no marker.
 constexpr Duration kUploadMarkerDelay = std::chrono::seconds(1);
+constexpr Duration kBriefListTimeout = std::chrono::seconds(1);
 
 struct Marker {
   uint64_t due_time = 0;
@@ -94,7 +95,7 @@ Status RunWithCleanupMarker(EngineContext& engine, const std::string& database_n
 }
 
 Status ProcessCleanupMarkers(
-    EngineContext& engine,
+    EngineContext& engine, const MarkerSelection& selection,
     const std::function<Result<std::optional<uint64_t>>(const std::string&)>& clean_database) {
   const auto process_marker = [&](const Marker& marker) -> Status {
     ASSIGN_OR_RETURN(const auto next_due_time, clean_database(marker.database_name));
@@ -103,10 +104,12 @@ Status ProcessCleanupMarkers(
     }
     return SendMarkerRequest(engine, StoreMethod::kDelete, marker);
   };
-  const uint64_t now = engine.GetUnixMilliseconds();
+  FetchOptions list_options = GetMarkerFetchOptions();
+  if (selection.is_brief) list_options.timeout = kBriefListTimeout;
   const Status status = engine.scheduler.ListAll(
-      {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, GetMarkerFetchOptions(),
+      {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, list_options,
       [&](const StoreResponse& page) -> Status {
+        const uint64_t now = engine.GetUnixMilliseconds();
         std::vector<Marker> markers;
         bool has_future_marker = false;
         for (const ListedObject& object : page.objects) {
@@ -114,7 +117,10 @@ Status ProcessCleanupMarkers(
           if (!marker) continue;
           has_future_marker = marker->due_time > now;
           if (has_future_marker) break;
-          if (engine.IsPlacementNode(marker->database_name)) markers.push_back(*marker);
+          const std::chrono::milliseconds overdue_time(now - marker->due_time);
+          if (selection.is_selected(marker->database_name, overdue_time)) {
+            markers.push_back(*marker);
+          }
         }
         RETURN_IF_ERROR(
             RunInParallel(engine.runtime, markers.size(), kCleanupConcurrency, [&](size_t index) {
@@ -126,7 +132,9 @@ Status ProcessCleanupMarkers(
               }
               return Status();
             }));
-        return has_future_marker ? Status(StatusCode::kCancelled, "no more due markers") : Status();
+        return has_future_marker || selection.is_brief
+                   ? Status(StatusCode::kCancelled, "no more due markers")
+                   : Status();
       });
   return status.code() == StatusCode::kCancelled ? Status() : status;
 }

@@ -2,7 +2,8 @@
 
 // Finds the databases that have garbage without reading every manifest. Whoever causes garbage
 // writes the empty object cleanup/<due time>/<database name>, and the database's placement node
-// cleans up once that time has passed. A lost marker delays cleanup until the next one, or `gc`.
+// cleans up once that time has passed. In a store without nodes, the processes that write do. A
+// lost marker delays cleanup until the next one, or `gc`.
 
 #include "db/engine_context.h"
 
@@ -20,10 +21,17 @@ Status WriteCleanupMarker(EngineContext& engine, const std::string& database_nam
 Status RunWithCleanupMarker(EngineContext& engine, const std::string& database_name,
                             const std::function<Status()>& upload_and_publish);
 
-// Calls `clean_database` for each due marker of this node's databases, and removes the marker if
+struct MarkerSelection {
+  // Called for each due marker in turn, with the time since it became due.
+  std::function<bool(const std::string& database_name, Duration overdue_time)> is_selected;
+  // Whether the caller has to finish soon: it lists one page, with a short timeout.
+  bool is_brief = false;
+};
+
+// Calls `clean_database` for each selected marker, and removes the marker if
 // it succeeds. `clean_database` returns the due time of the next marker, if one is needed. Blocks.
 Status ProcessCleanupMarkers(
-    EngineContext& engine,
+    EngineContext& engine, const MarkerSelection& selection,
     const std::function<Result<std::optional<uint64_t>>(const std::string&)>& clean_database);
 
 }  // namespace coldpage

@@ -130,7 +130,7 @@ TEST_F(CleanupTest, UploadsOfAnUnpublishedTakeoverAreCollected) {
 
 TEST_F(CleanupTest, UnreadableRetainedManifestAbortsTheRun) {
   for (int index = 0; index < 2; ++index) RewriteAllPages(*tool_);
-  store_.PutObject(GetObjectKey(kTenant, GetManifest().retained(1).manifest_copy()), "damaged");
+  store_.PutObject(GetObjectKey(kTenant, GetManifest().archive(1).object()), "damaged");
   runtime_.AdvanceWallTime(1h);
   EXPECT_STATUS(CollectGarbage(*tool_->engine, kTenant, false), kCorrupt);
   EXPECT_EQ(tool_->CountRequests(StoreMethod::kDelete, "/objects/"), 0);

@@ -9,6 +9,8 @@ namespace {
 
 // Reads on a node leave a long-lived unleased writer alone for this long after each of its writes.
 constexpr Duration kReadTakeoverDelay = std::chrono::minutes(1);
+// Two StoreClocks differ by less. A version that is further ahead was dated by a wrong clock.
+constexpr Duration kMaxClockDifference = std::chrono::seconds(3);
 
 Status MakeReplacedError(const std::string& database_name) {
   return MakeError(StatusCode::kFenced,
@@ -74,11 +76,13 @@ Result<QueueHead> CommitQueue::LoadHead(const FetchContext& context) {
     head_.version.snapshot = std::move(snapshot);
   }
   head_.version.version = base_->manifest.version();
+  head_.version.time = ToWallTime(base_->manifest.state_time());
   return head_;
 }
 
-std::shared_ptr<UploadBatch> CommitQueue::StartUploads(FetchContext context) {
-  return std::make_shared<UploadBatch>(engine_, database_name_, sequencer_, std::move(context));
+std::shared_ptr<UploadBatch> CommitQueue::StartUploads(FetchContext context, Task before_upload) {
+  return std::make_shared<UploadBatch>(engine_, database_name_, sequencer_, std::move(context),
+                                       std::move(before_upload));
 }
 
 PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
@@ -91,11 +95,14 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
   }
   if (!next_group_) next_group_ = Group{PublishOutcome(engine_.runtime)};
   Group& group = *next_group_;
-  if (change.snapshot) head_.version.snapshot = std::move(change.snapshot);
   if (change.state_id) {
     head_.version.state_id = *change.state_id;
     head_.outcome = group.outcome;
+    group.page_changes.push_back(
+        {engine_.runtime.GetTime(),
+         change.snapshot ? DescribeDimensions(change.snapshot->GetContent()) : RetainedVersion()});
   }
+  if (change.snapshot) head_.version.snapshot = std::move(change.snapshot);
   group.snapshot = head_.version.snapshot;
   group.state_id = head_.version.state_id;
   if (change.edit) group.edits.push_back(std::move(change.edit));
@@ -199,11 +206,37 @@ Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t c
   return std::move(outcome.saved);
 }
 
+std::vector<RetainedVersion> CommitQueue::AssignTimes(
+    const Manifest& base, const std::vector<PageChange>& page_changes) const {
+  constexpr std::chrono::milliseconds kResolution(1);
+  const StoreClock& clock = engine_.scheduler.GetClock();
+  WallTime previous_time = ToWallTime(base.state_time());
+  const Duration lead = previous_time - clock.GetTime();
+  if (lead > kMaxClockDifference) {
+    previous_time = {};
+  } else if (lead > -kResolution) {
+    engine_.runtime.SleepFor(lead + kResolution);
+  }
+  // In this order, a pause between the two clocks cannot date a commit before its Enqueue.
+  const TimePoint monotonic_now = engine_.runtime.GetTime();
+  const WallTime now = std::max(clock.GetTime(), previous_time + kResolution);
+  std::vector<RetainedVersion> changes;
+  for (const PageChange& change : page_changes) {
+    const WallTime enqueue_time = now - (monotonic_now - change.enqueue_time);
+    previous_time = std::min(std::max(enqueue_time, previous_time + kResolution), now);
+    changes.emplace_back(change.dimensions)
+        .set_time(ToWholeMilliseconds(previous_time.time_since_epoch()));
+  }
+  return changes;
+}
+
 Manifest CommitQueue::BuildManifest(const Manifest& base, const Group& group,
                                     uint64_t commit_id) const {
-  const uint64_t now = engine_.GetUnixMilliseconds();
   Manifest next = base;
   next.set_version(base.version() + 1);
+  if (!group.page_changes.empty()) RecordChanges(base, AssignTimes(base, group.page_changes), next);
+  next.set_state_id(group.state_id);
+  const uint64_t now = engine_.GetUnixMilliseconds();
   next.set_commit_id(commit_id);
   next.set_write_time(now);
   next.set_epoch(epoch_);
@@ -213,12 +246,6 @@ Manifest CommitQueue::BuildManifest(const Manifest& base, const Group& group,
   const bool delays_takeover = !engine_.lease && !engine_.options.is_short_lived && !group.is_final;
   next.set_read_takeover_time(delays_takeover ? now + ToWholeMilliseconds(kReadTakeoverDelay) : 0);
   if (group.snapshot) *next.mutable_content() = group.snapshot->GetContent();
-  if (group.state_id != base.state_id()) {
-    if (base.state() == Manifest::LIVE) RetainReplacedVersion(base, next, now);
-    next.set_state_id(group.state_id);
-    next.set_state_version(next.version());
-    next.set_state_time(now);
-  }
   for (const auto& edit : group.edits) edit(next);
   // A tombstone of format 1 has the time of its deletion in `state_time` only.
   for (const Manifest* manifest : {&base, &std::as_const(next)}) {

@@ -9,6 +9,8 @@
 //  3. A write that is not saved closes the queue, and fails every change queued after it.
 //  4. A saved manifest is installed in the reader before its outcome is reported.
 //  5. Changes are queued only under the database's writer lock.
+//  6. Each commit has its own version, and a time between its Enqueue and the start of its write.
+//     Only commits of one write can have the same time.
 
 #include "db/upload_batch.h"
 #include "db/version_reader.h"
@@ -56,7 +58,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   // Requires the writer lock. Blocks if the snapshot of the base is not loaded.
   Result<QueueHead> LoadHead(const FetchContext& context);
-  std::shared_ptr<UploadBatch> StartUploads(FetchContext context);
+  std::shared_ptr<UploadBatch> StartUploads(FetchContext context, Task before_upload = nullptr);
 
   // Does not block.
   PublishOutcome Enqueue(ManifestChange change);
@@ -70,8 +72,15 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   void Close(const Status& reason);
 
  private:
+  // A commit, replacement or deletion.
+  struct PageChange {
+    TimePoint enqueue_time;
+    RetainedVersion dimensions;  // Commits only.
+  };
+
   struct Group {
     PublishOutcome outcome;
+    std::vector<PageChange> page_changes;
     std::vector<std::function<void(Manifest&)>> edits;
     std::vector<std::shared_ptr<UploadBatch>> uploads;
     std::shared_ptr<QueryTrace> trace;
@@ -84,6 +93,9 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   void StartPublisherLocked() REQUIRES(mutex_);
   void RunPublisher();
   Result<ManifestPointer> PublishGroup(const Group& group, uint64_t commit_id);
+  // Returns the dimensions and the time of each. Blocks until the clock is past the time of `base`.
+  std::vector<RetainedVersion> AssignTimes(const Manifest& base,
+                                           const std::vector<PageChange>& page_changes) const;
   Manifest BuildManifest(const Manifest& base, const Group& group, uint64_t commit_id) const;
   void CloseLocked(const Status& reason) REQUIRES(mutex_);
 

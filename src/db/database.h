@@ -12,7 +12,7 @@ namespace coldpage {
 // The state that a transaction reads.
 struct DatabaseVersion {
   std::shared_ptr<Snapshot> snapshot;
-  uint64_t version = 0;  // Of the newest published manifest that the snapshot includes.
+  uint64_t version = 0;  // The newest published version that the snapshot includes.
   // Equal for two DatabaseVersions of a database only if all their pages are equal. A flush,
   // compaction or takeover does not change it.
   uint64_t state_id = 0;
@@ -20,6 +20,7 @@ struct DatabaseVersion {
   uint64_t lineage_id = 0;
   // When an earlier database of this name was deleted, in Unix milliseconds, or zero.
   uint64_t deletion_time = 0;
+  WallTime time;  // Of the last change of the pages that `version` includes.
 };
 
 struct ReadOptions {

@@ -3,8 +3,7 @@
 #include <numeric>
 
 #include "db/queued_transaction.h"
-#include "db/references.h"
-#include "db/version_selector.h"
+#include "db/version_history.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -76,17 +75,21 @@ Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
   RecordUse();
   ASSIGN_OR_RETURN(const ManifestPointer stored, reader_->GetTracker().Refresh(context));
   const Manifest& manifest = stored->manifest;
-  ASSIGN_OR_RETURN(const RetainedVersion retained, FindVersion(manifest, selector));
-  ASSIGN_OR_RETURN(const Content content,
-                   ReadRetainedContent(engine_.scheduler, manifest, retained, context));
-  ASSIGN_OR_RETURN(auto snapshot, reader_->GetLoader().LoadSnapshot(content, context));
-  if (retained.version() == manifest.state_version()) {
-    return DatabaseVersion{snapshot, manifest.version(), manifest.state_id(), manifest.lineage_id(),
-                           manifest.deletion_time()};
-  }
+  ArchiveReader archive(engine_.scheduler, context, /*caches_nodes=*/true);
+  ASSIGN_OR_RETURN(const FoundVersion found,
+                   FindVersion(archive, manifest, selector, engine_.GetUnixMilliseconds()));
+  ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive, manifest, found));
+  DatabaseVersion version{.version = found.retained.version(),
+                          .state_id = manifest.state_id(),
+                          .lineage_id = manifest.lineage_id(),
+                          .deletion_time = manifest.deletion_time(),
+                          .time = ToWallTime(found.retained.time())};
+  ASSIGN_OR_RETURN(version.snapshot, reader_->GetLoader().LoadSnapshot(content, context));
   // Versions are never reused, so these ids are equal only for equal pages.
-  const uint64_t past_id = ~retained.version();
-  return DatabaseVersion{snapshot, retained.version(), past_id, past_id, manifest.deletion_time()};
+  if (version.version != manifest.state_version()) {
+    version.state_id = version.lineage_id = ~version.version;
+  }
+  return version;
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadOptions& options,

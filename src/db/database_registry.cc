@@ -28,6 +28,12 @@ Result<std::shared_ptr<DatabaseHandle>> DatabaseRegistry::Open(const std::string
   return database;
 }
 
+std::shared_ptr<DatabaseHandle> DatabaseRegistry::Find(const std::string& database_name) const {
+  const MutexLock lock(mutex_);
+  const auto entry = databases_.find(database_name);
+  return entry == databases_.end() ? nullptr : entry->second;
+}
+
 std::vector<std::shared_ptr<DatabaseHandle>> DatabaseRegistry::ListDatabases() const {
   const MutexLock lock(mutex_);
   std::vector<std::shared_ptr<DatabaseHandle>> databases;

@@ -18,6 +18,8 @@ class DatabaseRegistry {
   explicit DatabaseRegistry(EngineContext& engine) : engine_(engine) {}
 
   Result<std::shared_ptr<DatabaseHandle>> Open(const std::string& database_name);
+  // Returns null if the database is not open.
+  std::shared_ptr<DatabaseHandle> Find(const std::string& database_name) const;
   std::vector<std::shared_ptr<DatabaseHandle>> ListDatabases() const;
   size_t GetCount() const;
 

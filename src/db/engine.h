@@ -36,7 +36,7 @@ struct LeaseOptions {
 };
 
 struct RetentionOptions {
-  // A version can be restored for this long after it was replaced. Older ones are kept sparsely.
+  // A version can be restored for this long after it was replaced.
   Duration restore_window = std::chrono::hours(7 * 24);
   // If false, a longer window that another writer applied to a database stays in effect, so that a
   // process with default settings expires no history that the nodes retain.
@@ -44,7 +44,7 @@ struct RetentionOptions {
   // A transaction can read its version for at least this long after it was replaced. Uploads that
   // stay unpublished for this long count as abandoned.
   Duration reader_grace_period = std::chrono::minutes(10);
-  Duration cleanup_interval = std::chrono::minutes(5);  // How often a node looks for due cleanups.
+  Duration cleanup_interval = std::chrono::minutes(5);  // Between searches for due cleanups.
 };
 
 // The simulator lowers these.
@@ -59,6 +59,7 @@ struct ProtocolLimits {
   size_t max_open_database_count = 10'000;
   uint64_t max_open_database_bytes = kGiB;  // Manifests and views of open databases.
   int history_epoch_count = 32;
+  int index_node_entry_count = 16;  // Archive entries that one index node replaces.
 };
 
 struct EngineOptions {
@@ -125,6 +126,11 @@ class Engine {
   // periodically, from one thread at a time. Each call sends one store request.
   virtual Status PurgeDeletedDatabases(
       const std::function<void(const std::string&)>& close_connections) = 0;
+  // Makes a process that has written and is not a node run the due cleanups, since the store may
+  // have no node. A periodic task and Shutdown call it. Unless `is_background`, it does a bounded
+  // amount of work at most once in each cleanup interval, and skips databases that have a write
+  // transaction, which can be the caller's own.
+  virtual void RunDueCleanups(bool is_background) = 0;
   // Finishes queued commits. A node revokes its lease, and an unleased process runs due flushes.
   // Afterwards validated reads still work, and writes are refused with kOverloaded.
   virtual Status Shutdown() = 0;

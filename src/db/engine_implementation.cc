@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
 constexpr size_t kShutdownConcurrency = 32;
+// Of the databases that a program does not own, it waits for the cleanup of at most this many.
+constexpr size_t kMaxOtherCleanupCount = 16;
 
 Status ValidateOptions(const EngineOptions& options) {
   if (!options.store) return {StatusCode::kInvalidArgument, "EngineOptions::store is not set"};
@@ -74,6 +76,13 @@ Status EngineImplementation::Start() {
     RETURN_IF_ERROR(context_.lease->Start(context_.tasks));
     StartNodeTasks(*context_.options.lease);
   }
+  StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
+    if (IsNode())
+      return CleanMarkedDatabases(
+          {[this](const std::string& name, Duration) { return context_.IsPlacementNode(name); }});
+    RunDueCleanups(/*is_background=*/true);
+    return Status();
+  });
   const ProtocolLimits& limits = context_.options.limits;
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
@@ -94,18 +103,40 @@ void EngineImplementation::StartNodeTasks(const LeaseOptions& lease) {
       PollReleaseRequests(context_, lease,
                           [this](const std::string& name) { return ReleaseDatabase(name); });
     });
-    return;
   }
-  StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
-    return ProcessCleanupMarkers(
-        context_, [this](const std::string& name) -> Result<std::optional<uint64_t>> {
-          ASSIGN_OR_RETURN(const auto database, OpenHandle(name));
-          const Result<CleanupResult> result = CleanDatabase(*database, false);
-          if (result.status().code() == StatusCode::kNoSuchDatabase) return std::nullopt;
-          RETURN_IF_ERROR(result);
-          return result->next_due_time;
-        });
-  });
+}
+
+Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selection) {
+  return ProcessCleanupMarkers(
+      context_, selection, [this](const std::string& name) -> Result<std::optional<uint64_t>> {
+        ASSIGN_OR_RETURN(const auto database, OpenHandle(name));
+        const Result<CleanupResult> result = CleanDatabase(*database, false);
+        if (result.status().code() == StatusCode::kNoSuchDatabase) return std::nullopt;
+        RETURN_IF_ERROR(result);
+        return result->next_due_time;
+      });
+}
+
+void EngineImplementation::RunDueCleanups(bool is_background) {
+  // A process that has only read may lack the permission to write.
+  if (IsNode() || context_.counters.takeover_count == 0) return;
+  const FifoSemaphore::Permit lock = cleanup_lock_.Acquire(Duration::zero());
+  if (!lock || (!is_background && context_.runtime.GetTime() < next_cleanup_time_)) return;
+  const Duration interval = context_.options.retention.cleanup_interval;
+  next_cleanup_time_ = context_.runtime.GetTime() + interval;
+  size_t other_count = 0;
+  const auto is_selected = [&](const std::string& name, Duration overdue_time) {
+    const std::shared_ptr<DatabaseHandle> database = registry_.Find(name);
+    if (database && !is_background && database->GetOwnership().HasWriteTransaction()) {
+      return false;
+    }
+    if (database && database->GetMaintenance().GetOwnedQueue()) return true;
+    // Cleanup fences another owner. A node, or an owner that still runs, is never this late.
+    return overdue_time > 2 * interval && (is_background || ++other_count <= kMaxOtherCleanupCount);
+  };
+  const Status status =
+      CleanMarkedDatabases({.is_selected = is_selected, .is_brief = !is_background});
+  if (!status.ok()) GetLogger().info("cannot list the due cleanups: {}", status.ToString());
 }
 
 void EngineImplementation::StartPeriodicTask(std::string_view name, Duration interval,
@@ -171,6 +202,7 @@ Status EngineImplementation::DropCaches(bool keeps_disk_cache) {
 
 Status EngineImplementation::Shutdown() {
   if (has_shutdown_started_.exchange(true)) return shutdown_result_.WaitForValue();
+  RunDueCleanups(/*is_background=*/false);
   if (context_.lease) context_.lease->StopLeaseReads();
   context_.shutdown.Set();
   // A node hands over at once: the next owner finds the same flushes due. An unleased process may

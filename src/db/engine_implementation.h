@@ -1,6 +1,7 @@
 #pragma once
 
 #include "db/deletion_purger.h"
+#include "db/cleanup_markers.h"
 
 namespace coldpage {
 
@@ -24,6 +25,7 @@ class EngineImplementation final : public Engine {
       const std::function<void(const std::string&)>& close_connections) override {
     return purger_.PurgeDatabases(close_connections);
   }
+  void RunDueCleanups(bool is_background) override;
   Status Shutdown() override;
 
   Runtime& GetRuntime() override { return context_.runtime; }
@@ -36,6 +38,8 @@ class EngineImplementation final : public Engine {
   // Runs `task` every `interval` until shutdown.
   void StartPeriodicTask(std::string_view name, Duration interval, std::function<Status()> task);
   void StartNodeTasks(const LeaseOptions& lease);
+  bool IsNode() const { return context_.options.lease && !context_.options.lease->url.empty(); }
+  Status CleanMarkedDatabases(const MarkerSelection& selection);
   // Calls `visit` for every open database, and returns the first error.
   Status VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit);
 
@@ -43,6 +47,8 @@ class EngineImplementation final : public Engine {
   DatabaseRegistry registry_{context_};
   DeletionPurger purger_{context_, registry_};
   FifoSemaphore idle_work_lock_{context_.runtime, 1};
+  FifoSemaphore cleanup_lock_{context_.runtime, 1};
+  TimePoint next_cleanup_time_ = TimePoint::min();  // Guarded by `cleanup_lock_`.
   std::atomic<bool> has_shutdown_started_ = false;
   Future<Status> shutdown_result_{context_.runtime};
 };

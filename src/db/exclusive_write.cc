@@ -22,7 +22,7 @@ Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
 // share its second with the deletion of the previous one, which would revoke it.
 void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest) {
   using std::chrono::seconds;
-  const WallTime deletion_time(std::chrono::milliseconds(manifest.deletion_time()));
+  const WallTime deletion_time = ToWallTime(manifest.deletion_time());
   const Duration delay = std::chrono::floor<seconds>(deletion_time) + seconds(1) -
                          engine.scheduler.GetClock().GetTime();
   if (delay > Duration::zero()) engine.runtime.SleepFor(std::min<Duration>(delay, seconds(1)));
@@ -47,8 +47,11 @@ Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoc
                                   const ManifestCheck& check_manifest,
                                   const std::function<Status(WriteAccess&)>& write) {
   for (int attempt_count = 1;; ++attempt_count) {
+    // The owner's cleanup, compaction or label must not make a transaction fail as busy.
+    const bool is_background = !starts_new_epoch && database.GetMaintenance().GetOwnedQueue();
     ASSIGN_OR_RETURN(WriteAccess access,
-                     database.GetOwnership().Acquire({.is_exclusive = true,
+                     database.GetOwnership().Acquire({.is_background = is_background,
+                                                      .is_exclusive = true,
                                                       .starts_new_epoch = starts_new_epoch,
                                                       .check_manifest = check_manifest}));
     Status status = write(access);
@@ -73,33 +76,49 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                                            Content content, std::shared_ptr<UploadBatch> uploads) {
   EngineContext& engine = database.GetEngine();
   const ManifestPointer base = queue.GetBase();
-  std::optional<ObjectName> copy;
+  std::optional<ArchiveUploads> archived;
   if (base->manifest.state() == Manifest::LIVE) {
     RETURN_IF_ERROR(CheckGracePeriodCount(engine, base->manifest));
-    ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(base->manifest));
     database.GetMaintenance().ScheduleCleanup();
+    ASSIGN_OR_RETURN(archived, uploads->UploadArchiveNodes(base->manifest));
   } else {
     WaitForSecondAfterDeletion(engine, base->manifest);
   }
-  return queue.Publish({.state_id = engine.runtime.GenerateRandom(),
-                        .edit =
-                            [&engine, copy, content = std::move(content)](Manifest& next) {
-                              next.set_state(Manifest::LIVE);
-                              next.set_lineage_id(next.epoch());
-                              *next.mutable_content() = content;
-                              if (!copy) return;
-                              RetainReplacedContent(next, *copy, engine.GetUnixMilliseconds());
-                            },
-                        .uploads = std::move(uploads),
-                        .is_final = true});
+  return queue.Publish(
+      {.state_id = engine.runtime.GenerateRandom(),
+       .edit =
+           [&engine, base, archived, content = std::move(content)](Manifest& next) {
+             next.set_state(Manifest::LIVE);
+             next.set_lineage_id(next.epoch());
+             *next.mutable_content() = content;
+             if (!archived) return;
+             RetainReplacedContent(base->manifest, *archived, engine.options, next);
+           },
+       .uploads = std::move(uploads),
+       .is_final = true});
 }
 
-Status RunCompaction(DatabaseHandle& database) {
-  return RunExclusiveWrite(database, false, CheckIsLive, [&](WriteAccess& access) -> Status {
+Status RunCompaction(DatabaseHandle& database, const ManifestCheck& check_manifest) {
+  return RunExclusiveWrite(database, false, check_manifest, [&](WriteAccess& access) -> Status {
     if (!access.queue->IsOwner()) RETURN_IF_ERROR(PublishTakeover(database, *access.queue));
     access.writer_lock.Release();
     return database.GetMaintenance().Compact(access.queue);
   });
+}
+
+void CompactReplayedLog(DatabaseHandle& database) {
+  const ManifestPointer latest = database.GetReader().GetTracker().GetLatest();
+  const PackLimits& limits = database.GetEngine().options.pack_limits;
+  if (GetDueRewrite(latest->manifest.content(), limits) == RewriteKind::kNone) return;
+  const Status status = RunCompaction(database, [](const Manifest& manifest) {
+    return manifest.owner().id() == 0
+               ? CheckIsLive(manifest)
+               : Status(StatusCode::kCancelled, "the new owner finds the same work due");
+  });
+  if (status.ok() || status.code() == StatusCode::kCancelled) return;
+  GetLogger().warn(
+      "cannot compact database {}, so its cold queries are slower until its next write: {}",
+      database.GetName(), status.ToString());
 }
 
 Status CheckIsNotLive(const Manifest& manifest) {
@@ -113,6 +132,7 @@ void ConvertToTombstone(Manifest& manifest) {
   manifest.clear_content();
   manifest.clear_retained();
   manifest.clear_grace_periods();
+  DropArchivePrefix(manifest, manifest.version());
 }
 
 void RecordSizeClass(DatabaseHandle& database, const SizeClass& size_class, bool should_store) {

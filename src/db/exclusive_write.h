@@ -32,7 +32,10 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                                            Content content, std::shared_ptr<UploadBatch> uploads);
 
 // Takes the database over if necessary, and compacts it. Commits continue meanwhile.
-Status RunCompaction(DatabaseHandle& database);
+Status RunCompaction(DatabaseHandle& database, const ManifestCheck& check_manifest = CheckIsLive);
+// A restore or fork of an archived version publishes all logs of its replay chain, which every cold
+// query would have to read. Compacts them, and logs a failure: the operation itself has succeeded.
+void CompactReplayedLog(DatabaseHandle& database);
 
 // Returns kAlreadyExists if the state is LIVE.
 Status CheckIsNotLive(const Manifest& manifest);

@@ -5,16 +5,18 @@
 
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
-#include "db/references.h"
+#include "db/version_history.h"
 #include "db/version_selector.h"
 #include "pack/restore.h"
 
 namespace coldpage {
 namespace {
 
+FetchContext GetHistoryContext() { return {.priority = Priority::kLarge, .reason = "history"}; }
+
 VersionInfo DescribeVersion(const Manifest& manifest, const RetainedVersion& retained) {
   return {.version = retained.version(),
-          .time = WallTime(std::chrono::milliseconds(retained.time())),
+          .time = ToWallTime(retained.time()),
           .label = retained.label(),
           .database_bytes = uint64_t{retained.page_size()} * retained.page_count(),
           .is_current = retained.version() == manifest.state_version()};
@@ -22,7 +24,7 @@ VersionInfo DescribeVersion(const Manifest& manifest, const RetainedVersion& ret
 
 Status CheckLabelIsFree(const Manifest& manifest, const std::string& label) {
   RETURN_IF_ERROR(CheckIsLive(manifest));
-  if (FindVersion(manifest, label).ok()) {
+  if (FindLabel(manifest, label).ok()) {
     return MakeError(StatusCode::kAlreadyExists, "database {:?} already has the label {:?}",
                      manifest.database_name(), label);
   }
@@ -34,24 +36,49 @@ Status CheckLabelIsFree(const Manifest& manifest, const std::string& label) {
   return {};
 }
 
+// Returns the content with which a restore of `selector` replaces that of `base`.
+Result<Content> PrepareRestore(DatabaseHandle& database, ArchiveReader& archive,
+                               const ManifestPointer& base, const std::string& selector,
+                               VersionInfo& source) {
+  VersionReader& reader = database.GetReader();
+  ASSIGN_OR_RETURN(
+      const FoundVersion found,
+      FindVersion(archive, base->manifest, selector, database.GetEngine().GetUnixMilliseconds()));
+  source = DescribeVersion(base->manifest, found.retained);
+  ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive, base->manifest, found));
+  ASSIGN_OR_RETURN(const auto restored,
+                   reader.GetLoader().LoadSnapshot(content, GetHistoryContext()));
+  // Restore is the way out of a damaged current version. The new lineage id still makes
+  // connections discard their caches.
+  const Result<std::shared_ptr<Snapshot>> current = reader.LoadSnapshot(base, GetHistoryContext());
+  if (current.status().code() != StatusCode::kCorrupt) RETURN_IF_ERROR(current);
+  return CreateRestoredContent(*restored, current.ok() ? **current : *restored);
+}
+
 }  // namespace
 
-Result<std::vector<VersionInfo>> ListVersions(Engine& engine, const std::string& database_name) {
+Status ListVersions(Engine& engine, const std::string& database_name, const VersionRange& range,
+                    const std::function<Status(const VersionInfo&)>& visit) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
   const Manifest& manifest = stored->manifest;
   RETURN_IF_ERROR(CheckIsLive(manifest));
-  std::vector<VersionInfo> versions;
-  // The labels of a version precede its restore point, which they make redundant.
-  const auto add_version = [&](const RetainedVersion& retained) {
-    if (!retained.label().empty() || versions.empty() ||
-        versions.back().version != retained.version()) {
-      versions.push_back(DescribeVersion(manifest, retained));
-    }
-  };
-  for (const RetainedVersion& retained : manifest.retained()) add_version(retained);
-  add_version(DescribeCurrentVersion(manifest));
-  return versions;
+  ArchiveReader archive(engine.GetScheduler(), GetHistoryContext());
+  return VisitVersions(
+      archive, manifest, range.start, range.max_count,
+      [&](const RetainedVersion& retained) { return visit(DescribeVersion(manifest, retained)); });
+}
+
+Result<VersionInfo> ResolveSelector(Engine& engine, const std::string& database_name,
+                                    std::string& selector) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
+  ArchiveReader archive(engine.GetScheduler(), GetHistoryContext());
+  ASSIGN_OR_RETURN(const FoundVersion found,
+                   FindVersion(archive, stored->manifest, selector,
+                               database->GetEngine().GetUnixMilliseconds()));
+  selector = std::to_string(found.retained.version());
+  return DescribeVersion(stored->manifest, found.retained);
 }
 
 Result<VersionInfo> CreateSnapshotLabel(Engine& engine, const std::string& database_name,
@@ -83,51 +110,45 @@ Status DeleteSnapshotLabel(Engine& engine, const std::string& database_name,
   RETURN_IF_ERROR(ValidateLabel(label));
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   const auto remove_label = [label](Manifest& next) {
-    auto& entries = *next.mutable_retained();
-    entries.erase(std::remove_if(entries.begin(), entries.end(),
-                                 [&](const auto& entry) { return entry.label() == label; }),
-                  entries.end());
+    EraseIf(*next.mutable_retained(), [&](const auto& entry) { return entry.label() == label; });
   };
   return RunExclusiveWrite(
       *database, false,
-      [&](const Manifest& manifest) { return FindVersion(manifest, label).status(); },
+      [&](const Manifest& manifest) { return FindLabel(manifest, label).status(); },
       [&](WriteAccess& access) {
         database->GetMaintenance().ScheduleCleanup();
         return access.queue->Publish({.edit = remove_label}).status();
       });
 }
 
-Result<VersionInfo> RestoreDatabase(Engine& engine, const std::string& database_name,
-                                    const std::string& version_selector) {
+Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& database_name,
+                                      const std::string& version_selector) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  database->GetEngine().probe.Start();
   VersionReader& reader = database->GetReader();
-  const FetchContext context{.priority = Priority::kLarge, .reason = "restore"};
+  const FetchContext context = GetHistoryContext();
+  ArchiveReader archive(engine.GetScheduler(), context, /*caches_nodes=*/true);
+  RestoreReport report;
+  // A busy owner takes the database back soon after it has released it, so the archive and the
+  // segments are read first, and the attempts under the writer lock find them in memory.
+  ASSIGN_OR_RETURN(const ManifestPointer latest, reader.GetTracker().Refresh());
+  RETURN_IF_ERROR(PrepareRestore(*database, archive, latest, version_selector, report.source));
   ManifestPointer saved;
   const auto restore = [&](WriteAccess& access) -> Status {
-    const ManifestPointer base = access.queue->GetBase();
-    ASSIGN_OR_RETURN(const RetainedVersion retained, FindVersion(base->manifest, version_selector));
-    ASSIGN_OR_RETURN(Content content,
-                     ReadRetainedContent(engine.GetScheduler(), base->manifest, retained, context));
-    ASSIGN_OR_RETURN(const auto restored, reader.GetLoader().LoadSnapshot(content, context));
-    // Restore is the way out of a damaged current version. The new lineage id still makes
-    // connections discard their caches.
-    const Result<std::shared_ptr<Snapshot>> current = reader.LoadSnapshot(base, context);
-    if (current.status().code() != StatusCode::kCorrupt) RETURN_IF_ERROR(current);
-    ASSIGN_OR_RETURN(content,
-                     CreateRestoredContent(*restored, current.ok() ? **current : *restored));
+    ASSIGN_OR_RETURN(Content content, PrepareRestore(*database, archive, access.queue->GetBase(),
+                                                     version_selector, report.source));
     ASSIGN_OR_RETURN(saved, PublishReplacement(*database, *access.queue, std::move(content),
                                                access.queue->StartUploads(context)));
     return {};
   };
-  RETURN_IF_ERROR(RunExclusiveWrite(
-      *database, true,
-      [&](const Manifest& manifest) { return FindVersion(manifest, version_selector).status(); },
-      restore));
+  RETURN_IF_ERROR(RunValidatedExclusiveWrite(*database, true, CheckIsLive, restore));
   const auto snapshot = reader.GetLoader().LoadSnapshot(saved->manifest.content(), context);
   LogHintError(*database,
                snapshot.ok() ? reader.GetLoader().StoreBootHint(**snapshot) : snapshot.status());
   if (snapshot.ok()) RecordSizeClass(*database, GetSizeClass(**snapshot), true);
-  return DescribeVersion(saved->manifest, DescribeCurrentVersion(saved->manifest));
+  CompactReplayedLog(*database);
+  report.published = DescribeVersion(saved->manifest, DescribeCurrentVersion(saved->manifest));
+  return report;
 }
 
 }  // namespace coldpage

@@ -3,7 +3,7 @@
 #include "db/cleanup.h"
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
-#include "db/references.h"
+#include "db/version_history.h"
 #include "pack/verify_content.h"
 
 namespace coldpage {
@@ -25,38 +25,68 @@ std::string DescribeOwner(const Owner& owner) {
   return fmt::format("node {} (incarnation {:016x})", owner.node_id(), owner.id());
 }
 
+Status VerifyContent(EngineContext& engine, ContentVerifier& verifier, const Content& content) {
+  const MemoryPool::Grant memory = engine.bulk_memory.ReserveWithLowPriority(
+      GetObjectBytes(content), ContentVerifier::kMaxConcurrentObjectCount);
+  return verifier.VerifyContent(content, memory.concurrency);
+}
+
+// Adds damage to the problems. An object that has expired since the manifest was read is none.
+Status RecordProblem(const Status& status, VerifyReport& report) {
+  if (status.code() == StatusCode::kSnapshotExpired) return {};
+  if (status.code() != StatusCode::kCorrupt) return status;
+  if (std::ranges::count(report.problems, status.message()) == 0) {
+    report.problems.push_back(status.message());
+  }
+  return {};
+}
+
+// Returns the last leaf of each replay chain, and counts the versions and the nodes of the archive.
+Result<std::vector<ArchiveEntry>> ListChainEnds(ArchiveReader& archive, const Manifest& manifest,
+                                                VerifyReport& report) {
+  using Action = ArchiveReader::Action;
+  const Result<uint64_t> past_count = CountPastVersions(archive, manifest);
+  RETURN_IF_ERROR(RecordProblem(past_count.status(), report));
+  if (past_count.ok()) report.version_count = *past_count + 1;
+  std::vector<ArchiveEntry> leaves;
+  const Status status = archive.VisitEntries(
+      manifest,
+      [](const ArchiveEntry& entry) { return entry.level() > 0 ? Action::kRead : Action::kList; },
+      [&](const ArchiveEntry& entry, const Manifest*) {
+        ++report.object_count;
+        if (entry.level() > 0) return Status();
+        if (leaves.empty() || IsBase(entry)) leaves.emplace_back();
+        leaves.back() = entry;
+        return Status();
+      });
+  RETURN_IF_ERROR(RecordProblem(status, report));
+  return leaves;
+}
+
 Result<VerifyReport> VerifyManifest(EngineContext& engine, const Manifest& manifest,
                                     const ProgressCallback& report_progress) {
   VerifyReport report;
-  std::set<uint64_t> versions = {manifest.state_version()};
-  for (const RetainedVersion& retained : manifest.retained()) versions.insert(retained.version());
-  report.version_count = versions.size();
-  // Every retained version is a prefix of the log of the manifest or of a copy.
+  ArchiveReader archive(engine.scheduler, {.priority = Priority::kLarge});
+  // Every retained version is a prefix of the log of the manifest, of a copy or of a replay chain.
   const std::vector<ObjectName> copies = ListManifestCopies(manifest);
+  ASSIGN_OR_RETURN(const auto chain_ends, ListChainEnds(archive, manifest, report));
   ContentVerifier verifier(engine.scheduler, manifest.database_name());
-  const auto verify_content = [&](const Content& content) {
-    uint64_t object_bytes = 0;
-    for (const ObjectRef& object : content.objects()) object_bytes += object.size();
-    const MemoryPool::Grant memory = engine.bulk_memory.ReserveWithLowPriority(
-        object_bytes, ContentVerifier::kMaxConcurrentObjectCount);
-    return verifier.VerifyContent(content, memory.concurrency);
+  uint64_t finished_count = 0;
+  const auto verify_content = [&](const Result<Content>& content) -> Status {
+    RETURN_IF_ERROR(content.ok() ? VerifyContent(engine, verifier, *content)
+                                 : RecordProblem(content.status(), report));
+    if (report_progress) report_progress(++finished_count, 1 + copies.size() + chain_ends.size());
+    return {};
   };
   RETURN_IF_ERROR(verify_content(manifest.content()));
-  for (size_t index = 0; index < copies.size(); ++index) {
-    if (report_progress) report_progress(index + 1, copies.size() + 1);
-    const Result<Manifest> copy = ReadManifestCopy(engine.scheduler, manifest.database_name(),
-                                                   copies[index], {.priority = Priority::kLarge});
-    const StatusCode code = copy.status().code();
-    if (code == StatusCode::kSnapshotExpired) continue;  // Since the manifest was read.
-    if (code == StatusCode::kCorrupt) {
-      report.problems.push_back(copy.status().message());
-      continue;
-    }
-    RETURN_IF_ERROR(copy);
-    RETURN_IF_ERROR(verify_content(copy->content()));
+  for (const ObjectName& name : copies) {
+    const auto copy = archive.ReadCopy(manifest, name);
+    RETURN_IF_ERROR(copy.ok() ? verify_content((*copy)->content()) : verify_content(copy.status()));
   }
-  if (report_progress) report_progress(copies.size() + 1, copies.size() + 1);
-  report.object_count = verifier.GetObjectCount() + copies.size();
+  for (const ArchiveEntry& leaf : chain_ends) {
+    RETURN_IF_ERROR(verify_content(archive.ReplayLogs(manifest, leaf)));
+  }
+  report.object_count += verifier.GetObjectCount() + copies.size();
   report.checked_bytes = verifier.GetCheckedBytes();
   report.problems.insert(report.problems.end(), verifier.GetProblems().begin(),
                          verifier.GetProblems().end());
@@ -68,14 +98,15 @@ Result<VerifyReport> VerifyManifest(EngineContext& engine, const Manifest& manif
 Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadLiveManifest(engine, database_name));
   const Manifest& manifest = stored->manifest;
-  DatabaseInfo info{.format_version = kManifestFormatVersion,
+  DatabaseInfo info{.format_version = stored->format_version,
                     .version = manifest.version(),
                     .epoch = manifest.epoch(),
                     .owner = DescribeOwner(manifest.owner()),
                     .page_size = manifest.content().page_size(),
                     .page_count = manifest.content().page_count(),
-                    .manifest_bytes = stored->size,
-                    .retained_version_count = static_cast<uint64_t>(manifest.retained_size())};
+                    .manifest_bytes = stored->size};
+  ArchiveReader archive(engine.GetScheduler(), {});
+  ASSIGN_OR_RETURN(info.retained_version_count, CountPastVersions(archive, manifest));
   for (const GroupSummary& group : SummarizeGroups(manifest.content())) {
     info.roles.push_back({group.role, group.object_count, group.stored_bytes});
   }

@@ -48,15 +48,32 @@ struct VersionInfo {
   bool is_current = false;
 };
 
-Result<std::vector<VersionInfo>> ListVersions(Engine& engine, const std::string& database_name);
+struct VersionRange {
+  std::string start;  // A version number or a time. Empty for the oldest version.
+  uint64_t max_count = UINT64_MAX;
+};
+
+// Streams the versions, oldest first and once for each label, until `visit` returns an error.
+Status ListVersions(Engine& engine, const std::string& database_name, const VersionRange& range,
+                    const std::function<Status(const VersionInfo&)>& visit);
+// Returns the version that `selector` names now, and replaces `selector` by its number, so that
+// the operation that follows reads the version that its caller reports.
+Result<VersionInfo> ResolveSelector(Engine& engine, const std::string& database_name,
+                                    std::string& selector);
 // Retains the current version under `label`, until DeleteSnapshotLabel.
 Result<VersionInfo> CreateSnapshotLabel(Engine& engine, const std::string& database_name,
                                         const std::string& label);
 Status DeleteSnapshotLabel(Engine& engine, const std::string& database_name,
                            const std::string& label);
+
+struct RestoreReport {
+  VersionInfo source;
+  VersionInfo published;
+};
+
 // Publishes the pages of a retained version as a new version.
-Result<VersionInfo> RestoreDatabase(Engine& engine, const std::string& database_name,
-                                    const std::string& version_selector);
+Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& database_name,
+                                      const std::string& version_selector);
 
 Status CompactDatabase(Engine& engine, const std::string& database_name);
 

@@ -183,7 +183,7 @@ TEST_F(LifecycleTest, NamesWithInvalidUtf8AreRefused) {
 TEST_F(LifecycleTest, PastVersionsAreReadableBeforeAndAfterCompaction) {
   for (int index = 0; index < 4; ++index) ASSERT_OK(tool_->Increment(index));
   for (int pass = 0; pass < 2; ++pass) {
-    const auto versions = GetValueOrThrow(ListVersions(engine_, kTenant));
+    const auto versions = GetVersions();
     ASSERT_EQ(versions.size(), 5);
     EXPECT_TRUE(versions.back().is_current);
     TestProcess& reader = StartProcess();

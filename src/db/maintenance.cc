@@ -46,7 +46,8 @@ Maintenance::Maintenance(EngineContext& engine, std::string database_name,
       database_name_(std::move(database_name)),
       reader_(std::move(reader)),
       ownership_(ownership),
-      rewrite_lock_(engine.runtime, 1) {}
+      rewrite_lock_(engine.runtime, 1),
+      marker_lock_(engine.runtime, 1) {}
 
 RewriteKind Maintenance::GetDueKind(const Content& content, bool is_idle) const {
   // Looking for damaged sections is too slow to follow every commit.
@@ -158,9 +159,9 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   if (!permit) return MakeBusyError();
   MemoryPool::Grant memory = ReserveRewriteMemory(engine_, source->manifest.content(), kind);
   ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
-  std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context);
+  std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context, [this] { ScheduleCleanup(); });
   Content rewritten;
-  ObjectName copy;
+  ArchiveUploads archived;
   RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
     if (index == 0) {
       ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, kind,
@@ -168,8 +169,7 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
                                                   memory.concurrency,
                                                   engine_.fleet_state->GetObservedJoinColumns()}));
     } else {
-      ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(source->manifest));
-      ScheduleCleanup();
+      ASSIGN_OR_RETURN(archived, uploads->UploadArchiveNodes(source->manifest));
     }
     return {};
   }));
@@ -183,15 +183,13 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
   ASSIGN_OR_RETURN(auto rebased,
                    reader_->GetLoader().LoadSnapshot(
                        RebaseContent(rewritten, head.version.snapshot->GetContent()), context));
-  return queue.Enqueue(
-      {.snapshot = std::move(rebased),
-       .edit =
-           [&engine = engine_, copy, commit_number = rewritten.commit_number()](Manifest& next) {
-             RetainRewrittenContent(next, copy, commit_number, engine.options.retention,
-                                    engine.GetUnixMilliseconds());
-           },
-       .uploads = std::move(uploads),
-       .is_deferred = true});
+  return queue.Enqueue({.snapshot = std::move(rebased),
+                        .edit =
+                            [&options = engine_.options, source, archived](Manifest& next) {
+                              RetainRewrittenContent(source->manifest, archived, options, next);
+                            },
+                        .uploads = std::move(uploads),
+                        .is_deferred = true});
 }
 
 Result<WriterLock> Maintenance::LockWriter() {
@@ -217,6 +215,9 @@ void Maintenance::StoreHints() {
 }
 
 void Maintenance::ScheduleCleanup() {
+  const FifoSemaphore::Permit marker_lock =
+      marker_lock_.Acquire(engine_.options.limits.commit_timeout);
+  if (!marker_lock) return;
   // The run of a pending marker schedules another for whatever is still in its grace period.
   if (engine_.GetUnixMilliseconds() < cleanup_due_time_) return;
   const uint64_t due_time = GetGarbageDueTime(engine_);

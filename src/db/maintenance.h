@@ -6,7 +6,7 @@
 //  1. One rewrite runs at a time, and starts from a published manifest that includes the previous
 //     rewrite. The head then differs from its source by appended commits only.
 //  2. Its result enters the queue that it started in, so a new epoch discards it.
-//  3. The write that publishes it also retains a copy of its source.
+//  3. The write that publishes it also archives a copy of its source.
 
 #include "db/ownership.h"
 
@@ -31,13 +31,13 @@ class Maintenance {
   void StoreHints();
   // Writes a cleanup marker, unless one is pending. Blocks.
   void ScheduleCleanup();
+  // The queue, if it is open and its takeover is published.
+  std::shared_ptr<CommitQueue> GetOwnedQueue() const;
 
  private:
   using KindSelector = std::function<RewriteKind(const Content&)>;
 
   RewriteKind GetDueKind(const Content& content, bool is_idle) const;
-  // The queue, if it is open and its takeover is published.
-  std::shared_ptr<CommitQueue> GetOwnedQueue() const;
   Status RunUrgently(const std::shared_ptr<CommitQueue>& queue, const KindSelector& select_kind);
   Status RunRewrite(CommitQueue& queue, const KindSelector& select_kind);
   Result<PublishOutcome> EnqueueRewrite(CommitQueue& queue, const ManifestPointer& source,
@@ -55,7 +55,8 @@ class Maintenance {
   std::atomic<int> urgent_caller_count_ = 0;
   std::atomic<TimePoint> next_attempt_time_ = TimePoint::min();
   std::atomic<TimePoint> next_repair_time_ = TimePoint::min();
-  std::atomic<uint64_t> cleanup_due_time_ = 0;
+  FifoSemaphore marker_lock_;
+  uint64_t cleanup_due_time_ = 0;  // Guarded by `marker_lock_`.
 };
 
 }  // namespace coldpage

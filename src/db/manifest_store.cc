@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "db/retention.h"
 #include "format/keys.h"
 
 namespace coldpage {
@@ -31,6 +32,7 @@ Result<ManifestPointer> DecodeResponse(const ManifestFetch& fetch,
   ASSIGN_OR_RETURN(stored->manifest, DecodeManifest(response->body.view(), fetch.database_name));
   stored->etag = response->etag;
   stored->size = response->body.size();
+  stored->format_version = GetManifestFormatVersion(response->body.view());
   return stored;
 }
 
@@ -49,12 +51,14 @@ void SubmitFetch(const std::shared_ptr<ManifestFetch>& fetch) {
 }
 
 Status ExplainMissingCopy(FetchScheduler& scheduler, const std::string& database_name,
-                          const ObjectName& name, Priority priority) {
+                          const ObjectName& name, uint64_t archived_version, Priority priority) {
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadManifest(scheduler, database_name, priority));
   const bool is_listed = std::ranges::any_of(
       ListManifestCopies(stored->manifest),
       [&](const ObjectName& listed) { return GetObjectId(listed) == GetObjectId(name); });
-  return MakeError(is_listed ? StatusCode::kCorrupt : StatusCode::kSnapshotExpired,
+  const bool is_archived =
+      archived_version != 0 && archived_version >= stored->manifest.archive_start_version();
+  return MakeError(is_listed || is_archived ? StatusCode::kCorrupt : StatusCode::kSnapshotExpired,
                    "retained manifest {} does not exist", GetObjectKey(database_name, name));
 }
 
@@ -85,7 +89,7 @@ Status CheckIsLive(const Manifest& manifest) {
 
 Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name) {
   manifest.clear_history();
-  manifest.clear_retained();
+  EraseIf(*manifest.mutable_retained(), std::not_fn(IsLoggedVersion));
   manifest.clear_grace_periods();
   manifest.set_commit_id(name.nonce());
   return EncodeManifest(manifest);
@@ -105,13 +109,14 @@ std::vector<ObjectName> ListManifestCopies(const Manifest& manifest) {
 }
 
 Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& database_name,
-                                  const ObjectName& name, const FetchContext& context) {
+                                  const ObjectName& name, const FetchContext& context,
+                                  uint64_t archived_version) {
   const std::string key = GetObjectKey(database_name, name);
   for (int read_count = 1;; ++read_count) {
     const Result<StoreResponse> response =
         scheduler.Execute({.key = key}, {.context = context, .tenant = database_name});
     if (response.status().code() == StatusCode::kNotFound) {
-      return ExplainMissingCopy(scheduler, database_name, name, context.priority);
+      return ExplainMissingCopy(scheduler, database_name, name, archived_version, context.priority);
     }
     RETURN_IF_ERROR(response);
     Result<Manifest> copy = DecodeManifest(response->body.view(), database_name);

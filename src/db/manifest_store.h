@@ -16,6 +16,7 @@ struct StoredManifest {
   Manifest manifest;
   std::string etag;
   uint64_t size = 0;
+  uint32_t format_version = kManifestFormatVersion;
 };
 
 using ManifestPointer = std::shared_ptr<const StoredManifest>;
@@ -32,13 +33,16 @@ Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::strin
 // Returns kNoSuchDatabase unless the state is LIVE.
 Status CheckIsLive(const Manifest& manifest);
 
-// Returns the stored form of `manifest` as the retained copy `name`, without its own retained list.
+// Returns the stored form of `manifest` as the copy `name`, which lists only the versions in its
+// log.
 Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name);
 // Returns the distinct copies that the retained versions and grace periods name.
 std::vector<ObjectName> ListManifestCopies(const Manifest& manifest);
-// For a missing copy, returns kCorrupt if the current manifest names it, or else kSnapshotExpired.
+// For a missing copy, returns kCorrupt if the current manifest references it, or else
+// kSnapshotExpired. `archived_version` is the last version of the copy's ArchiveEntry, or zero.
 Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& database_name,
-                                  const ObjectName& name, const FetchContext& context);
+                                  const ObjectName& name, const FetchContext& context,
+                                  uint64_t archived_version = 0);
 
 // Epoch, sequence and nonce.
 using ObjectId = std::tuple<uint64_t, uint64_t, uint64_t>;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "db/manifest_transition.h"
 #include "format/keys.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -70,6 +72,10 @@ Status ResolveOutcome(const Manifest& sent, const Manifest& current) {
 
 WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
                            const std::shared_ptr<QueryTrace>& trace) {
+  if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
+    GetLogger().error("{}", status.message());
+    return {std::move(status)};
+  }
   Result<std::string> bytes = EncodeManifest(next);
   if (!bytes.ok()) return {bytes.status()};
   const StoreRequest request{.method = StoreMethod::kPut,

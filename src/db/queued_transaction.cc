@@ -44,8 +44,10 @@ bool QueuedTransaction::DependsOnBaseOf(const WriteTransaction& earlier) const {
 Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
   COLDPAGE_CHECK(access_.writer_lock.head != nullptr);
   EngineContext& engine = database_->GetEngine();
-  const std::shared_ptr<UploadBatch> uploads =
-      access_.queue->StartUploads({Priority::kLarge, context_.trace, "commit"});
+  // The marker makes cleanup find the uploads of a large commit after a crash.
+  const std::shared_ptr<UploadBatch> uploads = access_.queue->StartUploads(
+      {Priority::kLarge, context_.trace, "commit"},
+      [&maintenance = database_->GetMaintenance()] { maintenance.ScheduleCleanup(); });
   Result<DatabaseVersion> version = PublishChanges(changes, uploads);
   ReleaseLock();
   if (version.ok()) {
@@ -88,7 +90,10 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
                               .trace = context_.trace});
   ReleaseLock();
   ASSIGN_OR_RETURN(const ManifestPointer saved, access_.queue->WaitForOutcome(outcome));
-  version.version = saved->manifest.version();
+  const RetainedVersion published =
+      FindCommit(saved->manifest, version.snapshot->GetContent().commit_number());
+  version.version = published.version();
+  version.time = ToWallTime(published.time());
   return version;
 }
 

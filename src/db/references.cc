@@ -1,6 +1,6 @@
 #include "db/references.h"
 
-#include <algorithm>
+#include "db/archive_reader.h"
 
 namespace coldpage {
 namespace {
@@ -10,34 +10,42 @@ constexpr int kMaxManifestReadCount = 3;
 
 }  // namespace
 
-Result<ManifestCopies> ReadManifestCopies(FetchScheduler& scheduler, const Manifest& manifest,
-                                          Priority priority) {
+std::set<ObjectId> ListContentObjects(const Content& content) {
+  std::set<ObjectId> objects;
+  for (const ObjectRef& object : content.objects()) objects.insert(GetObjectId(object.name()));
+  return objects;
+}
+
+Result<std::set<ObjectId>> ReadReferencedObjects(FetchScheduler& scheduler,
+                                                 const Manifest& manifest, Priority priority) {
+  using Action = ArchiveReader::Action;
+  const FetchContext context{.priority = priority, .reason = "retained manifest"};
+  std::set<ObjectId> referenced = ListContentObjects(manifest.content());
   const std::vector<ObjectName> names = ListManifestCopies(manifest);
-  ManifestCopies copies;
   Mutex mutex;
   RETURN_IF_ERROR(RunInParallel(
       scheduler.GetRuntime(), names.size(), kCopyReadConcurrency, [&](size_t index) -> Status {
-        ASSIGN_OR_RETURN(Manifest copy,
-                         ReadManifestCopy(scheduler, manifest.database_name(), names[index],
-                                          {.priority = priority, .reason = "retained manifest"}));
+        ASSIGN_OR_RETURN(const Manifest copy, ReadManifestCopy(scheduler, manifest.database_name(),
+                                                               names[index], context));
         const MutexLock lock(mutex);
-        copies.emplace(GetObjectId(names[index]), std::move(copy));
+        referenced.insert(GetObjectId(names[index]));
+        referenced.merge(ListContentObjects(copy.content()));
         return {};
       }));
-  return copies;
-}
-
-std::set<ObjectId> ListReferencedObjects(const Manifest& manifest, const ManifestCopies& copies) {
-  std::set<ObjectId> referenced;
-  for (const ObjectRef& object : manifest.content().objects()) {
-    referenced.insert(GetObjectId(object.name()));
-  }
-  for (const auto& [copy_id, copy] : copies) {
-    referenced.insert(copy_id);
-    for (const ObjectRef& object : copy.content().objects()) {
-      referenced.insert(GetObjectId(object.name()));
-    }
-  }
+  ArchiveReader reader(scheduler, context);
+  RETURN_IF_ERROR(reader.VisitEntries(
+      manifest,
+      [](const ArchiveEntry& entry) {
+        return entry.level() > 0 || entry.has_objects() ? Action::kRead : Action::kList;
+      },
+      [&](const ArchiveEntry& entry, const Manifest* node) {
+        referenced.insert(GetObjectId(entry.object()));
+        if (!entry.has_objects()) return Status();
+        for (const ObjectRef& object : ListLeafObjects(entry, *node)) {
+          referenced.insert(GetObjectId(object.name()));
+        }
+        return Status();
+      }));
   return referenced;
 }
 
@@ -46,38 +54,16 @@ Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& da
   for (int read_count = 1;; ++read_count) {
     ASSIGN_OR_RETURN(const ManifestPointer stored,
                      ReadManifest(scheduler, database_name, Priority::kInteractive));
-    if (ListReferencedObjects(stored->manifest, {}).contains(GetObjectId(name))) return true;
-    const Result<ManifestCopies> copies =
-        ReadManifestCopies(scheduler, stored->manifest, Priority::kInteractive);
-    if (copies.ok()) {
-      return ListReferencedObjects(stored->manifest, *copies).contains(GetObjectId(name));
-    }
+    if (ListContentObjects(stored->manifest.content()).contains(GetObjectId(name))) return true;
+    const auto referenced =
+        ReadReferencedObjects(scheduler, stored->manifest, Priority::kInteractive);
+    if (referenced.ok()) return referenced->contains(GetObjectId(name));
     // A copy can expire after the manifest was read.
-    if (copies.status().code() != StatusCode::kSnapshotExpired ||
+    if (referenced.status().code() != StatusCode::kSnapshotExpired ||
         read_count == kMaxManifestReadCount) {
-      return copies.status();
+      return referenced.status();
     }
   }
-}
-
-Result<Content> ReadRetainedContent(FetchScheduler& scheduler, const Manifest& manifest,
-                                    const RetainedVersion& retained, const FetchContext& context) {
-  Content content;
-  if (retained.has_manifest_copy()) {
-    ASSIGN_OR_RETURN(Manifest copy, ReadManifestCopy(scheduler, manifest.database_name(),
-                                                     retained.manifest_copy(), context));
-    content = std::move(*copy.mutable_content());
-  } else {
-    content = manifest.content();
-  }
-  while (!content.log().empty() &&
-         content.log().rbegin()->commit_number() > retained.commit_number()) {
-    content.mutable_log()->RemoveLast();
-  }
-  content.set_commit_number(retained.commit_number());
-  content.set_page_size(retained.page_size());
-  content.set_page_count(retained.page_count());
-  return content;
 }
 
 }  // namespace coldpage

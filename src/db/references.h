@@ -1,27 +1,20 @@
 #pragma once
 
-// The objects that a manifest references. References have one level: its own objects, its retained
-// manifest copies, and their objects.
-
-#include <map>
+// The objects that a manifest references: its own, its retained manifest copies and theirs, and the
+// nodes of its archive with the objects that their leaves keep.
 
 #include "db/manifest_store.h"
 
 namespace coldpage {
 
-using ManifestCopies = std::map<ObjectId, Manifest>;
+std::set<ObjectId> ListContentObjects(const Content& content);
 
-// Reads all of them. Any failed read fails the call.
-Result<ManifestCopies> ReadManifestCopies(FetchScheduler& scheduler, const Manifest& manifest,
-                                          Priority priority);
-std::set<ObjectId> ListReferencedObjects(const Manifest& manifest, const ManifestCopies& copies);
+// Any failed read fails the call. Blocks.
+Result<std::set<ObjectId>> ReadReferencedObjects(FetchScheduler& scheduler,
+                                                 const Manifest& manifest, Priority priority);
 
 // Returns whether the database's current manifest references the object. Blocks.
 Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& database_name,
                                 const ObjectName& name);
-
-// Returns the pages of `retained`, which is a version of `manifest`. Blocks.
-Result<Content> ReadRetainedContent(FetchScheduler& scheduler, const Manifest& manifest,
-                                    const RetainedVersion& retained, const FetchContext& context);
 
 }  // namespace coldpage

@@ -11,26 +11,11 @@ constexpr uint64_t kDay = 86'400 * kSecond;
 
 void AddCommit(Manifest& manifest, uint64_t now) {
   const Manifest previous = manifest;
-  if (previous.state() == Manifest::LIVE) RetainReplacedVersion(previous, manifest, now);
+  RetainedVersion change;
+  change.set_time(now);
+  RecordChanges(previous, {&change, 1}, manifest);
   manifest.set_state(Manifest::LIVE);
-  manifest.set_version(previous.version() + 1);
-  manifest.set_state_version(manifest.version());
-  manifest.set_state_time(now);
   ExpireRetainedVersions(manifest, {}, now);
-}
-
-TEST(RetentionTest, RestorePointsStayFewAndTheirGapsGrowWithAge) {
-  Manifest manifest;
-  uint64_t now = kDay;
-  for (; now < 15 * kDay; now += 30 * kSecond) AddCommit(manifest, now);
-  EXPECT_LE(manifest.retained_size(), 40);
-  EXPECT_LT(manifest.ByteSizeLong(), 1500);
-  EXPECT_GT(now - manifest.retained(0).time(), 4 * kDay);
-  EXPECT_LE(now - manifest.retained(0).time(), 7 * kDay + 60 * kSecond);
-  for (int index = 1; index < manifest.retained_size(); ++index) {
-    const uint64_t gap_start_time = manifest.retained(index - 1).replaced_time();
-    EXPECT_LE(manifest.retained(index).time() - gap_start_time, (now - gap_start_time) / 2);
-  }
 }
 
 TEST(RetentionTest, DefaultSettingsDoNotShortenAnExtendedWindow) {
@@ -43,16 +28,6 @@ TEST(RetentionTest, DefaultSettingsDoNotShortenAnExtendedWindow) {
   ExpireRetainedVersions(manifest, {.can_shorten_restore_window = true}, 20 * kDay);
   EXPECT_EQ(manifest.retained_size(), 1);
   EXPECT_EQ(manifest.extended_restore_window(), 0);
-}
-
-TEST(RetentionTest, StateBeforeABurstStaysForTheWholeWindow) {
-  Manifest manifest;
-  AddCommit(manifest, kDay);
-  AddCommit(manifest, 2 * kDay);
-  for (uint64_t index = 0; index < 5000; ++index) AddCommit(manifest, 30 * kDay + index);
-  AddCommit(manifest, 36 * kDay);
-  EXPECT_EQ(GetValueOrThrow(FindVersion(manifest, "1970-01-20T00:00:00Z")).version(), 2);
-  EXPECT_STATUS(FindVersion(manifest, "1970-01-02T12:00:00Z"), kNotFound);
 }
 
 TEST(VersionSelectorTest, ParsesRfc3339Times) {

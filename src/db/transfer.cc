@@ -89,8 +89,7 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
                    const Content& content, UploadBatch& uploads,
                    const ProgressCallback& report_progress) {
   EngineContext& engine = source.GetEngine();
-  uint64_t total_bytes = 0;
-  for (const ObjectRef& object : content.objects()) total_bytes += object.size();
+  const uint64_t total_bytes = GetObjectBytes(content);
   Mutex progress_mutex;
   uint64_t finished_bytes = 0;
   return RunInParallel(
@@ -168,6 +167,7 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
                                     return content;
                                   }));
   RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
+  if (!options.version_selector.empty()) CompactReplayedLog(*database);
   return {};
 }
 

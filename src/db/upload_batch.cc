@@ -22,11 +22,13 @@ void UploadSequencer::SkipSequences(uint64_t sequence) {
 }
 
 UploadBatch::UploadBatch(EngineContext& engine, std::string database_name,
-                         std::shared_ptr<UploadSequencer> sequencer, FetchContext context)
+                         std::shared_ptr<UploadSequencer> sequencer, FetchContext context,
+                         Task before_upload)
     : engine_(engine),
       database_name_(std::move(database_name)),
       sequencer_(std::move(sequencer)),
-      context_(std::move(context)) {}
+      context_(std::move(context)),
+      before_upload_(std::move(before_upload)) {}
 
 ObjectName UploadBatch::AllocateName() {
   ObjectName name;
@@ -47,11 +49,30 @@ Result<ObjectName> UploadBatch::UploadObject(Bytes body) {
   return name;
 }
 
-Result<ObjectName> UploadBatch::UploadManifestCopy(const Manifest& manifest) {
+Result<ObjectName> UploadBatch::UploadManifestCopy(Manifest manifest) {
   ObjectName name = AllocateName();
-  ASSIGN_OR_RETURN(std::string body, EncodeManifestCopy(manifest, name));
+  ASSIGN_OR_RETURN(std::string body, EncodeManifestCopy(std::move(manifest), name));
   RETURN_IF_ERROR(SendRequest({.method = StoreMethod::kPut, .body = Bytes(std::move(body))}, name));
   return name;
+}
+
+Result<ArchiveUploads> UploadBatch::UploadArchiveNodes(const Manifest& source) {
+  ArchiveUploads uploads;
+  const std::optional<Manifest> index_node =
+      BuildIndexNode(source, engine_.options.limits.index_node_entry_count);
+  RETURN_IF_ERROR(
+      RunInParallel(engine_.runtime, index_node ? 2 : 1, 2, [&](size_t index) -> Status {
+        if (index == 0) {
+          Manifest leaf = source;
+          leaf.clear_archive();
+          ASSIGN_OR_RETURN(uploads.copy, UploadManifestCopy(std::move(leaf)));
+        } else {
+          ASSIGN_OR_RETURN(const ObjectName name, UploadManifestCopy(*index_node));
+          uploads.index_entry = DescribeIndexNode(*index_node, name);
+        }
+        return {};
+      }));
+  return uploads;
 }
 
 Status UploadBatch::CopyObject(const std::string& source_key, const ObjectName& name) {
@@ -59,6 +80,7 @@ Status UploadBatch::CopyObject(const std::string& source_key, const ObjectName& 
 }
 
 Status UploadBatch::SendRequest(StoreRequest request, const ObjectName& name) {
+  if (before_upload_) before_upload_();
   request.key = GetObjectKey(database_name_, name);
   const Duration timeout =
       kBaseUploadTimeout + std::chrono::seconds(request.body.size() / kMinUploadBytesPerSecond);

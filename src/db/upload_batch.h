@@ -36,12 +36,13 @@ class UploadSequencer {
 // The uploads that one manifest change will reference. Thread-safe.
 class UploadBatch final : public ObjectUploader {
  public:
+  // `before_upload` is optional, and is called before each request.
   UploadBatch(EngineContext& engine, std::string database_name,
-              std::shared_ptr<UploadSequencer> sequencer, FetchContext context);
+              std::shared_ptr<UploadSequencer> sequencer, FetchContext context, Task before_upload);
   ~UploadBatch() override { Close(); }
 
   Result<ObjectName> UploadObject(Bytes body) override;
-  Result<ObjectName> UploadManifestCopy(const Manifest& manifest);
+  Result<ArchiveUploads> UploadArchiveNodes(const Manifest& source);
   // The caller keeps `name` unique and unsealed: it holds exclusive access in a new epoch.
   Status CopyObject(const std::string& source_key, const ObjectName& name);
 
@@ -50,12 +51,14 @@ class UploadBatch final : public ObjectUploader {
 
  private:
   ObjectName AllocateName();
+  Result<ObjectName> UploadManifestCopy(Manifest manifest);
   Status SendRequest(StoreRequest request, const ObjectName& name);
 
   EngineContext& engine_;
   const std::string database_name_;
   const std::shared_ptr<UploadSequencer> sequencer_;
   const FetchContext context_;
+  const Task before_upload_;
   uint64_t first_sequence_ GUARDED_BY(sequencer_->mutex_) = 0;
 };
 

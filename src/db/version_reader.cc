@@ -19,8 +19,8 @@ bool IsSameContent(const Content& left, const Content& right) {
 }
 
 DatabaseVersion MakeVersion(const Manifest& manifest, std::shared_ptr<Snapshot> snapshot) {
-  return {std::move(snapshot), manifest.version(), manifest.state_id(), manifest.lineage_id(),
-          manifest.deletion_time()};
+  return {std::move(snapshot),   manifest.version(),       manifest.state_id(),
+          manifest.lineage_id(), manifest.deletion_time(), ToWallTime(manifest.state_time())};
 }
 
 }  // namespace

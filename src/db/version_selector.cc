@@ -1,5 +1,7 @@
 #include "db/version_selector.h"
 
+#include <fmt/chrono.h>
+
 #include <regex>
 
 #include "db/manifest_store.h"
@@ -39,28 +41,32 @@ std::optional<int64_t> ParseTime(const std::string& text) {
   return time.time_since_epoch().count();
 }
 
-Result<RetainedVersion> FindVersion(const Manifest& manifest, const std::string& selector) {
+Result<RetainedVersion> FindLabel(const Manifest& manifest, const std::string& label) {
   RETURN_IF_ERROR(CheckIsLive(manifest));
-  const std::optional<uint64_t> number = ParseUnsigned(selector);
-  const std::optional<int64_t> time = ParseTime(selector);
-  if (!number && !time && !ValidateLabel(selector).ok()) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "{:?} is not a label, a version number or an RFC 3339 time such as "
-                     "2030-01-31T12:00:00Z",
-                     selector.substr(0, 2 * kMaxLabelLength));
+  for (const RetainedVersion& retained : manifest.retained()) {
+    if (retained.label() == label) return retained;
   }
-  const auto is_match = [&](const RetainedVersion& retained) {
-    if (time) return static_cast<int64_t>(retained.time()) <= *time;
-    if (!number) return retained.label() == selector;
-    return retained.version() <= *number &&
-           *number <= (retained.last_version() == 0 ? manifest.version() : retained.last_version());
-  };
-  if (RetainedVersion current = DescribeCurrentVersion(manifest); is_match(current)) return current;
-  const auto found =
-      std::find_if(manifest.retained().rbegin(), manifest.retained().rend(), is_match);
-  if (found != manifest.retained().rend()) return *found;
   return MakeError(StatusCode::kNotFound, "database {:?} retains no version for {:?}",
-                   manifest.database_name(), selector);
+                   manifest.database_name(), label);
+}
+
+Result<HistoryPosition> ParseHistoryPosition(const std::string& text, bool accepts_label) {
+  if (const std::optional<uint64_t> version = ParseUnsigned(text)) return HistoryPosition{*version};
+  if (const std::optional<int64_t> time = ParseTime(text)) return HistoryPosition{.time = time};
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "{:?} is not {}a version number or an RFC 3339 time such as 2030-01-31T12:00:00Z",
+      text.substr(0, 2 * kMaxLabelLength), accepts_label ? "a label, " : "");
+}
+
+std::string FormatWallTime(WallTime time) {
+  const auto milliseconds = static_cast<int64_t>(ToWholeMilliseconds(time.time_since_epoch()));
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(milliseconds / 1000),
+                     milliseconds % 1000);
+}
+
+std::string FormatVersion(uint64_t version, WallTime time) {
+  return fmt::format("version {} of {}", version, FormatWallTime(time));
 }
 
 }  // namespace coldpage

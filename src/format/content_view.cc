@@ -271,6 +271,12 @@ bool IsSameSegment(const SegmentRef& left, const SegmentRef& right) {
          left.length() == right.length() && left.checksum() == right.checksum();
 }
 
+uint64_t GetObjectBytes(const Content& content) {
+  uint64_t byte_count = 0;
+  for (const ObjectRef& object : content.objects()) byte_count += object.size();
+  return byte_count;
+}
+
 std::vector<SegmentRef> ListSegments(const Content& content) {
   std::vector<SegmentRef> references;
   if (content.has_boot()) references.push_back(content.boot());

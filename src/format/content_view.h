@@ -18,6 +18,8 @@ Result<std::shared_ptr<const Segment>> DecodeSegment(const SegmentRef& reference
 bool IsSameSegment(const SegmentRef& left, const SegmentRef& right);
 // Returns the segments that `content` needs, oldest first.
 std::vector<SegmentRef> ListSegments(const Content& content);
+// Returns the stored size of the objects of `content`.
+uint64_t GetObjectBytes(const Content& content);
 
 // What the records of a log cost to upload and to keep in memory.
 struct LogSize {

@@ -11,10 +11,18 @@ namespace {
 constexpr std::string_view kMagic = "CPMF";
 constexpr size_t kChecksumOffset = 8;
 constexpr size_t kHeaderBytes = 16;
+constexpr int kMaxFormat1RestorePointCount = 64;
+constexpr uint32_t kMaxArchiveLevel = 16;
+constexpr int kMaxArchiveEntryCount = 512;
 
 bool AreListsWithinLimits(const Manifest& manifest) {
   return manifest.history_size() <= kMaxHistoryEpochCount &&
-         manifest.retained_size() <= kMaxRestorePointCount + kMaxLabelCount &&
+         manifest.retained_size() <=
+             manifest.content().log_size() + kMaxFormat1RestorePointCount + kMaxLabelCount &&
+         manifest.archive_size() <= kMaxArchiveEntryCount &&
+         std::ranges::all_of(
+             manifest.archive(),
+             [](const ArchiveEntry& entry) { return entry.level() <= kMaxArchiveLevel; }) &&
          manifest.grace_periods_size() <= kMaxGracePeriodCount;
 }
 
@@ -85,6 +93,10 @@ Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view databas
     return MakeCorruptError(database_name, "names another database");
   }
   return manifest;
+}
+
+uint32_t GetManifestFormatVersion(std::string_view bytes) {
+  return ByteReader(bytes.substr(kMagic.size())).ReadFixed<uint32_t>();
 }
 
 }  // namespace coldpage

@@ -12,10 +12,9 @@
 
 namespace coldpage {
 
-inline constexpr uint32_t kManifestFormatVersion = 1;
+inline constexpr uint32_t kManifestFormatVersion = 2;
 inline constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 inline constexpr int kMaxHistoryEpochCount = 256;
-inline constexpr int kMaxRestorePointCount = 64;
 inline constexpr int kMaxLabelCount = 256;
 inline constexpr int kMaxGracePeriodCount = 256;
 
@@ -25,5 +24,12 @@ Result<std::string> EncodeManifest(const Manifest& manifest);
 // Returns kUnsupported for a newer format, and kCorrupt for damaged bytes or for the manifest of a
 // database other than `database_name`.
 Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view database_name);
+// Requires that DecodeManifest accepts `bytes`.
+uint32_t GetManifestFormatVersion(std::string_view bytes);
+
+// Returns whether `retained` is kept only as a prefix of the enclosing manifest's log.
+inline bool IsLoggedVersion(const RetainedVersion& retained) {
+  return retained.label().empty() && !retained.has_manifest_copy();
+}
 
 }  // namespace coldpage

@@ -74,6 +74,10 @@ bool IsIdleCompactionDue(const Content& content);
 Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, RewriteKind kind,
                                const PackContext& context);
 
+// Appends the log records of `later` that follow the last commit of `content`, with the objects
+// that they uploaded. Does not block.
+void AppendLaterCommits(const Content& later, Content& content);
+
 // Returns `rewritten` followed by the log records of `current` that came after it. Requires that
 // `current` is the content that was rewritten plus AppendCommit calls only. Does not block.
 Content RebaseContent(const Content& rewritten, const Content& current);

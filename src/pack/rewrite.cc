@@ -235,21 +235,23 @@ Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, Rewrit
   return FlushContent(snapshot, context);
 }
 
-Content RebaseContent(const Content& rewritten, const Content& current) {
-  Content result = CreateEmptyContent(current);
-  *result.mutable_objects() = rewritten.objects();
-  if (rewritten.has_boot()) *result.mutable_boot() = rewritten.boot();
-  if (rewritten.has_overlay()) *result.mutable_overlay() = rewritten.overlay();
+void AppendLaterCommits(const Content& later, Content& content) {
   std::set<uint64_t> later_objects;
-  for (const CommitRecord& record : current.log()) {
-    if (record.commit_number() <= rewritten.commit_number()) continue;
-    *result.add_log() = record;
+  for (const CommitRecord& record : later.log()) {
+    if (record.commit_number() <= content.commit_number()) continue;
+    *content.add_log() = record;
     later_objects.insert(record.object_identities().begin(), record.object_identities().end());
   }
-  COLDPAGE_CHECK(rewritten.commit_number() + result.log_size() == current.commit_number());
-  for (const ObjectRef& object : current.objects()) {
-    if (later_objects.contains(object.identity())) *result.add_objects() = object;
+  for (const ObjectRef& object : later.objects()) {
+    if (later_objects.contains(object.identity())) *content.add_objects() = object;
   }
+  CopyDimensions(later, content);
+}
+
+Content RebaseContent(const Content& rewritten, const Content& current) {
+  Content result = rewritten;
+  AppendLaterCommits(current, result);
+  COLDPAGE_CHECK(rewritten.commit_number() + result.log_size() == current.commit_number());
   return result;
 }
 

@@ -1,13 +1,12 @@
 #include "server/admin_endpoint.h"
 
-#include <fmt/chrono.h>
-
 #include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "server/api_error.h"
+#include "server/history_routes.h"
 #include "server/limits.h"
 #include "server/upload_file.h"
 #include "util/checksum.h"
@@ -26,12 +25,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerifyReport, version_count, object_count, ch
 // NOLINTEND(readability-identifier-naming)
 
 static void to_json(nlohmann::json& json, const VersionInfo& version) {
-  const std::time_t time = std::chrono::system_clock::to_time_t(version.time);
-  json = {{"version", version.version},
-          {"time", fmt::format("{:%FT%TZ}", fmt::gmtime(time))},
-          {"label", version.label},
-          {"database_bytes", version.database_bytes},
-          {"is_current", version.is_current}};
+  json = ConvertToJson(version);
+}
+
+static void to_json(nlohmann::json& json, const RestoreReport& report) {
+  json = report.published;
+  json["source"] = report.source;
 }
 
 namespace {
@@ -64,6 +63,7 @@ std::vector<std::string_view> GetParameterNames(std::string_view route) {
   if (route == "PUT NAME/file") return {"force"};
   if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
   if (route == "POST NAME/fork") return {"source", "version", "force"};
+  if (route == "GET NAME/versions") return {"from", "limit"};
   if (route == "POST NAME/gc") return {"dry_run"};
   if (route.ends_with(" NAME/snapshot")) return {"label"};
   return {};
@@ -122,14 +122,13 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   if (route == "GET NAME") return MakeResponse(InspectDatabase(engine_, name));
   if (route == "PUT NAME/file") return ImportFile(exchange, name, transfer);
   if (route == "GET NAME/file") return MakeResponse(ExportFile(exchange, name, transfer));
-  if (route == "GET NAME/versions") return MakeResponse(ListVersions(engine_, name));
+  if (route == "GET NAME/versions") return MakeResponse(StreamVersions(engine_, name, exchange));
   if (route == "PUT NAME/snapshot") return MakeResponse(CreateSnapshotLabel(engine_, name, label));
   if (route == "DELETE NAME/snapshot") {
     return MakeResponse(DeleteSnapshotLabel(engine_, name, label));
   }
   if (route == "POST NAME/fork") {
-    return MakeResponse(
-        ForkDatabase(engine_, exchange.GetQueryParameter("source"), name, transfer));
+    return MakeResponse(ForkVersion(engine_, exchange.GetQueryParameter("source"), name, transfer));
   }
   if (route == "POST NAME/restore") {
     return MakeResponse(RestoreDatabase(engine_, name, transfer.version_selector));
@@ -171,26 +170,31 @@ Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& data
   TransferDirectory directory(temporary_directory_);
   std::atomic<uint64_t> written_checksum = 0;
   TransferOptions export_options = options;
+  ASSIGN_OR_RETURN(const HttpFields fields,
+                   ResolveVersionFields(engine_, database_name, export_options.version_selector));
   export_options.observe_write = [&](uint64_t offset, std::string_view page) {
     written_checksum += SumBlockChecksums(offset, page);
     return directory.ReserveBytes(page.size());
   };
   RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), export_options));
-  return exchange.StreamResponse("application/vnd.sqlite3", [&](const BodyConsumer& send) {
-    std::ifstream file(directory.GetFilePath(), std::ios::binary);
-    std::string buffer(kReadBufferBytes, '\0');
-    uint64_t read_checksum = 0;
-    for (uint64_t offset = 0; file.read(buffer.data(), kReadBufferBytes).gcount() > 0;
-         offset += file.gcount()) {
-      const std::string_view bytes(buffer.data(), file.gcount());
-      read_checksum += SumBlockChecksums(offset, bytes);
-      RETURN_IF_ERROR(send(bytes));
-    }
-    if (!file.eof()) return MakeErrnoError("read the exported file");
-    // An error leaves the reply without its last chunk, so the client's transfer fails.
-    if (read_checksum == written_checksum) return Status();
-    return Status(StatusCode::kIoError, "the exported file was damaged on this node's disk");
-  });
+  return exchange.StreamResponse(
+      "application/vnd.sqlite3",
+      [&](const BodyConsumer& send) {
+        std::ifstream file(directory.GetFilePath(), std::ios::binary);
+        std::string buffer(kReadBufferBytes, '\0');
+        uint64_t read_checksum = 0;
+        for (uint64_t offset = 0; file.read(buffer.data(), kReadBufferBytes).gcount() > 0;
+             offset += file.gcount()) {
+          const std::string_view bytes(buffer.data(), file.gcount());
+          read_checksum += SumBlockChecksums(offset, bytes);
+          RETURN_IF_ERROR(send(bytes));
+        }
+        if (!file.eof()) return MakeErrnoError("read the exported file");
+        // An error leaves the reply without its last chunk, so the client's transfer fails.
+        if (read_checksum == written_checksum) return Status();
+        return Status(StatusCode::kIoError, "the exported file was damaged on this node's disk");
+      },
+      fields);
 }
 
 }  // namespace coldpage

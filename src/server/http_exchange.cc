@@ -106,11 +106,13 @@ bool HttpExchange::IsClientDisconnected() const {
 }
 
 Status HttpExchange::StreamResponse(const std::string& content_type,
-                                    const std::function<Status(const BodyConsumer&)>& produce) {
+                                    const std::function<Status(const BodyConsumer&)>& produce,
+                                    const HttpFields& fields) {
   std::string chunk;
   const auto flush_chunk = [&]() -> Status {
     if (!std::exchange(is_streamed_, true)) {
-      RETURN_IF_ERROR(connection_.WriteChunkedResponseHead({.content_type = content_type}, false));
+      RETURN_IF_ERROR(connection_.WriteChunkedResponseHead(
+          {.content_type = content_type, .fields = fields}, false));
     }
     return chunk.empty() ? Status() : connection_.WriteChunk(std::exchange(chunk, {}));
   };

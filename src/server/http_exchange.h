@@ -37,7 +37,8 @@ class HttpExchange {
   // Sends a 200 response with the body that `produce` passes to its argument. After an early
   // failure, an error can still be sent. A later failure truncates the response.
   Status StreamResponse(const std::string& content_type,
-                        const std::function<Status(const BodyConsumer&)>& produce);
+                        const std::function<Status(const BodyConsumer&)>& produce,
+                        const HttpFields& fields = {});
   bool IsResponseStreamed() const { return is_streamed_; }
 
  private:

@@ -9,7 +9,14 @@ namespace coldpage {
 
 class MemoryStore::Bucket {
  public:
+  // Reports the time as a Date header does, in whole seconds.
   Result<StoreResponse> ApplyRequest(const StoreRequest& request, WallTime now) {
+    Result<StoreResponse> response = ApplyMethod(request, now);
+    if (response.ok()) response->store_time = {std::chrono::floor<std::chrono::seconds>(now)};
+    return response;
+  }
+
+  Result<StoreResponse> ApplyMethod(const StoreRequest& request, WallTime now) {
     RETURN_IF_ERROR(ValidateRequest(request));
     const MutexLock lock(mutex_);
     switch (request.method) {

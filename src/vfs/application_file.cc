@@ -61,6 +61,7 @@ ApplicationFile::~ApplicationFile() {
   if (const Status status = GetSession().GetDatabase().FinishBackgroundWork(); !status.ok()) {
     GetLogger().info("background work at close: {}", status.ToString());
   }
+  GetSession().GetEngine().RunDueCleanups(/*is_background=*/false);
 }
 
 int ApplicationFile::Lock(int level) {

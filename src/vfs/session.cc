@@ -46,6 +46,7 @@ Status Session::BeginRequest(const RequestOptions& options) {
   if (version_) return CheckToken(*version_);
   ASSIGN_OR_RETURN(request_version_, ReadCurrentVersion());
   version_number_ = request_version_->version;
+  version_time_ = request_version_->time;
   return {};
 }
 
@@ -122,6 +123,7 @@ void Session::SetVersion(DatabaseVersion version) {
   page_size_ = version.snapshot ? version.snapshot->GetPageSize() : 0;
   file_size_ = version.snapshot ? uint64_t{page_size_} * version.snapshot->GetPageCount() : 0;
   version_number_ = version.version;
+  version_time_ = version.time;
   version_ = std::move(version);
 }
 

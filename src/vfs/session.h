@@ -65,6 +65,7 @@ class Session {
   std::function<Status(uint64_t, std::span<char>)> CreateConcurrentReader() const;
 
   uint64_t GetVersionNumber() const { return version_number_; }
+  WallTime GetVersionTime() const { return version_time_; }
   uint64_t GetSavedCommitCount() const { return saved_commit_count_; }
 
  private:
@@ -108,6 +109,7 @@ class Session {
   CommitOutcome commit_outcome_ = CommitOutcome::kNotSaved;
 
   uint64_t version_number_ = 0;
+  WallTime version_time_;
   uint64_t saved_commit_count_ = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "db/version_selector.h"
 #include "vfs/database_file.h"
 #include "vfs/fork_guard.h"
 #include "vfs/last_error.h"
@@ -33,6 +34,13 @@ Session* FindSession(sqlite3_context* context, int argument_count, sqlite3_value
 void ReturnVersion(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
   if (const Session* session = FindSession(context, argument_count, arguments)) {
     sqlite3_result_int64(context, static_cast<sqlite3_int64>(session->GetVersionNumber()));
+  }
+}
+
+void ReturnVersionTime(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
+  const Session* session = FindSession(context, argument_count, arguments);
+  if (session != nullptr && session->GetVersionNumber() != 0) {
+    SetTextResult(context, FormatWallTime(session->GetVersionTime()));
   }
 }
 
@@ -74,6 +82,7 @@ void RegisterFunction(sqlite3* connection, const char* name, int max_argument_co
 
 void RegisterVersionFunction(sqlite3* connection) {
   RegisterFunction(connection, "coldpage_version", 1, ReturnVersion);
+  RegisterFunction(connection, "coldpage_version_time", 1, ReturnVersionTime);
 }
 
 void RegisterProcessFunctions(sqlite3* connection) {

@@ -4,7 +4,8 @@
 
 namespace coldpage {
 
-// Adds coldpage_version([schema]): the manifest version of the current or last transaction.
+// Adds coldpage_version([schema]) and coldpage_version_time([schema]): the version of the current
+// or last transaction, and its time.
 void RegisterVersionFunction(sqlite3* connection);
 
 // Adds coldpage_stats([schema]) and coldpage_last_error(). They report on the whole process and

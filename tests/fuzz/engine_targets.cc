@@ -83,7 +83,8 @@ bool RunOperations(const std::string& key, std::string_view bytes) {
       return CompactDatabase(engine, kName).ok();
     case 6:
       process.runtime.AdvanceWallTime(std::chrono::hours(24));
-      return ListVersions(engine, kName).ok() && CollectGarbage(engine, kName, false).ok();
+      return ListVersions(engine, kName, {}, [](const VersionInfo&) { return Status(); }).ok() &&
+             CollectGarbage(engine, kName, false).ok();
     default:
       return RestoreDatabase(engine, kName, kLabel).ok();
   }

@@ -47,7 +47,7 @@ ChangeCount Client::GetRequiredChangeCount() const {
 std::string Client::DrawSelector(const DatabaseModel& model) {
   Random& random = world_.random;
   const Manifest& manifest = world_.checker.GetManifest(model.GetName());
-  if (manifest.retained().empty() || random.DrawChance(0.2)) {
+  if (manifest.retained().empty() || random.DrawChance(manifest.archive().empty() ? 0.2 : 0.6)) {
     return std::to_string(random.DrawInteger(0, model.GetVersion()));
   }
   const RetainedVersion& retained = manifest.retained(random.DrawIndex(manifest.retained_size()));

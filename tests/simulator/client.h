@@ -39,6 +39,10 @@ class Client {
   Status DropCaches();
   Status SuspectNode();
 
+  // Defined in client_history.cc. Compares the listed versions with the model, and reads some of
+  // them by number and by time. Requires that no process writes.
+  Status CheckHistory();
+
  private:
   Engine& GetEngine() { return process_.GetEngine(); }
   // Returns the number of changes that a transaction has to see if it begins now.
@@ -57,6 +61,8 @@ class Client {
   Status CommitTransaction(WriteTransaction& transaction, Connection& connection);
   Status RunReplacement(std::function<bool(StateId)> is_expected_state,
                         const std::function<Status()>& replace);
+  // `start_time` is on the store's clock.
+  void CheckCommitTime(WallTime start_time, WallTime commit_time) const;
   void FinishChange(Change& change, const Status& status);
   // A stale lease read has a window of milliseconds, which random reads would rarely hit.
   void StartLeaseReads();

@@ -116,6 +116,7 @@ Status Client::CommitTransaction(WriteTransaction& transaction, Connection& conn
                                               .base_version = base.version,
                                               .parent = parent,
                                               .session_version = connection.last_commit_version});
+  const WallTime start_time = world_.runtime.GetWallTime();
   const Result<DatabaseVersion> saved =
       transaction.Commit(*world_.states.CreateChanges(parent, state));
   FinishChange(change, saved.status());
@@ -124,6 +125,7 @@ Status Client::CommitTransaction(WriteTransaction& transaction, Connection& conn
     world_.recorder.ReportViolation("P1", "state {} is acknowledged as version {}, expected {}",
                                     state, saved->version, change.published_version);
   }
+  CheckCommitTime(start_time, saved->time);
   connection.last_commit_version = saved->version;
   return {};
 }

@@ -26,8 +26,18 @@ bool DatabaseModel::HasHadState(std::optional<StateId> state, ChangeCount min_co
   });
 }
 
-void DatabaseModel::RecordPublication(ProcessId writer, std::optional<StateId> state,
-                                      bool is_new_lineage) {
+std::vector<uint64_t> DatabaseModel::ListChangedVersions() const {
+  std::vector<uint64_t> versions;
+  for (uint64_t version = GetVersion(); publications_[version].state; --version) {
+    if (publications_[version].change_count != publications_[version - 1].change_count) {
+      versions.push_back(version);
+    }
+  }
+  return versions;
+}
+
+void DatabaseModel::RecordPublication(uint64_t version, ProcessId writer,
+                                      std::optional<StateId> state, bool is_new_lineage) {
   const Publication previous = publications_.back();
   Publication publication{writer, state, previous.change_count, is_new_lineage};
   if (state.has_value() != previous.state.has_value() || (state && is_new_lineage)) {
@@ -35,7 +45,7 @@ void DatabaseModel::RecordPublication(ProcessId writer, std::optional<StateId> s
   } else if (state && previous.state) {
     PublishCommits(publication, *state, *previous.state);
   }
-  publications_.push_back(publication);
+  publications_.resize(std::max(publications_.size(), version + 1), publication);
 }
 
 void DatabaseModel::PublishCommits(Publication& publication, StateId state,
@@ -63,6 +73,9 @@ void DatabaseModel::PublishCommits(Publication& publication, StateId state,
                                 version, name_);
     }
     PublishChange(*commit, publication);
+    // Each commit of a group is a version of its own.
+    if (commit != group.front()) publications_.back().state = commit->parent;
+    publications_.push_back(publication);
   }
 }
 

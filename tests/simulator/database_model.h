@@ -48,8 +48,12 @@ class DatabaseModel {
   // database that does not exist.
   bool HasHadState(std::optional<StateId> state, ChangeCount min_count) const;
 
+  // Returns the versions that changed the pages since the database was last created.
+  std::vector<uint64_t> ListChangedVersions() const;
+
   // Called for each manifest that the store applies.
-  void RecordPublication(ProcessId writer, std::optional<StateId> state, bool is_new_lineage);
+  void RecordPublication(uint64_t version, ProcessId writer, std::optional<StateId> state,
+                         bool is_new_lineage);
   // Called after RecordPublication. A new label names the current state.
   void RecordLabels(const std::set<std::string>& labels);
   void StartLabelDeletion(const std::string& label) { required_labels_.erase(label); }

@@ -90,7 +90,7 @@ std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, 
       process.StartPeerPartition(duration);
       return "fault: store and peer partition";
     default:
-      process.GetRuntime().StepWallClock(random.DrawOneOf<Duration>({-48h, -10s, 10s, 48h}));
+      process.GetRuntime().StepWallClock(random.DrawOneOf<Duration>({-48h, -60s, -10s, 10s, 192h}));
       return "fault: wall clock step";
   }
 }

@@ -31,15 +31,6 @@ void CommitWithRetries(World& world, Cluster& cluster, Process& process, Databas
   }
 }
 
-Status CheckRetainedVersions(World& world, Client& client, const DatabaseModel& model) {
-  const Manifest manifest = world.checker.GetManifest(model.GetName());
-  for (const RetainedVersion& retained : manifest.retained()) {
-    RETURN_IF_ERROR(client.ReadSelectedVersion(
-        retained.label().empty() ? std::to_string(retained.version()) : retained.label()));
-  }
-  return client.VerifyDatabase();
-}
-
 Status CheckCleanup(World& world, Client& client, const DatabaseModel& model) {
   for (int run_count = 1;; ++run_count) {
     RETURN_IF_ERROR(client.CollectGarbage());
@@ -100,7 +91,7 @@ void CheckStoredDatabases(World& world, Cluster& cluster) {
   Process& tool = cluster.StartTool(
       {.retention = {.restore_window = 0s, .reader_grace_period = 0s}, .is_short_lived = true});
   // Retention has then ended even for the writers whose wall clocks were ahead.
-  tool.GetRuntime().StepWallClock(1000h);
+  world.runtime.StepWallClock(1000h);
   world.checker.SetReaderGracePeriod(std::nullopt);
   for (DatabaseModel& model : world.databases) {
     // An operation that outlasted the progress check can have deleted it.
@@ -108,9 +99,10 @@ void CheckStoredDatabases(World& world, Cluster& cluster) {
     const Status status = RunInProcess(world, tool, [&]() -> Status {
       Client client(world, cluster, tool, model);
       RETURN_IF_ERROR(client.ReadCurrentVersion());
+      RETURN_IF_ERROR(client.CheckHistory());
       if (!is_thorough) return {};
       world.recorder.CountEvent("path: final verification and cleanup");
-      RETURN_IF_ERROR(CheckRetainedVersions(world, client, model));
+      RETURN_IF_ERROR(client.VerifyDatabase());
       return CheckCleanup(world, client, model);
     });
     if (!status.ok()) {

@@ -47,6 +47,7 @@ ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload) {
   if (config.has_bounded_drift && random.DrawChance(0.3)) {
     config.reader_grace_period = random.DrawOneOf<Duration>({1s, 2s});
   }
+  config.retains_all_versions = random.DrawChance(0.4);
   config.has_damage = random.DrawChance(0.15);
   config.has_disk_caches = random.DrawChance(0.08);
   config.has_single_placement_node = random.DrawChance(0.6);
@@ -85,11 +86,13 @@ EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
                     .boot_hint_delay = random.DrawOneOf<Duration>({500ms, 3s}),
                     .idle_timeout = random.DrawOneOf<Duration>({0s, 1s, 5min}),
                     .max_open_database_count = random.DrawOneOf<size_t>({1, 100}),
-                    .history_epoch_count = random.DrawOneOf({1, 2, 32})};
-  options.retention = {.restore_window = random.DrawOneOf<Duration>({0s, 2s, 1h}),
-                       .reader_grace_period = config.reader_grace_period.value_or(
-                           random.DrawOneOf<Duration>({0s, 0s, 0s, 500ms, 3s})),
-                       .cleanup_interval = random.DrawOneOf<Duration>({1s, 3s, 5min})};
+                    .history_epoch_count = random.DrawOneOf({1, 2, 32}),
+                    .index_node_entry_count = random.DrawOneOf({2, 2, 3})};
+  options.retention = {
+      .restore_window = config.retains_all_versions ? 1h : random.DrawOneOf<Duration>({0s, 2s, 1h}),
+      .reader_grace_period =
+          config.reader_grace_period.value_or(random.DrawOneOf<Duration>({0s, 0s, 0s, 500ms, 3s})),
+      .cleanup_interval = random.DrawOneOf<Duration>({1s, 3s, 5min})};
   options.is_short_lived = random.DrawChance(0.7);
   options.loads_fleet_state = random.DrawChance(0.05);
   options.transfer_concurrency = random.DrawOneOf<size_t>({1, 1, 3});

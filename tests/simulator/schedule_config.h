@@ -47,6 +47,7 @@ struct ScheduleConfig {
   bool has_bounded_drift = true;
   // If it is set, every process uses it, and the store checks that readers get it.
   std::optional<Duration> reader_grace_period;
+  bool retains_all_versions = false;  // Every process has a restore window of an hour.
   bool has_damage = false;
   bool has_disk_caches = false;
   bool has_single_placement_node = false;

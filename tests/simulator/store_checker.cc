@@ -93,7 +93,7 @@ void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, con
       next->content().log_size(), keys.size());
   recorder_.AddToHash(std::hash<std::string_view>()(body.view()));
   const bool has_same_writer = writer == database.model->GetLastWriter();
-  database.model->RecordPublication(writer, database.state,
+  database.model->RecordPublication(next->version(), writer, database.state,
                                     next->lineage_id() != database.manifest.lineage_id());
   CheckSuccession(database.manifest, *next, has_same_writer);
   database.model->RecordLabels(ListLabels(*next));
@@ -113,7 +113,12 @@ void StoreChecker::CheckSuccession(const Manifest& previous, const Manifest& nex
                         (next.owner().id() != 0 && next.owner().id() != previous.owner().id()))) {
     recorder_.ReportViolation("P3", "epoch {} has a second writer", next.epoch());
   }
-  if (next.version() != previous.version() + 1 ||
+  const bool has_commits = next.state() == Manifest::LIVE &&
+                           next.lineage_id() == previous.lineage_id() &&
+                           next.state_id() != previous.state_id();
+  const uint64_t version_count =
+      has_commits ? next.content().commit_number() - previous.content().commit_number() : 1;
+  if (next.version() != previous.version() + version_count ||
       (is_same_epoch ? next.sealed_sequence() < previous.sealed_sequence()
                      : next.epoch() != previous.epoch() + 1)) {
     recorder_.ReportViolation("manifest rules",
@@ -123,24 +128,50 @@ void StoreChecker::CheckSuccession(const Manifest& previous, const Manifest& nex
   }
 }
 
-std::set<std::string> StoreChecker::ListReferencedKeys(const Manifest& manifest) {
-  const std::vector<std::string> content_keys = ListContentKeys(manifest);
-  std::set<std::string> keys(content_keys.begin(), content_keys.end());
-  const auto add_copy = [&](const auto& entry) {
-    if (!entry.has_manifest_copy()) return;
-    const std::string key = GetObjectKey(manifest.database_name(), entry.manifest_copy());
-    if (!keys.insert(key).second) return;
-    const auto [copy_keys, is_new] = keys_by_manifest_copy_.try_emplace(key);
-    if (is_new) {
-      const Result<Manifest> copy =
-          DecodeManifest(bucket_.GetObject(key).value_or(Bytes()).view(), manifest.database_name());
-      if (!copy.ok()) recorder_.ReportViolation("P4", "retained manifest {} is missing", key);
-      copy_keys->second = ListContentKeys(*copy);
+const Manifest& StoreChecker::AddCopyKey(const Manifest& manifest, const ObjectName& name,
+                                         std::set<std::string>& keys) {
+  const std::string key = GetObjectKey(manifest.database_name(), name);
+  keys.insert(key);
+  const auto [entry, is_new] = manifest_copies_.try_emplace(key);
+  if (is_new) {
+    Result<Manifest> copy =
+        DecodeManifest(bucket_.GetObject(key).value_or(Bytes()).view(), manifest.database_name());
+    if (!copy.ok()) recorder_.ReportViolation("P4", "retained manifest {} is missing", key);
+    entry->second = *std::move(copy);
+  }
+  return entry->second;
+}
+
+void StoreChecker::AddArchiveKeys(const Manifest& manifest, const Manifest& parent,
+                                  std::set<std::string>& keys) {
+  for (const ArchiveEntry& entry : parent.archive()) {
+    if (entry.last_version() < manifest.archive_start_version()) continue;
+    const Manifest& node = AddCopyKey(manifest, entry.object(), keys);
+    AddArchiveKeys(manifest, node, keys);
+    for (const ObjectRef& object : node.content().objects()) {
+      const auto has_uploaded = [&](const CommitRecord& record) {
+        return std::ranges::count(record.object_identities(), object.identity()) > 0;
+      };
+      if (entry.base_version() == entry.first_version() ||
+          std::ranges::any_of(node.content().log(), has_uploaded)) {
+        keys.insert(GetObjectKey(manifest.database_name(), object.name()));
+      }
     }
-    keys.insert(copy_keys->second.begin(), copy_keys->second.end());
+  }
+}
+
+std::set<std::string> StoreChecker::ListReferencedKeys(const Manifest& manifest) {
+  std::set<std::string> keys;
+  const auto add_content = [&](const Manifest& owner) {
+    for (std::string& key : ListContentKeys(owner)) keys.insert(std::move(key));
+  };
+  add_content(manifest);
+  const auto add_copy = [&](const auto& entry) {
+    if (entry.has_manifest_copy()) add_content(AddCopyKey(manifest, entry.manifest_copy(), keys));
   };
   for (const RetainedVersion& retained : manifest.retained()) add_copy(retained);
   for (const GracePeriod& period : manifest.grace_periods()) add_copy(period);
+  AddArchiveKeys(manifest, manifest, keys);
   return keys;
 }
 

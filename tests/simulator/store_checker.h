@@ -50,6 +50,11 @@ class StoreChecker {
                    WallTime now) const;
   void CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body);
   void CheckSuccession(const Manifest& previous, const Manifest& next, bool has_same_writer) const;
+  // Adds the key of the copy `name` to `keys`, and returns the copy.
+  const Manifest& AddCopyKey(const Manifest& manifest, const ObjectName& name,
+                             std::set<std::string>& keys);
+  void AddArchiveKeys(const Manifest& manifest, const Manifest& parent,
+                      std::set<std::string>& keys);
   std::set<std::string> ListReferencedKeys(const Manifest& manifest);
   void CheckReferences(const StoredDatabase& database, const Manifest& next,
                        const std::set<std::string>& keys) const;
@@ -67,7 +72,7 @@ class StoreChecker {
   std::optional<Duration> reader_grace_period_;
   std::map<std::string, StoredDatabase> databases_;
   std::map<std::string, Bytes> object_bodies_;  // Deleted objects too.
-  std::map<std::string, std::vector<std::string>> keys_by_manifest_copy_;
+  std::map<std::string, Manifest> manifest_copies_;
 };
 
 }  // namespace coldpage::simulator

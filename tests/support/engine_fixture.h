@@ -154,6 +154,14 @@ class EngineFixture : public testing::Test {
     const Bytes bytes = store_.GetObject(GetManifestKey(name)).value_or(Bytes());
     return GetValueOrThrow(DecodeManifest(bytes.view(), name));
   }
+  std::vector<VersionInfo> GetVersions(const VersionRange& range = {}) {
+    std::vector<VersionInfo> versions;
+    EXPECT_OK(ListVersions(*tool_->engine, kTenant, range, [&](const VersionInfo& info) {
+      versions.push_back(info);
+      return Status();
+    }));
+    return versions;
+  }
   // Reads with empty caches.
   uint64_t ReadCold(const std::string& name = kTenant) {
     return GetValueOrThrow(StartProcess().Read(name));

@@ -1,0 +1,54 @@
+#include "db/lifecycle.h"
+#include "db/version_selector.h"
+#include "tests/simulator/client.h"
+
+namespace coldpage::simulator {
+namespace {
+
+// A local clock that is wrong by less cannot be told from a correct one by a Date header.
+constexpr Duration kMaxUndetectedSkew = 2200ms;
+constexpr double kMaxClockRate = 3;
+
+}  // namespace
+
+void Client::CheckCommitTime(WallTime start_time, WallTime commit_time) const {
+  const WallTime end_time = world_.runtime.GetWallTime();
+  // The time that a commit spends in the queue is measured on a clock that drifts.
+  const auto tolerance = kMaxUndetectedSkew + (end_time - start_time) * kMaxClockRate;
+  if (commit_time < start_time - tolerance || commit_time > end_time + tolerance) {
+    world_.recorder.ReportViolation(
+        "history", "a commit that took {:.0f} ms is dated {:.0f} ms after its start",
+        ToMilliseconds(end_time - start_time), ToMilliseconds(commit_time - start_time));
+  }
+}
+
+Status Client::CheckHistory() {
+  std::vector<VersionInfo> versions;
+  RETURN_IF_ERROR(ListVersions(GetEngine(), model_.GetName(), {}, [&](const VersionInfo& info) {
+    versions.push_back(info);
+    return Status();
+  }));
+  for (const uint64_t version : model_.ListChangedVersions()) {
+    if (world_.config.retains_all_versions &&
+        std::ranges::count(versions, version, &VersionInfo::version) == 0) {
+      world_.recorder.ReportViolation("history", "version {} of {} is not retained", version,
+                                      model_.GetName());
+    }
+  }
+  for (const VersionInfo& info : versions) {
+    if (!world_.random.DrawChance(8.0 / versions.size())) continue;
+    RETURN_IF_ERROR(
+        ReadSelectedVersion(info.label.empty() ? std::to_string(info.version) : info.label));
+    if (!world_.config.retains_all_versions) continue;
+    std::string selector = FormatWallTime(info.time);
+    ASSIGN_OR_RETURN(const VersionInfo selected,
+                     ResolveSelector(GetEngine(), model_.GetName(), selector));
+    if (selected.time != info.time || selected.version < info.version) {
+      world_.recorder.ReportViolation("history", "the time of version {} selects version {}",
+                                      info.version, selected.version);
+    }
+  }
+  return {};
+}
+
+}  // namespace coldpage::simulator
