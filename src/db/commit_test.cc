@@ -273,17 +273,18 @@ TEST_F(CommitTest, WriterThatFindsTheLogFullIsNotStarvedByOthers) {
   options_.pack_limits = {.flush_log_bytes = 2 * kKiB, .max_log_bytes = 8 * kKiB};
   TestProcess& node = StartNode("a");
   ASSERT_OK(node.Increment());
-  uint64_t max_version_count = 0;  // Saved during one commit.
+  const auto count_writes = [&] { return node.CountRequests(StoreMethod::kPut, "/manifest"); };
+  size_t max_write_count = 0;  // During one commit.
   ASSERT_OK(RunInParallel(runtime_, 8, 8, [&](size_t index) -> Status {
     for (int commit_count = 0; commit_count < 60; ++commit_count) {
       runtime_.SleepFor(static_cast<int>(index) * 7ms);
-      const uint64_t first_version = GetManifest().version();
+      const size_t earlier_count = count_writes();
       RETURN_IF_ERROR(node.Increment(1));
-      max_version_count = std::max(max_version_count, GetManifest().version() - first_version);
+      max_write_count = std::max(max_write_count, count_writes() - earlier_count);
     }
     return {};
   }));
-  EXPECT_LE(max_version_count, 20);
+  EXPECT_LE(max_write_count, 20);
 }
 
 TEST_F(CommitTest, ShortLivedProcessesKeepTheLogSmall) {

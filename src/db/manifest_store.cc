@@ -5,11 +5,13 @@
 
 #include "db/retention.h"
 #include "format/keys.h"
+#include "util/compression.h"
 
 namespace coldpage {
 namespace {
 
 constexpr int kMaxDamagedReadCount = 3;
+constexpr int kCopyCompressionLevel = 3;
 
 struct ManifestFetch {
   FetchScheduler& scheduler;
@@ -92,7 +94,16 @@ Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name
   EraseIf(*manifest.mutable_retained(), std::not_fn(IsLoggedVersion));
   manifest.clear_grace_periods();
   manifest.set_commit_id(name.nonce());
-  return EncodeManifest(manifest);
+  // Each page of a log is compressed alone, which leaves what its records have in common.
+  ASSIGN_OR_RETURN(const std::string bytes, EncodeManifest(manifest));
+  return Compress(bytes, kCopyCompressionLevel);
+}
+
+Result<Manifest> DecodeManifestCopy(std::string_view bytes, std::string_view database_name) {
+  // Format 1 did not compress its copies.
+  if (bytes.starts_with(kManifestMagic)) return DecodeManifest(bytes, database_name);
+  ASSIGN_OR_RETURN(const std::string decompressed, Decompress(bytes, kMaxManifestBytes));
+  return DecodeManifest(decompressed, database_name);
 }
 
 std::vector<ObjectName> ListManifestCopies(const Manifest& manifest) {
@@ -119,7 +130,7 @@ Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& 
       return ExplainMissingCopy(scheduler, database_name, name, archived_version, context.priority);
     }
     RETURN_IF_ERROR(response);
-    Result<Manifest> copy = DecodeManifest(response->body.view(), database_name);
+    Result<Manifest> copy = DecodeManifestCopy(response->body.view(), database_name);
     if (copy.ok() && copy->commit_id() != name.nonce()) {
       copy = Status(StatusCode::kCorrupt, "the bytes belong to another object");
     }

@@ -36,6 +36,7 @@ Status CheckIsLive(const Manifest& manifest);
 // Returns the stored form of `manifest` as the copy `name`, which lists only the versions in its
 // log.
 Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name);
+Result<Manifest> DecodeManifestCopy(std::string_view bytes, std::string_view database_name);
 // Returns the distinct copies that the retained versions and grace periods name.
 std::vector<ObjectName> ListManifestCopies(const Manifest& manifest);
 // For a missing copy, returns kCorrupt if the current manifest references it, or else

@@ -32,8 +32,7 @@ bool IsWriterValid(const Manifest& previous, const Manifest& next) {
            (next.owner().id() == 0 || next.owner().id() == previous.owner().id());
   }
   return next.epoch() == previous.epoch() + 1 &&
-         (previous.state() == Manifest::ABSENT ||
-          (!next.history().empty() && next.history(0) == previous.commit_id()));
+         (next.history().empty() || next.history(0) == previous.commit_id());
 }
 
 bool IsVersionValid(const Manifest& previous, const Manifest& next) {

@@ -8,7 +8,6 @@
 namespace coldpage {
 namespace {
 
-constexpr std::string_view kMagic = "CPMF";
 constexpr size_t kChecksumOffset = 8;
 constexpr size_t kHeaderBytes = 16;
 constexpr int kMaxFormat1RestorePointCount = 64;
@@ -49,7 +48,7 @@ Status MakeCorruptError(std::string_view database_name, std::string_view cause) 
 }  // namespace
 
 Result<std::string> EncodeManifest(const Manifest& manifest) {
-  std::string bytes(kMagic);
+  std::string bytes(kManifestMagic);
   AppendFixed(bytes, kManifestFormatVersion);
   bytes.resize(kHeaderBytes);
   if (!manifest.AppendToString(&bytes) || bytes.size() > kMaxManifestBytes ||
@@ -68,10 +67,10 @@ Result<std::string> EncodeManifest(const Manifest& manifest) {
 
 Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view database_name) {
   ByteReader reader(bytes);
-  const std::string_view magic = reader.ReadBytes(kMagic.size());
+  const std::string_view magic = reader.ReadBytes(kManifestMagic.size());
   const auto format_version = reader.ReadFixed<uint32_t>();
   const auto checksum = reader.ReadFixed<uint64_t>();
-  if (!reader.ok() || magic != kMagic || bytes.size() > kMaxManifestBytes) {
+  if (!reader.ok() || magic != kManifestMagic || bytes.size() > kMaxManifestBytes) {
     return MakeCorruptError(database_name, "has an invalid header or size");
   }
   if (format_version > kManifestFormatVersion) {
@@ -96,7 +95,7 @@ Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view databas
 }
 
 uint32_t GetManifestFormatVersion(std::string_view bytes) {
-  return ByteReader(bytes.substr(kMagic.size())).ReadFixed<uint32_t>();
+  return ByteReader(bytes.substr(kManifestMagic.size())).ReadFixed<uint32_t>();
 }
 
 }  // namespace coldpage

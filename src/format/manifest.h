@@ -12,6 +12,7 @@
 
 namespace coldpage {
 
+inline constexpr std::string_view kManifestMagic = "CPMF";
 inline constexpr uint32_t kManifestFormatVersion = 2;
 inline constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 inline constexpr int kMaxHistoryEpochCount = 256;

@@ -7,14 +7,14 @@ namespace {
 
 // A local clock that is wrong by less cannot be told from a correct one by a Date header.
 constexpr Duration kMaxUndetectedSkew = 2200ms;
-constexpr double kMaxClockRate = 3;
 
 }  // namespace
 
 void Client::CheckCommitTime(WallTime start_time, WallTime commit_time) const {
   const WallTime end_time = world_.runtime.GetWallTime();
-  // The time that a commit spends in the queue is measured on a clock that drifts.
-  const auto tolerance = kMaxUndetectedSkew + (end_time - start_time) * kMaxClockRate;
+  // The monotonic clock measures the time in the queue, and the time since the store's last reply.
+  const double drift = std::abs(process_.GetRuntime().GetClockRate() - 1);
+  const auto tolerance = kMaxUndetectedSkew + world_.scheduler.GetTime() * drift;
   if (commit_time < start_time - tolerance || commit_time > end_time + tolerance) {
     world_.recorder.ReportViolation(
         "history", "a commit that took {:.0f} ms is dated {:.0f} ms after its start",

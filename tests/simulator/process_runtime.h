@@ -28,6 +28,7 @@ class ProcessRuntime final : public Runtime {
   void EnableSchedulingFaults() { group_.has_faults = true; }
   // Suspends every fiber and timer while the clocks go on, as SIGSTOP does.
   void PauseFor(Duration duration);
+  double GetClockRate() const { return clock_.rate; }
   void StepWallClock(Duration step) { clock_.wall_offset += step; }
 
  private:

@@ -21,6 +21,11 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
     recorder_.LogEvent("  log: {}", message.payload);
+    // No client sees the error of a background write that ValidateTransition refuses.
+    const std::string_view text(message.payload.data(), message.payload.size());
+    if (text.find("violates a rule") != std::string_view::npos) {
+      recorder_.ReportViolation("manifest rules", "{}", text);
+    }
   }
   void flush_() override {}
 
@@ -53,7 +58,7 @@ uint64_t RunSchedule(uint64_t seed, WorkloadKind workload, bool is_tracing,
                      const std::string& import_path, Counters& counters) {
   Recorder recorder(seed, is_tracing, counters);
   GetLogger().sinks() = {std::make_shared<TraceSink>(recorder)};
-  GetLogger().set_level(is_tracing ? spdlog::level::debug : spdlog::level::off);
+  GetLogger().set_level(is_tracing ? spdlog::level::debug : spdlog::level::err);
   World world(seed, workload, recorder, import_path);
   const ScheduleConfig& config = world.config;
   recorder.LogEvent("seed {}: lease {} ms, store latency {} ms, {} drift", seed,

@@ -1,5 +1,6 @@
 #include "tests/simulator/store_checker.h"
 
+#include "db/manifest_store.h"
 #include "format/keys.h"
 
 namespace coldpage::simulator {
@@ -134,8 +135,8 @@ const Manifest& StoreChecker::AddCopyKey(const Manifest& manifest, const ObjectN
   keys.insert(key);
   const auto [entry, is_new] = manifest_copies_.try_emplace(key);
   if (is_new) {
-    Result<Manifest> copy =
-        DecodeManifest(bucket_.GetObject(key).value_or(Bytes()).view(), manifest.database_name());
+    Result<Manifest> copy = DecodeManifestCopy(bucket_.GetObject(key).value_or(Bytes()).view(),
+                                               manifest.database_name());
     if (!copy.ok()) recorder_.ReportViolation("P4", "retained manifest {} is missing", key);
     entry->second = *std::move(copy);
   }
