@@ -143,15 +143,15 @@ PendingUploads CleanupRun::FindPendingUploads() const {
 }
 
 Result<uint64_t> CleanupRun::FindArchiveStart(const Manifest& expired) {
-  ASSIGN_OR_RETURN(const auto oldest,
-                   archive_.FindFirstLeaf(expired, [](const ArchiveEntry&) { return true; }));
-  if (!oldest) return 0;
   ASSIGN_OR_RETURN(const auto retained,
                    archive_.FindFirstLeaf(expired, [&](const ArchiveEntry& entry) {
                      return !HasExpired(expired, entry);
                    }));
   if (!retained) return GetArchiveEnd(expired);
-  return retained->base_version() > oldest->first_version() ? retained->base_version() : 0;
+  ASSIGN_OR_RETURN(const auto oldest,
+                   archive_.FindFirstLeaf(expired, [](const ArchiveEntry&) { return true; }));
+  return oldest && retained->base_version() > oldest->first_version() ? retained->base_version()
+                                                                      : 0;
 }
 
 Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
