@@ -1,4 +1,10 @@
-# Restore points, the reader grace period and cleanup markers
+# History, the reader grace period and cleanup markers
+
+## Decision
+
+Every commit of the restore window is kept: the manifest copy that each flush already stored becomes
+a leaf of an archive, and only some leaves keep their pages. Times come from the local clock while
+the store's replies confirm it. Every process that writes also collects garbage.
 
 ## Problem
 
@@ -6,19 +12,56 @@ History and cleanup share a budget of 0.2 PUTs a commit with flush and compactio
 are uploaded with every commit. Most tenants write a few times and go idle. The figures below are
 calculated, unless they name a test or run.
 
-## Restore points
+## Restore points of format 1
 
 | Option | Cost | Result |
 |---|---|---|
 | A manifest copy for each commit | 1 more PUT a commit | Over budget. |
 | A copy every few minutes | 2 more PUTs (the copy, and the write that lists it) for each wake that writes | Triples the cost of the common tenant, and misses the version just before a mistake. |
-| A restore point is a prefix of the log, and a flush stores one copy for all that it folds | 1 PUT a flush, about 35 bytes a point | Chosen. With everything included, a run of 3,000 commits took 1.07 PUTs each. |
+| A restore point is a prefix of the log, and a flush stores one copy for all that it folds | 1 PUT a flush, about 35 bytes a point | Still used. With everything included, a run of 3,000 commits took 1.07 PUTs each. |
 
-A point is dropped when the gap that this leaves is less than half its age. The gap includes the
-point's own lifetime, so the state before a burst of commits stays for the whole window. Age counts
-from replacement: counted from creation, the first write to a tenant that was idle for a week would
-lose the only version worth restoring. With a commit every 30 s, at most 40 points remain
-(`retention_test.cc`).
+Format 1 then dropped a point when the gap that this left was less than half its age, so at most 40
+remained. That was wrong: a time in a gap selected the version before the gap, with no error. After
+30 inserts, 15 idle seconds, a DELETE and 90 commits, the idle time selected the empty version 1.
+Age still counts from replacement: counted from creation, the first write to a tenant that was idle
+for a week would lose the only version worth restoring.
+
+## Exact history
+
+Stored bytes after 50,000 one-row commits to a 5.8 MB database, and a cleanup past the grace period.
+One run each.
+
+| Option | Stored | Result |
+|---|---|---|
+| Format 1 | 39.6 MB; 47.5 MB in another run | Kept about 15 versions. |
+| Every flush keeps its pages | 228 MB | The size before that cleanup. Rejected. |
+| Logs over sparse bases | 47.4 MB | Over the target of 47 MB. The guess was 350 bytes of log a commit, and it is about twice that. |
+| The same, with each leaf compressed | 42.6 MB | Chosen. |
+| Merging the leaves of a base into one object | Not built | Would shorten cleanup's listing for a tenant that flushes twice a second all week (1.2 million leaves). |
+
+`coldpage-bench commits --commits 10000 --warm --delay-ms 20 50`, one run each: 1.10 PUTs and 39.3 kB
+a commit at 5 MB, and 1.12 and 58.8 kB at 2 GB, where format 1 took 1.11 and 58.3 kB.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Finding a leaf | A list in the manifest grows by 50 bytes a flush. A link from each leaf to the previous one needs sequential reads. | Index nodes of 16 entries: one more PUT for 15 flushes. |
+| Expiry inside an index node | Rewriting the node | One watermark, which only cleanup raises. `archive.pml` has its races with a flush. |
+| Commits of one manifest write | One shared version hides all but the last. Times forced 1 ms apart run ahead of the clock above 1,000 commits a second. | A number each, and the time of queueing, spread by 1 ms as far as the write's start allows. |
+| Restoring a long log | Compacting it first: a busy owner takes the database back after 1.5 s. | Read before taking over, publish the log, and compact afterwards. |
+
+## Clocks
+
+| Option | Result |
+|---|---|
+| Never date a commit before its predecessor | Keeps the order. A clock 60 s behind still moves a DELETE into the idle time before it, and one 8 days ahead dates every later commit. |
+| Always the store's `Date` | Whole seconds, and S3 rounds up: a log in botocore's pull request 199 has 02:24:59 in a reply that arrived at 02:24:58.728. Correct clocks would get worse. |
+| The local clock unless `Date` contradicts it | Chosen. A wrong clock polls until `Date` changes, which narrows a second to two round trips. With clocks 60 s behind and 8 days ahead, the CLI's estimate was 222 and 127 ms late on the `reference` profile, and 7 and 6 ms on the embedded store. |
+
+## Upgrade
+
+Four nodes of format 1 were replaced one at a time while 32 tenants wrote and read through all of
+them: in place (22,524 requests), and by adding new nodes first (30,278). No request failed, and no
+row was lost or repeated. Writing format 1 until the last old node is gone was therefore not built.
 
 ## Grace period
 
@@ -39,7 +82,13 @@ needs no change to `cleanup.pml`.
 
 Commits that stay in the log leave no garbage and write no marker. Neither do a successful import
 or fork: a marker before each would add 2 million PUTs and cleanups to a migration. The price is that
-only `gc` finds an import that crashed.
+only `gc` finds an import that crashed in its first second.
+
+At first only nodes read the markers, so the extension or the CLI alone never deleted anything. Now
+a process that has written reads them too. It leaves other owners' databases alone until their markers
+are two intervals overdue, because a cleanup fences an unleased owner. 300 overwrites of a 50 kB blob
+through the extension stored 20.9 MB; 15.3 MB, which is their history, after a write 27 minutes
+later; and 52 kB after a write 9 days later.
 
 After 10,000 single-row updates within 11 s, the 5 MB and 30 MB CRM tenants stored 11.3 and 4.7
 times the bytes of a fresh import, since nothing had left the grace period. After one cleanup with
