@@ -5,64 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from constructed_history import History, make_head, make_token
 from fault_test import availability, schema
 from fault_test.checker import CheckOptions, find_violations
 from fault_test.record import FAILED, OK, UNKNOWN, Fault, Operation, Recorder, Row, read_records
-
-AUDIT_TIME = 1000.0
-
-
-def make_token(letter: str) -> str:
-    return letter * schema.TOKEN_LENGTH
-
-
-def make_head(chain: str) -> Row:
-    """`chain` has one hexadecimal digit for each token, beginning with the root."""
-    tokens = [make_token(letter) for letter in reversed(chain)]
-    return [len(chain) - 1, "".join(tokens[:schema.RECENT_TOKEN_COUNT]),
-            sum(map(schema.get_amount, tokens[:-1]))]
-
-
-class History:
-    """Operations on one tenant, which was imported with the root token "0"."""
-
-    def __init__(self) -> None:
-        self.operations: list[Operation] = []
-        self.replace("import", make_token("0"), -2, -1)
-
-    def add(self, kind: str, start_time: float, end_time: float, outcome: str = OK,
-            error_code: str = "") -> Operation:
-        self.operations.append(Operation("tenant", kind, start_time=start_time, end_time=end_time,
-                                         outcome=outcome, error_code=error_code))
-        return self.operations[-1]
-
-    def replace(self, kind: str, state: str, start_time: float, end_time: float,
-                outcome: str = OK) -> None:
-        self.add(kind, start_time, end_time, outcome).new_state = state
-
-    def write(self, base_chain: str, letters: str, start_time: float, end_time: float,
-              outcome: str = OK, error_code: str = "") -> Operation:
-        operation = self.add("write", start_time, end_time, outcome, error_code)
-        operation.tokens = [make_token(letter) for letter in letters]
-        if outcome == OK:
-            operation.replies = [("append", end_time, make_head(base_chain + letters[:count]))
-                                 for count in range(1, len(letters) + 1)]
-        return operation
-
-    def read(self, chain: str, start_time: float, end_time: float, kind: str = "read",
-             **other_rows: Row) -> Operation:
-        operation = self.add(kind, start_time, end_time)
-        operation.replies = [("read_head", end_time, make_head(chain)),
-                             *((name, end_time, row) for name, row in other_rows.items())]
-        return operation
-
-    def check(self, final_chain: str, max_clock_skew_seconds: float = 0) -> set[str]:
-        """Adds the audit, and returns the broken promises."""
-        self.read(final_chain, AUDIT_TIME, AUDIT_TIME + 1, "audit",
-                  read_head=make_head(final_chain),
-                  read_chain=["".join(map(make_token, reversed(final_chain)))])
-        options = CheckOptions(max_clock_skew_seconds, reader_grace_seconds=5)
-        return {violation.promise for violation in find_violations(self.operations, options)}
 
 
 @pytest.fixture
@@ -166,7 +112,7 @@ def test_p2_commit_is_visible_and_never_saved(history: History) -> None:
 def test_p3_two_writers_commit_on_one_version(history: History) -> None:
     history.write("0", "a", 0, 2)
     history.write("0", "b", 1, 3)
-    assert history.check("0b") == {"P3"}
+    assert history.check("0b") == {"P1", "P3"}
 
 
 def test_p3_fenced_commit_is_merged(history: History) -> None:

@@ -10,20 +10,22 @@ import threading
 from pathlib import Path
 from typing import Sequence
 
-from fault_test import audit, availability, checker, lifecycle, report, workload
+from fault_test import (audit, availability, checker, history_reads, lifecycle, report,
+                        script_workload, workload)
 from fault_test.local_clients import CliClient
 from fault_test.local_run import LocalRun
 from fault_test.observations import Violation
 from fault_test.record import Recorder, read_records
 from fault_test.schema import Tenants
-from fault_test.testbed import READER_GRACE_SECONDS
+from fault_test.testbed import READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 
 def check_record(arguments: argparse.Namespace, other_violations: Sequence[Violation] = ()) -> int:
     operations, faults = read_records([arguments.directory])
-    options = checker.CheckOptions(arguments.max_clock_skew_ms / 1000, arguments.reader_grace_s)
+    options = checker.CheckOptions(arguments.max_clock_skew_ms / 1000, arguments.reader_grace_s,
+                                   arguments.restore_window_s)
     violations = [*other_violations, *checker.find_violations(operations, options)]
     recoveries = availability.measure_recoveries(operations, faults)
     violations += availability.find_missed_targets(operations, recoveries)
@@ -61,6 +63,11 @@ def run_load(arguments: argparse.Namespace) -> int:
     workers: Sequence[workload.Runnable]
     if arguments.role == "nodes":
         workers = workload.make_node_workers(arguments.node, tenants, arguments.clients)
+    elif arguments.role == "scripts":
+        workers = script_workload.make_script_workers(arguments.node, tenants, arguments.clients)
+    elif arguments.role == "history":
+        workers = history_reads.make_history_workers(arguments.build_directory, arguments.node,
+                                                     tenants)
     elif arguments.role == "local":
         workers = workload.make_local_workers(arguments.build_directory, tenants,
                                               arguments.lease_node_id)
@@ -78,31 +85,38 @@ def visit_tenants(arguments: argparse.Namespace) -> int:
 
 
 def add_check_options(parser: argparse.ArgumentParser, min_commit_count: int,
-                      reader_grace_seconds: float) -> None:
+                      defaults: checker.CheckOptions) -> None:
     parser.add_argument("--min-commits", type=int, default=min_commit_count,
                         help="fewer acknowledged commits fail the test")
     parser.add_argument("--max-clock-skew-ms", type=float, default=0,
                         help="between the machines that wrote the records")
-    parser.add_argument("--reader-grace-s", type=float, default=reader_grace_seconds,
+    parser.add_argument("--reader-grace-s", type=float, default=defaults.reader_grace_seconds,
                         help="the nodes' --reader-grace-period")
+    parser.add_argument("--restore-window-s", type=float, default=defaults.restore_window_seconds,
+                        help="the nodes' --restore-window")
 
 
 def add_run_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--nodes", type=int, default=6, help="node processes")
     parser.add_argument("--clients", type=int, default=240, help="concurrent clients")
+    parser.add_argument("--script-clients", type=int, default=48,
+                        help="further clients, which send several transactions in one request")
     parser.add_argument("--isolated-rounds", type=int, default=6,
                         help="pairs of one kill and one pause; 0 also omits the rolling restarts")
-    parser.add_argument("--faults", type=int, default=250, help="overlapping faults")
+    parser.add_argument("--faults", type=int, default=280, help="overlapping faults")
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
-    add_check_options(parser, 100_000, READER_GRACE_SECONDS)
+    add_check_options(parser, 100_000,
+                      checker.CheckOptions(0, READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS))
 
 
 def add_load_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--node", nargs="+", required=True, metavar="URL")
-    parser.add_argument("--role", choices=["nodes", "local", "lifecycle"], default="nodes",
-                        help="HTTP clients; the CLI and the extension; or lifecycle commands, "
+    parser.add_argument("--role", choices=["nodes", "scripts", "history", "local", "lifecycle"],
+                        default="nodes",
+                        help="HTTP clients; those with several transactions in a request; reads "
+                             "by time; the CLI and the extension; or lifecycle commands, "
                              "which only one process may run")
-    parser.add_argument("--clients", type=int, default=80, help="for the role nodes")
+    parser.add_argument("--clients", type=int, default=80, help="for the roles nodes and scripts")
     parser.add_argument("--lease-node-id", help="for the role local: hold an embedded lease")
     parser.add_argument("--retention", default="", help="options for `gc` and `compact`")
     parser.add_argument("--duration-s", type=int, default=0, help="0 runs until SIGTERM")
@@ -131,7 +145,7 @@ def parse_arguments() -> argparse.Namespace:
     add_command("audit", "Record a cold read and `verify` of every tenant", function=visit_tenants,
                 visit=audit.audit_tenants)
     add_check_options(add_command("check", "Check all records in the directory",
-                                  function=check_record), 1, 600)
+                                  function=check_record), 1, checker.CheckOptions())
     return parser.parse_args()
 
 

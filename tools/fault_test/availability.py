@@ -4,9 +4,8 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from fault_test.checker import describe_operation
 from fault_test.observations import Violation
-from fault_test.record import OK, Fault, Operation
+from fault_test.record import OK, Fault, Operation, describe_operation
 
 TARGET_SECONDS_BY_KIND = {"read": 1.0, "write": 6.0}
 

@@ -4,9 +4,10 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from fault_test import observations, schema
-from fault_test.observations import Head, ReplyError, Violation
-from fault_test.record import FAILED, OK, Operation
+from fault_test import observations, schema, script_checks
+from fault_test.observations import Head, ReplyError, Violation, make_violation
+from fault_test.record import OK, Operation, describe_operation, is_aborted, is_acknowledged_commit
+from fault_test.saved_state import TIME_RESOLUTION_SECONDS, SavedState
 from fault_test.serial_order import Conflict, Search, Step
 
 # These run after the last fault, so they must succeed.
@@ -17,15 +18,7 @@ FINAL_KINDS = ("audit", "audit_label", "verify")
 class CheckOptions:
     max_clock_skew_seconds: float = 0.0  # Between the machines that wrote the records.
     reader_grace_seconds: float = 600.0
-
-
-def is_aborted(operation: Operation) -> bool:
-    return operation.outcome == FAILED or operation.kind == "rolled_back_write"
-
-
-def describe_operation(operation: Operation) -> str:
-    return (f"{operation.kind} {operation.id} ({operation.outcome} {operation.error_code}, "
-            f"{operation.start_time:.3f} to {operation.end_time:.3f})")
+    restore_window_seconds: float = 7 * 24 * 3600.0
 
 
 class TenantChecker:
@@ -33,6 +26,7 @@ class TenantChecker:
         self.operations = operations
         self.options = options
         self.violations: list[Violation] = []
+        # A retry sends the same tokens again, and only the last attempt may save them.
         self.writers = {token: item for item in operations for token in item.tokens}
         self.root_tokens = {item.new_state for item in operations if item.kind == "import"}
         self.snapshots: dict[str, Head] = {}  # By operation id.
@@ -41,8 +35,7 @@ class TenantChecker:
         self.label_states: dict[str, str] = {}
 
     def report(self, promise: str, operation: Operation, message: str) -> None:
-        self.violations.append(
-            Violation(promise, operation.tenant, f"{describe_operation(operation)}: {message}"))
+        self.violations.append(make_violation(promise, operation, message))
 
     def add_chain(self, position: int, tokens: list[str]) -> None:
         """Adds visible tokens, newest first. The first is at `position`."""
@@ -63,16 +56,16 @@ class TenantChecker:
 
     def add_operation(self, operation: Operation) -> None:
         snapshot = observations.decode_snapshot(operation)
-        if snapshot is None or not observations.is_snapshot_binding(operation):
+        if snapshot is None:
             return
+        self.snapshots[operation.id] = snapshot
         state = snapshot.tokens[0]
-        own_tokens = [] if is_aborted(operation) else operation.tokens[::-1]
+        own_tokens = operation.tokens[::-1] if is_acknowledged_commit(operation) else []
         self.add_chain(snapshot.position + len(own_tokens), own_tokens + snapshot.tokens)
         if state in self.writers and self.writers[state].tokens[-1] != state:
             raise ReplyError("P2", f"it sees a part of {describe_operation(self.writers[state])}")
         if operation.label and self.label_states.setdefault(operation.label, state) != state:
             raise ReplyError("P4", f"label {operation.label} changed to {state}")
-        self.snapshots[operation.id] = snapshot
 
     def check_errors(self) -> None:
         # A delete retains nothing, so it can end the transactions that overlap it.
@@ -92,15 +85,21 @@ class TenantChecker:
                                              f"period: {operation.error_message}")
 
     def make_step(self, operation: Operation) -> Step | None:
+        snapshot = self.snapshots.get(operation.id)
+        if operation.selected_time is not None:
+            margin_seconds = self.options.max_clock_skew_seconds + TIME_RESOLUTION_SECONDS
+            return None if snapshot is None else Step(
+                operation, operation.selected_time - margin_seconds,
+                operation.selected_time + margin_seconds, snapshot.tokens[0], None)
         start_time = operation.start_time - self.options.max_clock_skew_seconds
         end_time = operation.end_time if operation.outcome == OK else math.inf
         if operation.new_state and not is_aborted(operation):
             return Step(operation, start_time, end_time, None, operation.new_state)
-        if operation.tokens and operation.tokens[-1] in self.positions:
-            return Step(operation, start_time, end_time, self.parents.get(operation.tokens[0]),
-                        operation.tokens[-1])
+        is_visible = operation.tokens and operation.tokens[-1] in self.positions
+        if is_acknowledged_commit(operation) or is_visible and not is_aborted(operation):
+            parent = snapshot.tokens[0] if snapshot else self.parents.get(operation.tokens[0])
+            return Step(operation, start_time, end_time, parent, operation.tokens[-1])
         # An unknown write that nobody saw constrains nothing.
-        snapshot = self.snapshots.get(operation.id)
         state = snapshot.tokens[0] if snapshot else observations.decode_missing_state(operation)
         if state is None or operation.kind in ("read_label", "audit_label"):
             return None
@@ -126,6 +125,9 @@ class TenantChecker:
         self.report(promise, step.operation, f"{cause}: it began on {step.required_state}, when "
                                              f"the state was {conflict.state}{origin}")
 
+    def is_replaced(self) -> bool:
+        return sum(operation.new_state is not None for operation in self.operations) > 1
+
     def find_violations(self) -> list[Violation]:
         for operation in self.operations:
             try:
@@ -137,8 +139,13 @@ class TenantChecker:
             if conflict := Search(steps).find_conflict(schema.ABSENT_STATE):
                 self.report_conflict(conflict)
         self.check_errors()
-        if not any(operation.kind == "audit" for operation in self.operations):
+        self.violations += script_checks.find_violations(self.operations)
+        audit = next((item for item in self.operations if item.kind == "audit"), None)
+        if audit is None:
             self.report("P1", self.operations[0], "the record has no audit of this tenant")
+        elif audit.id in self.snapshots and not self.is_replaced():
+            self.violations += SavedState(self.operations, self.snapshots, audit).find_violations(
+                self.options.max_clock_skew_seconds, self.options.restore_window_seconds)
         return self.violations
 
 

@@ -83,6 +83,14 @@ def partition_node(testbed: Testbed, node: Node, holds_sent: bool = True,
     del testbed.network.partitions[node.url]
 
 
+@contextlib.contextmanager
+def truncate_peer_replies(testbed: Testbed, node: Node,
+                          choose_size: Callable[[int], int] = random.randrange) -> Iterator[None]:
+    testbed.network.reply_faults[node.url] = choose_size
+    yield
+    del testbed.network.reply_faults[node.url]
+
+
 def apply_node_rule(testbed: Testbed, node: Node, rule: Json) -> ContextManager[None]:
     return testbed.apply_store_rule({**rule, "user_agent": node.user_agent})
 
@@ -146,9 +154,15 @@ NODE_FAULTS = {
     "peer_partition": NodeFault(partition_node, 1, 6),
     "peer_partition_sent": NodeFault(partial(partition_node, holds_received=False), 1, 6),
     "peer_partition_received": NodeFault(partial(partition_node, holds_sent=False), 1, 6),
+    "truncated_peer_replies": NodeFault(truncate_peer_replies, 2, 6),
+    "lost_peer_replies": NodeFault(partial(truncate_peer_replies, choose_size=lambda size: 0),
+                                   2, 6),
     "store_partition": NodeFault(partial(apply_node_rule, rule={"action": "blackhole"}), 2, 7),
     "store_partition_replies": NodeFault(partial(apply_node_rule, rule={"action": "lost_reply"}),
                                          2, 7),
+    # The node keeps answering, so its clients learn the outcome of the commits that are fenced.
+    "store_writes_refused": NodeFault(
+        partial(apply_node_rule, rule={"action": "error", "method": "PUT"}), 4, 8),
     "full_partition": NodeFault(isolate_node, 3, 8),
     "full_disk": NodeFault(fill_disk, 2, 5),
     "damaged_cache": NodeFault(damage_cache, 0, 0),

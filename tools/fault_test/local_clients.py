@@ -10,16 +10,11 @@ from pathlib import Path
 from typing import Sequence
 
 from fault_test.record import Operation, RequestError
-from fault_test.schema import SQL_BY_NAME, Statement
+from fault_test.schema import Statement
 
 COMMAND_TIMEOUT_SECONDS = 120.0
 UNKNOWN_OUTCOME_EXIT_CODE = 5
 CONTROL_STATEMENTS = ("begin", "begin_immediate", "commit", "rollback")
-
-
-def render_sql(statement: Statement) -> str:
-    """Inlines the arguments, which are integers and hexadecimal tokens."""
-    return SQL_BY_NAME[statement.name].replace("?", "{!r}").format(*statement.arguments)
 
 
 def find_error_code(message: str, default_code: str) -> str:
@@ -30,20 +25,27 @@ def find_error_code(message: str, default_code: str) -> str:
 class CliClient:
     """Runs one `coldpage` process for each call, so every read is cold. Thread-safe."""
 
-    def __init__(self, build_directory: Path, *sql_options: str) -> None:
+    def __init__(self, build_directory: Path, *sql_options: str, store_url: str = "") -> None:
         self.executable = build_directory / "bin" / "coldpage"
         self.sql_options = sql_options
+        self.store_options = ["--store", store_url] if store_url else []
 
-    def run_command(self, *arguments: str | Path) -> str:
+    def run_process(self, *arguments: str | Path) -> "subprocess.CompletedProcess[str]":
+        """Raises RequestError only if the process returns no exit code."""
         try:
-            completed = subprocess.run([self.executable, *arguments], capture_output=True,
-                                       text=True, timeout=COMMAND_TIMEOUT_SECONDS)
+            completed = subprocess.run([self.executable, *self.store_options, *arguments],
+                                       capture_output=True, text=True,
+                                       timeout=COMMAND_TIMEOUT_SECONDS)
         except subprocess.TimeoutExpired as error:
             raise RequestError("NO_REPLY", str(error), is_unknown=True) from error
-        exit_code = completed.returncode
-        if exit_code < 0:
-            raise RequestError("CRASH", f"signal {-exit_code}: {completed.stderr}", is_unknown=True)
-        if exit_code != 0:
+        if completed.returncode < 0:
+            raise RequestError("CRASH", f"signal {-completed.returncode}: {completed.stderr}",
+                               is_unknown=True)
+        return completed
+
+    def run_command(self, *arguments: str | Path) -> str:
+        completed = self.run_process(*arguments)
+        if (exit_code := completed.returncode) != 0:
             message = (completed.stdout[-200:] + completed.stderr.strip().rpartition("\n")[2])
             raise RequestError(find_error_code(message, f"EXIT_{exit_code}"), message,
                                exit_code == UNKNOWN_OUTCOME_EXIT_CODE)
@@ -53,7 +55,7 @@ class CliClient:
         assert is_last, "a process runs a whole transaction"
         names = [statement.name for statement in statements]
         operation.requests.append(("cli", time.time(), names))
-        script = ";".join(map(render_sql, statements))
+        script = ";".join(map(Statement.render_sql, statements))
         rows = json.loads(self.run_command("sql", operation.tenant, script, "--json",
                                            *self.sql_options))
         query_names = [name for name in names if name not in CONTROL_STATEMENTS]
@@ -83,7 +85,7 @@ class ExtensionClient:
                     uri=True, isolation_level=None)
             connection = self.connections[operation.tenant]
             for statement in statements:
-                rows = connection.execute(SQL_BY_NAME[statement.name], statement.arguments)
+                rows = connection.execute(statement.get_sql(), statement.arguments)
                 values = [value for row in rows for value in row]
                 operation.replies.append((statement.name, time.time(), values))
         except sqlite3.Error as error:

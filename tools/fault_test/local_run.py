@@ -11,6 +11,7 @@ import time
 from fault_test import audit
 from fault_test.injector import Injector, LoadProcess
 from fault_test.local_clients import CliClient
+from fault_test.migrations import run_migrations
 from fault_test.observations import Violation
 from fault_test.record import Recorder, RequestError
 from fault_test.schema import Tenants
@@ -62,6 +63,7 @@ class LocalRun:
         for first in range(0, arguments.clients, CLIENT_COUNT_PER_PROCESS):
             client_count = min(CLIENT_COUNT_PER_PROCESS, arguments.clients - first)
             self.start_load("--clients", str(client_count))
+        self.start_load("--role", "scripts", "--clients", str(arguments.script_clients))
         injector = Injector(self.testbed, self.recorder, self.tenants, arguments.seed)
         if arguments.isolated_rounds:
             time.sleep(WARM_UP_SECONDS)
@@ -70,9 +72,12 @@ class LocalRun:
         self.print_phase("overlapping faults")
         injector.restart_behind_proxies()
         self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")
+        self.start_load("--role", "history")
         extensions = [self.start_load("--role", "local"),
                       self.start_load("--role", "local", "--lease-node-id", "embedded")]
-        injector.run_overlapping_faults(arguments.faults, extensions)
+        with run_migrations(self.testbed, arguments.build_directory, self.recorder,
+                            self.tenants.get_migrated()):
+            injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
 

@@ -10,14 +10,13 @@ import time
 import urllib.parse
 from typing import Any, Sequence
 
-from fault_test.record import Operation, RequestError
-from fault_test.schema import SQL_BY_NAME, Statement
+from fault_test.record import UNKNOWN_OUTCOME_CODE, Operation, RequestError, Row
+from fault_test.schema import Statement
 from support.hrana import Json, decode_rows, make_statement, send_request
 
 REQUEST_TIMEOUT_SECONDS = 40.0
 HEALTH_TIMEOUT_SECONDS = 1.0
 HEALTH_INTERVAL_SECONDS = 0.2
-UNKNOWN_OUTCOME_CODE = "COMMIT_OUTCOME_UNKNOWN"
 TOKEN = os.environ.get("COLDPAGE_TOKEN")
 
 
@@ -64,14 +63,22 @@ class LoadBalancer:
                              or urls)
 
 
+def make_steps(statements: Sequence[Json]) -> list[Json]:
+    """Returns the steps of a batch that stops at the first error."""
+    return [{"stmt": statement, "condition": {"type": "ok", "step": index - 1} if index else None}
+            for index, statement in enumerate(statements)]
+
+
 def make_request(statements: Sequence[Statement]) -> Json:
     """Returns one `execute`, or a `batch` that stops at the first error."""
-    encoded = [make_statement(SQL_BY_NAME[item.name], item.arguments) for item in statements]
+    encoded = [make_statement(item.get_sql(), item.arguments) for item in statements]
     if len(encoded) == 1:
         return {"type": "execute", "stmt": encoded[0]}
-    steps = [{"stmt": statement, "condition": {"type": "ok", "step": index - 1} if index else None}
-             for index, statement in enumerate(encoded)]
-    return {"type": "batch", "batch": {"steps": steps}}
+    return {"type": "batch", "batch": {"steps": make_steps(encoded)}}
+
+
+def decode_values(result: Json) -> Row:
+    return [value for row in decode_rows(result) for value in row]
 
 
 def convert_error(error: Json) -> RequestError:
@@ -107,24 +114,30 @@ class NodeClient:
         self.baton: str | None = None
         self.headers = {"Authorization": f"Bearer {TOKEN}"} if TOKEN else {}
 
-    def send_pipeline(self, operation: Operation, requests: list[Json], names: list[str]) -> Json:
-        url = self.balancer.choose_url(self.excluded_url, self.ignores_health)
-        operation.requests.append((url, time.time(), names))
+    def send_body(self, url: str, path: str, fields: Json) -> bytes:
+        """Sends `fields` with the baton. Returns a 200 reply's body, or raises RequestError."""
         if url not in self.connections:
             self.connections[url] = make_connection(url, REQUEST_TIMEOUT_SECONDS)
         connection = self.connections[url]
         close_if_disconnected(connection)
-        body = json.dumps({"baton": self.baton, "requests": requests}).encode()
+        body = json.dumps({"baton": self.baton, **fields}).encode()
         self.baton = None
         try:
-            connection.request("POST", f"/db/{operation.tenant}/v3/pipeline", body, self.headers)
+            connection.request("POST", path, body, self.headers)
             response = connection.getresponse()
-            reply = json.loads(response.read())
+            reply_body = response.read()
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             raise convert_transport_error(error) from error
         if response.status != 200:
-            raise convert_error(reply)
+            raise convert_error(json.loads(reply_body))
+        return reply_body
+
+    def send_pipeline(self, operation: Operation, requests: list[Json], names: list[str]) -> Json:
+        url = self.balancer.choose_url(self.excluded_url, self.ignores_health)
+        operation.requests.append((url, time.time(), names))
+        reply = json.loads(self.send_body(url, f"/db/{operation.tenant}/v3/pipeline",
+                                          {"requests": requests}))
         self.baton = reply["baton"]
         return dict(reply["results"][0])
 
@@ -140,8 +153,7 @@ class NodeClient:
         for name, (step_result, step_error) in zip(names, steps, strict=True):
             if step_error is not None:
                 raise convert_error(step_error)
-            rows = decode_rows(step_result)
-            operation.replies.append((name, time.time(), [value for row in rows for value in row]))
+            operation.replies.append((name, time.time(), decode_values(step_result)))
 
     def abort(self, operation: Operation) -> None:
         """Closes the stream, which rolls back its transaction."""

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from fault_test import schema
-from fault_test.record import OK, Operation, Row
+from fault_test.record import Operation, Row, describe_operation
 
 # SQLite reports these only after it was given a wrong page.
 WRONG_PAGE_MESSAGES = ("disk image is malformed", "file is not a database", "constraint failed",
@@ -15,6 +15,13 @@ class Violation:
     promise: str
     tenant: str
     message: str
+    check_name: str = ""  # Violations of one promise are counted by this name.
+
+
+def make_violation(promise: str, operation: Operation, message: str,
+                   check_name: str = "") -> Violation:
+    return Violation(promise, operation.tenant, f"{describe_operation(operation)}: {message}",
+                     check_name)
 
 
 class ReplyError(Exception):
@@ -98,13 +105,3 @@ def decode_missing_state(operation: Operation) -> str | None:
     if operation.error_code == "NO_SUCH_DATABASE":
         return schema.ABSENT_STATE
     return schema.EMPTY_STATE if "no such table: head" in operation.error_message else None
-
-
-def is_snapshot_binding(operation: Operation) -> bool:
-    """Returns whether the snapshot must be a saved state.
-
-    A transaction that holds the writer lock can build on commits that are still being saved. If
-    they are refused, it fails too, and what it read is void.
-    """
-    holds_writer_lock = operation.tokens or operation.kind == "locked_read"
-    return operation.outcome == OK or not holds_writer_lock

@@ -1,4 +1,4 @@
-"""Loopback proxies between the nodes, which can hold the bytes that a node sends or receives.
+"""Loopback proxies between the nodes, which can hold a node's bytes or truncate its replies.
 
 Held bytes are delivered when the partition ends, as TCP would retransmit them.
 """
@@ -6,6 +6,7 @@ Held bytes are delivered when the partition ends, as TCP would retransmit them.
 import asyncio
 import contextlib
 import os
+import random
 import threading
 import time
 from dataclasses import dataclass, field
@@ -14,6 +15,8 @@ from typing import Callable
 
 HOLD_POLL_SECONDS = 0.05
 CHUNK_BYTES = 1 << 18
+SUCCESS_STATUS_LINE = b"HTTP/1.1 200"
+REPLY_FAULT_PROBABILITY = 0.3
 
 
 def list_local_ports(process_id: int) -> set[int]:
@@ -55,10 +58,12 @@ class Partition:
 
 
 class PeerNetwork:
-    """Runs the proxies on a daemon thread. Other threads may change `partitions`."""
+    """Runs the proxies on a daemon thread. Other threads may add and remove faults."""
 
     def __init__(self) -> None:
         self.partitions: dict[str, Partition] = {}
+        # By node URL: returns how many bytes are delivered of a reply with the given size.
+        self.reply_faults: dict[str, Callable[[int], int]] = {}
         self.loop = asyncio.new_event_loop()
         self.tasks: set[object] = set()  # The event loop keeps only weak references.
         threading.Thread(target=self.loop.run_forever, daemon=True).start()
@@ -91,5 +96,16 @@ class PeerNetwork:
                     await asyncio.sleep(HOLD_POLL_SECONDS)
                 if not data:
                     return
-                writer.write(data)
+                delivered_size = len(data) if is_request else self.choose_reply_size(link, data)
+                writer.write(data[:delivered_size])
                 await writer.drain()
+                if delivered_size < len(data):
+                    return
+
+    def choose_reply_size(self, link: Link, data: bytes) -> int:
+        """Only a final reply is truncated, so the node has executed the request by then."""
+        choose_size = self.reply_faults.get(link.destination_url)
+        if (choose_size is None or (offset := data.find(SUCCESS_STATUS_LINE)) < 0
+                or random.random() > REPLY_FAULT_PROBABILITY):
+            return len(data)
+        return offset + choose_size(len(data) - offset)

@@ -14,6 +14,11 @@ OK = "ok"
 FAILED = "failed"
 UNKNOWN = "unknown"
 
+UNKNOWN_OUTCOME_CODE = "COMMIT_OUTCOME_UNKNOWN"
+PARTIALLY_SAVED_CODE = "PARTIALLY_SAVED"
+# Each of these promises that nothing of the whole HTTP request was saved.
+RETRYABLE_CODES = ("FENCED", "OVERLOADED", "UNAVAILABLE", "STORE_THROTTLED", "SQLITE_BUSY")
+
 Row = list[Any]
 
 
@@ -36,6 +41,10 @@ class Operation:
     new_state: str | None = None  # What a restore, import, create or delete leaves.
     label: str | None = None  # The label that it reads.
     fault_id: str | None = None  # The fault whose recovery time it measures.
+    claim: list[str] = field(default_factory=list)  # The key and value that it adds to `claims`.
+    selected_time: float | None = None  # The time whose version it reads.
+    script_id: str | None = None  # Shared by the transactions of one HTTP request.
+    script_index: int = 0  # Its index among those.
     id: str = field(default_factory=lambda: uuid.uuid4().hex)
     start_time: float = field(default_factory=time.time)
     end_time: float = math.inf
@@ -46,6 +55,25 @@ class Operation:
     requests: list[tuple[str, float, list[str]]] = field(default_factory=list)
     # The statement name, the time of arrival, and the one row that each query returns.
     replies: list[tuple[str, float, Row]] = field(default_factory=list)
+
+    def set_error(self, error: RequestError) -> None:
+        self.outcome = UNKNOWN if error.is_unknown else FAILED
+        self.error_code = error.code
+        self.error_message = str(error)[:400]
+
+
+def is_aborted(operation: Operation) -> bool:
+    return operation.outcome == FAILED or operation.kind in ("rolled_back_write",
+                                                             "abandoned_write")
+
+
+def is_acknowledged_commit(operation: Operation) -> bool:
+    return bool(operation.tokens) and operation.outcome == OK and not is_aborted(operation)
+
+
+def describe_operation(operation: Operation) -> str:
+    return (f"{operation.kind} {operation.id} ({operation.outcome} {operation.error_code}, "
+            f"{operation.start_time:.3f} to {operation.end_time:.3f})")
 
 
 @dataclass
@@ -76,15 +104,13 @@ class Recorder:
 
         The block sets `end_time` itself if its later requests only fetch what was already decided.
         """
-        if operation.tokens or operation.new_state:
+        if operation.tokens or operation.new_state or operation.claim:
             self.write_entry(operation)  # If this process is killed, the outcome stays unknown.
         try:
             yield operation
             operation.outcome = OK
         except RequestError as error:
-            operation.outcome = UNKNOWN if error.is_unknown else FAILED
-            operation.error_code = error.code
-            operation.error_message = str(error)[:400]
+            operation.set_error(error)
         operation.end_time = min(operation.end_time, time.time())
         self.write_entry(operation)
 

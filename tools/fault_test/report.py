@@ -4,16 +4,14 @@ import statistics
 from collections import Counter, defaultdict
 
 from fault_test.availability import Recovery
-from fault_test.checker import is_aborted
 from fault_test.observations import Violation
-from fault_test.record import FAILED, OK, UNKNOWN, Operation
+from fault_test.record import FAILED, OK, UNKNOWN, Operation, is_acknowledged_commit
 
-MAX_PRINTED_VIOLATION_COUNT = 10  # For each promise.
+MAX_PRINTED_VIOLATION_COUNT = 10  # For each promise and check name.
 
 
 def count_commits(operations: list[Operation]) -> int:
-    return sum(bool(item.tokens) and item.outcome == OK and not is_aborted(item)
-               for item in operations)
+    return sum(map(is_acknowledged_commit, operations))
 
 
 def print_operations(operations: list[Operation]) -> None:
@@ -41,8 +39,9 @@ def print_recoveries(recoveries: list[Recovery]) -> None:
 def print_violations(violations: list[Violation]) -> None:
     counts: Counter[str] = Counter()
     for violation in violations:
-        counts[violation.promise] += 1
-        if counts[violation.promise] <= MAX_PRINTED_VIOLATION_COUNT:
-            print(f"VIOLATION {violation.promise} {violation.tenant}: {violation.message}")
+        name = f"{violation.promise} {violation.check_name}".strip()
+        counts[name] += 1
+        if counts[name] <= MAX_PRINTED_VIOLATION_COUNT:
+            print(f"VIOLATION {name} {violation.tenant}: {violation.message}")
     print(f"{len(violations)} violations", *(f"{name}: {count}" for name, count in counts.items()),
           sep=", ")

@@ -3,6 +3,9 @@
 A tenant is a chain of unique tokens. Its one `head` row holds the chain's length and its newest
 tokens, so every reply names the exact state that it came from. A trigger spreads each append over
 four more tables, which must agree with `head` in every snapshot.
+
+The table `claims` is separate from the chain. Inserting a key that exists changes nothing there, so
+the outcome of that write depends on what it read.
 """
 
 import os
@@ -28,6 +31,7 @@ CREATE INDEX commits_by_token ON commits(token);
 CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INTEGER, note TEXT, note_copy TEXT);
 CREATE TABLE payloads(slot INTEGER PRIMARY KEY, payload BLOB);
 CREATE TABLE payload_copies(slot INTEGER PRIMARY KEY, payload BLOB);
+CREATE TABLE claims(key TEXT PRIMARY KEY, operation_id TEXT) WITHOUT ROWID;
 CREATE TRIGGER apply_append AFTER UPDATE ON head BEGIN
   INSERT INTO commits VALUES (new.position, substr(new.recent_tokens, 1, {TOKEN_LENGTH}));
   UPDATE accounts SET balance = balance + new.total - old.total
@@ -47,6 +51,8 @@ SQL_BY_NAME = {
     "append": "UPDATE head SET position = position + 1, recent_tokens = substr(? || recent_tokens, "
               f"1, {TOKEN_LENGTH * RECENT_TOKEN_COUNT}), total = total + ?, payload_size = ? "
               "RETURNING position, recent_tokens, total",
+    "claim": "INSERT OR IGNORE INTO claims VALUES (?, ?)",
+    "read_claims": "SELECT json_group_object(key, operation_id) FROM claims",
     "read_head": "SELECT position, recent_tokens, total FROM head",
     "read_last_commit": "SELECT position, token FROM commits ORDER BY position DESC LIMIT 1",
     "scan_accounts": "SELECT count(*), sum(balance), sum(note IS NOT note_copy) FROM accounts",
@@ -62,6 +68,14 @@ SQL_BY_NAME = {
 class Statement:
     name: str
     arguments: list[int | str] = field(default_factory=list)
+    prefix: str = ""  # SQL text that does not change the statement's effect.
+
+    def get_sql(self) -> str:
+        return self.prefix + SQL_BY_NAME[self.name]
+
+    def render_sql(self) -> str:
+        """Inlines the arguments, which are integers and hexadecimal tokens."""
+        return self.prefix + SQL_BY_NAME[self.name].replace("?", "{!r}").format(*self.arguments)
 
 
 def make_statements(*names: str) -> list[Statement]:
@@ -70,7 +84,8 @@ def make_statements(*names: str) -> list[Statement]:
 
 FULL_READ = make_statements("begin", "read_head", "scan_accounts", "compare_payloads",
                             "read_last_commit", "read_head", "commit")
-AUDIT_READ = [*FULL_READ[:-1], *make_statements("read_chain", "check_integrity", "commit")]
+AUDIT_READ = [*FULL_READ[:-1],
+              *make_statements("read_chain", "read_claims", "check_integrity", "commit")]
 
 
 def generate_token() -> str:
@@ -126,6 +141,10 @@ class Tenants:
     def get_replaced(self) -> list[str]:
         """Tenants that are restored, deleted and imported again while they are in use."""
         return self.make_names("replaced", 1 + self.plain_count // 20)
+
+    def get_migrated(self) -> list[str]:
+        """Tenants in a second store, which only `sql --all` writes. Not part of `get_all`."""
+        return self.make_names("migrated", 4)
 
     def get_all(self) -> list[str]:
         return [*self.get_plain(), *self.get_hot(), *self.get_shared(), *self.get_replaced()]

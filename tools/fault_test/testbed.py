@@ -17,7 +17,8 @@ BUCKET = "faults"
 STORE_PREFIX = "fleet"
 # The only settings that are not defaults: cleanup must run within the test, and within a pause.
 READER_GRACE_SECONDS = 5
-RETENTION_ARGUMENTS = ["--restore-window", "5s",
+RESTORE_WINDOW_SECONDS = 5
+RETENTION_ARGUMENTS = ["--restore-window", f"{RESTORE_WINDOW_SECONDS}s",
                        "--reader-grace-period", f"{READER_GRACE_SECONDS}s"]
 CLEANUP_ARGUMENTS = ["--cleanup-interval", "2s"]
 MAX_START_ATTEMPT_COUNT = 5
@@ -110,14 +111,15 @@ class Testbed:
         return [node.url for node in self.nodes]
 
     @contextlib.contextmanager
-    def apply_store_rule(self, rule: Json) -> Iterator[None]:
+    def apply_store_rule(self, rule: Json, affects_nodes: bool = True) -> Iterator[None]:
         response = send_request("POST", f"{self.rig.url}/_rig/faults", json.dumps(rule).encode())
         if response.status != 200:
             raise ValueError(f"the store refused the rule {rule}: {response.body!r}")
         rule_id = response.parse_json()["id"]
-        self.store_rules[rule_id] = rule.get("user_agent"), math.inf
+        user_agent = rule.get("user_agent") if affects_nodes else ""
+        self.store_rules[rule_id] = user_agent, math.inf
         try:
             yield
         finally:
             send_request("DELETE", f"{self.rig.url}/_rig/faults/{rule_id}")
-            self.store_rules[rule_id] = rule.get("user_agent"), time.time()
+            self.store_rules[rule_id] = user_agent, time.time()

@@ -26,6 +26,8 @@ REQUESTS_BY_KIND = {
     "interactive_write": ["begin_immediate read_head", "append", "append read_head", "commit"],
     "upgraded_write": ["begin read_head", "append", "commit"],
     "rolled_back_write": ["begin_immediate append", "rollback"],
+    "claim": ["claim"],
+    "interactive_claim": ["begin", "claim commit"],
     "read": ["read_head"],
     "unbalanced_read": ["read_head"],
     "locked_read": ["begin_immediate read_head commit"],
@@ -52,6 +54,9 @@ class Client(Protocol):
 
 
 def make_statement(operation: Operation, name: str) -> Statement:
+    if name == "claim":
+        operation.claim = operation.claim or [schema.generate_token(), schema.generate_token()]
+        return Statement(name, [*operation.claim])
     if name != "append":
         return Statement(name)
     token = schema.generate_token()

@@ -1,0 +1,167 @@
+"""Sends a script, which is several transactions in one HTTP request, in each form of Hrana."""
+
+import json
+import time
+from dataclasses import dataclass
+from typing import Sequence
+
+from fault_test.node_client import (LoadBalancer, NodeClient, convert_error, decode_values,
+                                    make_steps)
+from fault_test.record import (OK, PARTIALLY_SAVED_CODE, RETRYABLE_CODES, Operation, RequestError,
+                               Row)
+from fault_test.schema import Statement
+from support.hrana import Json, encode_value
+
+FORMS = ("pipeline", "batch", "cursor", "sequence")
+
+StatementResult = Row | RequestError | None  # None if the statement was skipped.
+
+
+@dataclass
+class Transaction:
+    operation: Operation
+    statements: list[Statement]
+
+    def apply_results(self, results: Sequence[StatementResult]) -> None:
+        """Records every returned row, also if another statement of the transaction failed."""
+        for statement, result in zip(self.statements, results, strict=True):
+            if isinstance(result, list):
+                self.operation.replies.append((statement.name, time.time(), result))
+        if errors := [result for result in results if isinstance(result, RequestError)]:
+            self.operation.set_error(max(errors, key=lambda error: error.is_unknown))
+        elif None in results:
+            self.operation.set_error(RequestError("SKIPPED", "an earlier step failed"))
+        else:
+            self.operation.outcome = OK
+
+
+def list_statements(script: Sequence[Transaction]) -> list[Statement]:
+    return [statement for transaction in script for statement in transaction.statements]
+
+
+def apply_results(script: Sequence[Transaction], results: Sequence[StatementResult]) -> None:
+    remaining_results = iter(results)
+    for transaction in script:
+        transaction.apply_results([next(remaining_results) for _ in transaction.statements])
+
+
+def apply_sequence_result(script: Sequence[Transaction], result: Json) -> None:
+    """A sequence has one result, and its error does not identify the failed statement."""
+    for transaction in script:
+        error = convert_error(result["error"]) if result["type"] == "error" else None
+        if error is None or error.code == PARTIALLY_SAVED_CODE and transaction is script[0]:
+            transaction.operation.outcome = OK
+        else:
+            error.is_unknown |= error.code not in RETRYABLE_CODES and transaction is not script[-1]
+            transaction.operation.set_error(error)
+
+
+def decode_stream_result(result: Json, statement_count: int) -> list[StatementResult]:
+    """Returns the results of an `execute`, or of the first `statement_count` steps of a `batch`."""
+    if result["type"] == "error":
+        return [convert_error(result["error"])] * statement_count
+    reply = result["response"]["result"]
+    if result["response"]["type"] == "execute":
+        return [decode_values(reply)]
+    return [convert_error(error) if error else rows and decode_values(rows) for rows, error
+            in zip(reply["step_results"], reply["step_errors"], strict=True)][:statement_count]
+
+
+def decode_cursor_entries(entries: Sequence[Json], step_count: int) -> list[StatementResult]:
+    results: list[StatementResult] = [None] * (step_count + 1)  # With the final ROLLBACK.
+    step: Json = {}
+    for entry in entries:
+        if entry["type"] == "step_begin":
+            step = {**entry, "rows": []}
+        elif entry["type"] == "row":
+            step["rows"].append(entry["row"])
+        elif entry["type"] == "step_end":
+            results[step["step"]] = decode_values(step)
+        elif entry["type"] == "step_error":
+            results[entry["step"]] = convert_error(entry["error"])
+        else:
+            raise convert_error(entry["error"])
+    return results[:step_count]
+
+
+class ScriptClient(NodeClient):
+    """Runs scripts on one stream at a time. For one thread."""
+
+    def __init__(self, balancer: LoadBalancer) -> None:
+        super().__init__(balancer)
+        self.stores_sql = False
+        self.closes_stream = True  # A cursor cannot close its stream.
+        self.sql_ids: dict[str, int] = {}  # Of the current stream.
+        self.store_requests: list[Json] = []  # For the next pipeline.
+
+    def encode_sql(self, sql: str) -> Json:
+        if self.stores_sql and sql not in self.sql_ids:
+            self.sql_ids[sql] = len(self.sql_ids)
+            self.store_requests.append(
+                {"type": "store_sql", "sql_id": self.sql_ids[sql], "sql": sql})
+        return {"sql_id": self.sql_ids[sql]} if sql in self.sql_ids else {"sql": sql}
+
+    def encode_statements(self, statements: Sequence[Statement]) -> list[Json]:
+        return [{"args": list(map(encode_value, item.arguments)),
+                 **self.encode_sql(item.get_sql())} for item in statements]
+
+    def encode_batch(self, statements: Sequence[Statement]) -> Json:
+        """Like libSQL's clients, it ends with a ROLLBACK that runs after an error."""
+        *steps, rollback = make_steps(self.encode_statements([*statements, Statement("rollback")]))
+        rollback["condition"] = {"type": "not", "cond": rollback["condition"]}
+        return {"steps": [*steps, rollback]}
+
+    def send_requests(self, url: str, tenant: str, requests: list[Json]) -> list[Json]:
+        """Returns one result for each of `requests`."""
+        store_requests, self.store_requests = self.store_requests, []
+        close_requests = [{"type": "close"}] if self.closes_stream else []
+        reply = json.loads(self.send_body(url, f"/db/{tenant}/v3/pipeline", {
+            "requests": [*store_requests, *requests, *close_requests]}))
+        self.baton = reply["baton"]
+        return list(reply["results"][len(store_requests):][:len(requests)])
+
+    def send_groups(self, url: str, tenant: str,
+                    groups: Sequence[Sequence[Statement]]) -> list[StatementResult]:
+        """Sends one `execute` or `batch` for each of `groups`."""
+        requests: list[Json] = [
+            {"type": "execute", "stmt": self.encode_statements(group)[0]} if len(group) == 1
+            else {"type": "batch", "batch": self.encode_batch(group)} for group in groups]
+        return [statement_result
+                for group, result in zip(groups, self.send_requests(url, tenant, requests))
+                for statement_result in decode_stream_result(result, len(group))]
+
+    def send_script(self, url: str, form: str, script: Sequence[Transaction]) -> None:
+        tenant = script[0].operation.tenant
+        statements = list_statements(script)
+        if form == "sequence":
+            sql = self.encode_sql(";".join(map(Statement.render_sql, statements)))
+            [result] = self.send_requests(url, tenant, [{"type": "sequence", **sql}])
+            apply_sequence_result(script, result)
+        elif form == "cursor":
+            header, *entries = map(json.loads, self.send_body(url, f"/db/{tenant}/v3/cursor", {
+                "batch": self.encode_batch(statements)}).splitlines())
+            self.baton = header["baton"]
+            apply_results(script, decode_cursor_entries(entries, len(statements)))
+        elif form == "batch":
+            apply_results(script, self.send_groups(url, tenant, [statements]))
+        else:
+            # An `execute` also runs after a failed BEGIN, so only a batch keeps writes atomic.
+            groups = [group for item in script for group in (
+                [item.statements] if item.operation.tokens
+                else [[statement] for statement in item.statements])]
+            apply_results(script, self.send_groups(url, tenant, groups))
+
+    def execute_script(self, form: str, script: Sequence[Transaction]) -> None:
+        """Sets the outcome and the replies of every transaction of `script`."""
+        if self.baton is None:
+            self.sql_ids = {}
+        url = self.balancer.choose_url()
+        for item in script:
+            item.operation.requests.append(
+                (url, time.time(), [statement.prefix + statement.name
+                                    for statement in item.statements]))
+        try:
+            self.send_script(url, form, script)
+        except RequestError as error:
+            for item in script:
+                item.operation.set_error(error)
