@@ -1,6 +1,7 @@
 """Workers that send scripts, follow the documented retry, and leave streams open."""
 
 import dataclasses
+import itertools
 import random
 import threading
 import time
@@ -18,7 +19,7 @@ from fault_test.workload import (ERROR_BACKOFF_SECONDS, REQUESTS_BY_KIND, Runnab
 
 MAX_ATTEMPT_COUNT = 3
 MAX_TRANSACTION_COUNT = 4
-MAX_CLAIM_DELAY_SECONDS = 0.2  # About the duration of a commit.
+MAX_CLAIM_DELAY_SECONDS = 0.1  # About the duration of a commit.
 ABANDON_INTERVAL_SECONDS = 5.0
 TRANSACTION_WEIGHTS = {"write": 10.0, "batch_write": 2, "rolled_back_write": 1, "read": 3,
                        "locked_read": 5}
@@ -84,15 +85,15 @@ def run_script(recorder: Recorder, client: ScriptClient, form: str,
 @dataclasses.dataclass
 class ScriptWorker:
     balancer: LoadBalancer
-    tenants: list[str]
+    tenant: str
     pause_seconds: float = 0.0
 
     def run_until(self, recorder: Recorder, stop_event: threading.Event) -> None:
         client = ScriptClient(self.balancer)
         while not stop_event.wait(random.uniform(0, 2 * self.pause_seconds)):
-            self.run_stream(recorder, client, random.choice(self.tenants))
+            self.run_stream(recorder, client)
 
-    def run_stream(self, recorder: Recorder, client: ScriptClient, tenant: str) -> None:
+    def run_stream(self, recorder: Recorder, client: ScriptClient) -> None:
         """Runs up to three scripts on a new stream, and leaves some streams open."""
         client.baton = None
         is_left_open = random.random() < 0.1
@@ -101,7 +102,7 @@ class ScriptWorker:
         for index, form in enumerate(forms):
             client.stores_sql = form != "cursor" and not is_left_open and random.random() < 0.3
             client.closes_stream = index == len(forms) - 1 and not is_left_open
-            run_script(recorder, client, form, make_script(tenant, form, choose_kinds()))
+            run_script(recorder, client, form, make_script(self.tenant, form, choose_kinds()))
 
 
 @dataclasses.dataclass
@@ -109,20 +110,19 @@ class ClaimWorker:
     """Races a script against an interactive transaction for one key of `claims`."""
 
     balancer: LoadBalancer
-    tenants: list[str]
+    tenant: str
 
     def run_until(self, recorder: Recorder, stop_event: threading.Event) -> None:
         script_client, competing_client = ScriptClient(self.balancer), NodeClient(self.balancer)
         with ThreadPoolExecutor(1) as executor:
             while not stop_event.is_set():
-                tenant = random.choice(self.tenants)
                 form = random.choice(["sequence", "sequence", "pipeline", "batch"])
-                script = make_script(tenant, form, ["write", "claim"])
+                script = make_script(self.tenant, form, ["write", "claim"])
                 [key, _] = script[-1].operation.claim
                 future = executor.submit(run_script, recorder, script_client, form, script)
                 time.sleep(random.uniform(0, MAX_CLAIM_DELAY_SECONDS))
                 run_transaction(recorder, competing_client, Operation(
-                    tenant, "interactive_claim", claim=[key, schema.generate_token()]))
+                    self.tenant, "interactive_claim", claim=[key, schema.generate_token()]))
                 future.result()
 
 
@@ -145,15 +145,15 @@ class AbandoningWorker:
 
 def make_script_workers(urls: Sequence[str], tenants: Tenants,
                         client_count: int) -> list[Runnable]:
-    """Three quarters of `client_count` use the hot tenants, whose commits queue."""
+    """Each script worker has one tenant, so that an unavailable tenant does not block them all."""
     balancer = LoadBalancer(urls)
+    busy_tenants = list(itertools.islice(
+        itertools.cycle([*tenants.get_hot(), *tenants.get_plain()[:9]]), client_count // 2))
     contested_tenants = [*tenants.get_shared(), *tenants.get_replaced()]
     return [
-        *[ScriptWorker(balancer, tenants.get_hot())] * (client_count // 2),
-        *[ClaimWorker(balancer, tenants.get_hot())] * (client_count // 4),
-        *[ScriptWorker(balancer, tenants.get_plain())] * (client_count // 4),
-        *[ScriptWorker(balancer, [tenant], 0.3) for tenant in contested_tenants],
-        ClaimWorker(balancer, tenants.get_shared()),
+        *[ScriptWorker(balancer, tenant) for tenant in busy_tenants],
+        *[ClaimWorker(balancer, tenant) for tenant in busy_tenants],
+        *[ScriptWorker(balancer, tenant, 0.3) for tenant in contested_tenants],
         # An abandoned transaction blocks writers for 2 s, so these tenants have no timed probes.
         AbandoningWorker(balancer, contested_tenants),
     ]
