@@ -3,7 +3,7 @@
 import pytest
 
 from constructed_history import History, make_head, make_token
-from fault_test.record import FAILED, OK, UNKNOWN, Operation
+from fault_test.record import FAILED, OK, UNKNOWN, Operation, RequestError
 from fault_test.script_client import Transaction, apply_sequence_result
 
 
@@ -23,8 +23,9 @@ def add_sequence(history: History, letters: str, error_code: str, start_time: fl
     for operation, letter in zip(operations, letters):
         operation.tokens = [make_token(letter)]
     join_script(*operations)
-    apply_sequence_result([Transaction(operation, []) for operation in operations], {
-        "type": "error" if error_code else "ok", "error": {"code": error_code, "message": ""}})
+    error = RequestError(error_code, "", error_code == "COMMIT_OUTCOME_UNKNOWN")
+    apply_sequence_result([Transaction(operation, []) for operation in operations],
+                          error if error_code else None)
 
 
 @pytest.mark.parametrize("error_code, final_chain", [

@@ -17,6 +17,7 @@ from fault_test.local_run import LocalRun
 from fault_test.observations import Violation
 from fault_test.record import Recorder, read_records
 from fault_test.schema import Tenants
+from fault_test.script_client import CliScriptClient
 from fault_test.testbed import READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -69,8 +70,10 @@ def run_load(arguments: argparse.Namespace) -> int:
         workers = history_reads.make_history_workers(arguments.build_directory, arguments.node,
                                                      tenants)
     elif arguments.role == "local":
-        workers = workload.make_local_workers(arguments.build_directory, tenants,
-                                              arguments.lease_node_id)
+        workers = [*workload.make_local_workers(arguments.build_directory, tenants,
+                                                arguments.lease_node_id),
+                   script_workload.CliScriptWorker(CliScriptClient(arguments.build_directory),
+                                                   tenants.get_shared())]
     else:
         workers = lifecycle.make_lifecycle_workers(arguments.build_directory, arguments.node,
                                                    tenants, arguments.retention.split())

@@ -14,6 +14,7 @@ from fault_test.schema import Statement
 
 COMMAND_TIMEOUT_SECONDS = 120.0
 UNKNOWN_OUTCOME_EXIT_CODE = 5
+PARTIALLY_SAVED_EXIT_CODE = 6
 CONTROL_STATEMENTS = ("begin", "begin_immediate", "commit", "rollback")
 
 

@@ -16,8 +16,9 @@ UNKNOWN = "unknown"
 
 UNKNOWN_OUTCOME_CODE = "COMMIT_OUTCOME_UNKNOWN"
 PARTIALLY_SAVED_CODE = "PARTIALLY_SAVED"
-# Each of these promises that nothing of the whole HTTP request was saved.
-RETRYABLE_CODES = ("FENCED", "OVERLOADED", "UNAVAILABLE", "STORE_THROTTLED", "SQLITE_BUSY")
+# Each of these promises that nothing of the whole HTTP request or CLI script was saved.
+RETRYABLE_CODES = ("FENCED", "OVERLOADED", "UNAVAILABLE", "STORE_THROTTLED", "SQLITE_BUSY",
+                   "EXIT_4")
 
 Row = list[Any]
 
@@ -43,7 +44,7 @@ class Operation:
     fault_id: str | None = None  # The fault whose recovery time it measures.
     claim: list[str] = field(default_factory=list)  # The key and value that it adds to `claims`.
     selected_time: float | None = None  # The time whose version it reads.
-    script_id: str | None = None  # Shared by the transactions of one HTTP request.
+    script_id: str | None = None  # Shared by the transactions of one request.
     script_index: int = 0  # Its index among those.
     id: str = field(default_factory=lambda: uuid.uuid4().hex)
     start_time: float = field(default_factory=time.time)

@@ -1,4 +1,4 @@
-"""Checks the outcomes of the transactions of one HTTP request against each other."""
+"""Checks the outcomes of the transactions of one request against each other."""
 
 from collections import defaultdict
 from typing import Iterator

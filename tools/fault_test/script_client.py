@@ -1,14 +1,15 @@
-"""Sends a script, which is several transactions in one HTTP request, in each form of Hrana."""
+"""Sends a script, which is several transactions in one request, to a node or to the CLI."""
 
 import json
 import time
 from dataclasses import dataclass
 from typing import Sequence
 
+from fault_test.local_clients import PARTIALLY_SAVED_EXIT_CODE, UNKNOWN_OUTCOME_EXIT_CODE, CliClient
 from fault_test.node_client import (LoadBalancer, NodeClient, convert_error, decode_values,
                                     make_steps)
-from fault_test.record import (OK, PARTIALLY_SAVED_CODE, RETRYABLE_CODES, Operation, RequestError,
-                               Row)
+from fault_test.record import (OK, PARTIALLY_SAVED_CODE, RETRYABLE_CODES, UNKNOWN, Operation,
+                               RequestError, Row)
 from fault_test.schema import Statement
 from support.hrana import Json, encode_value
 
@@ -39,21 +40,25 @@ def list_statements(script: Sequence[Transaction]) -> list[Statement]:
     return [statement for transaction in script for statement in transaction.statements]
 
 
+def render_script(script: Sequence[Transaction]) -> str:
+    return ";".join(map(Statement.render_sql, list_statements(script)))
+
+
 def apply_results(script: Sequence[Transaction], results: Sequence[StatementResult]) -> None:
     remaining_results = iter(results)
     for transaction in script:
         transaction.apply_results([next(remaining_results) for _ in transaction.statements])
 
 
-def apply_sequence_result(script: Sequence[Transaction], result: Json) -> None:
+def apply_sequence_result(script: Sequence[Transaction], error: RequestError | None) -> None:
     """A sequence has one result, and its error does not identify the failed statement."""
     for transaction in script:
-        error = convert_error(result["error"]) if result["type"] == "error" else None
         if error is None or error.code == PARTIALLY_SAVED_CODE and transaction is script[0]:
             transaction.operation.outcome = OK
         else:
-            error.is_unknown |= error.code not in RETRYABLE_CODES and transaction is not script[-1]
             transaction.operation.set_error(error)
+            if error.code not in RETRYABLE_CODES and transaction is not script[-1]:
+                transaction.operation.outcome = UNKNOWN
 
 
 def decode_stream_result(result: Json, statement_count: int) -> list[StatementResult]:
@@ -134,9 +139,10 @@ class ScriptClient(NodeClient):
         tenant = script[0].operation.tenant
         statements = list_statements(script)
         if form == "sequence":
-            sql = self.encode_sql(";".join(map(Statement.render_sql, statements)))
+            sql = self.encode_sql(render_script(script))
             [result] = self.send_requests(url, tenant, [{"type": "sequence", **sql}])
-            apply_sequence_result(script, result)
+            apply_sequence_result(
+                script, convert_error(result["error"]) if result["type"] == "error" else None)
         elif form == "cursor":
             header, *entries = map(json.loads, self.send_body(url, f"/db/{tenant}/v3/cursor", {
                 "batch": self.encode_batch(statements)}).splitlines())
@@ -152,7 +158,7 @@ class ScriptClient(NodeClient):
             apply_results(script, self.send_groups(url, tenant, groups))
 
     def execute_script(self, form: str, script: Sequence[Transaction]) -> None:
-        """Sets the outcome and the replies of every transaction of `script`."""
+        """Sets the outcome of each transaction, or raises the RequestError of all of them."""
         if self.baton is None:
             self.sql_ids = {}
         url = self.balancer.choose_url()
@@ -160,8 +166,15 @@ class ScriptClient(NodeClient):
             item.operation.requests.append(
                 (url, time.time(), [statement.prefix + statement.name
                                     for statement in item.statements]))
-        try:
-            self.send_script(url, form, script)
-        except RequestError as error:
-            for item in script:
-                item.operation.set_error(error)
+        self.send_script(url, form, script)
+
+
+class CliScriptClient(CliClient):
+    def execute_script(self, form: str, script: Sequence[Transaction]) -> None:
+        """The exit code is the one result, as in a sequence."""
+        completed = self.run_process("sql", "--", script[0].operation.tenant, render_script(script))
+        exit_code = completed.returncode
+        error = RequestError(
+            PARTIALLY_SAVED_CODE if exit_code == PARTIALLY_SAVED_EXIT_CODE else f"EXIT_{exit_code}",
+            completed.stderr[-300:], exit_code == UNKNOWN_OUTCOME_EXIT_CODE)
+        apply_sequence_result(script, error if exit_code else None)

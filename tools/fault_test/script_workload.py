@@ -11,9 +11,9 @@ from typing import Sequence
 
 from fault_test import schema
 from fault_test.node_client import LoadBalancer, NodeClient
-from fault_test.record import OK, RETRYABLE_CODES, Operation, Recorder
+from fault_test.record import OK, RETRYABLE_CODES, Operation, Recorder, RequestError
 from fault_test.schema import Tenants
-from fault_test.script_client import FORMS, ScriptClient, Transaction
+from fault_test.script_client import FORMS, CliScriptClient, ScriptClient, Transaction
 from fault_test.workload import (ERROR_BACKOFF_SECONDS, REQUESTS_BY_KIND, Runnable, make_statement,
                                  run_transaction)
 
@@ -21,6 +21,7 @@ MAX_ATTEMPT_COUNT = 3
 MAX_TRANSACTION_COUNT = 4
 MAX_CLAIM_DELAY_SECONDS = 0.1  # About the duration of a commit.
 ABANDON_INTERVAL_SECONDS = 5.0
+CLI_PAUSE_SECONDS = 1.0
 TRANSACTION_WEIGHTS = {"write": 10.0, "batch_write": 2, "rolled_back_write": 1, "read": 3,
                        "locked_read": 5}
 # The read can see queued commits, and its outcome must not be confused with the later commits'.
@@ -60,7 +61,7 @@ def make_retry(transaction: Transaction) -> Transaction:
                                  claim=previous.claim), transaction.statements)
 
 
-def run_script(recorder: Recorder, client: ScriptClient, form: str,
+def run_script(recorder: Recorder, client: ScriptClient | CliScriptClient, form: str,
                script: list[Transaction]) -> None:
     """Sends the whole request again if any of its results has a retryable code."""
     for _ in range(MAX_ATTEMPT_COUNT):
@@ -69,7 +70,11 @@ def run_script(recorder: Recorder, client: ScriptClient, form: str,
         for index, operation in enumerate(operations):
             operation.script_id, operation.script_index = script_id, index
             recorder.write_entry(operation)
-        client.execute_script(form, script)
+        try:
+            client.execute_script(form, script)
+        except RequestError as error:
+            for operation in operations:
+                operation.set_error(error)
         end_time = time.time()
         for operation in operations:
             operation.end_time = end_time
@@ -103,6 +108,17 @@ class ScriptWorker:
             client.stores_sql = form != "cursor" and not is_left_open and random.random() < 0.3
             client.closes_stream = index == len(forms) - 1 and not is_left_open
             run_script(recorder, client, form, make_script(self.tenant, form, choose_kinds()))
+
+
+@dataclasses.dataclass
+class CliScriptWorker:
+    client: CliScriptClient
+    tenants: list[str]
+
+    def run_until(self, recorder: Recorder, stop_event: threading.Event) -> None:
+        while not stop_event.wait(random.uniform(0, 2 * CLI_PAUSE_SECONDS)):
+            script = make_script(random.choice(self.tenants), "cli", choose_kinds())
+            run_script(recorder, self.client, "cli", script)
 
 
 @dataclasses.dataclass
