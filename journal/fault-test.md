@@ -135,6 +135,43 @@ P1 to P6. Its test is an addition.
   one made the takeover attempts. The fix does not change forwarding, but the record cannot show
   whether the earlier writer would have succeeded without it.
 
+## Scripts, retries and reads by time
+
+The test passed on fd1fa6e, although that build misstates what a pipeline or sequence saved or read.
+It sent one transaction in each request, never retried, and exempted what a failed writer had read.
+
+- **Each transaction of a request is its own operation,** so the search for a serial order is
+  unchanged. A retry sends the same tokens, and only its last attempt may save them.
+- **Replies are also compared with the final chain.** The search stops at a tenant's first conflict,
+  and cannot tell a duplicated write from a read of a commit that the node later executed again.
+- **The exemption for failed writers is removed,** for the extension too.
+- **`sql --all` has a store prefix of its own.** It visits every database, and its fault needs an
+  outage of about 70 s, which would exceed the 60 s limit of the nodes' probes.
+- **Three more kinds of fault** change the order that seed 1 gives. The default rose from 250 to 280
+  faults, so that each of the 31 kinds occurs 9 times. No limit or delay changed.
+
+Runs on fd1fa6e, with `--nodes 4 --clients 24 --tenants 8 --isolated-rounds 0 --min-commits 1`, at load
+averages of 15 to 48:
+
+| | Run A | Run B | Run C |
+|---|---|---|---|
+| `--script-clients`; `--faults` | 48; 90 | 96; 217 | 96; 217 |
+| Commits | 5,646 | 15,297 | 14,776 |
+| A committed read of a refused commit (`unsaved_read`) | 0 | 11 | 2 |
+| The same in a transaction that then failed | 0 | 1 | 1 |
+| An acknowledged `INSERT OR IGNORE` with no row (`lost_conditional_write`) | 0 | 0 | 1 |
+| A retryable code beside an acknowledged commit | 20 | 106 | 73 |
+| A write that the retry saved twice | 28 | 125 | 93, of which 22 in a `sequence` |
+| A write that one request saved twice | 6 | 3 | 12, all with `WITH`, U+FEFF and `UPDATE` |
+| A failed write that was saved | 4 | 5 | 13, of which 12 by `sql --all` with exit code 4 |
+| A time that selected a wrong version | 14 | 32 | 24 |
+
+Run A found no unsaved read. Run B added a fault that refuses only one node's writes, so that the node
+still answers, and made a quarter of the scripts a locked read and two commits. For run C, each worker
+got one tenant, on the guess that workers which chose at random were mostly blocked on unavailable
+tenants. The lost conditional write is still rare: the fault must start between two manifest writes
+of one sequence. CLI scripts and the retry after `PARTIALLY_SAVED` were added after run C.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and

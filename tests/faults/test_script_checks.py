@@ -4,6 +4,7 @@ import pytest
 
 from constructed_history import History, make_head, make_token
 from fault_test.record import FAILED, OK, UNKNOWN, Operation, RequestError
+from fault_test.schema import make_statements
 from fault_test.script_client import Transaction, apply_sequence_result
 
 
@@ -17,40 +18,47 @@ def join_script(*operations: Operation) -> None:
         operation.script_id, operation.script_index = operations[0].id, index
 
 
-def add_sequence(history: History, letters: str, error_code: str, start_time: float = 0) -> None:
+def add_sequence(history: History, letters: str, error_code: str, start_time: float = 0,
+                 saved_count: int = 0) -> None:
     """Adds a sequence with one commit for each of `letters`. An empty `error_code` is success."""
     operations = [history.add("sequence_write", start_time, start_time + 1) for _ in letters]
     for operation, letter in zip(operations, letters):
         operation.tokens = [make_token(letter)]
     join_script(*operations)
     error = RequestError(error_code, "", error_code == "COMMIT_OUTCOME_UNKNOWN")
-    apply_sequence_result([Transaction(operation, []) for operation in operations],
-                          error if error_code else None)
+    apply_sequence_result([Transaction(item, make_statements("append")) for item in operations],
+                          error if error_code else None, saved_count)
 
 
-@pytest.mark.parametrize("error_code, final_chain", [
-    ("", "0abc"), ("FENCED", "0"), ("PARTIALLY_SAVED", "0a"), ("PARTIALLY_SAVED", "0ab"),
-    ("COMMIT_OUTCOME_UNKNOWN", "0"), ("COMMIT_OUTCOME_UNKNOWN", "0abc"),
+@pytest.mark.parametrize("error_code, saved_count, final_chain", [
+    ("", 0, "0abc"),
+    ("FENCED", 0, "0"),
+    ("PARTIALLY_SAVED", 2, "0ab"),
+    ("COMMIT_OUTCOME_UNKNOWN", 0, "0"),
+    ("COMMIT_OUTCOME_UNKNOWN", 1, "0abc"),
 ])
-def test_accepts_correct_sequence_outcome(history: History, error_code: str,
+def test_accepts_correct_sequence_outcome(history: History, error_code: str, saved_count: int,
                                           final_chain: str) -> None:
-    add_sequence(history, "abc", error_code)
+    add_sequence(history, "abc", error_code, saved_count=saved_count)
     assert history.check(final_chain) == set()
 
 
-@pytest.mark.parametrize("error_code, final_chain, expected_check", [
-    ("", "0ab", "lost_write"),
-    ("", "0acb", "script_order"),
-    ("", "0aabc", "request_saved_twice"),
-    ("FENCED", "0a", "failed_write_saved"),
-    ("OVERLOADED", "0a", "failed_write_saved"),
-    ("PARTIALLY_SAVED", "0", "lost_write"),
-    ("PARTIALLY_SAVED", "0abc", "failed_write_saved"),
-    ("COMMIT_OUTCOME_UNKNOWN", "0ac", "script_order"),
+@pytest.mark.parametrize("error_code, saved_count, final_chain, expected_check", [
+    ("", 0, "0ab", "lost_write"),
+    ("", 0, "0acb", "script_order"),
+    ("", 0, "0aabc", "request_saved_twice"),
+    ("FENCED", 0, "0a", "failed_write_saved"),
+    ("OVERLOADED", 0, "0a", "failed_write_saved"),
+    ("EXIT_4", 1, "0a", "retryable_code_with_commit"),
+    ("PARTIALLY_SAVED", 0, "0", "partial_code_without_commit"),
+    ("PARTIALLY_SAVED", 2, "0a", "lost_write"),
+    ("PARTIALLY_SAVED", 1, "0ab", "failed_write_saved"),
+    ("COMMIT_OUTCOME_UNKNOWN", 0, "0ac", "script_order"),
+    ("COMMIT_OUTCOME_UNKNOWN", 1, "0", "lost_write"),
 ])
-def test_rejects_wrong_sequence_outcome(history: History, error_code: str, final_chain: str,
-                                        expected_check: str) -> None:
-    add_sequence(history, "abc", error_code)
+def test_rejects_wrong_sequence_outcome(history: History, error_code: str, saved_count: int,
+                                        final_chain: str, expected_check: str) -> None:
+    add_sequence(history, "abc", error_code, saved_count=saved_count)
     assert history.list_failed_checks(final_chain) == [expected_check]
 
 

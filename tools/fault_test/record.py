@@ -18,7 +18,7 @@ UNKNOWN_OUTCOME_CODE = "COMMIT_OUTCOME_UNKNOWN"
 PARTIALLY_SAVED_CODE = "PARTIALLY_SAVED"
 # Each of these promises that nothing of the whole HTTP request or CLI script was saved.
 RETRYABLE_CODES = ("FENCED", "OVERLOADED", "UNAVAILABLE", "STORE_THROTTLED", "SQLITE_BUSY",
-                   "EXIT_4")
+                   "SNAPSHOT_EXPIRED", "STREAM_EXPIRED", "EXIT_4")
 
 Row = list[Any]
 

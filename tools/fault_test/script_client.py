@@ -1,6 +1,8 @@
 """Sends a script, which is several transactions in one request, to a node or to the CLI."""
 
+import itertools
 import json
+import re
 import time
 from dataclasses import dataclass
 from typing import Sequence
@@ -8,8 +10,7 @@ from typing import Sequence
 from fault_test.local_clients import PARTIALLY_SAVED_EXIT_CODE, UNKNOWN_OUTCOME_EXIT_CODE, CliClient
 from fault_test.node_client import (LoadBalancer, NodeClient, convert_error, decode_values,
                                     make_steps)
-from fault_test.record import (OK, PARTIALLY_SAVED_CODE, RETRYABLE_CODES, UNKNOWN, Operation,
-                               RequestError, Row)
+from fault_test.record import OK, PARTIALLY_SAVED_CODE, Operation, RequestError, Row, is_aborted
 from fault_test.schema import Statement
 from support.hrana import Json, encode_value
 
@@ -40,6 +41,11 @@ def list_statements(script: Sequence[Transaction]) -> list[Statement]:
     return [statement for transaction in script for statement in transaction.statements]
 
 
+def count_statements(script: Sequence[Transaction]) -> list[int]:
+    """Returns the statement count of `script` through the end of each transaction."""
+    return list(itertools.accumulate(len(transaction.statements) for transaction in script))
+
+
 def render_script(script: Sequence[Transaction]) -> str:
     return ";".join(map(Statement.render_sql, list_statements(script)))
 
@@ -50,15 +56,14 @@ def apply_results(script: Sequence[Transaction], results: Sequence[StatementResu
         transaction.apply_results([next(remaining_results) for _ in transaction.statements])
 
 
-def apply_sequence_result(script: Sequence[Transaction], error: RequestError | None) -> None:
-    """A sequence has one result, and its error does not identify the failed statement."""
-    for transaction in script:
-        if error is None or error.code == PARTIALLY_SAVED_CODE and transaction is script[0]:
+def apply_sequence_result(script: Sequence[Transaction], error: RequestError | None = None,
+                          saved_statement_count: int = 0) -> None:
+    """A sequence has one result. `error` applies after the first `saved_statement_count`."""
+    for transaction, statement_count in zip(script, count_statements(script)):
+        if error is None or statement_count <= saved_statement_count:
             transaction.operation.outcome = OK
         else:
             transaction.operation.set_error(error)
-            if error.code not in RETRYABLE_CODES and transaction is not script[-1]:
-                transaction.operation.outcome = UNKNOWN
 
 
 def decode_stream_result(result: Json, statement_count: int) -> list[StatementResult]:
@@ -141,8 +146,9 @@ class ScriptClient(NodeClient):
         if form == "sequence":
             sql = self.encode_sql(render_script(script))
             [result] = self.send_requests(url, tenant, [{"type": "sequence", **sql}])
-            apply_sequence_result(
-                script, convert_error(result["error"]) if result["type"] == "error" else None)
+            error = result.get("error", {})
+            apply_sequence_result(script, convert_error(error) if error else None,
+                                  error.get("saved", {}).get("statement_count", 0))
         elif form == "cursor":
             header, *entries = map(json.loads, self.send_body(url, f"/db/{tenant}/v3/cursor", {
                 "batch": self.encode_batch(statements)}).splitlines())
@@ -177,4 +183,8 @@ class CliScriptClient(CliClient):
         error = RequestError(
             PARTIALLY_SAVED_CODE if exit_code == PARTIALLY_SAVED_EXIT_CODE else f"EXIT_{exit_code}",
             completed.stderr[-300:], exit_code == UNKNOWN_OUTCOME_EXIT_CODE)
-        apply_sequence_result(script, error if exit_code else None)
+        match = re.search(r"(\d+) (?:saved )?commits", completed.stderr)
+        counts_by_commit = [0, *(count for item, count in zip(script, count_statements(script))
+                                 if item.operation.tokens and not is_aborted(item.operation))]
+        apply_sequence_result(script, error if exit_code else None,
+                              counts_by_commit[int(match[1]) if match else 0])

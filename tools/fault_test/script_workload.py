@@ -11,7 +11,8 @@ from typing import Sequence
 
 from fault_test import schema
 from fault_test.node_client import LoadBalancer, NodeClient
-from fault_test.record import OK, RETRYABLE_CODES, Operation, Recorder, RequestError
+from fault_test.record import (OK, PARTIALLY_SAVED_CODE, RETRYABLE_CODES, Operation, Recorder,
+                               RequestError)
 from fault_test.schema import Tenants
 from fault_test.script_client import FORMS, CliScriptClient, ScriptClient, Transaction
 from fault_test.workload import (ERROR_BACKOFF_SECONDS, REQUESTS_BY_KIND, Runnable, make_statement,
@@ -54,16 +55,19 @@ def make_script(tenant: str, form: str, kinds: Sequence[str]) -> list[Transactio
     return script
 
 
-def make_retry(transaction: Transaction) -> Transaction:
-    """Returns the same statements as a new operation."""
-    previous = transaction.operation
-    return Transaction(Operation(previous.tenant, previous.kind, previous.tokens,
-                                 claim=previous.claim), transaction.statements)
+def make_retry(script: list[Transaction]) -> list[Transaction]:
+    """Repeats all of `script` after a retryable code, and its unsaved part after a partial save."""
+    codes = {transaction.operation.error_code for transaction in script}
+    if codes.isdisjoint(RETRYABLE_CODES):
+        script = [item for item in script
+                  if PARTIALLY_SAVED_CODE in codes and item.operation.outcome != OK]
+    return [Transaction(Operation(item.operation.tenant, item.operation.kind, item.operation.tokens,
+                                  claim=item.operation.claim), item.statements) for item in script]
 
 
 def run_script(recorder: Recorder, client: ScriptClient | CliScriptClient, form: str,
                script: list[Transaction]) -> None:
-    """Sends the whole request again if any of its results has a retryable code."""
+    """Follows the documented retry rules."""
     for _ in range(MAX_ATTEMPT_COUNT):
         script_id = uuid.uuid4().hex
         operations = [transaction.operation for transaction in script]
@@ -82,9 +86,8 @@ def run_script(recorder: Recorder, client: ScriptClient | CliScriptClient, form:
         if any(operation.outcome != OK for operation in operations):
             client.abort(operations[-1])  # A failed sequence can leave a transaction open.
             time.sleep(ERROR_BACKOFF_SECONDS)
-        if not any(operation.error_code in RETRYABLE_CODES for operation in operations):
+        if not (script := make_retry(script)):
             return
-        script = list(map(make_retry, script))
 
 
 @dataclasses.dataclass
