@@ -151,26 +151,33 @@ It sent one transaction in each request, never retried, and exempted what a fail
   faults, so that each of the 31 kinds occurs 9 times. No limit or delay changed.
 
 Runs on fd1fa6e, with `--nodes 4 --clients 24 --tenants 8 --isolated-rounds 0 --min-commits 1`, at load
-averages of 15 to 48:
+averages of 15 to 61:
 
-| | Run A | Run B | Run C |
-|---|---|---|---|
-| `--script-clients`; `--faults` | 48; 90 | 96; 217 | 96; 217 |
-| Commits | 5,646 | 15,297 | 14,776 |
-| A committed read of a refused commit (`unsaved_read`) | 0 | 11 | 2 |
-| The same in a transaction that then failed | 0 | 1 | 1 |
-| An acknowledged `INSERT OR IGNORE` with no row (`lost_conditional_write`) | 0 | 0 | 1 |
-| A retryable code beside an acknowledged commit | 20 | 106 | 73 |
-| A write that the retry saved twice | 28 | 125 | 93, of which 22 in a `sequence` |
-| A write that one request saved twice | 6 | 3 | 12, all with `WITH`, U+FEFF and `UPDATE` |
-| A failed write that was saved | 4 | 5 | 13, of which 12 by `sql --all` with exit code 4 |
-| A time that selected a wrong version | 14 | 32 | 24 |
+| | Run A | Run B | Run C | Run D |
+|---|---|---|---|---|
+| `--script-clients`; `--faults` | 48; 90 | 96; 217 | 96; 217 | 96; 217 |
+| Commits | 5,646 | 15,297 | 14,776 | 14,915 |
+| A committed read of a refused commit (`unsaved_read`) | 0 | 11 | 2 | 5 |
+| The same in a transaction that then failed | 0 | 1 | 1 | 1 |
+| An acknowledged `INSERT OR IGNORE` with no row (`lost_conditional_write`) | 0 | 0 | 1 | 0 |
+| A retryable code beside an acknowledged commit | 20 | 106 | 73 | 91 |
+| A write that the retry saved twice | 28 | 125 | 93, of which 22 in a `sequence` | 111, of which 1 by the CLI |
+| A write that one request saved twice | 6 | 3 | 12, all with `WITH`, U+FEFF and `UPDATE` | 2 |
+| A failed write that was saved | 4 | 5 | 13, of which 12 by `sql --all` with exit code 4 | 14 |
+| A time that selected a wrong version | 14 | 32 | 24 | 29 |
 
 Run A found no unsaved read. Run B added a fault that refuses only one node's writes, so that the node
 still answers, and made a quarter of the scripts a locked read and two commits. For run C, each worker
 got one tenant, on the guess that workers which chose at random were mostly blocked on unavailable
 tenants. The lost conditional write is still rare: the fault must start between two manifest writes
-of one sequence. CLI scripts and the retry after `PARTIALLY_SAVED` were added after run C.
+of one sequence. CLI scripts and the retry after `PARTIALLY_SAVED` were added for run D.
+
+Three reduced runs on the fixed statement outcomes, with 94, 81 and 63 faults and 39,794 commits in
+all, had none of the first seven violations. The first two still had thinned history, and selected a
+wrong version 11 times each. The third kept every commit, and had no violation in 78 reads by time.
+One short run reported duplicated CLI writes, because the test did not parse the commit count in the
+message of exit code 6. The constructed history of two commits on one version now reports P1 beside
+P3, since one acknowledged commit is lost.
 
 ## Following the manual
 
