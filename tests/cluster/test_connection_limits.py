@@ -133,11 +133,13 @@ def test_partial_bodies_of_two_tenants_leave_memory_to_a_third(cluster: Cluster,
                                                                open_socket: SocketOpener) -> None:
     node = cluster.start_node("--memory-limit", "768MiB")
     create_tenants(node)
-    for name, request_count in (("heavy", 20), ("second", 5)):
+    metric_name = 'coldpage_http_errors_total{status="503"}'
+    for name in ("heavy", "second"):
+        refusal_count = node.read_metric(metric_name)
         request = make_request(name, "SELECT 1", 8 * MIB)[:-1]
-        clients = [open_socket(node, request) for _ in range(request_count)]
-        wait_until(lambda: count_readable(clients) > 0)
-    assert node.read_metric('coldpage_http_errors_total{status="503"}') >= 2
+        for _ in range(20):
+            open_socket(node, request)
+        wait_until(lambda: node.read_metric(metric_name) > refusal_count)
     check_other_tenant(node)
 
 

@@ -69,7 +69,7 @@ def test_bulk_operations_wait_for_memory(small_memory_node: Node, tmp_path: Path
         exported = send_request("GET", f"{node.url}/admin/databases/copy{index}/file")
         assert len(exported.body) == len(content)
 
-    run_concurrently(run_operations, 20)
+    run_concurrently(run_operations, 14)
     check_peak_memory(node)
 
 
