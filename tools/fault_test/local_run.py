@@ -72,6 +72,7 @@ class LocalRun:
         self.print_phase("overlapping faults")
         injector.restart_behind_proxies()
         self.start_load("--role", "lifecycle", f"--retention={' '.join(RETENTION_ARGUMENTS)}")
+        self.start_load("--role", "history")
         extensions = [self.start_load("--role", "local"),
                       self.start_load("--role", "local", "--lease-node-id", "embedded")]
         with run_migrations(self.testbed, arguments.build_directory, self.recorder,
