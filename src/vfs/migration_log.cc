@@ -9,6 +9,8 @@ constexpr const char* kMigrationTableName = "_coldpage_migrations";
 constexpr const char* kCreateMigrationTableSql =
     "CREATE TABLE IF NOT EXISTS main._coldpage_migrations"
     "(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID";
+// After its first keyword, a statement names its table within "TABLE IF EXISTS main . name".
+constexpr int kMaxTargetTokenCount = 6;
 
 // Runs statements until one fails, and keeps that result code.
 class StatementRunner {
@@ -96,11 +98,11 @@ int ProtectMigrationIds(sqlite3_stmt* statement) {
   SqlTokenizer tokenizer(sqlite3_sql(statement));
   while (tokenizer.SkipToken(";")) continue;
   if (tokenizer.SkipToken("VACUUM")) return RestoreMigrationTable(sqlite3_db_handle(statement));
-  if (!tokenizer.SkipToken("DROP")) return SQLITE_OK;
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (ConvertToLowerCase(token.GetUnquotedText()) == kMigrationTableName) {
-      return CopyMigrationIds(sqlite3_db_handle(statement));
-    }
+  if (!tokenizer.ReadToken().MatchesAny({"DROP", "ALTER", "DELETE"})) return SQLITE_OK;
+  for (int index = 0; index < kMaxTargetTokenCount; ++index) {
+    const std::string name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
+    if (name == kMigrationTableName) return CopyMigrationIds(sqlite3_db_handle(statement));
+    if (name == "sqlite_sequence") return RestoreMigrationTable(sqlite3_db_handle(statement));
   }
   return SQLITE_OK;
 }

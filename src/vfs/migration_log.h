@@ -20,9 +20,9 @@ namespace coldpage {
 int FindMigration(sqlite3* connection, const std::string& id, std::optional<std::string>& sql_hash);
 // Requires a transaction.
 int RecordMigration(sqlite3* connection, const std::string& id, const std::string& sql_hash);
-// Call it before stepping a user's `statement`. DROP TABLE removes one copy of the ids, and VACUUM
-// can remove the other, so this first completes the copy that remains. Outside a transaction that
-// is a commit of its own, which is harmless to repeat.
+// Call it before stepping a user's `statement`. DROP, ALTER, DELETE and VACUUM can remove one copy
+// of the ids, so this first completes the other. Outside a transaction that is a commit of its own,
+// which is harmless to repeat.
 int ProtectMigrationIds(sqlite3_stmt* statement);
 
 }  // namespace coldpage
