@@ -24,8 +24,9 @@ inside a transaction or on another stream.
 | Enforce in `DROP TABLE` only after the stream's own `ON` | Chosen. Dropping a parent table for good leaves its children, as it did before. |
 
 The first version of the last option still lost rows, as does plain SQLite. A Drizzle migration that
-rebuilds two tables has `OFF` and `ON` only around the first. So `ON` after `OFF` now restores the
-node's default instead of counting as the stream's own.
+rebuilds two tables has `OFF` and `ON` only around the first. So `ON` after `OFF` does not count as
+the stream's own. At first that held only on nodes with the default of on, and the same generated file
+deleted child rows through `coldpage sql`, `sql --all` and `--foreign-keys off`. All now share the policy.
 
 ## Results
 

@@ -1,6 +1,7 @@
 #include "cli/migration.h"
 
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <set>
 
 #include "cli/script.h"
@@ -26,15 +27,13 @@ bool IsRetryable(StatusCode code) {
 
 std::string HashSql(std::string_view sql) { return fmt::format("{:016x}", ComputeChecksum(sql)); }
 
-// Editors, git and shells change a file's byte order mark, line ends and final newlines. The first
-// hash is that of the text without those differences. Version 0.1.0 recorded a hash of the exact
-// text, so the hashes of the other forms follow.
+// Editors, git and shells change a file's byte order mark, line ends and outer white space. The
+// first hash is that of the text without those differences. Version 0.1.0 recorded a hash of the
+// exact text, so the hashes of the other forms follow.
 std::vector<std::string> ListSqlHashes(const std::string& sql) {
   std::string text = sql.substr(sql.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
   boost::replace_all(text, "\r\n", "\n");
   boost::replace_all(text, "\r", "\n");
-  const size_t length = text.find_last_not_of(" \t\n") + 1;
-  const std::string trimmed = text.substr(0, length);
   const std::string lines = text.substr(0, text.find_last_not_of('\n') + 1);
   std::set<std::string> other_hashes = {HashSql(sql)};
   for (const std::string_view prefix : {std::string_view(), kByteOrderMark}) {
@@ -48,19 +47,10 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
       }
     }
   }
-  std::vector<std::string> hashes = {HashSql(trimmed)};
+  std::vector<std::string> hashes = {HashSql(boost::trim_copy(text, std::locale::classic()))};
   other_hashes.erase(hashes.front());
   hashes.insert(hashes.end(), other_hashes.begin(), other_hashes.end());
   return hashes;
-}
-
-// Denies BEGIN and COMMIT. `context` is an int that receives each value of PRAGMA foreign_keys.
-int AuthorizeMigration(void* context, int action, const char* name, const char* value,
-                       const char* /*schema_name*/, const char* /*trigger_name*/) {
-  if (action == SQLITE_PRAGMA && value != nullptr && sqlite3_stricmp(name, "foreign_keys") == 0) {
-    *static_cast<int*>(context) = ParsePragmaBoolean(value) ? 1 : 0;
-  }
-  return action == SQLITE_TRANSACTION ? SQLITE_DENY : SQLITE_OK;
 }
 
 // One attempt, on a connection of its own, because a fenced connection stays fenced.
@@ -75,23 +65,11 @@ class MigrationAttempt {
     ASSIGN_OR_RETURN(const bool is_applied, IsApplied());
     if (is_applied) return ItemOutcome::kSkipped;
 
-    sqlite3* handle = connection_.GetHandle();
-    // SQLite ignores PRAGMA foreign_keys inside a transaction, so the SQL would have another effect
-    // here than on one database.
-    int enforces_foreign_keys = -1;  // A negative value leaves the setting unchanged.
-    const auto apply_pragma = [&] {
-      sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys, nullptr);
-    };
-    sqlite3_set_authorizer(handle, AuthorizeMigration, &enforces_foreign_keys);
-    const Status status =
-        RunStatements(connection_, migration_.sql, visit_row, {.finish_statement = apply_pragma});
-    const bool is_denied = sqlite3_errcode(handle) == SQLITE_AUTH;
-    sqlite3_set_authorizer(handle, nullptr, nullptr);
-    if (is_denied) {
-      return status.AddContext("the SQL runs as one transaction, and cannot have BEGIN or COMMIT");
+    RETURN_IF_ERROR(
+        RunStatements(connection_, migration_.sql, visit_row, {.is_transaction_implicit = true}));
+    if (sqlite3_txn_state(connection_.GetHandle(), "main") == SQLITE_TXN_WRITE) {
+      RETURN_IF_ERROR(RecordId());
     }
-    RETURN_IF_ERROR(status);
-    if (sqlite3_txn_state(handle, "main") == SQLITE_TXN_WRITE) RETURN_IF_ERROR(RecordId());
     return ItemOutcome::kDone;
   }
 

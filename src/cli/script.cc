@@ -1,5 +1,6 @@
 #include "cli/script.h"
 
+#include "server/foreign_key_policy.h"
 #include "sql/prepare.h"
 #include "vfs/migration_log.h"
 
@@ -7,6 +8,68 @@ namespace coldpage {
 namespace {
 
 constexpr int kBusyTimeoutMilliseconds = 1000;
+
+// Is the connection's authorizer while it exists.
+class ScriptRunner {
+ public:
+  ScriptRunner(Connection& connection, const ScriptOptions& options)
+      : connection_(connection),
+        handle_(connection.GetHandle()),
+        options_(options),
+        foreign_keys_(/*is_on_by_default=*/false, options.is_transaction_implicit) {
+    sqlite3_set_authorizer(handle_, AuthorizeAction, this);
+  }
+  ScriptRunner(const ScriptRunner&) = delete;
+  ScriptRunner& operator=(const ScriptRunner&) = delete;
+  ~ScriptRunner() { sqlite3_set_authorizer(handle_, nullptr, nullptr); }
+
+  Status RunSql(const std::string& sql, const RowVisitor& visit_row) {
+    bool has_statement = false;
+    for (std::string_view remaining_sql = sql; !remaining_sql.empty();) {
+      connection_.SetCurrentStatement(0, options_.takes_writer_lock);
+      actions_ = {};
+      const PrepareResult result = PrepareFirstStatement(handle_, remaining_sql);
+      if (result.result_code != SQLITE_OK) return GetConnectionError(connection_);
+      if (!result.statement) continue;
+      has_statement = true;
+      RETURN_IF_ERROR(RunStatement(result.statement.get(), actions_, visit_row));
+    }
+    if (has_statement) return {};
+    return {StatusCode::kInvalidArgument, "the SQL is empty or holds only comments"};
+  }
+
+ private:
+  static int AuthorizeAction(void* self, int action, const char* first, const char* second,
+                             const char* /*schema_name*/, const char* /*trigger_name*/) {
+    static_cast<ScriptRunner*>(self)->actions_.RecordAction(action, first, second);
+    return SQLITE_OK;
+  }
+
+  // `actions` is a copy, because nested statements change `actions_`.
+  Status RunStatement(sqlite3_stmt* statement, StatementActions actions,
+                      const RowVisitor& visit_row) {
+    if (options_.is_transaction_implicit &&
+        (actions.begins_transaction || actions.ends_transaction)) {
+      return {StatusCode::kInvalidArgument,
+              "the SQL runs as one transaction, and cannot have BEGIN or COMMIT"};
+    }
+    if (ProtectMigrationIds(statement) != SQLITE_OK) return GetConnectionError(connection_);
+    foreign_keys_.BeginStatement(handle_, actions);
+    int result_code = SQLITE_OK;
+    while ((result_code = sqlite3_step(statement)) == SQLITE_ROW) {
+      if (visit_row) visit_row(statement);
+    }
+    if (result_code != SQLITE_DONE) return GetConnectionError(connection_);
+    foreign_keys_.EndStatement(handle_, actions);
+    return {};
+  }
+
+  Connection& connection_;
+  sqlite3* const handle_;
+  const ScriptOptions options_;
+  ForeignKeyPolicy foreign_keys_;
+  StatementActions actions_;
+};
 
 }  // namespace
 
@@ -33,25 +96,7 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
   if (sql.find('\0') != std::string_view::npos) {
     return {StatusCode::kInvalidArgument, "the SQL has a NUL character; it must be UTF-8 text"};
   }
-  const std::string terminated_sql(sql);
-  bool has_statement = false;
-  for (std::string_view remaining_sql = terminated_sql; !remaining_sql.empty();) {
-    connection.SetCurrentStatement(0, options.takes_writer_lock);
-    const PrepareResult result = PrepareFirstStatement(connection.GetHandle(), remaining_sql);
-    if (result.result_code != SQLITE_OK) return GetConnectionError(connection);
-    sqlite3_stmt* const prepared = result.statement.get();
-    if (prepared == nullptr) continue;
-    has_statement = true;
-    if (ProtectMigrationIds(prepared) != SQLITE_OK) return GetConnectionError(connection);
-    int result_code = SQLITE_OK;
-    while ((result_code = sqlite3_step(prepared)) == SQLITE_ROW) {
-      if (visit_row) visit_row(prepared);
-    }
-    if (result_code != SQLITE_DONE) return GetConnectionError(connection);
-    if (options.finish_statement) options.finish_statement();
-  }
-  if (has_statement) return {};
-  return {StatusCode::kInvalidArgument, "the SQL is empty or holds only comments"};
+  return ScriptRunner(connection, options).RunSql(std::string(sql), visit_row);
 }
 
 Status RunRequest(Connection& connection, const std::string& sql, RequestOptions options,

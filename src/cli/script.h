@@ -11,7 +11,7 @@ using RowVisitor = std::function<void(sqlite3_stmt*)>;
 
 struct ScriptOptions {
   bool takes_writer_lock = false;
-  std::function<void()> finish_statement;  // Optional. Runs after each successful statement.
+  bool is_transaction_implicit = false;  // The caller has begun one, and the SQL must not end it.
 };
 
 // Returns the error of the last SQLite call: the VFS's cause if there is one, and kInvalidArgument

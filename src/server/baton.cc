@@ -1,5 +1,7 @@
 #include "server/baton.h"
 
+#include <algorithm>
+
 #include "util/checksum.h"
 #include "util/runtime.h"
 #include "util/text.h"
@@ -7,7 +9,6 @@
 namespace coldpage {
 namespace {
 
-constexpr int kNoForeignKeysSetting = -1;
 // No stream changes this many rows, and later changes cannot overflow a count below it.
 constexpr int64_t kMaxTotalChangeCount = INT64_MAX / 2;
 
@@ -31,7 +32,7 @@ std::string EncodeStatelessBaton(std::string_view node_id, std::string_view data
   const std::string prefix =
       fmt::format("{}:{}:{}.{}.{}.{}.", node_id, database_name, state.counts.last_insert_rowid,
                   state.counts.change_count, state.counts.total_change_count,
-                  std::optional<int>(state.foreign_keys_setting).value_or(kNoForeignKeysSetting));
+                  static_cast<int>(state.foreign_keys_setting));
   return fmt::format("{}{:016x}", prefix, ComputeChecksum(prefix));
 }
 
@@ -55,9 +56,9 @@ std::optional<PortableStreamState> DecodeStatelessBaton(std::string_view baton,
   state.counts.last_insert_rowid = ConsumeBatonField(payload);
   state.counts.change_count = ConsumeBatonField(payload);
   state.counts.total_change_count = std::min(ConsumeBatonField(payload), kMaxTotalChangeCount);
-  if (const int64_t setting = ConsumeBatonField(payload); setting != kNoForeignKeysSetting) {
-    state.foreign_keys_setting = setting != 0;
-  }
+  state.foreign_keys_setting = static_cast<ForeignKeySetting>(
+      std::clamp(ConsumeBatonField(payload), static_cast<int64_t>(ForeignKeySetting::kDefault),
+                 static_cast<int64_t>(ForeignKeySetting::kOnExceptRebuilds)));
   // This verifies the syntax, the ranges and the checksum at once.
   if (baton != EncodeStatelessBaton(*node_id, database_name, state)) return std::nullopt;
   return state;

@@ -10,13 +10,14 @@
 // it as a new stream. It needs no signature, since it grants nothing that SQL could not set.
 
 #include "server/change_counters.h"
+#include "server/foreign_key_policy.h"
 
 namespace coldpage {
 
 // The part of a stream that can move to another connection.
 struct PortableStreamState {
   ChangeCounts counts;
-  std::optional<bool> foreign_keys_setting;  // See ForeignKeyPolicy::GetStreamSetting.
+  ForeignKeySetting foreign_keys_setting = ForeignKeySetting::kDefault;
 };
 
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name);

@@ -13,35 +13,42 @@ bool UsesLegacyAlterTable(sqlite3* connection) {
   return is_enabled != 0;
 }
 
+ForeignKeySetting ApplyForeignKeysPragma(ForeignKeySetting setting, bool value) {
+  using enum ForeignKeySetting;
+  if (!value) return kOff;
+  return setting == kOff ? kOnExceptRebuilds : kOn;
+}
+
 }  // namespace
 
-void ForeignKeyPolicy::SetStreamSetting(sqlite3* connection, std::optional<bool> setting) {
+void ForeignKeyPolicy::SetStreamSetting(sqlite3* connection, ForeignKeySetting setting) {
   stream_setting_ = setting;
-  is_off_in_transaction_ = false;
+  transaction_setting_ = ForeignKeySetting::kOn;
   SetEnforcement(connection, IsEnforced());
 }
 
 void ForeignKeyPolicy::BeginStatement(sqlite3* connection, const StatementActions& actions) const {
   const bool is_rebuild_step =
       actions.drops_table || (actions.alters_table && UsesLegacyAlterTable(connection));
-  SetEnforcement(connection, IsEnforced() && (stream_setting_.has_value() || !is_rebuild_step));
+  SetEnforcement(connection, IsEnforced(is_rebuild_step));
 }
 
 void ForeignKeyPolicy::EndStatement(sqlite3* connection, const StatementActions& actions) {
-  if (sqlite3_get_autocommit(connection) != 0) {
-    is_off_in_transaction_ = false;
-    if (const std::optional<bool> value = actions.foreign_keys_value) {
-      const bool restores_default = *value && default_setting_ && !IsEnforced();
-      stream_setting_ = restores_default ? std::nullopt : value;
-    }
-  } else if (!actions.foreign_keys_value.value_or(true)) {
-    is_off_in_transaction_ = true;
+  const bool is_in_transaction =
+      !is_transaction_implicit_ && sqlite3_get_autocommit(connection) == 0;
+  if (!is_in_transaction) transaction_setting_ = ForeignKeySetting::kOn;
+  if (actions.foreign_keys_value.has_value()) {
+    ForeignKeySetting& setting = is_in_transaction ? transaction_setting_ : stream_setting_;
+    setting = ApplyForeignKeysPragma(setting, *actions.foreign_keys_value);
   }
   SetEnforcement(connection, IsEnforced());
 }
 
-bool ForeignKeyPolicy::IsEnforced() const {
-  return stream_setting_.value_or(default_setting_) && !is_off_in_transaction_;
+bool ForeignKeyPolicy::IsEnforced(bool is_rebuild_step) const {
+  using enum ForeignKeySetting;
+  if (is_rebuild_step) return stream_setting_ == kOn && transaction_setting_ == kOn;
+  if (stream_setting_ == kOff || transaction_setting_ == kOff) return false;
+  return stream_setting_ != kDefault || is_on_by_default_;
 }
 
 }  // namespace coldpage

@@ -5,23 +5,30 @@
 
 namespace coldpage {
 
-// Decides for each statement of a stream whether SQLite enforces foreign keys. Not thread-safe.
+// What a stream's PRAGMA foreign_keys statements have selected. Batons hold these numbers.
+enum class ForeignKeySetting { kDefault = -1, kOff, kOn, kOnExceptRebuilds };
+
+// Decides for each statement of a stream or a script whether SQLite enforces foreign keys. Not
+// thread-safe.
 //
 // A migration rebuilds a table after PRAGMA foreign_keys=OFF, because DROP TABLE would otherwise
 // cascade to the child rows. HTTP clients send that pragma inside a transaction, where SQLite
 // ignores it, or on another stream. Three rules keep the rows (journal/foreign-keys.md):
-//  1. Inside a transaction, PRAGMA foreign_keys=OFF applies until the transaction ends.
-//  2. The node's default does not apply to DROP TABLE, or to ALTER TABLE under legacy_alter_table,
-//     which would redirect the references to the renamed table. The stream's own pragma does.
-//  3. ON after OFF restores a default of on, because Drizzle's scripts rebuild more tables after
-//  it.
+//  1. Inside a transaction, OFF applies until ON or the end of the transaction.
+//  2. A default of on does not apply to DROP TABLE, or to ALTER TABLE under legacy_alter_table,
+//     which would redirect the references to the renamed table. The stream's own ON does.
+//  3. ON after OFF does not apply to them either, because Drizzle's scripts rebuild more tables
+//     after it.
 class ForeignKeyPolicy {
  public:
-  explicit ForeignKeyPolicy(bool default_setting) : default_setting_(default_setting) {}
+  // With `is_transaction_implicit`, the transaction is not the user's, and pragmas act as they do
+  // outside one.
+  explicit ForeignKeyPolicy(bool is_on_by_default, bool is_transaction_implicit = false)
+      : is_on_by_default_(is_on_by_default), is_transaction_implicit_(is_transaction_implicit) {}
 
-  // The value of the stream's last PRAGMA foreign_keys outside a transaction.
-  std::optional<bool> GetStreamSetting() const { return stream_setting_; }
-  void SetStreamSetting(sqlite3* connection, std::optional<bool> setting);
+  // The result of the stream's pragmas outside transactions.
+  ForeignKeySetting GetStreamSetting() const { return stream_setting_; }
+  void SetStreamSetting(sqlite3* connection, ForeignKeySetting setting);
 
   // Call these around the steps of each statement. After a change of the setting, SQLite prepares
   // every statement again at its next step.
@@ -29,11 +36,13 @@ class ForeignKeyPolicy {
   void EndStatement(sqlite3* connection, const StatementActions& actions);
 
  private:
-  bool IsEnforced() const;
+  bool IsEnforced(bool is_rebuild_step = false) const;
 
-  const bool default_setting_;
-  std::optional<bool> stream_setting_;
-  bool is_off_in_transaction_ = false;
+  const bool is_on_by_default_;
+  const bool is_transaction_implicit_;
+  ForeignKeySetting stream_setting_ = ForeignKeySetting::kDefault;
+  // The result of the pragmas inside the open transaction. It can only reduce the enforcement.
+  ForeignKeySetting transaction_setting_ = ForeignKeySetting::kOn;
 };
 
 }  // namespace coldpage

@@ -69,6 +69,20 @@ def test_id_survives_drop_and_vacuum_on_node(programs: Programs, cluster: Cluste
     assert apply_migration(programs) == "5"
 
 
+@pytest.mark.parametrize("reset_sql", [
+    "DROP TABLE IF EXISTS main.`_coldpage_migrations`; DELETE FROM sqlite_sequence",
+    "DELETE FROM _coldpage_migrations; DELETE FROM main.SQLITE_SEQUENCE",
+    "ALTER TABLE _coldpage_migrations RENAME TO orders; DROP TABLE orders"])
+def test_id_survives_truncation_and_rename(programs: Programs, reset_sql: str) -> None:
+    programs.run_sql("tenant", f"{RELEASED_RECORD_SQL}; {reset_sql}")
+    assert apply_migration(programs) == "5"
+
+
+def test_leading_white_space_does_not_matter(programs: Programs) -> None:
+    apply_migration(programs, sql=f"\r\n  {MIGRATION_SQL}")
+    assert apply_migration(programs) == "500"
+
+
 def test_restore_to_earlier_version_forgets_id(programs: Programs) -> None:
     programs.run_command("snapshot", "tenant", "before")
     apply_migration(programs)

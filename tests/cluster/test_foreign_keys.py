@@ -8,6 +8,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.hrana import HranaClient, expect_error, make_execute_request
+from support.programs import Programs
 
 SCHEMA = ("CREATE TABLE parent(id INTEGER PRIMARY KEY);"
           "CREATE TABLE child(parent_id REFERENCES parent ON DELETE {action});"
@@ -72,6 +73,23 @@ def test_table_rebuild_keeps_child_rows(
         client.execute(INSERT_ORPHAN)
 
 
+@pytest.mark.parametrize("migration_name", MIGRATIONS)
+@pytest.mark.parametrize("target", ["tenant", "--all"])
+def test_table_rebuild_by_command_keeps_child_rows(programs: Programs, target: str,
+                                                   migration_name: str) -> None:
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", SCHEMA.format(action="CASCADE"))
+    programs.run_command("sql", target, ";".join(MIGRATIONS[migration_name]))
+    assert programs.run_sql("tenant", "SELECT count(*) FROM child") == "2"
+
+
+def test_enabling_inside_transaction_undoes_disabling(client: HranaClient) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    send_as_pipeline(client, [ENABLE, "BEGIN", *MIGRATIONS["drizzle"],
+                              "DELETE FROM parent WHERE id = 1", "COMMIT"])
+    assert client.execute("SELECT * FROM child") == [(2,)]
+
+
 def test_each_stream_starts_with_enforcement(client: HranaClient) -> None:
     client.execute_script(SCHEMA.format(action="CASCADE"))
     send_as_pipeline(client, [DISABLE, INSERT_ORPHAN])
@@ -102,6 +120,8 @@ def test_option_turns_enforcement_off(cluster: Cluster) -> None:
         client.execute_script(f"{ENABLE}; {INSERT_ORPHAN}")
     client.execute(INSERT_ORPHAN)
     assert client.execute("PRAGMA foreign_keys") == [(0,)]
+    send_on_one_stream(client, MIGRATIONS["drizzle"])
+    assert client.execute("SELECT count(*) FROM child") == [(3,)]
 
 
 def test_cold_write_prefetches_parent_rows(cluster: Cluster,
