@@ -96,7 +96,7 @@ class StreamModel {
     const StepReply& reply = step.reply;
     if (reply.is_skipped || !request_->error_code.empty()) {
       position_.statement_number += statements.size();
-      return HasSavedWrite(statements) ? SessionStates() : states;
+      return HasWriteIn(saved_rows_, statements) ? SessionStates() : states;
     }
     last_saved_position_ =
         reply.last_saved_position ? reply.last_saved_position : request_->last_saved_position;
@@ -107,7 +107,8 @@ class StreamModel {
       const bool must_commit = last_rule_ >= kPartialSaveRule && position_ == last_saved_position_;
       SessionStates next_states;
       for (const SessionState& state : states) {
-        if (!HasSavedWrite(statements)) AddFailures(state, statements[0], step, failed_states);
+        if (!HasWriteIn(saved_rows_, statements))
+          AddFailures(state, statements[0], step, failed_states);
         AddSuccesses(state, statements[0], must_commit ? StepReply() : reply, next_states);
       }
       states = std::move(next_states);
@@ -235,17 +236,19 @@ class StreamModel {
     });
   }
 
-  bool HasSavedWrite(std::span<const Statement> statements) const {
-    return std::ranges::any_of(statements, [this](const Statement& statement) {
-      return ContainsToken(saved_rows_, statement.row.token);
+  static bool HasWriteIn(std::span<const Row> rows, std::span<const Statement> statements) {
+    return std::ranges::any_of(statements, [rows](const Statement& statement) {
+      return ContainsToken(rows, statement.row.token);
     });
   }
 
   bool HasAcknowledgedWriteAfter(const Step& failed_step) const {
+    // A later request can commit a transaction that began after the failure.
+    const std::span<const Row> rows = saved_rows_.first(request_->max_row_count);
     bool is_later = false;
     for (const PipelineEntry& entry : request_->entries) {
       for (const Step& step : entry.steps) {
-        if (is_later && step.reply.error_code.empty() && HasSavedWrite(step.statements))
+        if (is_later && step.reply.error_code.empty() && HasWriteIn(rows, step.statements))
           return true;
         is_later |= &step == &failed_step;
       }
