@@ -57,6 +57,10 @@ a commit at 5 MB, and 1.12 and 58.8 kB at 2 GB, where format 1 took 1.11 and 58.
 | Always the store's `Date` | Whole seconds, and S3 rounds up: a log in botocore's pull request 199 has 02:24:59 in a reply that arrived at 02:24:58.728. Correct clocks would get worse. |
 | The local clock unless `Date` contradicts it | Chosen. A wrong clock polls until `Date` changes, which narrows a second to two round trips. With clocks 60 s behind and 8 days ahead, the CLI's estimate was 222 and 127 ms late on the `reference` profile, and 7 and 6 ms on the embedded store. |
 
+The simulator found a process whose wall clock was right and whose monotonic clock ran three times
+too fast. Its estimate, carried forward from an old reply, dated a commit seconds ahead. An estimate
+now needs a reply from the last 1.5 s.
+
 ## Upgrade
 
 Four nodes of format 1 were replaced one at a time while 32 tenants wrote and read through all of

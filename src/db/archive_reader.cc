@@ -105,7 +105,7 @@ Result<std::optional<ArchiveEntry>> ArchiveReader::FindLastLeaf(const Manifest& 
 }
 
 Result<Content> ArchiveReader::ReplayLogs(const Manifest& manifest, const ArchiveEntry& leaf) {
-  const Status gap_error = MakeError(
+  Status gap_error = MakeError(
       StatusCode::kCorrupt, "the history of database {:?} lacks commits between versions {} and {}",
       manifest.database_name(), leaf.base_version(), leaf.last_version());
   std::optional<Content> content;

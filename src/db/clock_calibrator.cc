@@ -5,17 +5,17 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kRequestInterval = std::chrono::milliseconds(2);
+constexpr Duration kClockRequestInterval = std::chrono::milliseconds(2);
 // The time of a store that works changes within a second.
 constexpr Duration kMaxCalibrationDuration = std::chrono::seconds(2);
-constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr Duration kClockRequestTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
 Status ClockCalibrator::CalibrateIfNeeded() {
   StoreClock& clock = scheduler_.GetClock();
   if (!clock.NeedsCalibration()) return {};
-  const FifoSemaphore::Permit permit = calibration_lock_.Acquire(2 * kRequestTimeout);
+  const FifoSemaphore::Permit permit = calibration_lock_.Acquire(2 * kClockRequestTimeout);
   if (!permit) return {StatusCode::kUnavailable, "timeout while reading the store's clock"};
   Runtime& runtime = scheduler_.GetRuntime();
   const TimePoint deadline = runtime.GetTime() + kMaxCalibrationDuration;
@@ -26,7 +26,7 @@ Status ClockCalibrator::CalibrateIfNeeded() {
         const StoreResponse response,
         scheduler_.Execute({.method = StoreMethod::kList, .key = "probes/", .max_key_count = 1},
                            {.context = {.priority = Priority::kControl, .reason = "clock"},
-                            .timeout = kRequestTimeout}));
+                            .timeout = kClockRequestTimeout}));
     if (!response.store_time || runtime.GetTime() >= deadline ||
         response.store_time->time != first_time.value_or(response.store_time->time)) {
       clock.FinishCalibration();
@@ -38,7 +38,7 @@ Status ClockCalibrator::CalibrateIfNeeded() {
       break;
     }
     first_time = response.store_time->time;
-    runtime.SleepFor(kRequestInterval);
+    runtime.SleepFor(kClockRequestInterval);
   }
   return {};
 }

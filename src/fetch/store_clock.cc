@@ -14,6 +14,8 @@ constexpr int kDriftDivisor = 20'000;
 // How far the bounds can widen after a calibration before the next one.
 constexpr Duration kMaxWidening = std::chrono::milliseconds(10);
 constexpr Duration kMaxReplyAge = std::chrono::minutes(10);
+// If the two local clocks disagree, only a recent reply shows which of them is wrong.
+constexpr Duration kMaxEstimateAge = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -56,8 +58,9 @@ bool StoreClock::NeedsCalibration() const {
   if (!has_bounds_) return false;
   const TimePoint now = runtime_.GetTime();
   const Bounds bounds = GetBounds(now);
-  return now - update_time_ > kMaxReplyAge || (!IsPlausible(runtime_.GetWallTime(), bounds) &&
-                                               bounds.latest - bounds.earliest > calibrated_width_);
+  const Duration reply_age = now - update_time_;
+  if (IsPlausible(runtime_.GetWallTime(), bounds)) return reply_age > kMaxReplyAge;
+  return reply_age > kMaxEstimateAge || bounds.latest - bounds.earliest > calibrated_width_;
 }
 
 void StoreClock::FinishCalibration() {
