@@ -17,6 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStagingDirectoryName = ".staging";
+// The writer of a staged file with this extension locks it from before its first byte.
+constexpr const char* kLockedFileExtension = ".locked";
 constexpr auto kAbandonedFileAge = std::chrono::hours(24);
 // The lock is held for microseconds, unless its holder is suspended.
 constexpr auto kLockTimeout = std::chrono::seconds(2);
@@ -99,17 +101,23 @@ Status CreateDirectories(const fs::path& path) {
   return SyncDirectory(path.parent_path());
 }
 
-Status WriteNewFile(const fs::path& path, std::string_view body) {
+// The file is locked while the returned descriptor is open.
+Result<FileDescriptor> WriteNewFile(const fs::path& path, std::string_view body) {
   Runtime& runtime = GetSystemRuntime();
   const FileHeader header{runtime.GenerateRandom(), runtime.GenerateRandom()};
-  const FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
-  if (file.IsOpen() &&
+  FileDescriptor file = OpenFile(path, O_WRONLY | O_CREAT | O_EXCL);
+  if (file.IsOpen() && flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
       TransferAll(file, pwrite, reinterpret_cast<const char*>(&header), sizeof(header), 0) &&
       TransferAll(file, pwrite, body.data(), body.size(), sizeof(header)) &&
       fsync(file.get()) == 0) {
-    return {};
+    return file;
   }
   return MakeFileError("write", path);
+}
+
+bool HasWriterEnded(const fs::path& staged_path, uint64_t file_size) {
+  return staged_path.extension() == kLockedFileExtension && file_size > 0 &&
+         flock(OpenFile(staged_path, O_RDONLY | O_NONBLOCK).get(), LOCK_SH | LOCK_NB) == 0;
 }
 
 // Runs `operation` while no other thread or process changes an entry of the directory `path`.
@@ -171,6 +179,7 @@ Result<StoreResponse> ObjectDirectory::ApplyRequest(const StoreRequest& request)
     return StoreResponse{};
   }
   if (request.method != StoreMethod::kList) return WriteObject(request);
+  RemoveAbandonedFiles();  // Every cleanup starts with a listing.
   ListPageBuilder builder(request);
   const std::string directory_key = request.key.substr(0, request.key.rfind('/') + 1);
   RETURN_IF_ERROR(ListDirectory(directory_key, request.key, builder));
@@ -200,10 +209,12 @@ Result<StoreResponse> ObjectDirectory::WriteObject(const StoreRequest& request) 
   RETURN_IF_ERROR(CreateDirectories(staging_path_));
   std::call_once(abandoned_files_removed_, [this] { RemoveAbandonedFiles(); });
   const fs::path staged_path =
-      staging_path_ / fmt::format("{:016x}", GetSystemRuntime().GenerateRandom());
+      staging_path_ / fmt::format("{:016x}{}", GetSystemRuntime().GenerateRandom(),
+                                  request.method == StoreMethod::kPut ? kLockedFileExtension : "");
   const auto stage_and_publish = [&]() -> Result<StoreResponse> {
+    FileDescriptor locked_file;
     if (request.method == StoreMethod::kPut) {
-      RETURN_IF_ERROR(WriteNewFile(staged_path, request.body.view()));
+      ASSIGN_OR_RETURN(locked_file, WriteNewFile(staged_path, request.body.view()));
     } else if (link((root_path_ / request.source_key).c_str(), staged_path.c_str()) != 0) {
       // The link count of a file is limited, to 65,000 on ext4.
       ASSIGN_OR_RETURN(const StoreResponse source, ReadObject({.key = request.source_key}));
@@ -284,7 +295,8 @@ void ObjectDirectory::RemoveAbandonedFiles() const {
   for (fs::directory_iterator entry(staging_path_, error), end; !error && entry != end;
        entry.increment(error)) {
     struct stat attributes {};
-    if (stat(entry->path().c_str(), &attributes) == 0 && attributes.st_ctime < oldest_time) {
+    if (stat(entry->path().c_str(), &attributes) == 0 &&
+        (attributes.st_ctime < oldest_time || HasWriterEnded(entry->path(), attributes.st_size))) {
       unlink(entry->path().c_str());
     }
   }

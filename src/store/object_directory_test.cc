@@ -1,9 +1,12 @@
 #include "store/object_directory.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 
 #include "tests/support/store_requests.h"
 #include "tests/support/test_files.h"
+#include "util/file_descriptor.h"
 
 namespace coldpage {
 namespace {
@@ -58,6 +61,22 @@ TEST(ObjectDirectoryTest, CreatesPrivateFilesAndCopiesByLink) {
   for (const auto& entry : fs::recursive_directory_iterator(directory.GetPath())) {
     EXPECT_EQ(entry.status().permissions() & ~fs::perms::owner_all, fs::perms::none) << entry;
   }
+}
+
+TEST(ObjectDirectoryTest, ListingRemovesStagedFileOnceItsWriterHasEnded) {
+  const TemporaryDirectory directory;
+  const ObjectDirectory objects(directory.GetPath());
+  ASSERT_OK(objects.ApplyRequest(MakePutRequest("key", "body")));
+  const std::string staged_path = directory.GetPath(".staging/upload.locked");
+  WriteTestFile(staged_path, "partial body");
+  {
+    const FileDescriptor writer(open(staged_path.c_str(), O_WRONLY | O_CLOEXEC));
+    ASSERT_EQ(flock(writer.get(), LOCK_EX), 0);
+    ASSERT_OK(objects.ApplyRequest({.method = StoreMethod::kList}));
+    EXPECT_TRUE(fs::exists(staged_path));
+  }
+  ASSERT_OK(objects.ApplyRequest({.method = StoreMethod::kList}));
+  EXPECT_FALSE(fs::exists(staged_path));
 }
 
 TEST(ObjectDirectoryTest, ReplacesTruncatedFile) {
