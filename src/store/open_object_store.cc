@@ -17,16 +17,21 @@ Result<std::string> RefuseStrayText(const std::string& url) {
   };
   if (url.empty()) return make_error("is empty");
   if (HasControlCharacter(url)) return make_error("has a control character, such as CR or a tab");
-  for (const std::string_view comment_start : {" #", " ;", " //"}) {
+  for (const std::string_view comment_start : {" #", "# ", " ;", "; ", " //", " /*", " --"}) {
     if (url.find(comment_start) != std::string::npos) return make_error("has a comment");
   }
   if (url.starts_with("s3://") && url.find_first_of("#?") != std::string::npos) {
     return make_error("has a '#' or '?', but takes no comment or query");
   }
-  for (const std::string_view space : {" ", "\u00A0", "\u200B", "\u3000", "\uFEFF"}) {
+  if (url.find("${") != std::string::npos) return make_error("has an unexpanded variable");
+  for (const std::string_view space : {" ", "\u00A0", "\u3000", "\uFEFF"}) {
     if (url.ends_with(space)) return make_error("ends in white space");
   }
-  if (url.ends_with('"') || url.ends_with('\'') || url.ends_with(';') || url.ends_with(',')) {
+  // U+2000 to U+203F are typographic spaces, direction marks and punctuation.
+  if (url.substr(0, url.size() - 1).ends_with("\xE2\x80")) {
+    return make_error("ends in typographic white space or punctuation");
+  }
+  if (url.find_last_of(R"("'`;,\)") == url.size() - 1) {
     return make_error("ends in a quotation mark or a separator");
   }
   return url;

@@ -67,7 +67,9 @@ def test_interrupted_export_leaves_only_the_old_file(build_directory: Path, tmp_
     assert path.read_bytes() == content
 
 
-@pytest.mark.parametrize("suffix", [" ", "\r", "\t", "  # production", " ; note", '"', "\u00a0"])
+@pytest.mark.parametrize("suffix", [" ", "\r", "\t", "  # production", " ; note", '"', "\u00a0",
+                                    "# note", " --cache-size 1GiB", " \\", "/${STAGE}", "\u2003",
+                                    "\u201d"])
 def test_stray_text_after_store_url_is_refused(programs: Programs, suffix: str) -> None:
     programs.environment["COLDPAGE_STORE"] += suffix
     assert "the store URL" in programs.run_command("list", exit_code=1).stderr
