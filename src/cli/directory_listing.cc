@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <vector>
 
 #include "btree/database_header.h"
@@ -20,6 +21,10 @@ std::string RemoveSuffix(std::string name, std::initializer_list<std::string_vie
 
 std::string RemoveJournalSuffix(const std::string& name) {
   return RemoveSuffix(name, {"-wal", "-shm", "-journal"});
+}
+
+std::string RemoveDatabaseSuffix(const std::string& name) {
+  return RemoveSuffix(name, {".db", ".sqlite", ".sqlite3"});
 }
 
 bool HasDatabaseMagic(const fs::directory_entry& entry) {
@@ -63,7 +68,7 @@ class DirectoryLister {
       }
       return {};
     }
-    const std::string name = RemoveSuffix(file_name, {".db", ".sqlite", ".sqlite3"});
+    const std::string name = RemoveDatabaseSuffix(file_name);
     // Such as a backup, or a lock file, which SQLite takes for an empty database.
     if (name == file_name &&
         (entry.path().has_extension() || (entry.is_regular_file() && entry.file_size() == 0))) {
@@ -85,8 +90,22 @@ class DirectoryLister {
       return {};
     }
     std::vector<std::string> paths;
-    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(subdirectory)) {
-      if (HasDatabaseMagic(entry)) paths.push_back(entry.path().lexically_relative(directory_));
+    std::set<fs::path> visited_paths = {fs::canonical(subdirectory)};
+    for (fs::recursive_directory_iterator
+             entry(subdirectory, fs::directory_options::follow_directory_symlink),
+         end;
+         entry != end; ++entry) {
+      // Symbolic links can repeat a file or form a cycle.
+      if (!visited_paths.insert(fs::weakly_canonical(*entry)).second) {
+        entry.disable_recursion_pending();
+        continue;
+      }
+      // An empty, damaged or encrypted database counts, so that no backup is imported in its place.
+      const std::string file_name = entry->path().filename();
+      if (HasDatabaseMagic(*entry) || (!entry->is_directory() && !file_name.starts_with('.') &&
+                                       RemoveDatabaseSuffix(file_name) != file_name)) {
+        paths.push_back(entry->path().lexically_relative(directory_));
+      }
     }
     if (paths.size() > 1) {
       return MakeError(StatusCode::kInvalidArgument,

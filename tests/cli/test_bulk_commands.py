@@ -148,6 +148,27 @@ def test_import_of_subdirectories_needs_option(programs: Programs, tmp_path: Pat
     assert sorted(rows) == ["first|first", "second|second"]
 
 
+def test_import_takes_no_backup_for_damaged_or_linked_file(programs: Programs,
+                                                           tmp_path: Path) -> None:
+    directory = tmp_path / "tenants" / "first"
+    directory.mkdir(parents=True)
+    arguments = ("import", str(directory.parent), "--subdirectories")
+    backup_path = create_sqlite_file(directory / "app.db.bak", "CREATE TABLE old(x)")
+    (directory / "app.db").write_bytes(b"damaged" * 1000)
+    assert "2 SQLite files" in programs.run_command(*arguments, exit_code=1).stderr
+
+    (directory / "app.db").unlink()
+    (tmp_path / "volume").mkdir()
+    create_sqlite_file(tmp_path / "volume" / "app.db", "CREATE TABLE linked(x)")
+    (directory / "data").symlink_to(tmp_path / "volume")
+    (directory / "cycle").symlink_to(directory)
+    assert "2 SQLite files" in programs.run_command(*arguments, exit_code=1).stderr
+
+    backup_path.unlink()
+    programs.run_command(*arguments)
+    assert programs.run_sql("first", "SELECT name FROM sqlite_schema") == "linked"
+
+
 def test_import_does_not_skip_empty_database(programs: Programs, tenant_directory: Path) -> None:
     programs.run_command("create", "t1")
     assert "t1 exists and is empty" in programs.run_command("import", tenant_directory,
