@@ -71,6 +71,7 @@ class PipelineRun {
     }
     if (!ended.ok()) DiscardUnpublishedResults(failure_);
     ReplaceRetryableErrors();
+    outcome_.has_failed_transaction = has_failed_transaction;
     outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction || session_.IsInterrupted();
     return std::move(outcome_);
   }

@@ -21,6 +21,7 @@ struct PipelineOutcome {
   std::vector<bool> autocommit_states;       // After each request.
   size_t executed_request_count = 0;         // The other requests follow a close.
   bool is_stream_closed = false;
+  bool has_failed_transaction = false;  // The client has not ended it, so the stream is closed.
   // A commit was saved or has an unknown outcome, so the pipeline must not run again.
   bool may_have_committed = false;
 };

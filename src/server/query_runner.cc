@@ -140,6 +140,12 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
   using Admission = StreamRegistry::Admission;
   const SqlSession& session = *stream.session;
   if (!query.pipeline.baton) stream.stored_sql = std::move(query.stored_sql);
+  if (outcome.has_failed_transaction) {
+    // After a null baton, @libsql/client would send the rest of the transaction on a new stream.
+    // No stream has this baton, so its next request gets STREAM_EXPIRED.
+    sessions_.ReleaseSession(std::move(stream.session));
+    return GenerateRandomBaton(node_id_, query.database_name);
+  }
   // A client that left while it waited for the writer lock never receives the baton.
   const bool is_closed = outcome.is_stream_closed ||
                          (session.IsInWriteTransaction() && query.is_client_disconnected());

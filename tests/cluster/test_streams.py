@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from support.cluster import Cluster, Node
-from support.hrana import HranaClient, HranaError, expect_error
+from support.hrana import HranaClient, HranaError, expect_error, make_execute_request
 
 MAX_DATABASE_STREAM_COUNT = 512
 MAX_NODE_STREAM_COUNT = 4096
@@ -120,6 +120,17 @@ def test_transaction_that_the_node_rolled_back_ends_its_stream(client: HranaClie
                        keeps_open=True)
     assert (raised.value.status, raised.value.code) == (413, "LIMIT_EXCEEDED")
     assert client.execute("SELECT name FROM items") == [("first",)]
+
+
+def test_failed_transaction_after_saved_commit_cannot_be_continued(client: HranaClient) -> None:
+    results = client.send_pipeline([make_execute_request(sql) for sql in (
+        "UPDATE items SET name = 'saved'", "BEGIN",
+        "INSERT INTO items(name) VALUES ('a'), ('b') RETURNING zeroblob(40000000)")],
+        keeps_open=True)
+    assert [result["type"] for result in results] == ["ok", "ok", "error"]
+    with expect_error("STREAM_EXPIRED"):
+        client.execute("DELETE FROM items")
+    assert client.execute("SELECT name FROM items") == [("saved",)]
 
 
 @pytest.mark.parametrize("begin_sql, is_read_only", [
