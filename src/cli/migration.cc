@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <set>
+#include <sstream>
 
 #include "cli/script.h"
 #include "util/checksum.h"
@@ -27,27 +28,41 @@ bool IsRetryable(StatusCode code) {
 
 std::string HashSql(std::string_view sql) { return fmt::format("{:016x}", ComputeChecksum(sql)); }
 
-// Editors, git and shells change a file's byte order mark, line ends and outer white space. The
-// first hash is that of the text without those differences. Version 0.1.0 recorded a hash of the
-// exact text, so the hashes of the other forms follow.
-std::vector<std::string> ListSqlHashes(const std::string& sql) {
-  std::string text = sql.substr(sql.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  boost::replace_all(text, "\r\n", "\n");
-  boost::replace_all(text, "\r", "\n");
-  const std::string lines = text.substr(0, text.find_last_not_of('\n') + 1);
-  std::set<std::string> other_hashes = {HashSql(sql)};
+// Removes white space around `text` and at the end of each line.
+std::string TrimLines(const std::string& text) {
+  std::istringstream input(text);
+  std::string trimmed;
+  for (std::string line; std::getline(input, line);) trimmed += boost::trim_right_copy(line) + '\n';
+  return boost::trim_copy(trimmed);
+}
+
+// Adds the hashes of `lines`, which has no final LF, with each byte order mark and line end.
+void AddHashesOfTextForms(const std::string& lines, std::set<std::string>& hashes) {
   for (const std::string_view prefix : {std::string_view(), kByteOrderMark}) {
     for (const char* line_end : {"\n", "\r\n", "\r"}) {
       for (const char* suffix : {"", "\n", "\n\n"}) {
         const std::string form =
             boost::replace_all_copy(fmt::format("{}{}{}", prefix, lines, suffix), "\n", line_end);
-        other_hashes.insert(HashSql(form));
+        hashes.insert(HashSql(form));
         // A shell's command substitution removes the final LF, and keeps a CR before it.
-        other_hashes.insert(HashSql(form.substr(0, form.find_last_not_of('\n') + 1)));
+        hashes.insert(HashSql(form.substr(0, form.find_last_not_of('\n') + 1)));
       }
     }
   }
-  std::vector<std::string> hashes = {HashSql(boost::trim_copy(text, std::locale::classic()))};
+}
+
+// Editors, git and shells change a file's byte order mark, line ends and white space. The first
+// hash is that of the text without those differences. Version 0.1.0 recorded a hash of the exact
+// text, so the hashes of the other forms follow.
+std::vector<std::string> ListSqlHashes(const std::string& sql) {
+  std::string text = sql.substr(sql.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  boost::replace_all(text, "\r\n", "\n");
+  boost::replace_all(text, "\r", "\n");
+  const std::string trimmed = TrimLines(text);
+  std::set<std::string> other_hashes = {HashSql(sql)};
+  AddHashesOfTextForms(trimmed, other_hashes);
+  AddHashesOfTextForms(text.substr(0, text.find_last_not_of('\n') + 1), other_hashes);
+  std::vector<std::string> hashes = {HashSql(trimmed)};
   other_hashes.erase(hashes.front());
   hashes.insert(hashes.end(), other_hashes.begin(), other_hashes.end());
   return hashes;

@@ -78,8 +78,8 @@ def test_id_survives_truncation_and_rename(programs: Programs, reset_sql: str) -
     assert apply_migration(programs) == "5"
 
 
-def test_leading_white_space_does_not_matter(programs: Programs) -> None:
-    apply_migration(programs, sql=f"\r\n  {MIGRATION_SQL}")
+def test_outer_white_space_does_not_matter(programs: Programs) -> None:
+    apply_migration(programs, sql=f"\r\n  {MIGRATION_LINES[0]} \t\n{MIGRATION_LINES[1]}")
     assert apply_migration(programs) == "500"
 
 
