@@ -27,7 +27,7 @@ class RateLimiter {
  private:
   const Duration interval_;
   Mutex mutex_;
-  TimePoint next_time_;
+  TimePoint next_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace

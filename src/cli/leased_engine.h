@@ -19,9 +19,9 @@ class LeasedEngine {
 
  private:
   Engine& unleased_engine_;
-  EngineOptions options_;
   Mutex mutex_;
-  std::unique_ptr<Engine> engine_;
+  EngineOptions options_ GUARDED_BY(mutex_);
+  std::unique_ptr<Engine> engine_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -22,7 +22,7 @@ class RowPrinter {
  private:
   const bool prints_json_;
   Mutex mutex_;
-  bool has_rows_ = false;
+  bool has_rows_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace coldpage

@@ -42,8 +42,8 @@ class ProgressBar {
   const bool is_terminal_;
   const TimePoint start_time_;
   Mutex mutex_;
-  TimePoint draw_time_;
-  bool is_drawn_ = false;
+  TimePoint draw_time_ GUARDED_BY(mutex_);
+  bool is_drawn_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace coldpage

@@ -53,7 +53,7 @@ class NodeLease {
   std::atomic<uint64_t> incarnation_ = 0;
   std::atomic<TimePoint> expiry_time_ = TimePoint::min();
   std::atomic<bool> is_stopped_ = false;
-  Mutex mutex_;
+  Mutex mutex_;  // Only for `incarnation_changed_`.
   const std::unique_ptr<Condition> incarnation_changed_;
   Future<Status> start_result_;
   std::optional<Future<bool>> renewals_finished_;

@@ -43,8 +43,8 @@ class QueryTrace {
  private:
   const TimePoint start_time_;
   mutable Mutex mutex_;
-  std::vector<FetchEvent> events_;
-  int finished_round_ = 0;
+  std::vector<FetchEvent> events_ GUARDED_BY(mutex_);
+  int finished_round_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

@@ -35,7 +35,7 @@ class FleetObjects {
 
   FetchScheduler& scheduler_;
   Mutex mutex_;
-  std::map<std::string, std::string> etags_by_name_;
+  std::map<std::string, std::string> etags_by_name_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

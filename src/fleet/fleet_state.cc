@@ -154,8 +154,8 @@ class StoredFleetState final : public FleetState {
   }
 
   Result<bool> StoreShard(size_t shard_index) {
-    Shard& shard = shards_[shard_index];
     MutexLock lock(mutex_);
+    Shard& shard = shards_[shard_index];
     const std::map<uint64_t, SizeEntry> entries = shard.unstored_entries;
     lock.unlock();
     SizeTable table;
@@ -202,11 +202,11 @@ class StoredFleetState final : public FleetState {
   Runtime& runtime_;
   FleetObjects objects_;
   mutable Mutex mutex_;
-  std::array<Shard, kSizeShardCount> shards_;
-  StatementTable statements_;
-  bool is_loaded_ = false;
-  bool has_unstored_statements_ = false;
-  bool has_unannounced_changes_ = false;
+  std::array<Shard, kSizeShardCount> shards_ GUARDED_BY(mutex_);
+  StatementTable statements_ GUARDED_BY(mutex_);
+  bool is_loaded_ GUARDED_BY(mutex_) = false;
+  bool has_unstored_statements_ GUARDED_BY(mutex_) = false;
+  bool has_unannounced_changes_ GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace

@@ -52,7 +52,7 @@ class LoggedPage {
 
   bool is_based_on_segments_ = true;
   mutable Mutex mutex_;
-  mutable State state_;  // Guarded by `mutex_`.
+  mutable State state_ GUARDED_BY(mutex_);
 };
 
 // The pages that inline records changed. A copy shares its LoggedPage objects.

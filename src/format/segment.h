@@ -75,7 +75,7 @@ class Segment {
   bool is_join_index_compressed_ = false;  // `join_index_data_` is then not part of `bytes_`.
 
   mutable Mutex mutex_;
-  mutable std::unordered_map<PageNumber, Bytes> decoded_pages_;  // Guarded by `mutex_`.
+  mutable std::unordered_map<PageNumber, Bytes> decoded_pages_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

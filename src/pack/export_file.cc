@@ -126,7 +126,7 @@ class PageWriter {
   uint64_t total_page_count_ = 0;
   Mutex write_mutex_;
   Mutex progress_mutex_;
-  uint64_t finished_page_count_ = 0;  // Guarded by `progress_mutex_`.
+  uint64_t finished_page_count_ GUARDED_BY(progress_mutex_) = 0;
 };
 
 Status CheckPathIsUnused(const std::string& path) {

@@ -244,7 +244,7 @@ class LayerWriter {
   std::atomic<size_t> remaining_part_count_ = 0;  // The groups and the metadata, until encoded.
   uint64_t total_page_count_ = 0;
   Mutex progress_mutex_;
-  uint64_t finished_page_count_ = 0;  // Guarded by `progress_mutex_`.
+  uint64_t finished_page_count_ GUARDED_BY(progress_mutex_) = 0;
 };
 
 }  // namespace

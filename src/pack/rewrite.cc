@@ -57,8 +57,11 @@ class SectionUploader {
   }
 
   Status UploadQueuedSections() {
-    return RunInParallel(context_.runtime, queue_.size(), kConcurrency, [&](size_t index) {
-      return context_.loader.StoreSection(queue_[index].first, std::move(queue_[index].second));
+    MutexLock lock(mutex_);
+    auto sections = std::exchange(queue_, {});
+    lock.unlock();
+    return RunInParallel(context_.runtime, sections.size(), kConcurrency, [&](size_t index) {
+      return context_.loader.StoreSection(sections[index].first, std::move(sections[index].second));
     });
   }
 
@@ -68,8 +71,8 @@ class SectionUploader {
 
   const PackContext& context_;
   Mutex mutex_;
-  std::vector<std::pair<SectionInfo, Bytes>> queue_;
-  uint64_t queued_bytes_ = 0;
+  std::vector<std::pair<SectionInfo, Bytes>> queue_ GUARDED_BY(mutex_);
+  uint64_t queued_bytes_ GUARDED_BY(mutex_) = 0;
 };
 
 struct BaseLayerInput {

@@ -74,8 +74,8 @@ class Node {
   AdminEndpoint admin_endpoint_;
 
   Mutex state_mutex_;
-  bool is_draining_ = false;
-  TimePoint state_update_time_ = start_time_;
+  bool is_draining_ GUARDED_BY(state_mutex_) = false;
+  TimePoint state_update_time_ GUARDED_BY(state_mutex_) = start_time_;
   std::atomic<bool> needs_announcement_ = false;  // Other nodes may have removed this one.
   // False while the node drains or has lost its lease. Other nodes then take its databases.
   std::atomic<bool> is_serving_ = true;

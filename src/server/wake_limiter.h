@@ -22,8 +22,8 @@ class WakeLimiter {
   const size_t max_wake_count_;
   FifoSemaphore permits_;
   Mutex mutex_;
-  size_t waiting_count_ = 0;
-  TimePoint backlog_start_time_;  // When the queue was last empty.
+  size_t waiting_count_ GUARDED_BY(mutex_) = 0;
+  TimePoint backlog_start_time_ GUARDED_BY(mutex_);  // When the queue was last empty.
 };
 
 }  // namespace coldpage

@@ -24,8 +24,9 @@ class WakePacer {
  private:
   const Duration interval_;
   Mutex mutex_;
-  TimePoint backlog_start_time_;
-  TimePoint backlog_end_time_;  // When all wakes so far would have started, one in each interval.
+  TimePoint backlog_start_time_ GUARDED_BY(mutex_);
+  TimePoint backlog_end_time_
+      GUARDED_BY(mutex_);  // When all wakes so far would have started, one in each interval.
 };
 
 }  // namespace coldpage

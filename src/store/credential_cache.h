@@ -27,10 +27,10 @@ class CredentialCache : public std::enable_shared_from_this<CredentialCache> {
   Runtime& runtime_;
   const Loader load_credentials_;
   Mutex mutex_;
-  std::shared_ptr<const AwsCredentials> credentials_;
-  Status refresh_status_;
-  WallTime refresh_time_;
-  TimePoint earliest_refresh_time_;  // kNoDeadline during a refresh.
+  std::shared_ptr<const AwsCredentials> credentials_ GUARDED_BY(mutex_);
+  Status refresh_status_ GUARDED_BY(mutex_);
+  WallTime refresh_time_ GUARDED_BY(mutex_);
+  TimePoint earliest_refresh_time_ GUARDED_BY(mutex_);  // kNoDeadline during a refresh.
 };
 
 }  // namespace coldpage

@@ -20,7 +20,8 @@ class FileStore final : public ObjectStore {
     while (!queue_.empty()) CancelQueuedRequest(queue_.begin()->first);
     is_closing_ = true;
     state_changed_->NotifyAll();
-    state_changed_->WaitUntil(lock, kNoDeadline, [&] { return worker_count_ == 0; });
+    state_changed_->WaitUntil(lock, kNoDeadline,
+                              [&]() REQUIRES(mutex_) { return worker_count_ == 0; });
   }
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
@@ -49,8 +50,7 @@ class FileStore final : public ObjectStore {
     StoreCallback callback;
   };
 
-  // Requires `mutex_`.
-  void CancelQueuedRequest(StoreRequestId request_id) {
+  void CancelQueuedRequest(StoreRequestId request_id) REQUIRES(mutex_) {
     auto entry = queue_.extract(request_id);
     if (!entry) return;
     GetSystemRuntime().StartTimer({}, [callback = std::move(entry.mapped().callback)] {
@@ -86,9 +86,9 @@ class FileStore final : public ObjectStore {
   const ObjectDirectory directory_;
   Mutex mutex_;
   const std::unique_ptr<Condition> state_changed_ = GetSystemRuntime().CreateCondition();
-  std::map<StoreRequestId, QueuedRequest> queue_;
-  StoreRequestId next_request_id_ = 1;
-  size_t worker_count_ = 0;
+  std::map<StoreRequestId, QueuedRequest> queue_ GUARDED_BY(mutex_);
+  StoreRequestId next_request_id_ GUARDED_BY(mutex_) = 1;
+  size_t worker_count_ GUARDED_BY(mutex_) = 0;
   bool is_first_worker_idle_ GUARDED_BY(mutex_) = false;
   bool is_closing_ GUARDED_BY(mutex_) = false;
 };

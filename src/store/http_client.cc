@@ -210,7 +210,7 @@ class CurlHttpClient final : public HttpClient {
   std::atomic<int64_t> idle_connection_count_ = 0;  // Counted at each check of the pool.
   std::atomic<int64_t> queued_request_count_ = 0;
   Mutex mutex_;
-  std::deque<Command> commands_;  // Guarded by `mutex_`.
+  std::deque<Command> commands_ GUARDED_BY(mutex_);
 
   // Used only by `thread_` while it runs.
   SocketPoller poller_;

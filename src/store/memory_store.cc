@@ -60,7 +60,7 @@ class MemoryStore::Bucket {
     WallTime last_modified;
   };
 
-  Result<StoreResponse> GetObject(const StoreRequest& request) const {
+  Result<StoreResponse> GetObject(const StoreRequest& request) const REQUIRES(mutex_) {
     const auto entry = objects_.find(request.key);
     if (entry == objects_.end()) {
       return MakeError(StatusCode::kNotFound, "the object {} does not exist", request.key);
@@ -75,7 +75,8 @@ class MemoryStore::Bucket {
                          .object_size = object.body.size()};
   }
 
-  Result<StoreResponse> PutObject(const StoreRequest& request, const Bytes& body, WallTime now) {
+  Result<StoreResponse> PutObject(const StoreRequest& request, const Bytes& body, WallTime now)
+      REQUIRES(mutex_) {
     const auto entry = objects_.find(request.key);
     RETURN_IF_ERROR(
         CheckWriteConditions(request, entry == objects_.end() ? "" : entry->second.etag));
@@ -84,7 +85,7 @@ class MemoryStore::Bucket {
     return response;
   }
 
-  StoreResponse ListObjects(const StoreRequest& request) const {
+  StoreResponse ListObjects(const StoreRequest& request) const REQUIRES(mutex_) {
     ListPageBuilder builder(request);
     for (;;) {
       const auto entry = objects_.lower_bound(builder.GetLowerBound());
@@ -97,7 +98,7 @@ class MemoryStore::Bucket {
   }
 
   Mutex mutex_;
-  std::map<std::string, Object> objects_;
+  std::map<std::string, Object> objects_ GUARDED_BY(mutex_);
 };
 
 // Timers keep the client alive, so that late writes outlast the MemoryStore that sent them.
@@ -139,15 +140,15 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
   std::atomic<bool> has_delay = false;
 
   Mutex hook_mutex;
-  DelayFunction get_delay;
-  FaultHook fault_hook;
+  DelayFunction get_delay GUARDED_BY(hook_mutex);
+  FaultHook fault_hook GUARDED_BY(hook_mutex);
 
   Mutex mutex;
   const std::unique_ptr<Condition> request_held = runtime.CreateCondition();
-  std::vector<std::pair<Duration, Task>> held_steps;
-  std::map<StoreRequestId, StoreCallback> callbacks;
-  StoreCounters counters;
-  std::vector<LoggedRequest> request_log;
+  std::vector<std::pair<Duration, Task>> held_steps GUARDED_BY(mutex);
+  std::map<StoreRequestId, StoreCallback> callbacks GUARDED_BY(mutex);
+  StoreCounters counters GUARDED_BY(mutex);
+  std::vector<LoggedRequest> request_log GUARDED_BY(mutex);
 
  private:
   struct Call {
@@ -158,8 +159,7 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
   };
   using Step = void (Client::*)(const std::shared_ptr<Call>&);
 
-  // Requires `mutex`.
-  void CountRequest(const StoreRequest& request) {
+  void CountRequest(const StoreRequest& request) REQUIRES(mutex) {
     uint64_t* const method_counts[] = {&counters.get_count, &counters.put_count,
                                        &counters.copy_count, &counters.delete_count,
                                        &counters.list_count};
@@ -171,8 +171,8 @@ class MemoryStore::Client : public std::enable_shared_from_this<Client> {
                            request.if_none_match, request.body.size(), runtime.GetTime()});
   }
 
-  // Requires `mutex`.
-  void ScheduleStep(Step step, const std::shared_ptr<Call>& call, Duration delay, bool is_held) {
+  void ScheduleStep(Step step, const std::shared_ptr<Call>& call, Duration delay, bool is_held)
+      REQUIRES(mutex) {
     Task task = [self = shared_from_this(), step, call] { ((*self).*step)(call); };
     if (is_held) {
       held_steps.emplace_back(delay, std::move(task));
@@ -267,9 +267,9 @@ void MemoryStore::SetFaultHook(FaultHook hook) {
 
 bool MemoryStore::WaitForHeldRequests(size_t request_count, Duration timeout) {
   MutexLock lock(client_->mutex);
-  return client_->request_held->WaitUntil(lock, client_->runtime.GetTime() + timeout, [&] {
-    return client_->held_steps.size() >= request_count;
-  });
+  return client_->request_held->WaitUntil(
+      lock, client_->runtime.GetTime() + timeout,
+      [&]() REQUIRES(client_->mutex) { return client_->held_steps.size() >= request_count; });
 }
 
 void MemoryStore::ReleaseHeldRequests() {

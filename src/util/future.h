@@ -27,7 +27,8 @@ class Future {
   // Returns false if `deadline` passed before the value was set.
   bool WaitUntil(TimePoint deadline) const {
     MutexLock lock(state_->mutex);
-    return state_->condition->WaitUntil(lock, deadline, [&] { return state_->value.has_value(); });
+    return state_->condition->WaitUntil(
+        lock, deadline, [&]() REQUIRES(state_->mutex) { return state_->value.has_value(); });
   }
 
   bool IsReady() const {
@@ -37,7 +38,8 @@ class Future {
 
   // Blocks until the value is set. The reference is valid while a copy of this future exists.
   const T& WaitForValue() const {
-    WaitUntil(kNoDeadline);
+    MutexLock lock(state_->mutex);
+    while (!state_->value) state_->condition->WaitUntil(lock, kNoDeadline);
     return *state_->value;
   }
 
@@ -45,7 +47,7 @@ class Future {
   struct State {
     Mutex mutex;
     std::unique_ptr<Condition> condition;
-    std::optional<T> value;
+    std::optional<T> value GUARDED_BY(mutex);
   };
 
   std::shared_ptr<State> state_;

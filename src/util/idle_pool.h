@@ -64,7 +64,8 @@ class IdlePool {
   using Group = std::vector<typename std::list<Entry>::iterator>;
   using GroupMap = std::unordered_map<std::string, Group>;
 
-  std::unique_ptr<T> Remove(typename GroupMap::iterator group, typename Group::iterator position) {
+  std::unique_ptr<T> Remove(typename GroupMap::iterator group, typename Group::iterator position)
+      REQUIRES(mutex_) {
     std::unique_ptr<T> object = std::move((*position)->object);
     total_cost_ -= (*position)->cost;
     entries_.erase(*position);
@@ -75,9 +76,9 @@ class IdlePool {
 
   Runtime& runtime_;
   mutable Mutex mutex_;
-  std::list<Entry> entries_;  // Oldest first, as is each group.
-  GroupMap entries_by_key_;
-  uint64_t total_cost_ = 0;
+  std::list<Entry> entries_ GUARDED_BY(mutex_);  // Oldest first, as is each group.
+  GroupMap entries_by_key_ GUARDED_BY(mutex_);
+  uint64_t total_cost_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

@@ -17,9 +17,9 @@ Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
   struct State {
     Mutex mutex;
     std::unique_ptr<Condition> item_finished;
-    size_t next_index = 0;
-    size_t running_count = 0;
-    Status first_error;
+    size_t next_index GUARDED_BY(mutex) = 0;
+    size_t running_count GUARDED_BY(mutex) = 0;
+    Status first_error GUARDED_BY(mutex);
   };
   // A task that starts after the last item touches only `state`, so it can outlive this call.
   const auto state = std::make_shared<State>();
@@ -42,7 +42,8 @@ Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
   }
   run_items();
   MutexLock lock(state->mutex);
-  state->item_finished->WaitUntil(lock, kNoDeadline, [&] { return state->running_count == 0; });
+  state->item_finished->WaitUntil(
+      lock, kNoDeadline, [&]() REQUIRES(state->mutex) { return state->running_count == 0; });
   return state->first_error;
 }
 

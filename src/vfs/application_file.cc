@@ -13,7 +13,7 @@ namespace {
 int ChangeOpenFileCount(const Database& database, int change) {
   struct Counts {
     Mutex mutex;
-    std::unordered_map<const Database*, int> by_database;
+    std::unordered_map<const Database*, int> by_database GUARDED_BY(mutex);
   };
   static auto* const counts = new Counts;  // Files can be closed while the process exits.
   const MutexLock lock(counts->mutex);

@@ -19,7 +19,7 @@ struct RegisteredEngine {
 
 struct Registry {
   Mutex mutex;
-  std::map<std::string, RegisteredEngine> engines;
+  std::map<std::string, RegisteredEngine> engines GUARDED_BY(mutex);
 };
 
 Registry& GetRegistry() {
