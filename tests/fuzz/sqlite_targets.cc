@@ -113,7 +113,7 @@ Inputs CreatePageChanges() {
   return inputs;
 }
 
-Inputs CreateSqlTexts() {
+Inputs CreateInterpreterSqlTexts() {
   Inputs inputs;
   for (const BoundStatement& statement : ListSampleStatements()) inputs.push_back(statement.sql);
   return inputs;
@@ -131,7 +131,7 @@ std::vector<FuzzTarget> ListSqliteTargets() {
   return {{"btree", CreateSampleFiles, FuzzBtree},
           {"import", CreateSampleFiles, FuzzImport},
           {"interpreter_pages", CreatePageChanges, FuzzInterpreterPages},
-          {"interpreter_sql", CreateSqlTexts, FuzzInterpreterSql}};
+          {"interpreter_sql", CreateInterpreterSqlTexts, FuzzInterpreterSql}};
 }
 
 }  // namespace coldpage::fuzz
