@@ -6,6 +6,7 @@
 #include <array>
 
 #include "util/checksum.h"
+#include "util/coding.h"
 #include "util/file_io.h"
 
 namespace coldpage {

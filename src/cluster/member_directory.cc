@@ -1,6 +1,6 @@
 #include "cluster/member_directory.h"
 
-#include "util/checksum.h"
+#include "util/checksummed_payload.h"
 #include "util/coding.h"
 
 namespace coldpage {

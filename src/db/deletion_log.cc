@@ -1,6 +1,7 @@
 #include "db/deletion_log.h"
 
 #include "util/checksum.h"
+#include "util/checksummed_payload.h"
 #include "util/coding.h"
 
 namespace coldpage {
