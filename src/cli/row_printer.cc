@@ -1,5 +1,7 @@
 #include "cli/row_printer.h"
 
+#include <simdjson.h>
+
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -34,8 +36,11 @@ std::string FormatJsonValue(sqlite3_stmt* statement, int column) {
       if (std::isinf(value)) return value > 0 ? "9e999" : "-9e999";
       return nlohmann::json(value).dump();
     }
-    case SQLITE_TEXT:
-      return FormatJsonString(GetColumnText(statement, column));
+    case SQLITE_TEXT: {
+      const std::string text = GetColumnText(statement, column);
+      if (simdjson::validate_utf8(text)) return FormatJsonString(text);
+      return fmt::format(R"({{"hex":"{}","type":"text"}})", FormatBlob(statement, column));
+    }
     case SQLITE_BLOB:
       return fmt::format(R"({{"hex":"{}"}})", FormatBlob(statement, column));
     default:

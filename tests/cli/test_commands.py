@@ -72,6 +72,8 @@ def test_json_has_every_type(programs: Programs) -> None:
     assert rows == [{"i": 2**63 - 1, "r": 0.1 + 0.2, "large": float("inf"), "t": '"é\0\n',
                      "b": {"hex": "00FF"}, "n": None}, {"second": 2}]
     assert programs.query_json("sql", "tenant", "SELECT 1 WHERE 0") == []
+    rows = programs.query_json("sql", "tenant", "SELECT CAST(x'41e9' AS TEXT) AS latin1")
+    assert rows == [{"latin1": {"hex": "41E9", "type": "text"}}]
 
 
 def test_sql_from_standard_input(programs: Programs) -> None:
