@@ -59,7 +59,8 @@ a commit at 5 MB, and 1.12 and 58.8 kB at 2 GB, where format 1 took 1.11 and 58.
 
 The simulator found a process whose wall clock was right and whose monotonic clock ran three times
 too fast. Its estimate, carried forward from an old reply, dated a commit seconds ahead. An estimate
-now needs a reply from the last 1.5 s.
+now needs a reply from the last 1.5 s. So does a local clock that the last reply contradicted: in another
+seed the drifting estimate caught up with a wrong wall clock, and appeared to confirm it.
 
 ## Upgrade
 

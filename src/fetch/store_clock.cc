@@ -30,19 +30,25 @@ bool StoreClock::IsPlausible(WallTime local_time, const Bounds& bounds) {
          local_time <= bounds.latest + kClockTolerance;
 }
 
+void StoreClock::SetBounds(const Bounds& bounds, TimePoint now) {
+  has_bounds_ = true;
+  bounds_ = bounds;
+  update_time_ = now;
+  was_plausible_ = IsPlausible(runtime_.GetWallTime(), bounds);
+}
+
 void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
   const MutexLock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
   const Bounds reply{store_time.time, store_time.time + store_time.resolution + (now - send_time)};
   const Bounds known = has_bounds_ ? GetBounds(now) : reply;
-  bounds_ = {std::max(known.earliest, reply.earliest), std::min(known.latest, reply.latest)};
+  Bounds bounds{std::max(known.earliest, reply.earliest), std::min(known.latest, reply.latest)};
   // The store's clock was set, or the monotonic clock stopped while the machine was suspended.
-  if (bounds_.earliest > bounds_.latest) {
-    bounds_ = reply;
+  if (bounds.earliest > bounds.latest) {
+    bounds = reply;
     calibrated_width_ = Duration::zero();
   }
-  has_bounds_ = true;
-  update_time_ = now;
+  SetBounds(bounds, now);
 }
 
 WallTime StoreClock::GetTime() const {
@@ -59,15 +65,16 @@ bool StoreClock::NeedsCalibration() const {
   const TimePoint now = runtime_.GetTime();
   const Bounds bounds = GetBounds(now);
   const Duration reply_age = now - update_time_;
-  if (IsPlausible(runtime_.GetWallTime(), bounds)) return reply_age > kMaxReplyAge;
+  if (was_plausible_ && IsPlausible(runtime_.GetWallTime(), bounds)) {
+    return reply_age > kMaxReplyAge;
+  }
   return reply_age > kMaxEstimateAge || bounds.latest - bounds.earliest > calibrated_width_;
 }
 
 void StoreClock::FinishCalibration() {
   const MutexLock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
-  bounds_ = GetBounds(now);
-  update_time_ = now;
+  SetBounds(GetBounds(now), now);
   calibrated_width_ = bounds_.latest - bounds_.earliest + kMaxWidening;
 }
 

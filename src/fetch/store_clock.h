@@ -38,6 +38,7 @@ class StoreClock {
 
   // Returns the bounds of the store's clock at `now`.
   Bounds GetBounds(TimePoint now) const REQUIRES(mutex_);
+  void SetBounds(const Bounds& bounds, TimePoint now) REQUIRES(mutex_);
   static bool IsPlausible(WallTime local_time, const Bounds& bounds);
 
   Runtime& runtime_;
@@ -45,6 +46,7 @@ class StoreClock {
   bool has_bounds_ GUARDED_BY(mutex_) = false;
   Bounds bounds_ GUARDED_BY(mutex_);  // At `update_time_`.
   TimePoint update_time_ GUARDED_BY(mutex_);
+  bool was_plausible_ GUARDED_BY(mutex_) = false;  // The local clock, at `update_time_`.
   Duration calibrated_width_ GUARDED_BY(mutex_){0};
 };
 
