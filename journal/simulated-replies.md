@@ -67,3 +67,60 @@ Most other failures were pipelines with a saved statement and a retryable code f
 At first, 15 of 4,000 schedules showed the first fault. A takeover needs a lease duration, so few
 queued commits were refused. Now the store answers 15% of the requests with 403 in three schedules of
 ten, and clients try another host after a refused connection.
+
+## Faults found in the fixes
+
+| Fault | Frequency | Result |
+|---|---|---|
+| An HTTP error had the undocumented code `BUSY`. | 5 of 1,500 schedules | It is `SQLITE_BUSY`. |
+| A failed sequence said that the request was saved through one of its statements, and a later entry was saved too. | 19 of 1,500 | The message now speaks of the sequence. |
+| A batch step was reported as skipped, and a commit of unknown outcome saved it. Its condition was evaluated again after an earlier result was discarded. | 5 of 25,000 | A step that ran gets `COMMIT_OUTCOME_UNKNOWN`. |
+| Resets of peer connections alone quarantined a `SELECT`. | 2 of 25,000 schedules had the code | No result is wrong, so the checker accepts `REQUEST_QUARANTINED`. |
+
+Four reports were errors of the simulator:
+
+- A commit of unknown outcome can build on commits that are saved after its reply.
+- With unbounded drift, a stream that moves to another node need not see its own commit.
+- A later request can commit a transaction that began after an implicit rollback.
+- An older process with the same node id replaced the host's listener, and left none when it ended.
+
+## Long run
+
+Commit `1c56647`, seeds 100,001 to 140,000: no violation, hash `cf0c9dcfeb69934e`. The clients sent
+2,856,013 requests, and 935,386 rows were saved. 29,106 results were `PARTIALLY_SAVED`. Peer
+connections had 133,137 stalls, 121,242 losses and 71,151 resets.
+
+A schedule takes about 33 ms of CPU time on a shared 32-core machine, with a flat profile. CTest runs
+200 of them.
+
+## Mutants
+
+At commit `03d6019`, all 74 mutants are detected. These 16 use `--sql`, and the first four restore the
+faults of `fd1fa6e`.
+
+| Mutant | First failing seed | Check |
+|---|---|---|
+| `COMMIT_AFTER_REFUSED_READ` | 648 | replies |
+| `SEQUENCE_HIDES_LATER_READ` | 118 | replies |
+| `RETRYABLE_AFTER_SAVE` | 1 | retry rule |
+| `RESENT_READ_COMMITS` | 159 | single execution |
+| `RETRYABLE_AFTER_UNKNOWN` | 35 | retry rule |
+| `KEEP_UNPUBLISHED_RESULTS` | 118 | replies |
+| `KEEP_UNPUBLISHED_CONDITIONS` | 592 | replies |
+| `SKIP_STEP_OF_UNKNOWN_COMMIT` | 9,992 | replies |
+| `UNCONFIRMED_OPEN_TRANSACTION` | 2 | replies |
+| `WRITE_AFTER_FAILURE` | 2 | partial save rule |
+| `WRITE_AFTER_IMPLICIT_ROLLBACK` | 1 | partial save rule |
+| `RESTART_AFTER_SAVE` | 1 | replies |
+| `SESSION_KEEPS_VERSION` | 1 | P6 |
+| `RESEND_AFTER_LOST_REPLY` | 1 | replies |
+| `RESEND_AFTER_CONNECTION_RESET` | 5 | single execution |
+| `NO_RESEND_AS_WRITE` | 3 | error codes |
+
+## Not covered
+
+- `Node` and `HttpServer`: authentication, changes of the members, and draining. Release requests do
+  not use HTTP.
+- Cursors, stored SQL, savepoints, schema changes, updates and deletes of rows.
+- Memory limits, CPU slots and `src/sqlite_guard`. Computation takes no virtual time.
+- The CLI and the extension.
