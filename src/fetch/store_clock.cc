@@ -7,8 +7,6 @@ namespace {
 
 // Two synchronized clocks can differ by this much.
 constexpr Duration kClockTolerance = std::chrono::milliseconds(100);
-// Amazon S3 rounds its Date header up, so a correct clock appears to be this far behind.
-constexpr Duration kDateRoundingError = std::chrono::seconds(1);
 // Between replies the bounds widen by 50 parts per million, the error of a common oscillator.
 constexpr int kDriftDivisor = 20'000;
 // How far the bounds can widen after a calibration before the next one.
@@ -25,8 +23,9 @@ StoreClock::Bounds StoreClock::GetBounds(TimePoint now) const {
   return {bounds_.earliest + elapsed_time - drift, bounds_.latest + elapsed_time + drift};
 }
 
-bool StoreClock::IsPlausible(WallTime local_time, const Bounds& bounds) {
-  return local_time >= bounds.earliest - kDateRoundingError - kClockTolerance &&
+bool StoreClock::IsPlausible(WallTime local_time, const Bounds& bounds) const {
+  // Amazon S3 rounds its Date header up, so a correct clock can appear one resolution behind.
+  return local_time >= bounds.earliest - resolution_ - kClockTolerance &&
          local_time <= bounds.latest + kClockTolerance;
 }
 
@@ -41,6 +40,7 @@ void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
   const MutexLock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
   const Bounds reply{store_time.time, store_time.time + store_time.resolution + (now - send_time)};
+  resolution_ = store_time.resolution;
   const Bounds known = has_bounds_ ? GetBounds(now) : reply;
   Bounds bounds{std::max(known.earliest, reply.earliest), std::min(known.latest, reply.latest)};
   // The store's clock was set, or the monotonic clock stopped while the machine was suspended.

@@ -39,7 +39,7 @@ class StoreClock {
   // Returns the bounds of the store's clock at `now`.
   Bounds GetBounds(TimePoint now) const REQUIRES(mutex_);
   void SetBounds(const Bounds& bounds, TimePoint now) REQUIRES(mutex_);
-  static bool IsPlausible(WallTime local_time, const Bounds& bounds);
+  bool IsPlausible(WallTime local_time, const Bounds& bounds) const REQUIRES(mutex_);
 
   Runtime& runtime_;
   mutable Mutex mutex_;
@@ -47,6 +47,7 @@ class StoreClock {
   Bounds bounds_ GUARDED_BY(mutex_);  // At `update_time_`.
   TimePoint update_time_ GUARDED_BY(mutex_);
   bool was_plausible_ GUARDED_BY(mutex_) = false;  // The local clock, at `update_time_`.
+  Duration resolution_ GUARDED_BY(mutex_){0};
   Duration calibrated_width_ GUARDED_BY(mutex_){0};
 };
 
