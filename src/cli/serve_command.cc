@@ -30,7 +30,7 @@ Status RunNode(const ServeArguments& arguments) {
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
   signal(SIGPIPE, SIG_IGN);
   ReserveDescriptors();
-  InstallSqliteMemoryAccounting();
+  InstallSqliteMemoryAccounting(GetSessionMemoryBytes(arguments.node));
   EnableStructuredLog(arguments.node.node_id, spdlog::level::from_str(arguments.log_level));
 
   NodeOptions options = arguments.node;

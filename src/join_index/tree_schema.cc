@@ -298,12 +298,14 @@ std::vector<TreeSchema> ReadTreeSchemas(PageSource& pages, const JoinIndexBuildO
   const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
   if (!header.ok()) return {};
   const Result<std::vector<SchemaEntry>> entries = ReadSchema(pages, *header);
-  const Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
+  Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
   if (!entries.ok() || !connection.ok()) return {};
 
   TableMap tables;
-  RunWithSqliteCpuLimit(kMaxSchemaCpuTime,
-                        [&] { tables = ReadDeclaredTables(connection->get(), *entries); });
+  RunWithSqliteCpuLimit(kMaxSchemaCpuTime, [&] {
+    tables = ReadDeclaredTables(connection->get(), *entries);
+    connection->reset();  // A node counts its memory only within this call.
+  });
   std::map<std::string, PageNumber> root_pages;
   for (const SchemaEntry& entry : *entries) {
     if (entry.root_page > 1) root_pages[entry.name] = entry.root_page;

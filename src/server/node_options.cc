@@ -55,6 +55,10 @@ uint64_t GetRequestMemoryBytes(const NodeOptions& options) {
   return options.memory_limit_bytes / 16 * 5;
 }
 
+uint64_t GetSessionMemoryBytes(const NodeOptions& options) {
+  return options.memory_limit_bytes / 8;
+}
+
 Status CompleteNodeOptions(NodeOptions& options) {
   if (!ValidateDatabaseName(options.node_id).ok()) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -86,7 +90,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.engine.commit_memory_bytes = memory_bytes / 16;
   options.http.max_waiting_connection_bytes = memory_bytes / 16;
   options.query.max_idle_session_bytes = memory_bytes / 16;
-  options.query.session.max_memory_bytes = memory_bytes / 8;
+  options.query.session.max_memory_bytes = GetSessionMemoryBytes(options);
   options.query.session.connection.temporary_directory = options.cache_directory + "/temporary";
   options.query.session.connection.writer_lock_timeout = kWriterLockTimeout;
   // The extra slot keeps every CPU busy while a slot passes from one thread to the next.

@@ -41,5 +41,7 @@ Status CompleteNodeOptions(NodeOptions& options);
 
 // The memory that running requests share.
 uint64_t GetRequestMemoryBytes(const NodeOptions& options);
+// Returns the memory limit of one SQLite connection.
+uint64_t GetSessionMemoryBytes(const NodeOptions& options);
 
 }  // namespace coldpage

@@ -110,7 +110,7 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
   // The progress check knows why a statement was stopped. Any other abandonment ends the stream
   // too.
   if (Status status = CheckNotAbandoned(handle_); !status.ok() && !HandleProgress()) {
-    interruption_ = std::move(status);
+    interruption_ = primary_code == SQLITE_NOMEM ? account_.GetLastError() : std::move(status);
   }
   // The outcome of a commit takes precedence over everything that happened after it.
   if (vfs_error.code() == StatusCode::kCommitUnknown) return ToApiError(vfs_error);

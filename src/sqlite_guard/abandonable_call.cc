@@ -23,11 +23,23 @@ bool CanAbandonCall(const AbandonableCall& call, const void* hook_return_address
   return !HoldsSqliteMutex() && CanDiscardFrames(call.frame_address, hook_return_address);
 }
 
+// Returns true if that removes the reason to abandon `call`. It locks a mutex, so a signal handler
+// may call it only where it could also jump.
+bool TryChargeStack(AbandonableCall& call) {
+  if (call.reason != AbandonReason::kStackNotCharged) return false;
+  call.reason = AbandonReason::kNone;
+  if (thread_stack_reserve->TryChargePages()) return true;
+  call.reason = AbandonReason::kStackNotCharged;
+  return false;
+}
+
 void AbandonFromSignalHandler(AbandonReason reason, void* signal_context) {
   AbandonableCall* const call = AbandonableCall::innermost_call;
   if (call == nullptr) return;
-  call->reason = reason;
-  if (!CanAbandonCall(*call, nullptr)) return;
+  if (reason != AbandonReason::kStackNotCharged || call->reason == AbandonReason::kNone) {
+    call->reason = reason;
+  }
+  if (!CanAbandonCall(*call, nullptr) || TryChargeStack(*call)) return;
   call->signal_mask = static_cast<ucontext_t*>(signal_context)->uc_sigmask;
   siglongjmp(call->jump_buffer, 1);
 }
@@ -43,7 +55,10 @@ void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context)
   const bool is_from_kernel = info->si_code > 0;
   if (is_from_kernel && thread_stack_reserve != nullptr &&
       thread_stack_reserve->UnprotectPages(info->si_addr)) {
-    AbandonFromSignalHandler(AbandonReason::kStackExhausted, signal_context);
+    AbandonFromSignalHandler(thread_stack_reserve->IsReserveInUse()
+                                 ? AbandonReason::kStackExhausted
+                                 : AbandonReason::kStackNotCharged,
+                             signal_context);
     return;
   }
   // Any other fault is fatal. The previous handler needs the original sender of the signal.
@@ -86,6 +101,11 @@ AbandonableCall::AbandonableCall(const void* frame_address) : frame_address(fram
   innermost_call = this;
 }
 
+AbandonableCall::~AbandonableCall() {
+  innermost_call = outer_call;
+  if (outer_call == nullptr) thread_stack_reserve->ReleasePages();
+}
+
 void InstallAbandonmentHandlers() {
   LocateSqliteCode();
   InstallMutexHooks();
@@ -102,7 +122,7 @@ void InstallAbandonmentHandlers() {
 
 void TryAbandonCall(const void* hook_return_address) {
   AbandonableCall& call = *AbandonableCall::innermost_call;
-  if (!CanAbandonCall(call, hook_return_address)) return;
+  if (TryChargeStack(call) || !CanAbandonCall(call, hook_return_address)) return;
   pthread_sigmask(SIG_BLOCK, &stop_signal_set, &call.signal_mask);
   siglongjmp(call.jump_buffer, 1);
 }

@@ -8,7 +8,12 @@
 
 namespace coldpage {
 
-enum class AbandonReason { kNone, kStackExhausted, kStopRequested };
+enum class AbandonReason {
+  kNone,
+  kStackNotCharged,  // The stack has grown. The call continues if its memory account accepts that.
+  kStackExhausted,
+  kStopRequested,
+};
 
 // A call into SQLite that can end with a jump to `jump_buffer` instead of a return. The jump
 // happens only while the thread holds no mutex of SQLite, which protect all of its process-wide
@@ -18,7 +23,7 @@ struct AbandonableCall {
   explicit AbandonableCall(const void* frame_address);
   AbandonableCall(const AbandonableCall&) = delete;
   AbandonableCall& operator=(const AbandonableCall&) = delete;
-  ~AbandonableCall() { innermost_call = outer_call; }
+  ~AbandonableCall();
 
   static inline constinit thread_local AbandonableCall* volatile innermost_call = nullptr;
 

@@ -129,6 +129,8 @@ ConnectionResources::~ConnectionResources() {
 
 void SetSqliteMemoryChargeFunction(MemoryChargeFunction function) { charge_memory = function; }
 
+bool TryChargeSqliteMemory(int64_t byte_count) { return charge_memory(byte_count); }
+
 void TrackMemoryBlocks() {
   const sqlite3_mem_methods methods{
       .xMalloc = AllocateBlock,

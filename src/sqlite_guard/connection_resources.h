@@ -67,6 +67,9 @@ class ScopedResourceOwner {
   ConnectionResources* const previous_owner_;
 };
 
+// Calls the MemoryChargeFunction.
+bool TryChargeSqliteMemory(int64_t byte_count);
+
 // Replaces SQLite's allocator. SQLite must be shut down.
 void TrackMemoryBlocks();
 // Replaces `vfs.xOpen`.

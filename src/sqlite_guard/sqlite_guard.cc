@@ -34,6 +34,7 @@ bool IsAbandoned(const ConnectionResources* resources) {
 }
 
 int GetAbandonmentCode(const ConnectionResources& resources) {
+  if (resources.abandon_reason == AbandonReason::kStackNotCharged) return SQLITE_NOMEM;
   return resources.abandon_reason == AbandonReason::kStackExhausted ? SQLITE_TOOBIG
                                                                     : SQLITE_INTERRUPT;
 }
@@ -48,10 +49,10 @@ int GetErrorCode(sqlite3* connection) {
 const char* GetErrorMessage(sqlite3* connection) {
   const ConnectionResources* const resources = FindResources(connection);
   if (!IsAbandoned(resources)) return stock_routines.errmsg(connection);
+  if (GetAbandonmentCode(*resources) == SQLITE_NOMEM) return sqlite3_errstr(SQLITE_NOMEM);
   return resources->abandon_reason == AbandonReason::kStackExhausted
              ? "SQLite exceeded its stack limit: the statement, or a view, trigger or value that "
-               "it "
-               "uses, is nested too deeply"
+               "it uses, is nested too deeply"
              : "the statement was stopped";
 }
 

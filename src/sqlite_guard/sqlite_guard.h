@@ -6,8 +6,9 @@
 // A call that exhausts its thread's stack, or that a StatementWatch stops, is left by a jump. Its
 // connection is then abandoned: its data structures can be inconsistent, so SQLite never runs on it
 // again. That call and every later prepare, step and exec fail with SQLITE_TOOBIG or
-// SQLITE_INTERRUPT. Once the connection is closed and its statements are finalized, its memory is
-// freed and its files are closed, which discards an open transaction as a crash would.
+// SQLITE_INTERRUPT, or with SQLITE_NOMEM if the MemoryChargeFunction refused its stack. Once the
+// connection is closed and its statements are finalized, its memory is freed and its files are
+// closed, which discards an open transaction as a crash would.
 //
 // The guard replaces routines in `sqlite3_api`. So all code must call SQLite through that table,
 // open connections with sqlite3_open_v2, and use a connection on one thread at a time.

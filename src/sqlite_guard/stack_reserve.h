@@ -8,6 +8,9 @@ namespace coldpage {
 
 // Makes the lowest quarter of the calling thread's stack inaccessible, and gives the thread a
 // signal stack. Deep recursion then raises SIGSEGV while there is still room to continue.
+//
+// The stack above that reserve is also protected, except for what ordinary statements use, so that
+// its growth can be charged as memory.
 class StackReserve {
  public:
   StackReserve();
@@ -15,16 +18,25 @@ class StackReserve {
   StackReserve& operator=(const StackReserve&) = delete;
   ~StackReserve();
 
-  // Makes the reserve accessible from the page of `address` upward. Returns false if `address` is
-  // not in its protected part. Async-signal-safe.
+  // Makes the stack accessible from the page of `address` upward. Returns false if `address` is not
+  // in its protected part. Async-signal-safe.
   bool UnprotectPages(const void* address);
+  bool IsReserveInUse() const { return protected_end_address_ < end_address_; }
   // Protects the whole reserve again, unless the caller's own frame is in or near it.
   void RestoreProtection() {
-    if (protected_end_address_ != end_address_) ProtectPages();
+    if (IsReserveInUse()) ProtectPages(end_address_);
+  }
+
+  // Charges the unprotected pages to the thread's memory account. Returns false if it refuses.
+  bool TryChargePages();
+  // Frees, uncharges and protects the unprotected pages, unless the caller's frame is near them.
+  void ReleasePages() {
+    if (protected_end_address_ != metered_end_address_) ReleaseUnprotectedPages();
   }
 
  private:
-  void ProtectPages();
+  bool ProtectPages(uintptr_t end_address);
+  void ReleaseUnprotectedPages();
 
   const uintptr_t page_size_;
   const std::unique_ptr<char[]> signal_stack_;
@@ -32,6 +44,8 @@ class StackReserve {
   uintptr_t start_address_ = 0;
   uintptr_t protected_end_address_ = 0;
   uintptr_t end_address_ = 0;
+  uintptr_t metered_end_address_ = 0;  // The stack above it is neither protected nor charged.
+  int64_t charged_bytes_ = 0;
 };
 
 }  // namespace coldpage
