@@ -25,8 +25,10 @@ Only the two chosen ones were built. The others were rejected by argument.
 | The faulting thread waits for up to 700 ms while another thread reports | Chosen. The peers know before any connection closes, and no other request is blamed |
 | The forwarder counts closed connections | Chosen for SIGKILL, and for a report that blocks on a lock of the faulting thread |
 
-Counting can blame an innocent request. Three rules make that rare:
+Counting can blame an innocent request. Four rules make that rare:
 
+- A closed connection counts only if the node then fails a probe. Without that, TCP resets alone
+  refused a read in 2 of 25,000 simulated schedules.
 - A request runs again only 200 ms after a death, so nodes that are killed together count once. That
   is less than the 240 ms that a paused node costs, and only such requests wait.
 - A second death counts only if the node had announced that it was starting the request. A proxy in
@@ -44,7 +46,8 @@ in flight succeeds when another request crashes its node, and when three nodes a
 ## What remains
 
 - A SIGKILL of a node that runs its own client's request has no observer.
-- Two counted deaths refuse a request for only 45 s. With an hour, two unrelated kills under one
-  frequent query would block it for that long. A retry after 45 s can cost a third node.
+- Two counted deaths refuse a request for only 45 s if the reporting node has seen it complete. With an
+  hour, two unrelated kills under one frequent query would block it for that long. A retry of such a
+  request after 45 s can cost a third node.
 - A client that varies its SQL or arguments sends a new request each time.
-- A crash inside a request that holds only `COMMIT` refuses all such requests of that database.
+- A statement that an earlier request stored is identified by its arguments only.

@@ -45,6 +45,22 @@ each of 64 arenas on 32 CPUs. Peak resident MiB, one run each:
 32 requests for a row of control characters reached 835 MiB under a limit of 512, because a row was
 counted after its JSON was written, at six bytes for each. Long values are now counted before.
 
+## Stacks and schemas
+
+Both were first left uncounted, on the wrong guess that the limits on requests bound them. Peak
+resident MiB under a limit of 512:
+
+| Input | Uncounted | Counted |
+|---|---|---|
+| 380 concurrent `LIKE` patterns with 24,000 wildcards | 972 | 222 |
+| 12 imports of a 12 kB file whose views expand exponentially | 2,420 | 277 |
+| 12 imports of a 5 MB schema | 1,022 | 281 |
+
+A stack is protected beyond 128 KiB. Each fault there charges 256 KiB to the connection, and the pages
+are freed when the SQLite call returns. Freeing alone would not bound statements that stay deep.
+Schema parsing waits for its turn instead of using the request budget, where a refusal would depend on
+other tenants, and would give a false warning or lose a join index.
+
 ## Threads
 
 A task that the system refuses a thread stays queued. That alone would deadlock: requests can hold

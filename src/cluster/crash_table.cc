@@ -54,6 +54,19 @@ void CrashTable::MergeRecord(const CrashRecord& record, TimePoint crash_time) {
   }
 }
 
+void CrashTable::RecordCompletion(uint64_t fingerprint) {
+  completed_fingerprints_[fingerprint % kCompletionSlotCount].store(fingerprint,
+                                                                    std::memory_order_relaxed);
+}
+
+CrashRecord CrashTable::CountDeath(CrashRecord record) const {
+  if (++record.crash_count == CrashRecord::kRefusedCount &&
+      completed_fingerprints_[record.fingerprint % kCompletionSlotCount] != record.fingerprint) {
+    record.crash_count = CrashRecord::kCertainCount;
+  }
+  return record;
+}
+
 CrashTable::Entry CrashTable::FindEntry(uint64_t fingerprint, TimePoint now) const {
   const MutexLock lock(mutex_);
   const auto found = entries_.find(fingerprint);

@@ -100,7 +100,7 @@ Result<CrashRecord> RequestQuarantine::AdmitRequest(uint64_t fingerprint) const 
 }
 
 void RequestQuarantine::ReportLostRequest(std::string_view database_name, CrashRecord record) {
-  ++record.crash_count;
+  record = table_.CountDeath(record);
   table_.MergeRecord(record, runtime_.GetTime());
   const size_t peer_count = IsRefused(record) ? SIZE_MAX : kMaxForwardingAttemptCount;
   PublishRecords({record}, membership_.RankPeers(database_name, peer_count));
@@ -108,6 +108,7 @@ void RequestQuarantine::ReportLostRequest(std::string_view database_name, CrashR
 
 void RequestQuarantine::ReportCompletedRequest(std::string_view database_name,
                                                const CrashRecord& record) {
+  RecordCompletion(record.fingerprint);
   // Of several concurrent copies of the request, only the first one reports.
   if (record.crash_count == 0 ||
       table_.FindEntry(record.fingerprint, runtime_.GetTime()).crash_count == 0) {
@@ -126,7 +127,7 @@ void RequestQuarantine::ReportOwnCrash(uint64_t fingerprint) {
   if (fingerprint == 0) {
     const MutexLock lock(mutex_);
     records.assign(running_records_.begin(), running_records_.end());
-    for (CrashRecord& record : records) ++record.crash_count;
+    for (CrashRecord& record : records) record = table_.CountDeath(record);
   }
   if (!records.empty()) PublishRecords(records, membership_.RankPeers("", SIZE_MAX));
 }

@@ -48,10 +48,12 @@ class RequestQuarantine {
   // As CheckRequest, before this node runs the request. Blocks briefly after a recent death.
   Result<CrashRecord> AdmitRequest(uint64_t fingerprint) const;
 
-  // A peer closed its connection under the request, which it had admitted with `record`. Blocks.
+  // A peer died under the request, which it had admitted with `record`. Blocks.
   void ReportLostRequest(std::string_view database_name, CrashRecord record);
   // The request has run to its end on this node, which admitted it with `record`. Does not block.
   void ReportCompletedRequest(std::string_view database_name, const CrashRecord& record);
+  // The request has run to its end on some node.
+  void RecordCompletion(uint64_t fingerprint) { table_.RecordCompletion(fingerprint); }
   // This node is about to die. `fingerprint` is that of the faulting thread, or zero. Blocks.
   void ReportOwnCrash(uint64_t fingerprint);
 

@@ -21,10 +21,15 @@ int64_t ConsumeBatonField(std::string_view& payload) {
 
 }  // namespace
 
-std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name) {
+std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
+                                uint64_t transaction_fingerprint) {
   Runtime& runtime = GetSystemRuntime();
-  return fmt::format("{}:{}:{:016x}{:016x}", node_id, database_name, runtime.GenerateRandom(),
-                     runtime.GenerateRandom());
+  return fmt::format("{}:{}:{:016x}{:016x}_{}", node_id, database_name, runtime.GenerateRandom(),
+                     runtime.GenerateRandom(), transaction_fingerprint);
+}
+
+uint64_t GetTransactionFingerprint(std::string_view baton) {
+  return ParseUnsigned(baton.substr(baton.rfind('_') + 1)).value_or(0);
 }
 
 std::string EncodeStatelessBaton(std::string_view node_id, std::string_view database_name,

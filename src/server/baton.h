@@ -2,9 +2,9 @@
 
 // A baton is "<node id>:<database name>:<payload>", and there are two kinds.
 //
-// The payload of a stream that the node holds is 128 random bits. Such a baton is valid once, and
-// only if it equals the issued one entirely, so it can be neither guessed nor changed to name
-// another database.
+// The payload of a stream that the node holds is 128 random bits and the fingerprint of its open
+// transaction (request_fingerprint.h). Such a baton is valid once, and only if it equals the issued
+// one entirely, so it can be neither guessed nor changed to name another database.
 //
 // The payload of a stateless baton is the stream's whole state, with a checksum. Any node continues
 // it as a new stream. It needs no signature, since it grants nothing that SQL could not set.
@@ -20,7 +20,10 @@ struct PortableStreamState {
   ForeignKeySetting foreign_keys_setting = ForeignKeySetting::kDefault;
 };
 
-std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name);
+std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
+                                uint64_t transaction_fingerprint = 0);
+// Returns zero unless `baton` is of a stream in a transaction.
+uint64_t GetTransactionFingerprint(std::string_view baton);
 std::string EncodeStatelessBaton(std::string_view node_id, std::string_view database_name,
                                  const PortableStreamState& state);
 

@@ -115,14 +115,14 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   std::optional<HeartbeatSender::Registration> heartbeat;
   if (is_forwarded) heartbeat.emplace(heartbeats_, exchange.GetConnection());
   ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor, *query.account));
+  query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
 
-  ForwardedRequest request{
-      .database_name = query.database_name,
-      .fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline),
-      .token_issue_time = query.token_issue_time,
-      .target = exchange.GetPath(),
-      .body = body,
-      .is_read_only = !query.allows_writes};
+  ForwardedRequest request{.database_name = query.database_name,
+                           .fingerprint = query.fingerprint,
+                           .token_issue_time = query.token_issue_time,
+                           .target = exchange.GetPath(),
+                           .body = body,
+                           .is_read_only = !query.allows_writes};
   const auto check_progress = [&](uint64_t body_bytes) -> Status {
     if (body_bytes == 0 && exchange.IsClientDisconnected()) {
       return {StatusCode::kCancelled, "the client disconnected"};

@@ -156,6 +156,8 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
     sessions_.ReleaseSession(std::move(stream.session));
     return baton;
   }
+  stream.transaction_fingerprint =
+      session.IsAutocommit() ? 0 : stream.transaction_fingerprint + query.fingerprint;
   if (query.pipeline.baton) return streams_.AddStream(std::move(stream), Admission::kContinued);
   return streams_.AddStream(
       std::move(stream), outcome.may_have_committed ? Admission::kRequired : Admission::kOptional);

@@ -35,6 +35,7 @@ struct Query {
   bool allows_commit = true;
   std::optional<uint64_t> token_issue_time;  // See RequestOptions.
   Pipeline pipeline;
+  uint64_t fingerprint = 0;          // See ComputeRequestFingerprint.
   StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
   PortableStreamState stream_state;  // With which a new stream starts.
   TimePoint start_time;

@@ -1,7 +1,10 @@
 #include "server/request_fingerprint.h"
 
+#include <algorithm>
 #include <bit>
 
+#include "server/baton.h"
+#include "sql/tokenizer.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -23,10 +26,19 @@ uint64_t HashSqlValue(const SqlValue& value, uint64_t seed) {
   return std::visit(ValueHasher{seed + value.index() + 1}, value);
 }
 
+bool EndsTransaction(const BoundStatement& statement) {
+  return SqlTokenizer(statement.sql)
+      .ReadToken()
+      .MatchesAny({"COMMIT", "END", "RELEASE", "ROLLBACK"});
+}
+
 }  // namespace
 
 uint64_t ComputeRequestFingerprint(std::string_view database_name, const Pipeline& pipeline) {
   uint64_t hash = ComputeChecksum(database_name);
+  if (pipeline.baton && std::ranges::all_of(pipeline.statements, EndsTransaction)) {
+    hash += GetTransactionFingerprint(*pipeline.baton);
+  }
   for (const StreamRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) hash = ComputeChecksum(request.sql, hash);
   }

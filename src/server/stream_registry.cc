@@ -55,7 +55,7 @@ Stream StreamRegistry::EvictStreamForMemory() {
 
 Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission) {
   const std::string& database_name = stream.session->GetDatabaseName();
-  std::string baton = GenerateRandomBaton(node_id_, database_name);
+  std::string baton = GenerateRandomBaton(node_id_, database_name, stream.transaction_fingerprint);
   const bool has_transaction = !stream.session->IsAutocommit();
   const Duration timeout = has_transaction ? transaction_idle_timeout_ : kStreamIdleTimeout;
   const Duration contended_timeout =

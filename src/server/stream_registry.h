@@ -11,6 +11,7 @@ namespace coldpage {
 struct Stream {
   std::unique_ptr<SqlSession> session;
   StoredSql stored_sql;
+  uint64_t transaction_fingerprint = 0;  // Zero outside a transaction.
 };
 
 // The streams that hold a transaction, stored SQL or session state, and wait for their next

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster, Node
-from support.hrana import HranaError, expect_error
+from support.hrana import HranaError, expect_error, make_execute_request
 from support.processes import wait_until
 
 READ_SQL = "SELECT acosh(?) FROM items"
@@ -71,6 +71,41 @@ def test_second_sigkill_quarantines_forwarded_request(cluster: Cluster, placemen
     wait_until(lambda: len(list_live_nodes(cluster)) <= 2)
     assert len(list_live_nodes(cluster)) == 2
     assert_quarantine_survives_restart(cluster, READ_SQL, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("has_completed", [False, True])
+def test_refusal_after_two_kills_is_short_only_if_request_has_completed(
+        cluster: Cluster, placement_node: Node, has_completed: bool) -> None:
+    sql = "SELECT acosh(name) FROM items"
+    client = next(node for node in cluster.nodes if node is not placement_node).connect("tenant")
+    if has_completed:
+        client.execute("UPDATE items SET name = 0")
+        assert client.execute(sql) == [(0.0,)]
+    client.execute("UPDATE items SET name = ?", [int(signal.SIGKILL)])
+    duration_pattern = r"\d{1,2}" if has_completed else r"3\d{3}"
+    with pytest.raises(HranaError, match=f"refused for {duration_pattern} s"):
+        client.execute(sql)
+
+
+def test_crash_in_commit_quarantines_only_that_transaction(cluster: Cluster,
+                                                           placement_node: Node) -> None:
+    entry_node = next(node for node in cluster.nodes if node is not placement_node)
+
+    def run_transaction(signal_number: int) -> None:
+        client = entry_node.connect("tenant")
+        client.send_pipeline([make_execute_request("BEGIN IMMEDIATE"),
+                              make_execute_request("UPDATE items SET name = ?", [signal_number])],
+                             keeps_open=True)
+        client.send(make_execute_request("SELECT 1"), keeps_open=True)
+        # COMMIT calls no SQL function, so the signal is raised by a statement in the same text.
+        client.execute_script("COMMIT; SELECT acosh(name) FROM items")
+
+    with expect_error("COMMIT_OUTCOME_UNKNOWN"):
+        run_transaction(int(signal.SIGSEGV))
+    run_transaction(0)
+    with expect_error("REQUEST_QUARANTINED"):
+        run_transaction(int(signal.SIGSEGV))
+    assert len(list_live_nodes(cluster)) == 3
 
 
 @pytest.mark.parametrize("failure", ["crash of another request", "external signal", "three kills"])

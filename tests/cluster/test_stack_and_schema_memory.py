@@ -62,6 +62,6 @@ def test_schema_check_has_memory_limit_of_connection(cluster: Cluster, tmp_path:
     node = cluster.start_node("--memory-limit", "256MiB")
     create_tenants(node)
     responses = run_concurrently(
-        lambda index: node.call_admin("PUT", f"databases/copy-{index}/file", path.read_bytes()), 4)
+        lambda index: node.call_admin("PUT", f"copy-{index}/file", path.read_bytes()), 4)
     assert all("out of memory" in str(response) for response in responses)
     check_other_tenant(node)
