@@ -16,6 +16,7 @@ namespace coldpage {
 namespace {
 
 thread_local int64_t allocated_bytes = 0;
+thread_local int64_t max_allocated_bytes = INT64_MAX;
 
 size_t CountOpenDescriptors() {
   return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
@@ -81,6 +82,7 @@ class SqliteGuardTest : public testing::Test {
   static void SetUpTestSuite() {
     if (!IsSqliteGuardInstalled()) InstallSqliteGuard();
     SetSqliteMemoryChargeFunction([](int64_t byte_count) {
+      if (allocated_bytes + byte_count > max_allocated_bytes) return false;
       allocated_bytes += byte_count;
       return true;
     });
@@ -119,9 +121,20 @@ TEST_F(SqliteGuardTest, OverflowAbandonsOnlyTheInnermostConnection) {
   EXPECT_EQ(inner_result_code, SQLITE_TOOBIG);
 }
 
+TEST_F(SqliteGuardTest, StackCountsAsMemory) {
+  // LIKE recurses once for each "%", and allocates nothing.
+  const char* const sql = "SELECT hex(zeroblob(8000)) LIKE replace(hex(zeroblob(8000)), '0', '%0')";
+  const SqliteHandle connection = OpenDatabase(":memory:");
+  EXPECT_EQ(QueryText(connection, sql), "1");
+  max_allocated_bytes = allocated_bytes + 600'000;
+  EXPECT_EQ(ExecuteSql(connection, sql), SQLITE_NOMEM);
+  EXPECT_STATUS(CheckNotAbandoned(connection.get()), kLimitExceeded);
+  max_allocated_bytes = INT64_MAX;
+}
+
 // Uses the stack until it touches the reserve, and returns the depth of the recursion.
 [[gnu::noinline]] int RecurseIntoReserve() {
-  if (AbandonableCall::innermost_call->reason != AbandonReason::kNone) return 0;
+  if (AbandonableCall::innermost_call->reason == AbandonReason::kStackExhausted) return 0;
   const volatile int depth = RecurseIntoReserve();
   const volatile char padding[1024] = {1};
   return depth + padding[0];
