@@ -37,6 +37,11 @@ Counting can blame an innocent request. Four rules make that rare:
 
 A read with one death is not run on its entry node, where no other node would see the second.
 
+A request that a node runs for its own client is announced to the database's next two nodes after
+200 ms, or before it starts if it already has a death (`cluster/direct_requests`). The node that receives
+the retry counts a death if the announcing node refuses connections. Holding a connection for each
+such request instead would cost a thread on both nodes.
+
 ## Results
 
 `tests/cluster/test_crash_containment.py` uses four nodes, and retries through each. After SIGSEGV,
@@ -45,7 +50,8 @@ in flight succeeds when another request crashes its node, and when three nodes a
 
 ## What remains
 
-- A SIGKILL of a node that runs its own client's request has no observer.
+- A SIGKILL in the first 200 to 300 ms of a direct request has no observer. Announcing every request
+  first would add a round trip to each.
 - Two counted deaths refuse a request for only 45 s if the reporting node has seen it complete. With an
   hour, two unrelated kills under one frequent query would block it for that long. A retry of such a
   request after 45 s can cost a third node.

@@ -26,15 +26,6 @@ Status MakeUnknownOutcomeError(const Member& peer, const PeerReply& reply) {
                    peer.node_id, reply.error.message());
 }
 
-// Returns whether `peer` replies. The network, or a peer at its connection limit, also closes
-// connections.
-bool ProbePeer(PeerTransport& transport, const Member& peer) {
-  const PeerRequest probe{.target = kProbePath,
-                          .connect_timeout = kReadSilenceTimeout,
-                          .silence_timeout = kReadSilenceTimeout};
-  return transport.Send(peer, probe).outcome == PeerOutcome::kReplied;
-}
-
 }  // namespace
 
 PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
@@ -65,8 +56,9 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
     GetLogger().warn("suspecting node {}: {}", peer.node_id, reply.error.message());
     report_suspicion_(peer.node_id);
   }
+  // The network, or a peer at its connection limit, also closes connections.
   if (reply.outcome == PeerOutcome::kNoReply && reply.error.code() == StatusCode::kIoError &&
-      !ProbePeer(transport_, peer)) {
+      transport_.SendProbe(peer).outcome != PeerOutcome::kReplied) {
     quarantine_.ReportLostRequest(request.database_name, {request.fingerprint, reply.crash_count});
   }
   if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {

@@ -31,6 +31,7 @@ inline constexpr std::string_view kJoinPath = "/internal/join";
 inline constexpr std::string_view kLeavePath = "/internal/leave";
 inline constexpr std::string_view kProbePath = "/internal/probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
+inline constexpr std::string_view kRunningRequestsPath = "/internal/running";
 
 // The nodes to which one client request can be forwarded, one after another.
 inline constexpr size_t kMaxForwardingAttemptCount = 8;

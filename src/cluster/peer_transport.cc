@@ -101,6 +101,12 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   return reply;
 }
 
+PeerReply PeerTransport::SendProbe(const Member& peer) {
+  return Send(peer, {.target = kProbePath,
+                     .connect_timeout = kReadSilenceTimeout,
+                     .silence_timeout = kReadSilenceTimeout});
+}
+
 PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                           const Member& peer, const PeerRequest& request) {
   PeerReply reply{.outcome = PeerOutcome::kNotRun};

@@ -53,6 +53,8 @@ class PeerTransport {
   PeerTransport(const std::string& token, TlsContext tls_context);
 
   PeerReply Send(const Member& peer, PeerRequest request);
+  // Checks whether `peer` serves, within kReadSilenceTimeout.
+  PeerReply SendProbe(const Member& peer);
 
  private:
   Result<std::unique_ptr<HttpConnection>> Connect(const std::string& url, Duration timeout);

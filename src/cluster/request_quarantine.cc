@@ -91,7 +91,23 @@ Result<CrashRecord> RequestQuarantine::CheckRequest(uint64_t fingerprint) const 
       std::chrono::ceil<std::chrono::seconds>(entry.GetRefusalEndTime() - now).count());
 }
 
-Result<CrashRecord> RequestQuarantine::AdmitRequest(uint64_t fingerprint) const {
+void RequestQuarantine::CheckAnnouncingPeer(std::string_view database_name, uint64_t fingerprint) {
+  const auto announcement = direct_requests_.FindAnnouncement(fingerprint);
+  if (!announcement) return;
+  const std::optional<Member> peer = membership_.FindMember(announcement->node_id);
+  if (peer && transport_.SendProbe(*peer).error.code() == StatusCode::kIoError) {
+    // A completion since the announcement has cleared the earlier deaths.
+    const uint8_t crash_count =
+        std::min(announcement->record.crash_count,
+                 table_.FindEntry(fingerprint, runtime_.GetTime()).crash_count);
+    ReportLostRequest(database_name, {fingerprint, crash_count});
+  }
+  direct_requests_.RemoveAnnouncement(fingerprint);
+}
+
+Result<CrashRecord> RequestQuarantine::AdmitRequest(std::string_view database_name,
+                                                    uint64_t fingerprint) {
+  CheckAnnouncingPeer(database_name, fingerprint);
   const TimePoint now = runtime_.GetTime();
   const CrashTable::Entry entry = table_.FindEntry(fingerprint, now);
   if (entry.crash_count == 0) return CrashRecord{fingerprint};

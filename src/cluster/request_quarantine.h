@@ -3,6 +3,7 @@
 #include <list>
 
 #include "cluster/crash_table.h"
+#include "cluster/direct_requests.h"
 #include "cluster/membership.h"
 #include "db/task_group.h"
 #include "fetch/fetch_scheduler.h"
@@ -12,10 +13,10 @@ namespace coldpage {
 // Keeps a request that crashes nodes from reaching more of them. Thread-safe.
 //
 // A request is identified by a fingerprint that its retries share. A death is reported by the node
-// that dies, if it gets a fatal signal, and by each node that was forwarding to it. The record of a
-// first death goes to the next nodes of the database, and is removed when the request completes.
-// The record of a refused request goes to all nodes, and to the store for nodes that start later.
-// See journal/crash-containment.md.
+// that dies, if it gets a fatal signal, by each node that was forwarding to it, and by a node that
+// receives the retry of an announced request. The record of a first death goes to the next nodes of
+// the database, and is removed when the request completes. The record of a refused request goes to
+// all nodes, and to the store for nodes that start later. See journal/crash-containment.md.
 class RequestQuarantine {
  public:
   // Marks the calling thread as running a request. `record` is the result of AdmitRequest.
@@ -42,11 +43,12 @@ class RequestQuarantine {
   Status LoadRecords();
   // Handles the body of another node's request to kCrashesPath.
   Status HandleReport(std::string_view body);
+  DirectRequests& GetDirectRequests() { return direct_requests_; }
 
   // Returns the request's record, or kQuarantined.
   Result<CrashRecord> CheckRequest(uint64_t fingerprint) const;
   // As CheckRequest, before this node runs the request. Blocks briefly after a recent death.
-  Result<CrashRecord> AdmitRequest(uint64_t fingerprint) const;
+  Result<CrashRecord> AdmitRequest(std::string_view database_name, uint64_t fingerprint);
 
   // A peer died under the request, which it had admitted with `record`. Blocks.
   void ReportLostRequest(std::string_view database_name, CrashRecord record);
@@ -58,6 +60,8 @@ class RequestQuarantine {
   void ReportOwnCrash(uint64_t fingerprint);
 
  private:
+  // Counts a death if a peer has announced the request, and now refuses connections.
+  void CheckAnnouncingPeer(std::string_view database_name, uint64_t fingerprint);
   // Sends `records` to `peers`, and stores those of refused requests.
   void PublishRecords(const std::vector<CrashRecord>& records, const std::vector<Member>& peers);
   void StoreRecord(const CrashRecord& record);
@@ -67,6 +71,7 @@ class RequestQuarantine {
   Membership& membership_;
   Runtime& runtime_ = scheduler_.GetRuntime();
   CrashTable table_;
+  DirectRequests direct_requests_{runtime_, transport_, membership_};
   TaskGroup tasks_{runtime_};
   Mutex mutex_;
   std::list<CrashRecord> running_records_ GUARDED_BY(mutex_);

@@ -132,7 +132,7 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
     return request.can_commit ? Status() : charged;
   };
   request.check_progress = std::cref(check_progress);
-  if (heartbeat) RETURN_IF_ERROR(AdmitForwardedRequest(request.fingerprint, *heartbeat));
+  if (heartbeat) RETURN_IF_ERROR(AdmitForwardedRequest(query, *heartbeat));
 
   query.ResolveStatelessBaton();
   if (query.pipeline.baton)
@@ -157,8 +157,8 @@ Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::stri
   const std::optional<std::string_view> node_id = FindBatonNode(baton, query.database_name);
   if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
   const bool is_local = is_forwarded || *node_id == node_.membership.GetLocalMember().node_id;
-  Result<HttpResponse> response = is_local ? RunLocally(query, request.fingerprint)
-                                           : node_.forwarder.ForwardToNode(*node_id, request);
+  Result<HttpResponse> response =
+      is_local ? RunLocally(query, is_forwarded) : node_.forwarder.ForwardToNode(*node_id, request);
   if (!is_local) RecordForwarding(query);
   if (response.status().code() != StatusCode::kNotFound) return response;
   return MakeStreamExpiredResponse(response.status().message());
@@ -181,16 +181,17 @@ Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedReq
         return *std::move(forwarded_response);
       }
     }
-    Result<HttpResponse> response = RunLocally(query, request.fingerprint);
+    Result<HttpResponse> response = RunLocally(query, is_forwarded);
     if (response.status().code() != StatusCode::kFenced || attempt == kMaxFencedAttemptCount) {
       return response;
     }
   }
 }
 
-Status HranaEndpoint::AdmitForwardedRequest(uint64_t fingerprint,
+Status HranaEndpoint::AdmitForwardedRequest(const Query& query,
                                             HeartbeatSender::Registration& heartbeat) {
-  ASSIGN_OR_RETURN(const CrashRecord record, node_.quarantine.AdmitRequest(fingerprint));
+  ASSIGN_OR_RETURN(const CrashRecord record,
+                   node_.quarantine.AdmitRequest(query.database_name, query.fingerprint));
   if (record.crash_count == 0) return {};
   HttpFields fields;
   fields.Add(kCrashCountField, std::to_string(record.crash_count));
@@ -198,9 +199,14 @@ Status HranaEndpoint::AdmitForwardedRequest(uint64_t fingerprint,
   return {};
 }
 
-Result<HttpResponse> HranaEndpoint::RunLocally(Query& query, uint64_t fingerprint) {
-  ASSIGN_OR_RETURN(const CrashRecord record, node_.quarantine.AdmitRequest(fingerprint));
+Result<HttpResponse> HranaEndpoint::RunLocally(Query& query, bool is_forwarded) {
+  ASSIGN_OR_RETURN(const CrashRecord record,
+                   node_.quarantine.AdmitRequest(query.database_name, query.fingerprint));
   const RequestQuarantine::Execution execution(node_.quarantine, record);
+  std::optional<DirectRequests::Registration> registration;
+  if (!is_forwarded) {
+    registration.emplace(node_.quarantine.GetDirectRequests(), query.database_name, record);
+  }
   Result<HttpResponse> response = node_.runner.RunQuery(query);
   if (response.ok()) node_.quarantine.ReportCompletedRequest(query.database_name, record);
   return response;

@@ -33,12 +33,12 @@ class HranaEndpoint {
   Result<HttpResponse> HandleQuery(HttpExchange& exchange, Query& query, bool is_cursor,
                                    bool is_forwarded);
   // Tells the sender of a request how many nodes have died under it, in case this one dies too.
-  Status AdmitForwardedRequest(uint64_t fingerprint, HeartbeatSender::Registration& heartbeat);
+  Status AdmitForwardedRequest(const Query& query, HeartbeatSender::Registration& heartbeat);
   Result<HttpResponse> ContinueStream(Query& query, const std::string& baton,
                                       const ForwardedRequest& request, bool is_forwarded);
   Result<HttpResponse> StartStream(Query& query, const ForwardedRequest& request,
                                    bool is_forwarded);
-  Result<HttpResponse> RunLocally(Query& query, uint64_t fingerprint);
+  Result<HttpResponse> RunLocally(Query& query, bool is_forwarded);
   void RecordForwarding(const Query& query);
 
   const Dependencies node_;

@@ -141,6 +141,9 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->periodic_tasks_.emplace_back(kPurgeInterval, [self] { self->PurgeDeletedDatabases(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
+  self->periodic_tasks_.emplace_back(DirectRequests::kAnnouncementInterval, [self] {
+    self->quarantine_.GetDirectRequests().AnnounceRequests();
+  });
   return node;
 }
 

@@ -1,6 +1,7 @@
 """One request takes down at most two nodes, and other requests do not fail because of it."""
 
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -9,6 +10,7 @@ import pytest
 
 from support.cluster import Cluster, Node
 from support.hrana import HranaError, expect_error, make_execute_request
+from support.node_limits import make_series
 from support.processes import wait_until
 
 READ_SQL = "SELECT acosh(?) FROM items"
@@ -71,6 +73,28 @@ def test_second_sigkill_quarantines_forwarded_request(cluster: Cluster, placemen
     wait_until(lambda: len(list_live_nodes(cluster)) <= 2)
     assert len(list_live_nodes(cluster)) == 2
     assert_quarantine_survives_restart(cluster, READ_SQL, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("statement", ["SELECT", "UPDATE items SET name ="])
+def test_second_sigkill_quarantines_slow_direct_request(cluster: Cluster, placement_node: Node,
+                                                        statement: str) -> None:
+    sql = f"{make_series(10**15)} {statement} (SELECT count(*) FROM series)"
+    node = placement_node
+    for _ in range(2):
+        # This waits until the node owns the database.
+        node.connect("tenant").execute("INSERT INTO items(name) VALUES ('next')")
+        with ThreadPoolExecutor() as executor:
+            rows = executor.submit(node.connect("tenant").execute, sql)
+            wait_until(lambda: node.read_metric("coldpage_running_requests") > 0)
+            time.sleep(3)  # Ten times the delay of the announcement.
+            node.kill()
+            assert isinstance(rows.exception(), ConnectionError)
+        entry_node = list_live_nodes(cluster)[0]
+        assert entry_node.connect("tenant").execute("SELECT 1") == [(1,)]
+        node = cluster.find_placement_node("tenant", entry_node)
+    for node in list_live_nodes(cluster):
+        with expect_error("REQUEST_QUARANTINED"):
+            node.connect("tenant").execute(sql)
 
 
 @pytest.mark.parametrize("has_completed", [False, True])

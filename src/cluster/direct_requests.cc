@@ -1,0 +1,97 @@
+#include "cluster/direct_requests.h"
+
+#include "cluster/peer_protocol.h"
+
+namespace coldpage {
+namespace {
+
+// Most requests end earlier, and cost no message.
+constexpr Duration kRequestAnnouncementDelay = std::chrono::milliseconds(200);
+// The first of them can be dead without being suspected yet.
+constexpr size_t kRequestObserverCount = 2;
+
+}  // namespace
+
+DirectRequests::Registration::Registration(DirectRequests& requests, std::string_view database_name,
+                                           const CrashRecord& record)
+    : requests_(requests) {
+  const bool has_crashed = record.crash_count != 0;
+  const TimePoint announcement_time =
+      has_crashed ? TimePoint::min() : requests_.runtime_.GetTime() + kRequestAnnouncementDelay;
+  {
+    const MutexLock lock(requests_.mutex_);
+    request_ = requests_.running_requests_.insert(requests_.running_requests_.end(),
+                                                  {database_name, record, announcement_time});
+  }
+  if (has_crashed) requests_.AnnounceRequests();
+}
+
+DirectRequests::Registration::~Registration() {
+  const MutexLock lock(requests_.mutex_);
+  requests_.running_requests_.erase(request_);
+}
+
+std::map<std::string, std::string> DirectRequests::EncodeAnnouncements() const {
+  std::map<std::string, std::vector<CrashRecord>> records_by_database;
+  const TimePoint now = runtime_.GetTime();
+  {
+    const MutexLock lock(mutex_);
+    for (const RunningRequest& request : running_requests_) {
+      if (request.announcement_time > now) continue;
+      records_by_database[std::string(request.database_name)].push_back(request.record);
+    }
+  }
+  std::map<std::string, std::string> bodies;
+  for (const auto& [database_name, records] : records_by_database) {
+    for (const Member& peer : membership_.RankPeers(database_name, kRequestObserverCount)) {
+      bodies[peer.node_id] += EncodeCrashRecords(records);
+    }
+  }
+  return bodies;
+}
+
+void DirectRequests::AnnounceRequests() {
+  const FifoSemaphore::Permit permit = sender_semaphore_.Acquire(Duration::max());
+  std::map<std::string, std::string> bodies = EncodeAnnouncements();
+  for (const auto& [node_id, body] : sent_bodies_) {
+    if (!body.empty()) bodies.try_emplace(node_id);
+  }
+  std::vector<Member> peers;
+  for (const auto& [node_id, body] : bodies) {
+    const std::optional<Member> peer = membership_.FindMember(node_id);
+    if (peer && body != sent_bodies_[node_id]) peers.push_back(*peer);
+  }
+  sent_bodies_ = std::move(bodies);
+  const auto send_request = [&](size_t index) {
+    PeerRequest request{.target = kRunningRequestsPath,
+                        .body = sent_bodies_.at(peers[index].node_id),
+                        .connect_timeout = kReadSilenceTimeout,
+                        .silence_timeout = kReadSilenceTimeout};
+    request.fields.Add(kNodeIdField, membership_.GetLocalMember().node_id);
+    transport_.Send(peers[index], std::move(request));
+    return Status();
+  };
+  std::ignore = RunInParallel(runtime_, peers.size(), kBroadcastConcurrency, send_request);
+}
+
+Status DirectRequests::HandleAnnouncement(const std::string& node_id, std::string_view body) {
+  ASSIGN_OR_RETURN(const std::vector<CrashRecord> records, DecodeCrashRecords(body));
+  const MutexLock lock(mutex_);
+  std::erase_if(announcements_, [&](const auto& item) { return item.second.node_id == node_id; });
+  for (const CrashRecord& record : records) announcements_[record.fingerprint] = {node_id, record};
+  return {};
+}
+
+std::optional<DirectRequests::Announcement> DirectRequests::FindAnnouncement(
+    uint64_t fingerprint) const {
+  const MutexLock lock(mutex_);
+  const auto found = announcements_.find(fingerprint);
+  return found == announcements_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void DirectRequests::RemoveAnnouncement(uint64_t fingerprint) {
+  const MutexLock lock(mutex_);
+  announcements_.erase(fingerprint);
+}
+
+}  // namespace coldpage
