@@ -9,6 +9,10 @@
 #include "util/sqlite_api.h"
 #include "util/status.h"
 
+// Only ThreadSanitizer defines these.
+extern "C" [[gnu::weak]] void AnnotateIgnoreSyncBegin(const char* file, int line);
+extern "C" [[gnu::weak]] void AnnotateIgnoreSyncEnd(const char* file, int line);
+
 namespace coldpage {
 namespace {
 
@@ -79,7 +83,11 @@ void LocateSqliteCode() {
 bool CanDiscardFrames(const void* target_frame, const void* hook_return_address) {
   StackWalk walk{reinterpret_cast<uintptr_t>(target_frame),
                  reinterpret_cast<uintptr_t>(hook_return_address)};
+  // The unwinder calls pthread_once. ThreadSanitizer records that under a lock, which it already
+  // holds if the stack fault is in its own code.
+  if (AnnotateIgnoreSyncBegin != nullptr) AnnotateIgnoreSyncBegin(__FILE__, __LINE__);
   _Unwind_Backtrace(VisitFrame, &walk);
+  if (AnnotateIgnoreSyncEnd != nullptr) AnnotateIgnoreSyncEnd(__FILE__, __LINE__);
   return walk.can_discard_frames;
 }
 
