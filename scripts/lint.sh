@@ -30,7 +30,7 @@ check 'npx --yes @biomejs/biome@2.6.12 lint --error-on-warnings' '*.js'
 if list_duplicate_types | sed 's/^/defined in two headers: /' | grep .; then exit_status=1; fi
 
 cmake --preset incremental --log-level=WARNING >/dev/null || exit
-clang_tidy='clang-tidy --quiet -p build-incremental --extra-arg=-isystem../build/generated'
+clang_tidy='clang-tidy --quiet -p build-incremental --extra-arg-before=-isystem../build/generated'
 
 # The examples are not part of the build, so they have no compile commands.
 {
