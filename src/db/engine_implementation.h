@@ -1,7 +1,7 @@
 #pragma once
 
-#include "db/deletion_purger.h"
 #include "db/cleanup_markers.h"
+#include "db/deletion_purger.h"
 
 namespace coldpage {
 

@@ -173,7 +173,7 @@ class DifferentialTest : public VfsTest, public testing::WithParamInterface<int>
   }
 
   void Compare(ConnectionPair& pair, const BoundStatement& statement) {
-    const StatementResult expected = RunStatement(pair.expected.get(), statement);
+    const ComparableResult expected = RunStatement(pair.expected.get(), statement);
     Record(fmt::format("connection {}, code {}: {}", &pair == &observer_ ? 2 : &pair - writers_,
                        expected.result_code, statement.sql));
     ASSERT_EQ(RunStatement(pair.actual.get(), statement), expected) << GetLastError().ToString();
@@ -245,7 +245,7 @@ class DifferentialTest : public VfsTest, public testing::WithParamInterface<int>
       ASSERT_OK(cold_engine_.DropCaches(false));
       const BoundStatement query = sql_.GenerateQuery();
       Record("cold: " + query.sql);
-      const StatementResult expected = RunStatement(expected_connection.get(), query);
+      const ComparableResult expected = RunStatement(expected_connection.get(), query);
       if (index % 2 == 0) {
         const std::string uri = fmt::format("file:{}?vfs=coldpage-test", database_name);
         ASSERT_EQ(RunStatement(Open(cold_engine_, uri).get(), query), expected);

@@ -63,11 +63,11 @@ std::string FormatRow(sqlite3_stmt* statement) {
   return row;
 }
 
-std::ostream& operator<<(std::ostream& stream, const StatementResult& result) {
+std::ostream& operator<<(std::ostream& stream, const ComparableResult& result) {
   return stream << "code " << result.result_code << ": " << result.text.substr(0, 2000);
 }
 
-StatementResult RunStatement(sqlite3* connection, const BoundStatement& statement) {
+ComparableResult RunStatement(sqlite3* connection, const BoundStatement& statement) {
   const StatementHandle prepared = PrepareAndBind(connection, statement);
   std::vector<std::string> rows;
   int result_code = sqlite3_errcode(connection);
@@ -85,7 +85,7 @@ Result<std::string> RunRequest(Engine& engine, const std::string& database_name,
   ASSIGN_OR_RETURN(const auto connection, Connection::Open(engine, database_name, options));
   RETURN_IF_ERROR(connection->BeginRequest({.statements = {&statement, 1}}));
   connection->SetCurrentStatement(0, false);
-  StatementResult result = RunStatement(connection->GetHandle(), statement);
+  ComparableResult result = RunStatement(connection->GetHandle(), statement);
   const Status cause = connection->TakeVfsError();
   RETURN_IF_ERROR(connection->EndRequest());
   if (result.result_code == SQLITE_OK) return std::move(result.text);
@@ -110,7 +110,7 @@ std::string DumpDatabase(sqlite3* connection) {
   }
   for (const std::string& table :
        ListValues(connection, "SELECT name FROM sqlite_schema WHERE type = 'table'")) {
-    const StatementResult rows = RunStatement(connection, {"SELECT * FROM " + table});
+    const ComparableResult rows = RunStatement(connection, {"SELECT * FROM " + table});
     dump += fmt::format("{} {} {}\n", table, rows.result_code, FormatHash(rows.text));
   }
   return dump;

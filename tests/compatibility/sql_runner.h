@@ -14,16 +14,16 @@ StatementHandle PrepareAndBind(sqlite3* connection, const BoundStatement& statem
 // Returns the type and value of each column. A long value is replaced by its size and hash.
 std::string FormatRow(sqlite3_stmt* statement);
 
-struct StatementResult {
+struct ComparableResult {
   int result_code = SQLITE_OK;  // The primary code.
   std::string text;             // The sorted rows, or the error message.
 
-  bool operator==(const StatementResult&) const = default;
+  bool operator==(const ComparableResult&) const = default;
 };
 
-std::ostream& operator<<(std::ostream& stream, const StatementResult& result);
+std::ostream& operator<<(std::ostream& stream, const ComparableResult& result);
 
-StatementResult RunStatement(sqlite3* connection, const BoundStatement& statement);
+ComparableResult RunStatement(sqlite3* connection, const BoundStatement& statement);
 
 // Runs `statement` on a new Connection, as a node does. Returns its rows, or the cause of its
 // error.
