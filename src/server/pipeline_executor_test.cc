@@ -92,6 +92,10 @@ class PipelineExecutorTest : public VfsTest {
           RunPipeline({MakeExecute("INSERT INTO t VALUES (7, 'refused')")}, *OpenSession(), {}));
     });
     ASSERT_TRUE(store_->WaitForHeldRequests(1));
+    // The manifest write can start before the other client has released the writer lock.
+    WriterSession writer_session;
+    const auto database = GetValueOrThrow(node_->OpenDatabase(kName));
+    ASSERT_OK(database->BeginWrite({}, writer_session, std::chrono::minutes(1)));
   }
   void RefuseQueuedCommit() {
     store_->SetFaultHook(nullptr);
