@@ -239,6 +239,9 @@ TEST_F(SqliteGuardTest, StopTargetInACallbackLeavesTheEnclosingCallRunning) {
 }
 
 TEST_F(SqliteGuardTest, OtherFaultsStayFatal) {
+  // The child processes start without `log_path`, since a sanitizer report file fails CI.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  for (const char* name : {"ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"}) unsetenv(name);
   EXPECT_DEATH(*static_cast<volatile char*>(
                    mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 1,
                "");
