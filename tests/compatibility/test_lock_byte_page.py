@@ -1,12 +1,13 @@
 """Files that end just below, at and above the lock-byte page, which starts at offset 1 GiB."""
 
 import sqlite3
+import sys
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from support.programs import Programs, create_sqlite_file
+from support.programs import Programs
 
 LOCK_BYTE_OFFSET = 1 << 30
 HEADER_SIZE = 100
@@ -23,6 +24,15 @@ def create_file_below_lock_byte_page(path: Path, page_size: int) -> None:
             connection.execute("INSERT INTO t VALUES (zeroblob(?))", (page_size * 3 // 4,))
 
 
+def run_on_bundled_sqlite(programs: Programs, path: Path, sql: str) -> None:
+    """SQLite versions leave different bytes in the unallocated space of a page after a DELETE."""
+    library_path = programs.extension.parent / "coldpage" / "libsqlite3.so.0"
+    programs.run_process([
+        "env", f"LD_PRELOAD={library_path}", sys.executable, "-c",
+        "import sqlite3, sys; sqlite3.connect(sys.argv[1]).executescript(sys.argv[2])",
+        path, "PRAGMA synchronous = OFF; PRAGMA secure_delete = ON;" + sql])
+
+
 @pytest.mark.parametrize("page_size", [4096, 65536])
 def test_import_growth_and_shrinkage(programs: Programs, tmp_path: Path, page_size: int) -> None:
     expected_path, export_path = tmp_path / "expected.db", tmp_path / "export.db"
@@ -30,7 +40,7 @@ def test_import_growth_and_shrinkage(programs: Programs, tmp_path: Path, page_si
     delete_sql = "DELETE FROM t WHERE rowid = (SELECT max(rowid) FROM t)"
 
     def apply_to_both(sql: str, expected_page_offset: int) -> None:
-        create_sqlite_file(expected_path, "PRAGMA synchronous = OFF;" + sql)
+        run_on_bundled_sqlite(programs, expected_path, sql)
         assert expected_path.stat().st_size == LOCK_BYTE_OFFSET + expected_page_offset * page_size
         programs.run_sql("tenant", sql)
 
