@@ -55,6 +55,12 @@ exists. Nodes and the CLI therefore recreate the table from the copies before a 
 ids of the first release before a `DROP TABLE`. The extension sees no statement before it runs, so
 there a drop followed by a `VACUUM`, in a schema without `AUTOINCREMENT`, still loses the ids.
 
+That loss is detected in the VFS, which sees the commits of every interface. A commit that drops,
+renames or empties the table stores the earlier row count in header bytes 72 to 79, and later commits,
+`VACUUM` included, carry it over. `sql --all` refuses to write while fewer ids remain. Not built:
+refusing the commit, which breaks the ORM; and rewriting the ids through a second connection before
+the commit, which leaves a stale page cache in a host connection that still holds its read lock.
+
 The default id now ignores a byte order mark, the kind of line ends and final white space. A hash of
 the tokens was rejected: a changed comment is a way to run the same SQL again. The first release
 hashed the exact bytes, so a lookup also tries the hashes of the other forms, about 20 probes.

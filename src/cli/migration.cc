@@ -106,7 +106,8 @@ class MigrationAttempt {
   Status RecordId() {
     const int result_code = RecordMigration(connection_.GetHandle(), migration_.ids.front(),
                                             migration_.sql_hashes.front());
-    return result_code == SQLITE_OK ? Status() : GetConnectionError(connection_);
+    if (result_code != SQLITE_OK) return GetConnectionError(connection_);
+    return CheckMigrationIdsAreComplete(connection_.GetHandle());
   }
 
   Connection& connection_;

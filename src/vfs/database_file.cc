@@ -357,6 +357,7 @@ int DatabaseFile::Commit() {
   }
   session_.EndWrite();
   invalidator_.InvalidateAll();
+  migration_counter_ = {};  // Another schema can reuse the cookie of the one that it cached.
   const int result_code = GetCommitResultCode(status.code());
   return ReportError(result_code, std::move(status));
 }
@@ -368,6 +369,7 @@ Status DatabaseFile::PublishWriteBuffer() {
   };
   if (host_.HasOtherFile(has_changes)) return MakeMultipleFileError();
   RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
+  RETURN_IF_ERROR(migration_counter_.UpdateHeader(session_.GetVersion(), *write_buffer_));
   return session_.Commit(*write_buffer_);
 }
 

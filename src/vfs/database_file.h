@@ -4,6 +4,7 @@
 
 #include "vfs/cache_invalidator.h"
 #include "vfs/host_connection.h"
+#include "vfs/migration_counter.h"
 #include "vfs/pragma_filter.h"
 #include "vfs/session.h"
 #include "vfs/write_buffer.h"
@@ -80,6 +81,7 @@ class DatabaseFile : public File {
   HostConnection host_;
   Session session_;
   CacheInvalidator invalidator_;
+  MigrationCounter migration_counter_;
   PragmaFilter pragma_filter_;
   std::optional<WriteBuffer> write_buffer_;
   int lock_level_ = SQLITE_LOCK_NONE;

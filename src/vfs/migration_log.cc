@@ -1,11 +1,12 @@
 #include "vfs/migration_log.h"
 
 #include "sql/tokenizer.h"
+#include "util/text.h"
+#include "vfs/database_file.h"
 
 namespace coldpage {
 namespace {
 
-constexpr const char* kMigrationTableName = "_coldpage_migrations";
 constexpr const char* kCreateMigrationTableSql =
     "CREATE TABLE IF NOT EXISTS main._coldpage_migrations"
     "(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID";
@@ -85,7 +86,25 @@ int FindMigration(sqlite3* connection, const std::string& id,
   return runner.GetResultCode();
 }
 
+Status CheckMigrationIdsAreComplete(sqlite3* connection) {
+  const DatabaseVersion& base = FindDatabaseFile(connection, "main")->GetSession().GetVersion();
+  ASSIGN_OR_RETURN(const uint32_t expected_count,
+                   ReadExpectedMigrationCount(*CreatePageSource(base.snapshot, {})));
+  if (expected_count == 0) return {};
+  // The row of the current migration is not counted.
+  const std::optional<std::string> id_count =
+      StatementRunner(connection).RunSql("SELECT count(*) - 1 FROM main._coldpage_migrations");
+  if (!id_count) return {StatusCode::kIoError, sqlite3_errmsg(connection)};
+  if (ParseUnsigned(*id_count) >= expected_count) return {};
+  return MakeError(StatusCode::kPreconditionFailed,
+                   "a program deleted migration ids ({} of {} remain), so this migration may "
+                   "already be applied; copy table {} from an earlier version or another database",
+                   *id_count, expected_count, kMigrationTableName);
+}
+
 int RecordMigration(sqlite3* connection, const std::string& id, const std::string& sql_hash) {
+  // MigrationCounter counts only the table, so the table must hold every id.
+  if (const int code = RestoreMigrationTable(connection); code != SQLITE_OK) return code;
   StatementRunner runner(connection);
   runner.RunSql(kCreateMigrationTableSql);
   runner.RunSql(FormatSql("INSERT INTO main._coldpage_migrations VALUES (%Q, %Q, datetime())",

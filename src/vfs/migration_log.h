@@ -11,15 +11,19 @@
 #include <string>
 
 #include "util/sqlite_api.h"
+#include "util/status.h"
 
 namespace coldpage {
 
-// Each function returns a SQLite result code.
+// Each int result is a SQLite result code.
 
 // Sets `sql_hash` if the migration `id` was applied.
 int FindMigration(sqlite3* connection, const std::string& id, std::optional<std::string>& sql_hash);
 // Requires a transaction.
 int RecordMigration(sqlite3* connection, const std::string& id, const std::string& sql_hash);
+// Returns an error if both copies of an id were deleted, which the extension cannot prevent. Call
+// it after RecordMigration, in the same transaction.
+Status CheckMigrationIdsAreComplete(sqlite3* connection);
 // Call it before stepping a user's `statement`. DROP, ALTER, DELETE and VACUUM can remove one copy
 // of the ids, so this first completes the other. Outside a transaction that is a commit of its own,
 // which is harmless to repeat.
