@@ -9,9 +9,9 @@ from urllib.request import urlopen
 import pytest
 
 from support.cluster import Cluster, Node
+from support.history import ROW_COUNT, create_history
 from support.programs import Programs
 
-ROW_COUNT = 30
 COUNT_SQL = "SELECT count(*) FROM t"
 
 
@@ -22,14 +22,7 @@ def node(cluster: Cluster) -> Node:
 
 @pytest.fixture
 def last_insert(node: Node) -> Any:
-    """The listed version that a DELETE and several flushes of later commits have replaced."""
-    node.create_database("tenant")
-    insert = "INSERT INTO t VALUES (randomblob(1500));"
-    node.connect("tenant").execute_script(
-        f"CREATE TABLE t(x); {insert * ROW_COUNT} DELETE FROM t; {insert * 90}")
-    versions = node.call_admin("GET", "tenant/versions")
-    assert len(versions) == 2 + ROW_COUNT + 1 + 90
-    return versions[1 + ROW_COUNT]
+    return create_history(node)
 
 
 def test_admin_api(node: Node, last_insert: Any, tmp_path: Path) -> None:
@@ -49,8 +42,8 @@ def test_admin_api(node: Node, last_insert: Any, tmp_path: Path) -> None:
         assert node.call_admin("POST", path)["source"] == last_insert
 
 
-def test_commands_and_extension(last_insert: Any, build_directory: Path,
-                                store_environment: dict[str, str], tmp_path: Path) -> None:
+def test_commands(last_insert: Any, build_directory: Path,
+                  store_environment: dict[str, str], tmp_path: Path) -> None:
     programs = Programs(build_directory, store_environment)
     version, time = last_insert["version"], last_insert["time"]
     message = f"selected version {version} of {time}\n"
@@ -65,9 +58,3 @@ def test_commands_and_extension(last_insert: Any, build_directory: Path,
         assert programs.run_command(*arguments, time).stdout.startswith(message)
     for name in ["copy", "tenant"]:
         assert programs.run_sql(name, COUNT_SQL) == str(ROW_COUNT)
-
-    programs.run_python(f"""
-        row = connect("tenant", "&version={time}").execute(
-            "SELECT count(*), coldpage_version(), coldpage_version_time() FROM t").fetchone()
-        assert row == {(ROW_COUNT, version, time)}, row
-    """)
