@@ -37,8 +37,9 @@ struct ReadOptions {
   // BeginWrite only: this client request has already called BeginRead, so the manifest is not read
   // again.
   bool is_already_validated = false;
-  // BeginWrite only: the start of a client request that can be run again on another node. If this
-  // node has since released the database and is not its placement node, the result is kFenced.
+  // BeginWrite only: the start of a client request that can be run again on another node. It waits
+  // for a pending release. If the database is moving or has just moved to another node, and this is
+  // not its placement node, the result is kFenced.
   std::optional<TimePoint> restartable_start_time;
 };
 
@@ -70,6 +71,9 @@ class WriteTransaction {
   virtual Result<DatabaseVersion> Commit(PageChanges& changes) = 0;
 };
 
+// Delays a release of ownership until it is destroyed. It must not outlive its Database.
+using OwnershipPin = std::shared_ptr<void>;
+
 // One database as this process sees it. Thread-safe. Every function can block.
 class Database {
  public:
@@ -97,6 +101,9 @@ class Database {
                                                                    const FetchContext& context,
                                                                    WriterSession& session,
                                                                    Duration lock_timeout) = 0;
+  // For a request that cannot be restarted on another node, and would take the database back for
+  // its next commit. Call it under the writer lock. A release waits for pins only until a timeout.
+  virtual OwnershipPin PinOwnership() = 0;
 
   // Blocks until a due flush or compaction is published. A process that may exit without
   // Engine::Shutdown calls it when it closes the database.

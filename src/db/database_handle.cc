@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kWriteIdleInterval = std::chrono::seconds(1);
 
 constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
+// For this long after a release, entry nodes may still forward by their previous placement.
+constexpr Duration kStaleRoutingDuration = std::chrono::seconds(3);
 // The loader's tables and the members of a DatabaseHandle.
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
 // See journal/fault-test.md.
@@ -124,6 +126,16 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
   return StartTransaction(current.state_id, true, context, session, lock_timeout, std::nullopt);
 }
 
+Status DatabaseHandle::CheckHandBack(std::optional<TimePoint> restartable_start_time,
+                                     bool has_lost_takeover) const {
+  if (!restartable_start_time) return {};
+  const bool is_moving =
+      has_lost_takeover || ownership_.IsReleasePending() ||
+      ownership_.HasReleasedSince(*restartable_start_time - kStaleRoutingDuration);
+  if (!is_moving || engine_.IsPlacementNode(name_)) return {};
+  return MakeError(StatusCode::kFenced, "database {:?} has moved to another node", name_);
+}
+
 Status DatabaseHandle::CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const {
   if (engine_.lease) return {};
   if (session.owned_epoch != 0 && epoch != session.owned_epoch) session.is_fenced = true;
@@ -137,13 +149,16 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     WriterSession& session, Duration lock_timeout,
     std::optional<TimePoint> restartable_start_time) {
   RecordUse();
+  if (restartable_start_time && ownership_.IsReleasePending()) {
+    RETURN_IF_ERROR(CheckHandBack(restartable_start_time));
+    RETURN_IF_ERROR(ownership_.WaitForRelease(lock_timeout));
+  }
+  std::optional<uint64_t> first_epoch;
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     RETURN_IF_ERROR(CheckIsLive(manifest));
-    // Queued writers would otherwise take the database back from the node that it has moved to.
-    if (restartable_start_time && ownership_.HasReleasedSince(*restartable_start_time) &&
-        !engine_.IsPlacementNode(name_)) {
-      return MakeError(StatusCode::kFenced, "database {:?} has moved to another node", name_);
-    }
+    if (!first_epoch) first_epoch = manifest.epoch();
+    RETURN_IF_ERROR(CheckHandBack(
+        restartable_start_time, manifest.epoch() != first_epoch && !ownership_.IsOwner(manifest)));
     RETURN_IF_ERROR(CheckSession(
         session, ownership_.IsOwner(manifest) ? std::optional(manifest.epoch()) : std::nullopt));
     return expected_state_id.value_or(manifest.state_id()) == manifest.state_id()
@@ -154,6 +169,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
   for (;;) {
     ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire({.lock_timeout = lock_timeout,
                                                              .check_manifest = check_manifest}));
+    if (ownership_.IsReleasePending()) RETURN_IF_ERROR(CheckHandBack(restartable_start_time));
     RETURN_IF_ERROR(CheckSession(session, access.queue->GetEpoch()));
     ASSIGN_OR_RETURN(QueueHead head, access.queue->LoadHead(context));
     if (expected_state_id.value_or(head.version.state_id) != head.version.state_id) {

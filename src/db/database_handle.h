@@ -23,6 +23,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
                                                            const FetchContext& context,
                                                            WriterSession& session,
                                                            Duration lock_timeout) override;
+  OwnershipPin PinOwnership() override { return ownership_.CreatePin(); }
   Status FinishBackgroundWork() override;
 
   EngineContext& GetEngine() const { return engine_; }
@@ -56,6 +57,10 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
       std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,
       WriterSession& session, Duration lock_timeout,
       std::optional<TimePoint> restartable_start_time);
+  // Returns kFenced if a restartable request would delay a hand-back to the placement node, or take
+  // the database back. `has_lost_takeover` means that another process took over while it waited.
+  Status CheckHandBack(std::optional<TimePoint> restartable_start_time,
+                       bool has_lost_takeover = false) const;
   // Fences `session` if it has written, and `epoch` is not the epoch that it wrote in.
   Status CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const;
   void StartTakeoverIfDue();

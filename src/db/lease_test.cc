@@ -196,6 +196,9 @@ TEST_F(LeaseTest, RestartableWriterDoesNotTakeAMovedDatabaseBack) {
   const TimePoint time_before_release = runtime_.GetTime();
   ASSERT_OK(contender_.Increment());
   EXPECT_STATUS(increment(time_before_release), kFenced);
+  EXPECT_STATUS(increment(runtime_.GetTime()), kFenced);
+  runtime_.SleepFor(3s);
+  EXPECT_STATUS(increment(time_before_release), kFenced);
   EXPECT_OK(increment(runtime_.GetTime()));
   EXPECT_EQ(ReadCold(), 4);
 }

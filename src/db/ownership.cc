@@ -10,6 +10,8 @@ constexpr Duration kWriteYieldDuration = std::chrono::milliseconds(1500);
 constexpr Duration kReadYieldDuration = std::chrono::seconds(30);
 constexpr Duration kManifestPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
+// Together with kReleaseLockTimeout, this is below the requester's default `takeover_timeout`.
+constexpr Duration kPinTimeout = std::chrono::seconds(3);
 // An owner that wrote this recently may have written again before it ended.
 constexpr Duration kRecentWriteAge = std::chrono::seconds(10);
 
@@ -21,7 +23,9 @@ Ownership::Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reade
       unleased_writer_id_(engine.lease ? 0 : engine.runtime.GenerateRandom() | 1),
       transaction_lock_(engine.runtime, 1),
       head_lock_(engine.runtime, 1),
-      contender_lock_(engine.runtime, 1) {}
+      contender_lock_(engine.runtime, 1),
+      release_lock_(engine.runtime, 1),
+      unpinned_(engine.runtime.CreateCondition()) {}
 
 std::shared_ptr<CommitQueue> Ownership::GetQueue() const {
   const MutexLock lock(mutex_);
@@ -175,6 +179,40 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
   return reader_->GetTracker().Refresh().status();
 }
 
+OwnershipPin Ownership::CreatePin() {
+  {
+    const MutexLock lock(mutex_);
+    ++pin_count_;
+  }
+  return {this, [](Ownership* self) {
+            const MutexLock lock(self->mutex_);
+            if (--self->pin_count_ == 0) self->unpinned_->NotifyAll();
+          }};
+}
+
+Result<FifoSemaphore::Permit> Ownership::LockRelease(Duration timeout) {
+  if (FifoSemaphore::Permit permit = release_lock_.Acquire(timeout)) return permit;
+  return MakeError(StatusCode::kBusy, "a release of the database was pending for {:.0f} ms",
+                   ToMilliseconds(timeout));
+}
+
+Result<WriteAccess> Ownership::AcquireForRelease() {
+  const auto check_manifest = [&](const Manifest& manifest) {
+    return IsOwner(manifest) ? Status() : Status(StatusCode::kFenced, "not the owner");
+  };
+  const TimePoint deadline = engine_.runtime.GetTime() + kPinTimeout;
+  for (;;) {
+    // Pins are created under the writer lock, so a count of zero is stable only while it is held.
+    ASSIGN_OR_RETURN(WriteAccess access, Acquire({.lock_timeout = kReleaseLockTimeout,
+                                                  .is_exclusive = true,
+                                                  .check_manifest = check_manifest}));
+    MutexLock lock(mutex_);
+    if (pin_count_ == 0 || engine_.runtime.GetTime() >= deadline) return access;
+    access.writer_lock.Release();
+    unpinned_->WaitUntil(lock, deadline, [&]() REQUIRES(mutex_) { return pin_count_ == 0; });
+  }
+}
+
 Status Ownership::Release() {
   ManifestPointer latest = reader_->GetTracker().GetLatest();
   const std::shared_ptr<CommitQueue> queue = GetQueue();
@@ -182,12 +220,11 @@ Status Ownership::Release() {
     ASSIGN_OR_RETURN(latest, reader_->GetTracker().Refresh());
     if (!IsOwner(latest->manifest)) return {};
   }
-  const Result<WriteAccess> access =
-      Acquire({.lock_timeout = kReleaseLockTimeout,
-               .is_exclusive = true,
-               .check_manifest = [&](const Manifest& manifest) {
-                 return IsOwner(manifest) ? Status() : Status(StatusCode::kFenced, "not the owner");
-               }});
+  ASSIGN_OR_RETURN(const FifoSemaphore::Permit release_permit, LockRelease(kReleaseLockTimeout));
+  const auto clear_flag = [](std::atomic<bool>* flag) { *flag = false; };
+  const std::unique_ptr<std::atomic<bool>, decltype(clear_flag)> flag_guard(&is_release_pending_);
+  is_release_pending_ = true;
+  const Result<WriteAccess> access = AcquireForRelease();
   const Result<ManifestPointer> saved =
       access.ok() ? access->queue->Publish({.is_final = true}) : access.status();
   if (saved.status().code() == StatusCode::kFenced) return {};

@@ -7,7 +7,7 @@
 //     incarnation that has ended. It is conditional on that manifest.
 //  2. A queue is replaced only under the writer lock, and only when it has no unresolved write.
 //  3. A node writes as an incarnation only after that incarnation's first lease write succeeded.
-//  4. The writer lock is not held while waiting for another node.
+//  4. The writer lock is not held while waiting for another node, or for a pin.
 
 #include <atomic>
 
@@ -56,8 +56,12 @@ class Ownership {
   Result<WriterLock> LockWriter(Duration timeout, bool is_background);
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
   size_t GetWaitingWriterCount() { return transaction_lock_.GetWaiterCount(); }
-  // Writes `owner = none` if this process is the owner. Blocks.
+  // Writes `owner = none` if this process is the owner, after a bounded wait for all pins. Blocks.
   Status Release();
+  OwnershipPin CreatePin();
+  bool IsReleasePending() const { return is_release_pending_; }
+  // Blocks until the releases that began earlier have ended. Returns kBusy after `timeout`.
+  Status WaitForRelease(Duration timeout) { return LockRelease(timeout).status(); }
 
   // The queue of the last access, open or not. Can be null.
   std::shared_ptr<CommitQueue> GetQueue() const;
@@ -73,6 +77,10 @@ class Ownership {
                                                     const Owner& identity);
   // Returns when the manifest is worth another look.
   Status WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline);
+  Result<FifoSemaphore::Permit> LockRelease(Duration timeout);
+  // Returns exclusive access once no pin exists or the wait for pins has timed out. Returns kFenced
+  // if this process is not the owner.
+  Result<WriteAccess> AcquireForRelease();
 
   EngineContext& engine_;
   const std::shared_ptr<VersionReader> reader_;
@@ -82,7 +90,12 @@ class Ownership {
   // One writer waits for the current owner. The others queue here, and so keep their order.
   FifoSemaphore contender_lock_;
   std::atomic<uint64_t> finished_contention_count_ = 0;
+  // Held during a release. New requests queue here, so that they add no pins.
+  FifoSemaphore release_lock_;
+  std::atomic<bool> is_release_pending_ = false;
   mutable Mutex mutex_;
+  const std::unique_ptr<Condition> unpinned_;
+  size_t pin_count_ GUARDED_BY(mutex_) = 0;
   std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
   uint64_t released_version_ GUARDED_BY(mutex_) = 0;
   TimePoint release_time_ GUARDED_BY(mutex_);

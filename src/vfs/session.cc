@@ -56,6 +56,7 @@ void Session::BeginRequestAt(DatabaseVersion version) {
 }
 
 Status Session::EndRequest() {
+  ownership_pin_.reset();
   ConfirmBases();
   if (writer_ && !is_base_confirmed_ && confirmation_status_.ok()) {
     confirmation_status_ = writer_->WaitUntilBaseIsPublished();
@@ -205,6 +206,7 @@ Status Session::CheckCommitIsAllowed() {
 
 Status Session::Commit(PageChanges& changes) {
   RETURN_IF_ERROR(CheckCommitIsAllowed());
+  OwnershipPin pin = request_ ? database_->PinOwnership() : nullptr;
   Result<DatabaseVersion> committed = writer_->Commit(changes);
   if (!committed.ok()) {
     if (committed.status().code() == StatusCode::kCommitUnknown) {
@@ -219,6 +221,7 @@ Status Session::Commit(PageChanges& changes) {
   commit_outcome_ = std::max(commit_outcome_, CommitOutcome::kSaved);
   ++saved_commit_count_;
   restartable_start_time_.reset();
+  ownership_pin_ = std::move(pin);
   SetVersion(*std::move(committed));
   if (request_) request_version_ = version_;
   return {};
