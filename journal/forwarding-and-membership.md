@@ -58,3 +58,35 @@ N small requests once, and nothing depends on their arrival.
 The first version announced only at start. A node that was paused and revoked then stayed unknown to
 its peers for up to 6 s after it resumed, and the fault test saw 59 of its batons refused. It now
 announces itself after every pause or loss of its lease, and peers keep the URLs of removed members.
+
+## Returning a database to its placement node
+
+A release waits up to 3 s for requests that have saved a commit, and the interim owner forwards all
+others. A request pins ownership under the writer lock, before its first commit is queued, so a
+release that holds that lock and counts no pin interrupts no request.
+
+The [fault test](fault-test.md) failed on seed 1. Three scripts of two commits each were on an interim
+owner when the paused placement node resumed. The release took the writer lock between their commits.
+A request that has saved a commit cannot be sent again, so they took the database back, about 0.8 s for
+each transfer. Two were still there when the node was killed 2.4 s later, and their outcome was unknown.
+
+| Option | Verdict |
+|---|---|
+| Fail the rest of the script with `PARTIALLY_SAVED` | An error without a fault, also in rolling restarts. |
+| Forward the rest of the script | It depends on connection state, such as `last_insert_rowid()` and temporary tables. |
+| Hold the writer lock for the whole request | Scripts would no longer share manifest writes. |
+| Forward every write that reaches a node other than the placement node | Fix 11 of the fault test, which gained nothing. A failover can pay a second forwarding timeout. |
+| The release waits for those requests | Chosen. 3 s is about 30 commits, and leaves time for the 5 s lock timeout within the requester's 10 s. |
+
+The first three were not built. `src/vfs/hand_back_test.cc` reproduces the fault on virtual time: two
+takeovers before the change, and one after it. It showed the same for two other requests, which are
+now forwarded too: one that an entry node with an outdated placement sends just after the release, and
+one that was waiting for an earlier owner when the placement node took over.
+
+On a placement node, writers that were queued before the release still run before it. Only later ones
+wait. Otherwise two nodes that both consider themselves the placement node would save about one request
+for each transfer.
+
+A script that commits for more than 3 s after the release request still takes the database back, as
+does a new transaction of a stream whose connection state binds it to the interim node. A forwarded
+request also still depends on the interim node, which relays its reply.
