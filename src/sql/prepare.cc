@@ -73,6 +73,14 @@ bool ParseWriteTarget(SqlTokenizer& tokenizer, WriteClauses& clauses) {
   return true;
 }
 
+bool HasIllegalToken(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.kind == SqlTokenKind::kIllegal) return true;
+  }
+  return false;
+}
+
 // Returns nullopt unless `sql` is an UPDATE or DELETE with a LIMIT clause.
 std::optional<WriteClauses> ParseLimitedWrite(std::string_view sql) {
   WriteClauses clauses;
@@ -248,7 +256,8 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
   }
   std::string_view remaining_sql = sql;
   const std::string_view text = ConsumeStatement(remaining_sql).text;
-  if (text.size() > kMaxRewrittenSqlBytes) return result;
+  // An unterminated quote would extend into the text that the rewrite puts after it.
+  if (text.size() > kMaxRewrittenSqlBytes || HasIllegalToken(text)) return result;
   const std::string numbered_text = NumberParameters(text);
   const std::optional<WriteClauses> clauses = ParseLimitedWrite(numbered_text);
   if (!clauses) return result;

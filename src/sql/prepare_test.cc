@@ -87,6 +87,15 @@ TEST_F(LimitedWriteTest, IsNotMisledByShadowedNames) {
             "1 ");
 }
 
+TEST_F(LimitedWriteTest, UnterminatedTokenDoesNotExtendIntoGeneratedText) {
+  for (const char* sql : {"DELETE FROM t RETURNING ')--' LIMIT 1 + '",
+                          "DELETE FROM t RETURNING '))--' LIMIT (1 + '", "DELETE FROM t LIMIT ["}) {
+    EXPECT_TRUE(RunScript(sql).ends_with("syntax error")) << sql;
+  }
+  EXPECT_EQ(RunScript("DELETE FROM t RETURNING a ORDER BY a LIMIT 1 /* comment"), "1 ");
+  EXPECT_EQ(RunScript("SELECT count(*) FROM t"), "3 ");
+}
+
 TEST_F(LimitedWriteTest, ReportsErrors) {
   EXPECT_EQ(RunScript("DELETE FROM missing LIMIT 1"), "no such table: missing");
   EXPECT_EQ(RunScript("DELETE FROM t ORDER BY c LIMIT 1"), "no such column: c");
