@@ -172,16 +172,15 @@ void ReplaceRoutines() {
   guarded_routines.errcode = GetErrorCode<&Routines::errcode>;
   guarded_routines.extended_errcode = GetErrorCode<&Routines::extended_errcode>;
   guarded_routines.errmsg = GetErrorMessage;
-  GuardLinearRoutines<&Routines::bind_blob, &Routines::bind_blob64, &Routines::bind_double,
-                      &Routines::bind_int, &Routines::bind_int64, &Routines::bind_null,
-                      &Routines::bind_pointer, &Routines::bind_text, &Routines::bind_text64,
-                      &Routines::clear_bindings, &Routines::column_blob, &Routines::column_bytes,
-                      &Routines::column_database_name, &Routines::column_decltype,
-                      &Routines::column_origin_name, &Routines::column_name, &Routines::column_text,
-                      &Routines::create_collation, &Routines::create_function,
-                      &Routines::create_module, &Routines::db_release_memory,
-                      &Routines::expanded_sql, &Routines::file_control, &Routines::next_stmt,
-                      &Routines::reset, &Routines::table_column_metadata, &Routines::txn_state>();
+  GuardLinearRoutines<
+      &Routines::bind_blob, &Routines::bind_blob64, &Routines::bind_double, &Routines::bind_int,
+      &Routines::bind_int64, &Routines::bind_null, &Routines::bind_pointer, &Routines::bind_text,
+      &Routines::bind_text64, &Routines::clear_bindings, &Routines::column_blob,
+      &Routines::column_bytes, &Routines::column_database_name, &Routines::column_decltype,
+      &Routines::column_origin_name, &Routines::column_name, &Routines::column_text,
+      &Routines::create_collation, &Routines::create_function, &Routines::create_module,
+      &Routines::db_release_memory, &Routines::expanded_sql, &Routines::file_control,
+      &Routines::next_stmt, &Routines::reset, &Routines::txn_state>();
   guarded_routines.db_config = ConfigureConnection;
   guarded_routines.set_authorizer = SetAuthorizer;
   guarded_routines.malloc = [](int size) {

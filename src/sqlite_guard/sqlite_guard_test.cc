@@ -106,6 +106,9 @@ TEST_F(SqliteGuardTest, AbandonedConnectionFailsUntilItsLastHandleIsReleased) {
   EXPECT_EQ(ExecuteSql(connection, MakeDeepScript()), SQLITE_TOOBIG);
   EXPECT_STATUS(CheckNotAbandoned(connection.get()), kLimitExceeded);
   EXPECT_EQ(ExecuteSql(connection, "SELECT 1"), SQLITE_TOOBIG);
+  EXPECT_EQ(sqlite3_table_column_metadata(connection.get(), "main", "v0", "x", nullptr, nullptr,
+                                          nullptr, nullptr, nullptr),
+            SQLITE_TOOBIG);
   connection.reset();
   EXPECT_EQ(sqlite3_step(statement.get()), SQLITE_TOOBIG);
 }
