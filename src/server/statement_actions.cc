@@ -27,6 +27,7 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
     case SQLITE_DROP_TABLE:
     case SQLITE_DROP_TEMP_TABLE:
     case SQLITE_DROP_VIEW:
+    case SQLITE_DROP_TEMP_VIEW:
     case SQLITE_DROP_VTABLE:
       drops_table = true;
       break;

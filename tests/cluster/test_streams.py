@@ -46,6 +46,15 @@ def test_idle_stream_keeps_its_state_after_its_node_is_killed(cluster: Cluster) 
     assert client.execute("PRAGMA foreign_keys") == [(0,)]
 
 
+@pytest.mark.parametrize("schema_name", ["main", "temp"])
+@pytest.mark.parametrize("object_type", ["TABLE", "VIEW"])
+def test_drop_keeps_change_count(client: HranaClient, object_type: str, schema_name: str) -> None:
+    client.execute(f"CREATE {object_type} {schema_name}.t AS SELECT 1", keeps_open=True)
+    client.execute("INSERT INTO items VALUES (7, 'a'), (8, 'b')", keeps_open=True)
+    client.execute(f"DROP {object_type} t", keeps_open=True)
+    assert client.execute(SELECT_COUNTERS) == [(8, 2, 2)]
+
+
 def test_changed_stateless_baton_is_refused(client: HranaClient) -> None:
     client.execute("INSERT INTO items VALUES (12345, 'a')", keeps_open=True)
     assert client.baton is not None
