@@ -102,8 +102,8 @@ Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
 
 void QueryRunner::PaceWake(const Query& query) {
   CostClass cost_class = CostClass::kLookup;
-  for (const StatementSettings& settings : query.pipeline.settings) {
-    cost_class = std::max(cost_class, settings.analysis.cost_class);
+  for (const BoundStatement& statement : query.pipeline.statements) {
+    cost_class = std::max(cost_class, EstimateCostClass(statement.sql));
   }
   Runtime& runtime = GetSystemRuntime();
   const WakePacer::Schedule schedule = wake_pacer_.ScheduleWake(cost_class, runtime.GetTime());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/analysis.h"
+#include "sql/cost_class.h"
 #include "util/mutex.h"
 #include "util/runtime.h"
 

@@ -1,43 +1,9 @@
 #include "sql/analysis.h"
 
-#include <algorithm>
-
 #include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
-
-// The clauses that were seen in a statement that starts with SELECT, VALUES or WITH.
-class QueryClauses {
- public:
-  void AddToken(const SqlToken& token) {
-    if (token.kind == SqlTokenKind::kOperator) {
-      const bool is_range = token.MatchesAny({"<", "<=", ">", ">="});
-      is_bounded_ |= has_where_ && (is_range || token.MatchesAny({"=", "=="}));
-      is_simple_ &= !is_range;
-    } else if (token.kind == SqlTokenKind::kWord) {
-      const bool is_search = token.MatchesAny({"IN", "BETWEEN", "MATCH"});
-      has_table_ |= token.Matches("FROM");
-      has_where_ |= token.Matches("WHERE");
-      has_grouping_ |= token.Matches("GROUP");
-      is_bounded_ |= token.Matches("LIMIT") || (has_where_ && is_search);
-      is_simple_ &=
-          !is_search && !token.MatchesAny({"JOIN", "SELECT", "ORDER", "GROUP", "LIKE", "GLOB"});
-    }
-  }
-
-  CostClass EstimateCostClass() const {
-    if (has_table_ && (!is_bounded_ || (has_grouping_ && !has_where_))) return CostClass::kScan;
-    return is_simple_ ? CostClass::kLookup : CostClass::kModerate;
-  }
-
- private:
-  bool has_table_ = false;
-  bool has_where_ = false;
-  bool has_grouping_ = false;
-  bool is_bounded_ = false;
-  bool is_simple_ = true;
-};
 
 StatementKind ClassifyFirstToken(const SqlToken& first) {
   if (!first) return StatementKind::kNone;
@@ -82,7 +48,6 @@ StatementAnalysis ConsumeStatement(std::string_view& sql) {
   while (first.Matches(";")) first = tokenizer.ReadToken();
   StatementAnalysis analysis{.text = first.text, .kind = ClassifyFirstToken(first)};
   bool is_in_trigger = StartsTriggerDefinition(first, tokenizer);
-  QueryClauses clauses;
   int64_t depth = 0;  // The arguments of a virtual table can hold semicolons.
   while (const SqlToken token = tokenizer.ReadToken()) {
     if (token.Matches("(")) ++depth;
@@ -94,19 +59,17 @@ StatementAnalysis ConsumeStatement(std::string_view& sql) {
     }
     analysis.text = {first.text.begin(), token.text.end()};
     analysis.kind = RefineKind(analysis.kind, first, token);
-    if (analysis.kind == StatementKind::kQuery) clauses.AddToken(token);
   }
   sql = tokenizer.GetRemainingText();
-  if (analysis.kind == StatementKind::kQuery && !first.Matches("EXPLAIN")) {
-    analysis.cost_class = clauses.EstimateCostClass();
-  } else if (first && !first.MatchesAny({"BEGIN", "COMMIT", "END", "ROLLBACK"})) {
-    analysis.cost_class = CostClass::kModerate;
-  }
   return analysis;
 }
 
 SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
   SqlAnalysis analysis;
+  // Most requests are a single SELECT, whose later tokens cannot change the result.
+  if (SqlTokenizer(sql).ReadToken().Matches("SELECT") && sql.find(';') >= sql.size() - 1) {
+    return analysis;
+  }
   while (!stops_at_transaction_end || !analysis.ends_transaction) {
     const StatementAnalysis statement = ConsumeStatement(sql);
     const StatementKind kind = statement.kind;
@@ -117,7 +80,6 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
     analysis.writes_before_transaction_end |= is_write && !analysis.ends_transaction;
     analysis.ends_transaction |= kind == StatementKind::kEndTransaction;
     analysis.begins_with_lock |= kind == StatementKind::kBeginWithLock;
-    analysis.cost_class = std::max(analysis.cost_class, statement.cost_class);
   }
   return analysis;
 }

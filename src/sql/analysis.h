@@ -20,17 +20,9 @@ enum class StatementKind {
   kInvalid,
 };
 
-// A guess at the work of a statement, from least to most. It orders requests, and limits none.
-enum class CostClass {
-  kLookup,    // One table, selected by equality.
-  kModerate,  // Joins, ranges, sorts and writes.
-  kScan,      // A query that probably reads a whole table.
-};
-
 struct StatementAnalysis {
   std::string_view text;  // From the first token to the last, without the final semicolon.
   StatementKind kind = StatementKind::kNone;
-  CostClass cost_class = CostClass::kLookup;
 };
 
 // Analyzes the first statement of `sql`, and removes it and its semicolon from `sql`. The body of a
@@ -49,7 +41,6 @@ struct SqlAnalysis {
   bool writes_before_transaction_end = false;
   bool ends_transaction = false;
   bool begins_with_lock = false;
-  CostClass cost_class = CostClass::kLookup;  // The highest of any statement.
 };
 
 SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end = false);

@@ -59,17 +59,5 @@ TEST(SqlAnalysisTest, RedactsLiteralsAndComments) {
             "SELECT a1, ?, ?, ? FROM t WHERE b=?");
 }
 
-TEST(SqlAnalysisTest, EstimatesCostClass) {
-  EXPECT_EQ(AnalyzeSql("SELECT 1").cost_class, CostClass::kLookup);
-  EXPECT_EQ(AnalyzeSql("BEGIN; select * from t where a = 'JOIN'; END").cost_class,
-            CostClass::kLookup);
-  EXPECT_EQ(AnalyzeSql("SELECT * FROM t JOIN u USING (a) WHERE b = ?").cost_class,
-            CostClass::kModerate);
-  EXPECT_EQ(AnalyzeSql("SELECT * FROM t ORDER BY a LIMIT 5").cost_class, CostClass::kModerate);
-  EXPECT_EQ(AnalyzeSql("DELETE FROM t").cost_class, CostClass::kModerate);
-  EXPECT_EQ(AnalyzeSql("SELECT 1; SELECT * FROM t WHERE a LIKE ?").cost_class, CostClass::kScan);
-  EXPECT_EQ(AnalyzeSql("SELECT a FROM t GROUP BY a LIMIT 5").cost_class, CostClass::kScan);
-}
-
 }  // namespace
 }  // namespace coldpage

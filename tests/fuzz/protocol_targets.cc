@@ -4,6 +4,7 @@
 #include "fleet/statement_fingerprint.h"
 #include "server/pipeline_parser.h"
 #include "sql/analysis.h"
+#include "sql/cost_class.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
 #include "store/s3_protocol.h"
@@ -104,6 +105,7 @@ Inputs CreateSqlTexts() {
 bool FuzzSqlText(std::string_view input) {
   CompareAnalysisWithSqlite(std::string(input));
   std::ignore = AnalyzeSql(input);
+  std::ignore = EstimateCostClass(input);
   std::ignore = RedactLiterals(input, 100);
   std::ignore = ComputeStatementFingerprint(input);
   return HasStatement(input);
