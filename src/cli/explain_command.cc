@@ -5,6 +5,7 @@
 #include "cli/script.h"
 #include "cli/terminal.h"
 #include "cli/waterfall.h"
+#include "server/json_writer.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -61,7 +62,7 @@ void PrintAsJson(const Explanation& explanation) {
       {"row_count", explanation.row_count}, {"elapsed_ms", get_milliseconds(explanation.end_time)},
       {"round_count", totals.round_count},  {"request_count", totals.request_count},
       {"byte_count", totals.byte_count},    {"events", events}};
-  PrintLine("{}", object.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  PrintLine("{}", FormatJson(object, /*indent=*/2));
 }
 
 void PrintAsText(const Explanation& explanation, size_t max_line_count) {

@@ -5,6 +5,7 @@
 #include "cli/terminal.h"
 #include "db/version_selector.h"
 #include "server/history_routes.h"
+#include "server/json_writer.h"
 
 namespace coldpage {
 namespace {
@@ -18,9 +19,7 @@ struct HistoryArguments {
 };
 
 void PrintVersionAsJson(const VersionInfo& info, bool is_first) {
-  PrintText(fmt::format(
-      "{}\n  {}", is_first ? "[" : ",",
-      ConvertToJson(info).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)));
+  PrintText(fmt::format("{}\n  {}", is_first ? "[" : ",", FormatJson(ConvertToJson(info))));
 }
 
 void PrintVersionAsText(const VersionInfo& info, bool is_first) {

@@ -3,6 +3,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
+#include "server/json_writer.h"
 
 namespace coldpage {
 namespace {
@@ -33,7 +34,7 @@ void PrintInfoAsJson(const std::string& database_name, const DatabaseInfo& info)
       {"retained_version_count", info.retained_version_count},
       {"roles", roles},
   };
-  PrintLine("{}", object.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  PrintLine("{}", FormatJson(object, /*indent=*/2));
 }
 
 void PrintInfoAsText(const std::string& database_name, const DatabaseInfo& info) {

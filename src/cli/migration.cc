@@ -18,8 +18,6 @@ constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
 // Rows are held back until the commit, so that a retry cannot print them twice.
 constexpr uint64_t kMaxResultBytes = 64 * kMiB;
 
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
 bool IsRetryable(StatusCode code) {
   return code == StatusCode::kBusy || code == StatusCode::kStaleSnapshot ||
          code == StatusCode::kFenced || code == StatusCode::kCommitUnknown ||

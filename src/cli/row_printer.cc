@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/terminal.h"
+#include "server/json_writer.h"
 
 namespace coldpage {
 namespace {
@@ -22,9 +23,7 @@ std::string FormatBlob(sqlite3_stmt* statement, int column) {
                      fmt::join(bytes, bytes + sqlite3_column_bytes(statement, column), ""));
 }
 
-std::string FormatJsonString(std::string_view text) {
-  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
+std::string FormatJsonString(std::string_view text) { return FormatJson(nlohmann::json(text)); }
 
 std::string FormatJsonValue(sqlite3_stmt* statement, int column) {
   switch (sqlite3_column_type(statement, column)) {

@@ -10,7 +10,7 @@
 #include "server/node.h"
 #include "server/sqlite_account.h"
 #include "server/structured_log.h"
-#include "util/descriptor_table.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {

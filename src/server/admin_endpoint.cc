@@ -7,6 +7,7 @@
 #include "format/keys.h"
 #include "server/api_error.h"
 #include "server/history_routes.h"
+#include "server/json_writer.h"
 #include "server/limits.h"
 #include "server/upload_file.h"
 #include "util/checksum.h"
@@ -38,7 +39,7 @@ namespace {
 constexpr size_t kReadBufferBytes = 64 * kKiB;
 
 Result<HttpResponse> MakeJsonResponse(const nlohmann::json& json) {
-  return HttpResponse{.body = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+  return HttpResponse{.body = FormatJson(json)};
 }
 
 Result<HttpResponse> MakeResponse(const Status& status) {

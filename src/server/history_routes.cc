@@ -1,6 +1,7 @@
 #include "server/history_routes.h"
 
 #include "db/version_selector.h"
+#include "server/json_writer.h"
 #include "util/text.h"
 
 namespace coldpage {
@@ -26,9 +27,7 @@ Status StreamVersions(Engine& engine, const std::string& database_name, HttpExch
     bool is_first = true;
     RETURN_IF_ERROR(send("["));
     RETURN_IF_ERROR(ListVersions(engine, database_name, range, [&](const VersionInfo& info) {
-      return send(
-          (std::exchange(is_first, false) ? "" : ",") +
-          ConvertToJson(info).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+      return send((std::exchange(is_first, false) ? "" : ",") + FormatJson(ConvertToJson(info)));
     }));
     return send("]");
   });

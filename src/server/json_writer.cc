@@ -48,7 +48,7 @@ void AppendJsonString(std::string& output, std::string_view text) {
   output.append(text, copied_count) += '"';
   if (all_bits < 0x80 || simdjson::validate_utf8(text.data(), text.size())) return;
   output.resize(start_size);
-  output += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  output += FormatJson(nlohmann::json(text));
 }
 
 size_t GetMaxJsonStringSize(std::string_view text) {

@@ -1,11 +1,17 @@
 #pragma once
 
-// Appends JSON text to a buffer, with no intermediate document.
+// Writes JSON text. The Append functions need no intermediate document.
 
 #include <string>
 #include <string_view>
 
 namespace coldpage {
+
+// Serializes a document of nlohmann::json. Bytes that are not valid UTF-8 become U+FFFD.
+template <typename Json>
+std::string FormatJson(const Json& document, int indent = -1) {
+  return document.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
 
 // Appends `text` in quotes. Bytes that are not valid UTF-8 become U+FFFD.
 void AppendJsonString(std::string& output, std::string_view text);
@@ -17,7 +23,7 @@ void AppendNullableJsonString(std::string& output, const char* text);
 // infinity is 1e999 or -1e999.
 void AppendJsonNumber(std::string& output, double value);
 void AppendInteger(std::string& output, int64_t value);
-// Appends base64 without quotes. As in sqld it has no padding, which libSQL's Go client rejects.
+// Appends base64 without quotes and, as sqld does, without padding: libSQL's Go client rejects it.
 void AppendBase64(std::string& output, std::string_view bytes);
 
 }  // namespace coldpage

@@ -1,7 +1,5 @@
 #include "server/node_options.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <filesystem>
 
@@ -21,11 +19,6 @@ constexpr uint64_t kMaxRequestCount = 8192;
 constexpr uint64_t kWakesPerCpu = 80;
 constexpr Duration kCpuTimePerWake = std::chrono::microseconds(7500);
 constexpr uint64_t kMemoryBytesPerWake = 4 * kMiB;
-
-size_t GetAvailableCpuCount() {
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
-}
 
 // A cache that filled the disk would leave no space for the write buffers of large commits.
 uint64_t GetMaxCacheBytes(const std::string& cache_directory) {

@@ -48,7 +48,6 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       options_(options),
       budget_(budget),
       metrics_(metrics),
-      memory_budget_(budget),
       cpu_scheduler_(GetSystemRuntime(), options.cpu),
       wake_limiter_(GetSystemRuntime(), options.max_wake_count),
       wake_pacer_(options.wake_interval),
@@ -85,7 +84,7 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
 }
 
 Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
-  if (has_memory_pressure_ && memory_budget_.IsMajorConsumer(query.database_name)) {
+  if (has_memory_pressure_ && budget_.IsMajorConsumer(query.database_name)) {
     return Status(
         StatusCode::kOverloaded,
         "the node is near its memory limit, and the database holds much of its request memory");

@@ -83,7 +83,6 @@ class QueryRunner {
   const QueryOptions options_;
   MemoryBudget& budget_;
   Metrics& metrics_;
-  const MemoryBudget& memory_budget_;
   CpuScheduler cpu_scheduler_;
   WakeLimiter wake_limiter_;
   WakePacer wake_pacer_;

@@ -96,8 +96,7 @@ void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
       {"round_count", trace.GetTotals().round_count},
       {"rounds", DescribeRounds(trace, trace.GetStartTime() + duration)}};
   GetLogger().log(spdlog::source_loc(__FILE__, __LINE__, kObjectRecordMarker.data()),
-                  spdlog::level::warn, "{}",
-                  record.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+                  spdlog::level::warn, "{}", FormatJson(record));
 }
 
 }  // namespace coldpage

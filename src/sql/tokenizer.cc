@@ -5,8 +5,6 @@
 namespace coldpage {
 namespace {
 
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-
 bool IsWordCharacter(char character) {
   const char folded = FoldCase(character);
   return (folded >= 'a' && folded <= 'z') || IsDigit(character) || character == '_' ||

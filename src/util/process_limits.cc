@@ -1,11 +1,24 @@
 #include "util/process_limits.h"
 
+#include <fcntl.h>
+#include <sched.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 
 namespace coldpage {
+
+void ReserveDescriptors() {
+  constexpr rlim_t kMaxReservedCount = 32'768;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const auto last_descriptor = static_cast<int>(std::min(limit.rlim_cur, kMaxReservedCount) - 1);
+  close(fcntl(STDERR_FILENO, F_DUPFD, last_descriptor));
+}
 
 uint64_t GetDescriptorLimit() {
   rlimit limit{};
@@ -20,6 +33,11 @@ uint64_t GetThreadLimit() {
   // Without a limit, the file is absent or holds "max".
   if (!(std::ifstream("/sys/fs/cgroup/pids.max") >> container_limit)) return limit.rlim_cur;
   return std::min<uint64_t>(limit.rlim_cur, container_limit);
+}
+
+size_t GetAvailableCpuCount() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
 }
 
 }  // namespace coldpage

@@ -1,13 +1,21 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace coldpage {
+
+// Raises the limit on open files to its maximum, and grows the descriptor table once. Call it
+// before a second thread starts: later, each growth blocks socket() and accept() in all threads for
+// an RCU grace period, which is tens of milliseconds.
+void ReserveDescriptors();
 
 // Returns the number of descriptors that this process may open.
 uint64_t GetDescriptorLimit();
 // Returns the lower of the thread limits of this process's user and of its container. Other
 // processes can count against both.
 uint64_t GetThreadLimit();
+// Returns the number of CPUs in the affinity mask of the calling thread.
+size_t GetAvailableCpuCount();
 
 }  // namespace coldpage

@@ -11,6 +11,8 @@
 
 namespace coldpage {
 
+inline constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // U+FEFF in UTF-8.
+
 inline bool IsDigit(char character) { return character >= '0' && character <= '9'; }
 
 // Converts an ASCII letter to lower case, as SQLite does for names and the NOCASE collation.

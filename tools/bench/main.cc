@@ -5,8 +5,8 @@
 
 #include "tools/bench/experiments.h"
 #include "tools/bench/replay.h"
-#include "util/descriptor_table.h"
 #include "util/linked_sqlite.h"
+#include "util/process_limits.h"
 
 namespace coldpage::bench {
 namespace {

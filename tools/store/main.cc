@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "tools/store/rig_server.h"
-#include "util/descriptor_table.h"
+#include "util/process_limits.h"
 
 namespace coldpage::rig {
 namespace {
