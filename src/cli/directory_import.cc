@@ -14,8 +14,7 @@ namespace {
 // Size classes share fleet-wide objects, so they are stored in batches.
 constexpr size_t kImportsPerSizeClassBatch = 256;
 
-// A database that `create` made is not the result of an earlier import, so it must not count as
-// one.
+// An empty database is the result of `create`, so it must not count as an earlier import.
 Result<ItemOutcome> SkipExistingDatabase(Engine& engine, const std::string& database_name,
                                          const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const DatabaseInfo info, InspectDatabase(engine, database_name));

@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kBusyTimeoutMilliseconds = 1000;
 
-// Is the connection's authorizer while it exists.
+// Runs a script. It replaces the connection's authorizer while it exists.
 class ScriptRunner {
  public:
   ScriptRunner(Connection& connection, const ScriptOptions& options)

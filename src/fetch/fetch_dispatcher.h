@@ -73,11 +73,11 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
 
   Mutex mutex_;
   const std::unique_ptr<Condition> callbacks_finished_;
-  std::map<uint64_t, FetchPointer> fetches_
-      GUARDED_BY(mutex_);  // Unfinished, or with attempts in flight.
+  // Unfinished, or with attempts in flight.
+  std::map<uint64_t, FetchPointer> fetches_ GUARDED_BY(mutex_);
   std::array<PriorityClass, kPriorityCount> classes_ GUARDED_BY(mutex_);
-  std::map<std::string, size_t> throttled_fetch_counts_
-      GUARDED_BY(mutex_);  // Interactive, by tenant.
+  // Interactive, by tenant.
+  std::map<std::string, size_t> throttled_fetch_counts_ GUARDED_BY(mutex_);
   LatencyModel latency_model_ GUARDED_BY(mutex_);
   HedgingPolicy hedging_policy_ GUARDED_BY(mutex_);
   CongestionController congestion_controller_ GUARDED_BY(mutex_);

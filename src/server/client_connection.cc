@@ -9,7 +9,7 @@ namespace {
 
 // After AllowBlocking, the connection keeps its thread for this long without progress.
 constexpr Duration kBlockingTimeout = std::chrono::milliseconds(100);
-// A longer body that nobody reads costs more than a new connection.
+// Discarding a longer body costs more than a new connection.
 constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
 constexpr Duration kLingerTimeout = std::chrono::seconds(2);
 constexpr size_t kDiscardBufferBytes = 256 * kKiB;

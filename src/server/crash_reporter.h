@@ -10,9 +10,9 @@ namespace coldpage {
 // CrashReporter, if it has one. Call it once, before any handler that recovers from such a signal.
 void InstallCrashHandler();
 
-// Tells the cluster which request crashed this process. A signal handler can use neither TLS nor
-// the store, so the faulting thread waits, for a bounded time, while this object's thread reports.
-// A process has at most one.
+// Reports the request that crashed this process to the cluster. A signal handler can use neither
+// TLS nor the store, so the faulting thread waits, for a bounded time, while this object's thread
+// reports. A process has at most one.
 class CrashReporter {
  public:
   explicit CrashReporter(RequestQuarantine& quarantine);

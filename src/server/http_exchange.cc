@@ -72,8 +72,7 @@ Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {
   if (account_ && connection_.IsBodyRead()) return {};
   if (!account_) account_.emplace(budget, std::string(tenant));
   return ReadBody(kMaxRequestBodyBytes, [this](std::string_view bytes) -> Status {
-    // The capacity follows the bytes that have arrived, since an announcement costs a client
-    // nothing.
+    // The capacity follows the received bytes, since a client can declare any Content-Length.
     const size_t size = body_.size() + bytes.size();
     if (size + kJsonPaddingBytes > body_.capacity()) {
       const size_t capacity =

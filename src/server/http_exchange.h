@@ -29,7 +29,7 @@ class HttpExchange {
   MemoryAccount& GetAccount() { return *account_; }
   // Frees the body, and shrinks the account to at most `kept_bytes`.
   void ReleaseMemory(uint64_t kept_bytes);
-  // Returns whether the client sends, unasked, an unread body of at most `max_bytes`.
+  // Returns whether the body is unread, has at most `max_bytes`, and needs no "100 Continue".
   bool CanSkipBody(uint64_t max_bytes) const;
   // Costs one system call.
   bool IsClientDisconnected() const;

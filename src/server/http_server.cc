@@ -12,7 +12,7 @@
 namespace coldpage {
 namespace {
 
-// They only parse and run TLS handshakes, so more of them than CPUs gain nothing.
+// I/O workers only parse and run TLS handshakes, so more of them than CPUs gain nothing.
 constexpr size_t kMaxIoWorkerCount = 16;
 constexpr std::chrono::milliseconds kDeadlineScanInterval = std::chrono::seconds(1);
 // After the system has refused a descriptor or a thread.

@@ -22,8 +22,6 @@ class MemoryBudget : public ResourceBudget {
 // Counts the memory of one request or SQLite connection. Not thread-safe.
 class MemoryAccount {
  public:
-  // An idle SQLite connection above this size is not kept for later requests.
-  static constexpr int64_t kAllowanceBytes = 4 * kMiB;
   // The budget counts whole multiples of this, so most allocations do not take its mutex.
   static constexpr int64_t kGranuleBytes = 64 * kKiB;
 

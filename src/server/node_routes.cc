@@ -23,7 +23,7 @@ HttpResponse MakeMembersResponse(const Membership& membership) {
   return {.body = nlohmann::json({{"members", members}}).dump()};
 }
 
-// Queued transfers must not use up the share of other administration, nor that the share of peers.
+// Transfers, other admin requests and peer requests have separate shares, so none starves another.
 const char* GetAdminTenant(std::string_view path) {
   if (!path.starts_with(AdminEndpoint::kPathPrefix)) return "(cluster)";
   return path.ends_with("/file") ? TransferDirectory::kTenant : "(administration)";

@@ -255,8 +255,7 @@ struct ParserMemory {
   uint64_t result_bytes = 0;
 };
 
-// Neither size follows from that of the body: "0,0,0" has a token for each byte, and a blob has
-// one.
+// The body size does not determine these: "0,0,0" is five tokens, and a long blob is one.
 ParserMemory EstimateParserMemory(std::string_view body) {
   if (body.size() <= kMaxReusedParserBytes) return {.result_bytes = body.size()};
   std::array<uint64_t, 256> byte_counts{};

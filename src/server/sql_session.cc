@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxCachedStatementCount = 64;
 constexpr size_t kMaxCachedSqlBytes = 16 * kKiB;
 constexpr int kProgressInstructionCount = 500;
+// An idle SQLite connection above this size is not kept for later requests.
+constexpr int64_t kMaxReusedSessionBytes = 4 * kMiB;
 
 // SQLite parses the READONLY of libSQL's BEGIN TRANSACTION READONLY as the transaction's name, and
 // reports it nowhere. A reserved word in its place is a syntax error exactly if it is a token, and
@@ -107,8 +109,7 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
   const int primary_code = result_code & 0xff;
   const std::string_view code_name = GetSqliteCodeName(primary_code);
   const Status vfs_error = connection_->TakeVfsError();
-  // The progress check knows why a statement was stopped. Any other abandonment ends the stream
-  // too.
+  // HandleProgress records why a statement was stopped. Any other abandonment also ends the stream.
   if (Status status = CheckNotAbandoned(handle_); !status.ok() && !HandleProgress()) {
     interruption_ = primary_code == SQLITE_NOMEM ? account_.GetLastError() : std::move(status);
   }
@@ -328,10 +329,10 @@ void SqlSession::SetPortableState(const PortableStreamState& state) {
 bool SqlSession::ResetForNextStream() {
   if (!CheckNotAbandoned(handle_).ok()) return false;
   if (IsInterrupted() || !IsStreamPortable()) return false;
-  if (account_.GetUsedBytes() <= MemoryAccount::kAllowanceBytes) return true;
+  if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
   const ScopedSqliteAccount account_scope(account_);
   sqlite3_db_release_memory(handle_);
-  return account_.GetUsedBytes() <= MemoryAccount::kAllowanceBytes;
+  return account_.GetUsedBytes() <= kMaxReusedSessionBytes;
 }
 
 }  // namespace coldpage

@@ -27,8 +27,8 @@ class WaitingConnections {
   bool Remove(ConnectionId connection_id);
 
   uint64_t GetTotalWeight() const { return total_weight_; }
-  // Returns the oldest connection of the tenant with the most weight, so that whoever causes a
-  // shortage bears it.
+  // Returns the oldest connection of the tenant with the most weight, so that a tenant that exceeds
+  // the limits loses its own connections.
   std::optional<ConnectionId> FindEvictionCandidate() const;
   std::vector<ConnectionId> ListExpired(TimePoint now) const;
 

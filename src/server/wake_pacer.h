@@ -25,8 +25,8 @@ class WakePacer {
   const Duration interval_;
   Mutex mutex_;
   TimePoint backlog_start_time_ GUARDED_BY(mutex_);
-  TimePoint backlog_end_time_
-      GUARDED_BY(mutex_);  // When all wakes so far would have started, one in each interval.
+  // When all wakes so far would have started, one in each interval.
+  TimePoint backlog_end_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -69,8 +69,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Mutex mutex_;
   std::map<FrameLocation, std::shared_ptr<SharedRequest>> in_flight_ GUARDED_BY(mutex_);
   const std::unique_ptr<Condition> range_finished_;
-  std::vector<FrameLocation> undecoded_frames_
-      GUARDED_BY(mutex_);  // Empty unless a request is in flight.
+  // Empty unless a request is in flight.
+  std::vector<FrameLocation> undecoded_frames_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -1,7 +1,7 @@
 #pragma once
 
-// What the tokens of a SQL text tell, without a schema. Routing and scheduling need this before any
-// database is open. The results are hints: SQLite and the VFS enforce what a request may do.
+// Lexical analysis of SQL, without a schema. Routing and scheduling need it before any database is
+// open. The results are hints: SQLite and the VFS enforce what a request may do.
 
 #include <string>
 #include <string_view>

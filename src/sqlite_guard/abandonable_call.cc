@@ -15,7 +15,7 @@ constexpr int kStopSignal = SIGURG;
 
 sigset_t stop_signal_set;
 struct sigaction previous_fault_action;
-sqlite3_mutex_methods stock_mutex_methods;
+sqlite3_mutex_methods original_mutex_methods;
 
 constinit thread_local StackReserve* thread_stack_reserve = nullptr;
 
@@ -71,19 +71,19 @@ void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context)
 }
 
 void InstallMutexHooks() {
-  COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMUTEX, &stock_mutex_methods) == SQLITE_OK);
-  sqlite3_mutex_methods methods = stock_mutex_methods;
+  COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMUTEX, &original_mutex_methods) == SQLITE_OK);
+  sqlite3_mutex_methods methods = original_mutex_methods;
   methods.xMutexEnter = [](sqlite3_mutex* mutex) {
     ++held_sqlite_mutex_count;
-    stock_mutex_methods.xMutexEnter(mutex);
+    original_mutex_methods.xMutexEnter(mutex);
   };
   methods.xMutexTry = [](sqlite3_mutex* mutex) {
-    const int result_code = stock_mutex_methods.xMutexTry(mutex);
+    const int result_code = original_mutex_methods.xMutexTry(mutex);
     held_sqlite_mutex_count += result_code == SQLITE_OK;
     return result_code;
   };
   methods.xMutexLeave = [](sqlite3_mutex* mutex) {
-    stock_mutex_methods.xMutexLeave(mutex);
+    original_mutex_methods.xMutexLeave(mutex);
     --held_sqlite_mutex_count;
   };
   COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_MUTEX, &methods) == SQLITE_OK);

@@ -15,7 +15,7 @@ constexpr int64_t kHeaderBytes = sizeof(BlockHeader);
 MemoryChargeFunction charge_memory = [](int64_t) { return true; };
 
 Mutex open_functions_mutex;
-std::map<sqlite3_vfs*, decltype(sqlite3_vfs::xOpen)>& GetStockOpenFunctions()
+std::map<sqlite3_vfs*, decltype(sqlite3_vfs::xOpen)>& GetOriginalOpenFunctions()
     REQUIRES(open_functions_mutex) {
   static auto* const functions = new std::map<sqlite3_vfs*, decltype(sqlite3_vfs::xOpen)>;
   return *functions;
@@ -81,7 +81,7 @@ const TrackedFile& GetTrackedFile(sqlite3_file* file) {
 
 int CloseFile(sqlite3_file* file) {
   const std::unique_ptr<const TrackedFile> tracked_file(&GetTrackedFile(file));
-  file->pMethods = tracked_file->stock_methods;
+  file->pMethods = tracked_file->original_methods;
   return file->pMethods->xClose(file);
 }
 
@@ -89,17 +89,17 @@ int CloseFile(sqlite3_file* file) {
 template <auto Method, typename Buffer>
 int TransferBytes(sqlite3_file* file, Buffer buffer, int length, sqlite3_int64 offset) {
   PollSafePoint();
-  return (GetTrackedFile(file).stock_methods->*Method)(file, buffer, length, offset);
+  return (GetTrackedFile(file).original_methods->*Method)(file, buffer, length, offset);
 }
 
 int OpenFile(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, int* output_flags) {
-  const auto open_stock_file = [&] {
+  const auto open_original_file = [&] {
     const MutexLock lock(open_functions_mutex);
-    return GetStockOpenFunctions()[vfs];
+    return GetOriginalOpenFunctions()[vfs];
   }();
   ConnectionResources* const owner = ConnectionResources::current_owner;
   const ScopedResourceOwner owner_scope(nullptr);  // xClose frees what xOpen allocates.
-  const int result_code = open_stock_file(vfs, name, file, flags, output_flags);
+  const int result_code = open_original_file(vfs, name, file, flags, output_flags);
   if (owner == nullptr || file->pMethods == nullptr) return result_code;
   auto* const tracked_file = new TrackedFile{*file->pMethods, {}, file->pMethods, file};
   tracked_file->xClose = CloseFile;
@@ -147,7 +147,7 @@ void TrackMemoryBlocks() {
 
 void TrackOpenFiles(sqlite3_vfs& vfs) {
   const MutexLock lock(open_functions_mutex);
-  GetStockOpenFunctions().try_emplace(&vfs, std::exchange(vfs.xOpen, OpenFile));
+  GetOriginalOpenFunctions().try_emplace(&vfs, std::exchange(vfs.xOpen, OpenFile));
 }
 
 }  // namespace coldpage

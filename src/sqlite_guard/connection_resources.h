@@ -26,7 +26,7 @@ inline BlockHeader* GetBlockHeader(void* block) { return static_cast<BlockHeader
 
 // The methods of one open file, which replace those that its VFS set.
 struct TrackedFile : sqlite3_io_methods, ResourceLink {
-  const sqlite3_io_methods* stock_methods;
+  const sqlite3_io_methods* original_methods;
   sqlite3_file* file;
 };
 

@@ -17,7 +17,7 @@ using Routines = sqlite3_api_routines;
 // expand exponentially.
 constexpr int64_t kMaxPageSourceConnectionBytes = 256 * kMiB;
 
-Routines stock_routines;
+Routines original_routines;
 Routines guarded_routines;
 
 // A connection is itself a memory block. A statement can be in its lookaside buffer instead.
@@ -26,7 +26,7 @@ ConnectionResources* FindResources(sqlite3* connection) {
 }
 
 ConnectionResources* FindResources(sqlite3_stmt* statement) {
-  return FindResources(stock_routines.db_handle(statement));
+  return FindResources(original_routines.db_handle(statement));
 }
 
 bool IsAbandoned(const ConnectionResources* resources) {
@@ -43,12 +43,12 @@ template <auto Routine>
 int GetErrorCode(sqlite3* connection) {
   const ConnectionResources* const resources = FindResources(connection);
   return IsAbandoned(resources) ? GetAbandonmentCode(*resources)
-                                : (stock_routines.*Routine)(connection);
+                                : (original_routines.*Routine)(connection);
 }
 
 const char* GetErrorMessage(sqlite3* connection) {
   const ConnectionResources* const resources = FindResources(connection);
-  if (!IsAbandoned(resources)) return stock_routines.errmsg(connection);
+  if (!IsAbandoned(resources)) return original_routines.errmsg(connection);
   if (GetAbandonmentCode(*resources) == SQLITE_NOMEM) return sqlite3_errstr(SQLITE_NOMEM);
   return resources->abandon_reason == AbandonReason::kStackExhausted
              ? "SQLite exceeded its stack limit: the statement, or a view, trigger or value that "
@@ -62,13 +62,13 @@ Value CallToCompletion(Handle* handle, Arguments... arguments) {
   ConnectionResources* const resources = FindResources(handle);
   if (IsAbandoned(resources)) return Value();
   const ScopedResourceOwner owner_scope(resources);
-  return (stock_routines.*Routine)(handle, arguments...);
+  return (original_routines.*Routine)(handle, arguments...);
 }
 
 template <auto Routine, typename... Arguments>
 int CallWithJumpTarget(ConnectionResources& resources, Arguments... arguments) {
   AbandonableCall call(__builtin_frame_address(0));
-  if (sigsetjmp(call.jump_buffer, 0) == 0) return (stock_routines.*Routine)(arguments...);
+  if (sigsetjmp(call.jump_buffer, 0) == 0) return (original_routines.*Routine)(arguments...);
   pthread_sigmask(SIG_SETMASK, &call.signal_mask, nullptr);
   resources.abandon_reason = call.reason;
   return GetAbandonmentCode(resources);
@@ -81,7 +81,7 @@ int CallAbandonably(Handle* handle, Arguments... arguments) {
   const ScopedResourceOwner owner_scope(resources);
   // After a reentrant call, SQLite continues on the same connection.
   if (resources == nullptr || std::exchange(resources->is_in_abandonable_call, true)) {
-    return (stock_routines.*Routine)(handle, arguments...);
+    return (original_routines.*Routine)(handle, arguments...);
   }
   const int result_code = CallWithJumpTarget<Routine>(*resources, handle, arguments...);
   resources->is_in_abandonable_call = false;
@@ -96,7 +96,7 @@ int OpenConnection(const char* name, sqlite3** connection, int flags, const char
   const ScopedResourceOwner owner_scope(resources);
   // A call that holds the connection's mutex could never be abandoned.
   const int result_code =
-      stock_routines.open_v2(name, connection, flags | SQLITE_OPEN_NOMUTEX, vfs_name);
+      original_routines.open_v2(name, connection, flags | SQLITE_OPEN_NOMUTEX, vfs_name);
   if (*connection == nullptr) {
     delete resources;
   } else {
@@ -160,7 +160,7 @@ void GuardLinearRoutines() {
 
 // The other routines in use allocate nothing, and access only fields of the handle itself.
 void ReplaceRoutines() {
-  guarded_routines = stock_routines = *sqlite3_api;
+  guarded_routines = original_routines = *sqlite3_api;
   guarded_routines.open_v2 = OpenConnection;
   guarded_routines.prepare_v2 = PrepareStatement<&Routines::prepare_v2>;
   guarded_routines.prepare_v3 = PrepareStatement<&Routines::prepare_v3>;
@@ -185,11 +185,11 @@ void ReplaceRoutines() {
   guarded_routines.set_authorizer = SetAuthorizer;
   guarded_routines.malloc = [](int size) {
     const ScopedResourceOwner owner_scope(nullptr);  // The caller frees the block.
-    return stock_routines.malloc(size);
+    return original_routines.malloc(size);
   };
   guarded_routines.vfs_register = [](sqlite3_vfs* vfs, int is_default) {
     TrackOpenFiles(*vfs);
-    return stock_routines.vfs_register(vfs, is_default);
+    return original_routines.vfs_register(vfs, is_default);
   };
   sqlite3_api = &guarded_routines;
 }

@@ -64,7 +64,7 @@ class Runtime {
   // Runs `task` concurrently. The task may block. Callers bound their task count. It is queued only
   // while the system refuses another thread.
   virtual void Spawn(Task task) = 0;
-  // For work that can do without another task. Returns false instead of queueing.
+  // As Spawn, for optional concurrency. Returns false instead of queueing `task`.
   virtual bool TrySpawn(Task task) {
     Spawn(std::move(task));
     return true;
