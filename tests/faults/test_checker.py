@@ -205,7 +205,7 @@ def test_p6_existing_database_is_reported_missing(history: History) -> None:
 ])
 def test_availability_targets(history: History, kind: str, write_seconds: float,
                               failed_tenant: str, expected_promises: list[str]) -> None:
-    fault = Fault(kind, "http://victim", True, ["tenant"], start_time=0, end_time=10)
+    fault = Fault(kind, "http://target", True, ["tenant"], start_time=0, end_time=10)
     history.add("read", 0, 0.5).fault_id = fault.id
     history.add("write", 0, write_seconds).fault_id = fault.id
     history.add("write", 0, 1, FAILED, "FENCED").tenant = failed_tenant

@@ -31,10 +31,10 @@ def measure_recoveries(operations: list[Operation], faults: list[Fault]) -> list
 def is_error_allowed(operation: Operation, fault: Fault) -> bool:
     if operation.kind == "upgraded_write" and operation.error_code.startswith("SQLITE_BUSY"):
         return True  # Another writer came first, as it can on a local file.
-    is_sent_to_victim = any(url == fault.target for url, _, _ in operation.requests)
+    is_sent_to_target = any(url == fault.target for url, _, _ in operation.requests)
     if fault.kind.startswith("terminate"):
-        return operation.kind == "unbalanced_read" and is_sent_to_victim
-    return is_sent_to_victim or operation.tenant in fault.affected_tenants
+        return operation.kind == "unbalanced_read" and is_sent_to_target
+    return is_sent_to_target or operation.tenant in fault.affected_tenants
 
 
 def find_missed_targets(operations: list[Operation], recoveries: list[Recovery]) -> list[Violation]:

@@ -24,7 +24,7 @@ SETTLE_SECONDS = 3.0
 FAULT_INTERVAL_SECONDS = 0.85
 MAX_OVERLAPPING_FAULT_COUNT = 64
 
-Victim = TypeVar("Victim")
+Target = TypeVar("Target")
 
 
 class LoadProcess:
@@ -71,7 +71,7 @@ class Injector:
             time.sleep(PROBE_RETRY_SECONDS)
 
     def run_fault(self, fault: Fault, cause: ContextManager[None], duration_seconds: float,
-                  release_victim: Callable[[], None] = lambda: None,
+                  release_target: Callable[[], None] = lambda: None,
                   settle_seconds: float = 0) -> None:
         tenants = (fault.affected_tenants or self.tenants.get_plain())[:PROBED_TENANT_COUNT]
         fault.start_time = time.time()
@@ -81,8 +81,8 @@ class Injector:
                           for tenant in tenants for kind in ("read", "write")]
                 time.sleep(duration_seconds)
                 for probe in probes if fault.is_isolated else []:
-                    probe.result()  # The tenants must recover without the victim.
-            release_victim()
+                    probe.result()  # The tenants must recover without the target.
+            release_target()
             time.sleep(settle_seconds)
             fault.end_time = time.time()
             for probe in probes:
@@ -132,7 +132,7 @@ class Injector:
                         self.testbed.apply_store_rule(STORE_FAULTS[kind].rule),
                         self.random.uniform(0.5, STORE_FAULTS[kind].max_seconds)))
                 elif kind in NODE_FAULTS:
-                    node = self.take_victim(free_nodes, 1, futures)
+                    node = self.take_target(free_nodes, 1, futures)
                     definition = NODE_FAULTS[kind]
                     futures.append(executor.submit(
                         self.run_fault, self.make_fault(kind, node, False),
@@ -140,7 +140,7 @@ class Injector:
                         self.random.uniform(definition.min_seconds, definition.max_seconds),
                         partial(free_nodes.append, node)))
                 else:
-                    extension = self.take_victim(free_extensions, 0, futures)
+                    extension = self.take_target(free_extensions, 0, futures)
                     cause = (extension.restart_after_kill() if kind == "kill_extension"
                              else pause_process(extension.process))
                     futures.append(executor.submit(
@@ -151,11 +151,11 @@ class Injector:
         for future in futures:
             future.result()
 
-    def take_victim(self, free_victims: list[Victim], reserved_count: int,
-                    futures: list[Future[None]]) -> Victim:
+    def take_target(self, free_targets: list[Target], reserved_count: int,
+                    futures: list[Future[None]]) -> Target:
         """Waits until more than `reserved_count` are free. Raises the error of a failed fault."""
-        while len(free_victims) <= reserved_count:
+        while len(free_targets) <= reserved_count:
             for future in filter(Future.done, futures):
                 future.result()
             time.sleep(PROBE_RETRY_SECONDS)
-        return free_victims.pop(int(self.random.random() * len(free_victims)))
+        return free_targets.pop(int(self.random.random() * len(free_targets)))

@@ -80,7 +80,7 @@ def describe_operation(operation: Operation) -> str:
 @dataclass
 class Fault:
     kind: str
-    target: str = ""  # A node URL, if the fault has one victim.
+    target: str = ""  # A node URL, if the fault has one target.
     is_isolated: bool = False  # No other fault overlaps it.
     affected_tenants: list[str] = field(default_factory=list)  # Those placed on the target.
     id: str = field(default_factory=lambda: uuid.uuid4().hex)
