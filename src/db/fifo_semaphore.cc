@@ -1,22 +1,41 @@
 #include "db/fifo_semaphore.h"
 
+#include "util/cancellation.h"
+
 namespace coldpage {
 
-FifoSemaphore::Permit FifoSemaphore::Acquire(Duration timeout) {
+template <typename WaitFunction>
+FifoSemaphore::Permit FifoSemaphore::AcquirePermit(const WaitFunction& wait) {
   MutexLock lock(mutex_);
   if (free_count_ > 0) {
     --free_count_;
     return Permit(this);
   }
-  const TimePoint now = runtime_.GetTime();
-  const TimePoint deadline = timeout < kNoDeadline - now ? now + timeout : kNoDeadline;
   Waiter waiter{runtime_.CreateCondition()};
   const auto position = waiters_.insert(waiters_.end(), &waiter);
-  if (waiter.condition->WaitUntil(lock, deadline, [&] { return waiter.has_permit; })) {
-    return Permit(this);
-  }
+  wait(waiter, lock);
+  if (waiter.has_permit) return Permit(this);
   waiters_.erase(position);
   return nullptr;
+}
+
+FifoSemaphore::Permit FifoSemaphore::Acquire(Duration timeout) {
+  return AcquirePermit([&](Waiter& waiter, MutexLock& lock) {
+    const TimePoint now = runtime_.GetTime();
+    const TimePoint deadline = timeout < kNoDeadline - now ? now + timeout : kNoDeadline;
+    waiter.condition->WaitUntil(lock, deadline, [&] { return waiter.has_permit; });
+  });
+}
+
+Result<FifoSemaphore::Permit> FifoSemaphore::AcquireUnlessCancelled(
+    std::string_view resource_name) {
+  Status status;
+  Permit permit = AcquirePermit([&](Waiter& waiter, MutexLock& lock) {
+    status = WaitForResource(runtime_, *waiter.condition, lock, resource_name,
+                             [&] { return waiter.has_permit; });
+  });
+  RETURN_IF_ERROR(status);
+  return permit;
 }
 
 bool FifoSemaphore::IsExhausted() {

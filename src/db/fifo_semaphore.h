@@ -22,6 +22,8 @@ class FifoSemaphore {
 
   // Returns null if `timeout` passes first.
   Permit Acquire(Duration timeout);
+  // Waits as WaitForResource does.
+  Result<Permit> AcquireUnlessCancelled(std::string_view resource_name);
   // Returns whether Acquire would wait.
   bool IsExhausted();
   size_t GetWaiterCount();
@@ -32,6 +34,9 @@ class FifoSemaphore {
     bool has_permit = false;
   };
 
+  // If no permit is free, queues a Waiter for the duration of `wait(waiter, lock)`.
+  template <typename WaitFunction>
+  Permit AcquirePermit(const WaitFunction& wait);
   void Release();
 
   Runtime& runtime_;

@@ -26,8 +26,9 @@ std::string DescribeOwner(const Owner& owner) {
 }
 
 Status VerifyContent(EngineContext& engine, ContentVerifier& verifier, const Content& content) {
-  const MemoryPool::Grant memory = engine.bulk_memory.ReserveWithLowPriority(
-      GetObjectBytes(content), ContentVerifier::kMaxConcurrentObjectCount);
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   engine.bulk_memory.ReserveWithLowPriority(
+                       GetObjectBytes(content), ContentVerifier::kMaxConcurrentObjectCount));
   return verifier.VerifyContent(content, memory.concurrency);
 }
 

@@ -15,17 +15,15 @@ constexpr Duration kLockTimeout = std::chrono::minutes(10);
 // A program can exit inside a transaction, which then never releases the writer lock.
 constexpr Duration kShutdownLockTimeout = std::chrono::milliseconds(500);
 
-Status MakeBusyError() {
-  return {StatusCode::kOverloaded, "timeout while waiting for a flush or compaction"};
-}
+constexpr std::string_view kRewriteName = "a flush or compaction";
 
 Status CheckIsOpen(const CommitQueue& queue) {
   if (queue.IsOpen()) return {};
   return {StatusCode::kFenced, "another writer took the database over"};
 }
 
-MemoryPool::Grant ReserveRewriteMemory(EngineContext& engine, const Content& content,
-                                       RewriteKind kind) {
+Result<MemoryPool::Grant> ReserveRewriteMemory(EngineContext& engine, const Content& content,
+                                               RewriteKind kind) {
   const size_t concurrency =
       engine.options.is_short_lived ? engine.options.transfer_concurrency : kBackgroundConcurrency;
   const uint64_t database_bytes = uint64_t{content.page_count()} * content.page_size();
@@ -118,10 +116,10 @@ Status Maintenance::RunUrgently(const std::shared_ptr<CommitQueue>& queue,
 }
 
 Status Maintenance::RunRewrite(CommitQueue& queue, const KindSelector& select_kind) {
-  const FifoSemaphore::Permit rewrite_lock = rewrite_lock_.Acquire(kLockTimeout);
+  ASSIGN_OR_RETURN(const auto rewrite_lock, rewrite_lock_.AcquireUnlessCancelled(kRewriteName));
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
-  if (!rewrite_lock || (last_outcome_ && !last_outcome_->WaitUntil(deadline))) {
-    return MakeBusyError();
+  if (last_outcome_ && !last_outcome_->WaitUntil(deadline)) {
+    return MakeError(StatusCode::kOverloaded, "timeout while waiting for {}", kRewriteName);
   }
   const ManifestPointer source = queue.GetBase();
   const RewriteKind kind = select_kind(source->manifest.content());
@@ -153,11 +151,11 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
                                                    const ManifestPointer& source,
                                                    RewriteKind kind) {
   const FetchContext context{.priority = Priority::kBackground, .reason = "rewrite"};
-  FifoSemaphore::Permit permit =
-      (kind == RewriteKind::kFlush ? engine_.flush_permits : engine_.compaction_permits)
-          .Acquire(kLockTimeout);
-  if (!permit) return MakeBusyError();
-  MemoryPool::Grant memory = ReserveRewriteMemory(engine_, source->manifest.content(), kind);
+  FifoSemaphore& permits =
+      kind == RewriteKind::kFlush ? engine_.flush_permits : engine_.compaction_permits;
+  ASSIGN_OR_RETURN(auto permit, permits.AcquireUnlessCancelled(kRewriteName));
+  ASSIGN_OR_RETURN(MemoryPool::Grant memory,
+                   ReserveRewriteMemory(engine_, source->manifest.content(), kind));
   ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
   std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context, [this] { ScheduleCleanup(); });
   Content rewritten;

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "pack/pack.h"
+#include "util/cancellation.h"
 
 namespace coldpage {
 namespace {
 
+constexpr std::string_view kPoolResourceName = "memory that other large operations use";
 // An operation up to this size never waits. The limits on requests and flushes bound their number.
 constexpr uint64_t kMaxUnreservedPageBytes = kMiB;
 // The page inventory, the page map and the join index take about 128 bytes for a page of 4 KiB.
@@ -21,24 +23,28 @@ uint64_t EstimatePeakBytes(uint64_t page_bytes, size_t concurrency) {
 
 }  // namespace
 
-MemoryPool::Grant MemoryPool::Reserve(uint64_t page_bytes, size_t max_concurrency) {
-  if (limit_bytes_ == 0 || page_bytes <= kMaxUnreservedPageBytes) return {max_concurrency};
+Result<MemoryPool::Grant> MemoryPool::Reserve(uint64_t page_bytes, size_t max_concurrency) {
+  if (limit_bytes_ == 0 || page_bytes <= kMaxUnreservedPageBytes) return Grant{max_concurrency};
   const uint64_t max_bytes = limit_bytes_ / 4 * 3;
   size_t concurrency = max_concurrency;
   while (concurrency > 1 && EstimatePeakBytes(page_bytes, concurrency) > max_bytes) --concurrency;
   const uint64_t byte_count = std::min(EstimatePeakBytes(page_bytes, concurrency), max_bytes);
 
-  const FifoSemaphore::Permit turn = queue_.Acquire(Duration::max());
+  ASSIGN_OR_RETURN(const auto turn, queue_.AcquireUnlessCancelled(kPoolResourceName));
   MutexLock lock(mutex_);
-  while (reserved_bytes_ + byte_count > limit_bytes_)
-    memory_released_->WaitUntil(lock, kNoDeadline);
+  const auto is_available = [&]() REQUIRES(mutex_) {
+    return reserved_bytes_ + byte_count <= limit_bytes_;
+  };
+  RETURN_IF_ERROR(
+      WaitForResource(runtime_, *memory_released_, lock, kPoolResourceName, is_available));
   reserved_bytes_ += byte_count;
-  return {concurrency, {this, Releaser{byte_count}}};
+  return Grant{concurrency, {this, Releaser{byte_count}}};
 }
 
-MemoryPool::Grant MemoryPool::ReserveWithLowPriority(uint64_t page_bytes, size_t max_concurrency) {
-  if (page_bytes <= kMaxUnreservedPageBytes) return {max_concurrency};
-  const FifoSemaphore::Permit turn = low_priority_queue_.Acquire(Duration::max());
+Result<MemoryPool::Grant> MemoryPool::ReserveWithLowPriority(uint64_t page_bytes,
+                                                             size_t max_concurrency) {
+  if (page_bytes <= kMaxUnreservedPageBytes) return Grant{max_concurrency};
+  ASSIGN_OR_RETURN(const auto turn, low_priority_queue_.AcquireUnlessCancelled(kPoolResourceName));
   return Reserve(page_bytes, max_concurrency);
 }
 

@@ -20,20 +20,23 @@ class MemoryPool {
 
   // Zero `limit_bytes` means no limit.
   MemoryPool(Runtime& runtime, uint64_t limit_bytes)
-      : limit_bytes_(limit_bytes),
+      : runtime_(runtime),
+        limit_bytes_(limit_bytes),
         queue_(runtime, 1),
         low_priority_queue_(runtime, 1),
         memory_released_(runtime.CreateCondition()) {}
 
   // Blocks until there is memory to process `page_bytes` on up to `max_concurrency` tasks. One
   // operation gets three quarters of the pool at most, and uses fewer tasks to fit.
-  Grant Reserve(uint64_t page_bytes, size_t max_concurrency);
+  // Fails as WaitForResource does.
+  Result<Grant> Reserve(uint64_t page_bytes, size_t max_concurrency);
   // The same, but a caller of Reserve waits behind at most one of these.
-  Grant ReserveWithLowPriority(uint64_t page_bytes, size_t max_concurrency);
+  Result<Grant> ReserveWithLowPriority(uint64_t page_bytes, size_t max_concurrency);
 
  private:
   void Release(uint64_t byte_count);
 
+  Runtime& runtime_;
   const uint64_t limit_bytes_;
   FifoSemaphore queue_;  // Its holder is the next to get memory.
   FifoSemaphore low_priority_queue_;

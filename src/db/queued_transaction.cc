@@ -71,9 +71,10 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
     PageChanges& changes, const std::shared_ptr<UploadBatch>& uploads) {
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
-  MemoryPool::Grant memory =
+  ASSIGN_OR_RETURN(
+      MemoryPool::Grant memory,
       engine.commit_memory.Reserve(changes.ListChangedPages().size() * changes.GetPageSize(),
-                                   engine.options.transfer_concurrency);
+                                   engine.options.transfer_concurrency));
   ASSIGN_OR_RETURN(Content commit,
                    EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
                                 {engine.runtime, *uploads, loader, memory.concurrency}));

@@ -96,7 +96,8 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
       engine.runtime, content.objects_size() + 1, kCopyConcurrency, [&](size_t index) -> Status {
         if (index == 0) {
           // The store copies the objects. Only the boot hint can pass through memory.
-          const MemoryPool::Grant memory = engine.bulk_memory.Reserve(content.boot().length(), 1);
+          ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                           engine.bulk_memory.Reserve(content.boot().length(), 1));
           LogHintError(destination, source.GetReader().GetLoader().CopyHints(
                                         snapshot, destination.GetName(), content));
           return {};
@@ -121,8 +122,10 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
   ASSIGN_OR_RETURN(const std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
   RETURN_IF_ERROR(PrepareDestination(*database));
   EngineContext& context = database->GetEngine();
-  const MemoryPool::Grant memory = context.bulk_memory.ReserveWithLowPriority(
-      uint64_t{pages->GetPageCount()} * pages->GetPageSize(), context.options.transfer_concurrency);
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   context.bulk_memory.ReserveWithLowPriority(
+                       uint64_t{pages->GetPageCount()} * pages->GetPageSize(),
+                       context.options.transfer_concurrency));
   SnapshotLoader& loader = database->GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
   RETURN_IF_ERROR(ReplaceDatabase(
@@ -176,9 +179,10 @@ Status ExportDatabase(Engine& engine, const std::string& database_name,
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   ASSIGN_OR_RETURN(const auto snapshot, ReadSource(*database, options.version_selector));
   EngineContext& context = database->GetEngine();
-  const MemoryPool::Grant memory = context.bulk_memory.ReserveWithLowPriority(
-      uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize(),
-      context.options.transfer_concurrency);
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   context.bulk_memory.ReserveWithLowPriority(
+                       uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize(),
+                       context.options.transfer_concurrency));
   return ExportSnapshot(engine.GetRuntime(), snapshot, file_path,
                         {options.should_overwrite, memory.concurrency, options.report_progress,
                          options.observe_write});

@@ -84,8 +84,8 @@ class JoinIndexBuilder {
     if (pages_.GetPageCount() != 0) {
       if (const Result<DatabaseHeader> header = ReadDatabaseHeader(pages_); header.ok()) {
         usable_size_ = header->usable_size;
-        for (TreeSchema& schema : ReadTreeSchemas(pages_, options_))
-          sources_.push_back({std::move(schema)});
+        ASSIGN_OR_RETURN(auto schemas, ReadTreeSchemas(pages_, options_));
+        for (TreeSchema& schema : schemas) sources_.push_back({std::move(schema)});
       }
     }
     RETURN_IF_ERROR(ListLeaves());

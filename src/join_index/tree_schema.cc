@@ -294,18 +294,19 @@ uint32_t TreeSchema::ComputeSchemaChecksum() const {
   return ComputeChecksum(description);
 }
 
-std::vector<TreeSchema> ReadTreeSchemas(PageSource& pages, const JoinIndexBuildOptions& options) {
+Result<std::vector<TreeSchema>> ReadTreeSchemas(PageSource& pages,
+                                                const JoinIndexBuildOptions& options) {
   const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
-  if (!header.ok()) return {};
+  if (!header.ok()) return std::vector<TreeSchema>();
   const Result<std::vector<SchemaEntry>> entries = ReadSchema(pages, *header);
   Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
-  if (!entries.ok() || !connection.ok()) return {};
+  if (!entries.ok() || !connection.ok()) return std::vector<TreeSchema>();
 
   TableMap tables;
-  RunWithSqliteCpuLimit(kMaxSchemaCpuTime, [&] {
+  RETURN_IF_ERROR(RunWithSqliteCpuLimit(kMaxSchemaCpuTime, [&] {
     tables = ReadDeclaredTables(connection->get(), *entries);
     connection->reset();  // A node counts its memory only within this call.
-  });
+  }));
   std::map<std::string, PageNumber> root_pages;
   for (const SchemaEntry& entry : *entries) {
     if (entry.root_page > 1) root_pages[entry.name] = entry.root_page;

@@ -41,6 +41,7 @@ struct TreeSchema {
 
 // Returns the trees of the user's tables and indexes, ordered by root page. Returns none if SQLite
 // cannot load the schema.
-std::vector<TreeSchema> ReadTreeSchemas(PageSource& pages, const JoinIndexBuildOptions& options);
+Result<std::vector<TreeSchema>> ReadTreeSchemas(PageSource& pages,
+                                                const JoinIndexBuildOptions& options);
 
 }  // namespace coldpage

@@ -192,8 +192,8 @@ Result<std::vector<std::string>> CheckSchema(PageSource& pages) {
   SchemaChecker checker(std::move(connection), SqliteHandle(empty_connection));
   if (code != SQLITE_OK) return Status(StatusCode::kInternal, sqlite3_errstr(code));
   std::vector<std::string> problems;
-  RunWithSqliteCpuLimit(kMaxSchemaCpuTime,
-                        [&] { problems = std::move(checker).ListProblems(schema); });
+  RETURN_IF_ERROR(RunWithSqliteCpuLimit(
+      kMaxSchemaCpuTime, [&] { problems = std::move(checker).ListProblems(schema); }));
   return problems;
 }
 

@@ -10,6 +10,7 @@
 #include "server/json_writer.h"
 #include "server/limits.h"
 #include "server/upload_file.h"
+#include "util/cancellation.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -93,6 +94,8 @@ uint64_t SumBlockChecksums(uint64_t offset, std::string_view bytes) {
 }  // namespace
 
 HttpResponse AdminEndpoint::HandleRequest(HttpExchange& exchange) {
+  const CancellationCheck is_cancelled = [&] { return exchange.IsClientDisconnected(); };
+  const CancellationScope cancellation_scope(&is_cancelled);
   Result<HttpResponse> response = RouteRequest(exchange);
   return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
 }

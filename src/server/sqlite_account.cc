@@ -26,30 +26,41 @@ class SchemaAccount {
 
   bool TryAdd(int64_t byte_count) {
     if (used_bytes_ + byte_count > max_bytes) return false;
-    used_bytes_ += byte_count;
     // The holder of the permit can need any of SQLite's mutexes.
-    if (used_bytes_ > kAllowanceBytes && !permit_ && !HoldsSqliteMutex()) {
-      static auto* const semaphore = new FifoSemaphore(GetSystemRuntime(), 1);
-      permit_ = semaphore->Acquire(Duration::max());
+    if (byte_count > 0 && used_bytes_ + byte_count > kAllowanceBytes && !permit_ &&
+        !HoldsSqliteMutex()) {
+      if (wait_status_.ok()) wait_status_ = AcquirePermit();
+      if (!wait_status_.ok()) return false;
     }
+    used_bytes_ += byte_count;
     return true;
   }
+
+  const Status& GetWaitStatus() const { return wait_status_; }
 
  private:
   static constexpr int64_t kAllowanceBytes = kMiB;
 
+  Status AcquirePermit() {
+    static auto* const semaphore = new FifoSemaphore(GetSystemRuntime(), 1);
+    ASSIGN_OR_RETURN(permit_, semaphore->AcquireUnlessCancelled("memory to parse a large schema"));
+    return {};
+  }
+
   SchemaAccount* const previous_;
   int64_t used_bytes_ = 0;
   FifoSemaphore::Permit permit_;
+  Status wait_status_;
 };
 
 }  // namespace
 
 void InstallSqliteMemoryAccounting(uint64_t max_schema_bytes) {
   SchemaAccount::max_bytes = static_cast<int64_t>(max_schema_bytes);
-  SetSqliteCpuLimiter([](Duration max_cpu_time, const std::function<void()>& run) {
+  SetSqliteCpuLimiter([](Duration max_cpu_time, const std::function<void()>& run) -> Status {
     SchemaAccount account;
-    RunWithCpuTimeWatch(max_cpu_time, run);
+    RETURN_IF_ERROR(RunWithCpuTimeWatch(max_cpu_time, run));
+    return account.GetWaitStatus();
   });
   SetSqliteMemoryChargeFunction([](int64_t byte_count) {
     if (current_account != nullptr) return current_account->TryAdd(byte_count);

@@ -3,12 +3,15 @@
 namespace coldpage {
 namespace {
 
-decltype(&RunWithSqliteCpuLimit) cpu_limiter = [](Duration, const auto& run) { run(); };
+decltype(&RunWithSqliteCpuLimit) cpu_limiter = [](Duration, const auto& run) {
+  run();
+  return Status();
+};
 
 }  // namespace
 
-void RunWithSqliteCpuLimit(Duration max_cpu_time, const std::function<void()>& run) {
-  cpu_limiter(max_cpu_time, run);
+Status RunWithSqliteCpuLimit(Duration max_cpu_time, const std::function<void()>& run) {
+  return cpu_limiter(max_cpu_time, run);
 }
 
 void SetSqliteCpuLimiter(decltype(&RunWithSqliteCpuLimit) limiter) { cpu_limiter = limiter; }

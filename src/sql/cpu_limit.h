@@ -10,8 +10,9 @@
 namespace coldpage {
 
 // Runs `run`. Once it has used `max_cpu_time`, its SQLite calls fail with SQLITE_INTERRUPT. There
-// is no limit unless SetSqliteCpuLimiter was called.
-void RunWithSqliteCpuLimit(Duration max_cpu_time, const std::function<void()>& run);
+// is no limit unless SetSqliteCpuLimiter was called. Returns an error if the limiter's wait for
+// memory failed, which invalidates the results of `run`.
+Status RunWithSqliteCpuLimit(Duration max_cpu_time, const std::function<void()>& run);
 
 // Call it before other threads use SQLite.
 void SetSqliteCpuLimiter(decltype(&RunWithSqliteCpuLimit) limiter);

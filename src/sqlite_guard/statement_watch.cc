@@ -77,11 +77,12 @@ void StatementWatch::CheckThread() {
   if (cpu_time - *cpu_time_at_stop_ >= kGraceCpuTime) target_.RequestStop();
 }
 
-void RunWithCpuTimeWatch(Duration max_cpu_time, const std::function<void()>& run) {
+Status RunWithCpuTimeWatch(Duration max_cpu_time, const std::function<void()>& run) {
   const pthread_t thread = pthread_self();
   const Duration end_cpu_time = GetCpuTime(thread) + max_cpu_time;
   const StatementWatch watch([&] { return GetCpuTime(thread) >= end_cpu_time; });
   run();
+  return {};
 }
 
 }  // namespace coldpage

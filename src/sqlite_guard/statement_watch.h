@@ -32,6 +32,6 @@ class StatementWatch : public boost::intrusive::list_base_hook<> {
 };
 
 // Implements RunWithSqliteCpuLimit.
-void RunWithCpuTimeWatch(Duration max_cpu_time, const std::function<void()>& run);
+Status RunWithCpuTimeWatch(Duration max_cpu_time, const std::function<void()>& run);
 
 }  // namespace coldpage

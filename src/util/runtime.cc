@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/cancellation.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -24,7 +25,9 @@ Status RunInParallel(Runtime& runtime, size_t item_count, size_t concurrency,
   // A task that starts after the last item touches only `state`, so it can outlive this call.
   const auto state = std::make_shared<State>();
   state->item_finished = runtime.CreateCondition();
-  const auto run_items = [state, item_count, &run_item] {
+  const auto run_items = [state, item_count, &run_item,
+                          is_cancelled = CancellationScope::GetCurrentCheck()] {
+    const CancellationScope cancellation_scope(is_cancelled);
     MutexLock lock(state->mutex);
     while (state->next_index < item_count && state->first_error.ok()) {
       const size_t index = state->next_index++;
