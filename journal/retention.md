@@ -85,9 +85,10 @@ needs no change to `cleanup.pml`.
 | The owner remembers | Lost on eviction or a crash | Rejected. |
 | A marker key by due time | 1 PUT for each 20 minutes in which a tenant flushes, and 1 LIST for each node every 5 minutes | Chosen. |
 
-Commits that stay in the log leave no garbage and write no marker. Neither do a successful import
-or fork: a marker before each would add 2 million PUTs and cleanups to a migration. The price is that
-only `gc` finds an import that crashed in its first second.
+Commits that stay in the log leave no garbage and write no marker. An import or fork at first wrote
+one only after a second, so only `gc` found the uploads of an earlier crash. It now writes the marker
+in the round of its takeover, and deletes it in the background. A fork still takes 4 rounds, and a
+migration of 2 million tenants takes 2 million more PUTs and DELETEs, but no more cleanups.
 
 At first only nodes read the markers, so the extension or the CLI alone never deleted anything. Now
 a process that has written reads them too. It leaves other owners' databases alone until their markers

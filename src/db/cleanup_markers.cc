@@ -14,9 +14,7 @@ constexpr size_t kTimeDigitCount = 15;
 constexpr size_t kCleanupConcurrency = 4;
 // A distant due time is rounded by this fraction of the restore window.
 constexpr uint64_t kDistantBucketCount = 8;
-// Most forks and small imports end sooner, and need no marker.
-constexpr Duration kUploadMarkerDelay = std::chrono::seconds(1);
-constexpr Duration kBriefListTimeout = std::chrono::seconds(1);
+constexpr Duration kBriefRequestTimeout = std::chrono::seconds(1);
 
 struct Marker {
   uint64_t due_time = 0;
@@ -70,27 +68,19 @@ Status WriteCleanupMarker(EngineContext& engine, const std::string& database_nam
   return SendMarkerRequest(engine, StoreMethod::kPut, {due_time, database_name});
 }
 
-Status RunWithCleanupMarker(EngineContext& engine, const std::string& database_name,
-                            const std::function<Status()>& upload_and_publish) {
-  const Future<Status> result(engine.runtime);
-  const TimePoint marker_time = engine.runtime.GetTime() + kUploadMarkerDelay;
-  return RunInParallel(engine.runtime, 2, 2, [&](size_t index) -> Status {
-    if (index == 0) {
-      result.SetValue(upload_and_publish());
-      return result.WaitForValue();
-    }
-    if (result.WaitUntil(marker_time)) return {};
-    // An odd due time differs from the rounded ones, whose markers other garbage depends on.
-    const Marker marker{GetGarbageDueTime(engine) | 1, database_name};
-    Status status = SendMarkerRequest(engine, StoreMethod::kPut, marker);
-    if (status.ok() && result.WaitForValue().ok()) {
-      status = SendMarkerRequest(engine, StoreMethod::kDelete, marker);
-    }
-    if (!status.ok()) {
-      GetLogger().warn("cannot update the cleanup marker of database {}: {}", database_name,
-                       status.ToString());
-    }
-    return {};
+Result<std::string> WriteUploadMarker(EngineContext& engine, const std::string& database_name) {
+  // An odd due time differs from the rounded ones, whose markers other garbage depends on.
+  const Marker marker{GetGarbageDueTime(engine) | 1, database_name};
+  RETURN_IF_ERROR(SendMarkerRequest(engine, StoreMethod::kPut, marker));
+  return GetMarkerKey(marker);
+}
+
+void StartMarkerDeletion(EngineContext& engine, std::string key) {
+  engine.marker_deletions.Spawn([&engine, key = std::move(key)] {
+    FetchOptions options = GetMarkerFetchOptions();
+    options.timeout = kBriefRequestTimeout;
+    // A marker that remains only causes a cleanup that finds nothing.
+    std::ignore = engine.scheduler.Execute({.method = StoreMethod::kDelete, .key = key}, options);
   });
 }
 
@@ -105,7 +95,7 @@ Status ProcessCleanupMarkers(
     return SendMarkerRequest(engine, StoreMethod::kDelete, marker);
   };
   FetchOptions list_options = GetMarkerFetchOptions();
-  if (selection.is_brief) list_options.timeout = kBriefListTimeout;
+  if (selection.is_brief) list_options.timeout = kBriefRequestTimeout;
   const Status status = engine.scheduler.ListAll(
       {.method = StoreMethod::kList, .key = std::string(kMarkerPrefix)}, list_options,
       [&](const StoreResponse& page) -> Status {

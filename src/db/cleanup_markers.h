@@ -16,10 +16,10 @@ uint64_t GetGarbageDueTime(const EngineContext& engine);
 Status WriteCleanupMarker(EngineContext& engine, const std::string& database_name,
                           uint64_t due_time);
 
-// Runs `upload_and_publish`. If that takes more than a second, a marker exists until it succeeds,
-// so that its uploads are collected after a crash. Blocks.
-Status RunWithCleanupMarker(EngineContext& engine, const std::string& database_name,
-                            const std::function<Status()>& upload_and_publish);
+// Writes a marker for the uploads of one import or fork, and returns its key. Blocks.
+Result<std::string> WriteUploadMarker(EngineContext& engine, const std::string& database_name);
+// Deletes that marker, once the uploads are published. Does not block.
+void StartMarkerDeletion(EngineContext& engine, std::string key);
 
 struct MarkerSelection {
   // Called for each due marker in turn, with the time since it became due.

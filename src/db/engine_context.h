@@ -55,6 +55,8 @@ struct EngineContext {
   const std::shared_ptr<FleetState> fleet_state = FleetState::Create(scheduler);
   DeletionLog deletion_log{scheduler};
   TaskGroup tasks{runtime};
+  // Shutdown waits for these, since destruction cancels their requests.
+  TaskGroup marker_deletions{runtime};
   StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
   StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.
   StoreProbe probe{scheduler, tasks};

@@ -59,6 +59,7 @@ EngineImplementation::~EngineImplementation() {
   context_.destruction.Set();
   context_.scheduler.Shutdown();
   context_.tasks.WaitForTasks();
+  context_.marker_deletions.WaitForTasks();
 }
 
 Status EngineImplementation::Start() {
@@ -215,6 +216,7 @@ Status EngineImplementation::Shutdown() {
       status = std::move(lease_status);
     }
   }
+  context_.marker_deletions.WaitForTasks();
   shutdown_result_.SetValue(status);
   return status;
 }

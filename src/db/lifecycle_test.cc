@@ -84,7 +84,8 @@ TEST_F(LifecycleTest, ForkTakesFourRoundsAndUploadsOnlyManifests) {
   const TimePoint start_time = runtime_.GetTime();
   ASSERT_OK(ForkDatabase(engine_, "source", "second", {.stores_size_class = false}));
   EXPECT_LE(runtime_.GetTime() - start_time, 4 * kStoreDelay);
-  EXPECT_EQ(tool_->store->GetCounters().put_count, 2);
+  EXPECT_EQ(tool_->store->GetCounters().put_count, 3);
+  EXPECT_EQ(tool_->CountRequests(StoreMethod::kPut, "cleanup/"), 1);
   EXPECT_TRUE(store_.GetObject(GetBootHintKey("second")));
 }
 
@@ -106,7 +107,6 @@ TEST_F(LifecycleTest, NodesCollectTheUploadsOfACrashedImport) {
   options_.retention.cleanup_interval = 5s;
   TestProcess& importer = StartProcess();
   const auto crash = [&] {
-    runtime_.SleepFor(2s);
     importer.Disconnect();
     return Status(StatusCode::kIoError, "crash");
   };
@@ -120,12 +120,21 @@ TEST_F(LifecycleTest, NodesCollectTheUploadsOfACrashedImport) {
               testing::ElementsAre(GetManifestKey("name")));
 }
 
-TEST_F(LifecycleTest, SlowImportLeavesNoCleanupMarker) {
-  const auto delay = [&] {
-    runtime_.SleepFor(2s);
-    return Status();
-  };
-  ASSERT_OK(ImportDatabase(engine_, file_path_, "name", {.verify_file = delay}));
+TEST_F(LifecycleTest, NoUploadPrecedesItsCleanupMarker) {
+  ASSERT_OK(ImportDatabase(engine_, file_path_, "source"));
+  tool_->store->SetFaultHook([](const StoreRequest& request) {
+    return request.key.starts_with("cleanup/") ? StoreFault::Fail(StatusCode::kPermissionDenied)
+                                               : StoreFault();
+  });
+  EXPECT_STATUS(ImportDatabase(engine_, file_path_, "name"), kPermissionDenied);
+  EXPECT_STATUS(ForkDatabase(engine_, "source", "name"), kPermissionDenied);
+  EXPECT_THAT(store_.ListKeys(GetDatabasePrefix("name")),
+              testing::ElementsAre(GetManifestKey("name")));
+}
+
+TEST_F(LifecycleTest, SuccessfulImportLeavesNoCleanupMarker) {
+  ASSERT_OK(ImportDatabase(engine_, file_path_, "name"));
+  ASSERT_OK(engine_.Shutdown());
   EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
 }
 

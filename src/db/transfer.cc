@@ -5,6 +5,7 @@
 //  2. That takeover keeps the pages of an existing database. One write replaces them at the end and
 //     retains them as a restore point, so no failure loses them.
 //  3. A fork copies every object, so databases never share one.
+//  4. A cleanup marker exists from before the first upload until the uploads are published.
 
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
@@ -34,24 +35,30 @@ Status PrepareDestination(DatabaseHandle& database) {
 Status ReplaceDatabase(
     DatabaseHandle& database, bool should_overwrite,
     const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
+  EngineContext& engine = database.GetEngine();
   WriteAccess access;
+  std::string marker_key;
   bool follows_unfinished_attempt = false;
   RETURN_IF_ERROR(RunValidatedExclusiveWrite(
       database, true, should_overwrite ? ManifestCheck() : CheckIsNotLive,
       [&](WriteAccess& granted) -> Status {
         follows_unfinished_attempt |=
             granted.queue->GetBase()->manifest.state() == Manifest::CREATING;
-        RETURN_IF_ERROR(PublishTakeover(database, *granted.queue));
+        RETURN_IF_ERROR(RunInParallel(engine.runtime, 2, 2, [&](size_t index) -> Status {
+          if (index == 0) return PublishTakeover(database, *granted.queue);
+          if (!marker_key.empty()) return {};
+          ASSIGN_OR_RETURN(marker_key, WriteUploadMarker(engine, database.GetName()));
+          return {};
+        }));
         access = std::move(granted);
         return {};
       }));
   const std::shared_ptr<UploadBatch> uploads = access.queue->StartUploads(GetTransferContext());
-  Status status = RunWithCleanupMarker(database.GetEngine(), database.GetName(), [&]() -> Status {
-    ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
-    return PublishReplacement(database, *access.queue, std::move(content), uploads).status();
-  });
-  if (!status.ok() || follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
-  return status;
+  ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
+  RETURN_IF_ERROR(PublishReplacement(database, *access.queue, std::move(content), uploads));
+  if (follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
+  StartMarkerDeletion(engine, std::move(marker_key));
+  return {};
 }
 
 Result<std::shared_ptr<Snapshot>> ReadSource(DatabaseHandle& source, const std::string& selector) {
