@@ -106,3 +106,11 @@ A fork takes four rounds: both manifests, the `CREATING` manifest, all copies an
 final manifest. Reading the two manifests one after the other made it five. Copies keep their
 sequence and nonce, so the fork of an import has the same `Content`, and its boot hint is a
 `CopyObject` too. It uploads only its two manifests.
+
+## Memory of cleanup and replay
+
+A week at the maximum commit rate leaves 1.2 million objects. Cleanup kept their listing and a
+`std::set` of their ids. It now keeps 2,000 listed objects, lists a longer prefix twice, and reserves
+48 bytes for each object for a sorted array of ids. Replays reserve 36 MiB, and release the excess
+once the chain is read. Both use a pool of their own: an export holds its replayed log while it waits
+for bulk memory, which would deadlock in one pool.

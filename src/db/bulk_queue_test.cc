@@ -10,6 +10,7 @@ class BulkQueueTest : public EngineFixture {
  protected:
   BulkQueueTest() {
     options_.bulk_memory_bytes = 4 * kMiB;
+    options_.history_memory_bytes = 2 * kMiB;
     tool_ = &StartProcess();
     engine_ = tool_->engine.get();
     RunSqlOnFile(file_path_, "CREATE TABLE items AS SELECT randomblob(2000000)");
@@ -40,6 +41,29 @@ TEST_F(BulkQueueTest, WaitEndsAtTimeoutOrCancellation) {
   EXPECT_THAT(RunBulkOperations(), testing::Each(StatusCode::kCancelled));
   grant.reservation.reset();
   EXPECT_THAT(RunBulkOperations(), testing::Each(StatusCode::kOk));
+}
+
+TEST_F(BulkQueueTest, ReplaysAndLongCleanupsWaitForHistoryMemory) {
+  const std::string version = std::to_string(GetValueOrThrow(tool_->Increment()).version);
+  ASSERT_OK(tool_->Increment());
+  ASSERT_OK(CompactDatabase(*engine_, kTenant));
+  for (ObjectName name; name.sequence() < 25'000; name.set_sequence(name.sequence() + 1)) {
+    store_.PutObject(GetObjectKey("large", name), "");
+  }
+  const auto run_operations = [&] {
+    const TransferOptions options{.version_selector = version};
+    return std::vector{
+        ExportDatabase(*engine_, kTenant, directory_.GetPath("past.db"), options).code(),
+        ForkDatabase(*engine_, kTenant, "fork", options).code(),
+        VerifyDatabase(*engine_, kTenant).status().code(),
+        RestoreDatabase(*engine_, kTenant, version).status().code(),
+        CollectGarbage(*engine_, "large", /*is_dry_run=*/true).status().code()};
+  };
+  MemoryPool::Grant grant = GetValueOrThrow(GetContext().history_memory.ReserveBytes(kGiB));
+  EXPECT_THAT(run_operations(), testing::Each(StatusCode::kOverloaded));
+  EXPECT_OK(CollectGarbage(*engine_, kTenant, /*is_dry_run=*/false));
+  grant.ShrinkReservation(kKiB);
+  EXPECT_THAT(run_operations(), testing::Each(StatusCode::kOk));
 }
 
 TEST_F(BulkQueueTest, CancellationReachesParallelItems) {

@@ -1,5 +1,8 @@
 #include "db/cleanup.h"
 
+#include <algorithm>
+#include <deque>
+
 #include "db/catalog.h"
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
@@ -13,6 +16,8 @@ namespace {
 
 constexpr size_t kDeleteConcurrency = 16;
 constexpr size_t kDatabaseConcurrency = 32;
+// Past this count, sealed objects are listed a second time instead of being kept in memory.
+constexpr uint64_t kMaxBufferedObjectCount = 2000;
 
 uint64_t GetModificationTime(const ListedObject& object) {
   return ToWholeMilliseconds(object.last_modified.time_since_epoch());
@@ -49,7 +54,8 @@ class CleanupRun {
            engine_.GetUnixMilliseconds();
   }
 
-  // Sets `objects_` and `manifest_`.
+  Status RefreshManifest();
+  // Sets `objects_`, `object_count_` and `manifest_`.
   Status ReadState();
   PendingUploads FindPendingUploads() const;
   // Replaces `manifest_` by a successor without expired entries and abandoned uploads.
@@ -57,7 +63,7 @@ class CleanupRun {
   // Returns the version below which no leaf is needed, or zero if all are.
   Result<uint64_t> FindArchiveStart(const Manifest& expired);
   Status PublishExpiry(const PendingUploads& pending, uint64_t archive_start);
-  Result<std::vector<ListedObject>> FindDeadObjects() const;
+  Status DeleteDeadObjects();
   Result<std::vector<ListedObject>> FindOutdatedHints() const;
   Status DeleteObjects(const std::vector<ListedObject>& objects);
 
@@ -66,19 +72,36 @@ class CleanupRun {
   const bool is_dry_run_;
   const FetchContext context_{.priority = Priority::kBackground, .reason = "cleanup"};
   ArchiveReader archive_{engine_.scheduler, context_, /*caches_nodes=*/true};
-  std::vector<ListedObject> objects_;
+  std::vector<ListedObject> objects_;  // Includes every hint and every unsealed object.
+  uint64_t object_count_ = 0;
   Manifest manifest_;  // Published, except in a dry run.
   CleanupReport report_;
 };
 
+Status CleanupRun::RefreshManifest() {
+  ASSIGN_OR_RETURN(const ManifestPointer latest, database_.GetReader().GetTracker().Refresh());
+  manifest_ = latest->manifest;
+  return {};
+}
+
 Status CleanupRun::ReadState() {
-  ASSIGN_OR_RETURN(objects_, ListDatabaseObjects(engine_.scheduler, database_.GetName()));
+  objects_.clear();
+  object_count_ = 0;
+  const auto add_objects = [&](const std::vector<ListedObject>& objects) -> Status {
+    for (const ListedObject& object : objects) {
+      if (++object_count_ == kMaxBufferedObjectCount) RETURN_IF_ERROR(RefreshManifest());
+      const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
+      if (object_count_ > kMaxBufferedObjectCount && name && IsSealed(*name, manifest_)) continue;
+      objects_.push_back(object);
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(ListDatabaseObjects(engine_.scheduler, database_.GetName(), add_objects));
   if (objects_.empty()) {
     return MakeError(StatusCode::kNoSuchDatabase, "database {:?} does not exist",
                      database_.GetName());
   }
-  ASSIGN_OR_RETURN(const ManifestPointer stored, database_.GetReader().GetTracker().Refresh());
-  manifest_ = stored->manifest;
+  RETURN_IF_ERROR(RefreshManifest());
   // Every writer publishes a manifest before it uploads, so this one was lost. Its objects are the
   // only copy of the data.
   if (manifest_.state() == Manifest::ABSENT) {
@@ -100,8 +123,7 @@ Result<CleanupResult> CleanupRun::Run() {
   }
   const PendingUploads pending = FindPendingUploads();
   RETURN_IF_ERROR(ExpireAndSeal(pending));
-  ASSIGN_OR_RETURN(const auto dead_objects, FindDeadObjects());
-  RETURN_IF_ERROR(DeleteObjects(dead_objects));
+  RETURN_IF_ERROR(DeleteDeadObjects());
   ASSIGN_OR_RETURN(const auto outdated_hints, FindOutdatedHints());
   RETURN_IF_ERROR(DeleteObjects(outdated_hints));
   const bool has_emptied_prefix =
@@ -206,24 +228,43 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
   return {};
 }
 
-Result<std::vector<ListedObject>> CleanupRun::FindDeadObjects() const {
-  ASSIGN_OR_RETURN(const auto referenced,
-                   ReadReferencedObjects(engine_.scheduler, manifest_, context_.priority));
+Status CleanupRun::DeleteDeadObjects() {
+  // Bases share objects, and duplicate ids are removed after every `object_count_` visits.
+  const uint64_t max_id_count = 2 * object_count_;
+  ASSIGN_OR_RETURN(const auto memory,
+                   engine_.history_memory.ReserveBytes(max_id_count * sizeof(ObjectId)));
+  std::deque<ObjectId> referenced;
+  const auto sort_unique_ids = [&] {
+    std::sort(referenced.begin(), referenced.end());
+    referenced.erase(std::unique(referenced.begin(), referenced.end()), referenced.end());
+  };
+  uint64_t visit_count = 0;
+  RETURN_IF_ERROR(VisitReferencedObjects(engine_.scheduler, manifest_, context_.priority,
+                                         [&](const ObjectId& id) {
+                                           referenced.push_back(id);
+                                           if (++visit_count % object_count_ == 0)
+                                             sort_unique_ids();
+                                         }));
+  sort_unique_ids();
   Manifest oldest_readable = manifest_;
   if (!manifest_.grace_periods().empty()) {
     ASSIGN_OR_RETURN(oldest_readable,
                      ReadManifestCopy(engine_.scheduler, database_.GetName(),
                                       manifest_.grace_periods(0).manifest_copy(), context_));
   }
-  std::vector<ListedObject> dead_objects;
-  for (const ListedObject& object : objects_) {
-    const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
-    if (name && !referenced.contains(GetObjectId(*name)) && IsSealed(*name, manifest_) &&
-        IsSealed(*name, oldest_readable)) {
-      dead_objects.push_back(object);
+  const auto delete_dead_objects = [&](const std::vector<ListedObject>& objects) {
+    std::vector<ListedObject> dead_objects;
+    for (const ListedObject& object : objects) {
+      const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
+      if (name && !std::ranges::binary_search(referenced, GetObjectId(*name)) &&
+          IsSealed(*name, manifest_) && IsSealed(*name, oldest_readable)) {
+        dead_objects.push_back(object);
+      }
     }
-  }
-  return dead_objects;
+    return DeleteObjects(dead_objects);
+  };
+  if (objects_.size() == object_count_) return delete_dead_objects(objects_);
+  return ListDatabaseObjects(engine_.scheduler, database_.GetName(), delete_dead_objects);
 }
 
 Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
@@ -269,17 +310,12 @@ Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
 
 }  // namespace
 
-Result<std::vector<ListedObject>> ListDatabaseObjects(FetchScheduler& scheduler,
-                                                      const std::string& database_name) {
-  std::vector<ListedObject> objects;
-  RETURN_IF_ERROR(scheduler.ListAll(
+Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
+                           const std::function<Status(const std::vector<ListedObject>&)>& visit) {
+  return scheduler.ListAll(
       {.method = StoreMethod::kList, .key = GetDatabasePrefix(database_name)},
       {.context = {.priority = Priority::kBackground, .reason = "list"}, .tenant = database_name},
-      [&](const StoreResponse& page) {
-        objects.insert(objects.end(), page.objects.begin(), page.objects.end());
-        return Status();
-      }));
-  return objects;
+      [&](const StoreResponse& page) { return visit(page.objects); });
 }
 
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run) {

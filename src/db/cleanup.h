@@ -20,9 +20,10 @@ struct CleanupResult {
   std::optional<uint64_t> next_due_time;  // Empty if no garbage remains or is expected.
 };
 
-// Returns every object under the database's prefix. Blocks.
-Result<std::vector<ListedObject>> ListDatabaseObjects(FetchScheduler& scheduler,
-                                                      const std::string& database_name);
+// Passes the objects under the database's prefix to `visit`, one page of the listing at a time.
+// Blocks.
+Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
+                           const std::function<Status(const std::vector<ListedObject>&)>& visit);
 
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run);
 

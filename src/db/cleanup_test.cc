@@ -42,6 +42,28 @@ TEST_F(CleanupTest, ExpiredVersionsAreDeletedAndDryRunPredictsIt) {
   EXPECT_EQ(ReadCold(), 3);
 }
 
+TEST_F(CleanupTest, LongListingIsProcessedOnePageAtATime) {
+  constexpr int kDeadObjectCount = 2500;
+  for (int index = 0; index < 2; ++index) RewriteAllPages(*tool_);
+  const std::vector<std::string> live_keys = ListObjects();
+  ObjectName name;
+  name.set_epoch(1);
+  for (int sequence = 1; sequence <= kDeadObjectCount; ++sequence) {
+    name.set_sequence(sequence);
+    store_.PutObject(GetObjectKey(kTenant, name), "");
+  }
+  tool_->store->ResetCounters();
+  EXPECT_EQ(Collect().deleted_object_count, kDeadObjectCount);
+  const auto requests = tool_->store->GetRequestLog();
+  const auto first_deletion =
+      std::ranges::find(requests, StoreMethod::kDelete, &LoggedRequest::method);
+  EXPECT_EQ(std::ranges::count(first_deletion, requests.end(), StoreMethod::kList,
+                               &LoggedRequest::method),
+            2);
+  EXPECT_EQ(ListObjects(), live_keys);
+  ExpectIntact();
+}
+
 TEST_F(CleanupTest, LabelOutlivesRetention) {
   ASSERT_OK(tool_->Increment(kLargePageCount));
   ASSERT_OK(CreateSnapshotLabel(*tool_->engine, kTenant, "first"));

@@ -65,7 +65,8 @@ struct EngineContext {
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
   FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};
   FifoSemaphore compaction_permits{runtime, kMaxConcurrentCompactionCount};
-  // Lock order: bulk memory, then a writer lock, then commit memory.
+  // Lock order: history memory, bulk memory, a writer lock, commit memory.
+  MemoryPool history_memory{runtime, options.history_memory_bytes};
   MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};
   MemoryPool commit_memory{runtime, options.commit_memory_bytes};
   EngineCounters counters;

@@ -5,6 +5,7 @@
 
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
+#include "db/replay_memory.h"
 #include "db/version_history.h"
 #include "db/version_selector.h"
 #include "pack/restore.h"
@@ -127,16 +128,19 @@ Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& databas
   database->GetEngine().probe.Start();
   VersionReader& reader = database->GetReader();
   const FetchContext context = GetHistoryContext();
+  ASSIGN_OR_RETURN(auto replay_memory, ReserveReplayMemory(database->GetEngine()));
   ArchiveReader archive(engine.GetScheduler(), context, /*caches_nodes=*/true);
   RestoreReport report;
   // A busy owner takes the database back soon after it has released it, so the archive and the
   // segments are read first, and the attempts under the writer lock find them in memory.
   ASSIGN_OR_RETURN(const ManifestPointer latest, reader.GetTracker().Refresh());
-  RETURN_IF_ERROR(PrepareRestore(*database, archive, latest, version_selector, report.source));
+  ASSIGN_OR_RETURN(Content content,
+                   PrepareRestore(*database, archive, latest, version_selector, report.source));
+  ShrinkReplayMemory(replay_memory, content);
   ManifestPointer saved;
   const auto restore = [&](WriteAccess& access) -> Status {
-    ASSIGN_OR_RETURN(Content content, PrepareRestore(*database, archive, access.queue->GetBase(),
-                                                     version_selector, report.source));
+    ASSIGN_OR_RETURN(content, PrepareRestore(*database, archive, access.queue->GetBase(),
+                                             version_selector, report.source));
     ASSIGN_OR_RETURN(saved, PublishReplacement(*database, *access.queue, std::move(content),
                                                access.queue->StartUploads(context)));
     return {};

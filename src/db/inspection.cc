@@ -3,6 +3,7 @@
 #include "db/cleanup.h"
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
+#include "db/replay_memory.h"
 #include "db/version_history.h"
 #include "pack/verify_content.h"
 
@@ -85,7 +86,10 @@ Result<VerifyReport> VerifyManifest(EngineContext& engine, const Manifest& manif
     RETURN_IF_ERROR(copy.ok() ? verify_content((*copy)->content()) : verify_content(copy.status()));
   }
   for (const ArchiveEntry& leaf : chain_ends) {
-    RETURN_IF_ERROR(verify_content(archive.ReplayLogs(manifest, leaf)));
+    ASSIGN_OR_RETURN(auto replay_memory, ReserveReplayMemory(engine));
+    const Result<Content> content = archive.ReplayLogs(manifest, leaf);
+    if (content.ok()) ShrinkReplayMemory(replay_memory, *content);
+    RETURN_IF_ERROR(verify_content(content));
   }
   report.object_count += verifier.GetObjectCount() + copies.size();
   report.checked_bytes = verifier.GetCheckedBytes();
@@ -111,8 +115,11 @@ Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database
   for (const GroupSummary& group : SummarizeGroups(manifest.content())) {
     info.roles.push_back({group.role, group.object_count, group.stored_bytes});
   }
-  ASSIGN_OR_RETURN(const auto objects, ListDatabaseObjects(engine.GetScheduler(), database_name));
-  for (const ListedObject& object : objects) info.stored_bytes += object.size;
+  RETURN_IF_ERROR(
+      ListDatabaseObjects(engine.GetScheduler(), database_name, [&](const auto& objects) {
+        for (const ListedObject& object : objects) info.stored_bytes += object.size;
+        return Status();
+      }));
   return info;
 }
 

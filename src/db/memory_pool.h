@@ -14,6 +14,9 @@ class MemoryPool {
     void operator()(MemoryPool* pool) const { pool->Release(byte_count); }
   };
   struct Grant {
+    // Releases the part of the reservation above `byte_count`.
+    void ShrinkReservation(uint64_t byte_count);
+
     size_t concurrency = 1;  // The tasks that the operation may use.
     std::unique_ptr<MemoryPool, Releaser> reservation;
   };
@@ -32,8 +35,11 @@ class MemoryPool {
   Result<Grant> Reserve(uint64_t page_bytes, size_t max_concurrency);
   // The same, but a caller of Reserve waits behind at most one of these.
   Result<Grant> ReserveWithLowPriority(uint64_t page_bytes, size_t max_concurrency);
+  // As Reserve, for an operation that has its own estimate.
+  Result<Grant> ReserveBytes(uint64_t byte_count);
 
  private:
+  uint64_t GetMaxGrantBytes() const { return limit_bytes_ / 4 * 3; }
   void Release(uint64_t byte_count);
 
   Runtime& runtime_;

@@ -1,5 +1,7 @@
 #include "db/references.h"
 
+#include <algorithm>
+
 #include "db/archive_reader.h"
 
 namespace coldpage {
@@ -16,11 +18,12 @@ std::set<ObjectId> ListContentObjects(const Content& content) {
   return objects;
 }
 
-Result<std::set<ObjectId>> ReadReferencedObjects(FetchScheduler& scheduler,
-                                                 const Manifest& manifest, Priority priority) {
+Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifest,
+                              Priority priority,
+                              const std::function<void(const ObjectId&)>& visit) {
   using Action = ArchiveReader::Action;
   const FetchContext context{.priority = priority, .reason = "retained manifest"};
-  std::set<ObjectId> referenced = ListContentObjects(manifest.content());
+  std::ranges::for_each(ListContentObjects(manifest.content()), visit);
   const std::vector<ObjectName> names = ListManifestCopies(manifest);
   Mutex mutex;
   RETURN_IF_ERROR(RunInParallel(
@@ -28,8 +31,8 @@ Result<std::set<ObjectId>> ReadReferencedObjects(FetchScheduler& scheduler,
         ASSIGN_OR_RETURN(const Manifest copy, ReadManifestCopy(scheduler, manifest.database_name(),
                                                                names[index], context));
         const MutexLock lock(mutex);
-        referenced.insert(GetObjectId(names[index]));
-        referenced.merge(ListContentObjects(copy.content()));
+        visit(GetObjectId(names[index]));
+        std::ranges::for_each(ListContentObjects(copy.content()), visit);
         return {};
       }));
   ArchiveReader reader(scheduler, context);
@@ -39,14 +42,14 @@ Result<std::set<ObjectId>> ReadReferencedObjects(FetchScheduler& scheduler,
         return entry.level() > 0 || entry.has_objects() ? Action::kRead : Action::kList;
       },
       [&](const ArchiveEntry& entry, const Manifest* node) {
-        referenced.insert(GetObjectId(entry.object()));
+        visit(GetObjectId(entry.object()));
         if (!entry.has_objects()) return Status();
         for (const ObjectRef& object : ListLeafObjects(entry, *node)) {
-          referenced.insert(GetObjectId(object.name()));
+          visit(GetObjectId(object.name()));
         }
         return Status();
       }));
-  return referenced;
+  return {};
 }
 
 Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& database_name,
@@ -55,13 +58,14 @@ Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& da
     ASSIGN_OR_RETURN(const ManifestPointer stored,
                      ReadManifest(scheduler, database_name, Priority::kInteractive));
     if (ListContentObjects(stored->manifest.content()).contains(GetObjectId(name))) return true;
-    const auto referenced =
-        ReadReferencedObjects(scheduler, stored->manifest, Priority::kInteractive);
-    if (referenced.ok()) return referenced->contains(GetObjectId(name));
+    bool is_referenced = false;
+    Status status = VisitReferencedObjects(
+        scheduler, stored->manifest, Priority::kInteractive,
+        [&](const ObjectId& id) { is_referenced |= id == GetObjectId(name); });
+    if (status.ok()) return is_referenced;
     // A copy can expire after the manifest was read.
-    if (referenced.status().code() != StatusCode::kSnapshotExpired ||
-        read_count == kMaxManifestReadCount) {
-      return referenced.status();
+    if (status.code() != StatusCode::kSnapshotExpired || read_count == kMaxManifestReadCount) {
+      return status;
     }
   }
 }

@@ -9,9 +9,10 @@ namespace coldpage {
 
 std::set<ObjectId> ListContentObjects(const Content& content);
 
-// Any failed read fails the call. Blocks.
-Result<std::set<ObjectId>> ReadReferencedObjects(FetchScheduler& scheduler,
-                                                 const Manifest& manifest, Priority priority);
+// Calls `visit` at least once for each object, never concurrently. Any failed read fails the call.
+// Blocks.
+Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifest,
+                              Priority priority, const std::function<void(const ObjectId&)>& visit);
 
 // Returns whether the database's current manifest references the object. Blocks.
 Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& database_name,

@@ -11,6 +11,7 @@
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
 #include "db/references.h"
+#include "db/replay_memory.h"
 #include "format/keys.h"
 #include "pack/export_file.h"
 #include "pack/schema_check.h"
@@ -61,12 +62,18 @@ Status ReplaceDatabase(
   return {};
 }
 
-Result<std::shared_ptr<Snapshot>> ReadSource(DatabaseHandle& source, const std::string& selector) {
+// `replay_memory` must outlive the result.
+Result<std::shared_ptr<Snapshot>> ReadSource(DatabaseHandle& source, const std::string& selector,
+                                             MemoryPool::Grant& replay_memory) {
+  if (!selector.empty()) {
+    ASSIGN_OR_RETURN(replay_memory, ReserveReplayMemory(source.GetEngine()));
+  }
   ASSIGN_OR_RETURN(DatabaseVersion version,
                    selector.empty()
                        ? source.GetReader().ReadValidated({.context = GetTransferContext()})
                        : source.BeginReadAt(selector, GetTransferContext()));
   source.RecordUse();
+  ShrinkReplayMemory(replay_memory, version.snapshot->GetContent());
   return std::move(version.snapshot);
 }
 
@@ -162,10 +169,11 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
     return MakeError(StatusCode::kInvalidArgument, "cannot fork database {:?} onto itself",
                      source_name);
   }
+  MemoryPool::Grant replay_memory;
   std::shared_ptr<Snapshot> snapshot;
   RETURN_IF_ERROR(RunInParallel(engine.GetRuntime(), 2, 2, [&](size_t index) -> Status {
     if (index == 1) return PrepareDestination(*database);
-    ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector));
+    ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector, replay_memory));
     return {};
   }));
   RETURN_IF_ERROR(ReplaceDatabase(*database, options.should_overwrite,
@@ -184,7 +192,9 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
 Status ExportDatabase(Engine& engine, const std::string& database_name,
                       const std::string& file_path, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  ASSIGN_OR_RETURN(const auto snapshot, ReadSource(*database, options.version_selector));
+  MemoryPool::Grant replay_memory;
+  ASSIGN_OR_RETURN(const auto snapshot,
+                   ReadSource(*database, options.version_selector, replay_memory));
   EngineContext& context = database->GetEngine();
   ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
                    context.bulk_memory.ReserveWithLowPriority(

@@ -69,10 +69,10 @@ Status CompleteNodeOptions(NodeOptions& options) {
   if (options.thread_count == 0) options.thread_count = GetAvailableCpuCount();
 
   // 6/16 for open databases, 5/16 for requests, 2/16 for bulk work, and 1/16 each for large
-  // commits, HTTP connections and threads. They are rarely full together, so the page cache gets a
-  // quarter too, and is cleared if the node nears its limit. Idle SQLite connections count as
-  // requests. Each keeps its database open, so a larger share for them would exceed that of the
-  // databases.
+  // commits, history, HTTP connections and threads. They are rarely full together, so the page
+  // cache gets a quarter too, and is cleared if the node nears its limit. Idle SQLite connections
+  // count as requests. Each keeps its database open, so a larger share for them would exceed that
+  // of the databases.
   options.engine.cache.memory_bytes = memory_bytes / 4;
   options.engine.fetch.first_reply_timeout = kFirstReplyTimeout;
   options.engine.cache.disk_bytes =
@@ -81,6 +81,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.engine.limits.max_open_database_bytes = memory_bytes / 8 * 3;
   options.engine.bulk_memory_bytes = memory_bytes / 8;
   options.engine.commit_memory_bytes = memory_bytes / 16;
+  options.engine.history_memory_bytes = memory_bytes / 16;
   options.http.max_waiting_connection_bytes = memory_bytes / 16;
   options.query.max_idle_session_bytes = memory_bytes / 16;
   options.query.session.max_memory_bytes = GetSessionMemoryBytes(options);
