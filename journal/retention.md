@@ -57,10 +57,24 @@ a commit at 5 MB, and 1.12 and 58.8 kB at 2 GB, where format 1 took 1.11 and 58.
 | Always the store's `Date` | Whole seconds, and S3 rounds up: a log in botocore's pull request 199 has 02:24:59 in a reply that arrived at 02:24:58.728. Correct clocks would get worse. |
 | The local clock unless `Date` contradicts it | Chosen. A wrong clock polls until `Date` changes, which narrows a second to two round trips. With clocks 60 s behind and 8 days ahead, the CLI's estimate was 222 and 127 ms late on the `reference` profile, and 7 and 6 ms on the embedded store. |
 
-The simulator found a process whose wall clock was right and whose monotonic clock ran three times
-too fast. Its estimate, carried forward from an old reply, dated a commit seconds ahead. An estimate
-now needs a reply from the last 1.5 s. So does a local clock that the last reply contradicted: in another
-seed the drifting estimate caught up with a wrong wall clock, and appeared to confirm it.
+The simulator found three seeds in which a fast monotonic clock carried the bounds seconds ahead. The
+next commit took its predecessor's time for a wrong one and went back, so times were out of order.
+
+| Attempt | Result |
+|---|---|
+| An estimate needs a reply from the last 1.5 s | The drifting estimate caught up with a wrong wall clock, and appeared to confirm it. |
+| So does a clock that the last reply contradicted | A request that had waited in a partition got a reply too wide to correct the bounds, which still counted as recent. |
+| Bounds advance by the lesser interval of the two local clocks, and are discarded if those differ by 0.1 s | Chosen. It replaces both rules. A slow reply also confirms no clock, and adds at most 4 s to an estimate. |
+
+The second of allowance for S3's rounding first applied to every store, and hid a clock 1.1 s behind
+(2.1 s in a command) on those that truncate. It now depends on `Server: AmazonS3`. Further logs agree
+with the rounding, such as boto3's issue 2550, with 11:58:53 received at 11:58:52.138.
+
+| Further narrowing | Result |
+|---|---|
+| `Last-Modified` | Whole seconds too, and not after `Date`, so it adds nothing. |
+| Lease renewals | Exactly a second apart, they all had one phase. They are now 2% early, and cover the second in 50 renewals, for 2% more lease writes. |
+| Polling until `Date` changes in every command | Not built: it would add half a second on average to each command that writes. |
 
 ## Upgrade
 

@@ -18,7 +18,7 @@ Status ClockCalibrator::CalibrateIfNeeded() {
   const FifoSemaphore::Permit permit = calibration_lock_.Acquire(2 * kClockRequestTimeout);
   if (!permit) return {StatusCode::kUnavailable, "timeout while reading the store's clock"};
   Runtime& runtime = scheduler_.GetRuntime();
-  const TimePoint deadline = runtime.GetTime() + kMaxCalibrationDuration;
+  TimePoint deadline = kNoDeadline;
   std::optional<WallTime> first_time;
   while (clock.NeedsCalibration()) {
     // A listing succeeds whatever the store holds, and only a success reports a time.
@@ -27,6 +27,8 @@ Status ClockCalibrator::CalibrateIfNeeded() {
         scheduler_.Execute({.method = StoreMethod::kList, .key = "probes/", .max_key_count = 1},
                            {.context = {.priority = Priority::kControl, .reason = "clock"},
                             .timeout = kClockRequestTimeout}));
+    // The embedded store reports its time only for a write.
+    if (!response.store_time) RETURN_IF_ERROR(ProbeConditionalWrites(scheduler_));
     if (!response.store_time || runtime.GetTime() >= deadline ||
         response.store_time->time != first_time.value_or(response.store_time->time)) {
       clock.FinishCalibration();
@@ -37,6 +39,8 @@ Status ClockCalibrator::CalibrateIfNeeded() {
       }
       break;
     }
+    // The deadline starts here, so that one slow reply does not end the calibration.
+    if (!first_time) deadline = runtime.GetTime() + kMaxCalibrationDuration;
     first_time = response.store_time->time;
     runtime.SleepFor(kClockRequestInterval);
   }

@@ -1,5 +1,6 @@
 #include "db/version_selector.h"
 #include "tests/support/engine_fixture.h"
+#include "tests/support/skewed_runtime.h"
 
 namespace coldpage {
 namespace {
@@ -9,27 +10,6 @@ using testing::IsEmpty;
 
 // More than an inline commit holds.
 constexpr uint32_t kUploadedPageCount = 400;
-
-// A machine whose wall clock differs from the store's.
-class SkewedRuntime final : public Runtime {
- public:
-  explicit SkewedRuntime(Runtime& base) : base_(base) {}
-
-  void SetSkew(Duration skew) { skew_ = skew; }
-  WallTime GetWallTime() override { return base_.GetWallTime() + skew_; }
-  TimePoint GetTime() override { return base_.GetTime(); }
-  uint64_t GenerateRandom() override { return base_.GenerateRandom(); }
-  std::unique_ptr<Condition> CreateCondition() override { return base_.CreateCondition(); }
-  void Spawn(Task task) override { base_.Spawn(std::move(task)); }
-  TimerId StartTimer(Duration delay, Task task) override {
-    return base_.StartTimer(delay, std::move(task));
-  }
-  bool CancelTimer(TimerId timer) override { return base_.CancelTimer(timer); }
-
- private:
-  Runtime& base_;
-  Duration skew_{0};
-};
 
 class HistoryTest : public EngineFixture {
  protected:
@@ -207,6 +187,18 @@ TEST_F(HistoryTest, WrongOrJumpingClockMisplacesNoCommit) {
     }
   }
   ExpectReadable();
+}
+
+TEST_F(HistoryTest, IdleNodeDetectsASubsecondLag) {
+  skewed_runtime_.SetSkew(-200ms);
+  options_.runtime = &skewed_runtime_;
+  for (int index = 0; index < 10; ++index) {
+    TestProcess& node = StartNode(fmt::format("node-{}", index));
+    runtime_.SleepFor(60'130ms);
+    const WallTime start_time = runtime_.GetWallTime();
+    Commit(node, 1);
+    EXPECT_GT(commits_.back().time, start_time - 1ms);
+  }
 }
 
 TEST_F(HistoryTest, CorrectClockNeedsNoRequest) {

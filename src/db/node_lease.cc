@@ -7,6 +7,9 @@ namespace {
 
 // The lease is safe while two clocks differ in rate by less than one part in this many.
 constexpr int kDriftMarginDivisor = 10;
+// Renewals are early by one part in this many. Their replies then reach each phase of the store's
+// second, which narrows the StoreClock of an idle node.
+constexpr int kRenewalPhaseCount = 50;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 constexpr int kMaxSelfRevocationCount = 3;
 
@@ -82,7 +85,9 @@ Status NodeLease::RunIncarnation() {
   RETURN_IF_ERROR(RenewLease(incarnation));
   SetIncarnation(incarnation);
   start_result_.SetValue({});
-  while (shutdown_.SleepUntil(send_time_ + options_.renewal_interval)) {
+  const Duration interval =
+      options_.renewal_interval - options_.renewal_interval / kRenewalPhaseCount;
+  while (shutdown_.SleepUntil(send_time_ + interval)) {
     RETURN_IF_ERROR(RenewLease(incarnation));
   }
   return {};

@@ -12,70 +12,66 @@ constexpr int kDriftDivisor = 20'000;
 // How far the bounds can widen after a calibration before the next one.
 constexpr Duration kMaxWidening = std::chrono::milliseconds(10);
 constexpr Duration kMaxReplyAge = std::chrono::minutes(10);
-// If the two local clocks disagree, only a recent reply shows which of them is wrong.
-constexpr Duration kMaxEstimateAge = std::chrono::milliseconds(1500);
+// A slower reply does not confirm the local clock.
+constexpr Duration kMaxRoundTrip = std::chrono::seconds(1);
 
 }  // namespace
 
-StoreClock::Bounds StoreClock::GetBounds(TimePoint now) const {
-  const Duration elapsed_time = now - update_time_;
-  const Duration drift = elapsed_time / kDriftDivisor;
-  return {bounds_.earliest + elapsed_time - drift, bounds_.latest + elapsed_time + drift};
+StoreClock::Reading StoreClock::ReadClocks() const {
+  Reading now{.wall_time = runtime_.GetWallTime(), .monotonic_time = runtime_.GetTime()};
+  if (!last_reply_) return now;
+  const Duration wall_age = now.wall_time - last_reply_->wall_time;
+  const Duration monotonic_age = now.monotonic_time - last_reply_->monotonic_time;
+  const Duration age = std::max(Duration::zero(), std::min(wall_age, monotonic_age));
+  now.earliest = last_reply_->earliest + age - age / kDriftDivisor;
+  now.latest = last_reply_->latest + age + age / kDriftDivisor;
+  now.is_stale = age > kMaxReplyAge || std::chrono::abs(wall_age - monotonic_age) > kClockTolerance;
+  return now;
 }
 
-bool StoreClock::IsPlausible(WallTime local_time, const Bounds& bounds) const {
-  // Amazon S3 rounds its Date header up, so a correct clock can appear one resolution behind.
-  return local_time >= bounds.earliest - resolution_ - kClockTolerance &&
-         local_time <= bounds.latest + kClockTolerance;
-}
-
-void StoreClock::SetBounds(const Bounds& bounds, TimePoint now) {
-  has_bounds_ = true;
-  bounds_ = bounds;
-  update_time_ = now;
-  was_plausible_ = IsPlausible(runtime_.GetWallTime(), bounds);
+WallTime StoreClock::Reading::ChooseTime() const {
+  const WallTime estimate = std::min(latest, earliest + kMaxError - kClockTolerance);
+  const bool is_confirmed =
+      wall_time >= earliest - kClockTolerance && wall_time <= estimate + kClockTolerance;
+  return is_confirmed ? wall_time : estimate;
 }
 
 void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
   const MutexLock lock(mutex_);
-  const TimePoint now = runtime_.GetTime();
-  const Bounds reply{store_time.time, store_time.time + store_time.resolution + (now - send_time)};
-  resolution_ = store_time.resolution;
-  const Bounds known = has_bounds_ ? GetBounds(now) : reply;
-  Bounds bounds{std::max(known.earliest, reply.earliest), std::min(known.latest, reply.latest)};
-  // The store's clock was set, or the monotonic clock stopped while the machine was suspended.
-  if (bounds.earliest > bounds.latest) {
-    bounds = reply;
+  const Reading known = ReadClocks();
+  Reading reply = known;
+  reply.earliest = store_time.time;
+  reply.latest = store_time.time + store_time.resolution + (known.monotonic_time - send_time);
+  // Disjoint bounds mean that the store's clock was set.
+  if (known.is_stale || known.earliest > reply.latest || known.latest < reply.earliest) {
     calibrated_width_ = Duration::zero();
+  } else {
+    reply.earliest = std::max(reply.earliest, known.earliest);
+    reply.latest = std::min(reply.latest, known.latest);
   }
-  SetBounds(bounds, now);
+  last_reply_ = reply;
+  resolution_ = store_time.resolution;
 }
 
 WallTime StoreClock::GetTime() const {
   const MutexLock lock(mutex_);
-  const WallTime local_time = runtime_.GetWallTime();
-  if (!has_bounds_) return local_time;
-  const Bounds bounds = GetBounds(runtime_.GetTime());
-  return IsPlausible(local_time, bounds) ? local_time : bounds.latest;
+  return last_reply_ ? ReadClocks().ChooseTime() : runtime_.GetWallTime();
 }
 
 bool StoreClock::NeedsCalibration() const {
   const MutexLock lock(mutex_);
-  if (!has_bounds_) return false;
-  const TimePoint now = runtime_.GetTime();
-  const Bounds bounds = GetBounds(now);
-  const Duration reply_age = now - update_time_;
-  if (was_plausible_ && IsPlausible(runtime_.GetWallTime(), bounds)) {
-    return reply_age > kMaxReplyAge;
-  }
-  return reply_age > kMaxEstimateAge || bounds.latest - bounds.earliest > calibrated_width_;
+  if (!last_reply_) return false;
+  const Reading now = ReadClocks();
+  if (now.is_stale) return true;
+  const Duration width = now.latest - now.earliest;
+  if (now.ChooseTime() == now.wall_time && width <= resolution_ + kMaxRoundTrip) return false;
+  return width > calibrated_width_;
 }
 
 void StoreClock::FinishCalibration() {
   const MutexLock lock(mutex_);
-  const TimePoint now = runtime_.GetTime();
-  SetBounds(GetBounds(now), now);
-  calibrated_width_ = bounds_.latest - bounds_.earliest + kMaxWidening;
+  const Reading now = ReadClocks();
+  calibrated_width_ = now.latest - now.earliest + kMaxWidening;
 }
 
 }  // namespace coldpage

@@ -3,8 +3,10 @@
 // The wall time that all processes of a store agree on. It is the local wall clock unless the times
 // in the store's replies contradict that clock, and otherwise an estimate of the store's clock.
 //
-// A reply was stamped between the send of its request and its arrival. That bounds the offset of
-// the store's clock from the local monotonic clock, and each further reply narrows the bounds.
+// A reply was stamped between the send of its request and its arrival. That bounds the store's
+// clock, and each further reply narrows the bounds. Between replies they advance by the lesser of
+// the intervals that the wall clock and the monotonic clock measure, so a fault of one local clock
+// never moves the lower bound past the store's clock.
 
 #include <optional>
 
@@ -16,6 +18,9 @@ namespace coldpage {
 // Thread-safe.
 class StoreClock {
  public:
+  // GetTime is at most this far above the lower bound, however slow the replies are.
+  static constexpr Duration kMaxError = std::chrono::seconds(4);
+
   explicit StoreClock(Runtime& runtime) : runtime_(runtime) {}
 
   // Records a reply that arrives now, to a request that was sent at `send_time`.
@@ -24,29 +29,29 @@ class StoreClock {
   // An estimate is the upper bound, so that no commit is dated before its request.
   WallTime GetTime() const;
 
-  // Returns whether GetTime needs further replies: the last one is too old, or the local clock is
-  // wrong and the bounds are wider than the last calibration left them.
+  // Returns whether GetTime needs further replies: the bounds are stale, or they do not confirm the
+  // local clock and are wider than the last calibration left them.
   bool NeedsCalibration() const;
   // Accepts the present bounds as the narrowest that the store's latency allows.
   void FinishCalibration();
 
  private:
-  struct Bounds {
+  // The local clocks and the bounds of the store's clock at one moment.
+  struct Reading {
+    WallTime ChooseTime() const;
+
+    WallTime wall_time;
+    TimePoint monotonic_time;
     WallTime earliest;
     WallTime latest;
+    bool is_stale = true;  // The last reply is too old, or the local clocks disagree on its age.
   };
 
-  // Returns the bounds of the store's clock at `now`.
-  Bounds GetBounds(TimePoint now) const REQUIRES(mutex_);
-  void SetBounds(const Bounds& bounds, TimePoint now) REQUIRES(mutex_);
-  bool IsPlausible(WallTime local_time, const Bounds& bounds) const REQUIRES(mutex_);
+  Reading ReadClocks() const REQUIRES(mutex_);
 
   Runtime& runtime_;
   mutable Mutex mutex_;
-  bool has_bounds_ GUARDED_BY(mutex_) = false;
-  Bounds bounds_ GUARDED_BY(mutex_);  // At `update_time_`.
-  TimePoint update_time_ GUARDED_BY(mutex_);
-  bool was_plausible_ GUARDED_BY(mutex_) = false;  // The local clock, at `update_time_`.
+  std::optional<Reading> last_reply_ GUARDED_BY(mutex_);
   Duration resolution_ GUARDED_BY(mutex_){0};
   Duration calibrated_width_ GUARDED_BY(mutex_){0};
 };

@@ -241,4 +241,14 @@ bool IsExpiredTokenResponse(const HttpClientResponse& response) {
          IsExpiredTokenCode(ParseErrorBody(response.body).code);
 }
 
+std::optional<StoreTime> ParseStoreTime(const HttpClientResponse& response) {
+  using std::chrono::seconds;
+  const std::optional<WallTime> date = ParseHttpDate(std::string(response.GetHeader("date")));
+  if (!date) return std::nullopt;
+  // HTTP servers truncate the time, but Amazon S3 rounds it up. That is not documented, so its
+  // interval covers both.
+  if (response.GetHeader("server") == "AmazonS3") return StoreTime{*date - seconds(1), seconds(2)};
+  return StoreTime{*date};
+}
+
 }  // namespace coldpage

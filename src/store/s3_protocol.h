@@ -15,4 +15,7 @@ Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest
 
 bool IsExpiredTokenResponse(const HttpClientResponse& response);
 
+// Returns nullopt if `response` has no valid Date header.
+std::optional<StoreTime> ParseStoreTime(const HttpClientResponse& response);
+
 }  // namespace coldpage

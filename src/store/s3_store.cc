@@ -87,9 +87,9 @@ class S3Store final : public ObjectStore {
     if (response.ok() && IsExpiredTokenResponse(*response) && credential_cache_->RequestRefresh()) {
       error = {StatusCode::kUnavailable, "the AWS session token has expired"};
     } else if (response.ok()) {
-      const std::optional<WallTime> date = ParseHttpDate(std::string(response->GetHeader("date")));
+      const std::optional<StoreTime> store_time = ParseStoreTime(*response);
       Result<StoreResponse> result = ParseS3Response(config_, request, *std::move(response));
-      if (result.ok() && date) result->store_time = {*date};
+      if (result.ok()) result->store_time = store_time;
       if (result.ok()) return result;
       error = result.status();
       if (error.code() == StatusCode::kPermissionDenied && call.is_unsigned) {
