@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "db/manifest_writer.h"
+#include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // Reads on a node leave a long-lived unleased writer alone for this long after each of its writes.
 constexpr Duration kReadTakeoverDelay = std::chrono::minutes(1);
 // Two StoreClocks differ by less. A version that is further ahead was dated by a wrong clock.
-constexpr Duration kMaxClockDifference = std::chrono::seconds(3);
+constexpr Duration kMaxClockDifference = 2 * StoreClock::kMaxError;
 
 Status MakeReplacedError(const std::string& database_name) {
   return MakeError(StatusCode::kFenced,
@@ -163,7 +164,7 @@ void CommitQueue::CloseLocked(const Status& reason) {
 }
 
 void CommitQueue::RunPublisher() {
-  const Status probe_status = engine_.probe.WaitForResult();
+  const Status probe_status = CatchExceptions([&] { return engine_.probe.WaitForResult(); });
   MutexLock lock(mutex_);
   if (!probe_status.ok()) CloseLocked(probe_status);
   while (next_group_ && next_group_->is_requested) {
@@ -191,10 +192,27 @@ void CommitQueue::RunPublisher() {
 
 Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t commit_id) {
   const ManifestPointer base = GetBase();
-  RETURN_IF_ERROR(engine_.clock_calibrator.CalibrateIfNeeded());
-  for (const auto& uploads : group.uploads) uploads->Close();
-  WriteOutcome outcome =
-      WriteManifest(engine_, *base, BuildManifest(base->manifest, group, commit_id), group.trace);
+  Manifest next;
+  RETURN_IF_ERROR(CatchExceptions([&]() -> Status {
+    RETURN_IF_ERROR(engine_.clock_calibrator.CalibrateIfNeeded());
+    for (const auto& uploads : group.uploads) uploads->Close();
+    next = BuildManifest(base->manifest, group, commit_id);
+    return {};
+  }));
+  try {
+    return WriteAndInstallManifest(*base, std::move(next), group);
+  } catch (const std::exception& exception) {
+    // The request may have been sent, so the store can be ahead of the reader.
+    reader_->StopLeaseReads(epoch_);
+    return MakeError(StatusCode::kCommitUnknown,
+                     "a write of database {:?} may or may not be saved: {}", database_name_,
+                     ReportException(exception).message());
+  }
+}
+
+Result<ManifestPointer> CommitQueue::WriteAndInstallManifest(const StoredManifest& base,
+                                                             Manifest next, const Group& group) {
+  WriteOutcome outcome = WriteManifest(engine_, base, std::move(next), group.trace);
   if (outcome.other_manifest) {
     reader_->InstallVersion(outcome.other_manifest, nullptr);
   } else if (outcome.saved.ok()) {
@@ -202,7 +220,7 @@ Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t c
   } else if (outcome.saved.status().code() == StatusCode::kCommitUnknown) {
     reader_->StopLeaseReads(epoch_);
   }
-  if (outcome.saved.ok() && base->manifest.epoch() != epoch_) ++engine_.counters.takeover_count;
+  if (outcome.saved.ok() && base.manifest.epoch() != epoch_) ++engine_.counters.takeover_count;
   return std::move(outcome.saved);
 }
 

@@ -92,7 +92,10 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   void StartPublisherLocked() REQUIRES(mutex_);
   void RunPublisher();
+  // Returns an exception as kInternal before the write starts, and as kCommitUnknown afterwards.
   Result<ManifestPointer> PublishGroup(const Group& group, uint64_t commit_id);
+  Result<ManifestPointer> WriteAndInstallManifest(const StoredManifest& base, Manifest next,
+                                                  const Group& group);
   // Returns the dimensions and the time of each. Blocks until the clock is past the time of `base`.
   std::vector<RetainedVersion> AssignTimes(const Manifest& base,
                                            const std::vector<PageChange>& page_changes) const;

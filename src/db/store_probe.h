@@ -17,8 +17,9 @@ class StoreProbe {
     const MutexLock lock(mutex_);
     if (!result_ || (result_->IsReady() && !result_->WaitForValue().ok())) {
       result_.emplace(scheduler_.GetRuntime());
-      tasks_.Spawn(
-          [this, result = *result_] { result.SetValue(ProbeConditionalWrites(scheduler_)); });
+      tasks_.Spawn([this, result = *result_] {
+        result.SetValue(CatchExceptions([&] { return ProbeConditionalWrites(scheduler_); }));
+      });
     }
     return *result_;
   }
