@@ -83,6 +83,10 @@ takeovers before the change, and one after it. It showed the same for two other 
 now forwarded too: one that an entry node with an outdated placement sends just after the release, and
 one that was waiting for an earlier owner when the placement node took over.
 
+Seed 1 then passed with all its isolated faults and rolling restarts, and `--faults 10`: 168,574
+commits, and a first write at most 5.07 s after an isolated kill or pause. One of three full runs
+without the change passed too, so that run alone proves little.
+
 On a placement node, writers that were queued before the release still run before it. Only later ones
 wait. Otherwise two nodes that both consider themselves the placement node would save about one request
 for each transfer.
