@@ -60,6 +60,7 @@ renames or empties the table stores the earlier row count in header bytes 72 to 
 `VACUUM` included, carry it over. `sql --all` refuses to write while fewer ids remain. Not built:
 refusing the commit, which breaks the ORM; and rewriting the ids through a second connection before
 the commit, which leaves a stale page cache in a host connection that still holds its read lock.
+SQLite's file format requires zeros in those bytes, so an export clears them.
 
 The default id now ignores a byte order mark, the kind of line ends and final white space. A hash of
 the tokens was rejected: a changed comment is a way to run the same SQL again. The first release

@@ -20,6 +20,12 @@ inline constexpr size_t kPageCountOffset = 28;
 inline constexpr size_t kSchemaCookieOffset = 40;
 inline constexpr size_t kVersionValidForOffset = 92;
 
+// Coldpage's own field in the header's reserved bytes: this tag and a big-endian count of
+// migrations. SQLite ignores those bytes, but its file format requires zeros, so export clears it.
+inline constexpr size_t kMigrationFieldOffset = 72;
+inline constexpr size_t kMigrationFieldSize = 8;
+inline constexpr std::string_view kMigrationFieldTag = "CPmg";
+
 // The first 100 bytes of page 1.
 struct DatabaseHeader {
   uint32_t page_size = 0;

@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "btree/database_header.h"
 #include "pack/page_reader.h"
 #include "pack/sqlite_locks.h"
 #include "snapshot/snapshot_loader.h"
@@ -61,6 +62,12 @@ class PageWriter {
   }
 
   Status WritePage(PageNumber page_number, std::string_view page) const {
+    std::string first_page;
+    if (page_number == 1 && page.substr(kMigrationFieldOffset).starts_with(kMigrationFieldTag)) {
+      first_page = page;
+      page =
+          first_page.replace(kMigrationFieldOffset, kMigrationFieldSize, kMigrationFieldSize, '\0');
+    }
     const uint64_t offset = (page_number - 1) * page_size_;
     if (options_.observe_write) RETURN_IF_ERROR(options_.observe_write(offset, page));
     return WriteAt(file_, offset, page);

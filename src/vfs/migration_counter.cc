@@ -9,10 +9,6 @@
 namespace coldpage {
 namespace {
 
-// The field is the tag and a big-endian count. SQLite ignores header bytes 72 to 91.
-constexpr size_t kCountFieldOffset = 72;
-constexpr std::string_view kCountFieldTag = "CPmg";
-
 // A malformed tree counts as absent, so that it does not block commits to other tables.
 Result<uint32_t> IgnoreCorruption(Result<uint32_t> result) {
   return result.status().code() == StatusCode::kCorrupt ? Result<uint32_t>(0U) : std::move(result);
@@ -44,11 +40,11 @@ Result<uint32_t> CountTreeRows(PageSource& pages, PageNumber root_page) {
 Status WriteExpectedMigrationCount(WriteBuffer& changes, uint32_t count) {
   ASSIGN_OR_RETURN(const uint32_t written_count, ReadExpectedMigrationCount(changes));
   if (written_count == count) return {};
-  std::string field(kCountFieldTag.size() + sizeof(count), '\0');
-  if (count != 0) kCountFieldTag.copy(field.data(), kCountFieldTag.size());
-  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&field[kCountFieldTag.size()]),
+  std::string field(kMigrationFieldSize, '\0');
+  if (count != 0) kMigrationFieldTag.copy(field.data(), kMigrationFieldTag.size());
+  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&field[kMigrationFieldTag.size()]),
                                count);
-  return changes.Write(kCountFieldOffset, field);
+  return changes.Write(kMigrationFieldOffset, field);
 }
 
 }  // namespace
@@ -56,8 +52,9 @@ Status WriteExpectedMigrationCount(WriteBuffer& changes, uint32_t count) {
 Result<uint32_t> ReadExpectedMigrationCount(PageSource& pages) {
   if (pages.GetPageCount() == 0) return 0U;
   ASSIGN_OR_RETURN(const Bytes first_page, pages.ReadPage(1));
-  const std::string_view field = first_page.view().substr(kCountFieldOffset);
-  return field.starts_with(kCountFieldTag) ? LoadBigEndian32(&field[kCountFieldTag.size()]) : 0U;
+  const std::string_view field = first_page.view().substr(kMigrationFieldOffset);
+  return field.starts_with(kMigrationFieldTag) ? LoadBigEndian32(&field[kMigrationFieldTag.size()])
+                                               : 0U;
 }
 
 Result<PageNumber> MigrationCounter::FindRootPage(PageSource& pages) {

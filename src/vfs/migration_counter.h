@@ -4,8 +4,8 @@
 // in every interface.
 //
 // While _coldpage_migrations has fewer rows than it once had, that earlier row count is stored in
-// the reserved bytes of the database header. SQL cannot write them, and they follow every restore,
-// fork, export and import.
+// the reserved bytes of the database header. SQL cannot write them, and they follow every restore
+// and fork.
 
 #include "db/database.h"
 #include "vfs/write_buffer.h"
