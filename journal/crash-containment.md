@@ -4,7 +4,8 @@
 
 A node that gets a fatal signal names the request of the faulting thread to every peer and to the
 store before it dies. A death with no signal handler is counted by the forwarding node, and the second
-one refuses the request. The code is `cluster/request_quarantine` and `server/crash_reporter`.
+one refuses the request if it was using a CPU then.
+The code is `cluster/request_quarantine` and `server/crash_reporter`.
 
 ## Problem
 
@@ -31,9 +32,8 @@ Counting can blame an innocent request. Four rules make that rare:
   refused a read in 2 of 25,000 simulated schedules.
 - A request runs again only 200 ms after a death, so nodes that are killed together count once. That
   is less than the 240 ms that a paused node costs, and only such requests wait.
-- A second death counts only if the node had announced that it was starting the request. A proxy in
-  front of a dead node also accepts and closes connections.
-- A completed run removes the record.
+- A second death counts only if the node's last report said that the request was active.
+- A completed run removes the record, on the node that ran it and on the one that forwarded it.
 
 A read with one death is not run on its entry node, where no other node would see the second.
 
@@ -42,18 +42,41 @@ A request that a node runs for its own client is announced to the database's nex
 the retry counts a death if the announcing node refuses connections. Holding a connection for each
 such request instead would cost a thread on both nodes.
 
+## Separating the cause from other requests in flight
+
+The first version counted a second death from the start of a run to its end. But after a kill, the next
+run of a request is its slowest: it waits for a cold cache, or 3.5 s for a lease. In two black-box runs,
+kills and resets alone caused 623 and 81 `REQUEST_QUARANTINED` errors.
+
+| Option | Result |
+|---|---|
+| Refuse for only 45 s if the request has completed before | Built and removed. A frequent `SELECT` failed on all nodes for 45 s, and a real cause killed a third node afterwards |
+| Require a minimum of CPU time | Not built. It misses a request that is killed before the next heartbeat |
+| Run a suspect in a child process | Not built. A write needs the parent's lease and locks, and the container's memory limit is shared |
+| A request with one death reports the start and end of each wait | Chosen. Only its CPU time is exposed to a coincidence |
+
+`util/wait_observer` sees every wait on a `Condition`. The report that a wait has ended is sent before
+the thread continues: as a heartbeat for a forwarded request, and as an announcement for a direct one.
+Other requests send nothing, so a first death still counts against every request in flight.
+
 ## Results
 
 `tests/cluster/test_crash_containment.py` uses four nodes, and retries through each. After SIGSEGV,
 SIGABRT or SIGKILL at least two remain, and a new node with an empty disk refuses the request. A read
 in flight succeeds when another request crashes its node, and when three nodes are killed at once.
+A write that waits for a lock during two kills then succeeds; the first version refused it for an hour.
+
+A reduced black-box run (4 nodes, 94 faults, seed 7) had 3,207 refusals with the first version, and has
+none now. 20,000 simulated SQL schedules have none; the simulator does not model announcements.
 
 ## What remains
 
 - A SIGKILL in the first 200 to 300 ms of a direct request has no observer. Announcing every request
   first would add a round trip to each.
-- Two counted deaths refuse a request for only 45 s if the reporting node has seen it complete. With an
-  hour, two unrelated kills under one frequent query would block it for that long. A retry of such a
-  request after 45 s can cost a third node.
+- An innocent request is refused for an hour if it is in flight at one kill and uses a CPU at the next,
+  with no completion in between. That is likely only for a long computation.
+- Memory that background tasks exhaust while the request waits gives it no second death.
+- A killed process frees its memory before it closes its sockets. If that takes over 240 ms, the
+  forwarder of a read sees a paused node, and counts no death. This follows from the code; no test covers it.
 - A client that varies its SQL or arguments sends a new request each time.
 - A statement that an earlier request stored is identified by its arguments only.

@@ -75,7 +75,7 @@ ten, and clients try another host after a refused connection.
 | An HTTP error had the undocumented code `BUSY`. | 5 of 1,500 schedules | It is `SQLITE_BUSY`. |
 | A failed sequence said that the request was saved through one of its statements, and a later entry was saved too. | 19 of 1,500 | The message now speaks of the sequence. |
 | A batch step was reported as skipped, and a commit of unknown outcome saved it. Its condition was evaluated again after an earlier result was discarded. | 5 of 25,000 | A step that ran gets `COMMIT_OUTCOME_UNKNOWN`. |
-| Resets of peer connections alone quarantined a `SELECT`. | 2 of 25,000 schedules had the code | No result is wrong, so the checker accepts `REQUEST_QUARANTINED`. |
+| Resets of peer connections alone quarantined a `SELECT`. | 2 of 25,000 schedules had the code | Fixed ([crash-containment.md](crash-containment.md)). `REQUEST_QUARANTINED` is now a violation. |
 
 Four reports were errors of the simulator:
 

@@ -5,7 +5,6 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kUncertainRefusalDuration = std::chrono::seconds(45);
 // Twice the requests that one node can run at once. Records of refused requests can exceed it.
 constexpr size_t kMaxCrashEntryCount = 16'384;
 
@@ -35,9 +34,7 @@ Result<std::vector<CrashRecord>> DecodeCrashRecords(std::string_view bytes) {
 }
 
 TimePoint CrashTable::Entry::GetRefusalEndTime() const {
-  if (crash_count < CrashRecord::kRefusedCount) return TimePoint::min();
-  return crash_time +
-         (crash_count < CrashRecord::kCertainCount ? kUncertainRefusalDuration : kRecordLifetime);
+  return crash_count < CrashRecord::kRefusedCount ? TimePoint::min() : crash_time + kRecordLifetime;
 }
 
 void CrashTable::MergeRecord(const CrashRecord& record, TimePoint crash_time) {
@@ -49,22 +46,9 @@ void CrashTable::MergeRecord(const CrashRecord& record, TimePoint crash_time) {
   Entry& entry = entries_[record.fingerprint];
   if (record.crash_count == 0) {
     if (entry.GetRefusalEndTime() <= crash_time) entries_.erase(record.fingerprint);
-  } else if (record.crash_count > entry.crash_count || IsExpired(entry, crash_time)) {
+  } else if (record.crash_count >= entry.crash_count || IsExpired(entry, crash_time)) {
     entry = {record.crash_count, crash_time};
   }
-}
-
-void CrashTable::RecordCompletion(uint64_t fingerprint) {
-  completed_fingerprints_[fingerprint % kCompletionSlotCount].store(fingerprint,
-                                                                    std::memory_order_relaxed);
-}
-
-CrashRecord CrashTable::CountDeath(CrashRecord record) const {
-  if (++record.crash_count == CrashRecord::kRefusedCount &&
-      completed_fingerprints_[record.fingerprint % kCompletionSlotCount] != record.fingerprint) {
-    record.crash_count = CrashRecord::kCertainCount;
-  }
-  return record;
 }
 
 CrashTable::Entry CrashTable::FindEntry(uint64_t fingerprint, TimePoint now) const {

@@ -9,7 +9,7 @@ constexpr TimePoint kCrashTime{std::chrono::hours(2)};
 
 TEST(CrashTableTest, CompletionRemovesRecordUnlessRequestIsRefused) {
   CrashTable table;
-  for (const uint8_t crash_count : {1, 2, 3}) {
+  for (const uint8_t crash_count : {1, 2}) {
     table.MergeRecord({crash_count, crash_count}, kCrashTime);
     table.MergeRecord({crash_count, 0}, kCrashTime);
     EXPECT_EQ(table.FindEntry(crash_count, kCrashTime).crash_count,
@@ -26,7 +26,7 @@ TEST(CrashTableTest, ReportsOfOneDeathDoNotAccumulate) {
 
 TEST(CrashTableTest, RecordExpires) {
   CrashTable table;
-  table.MergeRecord({7, CrashRecord::kCertainCount}, kCrashTime);
+  table.MergeRecord({7, CrashRecord::kRefusedCount}, kCrashTime);
   const TimePoint expiry_time = kCrashTime + CrashTable::kRecordLifetime;
   EXPECT_EQ(table.FindEntry(7, kCrashTime).GetRefusalEndTime(), expiry_time);
   EXPECT_EQ(table.FindEntry(7, expiry_time).crash_count, 0);

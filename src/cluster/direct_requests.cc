@@ -13,17 +13,25 @@ constexpr size_t kRequestObserverCount = 2;
 }  // namespace
 
 DirectRequests::Registration::Registration(DirectRequests& requests, std::string_view database_name,
-                                           const CrashRecord& record)
+                                           uint64_t fingerprint)
     : requests_(requests) {
-  const bool has_crashed = record.crash_count != 0;
-  const TimePoint announcement_time =
-      has_crashed ? TimePoint::min() : requests_.runtime_.GetTime() + kRequestAnnouncementDelay;
+  const TimePoint announcement_time = requests_.runtime_.GetTime() + kRequestAnnouncementDelay;
+  const MutexLock lock(requests_.mutex_);
+  request_ = requests_.running_requests_.insert(requests_.running_requests_.end(),
+                                                {database_name, {fingerprint}, announcement_time});
+}
+
+void DirectRequests::Registration::AnnounceCrashCount(uint8_t crash_count) {
   {
     const MutexLock lock(requests_.mutex_);
-    request_ = requests_.running_requests_.insert(requests_.running_requests_.end(),
-                                                  {database_name, record, announcement_time});
+    request_->record.crash_count = crash_count;
+    request_->announcement_time = TimePoint::min();
   }
-  if (has_crashed) requests_.AnnounceRequests();
+  if (crash_count == 0) {
+    requests_.tasks_.Spawn([&requests = requests_] { requests.AnnounceRequests(); });
+  } else {
+    requests_.AnnounceRequests();
+  }
 }
 
 DirectRequests::Registration::~Registration() {
@@ -78,7 +86,12 @@ Status DirectRequests::HandleAnnouncement(const std::string& node_id, std::strin
   ASSIGN_OR_RETURN(const std::vector<CrashRecord> records, DecodeCrashRecords(body));
   const MutexLock lock(mutex_);
   std::erase_if(announcements_, [&](const auto& item) { return item.second.node_id == node_id; });
-  for (const CrashRecord& record : records) announcements_[record.fingerprint] = {node_id, record};
+  for (const CrashRecord& record : records) {
+    // A waiting copy of a request must not replace an active copy on the same node.
+    Announcement& announcement = announcements_[record.fingerprint];
+    if (announcement.node_id != node_id || record.crash_count != 0)
+      announcement = {node_id, record};
+  }
   return {};
 }
 

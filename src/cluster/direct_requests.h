@@ -6,6 +6,7 @@
 #include "cluster/crash_table.h"
 #include "cluster/membership.h"
 #include "db/fifo_semaphore.h"
+#include "db/task_group.h"
 
 namespace coldpage {
 
@@ -20,14 +21,16 @@ class DirectRequests {
   };
 
  public:
-  // Marks a direct request as running. Blocks to announce one under which a node has died before.
+  // Marks a direct request as running.
   class Registration {
    public:
-    Registration(DirectRequests& requests, std::string_view database_name,
-                 const CrashRecord& record);
+    Registration(DirectRequests& requests, std::string_view database_name, uint64_t fingerprint);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();
+
+    // Announces the request at once. Blocks until the peers have replied, unless the count is zero.
+    void AnnounceCrashCount(uint8_t crash_count);
 
    private:
     DirectRequests& requests_;
@@ -43,6 +46,7 @@ class DirectRequests {
 
   DirectRequests(Runtime& runtime, PeerTransport& transport, Membership& membership)
       : runtime_(runtime), transport_(transport), membership_(membership) {}
+  ~DirectRequests() { tasks_.WaitForTasks(); }
 
   // Sends each peer its list of this node's requests, if that has changed. Blocks.
   void AnnounceRequests();
@@ -59,6 +63,7 @@ class DirectRequests {
   Runtime& runtime_;
   PeerTransport& transport_;
   Membership& membership_;
+  TaskGroup tasks_{runtime_};
   FifoSemaphore sender_semaphore_{runtime_, 1};
   std::map<std::string, std::string> sent_bodies_;  // Protected by `sender_semaphore_`.
   mutable Mutex mutex_;

@@ -62,7 +62,7 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
     quarantine_.ReportLostRequest(request.database_name, {request.fingerprint, reply.crash_count});
   }
   if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {
-    quarantine_.RecordCompletion(request.fingerprint);
+    quarantine_.ReportCompletedRequest(request.database_name, request.fingerprint);
   }
   return reply;
 }

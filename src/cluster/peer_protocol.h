@@ -21,7 +21,8 @@ inline constexpr std::string_view kTokenIssueTimeField = "Coldpage-Token-Issue-T
 inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
 // Present in a heartbeat if its sender does not serve, or gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
-// In a heartbeat that precedes a request under which nodes have died: its CrashRecord::crash_count.
+// In a heartbeat of a request under which a node has died: its CrashRecord::crash_count when it
+// becomes active, and zero when it waits or ends.
 inline constexpr std::string_view kCrashCountField = "Coldpage-Crash-Count";
 // The sender of an announcement.
 inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";

@@ -42,7 +42,7 @@ struct PeerReply {
   PeerOutcome outcome = PeerOutcome::kReplied;
   Status error;             // Unless kReplied.
   HttpResponse response;    // If kReplied.
-  uint8_t crash_count = 0;  // The value of kCrashCountField in a heartbeat.
+  uint8_t crash_count = 0;  // The last value of kCrashCountField in a heartbeat.
 };
 
 // Sends requests to other nodes over pooled keep-alive connections. Repeats a request only if its

@@ -9,7 +9,7 @@
 namespace coldpage {
 namespace {
 
-// The key of a record is this prefix, one digit of crash count, "-" and the fingerprint.
+// The key of a refused request is this prefix and its fingerprint.
 constexpr std::string_view kQuarantinePrefix = "quarantine/";
 // A request runs again only this long after a death. Nodes that are killed together are then all
 // dead, so they count as one death for the requests that they ran.
@@ -23,13 +23,12 @@ FetchOptions MakeQuarantineFetchOptions() {
 }
 
 std::string FormatRecordKey(const CrashRecord& record) {
-  return fmt::format("{}{}-{:016x}", kQuarantinePrefix, record.crash_count, record.fingerprint);
+  return fmt::format("{}{:016x}", kQuarantinePrefix, record.fingerprint);
 }
 
 std::optional<CrashRecord> ParseRecordKey(std::string_view key) {
-  CrashRecord record;
-  std::from_chars(key.begin() + kQuarantinePrefix.size(), key.end(), record.crash_count);
-  std::from_chars(key.begin() + (key.rfind('-') + 1), key.end(), record.fingerprint, 16);
+  CrashRecord record{.crash_count = CrashRecord::kRefusedCount};
+  std::from_chars(key.begin() + kQuarantinePrefix.size(), key.end(), record.fingerprint, 16);
   return FormatRecordKey(record) == key ? std::optional(record) : std::nullopt;
 }
 
@@ -116,21 +115,17 @@ Result<CrashRecord> RequestQuarantine::AdmitRequest(std::string_view database_na
 }
 
 void RequestQuarantine::ReportLostRequest(std::string_view database_name, CrashRecord record) {
-  record = table_.CountDeath(record);
+  ++record.crash_count;
   table_.MergeRecord(record, runtime_.GetTime());
   const size_t peer_count = IsRefused(record) ? SIZE_MAX : kMaxForwardingAttemptCount;
   PublishRecords({record}, membership_.RankPeers(database_name, peer_count));
 }
 
 void RequestQuarantine::ReportCompletedRequest(std::string_view database_name,
-                                               const CrashRecord& record) {
-  RecordCompletion(record.fingerprint);
-  // Of several concurrent copies of the request, only the first one reports.
-  if (record.crash_count == 0 ||
-      table_.FindEntry(record.fingerprint, runtime_.GetTime()).crash_count == 0) {
-    return;
-  }
-  const CrashRecord cleared_record{record.fingerprint};
+                                               uint64_t fingerprint) {
+  // Only the record of a suspect is cleared, by the first of its concurrent copies.
+  if (table_.FindEntry(fingerprint, runtime_.GetTime()).crash_count != 1) return;
+  const CrashRecord cleared_record{fingerprint};
   table_.MergeRecord(cleared_record, runtime_.GetTime());
   tasks_.Spawn([this, cleared_record,
                 peers = membership_.RankPeers(database_name, kMaxForwardingAttemptCount)] {
@@ -139,11 +134,11 @@ void RequestQuarantine::ReportCompletedRequest(std::string_view database_name,
 }
 
 void RequestQuarantine::ReportOwnCrash(uint64_t fingerprint) {
-  std::vector<CrashRecord> records = {{fingerprint, CrashRecord::kCertainCount}};
+  std::vector<CrashRecord> records = {{fingerprint, CrashRecord::kRefusedCount}};
   if (fingerprint == 0) {
     const MutexLock lock(mutex_);
     records.assign(running_records_.begin(), running_records_.end());
-    for (CrashRecord& record : records) record = table_.CountDeath(record);
+    for (CrashRecord& record : records) ++record.crash_count;
   }
   if (!records.empty()) PublishRecords(records, membership_.RankPeers("", SIZE_MAX));
 }

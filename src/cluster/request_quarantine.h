@@ -16,7 +16,10 @@ namespace coldpage {
 // that dies, if it gets a fatal signal, by each node that was forwarding to it, and by a node that
 // receives the retry of an announced request. The record of a first death goes to the next nodes of
 // the database, and is removed when the request completes. The record of a refused request goes to
-// all nodes, and to the store for nodes that start later. See journal/crash-containment.md.
+// all nodes, and to the store for nodes that start later.
+//
+// A request with one death is a suspect. Peers count a second death only if the suspect was active,
+// that is, not waiting for the store, a lock or a CPU slot. See journal/crash-containment.md.
 class RequestQuarantine {
  public:
   // Marks the calling thread as running a request. `record` is the result of AdmitRequest.
@@ -50,12 +53,10 @@ class RequestQuarantine {
   // As CheckRequest, before this node runs the request. Blocks briefly after a recent death.
   Result<CrashRecord> AdmitRequest(std::string_view database_name, uint64_t fingerprint);
 
-  // A peer died under the request, which it had admitted with `record`. Blocks.
+  // A peer died under the request. `record` has the last count that the peer reported. Blocks.
   void ReportLostRequest(std::string_view database_name, CrashRecord record);
-  // The request has run to its end on this node, which admitted it with `record`. Does not block.
-  void ReportCompletedRequest(std::string_view database_name, const CrashRecord& record);
-  // The request has run to its end on some node.
-  void RecordCompletion(uint64_t fingerprint) { table_.RecordCompletion(fingerprint); }
+  // The request has run to its end on some node. Does not block.
+  void ReportCompletedRequest(std::string_view database_name, uint64_t fingerprint);
   // This node is about to die. `fingerprint` is that of the faulting thread, or zero. Blocks.
   void ReportOwnCrash(uint64_t fingerprint);
 

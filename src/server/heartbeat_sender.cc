@@ -32,7 +32,9 @@ HeartbeatSender::Registration::~Registration() {
   sender_.entries_.erase(entry_);
 }
 
-void HeartbeatSender::Registration::SendHeartbeat(const HttpFields& fields) {
+void HeartbeatSender::Registration::SendCrashCount(uint8_t crash_count) {
+  HttpFields fields;
+  fields.Add(kCrashCountField, std::to_string(crash_count));
   const MutexLock lock(sender_.mutex_);
   entry_->SendHeartbeat(fields, sender_.runtime_.GetTime());
 }
@@ -62,11 +64,15 @@ void HeartbeatSender::SendHeartbeats() {
                               [this]() REQUIRES(mutex_) { return !is_idle_ || is_stopping_; });
     state_changed_->WaitUntil(lock, runtime_.GetTime() + kScanInterval,
                               [this]() REQUIRES(mutex_) { return is_stopping_; });
+    HttpFields fields;
+    {
+      // SendCrashCount is called under other mutexes, so `mutex_` must be last in the lock order.
+      const ScopedUnlock unlock(mutex_);
+      if (is_stalled_()) fields.Add(kStalledField, "true");
+    }
     const TimePoint now = runtime_.GetTime();
     for (Entry& entry : entries_) {
       if (now - entry.last_time < kMinHeartbeatGap) continue;
-      HttpFields fields;
-      if (is_stalled_()) fields.Add(kStalledField, "true");
       entry.SendHeartbeat(fields, now);
     }
   }

@@ -28,8 +28,8 @@ class HeartbeatSender {
     Registration& operator=(const Registration&) = delete;
     ~Registration();
 
-    // Sends one heartbeat with `fields` at once.
-    void SendHeartbeat(const HttpFields& fields);
+    // Sends one heartbeat with kCrashCountField at once. Does not block.
+    void SendCrashCount(uint8_t crash_count);
 
    private:
     HeartbeatSender& sender_;

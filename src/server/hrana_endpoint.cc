@@ -9,6 +9,7 @@
 #include "server/pipeline_parser.h"
 #include "server/request_fingerprint.h"
 #include "util/exceptions.h"
+#include "util/wait_observer.h"
 
 namespace coldpage {
 namespace {
@@ -113,7 +114,7 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   RETURN_IF_ERROR(ValidateDatabaseName(query.database_name));
   std::string& body = exchange.GetBody();
   std::optional<HeartbeatSender::Registration> heartbeat;
-  if (is_forwarded) heartbeat.emplace(heartbeats_, exchange.GetConnection());
+  if (is_forwarded) query.heartbeat = &heartbeat.emplace(heartbeats_, exchange.GetConnection());
   ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor, *query.account));
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
 
@@ -132,7 +133,6 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
     return request.can_commit ? Status() : charged;
   };
   request.check_progress = std::cref(check_progress);
-  if (heartbeat) RETURN_IF_ERROR(AdmitForwardedRequest(query, *heartbeat));
 
   query.ResolveStatelessBaton();
   if (query.pipeline.baton)
@@ -188,27 +188,32 @@ Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedReq
   }
 }
 
-Status HranaEndpoint::AdmitForwardedRequest(const Query& query,
-                                            HeartbeatSender::Registration& heartbeat) {
-  ASSIGN_OR_RETURN(const CrashRecord record,
-                   node_.quarantine.AdmitRequest(query.database_name, query.fingerprint));
-  if (record.crash_count == 0) return {};
-  HttpFields fields;
-  fields.Add(kCrashCountField, std::to_string(record.crash_count));
-  heartbeat.SendHeartbeat(fields);
-  return {};
-}
-
 Result<HttpResponse> HranaEndpoint::RunLocally(Query& query, bool is_forwarded) {
   ASSIGN_OR_RETURN(const CrashRecord record,
                    node_.quarantine.AdmitRequest(query.database_name, query.fingerprint));
   const RequestQuarantine::Execution execution(node_.quarantine, record);
   std::optional<DirectRequests::Registration> registration;
   if (!is_forwarded) {
-    registration.emplace(node_.quarantine.GetDirectRequests(), query.database_name, record);
+    registration.emplace(node_.quarantine.GetDirectRequests(), query.database_name,
+                         query.fingerprint);
+  }
+  const auto report_state = [&](bool is_waiting) {
+    const uint8_t crash_count = is_waiting ? 0 : record.crash_count;
+    if (registration) {
+      registration->AnnounceCrashCount(crash_count);
+    } else {
+      query.heartbeat->SendCrashCount(crash_count);
+    }
+  };
+  std::optional<WaitObserver> wait_observer;
+  if (record.crash_count != 0) {
+    report_state(/*is_waiting=*/false);
+    wait_observer.emplace(report_state);
   }
   Result<HttpResponse> response = node_.runner.RunQuery(query);
-  if (response.ok()) node_.quarantine.ReportCompletedRequest(query.database_name, record);
+  if (wait_observer) report_state(/*is_waiting=*/true);
+  if (response.ok())
+    node_.quarantine.ReportCompletedRequest(query.database_name, query.fingerprint);
   return response;
 }
 

@@ -32,8 +32,6 @@ class HranaEndpoint {
  private:
   Result<HttpResponse> HandleQuery(HttpExchange& exchange, Query& query, bool is_cursor,
                                    bool is_forwarded);
-  // Tells the sender of a request how many nodes have died under it, in case this one dies too.
-  Status AdmitForwardedRequest(const Query& query, HeartbeatSender::Registration& heartbeat);
   Result<HttpResponse> ContinueStream(Query& query, const std::string& baton,
                                       const ForwardedRequest& request, bool is_forwarded);
   Result<HttpResponse> StartStream(Query& query, const ForwardedRequest& request,

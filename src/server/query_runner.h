@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "server/cpu_scheduler.h"
+#include "server/heartbeat_sender.h"
 #include "server/metrics.h"
 #include "server/pipeline_executor.h"
 #include "server/session_pool.h"
@@ -41,6 +42,7 @@ struct Query {
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
+  HeartbeatSender::Registration* heartbeat = nullptr;  // Null unless the query is forwarded.
   std::function<bool()> is_client_disconnected;
 };
 

@@ -121,7 +121,7 @@ void FrameStore::DecodeUntilArrival(const FrameLocation& location, const SharedR
   };
   while (is_in_flight()) {
     if (undecoded_frames_.empty()) {
-      range_finished_->WaitUntil(lock, kNoDeadline);
+      range_finished_->WaitOnce(lock);
       continue;
     }
     const FrameLocation arrived = undecoded_frames_.back();

@@ -72,7 +72,7 @@ class FileStore final : public ObjectStore {
     while (!queue_.empty() || (is_first && !is_closing_)) {
       if (queue_.empty()) {
         is_first_worker_idle_ = true;
-        state_changed_->WaitUntil(lock, kNoDeadline);
+        state_changed_->WaitOnce(lock);
         continue;
       }
       auto entry = queue_.extract(queue_.begin());

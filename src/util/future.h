@@ -39,7 +39,7 @@ class Future {
   // Blocks until the value is set. The reference is valid while a copy of this future exists.
   const T& WaitForValue() const {
     MutexLock lock(state_->mutex);
-    while (!state_->value) state_->condition->WaitUntil(lock, kNoDeadline);
+    while (!state_->value) state_->condition->WaitOnce(lock);
     return *state_->value;
   }
 

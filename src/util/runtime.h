@@ -40,12 +40,15 @@ class Condition {
   virtual bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline) = 0;
   virtual void NotifyAll() = 0;
 
+  // As WaitUntil, and reports the wait to the thread's WaitObserver.
+  bool WaitOnce(std::unique_lock<std::mutex>& lock, TimePoint deadline = kNoDeadline);
+
   // Waits until `is_ready()` is true or `deadline` passes, and returns `is_ready()`.
   template <typename Predicate>
   bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline,
                  Predicate is_ready) NO_THREAD_SAFETY_ANALYSIS {
     while (!is_ready()) {
-      if (!WaitUntil(lock, deadline)) return is_ready();
+      if (!WaitOnce(lock, deadline)) return is_ready();
     }
     return true;
   }

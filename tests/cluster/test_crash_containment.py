@@ -98,7 +98,7 @@ def test_second_sigkill_quarantines_slow_direct_request(cluster: Cluster, placem
 
 
 @pytest.mark.parametrize("has_completed", [False, True])
-def test_refusal_after_two_kills_is_short_only_if_request_has_completed(
+def test_refusal_after_two_kills_lasts_an_hour(
         cluster: Cluster, placement_node: Node, has_completed: bool) -> None:
     sql = "SELECT acosh(name) FROM items"
     client = next(node for node in cluster.nodes if node is not placement_node).connect("tenant")
@@ -106,9 +106,44 @@ def test_refusal_after_two_kills_is_short_only_if_request_has_completed(
         client.execute("UPDATE items SET name = 0")
         assert client.execute(sql) == [(0.0,)]
     client.execute("UPDATE items SET name = ?", [int(signal.SIGKILL)])
-    duration_pattern = r"\d{1,2}" if has_completed else r"3\d{3}"
-    with pytest.raises(HranaError, match=f"refused for {duration_pattern} s"):
+    with pytest.raises(HranaError, match=r"refused for 3\d{3} s"):
         client.execute(sql)
+
+
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_sigkill_after_wait_quarantines_write(cluster: Cluster, placement_node: Node,
+                                              is_direct: bool) -> None:
+    entry_node = next(node for node in cluster.nodes if node is not placement_node)
+    retry_through_nodes([entry_node], WRITE_SQL, signal.SIGKILL)
+    placement_node.process.wait(60)
+    next_node = cluster.find_placement_node("tenant", entry_node)
+    # The retry waits for the lease of `placement_node` to expire before it raises the signal.
+    nodes = sorted(list_live_nodes(cluster), key=lambda node: (node is next_node) != is_direct)
+    retry_through_nodes(nodes, WRITE_SQL, signal.SIGKILL)
+    next_node.process.wait(60)
+    assert len(list_live_nodes(cluster)) == 2
+    assert_quarantine_survives_restart(cluster, WRITE_SQL, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_request_waiting_during_two_kills_is_not_quarantined(
+        cluster: Cluster, placement_node: Node, is_direct: bool) -> None:
+    sql = "INSERT INTO items(name) VALUES ('waiting') RETURNING name"
+    node = placement_node
+    for _ in range(2):
+        other_node = next(item for item in list_live_nodes(cluster) if item is not node)
+        lock_holder = node.connect("tenant")
+        lock_holder.send(make_execute_request("BEGIN IMMEDIATE"), keeps_open=True)
+        with ThreadPoolExecutor() as executor:
+            entry_node = node if is_direct else other_node
+            rows = executor.submit(entry_node.connect("tenant").execute, sql)
+            wait_until(lambda: node.read_metric("coldpage_running_requests") > 0)
+            time.sleep(1)  # Longer than the delay of the announcement.
+            node.kill()
+            assert isinstance(rows.exception(), ConnectionError if is_direct else HranaError)
+        assert other_node.connect("tenant").execute("SELECT 1") == [(1,)]
+        node = cluster.find_placement_node("tenant", other_node)
+    assert node.connect("tenant").execute(sql) == [("waiting",)]
 
 
 def test_crash_in_commit_quarantines_only_that_transaction(cluster: Cluster,

@@ -141,6 +141,11 @@ def test_p4_snapshot_expires_within_the_grace_period(history: History, duration:
     assert history.check("0") == expected_promises
 
 
+def test_quarantined_request_is_a_violation(history: History) -> None:
+    history.add("read", 0, 1, FAILED, "REQUEST_QUARANTINED")
+    assert history.check("0") == {"availability"}
+
+
 def test_p4_label_changes(history: History) -> None:
     history.read("0", 0, 1, "snapshot").label = "before"
     history.write("0", "a", 2, 3)

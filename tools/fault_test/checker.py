@@ -74,6 +74,9 @@ class TenantChecker:
             duration = operation.end_time - operation.start_time
             if operation.error_code == "CRASH":
                 self.report("P5", operation, operation.error_message)
+            elif operation.error_code == "REQUEST_QUARANTINED":
+                # No request of the workload crashes a node.
+                self.report("availability", operation, operation.error_message)
             elif operation.kind in FINAL_KINDS and operation.outcome != OK:
                 self.report("P4", operation, operation.error_message)
             elif (operation.error_code == "SNAPSHOT_EXPIRED"

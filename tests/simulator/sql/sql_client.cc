@@ -19,8 +19,7 @@ constexpr std::string_view kOrdinaryCodes[] = {"",
                                                kConstraintCode,
                                                "SQLITE_ERROR",
                                                "LIMIT_EXCEEDED",
-                                               "CANCELLED",
-                                               "REQUEST_QUARANTINED"};
+                                               "CANCELLED"};
 
 bool IsExpectedCode(std::string_view code, const StoreFaultRates& faults) {
   if (code == "PERMISSION_DENIED") return faults.denial > 0;
