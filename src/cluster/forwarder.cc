@@ -12,7 +12,7 @@ constexpr Duration kContinueTimeout = 2 * kReadSilenceTimeout;
 constexpr Duration kLongTimeout = std::chrono::seconds(2);
 
 bool NeedsOwnership(const ForwardedRequest& request) {
-  return request.can_commit || request.begins_with_lock;
+  return request.can_commit || request.may_take_lock;
 }
 
 bool MayHaveCommitted(const ForwardedRequest& request, const PeerReply& reply) {

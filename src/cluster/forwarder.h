@@ -10,9 +10,9 @@ struct ForwardedRequest {
   std::optional<uint64_t> token_issue_time;  // See kTokenIssueTimeField.
   std::string_view target;
   std::string_view body;
-  bool is_read_only = false;      // The client must not write.
-  bool can_commit = true;         // If false, it may be resent, and the receiver refuses commits.
-  bool begins_with_lock = false;  // It needs ownership, even if it cannot commit.
+  bool is_read_only = false;   // The client must not write.
+  bool can_commit = true;      // If false, it may be resent, and the receiver refuses commits.
+  bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
   std::function<Status(uint64_t body_bytes)> check_progress;  // See PeerRequest.
 };
 

@@ -143,7 +143,9 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
       query.allows_writes ? ClassifyPipeline(query.pipeline) : PipelineEffect::kReads;
   query.allows_commit = !is_forwarded || IsCommitAllowedBySender(exchange.GetHead());
   request.can_commit = query.allows_commit && effect == PipelineEffect::kCanCommit;
-  request.begins_with_lock = effect == PipelineEffect::kLocks;
+  // An open transaction cannot move to another node, and its next request may write.
+  request.may_take_lock = effect == PipelineEffect::kLocks ||
+                          (query.allows_writes && MayLeaveTransactionOpen(query.pipeline));
   ASSIGN_OR_RETURN(HttpResponse response, StartStream(query, request, is_forwarded));
   if (response.status_code != kCommitNotAllowedStatusCode || !query.allows_commit) return response;
   // The classification is only a hint, and SQLite on the executing node has contradicted it.

@@ -92,4 +92,13 @@ PipelineEffect ClassifyPipeline(const Pipeline& pipeline) {
   return effect;
 }
 
+bool MayLeaveTransactionOpen(const Pipeline& pipeline) {
+  bool is_open = false;
+  for (const StatementSettings& settings : pipeline.settings) {
+    const SqlAnalysis& analysis = settings.analysis;
+    is_open = analysis.may_leave_transaction_open || (is_open && !analysis.ends_transaction);
+  }
+  return is_open;
+}
+
 }  // namespace coldpage

@@ -80,6 +80,10 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
     analysis.writes_before_transaction_end |= is_write && !analysis.ends_transaction;
     analysis.ends_transaction |= kind == StatementKind::kEndTransaction;
     analysis.begins_with_lock |= kind == StatementKind::kBeginWithLock;
+    analysis.may_leave_transaction_open &= kind != StatementKind::kEndTransaction;
+    analysis.may_leave_transaction_open |= kind == StatementKind::kBegin ||
+                                           kind == StatementKind::kBeginWithLock ||
+                                           kind == StatementKind::kSavepoint;
   }
   return analysis;
 }

@@ -41,6 +41,8 @@ struct SqlAnalysis {
   bool writes_before_transaction_end = false;
   bool ends_transaction = false;
   bool begins_with_lock = false;
+  // BEGIN or a savepoint statement follows the last COMMIT, END or ROLLBACK.
+  bool may_leave_transaction_open = false;
 };
 
 SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end = false);

@@ -49,6 +49,12 @@ TEST(SqlAnalysisTest, RedactsMalformedLiterals) {
   EXPECT_EQ(RedactLiterals("SELECT .5, 12ab, 'it''s', 'unterminated", 100), "SELECT ?, ?, ?, ?");
 }
 
+TEST(SqlAnalysisTest, RecognizesTransactionsThatStayOpen) {
+  EXPECT_TRUE(AnalyzeSql("COMMIT; BEGIN; SELECT 1").may_leave_transaction_open);
+  EXPECT_TRUE(AnalyzeSql("SAVEPOINT s").may_leave_transaction_open);
+  EXPECT_FALSE(AnalyzeSql("BEGIN; SELECT 1; COMMIT").may_leave_transaction_open);
+}
+
 TEST(SqlAnalysisTest, RecognizesTransactionsThatBeginWithLock) {
   EXPECT_TRUE(AnalyzeSql("begin /**/ immediate transaction").begins_with_lock);
   EXPECT_FALSE(AnalyzeSql("BEGIN; SELECT immediate").begins_with_lock);

@@ -77,6 +77,17 @@ def test_paused_node_is_replaced_and_rejoins(cluster: Cluster) -> None:
     assert client.execute("SELECT group_concat(name) FROM items") == [("changed,once,last",)]
 
 
+def test_deferred_transactions_begin_on_one_interim_node(cluster: Cluster) -> None:
+    owner, other_nodes = start_tenant_cluster(cluster)
+    owner.pause()
+    clients = [node.connect("tenant") for node in other_nodes]
+    for client in clients:
+        client.execute("BEGIN", keeps_open=True)
+    interim_node = cluster.find_placement_node("tenant", other_nodes[0])
+    for client in clients:
+        assert client.baton and interim_node.node_id in client.baton
+
+
 def test_write_that_a_paused_node_received_is_not_repeated(cluster: Cluster) -> None:
     owner, (writing_node, _) = start_tenant_cluster(cluster)
     lock_holder = owner.connect("tenant")
