@@ -94,3 +94,9 @@ for each transfer.
 A script that commits for more than 3 s after the release request still takes the database back, as
 does a new transaction of a stream whose connection state binds it to the interim node. A forwarded
 request also still depends on the interim node, which relays its reply.
+
+Another run took 6.09 s for the first write after a pause, against a target of 6 s. A request with only
+a deferred `BEGIN` counted as a read, and so stayed on its entry node after the forwarding timeout. Two
+such transactions then wrote, and competed with the interim node: ownership moved three more times. A
+request that may leave a transaction open now goes to the interim node. Doing that for every pipeline
+without `close` would expose plain reads to a second timeout.
