@@ -26,7 +26,7 @@ Only the two chosen ones were built. The others were rejected by argument.
 | The faulting thread waits for up to 700 ms while another thread reports | Chosen. The peers know before any connection closes, and no other request is blamed |
 | The forwarder counts closed connections | Chosen for SIGKILL, and for a report that blocks on a lock of the faulting thread |
 
-Counting can blame an innocent request. Four rules make that rare:
+Counting can blame a harmless request. Four rules make that rare:
 
 - A closed connection counts only if the node then fails a probe. Without that, TCP resets alone
   refused a read in 2 of 25,000 simulated schedules.
@@ -73,7 +73,7 @@ none now. 20,000 simulated SQL schedules have none; the simulator does not model
 
 - A SIGKILL in the first 200 to 300 ms of a direct request has no observer. Announcing every request
   first would add a round trip to each.
-- An innocent request is refused for an hour if it is in flight at one kill and uses a CPU at the next,
+- A harmless request is refused for an hour if it is in flight at one kill and uses a CPU at the next,
   with no completion in between. That is likely only for a long computation.
 - Memory that background tasks exhaust while the request waits gives it no second death.
 - A killed process frees its memory before it closes its sockets. If that takes over 240 ms, the
