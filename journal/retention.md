@@ -64,7 +64,7 @@ next commit took its predecessor's time for a wrong one and went back, so times 
 |---|---|
 | An estimate needs a reply from the last 1.5 s | The drifting estimate caught up with a wrong wall clock, and appeared to confirm it. |
 | So does a clock that the last reply contradicted | A request that had waited in a partition got a reply too wide to correct the bounds, which still counted as recent. |
-| Bounds advance by the lesser interval of the two local clocks, and are discarded if those differ by 0.1 s | Chosen. It replaces both rules. A slow reply also confirms no clock, and adds at most 4 s to an estimate. |
+| Bounds advance by the lesser interval of the two local clocks, and are discarded if those differ by 0.1 s | Chosen. It replaces both rules. A slow reply also confirms no clock, and adds at most 4 s to an estimate. That limit dated a commit 2.8 s early after a pause of 7 s, in one of 469,438 schedules, so a calibration now repeats a slow request. |
 
 The second of allowance for S3's rounding first applied to every store, and hid a clock 1.1 s behind
 (2.1 s in a command) on those that truncate. It now depends on `Server: AmazonS3`. Further logs agree
