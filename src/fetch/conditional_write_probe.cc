@@ -5,6 +5,7 @@ namespace {
 
 // Has the form of an ETag, and is the MD5 of no known content.
 constexpr std::string_view kUnusedEtag = "\"00000000000000000000000000000000\"";
+constexpr const char* kCreatedBody = "created";
 
 FetchOptions GetProbeOptions() {
   return {.context = {.priority = Priority::kControl, .reason = "probe conditional writes"}};
@@ -27,6 +28,9 @@ Result<std::string> ConfirmWrite(FetchScheduler& scheduler, const StoreRequest& 
   const Result<StoreResponse> stored = scheduler.Execute({.key = request.key}, GetProbeOptions());
   if (stored.ok() && stored->body.view() == body) return stored->etag;
   if (!stored.ok() && stored.status().code() != StatusCode::kNotFound) return stored.status();
+  if (stored.ok() && stored->body.view() != kCreatedBody) {
+    return MakeError(StatusCode::kUnavailable, "the reply for object {} is damaged", request.key);
+  }
   return MakeError(StatusCode::kUnsupported,
                    "the store refused a write whose {} condition was true", condition);
 }
@@ -44,7 +48,7 @@ Status ConfirmRefusal(FetchScheduler& scheduler, const StoreRequest& request,
 Status CheckConditions(FetchScheduler& scheduler, const std::string& key) {
   const StoreRequest create_request{.key = key, .if_none_match = "*"};
   ASSIGN_OR_RETURN(const std::string etag,
-                   ConfirmWrite(scheduler, create_request, "created", "If-None-Match"));
+                   ConfirmWrite(scheduler, create_request, kCreatedBody, "If-None-Match"));
   if (etag.empty()) return {StatusCode::kUnsupported, "the store returns no ETag for a write"};
   RETURN_IF_ERROR(ConfirmRefusal(scheduler, create_request, "If-None-Match"));
   RETURN_IF_ERROR(

@@ -227,6 +227,11 @@ TEST_F(FetchSchedulerTest, ProbeToleratesLostRepliesAndRemovesItsObject) {
   EXPECT_THAT(store_->ListKeys("probes/"), testing::IsEmpty());
 }
 
+TEST_F(FetchSchedulerTest, ProbeReportsDamagedReplyAsTemporaryError) {
+  InjectFaults({StoreFault::LoseReply(), {}, StoreFault::DamageBody()});
+  EXPECT_EQ(ProbeConditionalWrites(scheduler_).code(), StatusCode::kUnavailable);
+}
+
 // Changes each request before a MemoryStore sees it.
 class RewritingStore final : public ObjectStore {
  public:
