@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "btree/database_header.h"
+#include "cli/terminal.h"
 
 namespace coldpage {
 namespace {
@@ -72,10 +73,9 @@ class DirectoryLister {
     // Such as a backup, or a lock file, which SQLite takes for an empty database.
     if (name == file_name &&
         (entry.path().has_extension() || (entry.is_regular_file() && entry.file_size() == 0))) {
-      fmt::print(stderr,
-                 "coldpage: warning: {:?} does not end in .db, .sqlite or .sqlite3; if it is not a "
-                 "tenant, delete the database of that name\n",
-                 file_name);
+      PrintWarning(fmt::format("{:?}", file_name),
+                   "the name does not end in .db, .sqlite or .sqlite3; if the file is not a "
+                   "tenant, delete the database of that name");
     }
     return AddFile(name, file_name);
   }
@@ -126,8 +126,7 @@ class DirectoryLister {
 
   void ReportOmission(const fs::directory_entry& entry, std::string_view reason) {
     ++omitted_count_;
-    fmt::print(stderr, "coldpage: warning: {:?} is not imported: {}\n",
-               entry.path().filename().string(), reason);
+    PrintWarning(fmt::format("{:?} is not imported", entry.path().filename().string()), reason);
   }
 
   const fs::path directory_;
