@@ -91,8 +91,9 @@ TEST_F(ReadTest, IdleDatabaseIsEvictedAndCostsNoRequests) {
   node.store->ResetCounters();
   runtime_.SleepFor(30s);
   EXPECT_EQ(node.engine->GetStats().open_database_count, 0);
-  EXPECT_EQ(node.store->GetCounters().request_count, 30);
-  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "nodes/a"), 30);
+  // Only the lease renewals remain, one every 980 ms.
+  EXPECT_EQ(node.store->GetCounters().request_count, 31);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "nodes/a"), 31);
 
   // Ownership outlasts idleness.
   EXPECT_VALUE(node.Read(), 1);
