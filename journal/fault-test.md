@@ -179,6 +179,69 @@ One short run reported duplicated CLI writes, because the test did not parse the
 message of exit code 6. The constructed history of two commits on one version now reports P1 beside
 P3, since one acknowledged commit is lost.
 
+## Independent runs with scripts
+
+Models that wrote none of the product ran the unchanged test.
+
+| Code | Run | Result |
+|---|---|---|
+| 03d6019 | Seed 1 | Failed with 5 availability violations, and none of P1 to P6. During a hand-back, ownership alternated between two nodes. Fixed as of 19fee2a. |
+| 03d6019 | Seed 2 | Passed. But the two runs had 623 and 81 false `REQUEST_QUARANTINED` replies, which were not yet a violation. Fixed in 38af3e2. |
+| 03d6019 | Separate machines | No violation in 122,102 commits |
+| 03d6019 | Both upgrade procedures from fd1fa6e | No violation |
+| 37bb030 | | Failed: a first write after a failure took 6.09 s, because a deferred `BEGIN` stayed on its entry node. Fixed as of 4e560ec. |
+| 95cb888 | Seed 1 | Passed, with no quarantine |
+| 63530b3, 4e560ec | | Interrupted. The results are unknown. |
+| 4fd6a8e | Seed 1 | Failed with 3 availability violations, all of one request (fault 15), and none of P1 to P6 |
+| 4fd6a8e | Seed 2 | Passed |
+
+Each seed ran once on 4fd6a8e, with default settings, on its own virtual machine with 8 cores.
+
+| Seed | Operations | Commits | Faults | Read s | Write s | Worst overlapping write s | Worst storage |
+|---|---|---|---|---|---|---|---|
+| 1 | 348,170 | 183,993 | 317 | 0.55 | 4.78 | 38.6 | 1.12 |
+| 2 | 460,301 | 238,330 | 317 | 0.48 | 4.64 | 48.7 | 1.19 |
+
+### Fault 15: a held stream takes a database back to the interim node
+
+`tenant-plain-3` is placed on node 2, and node 3 was its interim owner. Times are seconds after the
+kill of node 2, from the record and the slow-query logs.
+
+| Time | Event |
+|---|---|
+| 6.48 | Node 0 already forwards new streams to the restarted node 2. |
+| 6.76 | A script ends on node 3. A cursor with three transactions starts 0.5 ms later, and node 0 forwards it to node 3. |
+| 7.06 | Node 2 has taken the database over. |
+| 7.36 | New writes on node 2 start to wait, as they do during a release. Earlier ones finish by 8.62. |
+| 9.27 | Node 3 starts a manifest write for the cursor. |
+| 9.33 | Node 3 is paused. |
+| 11.27 | The cursor returns `COMMIT_OUTCOME_UNKNOWN`. Neither of its writes is in the final chain. |
+| 13.38 | Node 2 commits again, after node 3's lease is revoked. Its waiting writes take up to 6.7 s. |
+
+`pipeline_executor.cc` sets `is_restartable` only for a request without the baton of a held stream,
+and `DatabaseHandle::CheckHandBack` lets every other request take ownership. The record has no batons,
+so the held stream is inferred from the route and the timing. Its state was probably stored SQL. The
+[design of the hand-back](forwarding-and-membership.md#returning-a-database-to-its-placement-node)
+names this limit. It was not reproduced, and is not fixed.
+
+### Review of the test changes from fd1fa6e to 4fd6a8e
+
+A model that wrote none of them read the diff. The black-box test has no weaker check or limit. On
+4fd6a8e, 2,000 schedules of each simulator workload pass, and all 74 mutants are detected.
+
+| Change | Verdict | Limit |
+|---|---|---|
+| 280 faults instead of 250, and script clients | Stricter | Script commits count toward the 100,000. |
+| Two commits on one version report P1 beside P3 | Stricter | |
+| What a failed writer read must be saved | Stricter | |
+| `REQUEST_QUARANTINED` is a violation, in both tests | Stricter | |
+| Clock steps of -60 s and 192 h replace 48 h; the final step moves the store's clock too | As strict | |
+| Changed edits of existing mutants, among them `LOCAL_CLOCK` | As strict | |
+| A manifest advances the version by its commit count, and archives count as references | As strict | |
+| The simulator's final check reads about 8 listed versions in every schedule, instead of every retained version in 20% | Weaker for one schedule | 16% of databases list more than 8, and none more than 40, so each version is still read with a probability of at least 20%. The list now comes from the product. A temporary copy that reads every listed and retained version passed 10,000 schedules. |
+| `HasAcknowledgedWriteAfter` ignores rows that are saved after the reply (03d6019) | Weaker than its first version; fd1fa6e had no such check | A write that succeeds after a failure is not reported if a later request commits it. A temporary copy with the first version passed 20,000 schedules. |
+| The tolerance of a commit's time grows with the schedule's duration, instead of the commit's (48ca648) | Weaker than its first version for a drifting clock; fd1fa6e had no such check | Its base of 2.2 s is above the 0.12 s and 1.1 s of [protocol.md](../docs/protocol.md#clocks). |
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
@@ -200,7 +263,12 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
-- Fault 14: a rolling restart can fail a request that is waiting for a busy tenant's writer lock.
+- Fault 15: a held stream takes a database back from its placement node, so seed 1 failed on 4fd6a8e.
+- The three weaker checks of the simulator, in the review of 4fd6a8e, are not restored.
+- The 60 s limit bounds the start of a probe's last attempt. A success after 60 s is printed, but is
+  no violation.
+- The record has no reads by version number, and does not check the version that `--at` prints. With a
+  window of 5 s, it reads only recent history.
 - With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fixes 11
-  and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). The 60 s limit can be
-  missed again.
+  and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). The worst on 4fd6a8e
+  was 48.7 s. The 60 s limit can be missed again.
