@@ -95,6 +95,12 @@ A script that commits for more than 3 s after the release request still takes th
 does a new transaction of a stream whose connection state binds it to the interim node. A forwarded
 request also still depends on the interim node, which relays its reply.
 
+Seed 1 then failed on 4fd6a8e for exactly that reason: a stream with stored SQL stayed on the interim
+node, and took the database back. Such a stream is now detached from its connection at each request,
+and runs as a new one. If it is forwarded, the body carries its texts. Refusing its write would be an
+error without a fault, and a baton that holds the texts would grow to megabytes. A stream with
+temporary objects or other settings still cannot move.
+
 Another run took 6.09 s for the first write after a pause, against a target of 6 s. A request with only
 a deferred `BEGIN` counted as a read, and so stayed on its entry node after the forwarding timeout. Two
 such transactions then wrote, and competed with the interim node: ownership moved three more times. A

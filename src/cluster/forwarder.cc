@@ -37,7 +37,7 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
   };
   PeerRequest peer_request{
       .target = request.target,
-      .body = request.body,
+      .body = request.get_body(),
       .connect_timeout = connect_timeout,
       .silence_timeout = request.can_commit ? kLongTimeout : kReadSilenceTimeout,
       .continue_timeout = request.can_commit ? std::optional(continue_timeout) : std::nullopt,

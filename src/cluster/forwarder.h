@@ -9,8 +9,8 @@ struct ForwardedRequest {
   uint64_t fingerprint = 0;                  // See RequestQuarantine.
   std::optional<uint64_t> token_issue_time;  // See kTokenIssueTimeField.
   std::string_view target;
-  std::string_view body;
-  bool is_read_only = false;   // The client must not write.
+  std::function<std::string_view()> get_body;  // Called only if the request is sent.
+  bool is_read_only = false;                   // The client must not write.
   bool can_commit = true;      // If false, it may be resent, and the receiver refuses commits.
   bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
   std::function<Status(uint64_t body_bytes)> check_progress;  // See PeerRequest.

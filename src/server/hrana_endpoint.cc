@@ -5,6 +5,7 @@
 #include "cluster/peer_protocol.h"
 #include "format/keys.h"
 #include "server/limits.h"
+#include "server/moved_stream.h"
 #include "server/pipeline_encoder.h"
 #include "server/pipeline_parser.h"
 #include "server/request_fingerprint.h"
@@ -118,11 +119,20 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor, *query.account));
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
 
+  bool has_moved_stream = false;
+  const auto get_body = [&]() -> std::string_view {
+    if (query.is_detached_stream && !std::exchange(has_moved_stream, true)) {
+      AppendMovedStream(body, query.pipeline, query.stored_sql,
+                        EncodeStatelessBaton(node_.membership.GetLocalMember().node_id,
+                                             query.database_name, query.stream_state));
+    }
+    return body;
+  };
   ForwardedRequest request{.database_name = query.database_name,
                            .fingerprint = query.fingerprint,
                            .token_issue_time = query.token_issue_time,
                            .target = exchange.GetPath(),
-                           .body = body,
+                           .get_body = std::cref(get_body),
                            .is_read_only = !query.allows_writes};
   const auto check_progress = [&](uint64_t body_bytes) -> Status {
     if (body_bytes == 0 && exchange.IsClientDisconnected()) {
@@ -135,6 +145,7 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   request.check_progress = std::cref(check_progress);
 
   query.ResolveStatelessBaton();
+  node_.runner.DetachStream(query, body.size());
   if (query.pipeline.baton)
     return ContinueStream(query, *query.pipeline.baton, request, is_forwarded);
 
@@ -168,14 +179,16 @@ Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::stri
 
 Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedRequest& request,
                                                 bool is_forwarded) {
+  // A baton, and not placement, has led a detached stream here, so this node is its entry node.
+  const bool is_placed = is_forwarded && !query.is_detached_stream;
   for (int attempt = 1;; ++attempt) {
-    if (is_forwarded &&
+    if (is_placed &&
         (!node_.is_serving() ||
          (request.can_commit && node_.scheduler.GetSilenceDuration() >= kWriteSilenceTimeout))) {
       return MakeNotServingResponse();
     }
     // Each hop leads to a node with a higher placement score, so there is no cycle.
-    if (!is_forwarded || attempt > 1) {
+    if (!is_placed || attempt > 1) {
       ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,
                        node_.forwarder.ForwardToPlacement(request));
       if (forwarded_response) {

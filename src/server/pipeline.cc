@@ -41,12 +41,17 @@ uint64_t StoredSql::GetMemoryBytes() const {
 }
 
 Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount& account) {
+  for (StreamRequest& request : pipeline.moved_sql) {
+    if (const auto error = StoreSqlText(request, stored_sql)) return error->ToStatus();
+  }
   uint64_t copied_bytes = 0;
   for (StreamRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) request.error = StoreSqlText(request, stored_sql);
     if (request.type == RequestType::kCloseSql) {
-      const auto closed = stored_sql.texts.extract(request.sql_id);
-      if (closed) stored_sql.byte_count -= closed.mapped().size();
+      auto closed = stored_sql.texts.extract(request.sql_id);
+      request.has_closed_sql = !closed.empty();
+      request.sql = closed ? std::move(closed.mapped()) : "";
+      stored_sql.byte_count -= request.sql.size();
     }
     for (size_t step = 0; step < request.statement_count; ++step) {
       const size_t index = request.first_statement_index + step;

@@ -49,7 +49,8 @@ struct StreamRequest {
   size_t first_statement_index = 0;
   size_t statement_count = 0;
   int32_t sql_id = 0;  // kStoreSql and kCloseSql.
-  std::string sql;     // kStoreSql.
+  std::string sql;     // The text to store, and after ResolveStoredSql the one that was closed.
+  bool has_closed_sql = false;
   std::optional<ApiError> error;
 };
 
@@ -57,6 +58,7 @@ struct Pipeline {
   std::optional<std::string> baton;
   bool is_cursor = false;  // If so, the only request is a batch.
   std::vector<StreamRequest> requests;
+  std::vector<StreamRequest> moved_sql;  // Stored before `requests` run. See moved_stream.h.
   std::vector<BoundStatement> statements;
   std::vector<StatementSettings> settings;  // Parallel to `statements`.
 };

@@ -208,6 +208,17 @@ RequestType ParseRequestType(std::string_view name) {
       MakeError(StatusCode::kInvalidArgument, "unknown request type {:?}", name.substr(0, 32))};
 }
 
+// The field is the last one of its body, so its baton replaces the client's.
+void ParseMovedStream(json::object object, Pipeline& pipeline) {
+  pipeline.baton = object["baton"].get_string().value();
+  for (json::object entry : object["stored_sql"].get_array()) {
+    RequireAtMost(pipeline.moved_sql.size() + 1, kMaxStoredSqlCount, "the number of SQL texts");
+    pipeline.moved_sql.push_back({.type = RequestType::kStoreSql,
+                                  .sql_id = ParseInteger<int32_t>(entry["sql_id"], "sql_id"),
+                                  .sql = std::string(entry["sql"].get_string().value())});
+  }
+}
+
 // Parses a StreamRequest, or the body of a cursor request, which has the fields of a batch request.
 void ParseRequest(json::object object, Pipeline& pipeline) {
   RequireAtMost(pipeline.requests.size() + 1, 2 * kMaxStatementCount, "the number of requests");
@@ -218,6 +229,7 @@ void ParseRequest(json::object object, Pipeline& pipeline) {
   int batch_count = 0;
   VisitFields(object, [&](std::string_view key, json::value value) {
     if (pipeline.is_cursor && key == "baton") pipeline.baton = value.get_string().value();
+    if (pipeline.is_cursor && key == "moved_stream") ParseMovedStream(value, pipeline);
     if (!pipeline.is_cursor && key == "type") type_name = value.get_string();
     if (key == "stmt" && ++stmt_count == 1) ParseStatement(value, pipeline);
     if (key == "batch" && ++batch_count == 1) ParseBatch(value, pipeline);
@@ -243,6 +255,7 @@ void ParseRequests(json::object object, Pipeline& pipeline) {
   bool has_requests = false;
   VisitFields(object, [&](std::string_view key, json::value value) {
     if (key == "baton") pipeline.baton = value.get_string().value();
+    if (key == "moved_stream") ParseMovedStream(value, pipeline);
     if (key != "requests") return;
     has_requests = true;
     for (json::object request : value.get_array()) ParseRequest(request, pipeline);

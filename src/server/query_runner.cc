@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "server/moved_stream.h"
 #include "server/pipeline_encoder.h"
 #include "server/structured_log.h"
 #include "sqlite_guard/statement_watch.h"
@@ -81,6 +82,21 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   ticket.SetCpuTime(cpu_time);
   RecordTiming(query, *trace, cpu_time, response);
   return response;
+}
+
+void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
+  if (!query.pipeline.baton) return;
+  std::optional<Stream> stream =
+      streams_.TakeStream(*query.pipeline.baton, [&](const Stream& held) {
+        return held.session->GetDatabaseName() == query.database_name &&
+               held.session->IsStreamPortable() && CanMoveStoredSql(held.stored_sql, body_bytes);
+      });
+  if (!stream) return;
+  query.is_detached_stream = true;
+  query.pipeline.baton.reset();
+  query.stored_sql = std::move(stream->stored_sql);
+  query.stream_state = stream->session->GetPortableState();
+  sessions_.ReleaseSession(std::move(stream->session));
 }
 
 Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {

@@ -39,6 +39,7 @@ struct Query {
   uint64_t fingerprint = 0;          // See ComputeRequestFingerprint.
   StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
   PortableStreamState stream_state;  // With which a new stream starts.
+  bool is_detached_stream = false;   // See QueryRunner::DetachStream.
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
@@ -59,6 +60,10 @@ class QueryRunner {
   // the query changed nothing. An unknown baton is kNotFound. After kFenced or kCommitNotAllowed, a
   // query without a baton can run again.
   Result<HttpResponse> RunQuery(Query& query);
+
+  // Turns `query` into a new stream, which any node can run, if its baton names a stream on this
+  // node whose only state is stored SQL.
+  void DetachStream(Query& query, size_t body_bytes);
 
   // While true, new streams are refused for the databases that hold much memory.
   void SetMemoryPressure(bool has_pressure) { has_memory_pressure_ = has_pressure; }

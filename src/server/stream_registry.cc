@@ -89,10 +89,12 @@ Stream StreamRegistry::RemoveEntry(EntryMap::iterator entry) {
   return stream;
 }
 
-std::optional<Stream> StreamRegistry::TakeStream(const std::string& baton) {
+std::optional<Stream> StreamRegistry::TakeStream(
+    const std::string& baton, const std::function<bool(const Stream&)>& condition) {
   const MutexLock lock(mutex_);
   const auto entry = entries_.find(baton);
   if (entry == entries_.end()) return std::nullopt;
+  if (condition && !condition(entry->second.stream)) return std::nullopt;
   return RemoveEntry(entry);
 }
 

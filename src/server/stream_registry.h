@@ -49,7 +49,9 @@ class StreamRegistry {
 
   // Returns the stream's next baton, or closes it and returns kOverloaded.
   Result<std::string> AddStream(Stream stream, Admission admission);
-  std::optional<Stream> TakeStream(const std::string& baton);
+  // Leaves a stream for which `condition`, if given, is false.
+  std::optional<Stream> TakeStream(const std::string& baton,
+                                   const std::function<bool(const Stream&)>& condition = nullptr);
 
   // These roll back the streams' transactions.
   void CloseExpiredStreams() { CloseStreams(GetSystemRuntime().GetTime()); }

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster, Node
-from support.hrana import HranaClient, expect_error, send_request
+from support.hrana import HranaClient, Json, decode_rows, expect_error, send_request
 from support.processes import wait_until
 
 
@@ -86,6 +86,36 @@ def test_deferred_transactions_begin_on_one_interim_node(cluster: Cluster) -> No
     interim_node = cluster.find_placement_node("tenant", other_nodes[0])
     for client in clients:
         assert client.baton and interim_node.node_id in client.baton
+
+
+@pytest.mark.parametrize("enters_at_holder", [False, True])
+def test_stream_with_stored_sql_follows_its_database(cluster: Cluster,
+                                                     enters_at_holder: bool) -> None:
+    def store_sql(sql_id: int, sql: str) -> Json:
+        return {"type": "store_sql", "sql_id": sql_id, "sql": sql}
+
+    def execute_stored_sql(sql_id: int) -> Json:
+        return {"type": "execute", "stmt": {"sql_id": sql_id}}
+
+    owner, other_nodes = start_tenant_cluster(cluster)
+    owner.pause()
+    client = other_nodes[0].connect("tenant")
+    client.send_pipeline([
+        store_sql(1, 'INSERT INTO "items"(name)\nVALUES (last_insert_rowid())'),
+        store_sql(2, "SELECT group_concat(name) FROM items"), execute_stored_sql(1)], True)
+    holder = cluster.find_placement_node("tenant", other_nodes[0])
+    assert client.baton and client.baton.startswith(holder.node_id)
+    owner.resume()
+    wait_until(lambda: cluster.find_placement_node("tenant", holder) is owner)
+
+    client.node_url = (holder if enters_at_holder else owner).url
+    results = client.send_pipeline([
+        execute_stored_sql(1), {"type": "close_sql", "sql_id": 1},
+        store_sql(1, "INSERT INTO items(name) VALUES ('replaced')")], True)
+    assert [result["type"] for result in results] == ["ok"] * 3
+    assert client.baton and client.baton.startswith(owner.node_id)
+    client.send(execute_stored_sql(1), keeps_open=True)
+    assert decode_rows(client.send(execute_stored_sql(2))["result"]) == [("first,0,2,replaced",)]
 
 
 def test_write_that_a_paused_node_received_is_not_repeated(cluster: Cluster) -> None:

@@ -35,8 +35,9 @@ Status Client::CheckHistory() {
                                       model_.GetName());
     }
   }
+  const bool reads_all_versions = world_.random.DrawChance(0.2);
   for (const VersionInfo& info : versions) {
-    if (!world_.random.DrawChance(8.0 / versions.size())) continue;
+    if (!reads_all_versions && !world_.random.DrawChance(8.0 / versions.size())) continue;
     RETURN_IF_ERROR(
         ReadSelectedVersion(info.label.empty() ? std::to_string(info.version) : info.label));
     if (!world_.config.retains_all_versions) continue;

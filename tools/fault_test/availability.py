@@ -8,6 +8,7 @@ from fault_test.observations import Violation
 from fault_test.record import OK, Fault, Operation, describe_operation
 
 TARGET_SECONDS_BY_KIND = {"read": 1.0, "write": 6.0}
+OVERLAPPING_TARGET_SECONDS = 60.0
 
 
 @dataclass
@@ -44,7 +45,8 @@ def find_missed_targets(operations: list[Operation], recoveries: list[Recovery])
         fault = recovery.fault
         name = f"{fault.kind} of {fault.target or 'the store'} at {fault.start_time:.3f}"
         for kind, seconds in recovery.seconds_by_kind.items():
-            if seconds == math.inf or fault.is_isolated and seconds > TARGET_SECONDS_BY_KIND[kind]:
+            if seconds > (TARGET_SECONDS_BY_KIND[kind] if fault.is_isolated
+                          else OVERLAPPING_TARGET_SECONDS):
                 violations.append(
                     Violation("recovery", "", f"{name}: the first {kind} took {seconds:.2f} s"))
         if fault.is_isolated:
