@@ -194,13 +194,17 @@ Models that wrote none of the product ran the unchanged test.
 | 63530b3, 4e560ec | | Interrupted. The results are unknown. |
 | 4fd6a8e | Seed 1 | Failed with 3 availability violations, all of one request (fault 15), and none of P1 to P6 |
 | 4fd6a8e | Seed 2 | Passed |
+| 4934131 | Seed 1 | Passed |
+| 4934131 | Seed 2 | Failed with 43 false `REQUEST_QUARANTINED` replies (fault 16) and one recovery of 65.5 s (fault 17), and no violation of P1 to P6 |
 
-Each seed ran once on 4fd6a8e, with default settings, on its own virtual machine with 8 cores.
+Each seed ran once on each commit, with default settings, on its own virtual machine with 8 cores.
 
-| Seed | Operations | Commits | Faults | Read s | Write s | Worst overlapping write s | Worst storage |
-|---|---|---|---|---|---|---|---|
-| 1 | 348,170 | 183,993 | 317 | 0.55 | 4.78 | 38.6 | 1.12 |
-| 2 | 460,301 | 238,330 | 317 | 0.48 | 4.64 | 48.7 | 1.19 |
+| Code | Seed | Operations | Commits | Faults | Read s | Write s | Worst overlapping write s | Worst storage |
+|---|---|---|---|---|---|---|---|---|
+| 4fd6a8e | 1 | 348,170 | 183,993 | 317 | 0.55 | 4.78 | 38.6 | 1.12 |
+| 4fd6a8e | 2 | 460,301 | 238,330 | 317 | 0.48 | 4.64 | 48.7 | 1.19 |
+| 4934131 | 1 | 449,692 | 237,455 | 317 | 0.48 | 4.69 | 34.2 | 1.24 |
+| 4934131 | 2 | 460,063 | 244,237 | 317 | 0.50 | 4.65 | 65.5 | 1.20 |
 
 ### Fault 15: a held stream takes a database back to the interim node
 
@@ -222,7 +226,68 @@ kill of node 2, from the record and the slow-query logs.
 and `DatabaseHandle::CheckHandBack` lets every other request take ownership. The record has no batons,
 so the held stream is inferred from the route and the timing. Its state was probably stored SQL. The
 [design of the hand-back](forwarding-and-membership.md#returning-a-database-to-its-placement-node)
-names this limit. It was not reproduced, and is not fixed.
+names this limit.
+
+4934131 fixes it for a stream whose only state is stored SQL. Each request detaches such a stream from
+its connection and runs as a new one, and a forwarded body carries the texts in `moved_stream`.
+`test_stream_with_stored_sql_follows_its_database` is the regression test. Neither run on 4934131 has
+a violation during the isolated faults.
+
+### Fault 16: one kill and lost peer replies quarantine a request
+
+All 43 refusals are of `BEGIN IMMEDIATE` and `read_head` on `tenant-plain-1`. That request has no
+arguments, so every client's copy has the same fingerprint. Times are seconds after the kill of node 1.
+
+| Time | Event |
+|---|---|
+| -1.74 | A first copy enters node 3. The placement node, node 4, is already dead. |
+| 0.00 | Node 3 logs that node 1 closed its connection. |
+| 0.13 to 4.94 | The store has an outage, so no copy completes and clears the first death. |
+| 0.98 to 6.72 | The proxy drops 30% of node 0's successful replies to peers, and closes those connections. |
+| 5.21 | A second copy enters node 0. |
+| 6.07 | Node 3 logs the quarantine. No node has died since node 1. |
+| 6.14 | The first copy succeeds on node 3, with 3 ms of CPU time. |
+| 6.20 | The second copy is refused. The last refusal is at 169.66, near the end of the load. |
+
+The logs do not name the source of a counted death, so the cause is inferred from the code, and was
+not reproduced. Node 0 ran the second copy for its own client and announced it as an active suspect.
+When the request then reached node 3, `RequestQuarantine::CheckAnnouncingPeer` probed node 0. It
+counts any `kIoError` as a death, and a lost reply gives that code, as a refused connection does.
+`Forwarder::Send` also counts deaths, but node 3 logged no new suspicion after 3.55. The request has no
+stored SQL, and 4934131 does not change the quarantine. It is not fixed.
+
+### Fault 17: a probe write takes 65.5 s
+
+The probe wrote to `tenant-plain-0`, which is placed on node 4. 79 faults overlapped it, and the tenant
+had 119 other commits. Times are seconds after the probe's fault.
+
+| Attempt | Entry node | Result | Faults of the nodes involved |
+|---|---|---|---|
+| 0.0 to 25.4 | 4 | `COMMIT_OUTCOME_UNKNOWN` from a timeout of node 1 | Node 4: store writes refused twice, a pause, a full partition |
+| 25.5 to 26.1 | 3 | `OVERLOADED` | Node 3 shuts down. |
+| 26.1 to 37.3 | 0 | `COMMIT_OUTCOME_UNKNOWN` | Node 1 is killed. |
+| 37.3 to 47.8 | 3 | `COMMIT_OUTCOME_UNKNOWN` | Node 1 is partitioned. |
+| 47.8 to 48.3 | 3 | No reply | Node 3 is killed. |
+| 48.4 to 65.5 | 4 | Saved | Node 4 has three partitions. |
+
+The last attempt started within 60 s, so the check before 4934131 would have accepted it. Run 7 had a
+write of over 60 s too. It is not fixed.
+
+### Review of 4934131
+
+A model that wrote none of it read the diff, and found no wrong answer, repeated write or lost text.
+In a temporary test, 195 streams moved during random `store_sql`, `close_sql`, `execute` and cursor
+requests. All 2,098 rows matched a model, and each replaced baton was refused. 2,000 engine schedules
+and 200 SQL schedules of the simulator pass.
+
+| Subject | Finding |
+|---|---|
+| A client sends `moved_stream` itself | Nodes accept it. The token, the sandbox and the size limits still apply, but `ParseMovedStream` omits the check for a NUL byte. `execute` then runs the text before that byte: `DELETE FROM items\0 WHERE id = 5` deleted row 1. A `sequence` loops in `SqlSession::ExecuteNext` until `--query-timeout`: 3.8 s of CPU time in 4 s. During 64 such requests, another tenant's query took 9 ms. |
+| A detached stream is admitted as a new one | It can get `OVERLOADED` where a held stream could not. Like every HTTP error, that closes the stream. |
+| The simulator reads every listed version in 20% of its history checks | Stricter than 4fd6a8e. The list still comes from the product. |
+| A recovery after more than 60 s is a violation | Stricter |
+
+The checker has a check for each of P1 to P6, and each violation that `docs/guarantees.md` names.
 
 ### Review of the test changes from fd1fa6e to 4fd6a8e
 
@@ -263,12 +328,15 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
-- Fault 15: a held stream takes a database back from its placement node, so seed 1 failed on 4fd6a8e.
-- The three weaker checks of the simulator, in the review of 4fd6a8e, are not restored.
-- The 60 s limit bounds the start of a probe's last attempt. A success after 60 s is printed, but is
-  no violation.
+- Fault 16: a request that crashed no node can be quarantined, so seed 2 failed on 4934131.
+- A text in `moved_stream` can contain a NUL byte.
+- A stream with a transaction, temporary objects or settings still takes its database back from the
+  placement node.
+- Two weaker checks of the simulator, in the review of 4fd6a8e, are not restored:
+  `HasAcknowledgedWriteAfter` and the tolerance of a commit's time.
+- The simulator sends no stored SQL, and a lost text is no violation during the overlapping faults.
 - The record has no reads by version number, and does not check the version that `--at` prints. With a
   window of 5 s, it reads only recent history.
 - With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fixes 11
-  and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). The worst on 4fd6a8e
-  was 48.7 s. The 60 s limit can be missed again.
+  and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). Seed 2 on 4934131
+  missed the 60 s limit with 65.5 s (fault 17).
