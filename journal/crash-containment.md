@@ -28,7 +28,7 @@ Only the two chosen ones were built. The others were rejected by argument.
 
 Counting can blame a harmless request. Four rules make that rare:
 
-- A closed connection counts only if the node then fails a probe. Without that, TCP resets alone
+- A closed connection counts only if the death is verified (below). Without a probe, TCP resets alone
   refused a read in 2 of 25,000 simulated schedules.
 - A request runs again only 200 ms after a death, so nodes that are killed together count once. That
   is less than the 240 ms that a paused node costs, and only such requests wait.
@@ -39,7 +39,7 @@ A read with one death is not run on its entry node, where no other node would se
 
 A request that a node runs for its own client is announced to the database's next two nodes after
 200 ms, or before it starts if it already has a death (`cluster/direct_requests`). The node that receives
-the retry counts a death if the announcing node refuses connections. Holding a connection for each
+the retry counts a death if the announcing node has died. Holding a connection for each
 such request instead would cost a thread on both nodes.
 
 ## Separating the cause from other requests in flight
@@ -59,6 +59,27 @@ kills and resets alone caused 623 and 81 `REQUEST_QUARANTINED` errors.
 the thread continues: as a heartbeat for a forwarded request, and as an announcement for a direct one.
 Other requests send nothing, so a first death still counts against every request in flight.
 
+## Verifying a death
+
+One failed probe used to prove a death, which caused fault 16 of [fault-test.md](fault-test.md): node 0
+had renewed its lease 0.8 s before node 3 refused the request, and node 5 lost a reply from it in
+between. A proxy that closes a live node's connections reproduced the refusal in 4 of 4 cases: direct,
+forwarded, with a pause, and with a graceful exit.
+
+| Option | Result |
+|---|---|
+| Count only `ECONNREFUSED` | Not built. A proxy accepts connections for a dead node, and a firewall refuses them for a live one |
+| Count only a revoked lease | Not built. A pause or a store outage also ends a lease, and fault 16 had an outage |
+| The accused process withdraws the refusal | Not built. Clients get errors until then, and every node must receive the withdrawal |
+| Probe and read the lease every 200 ms for a lease duration (`cluster/death_verifier`) | Chosen. One reply or two renewals show that the node lives |
+
+A probe's reply has the node's uptime, so a restart confirms the death. A node that exits revokes its
+lease with an empty URL. The observer holds the request on the database's next nodes while it verifies,
+or a retry would kill a third. The hold is also stored: without that, a restarted node ran the retry
+before it received the hold. A real second SIGKILL is therefore refused 3.4 s later than before. A
+first death is published at once, and withdrawn if the node lives. A lost announcement is now sent
+again; before, it left a finished request active on the peer.
+
 ## Results
 
 `tests/cluster/test_crash_containment.py` uses four nodes, and retries through each. After SIGSEGV,
@@ -75,6 +96,8 @@ none now. 20,000 simulated SQL schedules have none; the simulator does not model
   first would add a round trip to each.
 - A harmless request is refused for an hour if it is in flight at one kill and uses a CPU at the next,
   with no completion in between. That is likely only for a long computation.
+- A live node counts as dead if, for 3.5 s, all connections to it fail without a timeout and the observer
+  sees no renewal of its lease.
 - Memory that background tasks exhaust while the request waits gives it no second death.
 - A killed process frees its memory before it closes its sockets. If that takes over 240 ms, the
   forwarder of a read sees a paused node, and counts no death. This follows from the code; no test covers it.

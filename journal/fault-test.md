@@ -254,7 +254,8 @@ not reproduced. Node 0 ran the second copy for its own client and announced it a
 When the request then reached node 3, `RequestQuarantine::CheckAnnouncingPeer` probed node 0. It
 counts any `kIoError` as a death, and a lost reply gives that code, as a refused connection does.
 `Forwarder::Send` also counts deaths, but node 3 logged no new suspicion after 3.55. The request has no
-stored SQL, and 4934131 does not change the quarantine. It is not fixed.
+stored SQL, and 4934131 does not change the quarantine. It was reproduced and fixed later: see
+[crash-containment.md](crash-containment.md#verifying-a-death).
 
 ### Fault 17: a probe write takes 65.5 s
 
@@ -328,7 +329,7 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
-- Fault 16: a request that crashed no node can be quarantined, so seed 2 failed on 4934131.
+- Seed 2 failed on 4934131 with fault 16, and has not been repeated since the fix.
 - A text in `moved_stream` can contain a NUL byte.
 - A stream with a transaction, temporary objects or settings still takes its database back from the
   placement node.

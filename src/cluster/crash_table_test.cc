@@ -24,6 +24,13 @@ TEST(CrashTableTest, ReportsOfOneDeathDoNotAccumulate) {
   EXPECT_LT(table.FindEntry(7, kCrashTime).GetRefusalEndTime(), kCrashTime);
 }
 
+TEST(CrashTableTest, ReportOfFirstDeathKeepsHold) {
+  CrashTable table;
+  table.MergeRecord({.fingerprint = 7, .crash_count = 1, .is_held = true}, kCrashTime);
+  table.MergeRecord({7, 1}, kCrashTime);
+  EXPECT_EQ(table.FindEntry(7, kCrashTime).hold_end_time, kCrashTime + CrashTable::kHoldDuration);
+}
+
 TEST(CrashTableTest, RecordExpires) {
   CrashTable table;
   table.MergeRecord({7, CrashRecord::kRefusedCount}, kCrashTime);

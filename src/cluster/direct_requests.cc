@@ -62,21 +62,27 @@ void DirectRequests::AnnounceRequests() {
   const FifoSemaphore::Permit permit = sender_semaphore_.Acquire(Duration::max());
   std::map<std::string, std::string> bodies = EncodeAnnouncements();
   for (const auto& [node_id, body] : sent_bodies_) {
-    if (!body.empty()) bodies.try_emplace(node_id);
+    if (!body || !body->empty()) bodies.try_emplace(node_id);
   }
   std::vector<Member> peers;
-  for (const auto& [node_id, body] : bodies) {
-    const std::optional<Member> peer = membership_.FindMember(node_id);
-    if (peer && body != sent_bodies_[node_id]) peers.push_back(*peer);
-  }
-  sent_bodies_ = std::move(bodies);
+  // A suspected peer receives its list when it is active again, so it does not delay the others.
+  if (!bodies.empty()) peers = membership_.GetActiveMembers();
+  std::erase_if(peers, [&](const Member& peer) {
+    const auto body = bodies.find(peer.node_id);
+    return body == bodies.end() || body->second == sent_bodies_[peer.node_id];
+  });
   const auto send_request = [&](size_t index) {
+    const std::string& node_id = peers[index].node_id;
     PeerRequest request{.target = kRunningRequestsPath,
-                        .body = sent_bodies_.at(peers[index].node_id),
+                        .body = bodies.at(node_id),
                         .connect_timeout = kReadSilenceTimeout,
                         .silence_timeout = kReadSilenceTimeout};
     request.fields.Add(kNodeIdField, membership_.GetLocalMember().node_id);
-    transport_.Send(peers[index], std::move(request));
+    if (transport_.Send(peers[index], std::move(request)).outcome == PeerOutcome::kReplied) {
+      sent_bodies_.at(node_id) = bodies.at(node_id);
+    } else {
+      sent_bodies_.at(node_id).reset();
+    }
     return Status();
   };
   std::ignore = RunInParallel(runtime_, peers.size(), kBroadcastConcurrency, send_request);

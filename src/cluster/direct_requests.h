@@ -48,7 +48,7 @@ class DirectRequests {
       : runtime_(runtime), transport_(transport), membership_(membership) {}
   ~DirectRequests() { tasks_.WaitForTasks(); }
 
-  // Sends each peer its list of this node's requests, if that has changed. Blocks.
+  // Sends each peer its list of this node's requests, unless the peer has confirmed it. Blocks.
   void AnnounceRequests();
   // Handles the body of a request from `node_id` to kRunningRequestsPath.
   Status HandleAnnouncement(const std::string& node_id, std::string_view body);
@@ -65,7 +65,8 @@ class DirectRequests {
   Membership& membership_;
   TaskGroup tasks_{runtime_};
   FifoSemaphore sender_semaphore_{runtime_, 1};
-  std::map<std::string, std::string> sent_bodies_;  // Protected by `sender_semaphore_`.
+  // By node id; nullopt if the last send failed. Protected by `sender_semaphore_`.
+  std::map<std::string, std::optional<std::string>> sent_bodies_;
   mutable Mutex mutex_;
   std::list<RunningRequest> running_requests_ GUARDED_BY(mutex_);
   std::unordered_map<uint64_t, Announcement> announcements_ GUARDED_BY(mutex_);  // By fingerprint.

@@ -56,10 +56,9 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
     GetLogger().warn("suspecting node {}: {}", peer.node_id, reply.error.message());
     report_suspicion_(peer.node_id);
   }
-  // The network, or a peer at its connection limit, also closes connections.
-  if (reply.outcome == PeerOutcome::kNoReply && reply.error.code() == StatusCode::kIoError &&
-      transport_.SendProbe(peer).outcome != PeerOutcome::kReplied) {
-    quarantine_.ReportLostRequest(request.database_name, {request.fingerprint, reply.crash_count});
+  if (reply.outcome == PeerOutcome::kNoReply && reply.error.code() == StatusCode::kIoError) {
+    quarantine_.ReportLostRequest(peer, request.database_name,
+                                  {request.fingerprint, reply.crash_count});
   }
   if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {
     quarantine_.ReportCompletedRequest(request.database_name, request.fingerprint);

@@ -24,6 +24,8 @@ inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 // In a heartbeat of a request under which a node has died: its CrashRecord::crash_count when it
 // becomes active, and zero when it waits or ends.
 inline constexpr std::string_view kCrashCountField = "Coldpage-Crash-Count";
+// In the reply to a probe: the milliseconds since the node started.
+inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // The sender of an announcement.
 inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";
 inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "cluster/peer_protocol.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -56,6 +57,9 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
     ASSIGN_OR_RETURN(head, connection.ReadResponseHead());
   }
 
+  if (const auto uptime = ParseUnsigned(head->FindField(kUptimeField))) {
+    reply.uptime = std::chrono::milliseconds(*uptime);
+  }
   HttpResponse& response = reply.response;
   response.status_code = head->status_code;
   response.content_type = head->FindField("Content-Type");
@@ -113,7 +117,9 @@ PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connec
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
   if (!is_reusable.ok()) return {reply.outcome, is_reusable.status(), {}, reply.crash_count};
   if (reply.response.status_code == kNotServingStatusCode) {
-    return {PeerOutcome::kNotRun, {StatusCode::kCancelled, "the node is not serving"}};
+    return {.outcome = PeerOutcome::kNotRun,
+            .error = {StatusCode::kCancelled, "the node is not serving"},
+            .uptime = reply.uptime};
   }
   if (*is_reusable && request.keeps_connection) {
     idle_connections_.Add(peer.url, std::move(connection), 1);

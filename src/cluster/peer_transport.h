@@ -40,9 +40,10 @@ enum class PeerOutcome {
 
 struct PeerReply {
   PeerOutcome outcome = PeerOutcome::kReplied;
-  Status error;             // Unless kReplied.
-  HttpResponse response;    // If kReplied.
-  uint8_t crash_count = 0;  // The last value of kCrashCountField in a heartbeat.
+  Status error;                    // Unless kReplied.
+  HttpResponse response;           // If kReplied.
+  uint8_t crash_count = 0;         // The last value of kCrashCountField in a heartbeat.
+  std::optional<Duration> uptime;  // From kUptimeField, also if the peer is not serving.
 };
 
 // Sends requests to other nodes over pooled keep-alive connections. Repeats a request only if its

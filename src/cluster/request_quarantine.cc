@@ -11,9 +11,12 @@ namespace {
 
 // The key of a refused request is this prefix and its fingerprint.
 constexpr std::string_view kQuarantinePrefix = "quarantine/";
+constexpr std::string_view kHeldKeySuffix = ".held";
 // A request runs again only this long after a death. Nodes that are killed together are then all
 // dead, so they count as one death for the requests that they ran.
 constexpr Duration kRerunDelay = std::chrono::milliseconds(200);
+// A hold is repeated and polled at this interval, so it outlasts a few lost messages.
+constexpr Duration kHoldInterval = CrashTable::kHoldDuration / 5;
 
 thread_local uint64_t thread_fingerprint = 0;
 
@@ -23,11 +26,13 @@ FetchOptions MakeQuarantineFetchOptions() {
 }
 
 std::string FormatRecordKey(const CrashRecord& record) {
-  return fmt::format("{}{:016x}", kQuarantinePrefix, record.fingerprint);
+  return fmt::format("{}{:016x}{}", kQuarantinePrefix, record.fingerprint,
+                     record.is_held ? kHeldKeySuffix : "");
 }
 
 std::optional<CrashRecord> ParseRecordKey(std::string_view key) {
   CrashRecord record{.crash_count = CrashRecord::kRefusedCount};
+  if (key.ends_with(kHeldKeySuffix)) record = {.crash_count = 1, .is_held = true};
   std::from_chars(key.begin() + kQuarantinePrefix.size(), key.end(), record.fingerprint, 16);
   return FormatRecordKey(record) == key ? std::optional(record) : std::nullopt;
 }
@@ -60,7 +65,7 @@ Status RequestQuarantine::LoadRecords() {
       if (!record) continue;
       const auto age = std::max<Duration>(runtime_.GetWallTime() - object.last_modified, {});
       if (age < CrashTable::kRecordLifetime) {
-        table_.MergeRecord(*record, runtime_.GetTime() - age);
+        table_.MergeRecord(*record, runtime_.GetTime() - (record->is_held ? Duration() : age));
       } else {
         RETURN_IF_ERROR(scheduler_.Execute({.method = StoreMethod::kDelete, .key = object.key},
                                            MakeQuarantineFetchOptions()));
@@ -79,6 +84,10 @@ Status RequestQuarantine::HandleReport(std::string_view body) {
 }
 
 Result<CrashRecord> RequestQuarantine::CheckRequest(uint64_t fingerprint) const {
+  const auto is_held = [&](TimePoint time) {
+    return time < table_.FindEntry(fingerprint, time).hold_end_time;
+  };
+  while (is_held(runtime_.GetTime())) runtime_.SleepFor(kHoldInterval);
   const TimePoint now = runtime_.GetTime();
   const CrashTable::Entry entry = table_.FindEntry(fingerprint, now);
   if (now >= entry.GetRefusalEndTime()) return CrashRecord{fingerprint, entry.crash_count};
@@ -93,13 +102,12 @@ Result<CrashRecord> RequestQuarantine::CheckRequest(uint64_t fingerprint) const 
 void RequestQuarantine::CheckAnnouncingPeer(std::string_view database_name, uint64_t fingerprint) {
   const auto announcement = direct_requests_.FindAnnouncement(fingerprint);
   if (!announcement) return;
-  const std::optional<Member> peer = membership_.FindMember(announcement->node_id);
-  if (peer && transport_.SendProbe(*peer).error.code() == StatusCode::kIoError) {
+  if (const std::optional<Member> peer = membership_.FindMember(announcement->node_id)) {
     // A completion since the announcement has cleared the earlier deaths.
     const uint8_t crash_count =
         std::min(announcement->record.crash_count,
                  table_.FindEntry(fingerprint, runtime_.GetTime()).crash_count);
-    ReportLostRequest(database_name, {fingerprint, crash_count});
+    ReportLostRequest(*peer, database_name, {fingerprint, crash_count});
   }
   direct_requests_.RemoveAnnouncement(fingerprint);
 }
@@ -114,11 +122,54 @@ Result<CrashRecord> RequestQuarantine::AdmitRequest(std::string_view database_na
   return CheckRequest(fingerprint);
 }
 
-void RequestQuarantine::ReportLostRequest(std::string_view database_name, CrashRecord record) {
-  ++record.crash_count;
-  table_.MergeRecord(record, runtime_.GetTime());
-  const size_t peer_count = IsRefused(record) ? SIZE_MAX : kMaxForwardingAttemptCount;
-  PublishRecords({record}, membership_.RankPeers(database_name, peer_count));
+void RequestQuarantine::ReportLostRequest(const Member& peer, std::string_view database_name,
+                                          CrashRecord record) {
+  const TimePoint now = runtime_.GetTime();
+  if (now < table_.FindEntry(record.fingerprint, now).GetRefusalEndTime()) return;
+  if (transport_.SendProbe(peer).error.code() != StatusCode::kIoError) return;
+  if (record.crash_count == 0) {
+    ReportFirstDeath(peer, database_name, record.fingerprint);
+  } else {
+    ReportSecondDeath(peer, database_name, record.fingerprint);
+  }
+}
+
+void RequestQuarantine::ReportFirstDeath(const Member& peer, std::string_view database_name,
+                                         uint64_t fingerprint) {
+  const TimePoint crash_time = runtime_.GetTime();
+  const bool has_earlier_death = table_.FindEntry(fingerprint, crash_time).crash_count != 0;
+  const std::vector<Member> peers =
+      membership_.RankPeers(database_name, kMaxForwardingAttemptCount);
+  table_.MergeRecord({fingerprint, 1}, crash_time);
+  PublishRecords({{fingerprint, 1}}, peers);
+  if (has_earlier_death) return;
+  verifier_.VerifyDeath(peer, [this, fingerprint, crash_time, peers] {
+    // A later record can be that of another node's death.
+    if (table_.FindEntry(fingerprint, runtime_.GetTime()).crash_time != crash_time) return;
+    table_.MergeRecord({fingerprint, 0}, runtime_.GetTime());
+    PublishRecords({{fingerprint, 0}}, peers);
+  });
+}
+
+void RequestQuarantine::ReportSecondDeath(const Member& peer, std::string_view database_name,
+                                          uint64_t fingerprint) {
+  const auto publish_record = [&](const CrashRecord& record, size_t peer_count) {
+    table_.MergeRecord(record, runtime_.GetTime());
+    std::vector<Member> peers = membership_.RankPeers(database_name, peer_count);
+    // After a restart, `peer` can serve before this node stops suspecting it.
+    if (std::ranges::find(peers, peer) == peers.end()) peers.push_back(peer);
+    PublishRecords({record}, peers);
+  };
+  const CrashRecord held_record{.fingerprint = fingerprint, .crash_count = 1, .is_held = true};
+  const Future<bool> has_died = verifier_.VerifyDeath(peer);
+  tasks_.Spawn([this, held_record, has_died] { StoreHold(held_record, has_died); });
+  publish_record(held_record, kMaxForwardingAttemptCount);
+  GetLogger().warn("request {:016x} is held while the death of node {} is verified", fingerprint,
+                   peer.node_id);
+  while (!has_died.WaitUntil(runtime_.GetTime() + kHoldInterval)) {
+    publish_record(held_record, kMaxForwardingAttemptCount);
+  }
+  if (has_died.WaitForValue()) publish_record({fingerprint, CrashRecord::kRefusedCount}, SIZE_MAX);
 }
 
 void RequestQuarantine::ReportCompletedRequest(std::string_view database_name,
@@ -162,6 +213,15 @@ void RequestQuarantine::PublishRecords(const std::vector<CrashRecord>& records,
   };
   std::ignore = RunInParallel(runtime_, refused_records.size() + peers.size(),
                               kBroadcastConcurrency, send_request);
+}
+
+void RequestQuarantine::StoreHold(const CrashRecord& record, const Future<bool>& has_died) {
+  const auto send_request = [&](StoreMethod method) {
+    std::ignore = scheduler_.Execute({.method = method, .key = FormatRecordKey(record)},
+                                     MakeQuarantineFetchOptions());
+  };
+  send_request(StoreMethod::kPut);
+  if (!has_died.WaitForValue()) send_request(StoreMethod::kDelete);
 }
 
 void RequestQuarantine::StoreRecord(const CrashRecord& record) {

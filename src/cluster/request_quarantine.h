@@ -3,6 +3,7 @@
 #include <list>
 
 #include "cluster/crash_table.h"
+#include "cluster/death_verifier.h"
 #include "cluster/direct_requests.h"
 #include "cluster/membership.h"
 #include "db/task_group.h"
@@ -19,7 +20,8 @@ namespace coldpage {
 // all nodes, and to the store for nodes that start later.
 //
 // A request with one death is a suspect. Peers count a second death only if the suspect was active,
-// that is, not waiting for the store, a lock or a CPU slot. See journal/crash-containment.md.
+// that is, not waiting for the store, a lock or a CPU slot, and only after DeathVerifier has
+// confirmed it. See journal/crash-containment.md.
 class RequestQuarantine {
  public:
   // Marks the calling thread as running a request. `record` is the result of AdmitRequest.
@@ -48,24 +50,33 @@ class RequestQuarantine {
   Status HandleReport(std::string_view body);
   DirectRequests& GetDirectRequests() { return direct_requests_; }
 
-  // Returns the request's record, or kQuarantined.
+  // Returns the request's record, or kQuarantined. Blocks while the request is held.
   Result<CrashRecord> CheckRequest(uint64_t fingerprint) const;
   // As CheckRequest, before this node runs the request. Blocks briefly after a recent death.
   Result<CrashRecord> AdmitRequest(std::string_view database_name, uint64_t fingerprint);
 
-  // A peer died under the request. `record` has the last count that the peer reported. Blocks.
-  void ReportLostRequest(std::string_view database_name, CrashRecord record);
+  // Counts a death if `peer`, which ran the request, has died. `record` has the last count that the
+  // peer reported. Blocks, for seconds if this can be the second death.
+  void ReportLostRequest(const Member& peer, std::string_view database_name, CrashRecord record);
   // The request has run to its end on some node. Does not block.
   void ReportCompletedRequest(std::string_view database_name, uint64_t fingerprint);
   // This node is about to die. `fingerprint` is that of the faulting thread, or zero. Blocks.
   void ReportOwnCrash(uint64_t fingerprint);
 
  private:
-  // Counts a death if a peer has announced the request, and now refuses connections.
+  // Counts a death if a peer has announced the request, and has died.
   void CheckAnnouncingPeer(std::string_view database_name, uint64_t fingerprint);
+  // Publishes the record at once, so that failover is not delayed, and withdraws it if `peer`
+  // lives.
+  void ReportFirstDeath(const Member& peer, std::string_view database_name, uint64_t fingerprint);
+  // Holds the request on the database's next nodes until the death is verified, and then refuses
+  // it.
+  void ReportSecondDeath(const Member& peer, std::string_view database_name, uint64_t fingerprint);
   // Sends `records` to `peers`, and stores those of refused requests.
   void PublishRecords(const std::vector<CrashRecord>& records, const std::vector<Member>& peers);
   void StoreRecord(const CrashRecord& record);
+  // Stores `record` for nodes that start during the verification. Blocks until that has ended.
+  void StoreHold(const CrashRecord& record, const Future<bool>& has_died);
 
   FetchScheduler& scheduler_;
   PeerTransport& transport_;
@@ -76,6 +87,8 @@ class RequestQuarantine {
   TaskGroup tasks_{runtime_};
   Mutex mutex_;
   std::list<CrashRecord> running_records_ GUARDED_BY(mutex_);
+  // Its tasks use the other members, so it is destroyed first.
+  DeathVerifier verifier_{scheduler_, transport_};
 };
 
 }  // namespace coldpage

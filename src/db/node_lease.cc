@@ -137,9 +137,10 @@ Status NodeLease::RevokeOwnLease() {
 }
 
 Bytes NodeLease::EncodeRecord(uint64_t incarnation, bool is_revoked) const {
-  return EncodeLeaseRecord(
-      {options_.node_id, options_.url, incarnation, options_.duration, is_revoked},
-      runtime_.GenerateRandom());
+  // Another node's revocation keeps the URL, so an empty one shows a graceful exit.
+  return EncodeLeaseRecord({options_.node_id, is_revoked ? "" : options_.url, incarnation,
+                            options_.duration, is_revoked},
+                           runtime_.GenerateRandom());
 }
 
 }  // namespace coldpage

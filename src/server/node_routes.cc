@@ -84,7 +84,11 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   if (is_post && path.starts_with("/internal/")) {
     const Status status = HandlePeerRequest(exchange);
     const bool reports_state = path == kJoinPath || path == kProbePath;
-    return reports_state && !is_serving_ ? MakeNotServingResponse() : MakeStatusResponse(status);
+    HttpResponse response =
+        reports_state && !is_serving_ ? MakeNotServingResponse() : MakeStatusResponse(status);
+    const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
+    response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
+    return response;
   }
   return MakeErrorResponse(404, {"NOT_FOUND", "no such endpoint; a database's URL is /db/NAME/"});
 }

@@ -3,8 +3,9 @@
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import Iterator
 
 import pytest
 
@@ -12,6 +13,7 @@ from support.cluster import Cluster, Node
 from support.hrana import HranaError, expect_error, make_execute_request
 from support.node_limits import make_series
 from support.processes import wait_until
+from support.tcp_proxy import TcpProxy
 
 READ_SQL = "SELECT acosh(?) FROM items"
 WRITE_SQL = "UPDATE items SET name = acosh(?)"
@@ -29,6 +31,20 @@ def placement_node(cluster: Cluster, build_directory: Path) -> Node:
     entry_node = cluster.start_nodes(4)[0]
     entry_node.create_items_database("tenant")
     return cluster.find_placement_node("tenant", entry_node)
+
+
+@pytest.fixture
+def peer_proxies(cluster: Cluster) -> Iterator[dict[Node, TcpProxy]]:
+    """Four nodes with the database `tenant`, and the proxy through which peers reach each."""
+    proxies = {}
+    with ExitStack() as stack:
+        for _ in range(4):
+            proxy = stack.enter_context(TcpProxy())
+            node = cluster.start_node("--advertise", proxy.url)
+            proxy.server_port = int(node.url.rpartition(":")[2])
+            proxies[node] = proxy
+        node.create_items_database("tenant")
+        yield proxies
 
 
 def list_live_nodes(cluster: Cluster) -> list[Node]:
@@ -187,3 +203,59 @@ def test_read_in_flight_on_failed_node_succeeds(cluster: Cluster, placement_node
                 node.process.kill()
         assert rows.result() == [(row_count,)]
     placement_node.process.wait(60)
+
+
+@pytest.mark.parametrize("is_direct, fault", [
+    (False, "resets"), (True, "resets"), (True, "resets and exit"), (False, "resets and pause")])
+def test_node_that_did_not_crash_is_no_second_death(
+        cluster: Cluster, peer_proxies: dict[Node, TcpProxy], is_direct: bool, fault: str) -> None:
+    row_count = 10_000_000
+    sql = f"{make_series(row_count)} SELECT count(*) FROM series"
+
+    def wait_for_announcement(node: Node) -> None:
+        wait_until(lambda: node.read_metric("coldpage_running_requests") > 0)
+        time.sleep(0.4)
+
+    first_node = cluster.find_placement_node("tenant", cluster.nodes[0])
+    with ThreadPoolExecutor() as executor:
+        executor.submit(first_node.connect("tenant").execute, sql)
+        wait_for_announcement(first_node)
+        first_node.kill()
+        for node in list_live_nodes(cluster):
+            assert node.connect("tenant").execute("SELECT 1") == [(1,)]
+        second_node = cluster.find_placement_node("tenant", node)
+        other_nodes = [node for node in list_live_nodes(cluster) if node is not second_node]
+        entry_node = second_node if is_direct else other_nodes[0]
+        rows = executor.submit(entry_node.connect("tenant").execute, sql)
+        wait_for_announcement(second_node)
+        if fault == "resets and pause":
+            second_node.pause()
+        peer_proxies[second_node].is_closing_connections = True
+        if fault == "resets and pause":
+            time.sleep(1)
+            peer_proxies[second_node].is_closing_connections = False
+        elif fault == "resets and exit":
+            # No peer receives the end of the request, or the announcement of the exit.
+            for node in other_nodes:
+                peer_proxies[node].is_closing_connections = True
+            assert second_node.terminate() == 0
+        retries = [executor.submit(node.connect("tenant").execute, sql) for node in other_nodes]
+        for reply in (rows, *retries):
+            assert reply.result() == [(row_count,)]
+
+
+@pytest.mark.parametrize("restarts_node", [False, True])
+def test_retry_during_verification_kills_no_third_node(cluster: Cluster, placement_node: Node,
+                                                       restarts_node: bool) -> None:
+    entry_node = next(node for node in cluster.nodes if node is not placement_node)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(retry_through_nodes, [entry_node], READ_SQL, signal.SIGKILL)
+        wait_until(lambda: len(list_live_nodes(cluster)) == 2)
+        wait_until(lambda: "is held" in entry_node.read_log())
+        if restarts_node:
+            [node] = set(cluster.nodes) - {placement_node, *list_live_nodes(cluster)}
+            cluster.start_node(node_id=node.node_id, address=node.url.removeprefix("http://"))
+        for node in cluster.nodes[:4]:
+            executor.submit(retry_through_nodes, [node], READ_SQL, signal.SIGKILL)
+    assert len(list_live_nodes(cluster)) == 2 + restarts_node
+    assert_quarantine_survives_restart(cluster, READ_SQL, signal.SIGKILL)

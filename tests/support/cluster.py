@@ -59,10 +59,10 @@ class Cluster:
         self.nodes: list[Node] = []
 
     def start_node(self, *options: str | Path, node_id: str | None = None,
-                   command_prefix: Sequence[str] = ()) -> Node:
+                   command_prefix: Sequence[str] = (), address: str = "127.0.0.1:0") -> Node:
         node_id = node_id or f"node-{len(self.nodes)}"
         arguments: list[str | Path] = [
-            *command_prefix, self.executable, "serve", "--listen", "127.0.0.1:0",
+            *command_prefix, self.executable, "serve", "--listen", address,
             "--node-id", node_id, "--cache-dir", self.work_directory / node_id, *options]
         log_path = self.work_directory / f"{node_id}.log"
         self.nodes.append(Node(node_id, arguments, self.environment, log_path))

@@ -1,0 +1,37 @@
+"""A loopback TCP proxy that can close its connections while the server keeps running."""
+
+import select
+import socket
+import socketserver
+import threading
+from contextlib import suppress
+from typing import Any
+
+POLL_INTERVAL_SECONDS = 0.02
+
+
+class TcpProxy(socketserver.ThreadingTCPServer):
+    """Relays to `server_port`. While `is_closing_connections` is set, closes every connection."""
+
+    daemon_threads = True
+    request_queue_size = 128
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.url = f"http://127.0.0.1:{self.server_address[1]}"
+        self.server_port = 0
+        self.is_closing_connections = False
+        threading.Thread(target=self.serve_forever, args=[POLL_INTERVAL_SECONDS]).start()
+
+    def server_close(self) -> None:
+        self.shutdown()
+        super().server_close()
+
+    def finish_request(self, request: Any, client_address: Any) -> None:
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self.server_port)) as server:
+            destinations = {request: server, server: request}
+            while not self.is_closing_connections:
+                for source in select.select(list(destinations), [], [], POLL_INTERVAL_SECONDS)[0]:
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    destinations[source].sendall(data)
