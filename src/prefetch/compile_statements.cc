@@ -53,7 +53,7 @@ std::map<PageNumber, uint64_t> ChooseWholeTrees(const ColumnUses& uses, PageView
 
 std::vector<SectionUse> FindSections(const ColumnUses& uses,
                                      const std::map<PageNumber, uint64_t>& whole_trees,
-                                     SideConnection& connection, PageView& view,
+                                     PlannerConnection& connection, PageView& view,
                                      FleetState* fleet_state) {
   std::vector<SectionUse> sections;
   for (const auto& [tree_column, use] : uses) {
@@ -79,7 +79,7 @@ std::vector<SectionUse> FindSections(const ColumnUses& uses,
 
 }  // namespace
 
-CompiledStatements CompileStatements(SideConnection& connection, PageView& view,
+CompiledStatements CompileStatements(PlannerConnection& connection, PageView& view,
                                      std::span<const BoundStatement> statements,
                                      FleetState* fleet_state) {
   const Snapshot& snapshot = view.GetSnapshot();

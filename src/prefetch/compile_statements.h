@@ -4,7 +4,7 @@
 
 #include "fleet/fleet_state.h"
 #include "prefetch/data_flow.h"
-#include "prefetch/side_connection.h"
+#include "prefetch/planner_connection.h"
 
 namespace coldpage {
 
@@ -18,7 +18,7 @@ struct CompiledStatements {
 
 // With `fleet_state`, it records each statement's sections, and the seek key columns that have
 // none.
-CompiledStatements CompileStatements(SideConnection& connection, PageView& view,
+CompiledStatements CompileStatements(PlannerConnection& connection, PageView& view,
                                      std::span<const BoundStatement> statements,
                                      FleetState* fleet_state);
 

@@ -36,7 +36,7 @@ void PredictRowids(TreeCursor& table, int64_t first, int64_t last, size_t max_le
 
 }  // namespace
 
-Fts5Cursor::Fts5Cursor(PageView& view, SideConnection& connection, Fts5Schema schema,
+Fts5Cursor::Fts5Cursor(PageView& view, PlannerConnection& connection, Fts5Schema schema,
                        bool calls_rank_function)
     : view_(view),
       connection_(connection),

@@ -6,12 +6,12 @@
 namespace coldpage {
 
 // A cursor on an FTS5 table. From %_idx it predicts the %_data rows that hold each term's doclist.
-// Once those are resident, FTS5 itself lists the matches on the side connection, and the cursor
+// Once those are resident, FTS5 itself lists the matches on the planner connection, and the cursor
 // predicts their %_docsize and content rows.
 class Fts5Cursor : public Cursor {
  public:
   // `calls_rank_function` is whether the program calls bm25().
-  Fts5Cursor(PageView& view, SideConnection& connection, Fts5Schema schema,
+  Fts5Cursor(PageView& view, PlannerConnection& connection, Fts5Schema schema,
              bool calls_rank_function);
 
   Truth Filter(int plan_flags, std::string_view plan, Key arguments) override;
@@ -34,7 +34,7 @@ class Fts5Cursor : public Cursor {
   void FindMatches(const std::string& conditions, Key arguments, int plan_flags);
 
   PageView& view_;
-  SideConnection& connection_;
+  PlannerConnection& connection_;
   Fts5Schema schema_;
   bool calls_rank_function_;
   TreeCursor data_;

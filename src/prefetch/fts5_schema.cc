@@ -68,7 +68,7 @@ void MakePrefixTerm(const Fts5Schema& schema, Fts5Term& term) {
 
 }  // namespace
 
-std::optional<Fts5Schema> ReadFts5Schema(const SideConnection& connection,
+std::optional<Fts5Schema> ReadFts5Schema(const PlannerConnection& connection,
                                          const std::string& table_name) {
   const SchemaEntry* table = connection.FindSchemaEntry(table_name);
   if (table == nullptr) return std::nullopt;
@@ -97,7 +97,7 @@ std::optional<Fts5Schema> ReadFts5Schema(const SideConnection& connection,
   return schema;
 }
 
-std::vector<Fts5Term> ListFts5Terms(SideConnection& connection, const Fts5Schema& schema,
+std::vector<Fts5Term> ListFts5Terms(PlannerConnection& connection, const Fts5Schema& schema,
                                     std::string_view query) {
   fts5_api* api = FindFts5Api(connection.GetHandle());
   if (api == nullptr || schema.tokenizer.empty() ||

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "prefetch/side_connection.h"
+#include "prefetch/planner_connection.h"
 
 namespace coldpage {
 
@@ -28,11 +28,11 @@ struct Fts5Term {
 };
 
 // Returns nullopt if `table_name` is not an FTS5 table.
-std::optional<Fts5Schema> ReadFts5Schema(const SideConnection& connection,
+std::optional<Fts5Schema> ReadFts5Schema(const PlannerConnection& connection,
                                          const std::string& table_name);
 
 // Returns the terms that the MATCH expression `query` looks up, by the table's own tokenizer.
-std::vector<Fts5Term> ListFts5Terms(SideConnection& connection, const Fts5Schema& schema,
+std::vector<Fts5Term> ListFts5Terms(PlannerConnection& connection, const Fts5Schema& schema,
                                     std::string_view query);
 
 }  // namespace coldpage

@@ -10,7 +10,7 @@
 
 #include "prefetch/cursor.h"
 #include "prefetch/execution_paths.h"
-#include "prefetch/side_connection.h"
+#include "prefetch/planner_connection.h"
 #include "prefetch/tree_path.h"
 
 namespace coldpage {
@@ -20,7 +20,7 @@ class VirtualTables;
 // What the statements of one planning pass share.
 struct PassContext {
   PageView& view;
-  SideConnection& connection;
+  PlannerConnection& connection;
   VirtualTables& virtual_tables;
   Register last_insert_rowid = Register::CreateUnknown(1);
 };

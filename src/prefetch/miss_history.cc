@@ -13,7 +13,7 @@ constexpr int kMissesPerTreeBudget = 4;
 // The leaves of one tree with their overflow pages, from a leaf on.
 class LeafScan : public PageStream {
  public:
-  explicit LeafScan(SideConnection& connection)
+  explicit LeafScan(PlannerConnection& connection)
       : view_(connection.GetSnapshot(), connection.GetHeader(), {}), path_(view_, 1) {}
 
   // Moves to `leaf_page` if it is in the tree.
@@ -84,7 +84,7 @@ class FileScan : public PageStream {
 
 }  // namespace
 
-std::shared_ptr<PageStream> MissHistory::RecordMiss(SideConnection& connection,
+std::shared_ptr<PageStream> MissHistory::RecordMiss(PlannerConnection& connection,
                                                     PageNumber page_number,
                                                     uint64_t tree_budget_bytes) {
   auto scan = std::make_shared<LeafScan>(connection);

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "prefetch/page_stream.h"
-#include "prefetch/side_connection.h"
+#include "prefetch/planner_connection.h"
 #include "prefetch/tree_path.h"
 
 namespace coldpage {
@@ -15,7 +15,7 @@ class MissHistory {
  public:
   // Records a miss, and returns a stream if the misses so far look like a scan, or are so many in
   // one tree that fetching it whole is cheaper. `connection` is attached.
-  std::shared_ptr<PageStream> RecordMiss(SideConnection& connection, PageNumber page_number,
+  std::shared_ptr<PageStream> RecordMiss(PlannerConnection& connection, PageNumber page_number,
                                          uint64_t tree_budget_bytes);
 
  private:

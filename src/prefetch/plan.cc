@@ -34,7 +34,7 @@ void AppendOverflowPages(JoinIndexReader& join_index, const LeafAddress& leaf, i
 
 }  // namespace
 
-Plan::Plan(SideConnection& connection, std::shared_ptr<std::vector<Program>> programs,
+Plan::Plan(PlannerConnection& connection, std::shared_ptr<std::vector<Program>> programs,
            const PageViewOptions& options)
     : programs_(std::move(programs)),
       view_(connection.GetSnapshot(), connection.GetHeader(), options),

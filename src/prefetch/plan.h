@@ -20,7 +20,7 @@ struct Speculation {
 class Plan : public PageStream {
  public:
   // `connection` is attached, and stays attached to the same snapshot while the plan exists.
-  Plan(SideConnection& connection, std::shared_ptr<std::vector<Program>> programs,
+  Plan(PlannerConnection& connection, std::shared_ptr<std::vector<Program>> programs,
        const PageViewOptions& options);
 
   PageBatch PredictBatch(size_t page_count) override;

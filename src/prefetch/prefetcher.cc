@@ -134,7 +134,7 @@ class PlanningPrefetcher final : public Prefetcher {
   FleetState& fleet_state_;
   const PrefetchOptions options_;
   std::shared_ptr<Snapshot> snapshot_;
-  SideConnection connection_;
+  PlannerConnection connection_;
   ReadAhead read_ahead_;  // Its stream refers to `connection_`.
   Request request_;
 };

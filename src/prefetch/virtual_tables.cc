@@ -11,7 +11,7 @@ constexpr int kFts5IndexColumnCount = 3;
 
 class JsonCursor : public Cursor {
  public:
-  JsonCursor(PageView& view, SideConnection& connection, std::string function_name)
+  JsonCursor(PageView& view, PlannerConnection& connection, std::string function_name)
       : view_(view), connection_(connection), function_name_(std::move(function_name)) {}
 
   Truth Filter(int /*plan_flags*/, std::string_view /*plan*/, Key arguments) override {
@@ -40,7 +40,7 @@ class JsonCursor : public Cursor {
 
  private:
   PageView& view_;
-  SideConnection& connection_;
+  PlannerConnection& connection_;
   std::string function_name_;
   std::vector<Row> rows_;
   size_t row_index_ = 0;
@@ -76,7 +76,7 @@ void VirtualTables::Update(const Program& program, const Instruction& instructio
   if (auto* table = dynamic_cast<Fts5Cursor*>(cursor.get())) table->PredictUpdate(arguments);
 }
 
-void AddVirtualTableUses(const Program& program, const SideConnection& connection,
+void AddVirtualTableUses(const Program& program, const PlannerConnection& connection,
                          std::map<TreeColumn, ColumnUse>& uses) {
   for (const auto& [address, name] : program.virtual_table_names) {
     const std::optional<Fts5Schema> schema = ReadFts5Schema(connection, name);

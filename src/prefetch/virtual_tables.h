@@ -13,7 +13,7 @@ namespace coldpage {
 // followed into its shadow tables. Any other module has one row of unknown values.
 class VirtualTables {
  public:
-  VirtualTables(PageView& view, SideConnection& connection)
+  VirtualTables(PageView& view, PlannerConnection& connection)
       : view_(view), connection_(connection) {}
 
   std::unique_ptr<Cursor> OpenCursor(const Program& program, const Instruction& instruction);
@@ -22,12 +22,12 @@ class VirtualTables {
 
  private:
   PageView& view_;
-  SideConnection& connection_;
+  PlannerConnection& connection_;
   std::map<std::string, std::optional<Fts5Schema>> fts5_schemas_;
 };
 
 // Adds the columns of the shadow tables through which `program` finds its pages.
-void AddVirtualTableUses(const Program& program, const SideConnection& connection,
+void AddVirtualTableUses(const Program& program, const PlannerConnection& connection,
                          std::map<TreeColumn, ColumnUse>& uses);
 
 }  // namespace coldpage

@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "prefetch/side_connection.h"
+#include "prefetch/planner_connection.h"
 
 namespace coldpage {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "prefetch/side_connection.h"
+#include "prefetch/planner_connection.h"
 #include "tests/prefetch/shop_database.h"
 #include "tests/support/memory_page_source.h"
 
@@ -130,7 +130,7 @@ TEST(ReplanningTest, DoesNotHappenForPagesInFlight) {
 
 TEST(ChangedDatabaseTest, TakesTwoRoundsAfterCommitsAndAFlush) {
   TestDatabase database(GetShopSql());
-  SideConnection connection;
+  PlannerConnection connection;
   const auto count_table_scans = [&] {
     EXPECT_TRUE(connection.Attach(database.GetPacked().GetSnapshot(), {}));
     CompileBudget budget;

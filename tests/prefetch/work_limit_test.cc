@@ -30,7 +30,7 @@ class WorkLimitTest : public testing::Test {
     return programs_->size();
   }
 
-  SideConnection connection_;
+  PlannerConnection connection_;
   std::shared_ptr<std::vector<Program>> programs_ = std::make_shared<std::vector<Program>>();
   std::optional<Plan> plan_;
 };

@@ -24,11 +24,11 @@ struct CompileBudget {
 
 // A read-only SQLite connection over a snapshot, for the planner's own use. It compiles a tenant's
 // SQL and never runs it. Not thread-safe.
-class SideConnection : private PageSource {
+class PlannerConnection : private PageSource {
  public:
-  SideConnection() = default;
-  SideConnection(const SideConnection&) = delete;
-  SideConnection& operator=(const SideConnection&) = delete;
+  PlannerConnection() = default;
+  PlannerConnection(const PlannerConnection&) = delete;
+  PlannerConnection& operator=(const PlannerConnection&) = delete;
 
   // Points the connection at `snapshot`, and keeps the parsed schema while it and the statistics
   // are unchanged. Returns false if the database is empty or its schema cannot be read.

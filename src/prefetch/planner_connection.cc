@@ -1,4 +1,4 @@
-#include "prefetch/side_connection.h"
+#include "prefetch/planner_connection.h"
 
 #include <algorithm>
 #include <cstring>
@@ -118,14 +118,14 @@ std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& 
   return arguments;
 }
 
-Result<Bytes> SideConnection::ReadPage(PageNumber page_number) {
+Result<Bytes> PlannerConnection::ReadPage(PageNumber page_number) {
   if (can_block_) return snapshot_->ReadPage(page_number, context_);
   if (Bytes page = snapshot_->FindResidentPage(page_number); !page.empty()) return page;
   absent_page_ = page_number;
   return MakeError(StatusCode::kNotFound, "page {} is not resident", page_number);
 }
 
-bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchContext& context) {
+bool PlannerConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchContext& context) {
   context_ = context;
   context_.reason = "schema";
   // After a failure, the schema is not read again for each missed page.
@@ -156,7 +156,7 @@ bool SideConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchConte
 
 // ANALYZE does not change the schema cookie, and it rewrites sqlite_stat1 together with
 // sqlite_stat4.
-uint64_t SideConnection::ComputeStatisticsChecksum() {
+uint64_t PlannerConnection::ComputeStatisticsChecksum() {
   const SchemaEntry* table = FindSchemaEntry("sqlite_stat1");
   if (table == nullptr) return 0;
   const Result<TreePages> tree = ListTreePages(*this, header_.usable_size, table->root_page);
@@ -168,7 +168,7 @@ uint64_t SideConnection::ComputeStatisticsChecksum() {
   return checksum;
 }
 
-void SideConnection::Detach() {
+void PlannerConnection::Detach() {
   snapshot_.reset();
   context_ = {};
   // A connection whose call was abandoned (see sqlite_guard.h) keeps one of these codes.
@@ -176,14 +176,14 @@ void SideConnection::Detach() {
   if (code == SQLITE_TOOBIG || code == SQLITE_INTERRUPT) CloseConnection();
 }
 
-void SideConnection::CloseConnection() {
+void PlannerConnection::CloseConnection() {
   queries_.clear();
   connection_.reset();
   schema_.clear();
   schema_charge_ = {};
 }
 
-bool SideConnection::OpenConnection() {
+bool PlannerConnection::OpenConnection() {
   Result<std::vector<SchemaEntry>> schema = ReadSchema(*this, header_);
   Result<SqliteHandle> connection = OpenPageSourceConnection(*this);
   if (!schema.ok() || !connection.ok()) return false;
@@ -204,7 +204,7 @@ bool SideConnection::OpenConnection() {
   sqlite3_set_authorizer(
       handle,
       [](void* self, int action, const char* name, const char*, const char*, const char*) {
-        return static_cast<SideConnection*>(self)->AuthorizeAction(action, name);
+        return static_cast<PlannerConnection*>(self)->AuthorizeAction(action, name);
       },
       this);
   // Some hosts omit this routine. Queries are then bounded by the resident pages and the row limit.
@@ -212,13 +212,13 @@ bool SideConnection::OpenConnection() {
   sqlite3_progress_handler(
       handle, kStepsPerProgressCall,
       [](void* self) -> int {
-        return --static_cast<SideConnection*>(self)->remaining_progress_count_ < 0;
+        return --static_cast<PlannerConnection*>(self)->remaining_progress_count_ < 0;
       },
       this);
   return true;
 }
 
-int SideConnection::AuthorizeAction(int action, const char* name) {
+int PlannerConnection::AuthorizeAction(int action, const char* name) {
   if (action == SQLITE_READ || action == SQLITE_INSERT || action == SQLITE_UPDATE ||
       action == SQLITE_DELETE) {
     if (name != nullptr) referenced_tables_.emplace(name);
@@ -232,19 +232,19 @@ int SideConnection::AuthorizeAction(int action, const char* name) {
   return SQLITE_DENY;
 }
 
-const SchemaEntry* SideConnection::FindSchemaEntry(PageNumber root_page) const {
+const SchemaEntry* PlannerConnection::FindSchemaEntry(PageNumber root_page) const {
   const auto entry = std::ranges::find(schema_, root_page, &SchemaEntry::root_page);
   return entry == schema_.end() ? nullptr : &*entry;
 }
 
-const SchemaEntry* SideConnection::FindSchemaEntry(const std::string& name) const {
+const SchemaEntry* PlannerConnection::FindSchemaEntry(const std::string& name) const {
   const auto entry = std::ranges::find_if(schema_, [&](const SchemaEntry& candidate) {
     return candidate.type == "table" && sqlite3_stricmp(candidate.name.c_str(), name.c_str()) == 0;
   });
   return entry == schema_.end() ? nullptr : &*entry;
 }
 
-StatementHandle SideConnection::Prepare(const std::string& sql) {
+StatementHandle PlannerConnection::Prepare(const std::string& sql) {
   remaining_progress_count_ = kMaxProgressCallCount;
   sqlite3* const handle = connection_.get();
   StatementHandle statement = PrepareWithPlaceholderFunctions(handle, sql);
@@ -256,7 +256,7 @@ StatementHandle SideConnection::Prepare(const std::string& sql) {
 }
 
 // VOpen shows only the address of its virtual table, so each candidate is compiled for comparison.
-void SideConnection::ResolveVirtualTables(Program& program, CompileBudget& budget) {
+void PlannerConnection::ResolveVirtualTables(Program& program, CompileBudget& budget) {
   const auto is_virtual = [](const Instruction& instruction) {
     return instruction.opcode == Opcode::kVOpen || instruction.opcode == Opcode::kVUpdate;
   };
@@ -278,8 +278,8 @@ void SideConnection::ResolveVirtualTables(Program& program, CompileBudget& budge
   }
 }
 
-std::vector<Program> SideConnection::ExplainStatement(const BoundStatement& statement,
-                                                      CompileBudget& budget) {
+std::vector<Program> PlannerConnection::ExplainStatement(const BoundStatement& statement,
+                                                         CompileBudget& budget) {
   std::vector<Program> programs;
   std::string_view remaining_sql = std::string_view(statement.sql).substr(0, kMaxSqlBytes);
   for (; !budget.IsExhausted(); --budget.statement_count) {
@@ -308,8 +308,8 @@ std::vector<Program> SideConnection::ExplainStatement(const BoundStatement& stat
   return programs;
 }
 
-std::optional<std::vector<Row>> SideConnection::RunQuery(const std::string& sql, Key arguments,
-                                                         ValueContext& values) {
+std::optional<std::vector<Row>> PlannerConnection::RunQuery(const std::string& sql, Key arguments,
+                                                            ValueContext& values) {
   absent_page_ = 0;
   if (queries_.size() >= kMaxCachedQueryCount) queries_.clear();
   StatementHandle& handle = queries_[sql];
@@ -337,8 +337,8 @@ std::optional<std::vector<Row>> SideConnection::RunQuery(const std::string& sql,
   return rows;
 }
 
-Register SideConnection::EvaluateFunction(const std::string& name, Key arguments,
-                                          ValueContext& values) {
+Register PlannerConnection::EvaluateFunction(const std::string& name, Key arguments,
+                                             ValueContext& values) {
   const Register unknown = Register::CreateUnknown(GetRoundCount(arguments));
   size_t byte_count = 0;
   for (const Register& argument : arguments) byte_count += argument.bytes.size();
