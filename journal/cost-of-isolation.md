@@ -20,6 +20,18 @@ with 32 cores and the `reference` profile. The workloads have seed 3. No answer 
 The query thread's CPU time at p99 fell from 10.7, 10.9 and 10.1 ms to 9.7, 10.5 and 9.6. Node CPU for
 each wake was 42.3, 40.8 and 38.5 ms, and is 40.1, 44.7 and 42.6.
 
+A second series followed the last fixes to ownership and the clock, with seed 2.
+
+| Measure | fd1fa6e | 4fd6a8e |
+|---|---|---|
+| p50, ms | 169.3, 169.6, 168.8 | 169.1, 168.5, 181.3 |
+| p99, ms | 255.5, 255.5, 253.6 | 251.7, 252.4, 293.4 |
+| Requests per wake | 18.80, 18.81, 18.78 | 18.90, 18.82, 19.13 |
+| Wait for the host's CPUs, s | 0.2, 0.3, 3.4 | 0.3, 0.5, 251 |
+
+The host took the machine's CPUs during the last run: even the load generator's lag at p99 was 6.9 ms
+instead of 1.
+
 ## Herd, warm reads and a hot tenant
 
 The commands are those of `docs/benchmarks.md`, with 10,000 commits on a 30 MB tenant.
