@@ -213,9 +213,13 @@ void ParseMovedStream(json::object object, Pipeline& pipeline) {
   pipeline.baton = object["baton"].get_string().value();
   for (json::object entry : object["stored_sql"].get_array()) {
     RequireAtMost(pipeline.moved_sql.size() + 1, kMaxStoredSqlCount, "the number of SQL texts");
+    SqlReference sql;
+    VisitFields(entry,
+                [&](std::string_view key, json::value value) { sql.ParseField(key, value); });
+    Require(sql.sql_id && sql.text, "an entry of stored_sql lacks sql_id or sql");
     pipeline.moved_sql.push_back({.type = RequestType::kStoreSql,
-                                  .sql_id = ParseInteger<int32_t>(entry["sql_id"], "sql_id"),
-                                  .sql = std::string(entry["sql"].get_string().value())});
+                                  .sql_id = sql.sql_id.value_or(0),
+                                  .sql = std::string(sql.text.value_or(""))});
   }
 }
 

@@ -39,6 +39,8 @@ TEST(PipelineParserTest, RefusesMalformedBodies) {
        {std::string("{}"), WrapRequests("") + "{}", WrapRequests(R"({"type":"execute"})"),
         WrapRequests(R"({"type":"sequence","sql":"","sql_id":1})"),
         WrapRequests(R"({"type":"sequence","sql":"a\u0000b"})"),
+        std::string(R"({"requests":[],"moved_stream":{"baton":"b",)"
+                    R"("stored_sql":[{"sql_id":1,"sql":"a\u0000b"}]}})"),
         WrapValue(R"({"type":"integer","value":"9223372036854775808"})"),
         WrapValue(R"({"type":"blob","base64":"Y*I="})"), WrapValue(R"({"type":"text"})"),
         WrapCondition(R"({"type":"ok","step":0})"), WrapCondition(R"({"type":"not"})")}) {
