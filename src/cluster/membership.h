@@ -36,6 +36,9 @@ class Membership {
   std::optional<Member> FindRemotePlacement(std::string_view database_name) const;
   // False while this node suspects itself.
   bool IsPlacedLocally(std::string_view database_name) const;
+  bool IsPlacedRemotely(std::string_view database_name) const {
+    return FindRemotePlacement(database_name).has_value();
+  }
   // Returns at most `max_count` active members other than this node, highest score first.
   std::vector<Member> RankPeers(std::string_view database_name, size_t max_count) const;
 

@@ -15,6 +15,9 @@ constexpr Duration kWriteIdleInterval = std::chrono::seconds(1);
 constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
 // For this long after a release, entry nodes may still forward by their previous placement.
 constexpr Duration kStaleRoutingDuration = std::chrono::seconds(3);
+// A write that has waited this long moves to the placement node. A shorter wait is cheaper than
+// forwarding, since the entry node may know of a failure that this node has not noticed yet.
+constexpr Duration kMisplacedWriteTimeout = std::chrono::seconds(1);
 // The loader's tables and the members of a DatabaseHandle.
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
 // See journal/fault-test.md.
@@ -165,10 +168,16 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
                ? Status()
                : MakeStaleError(name_);
   };
+  AccessRequest request{.lock_timeout = lock_timeout, .check_manifest = check_manifest};
+  if (restartable_start_time) {
+    request.should_restart = [this,
+                              restart_time = *restartable_start_time + kMisplacedWriteTimeout] {
+      return engine_.runtime.GetTime() >= restart_time && engine_.IsPlacedRemotely(name_);
+    };
+  }
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
   for (;;) {
-    ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire({.lock_timeout = lock_timeout,
-                                                             .check_manifest = check_manifest}));
+    ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire(request));
     if (ownership_.IsReleasePending()) RETURN_IF_ERROR(CheckHandBack(restartable_start_time));
     RETURN_IF_ERROR(CheckSession(session, access.queue->GetEpoch()));
     ASSIGN_OR_RETURN(QueueHead head, access.queue->LoadHead(context));

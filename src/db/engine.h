@@ -33,6 +33,9 @@ struct LeaseOptions {
   // Returns whether this node takes the database over for reads, stores its learned hints and
   // collects its garbage. Must not block. Default: always.
   std::function<bool(const std::string& database_name)> is_placement_node;
+  // Returns whether this node would forward a new request. Both functions are false while no node
+  // is serving. Must not block. Default: never.
+  std::function<bool(const std::string& database_name)> is_placed_remotely;
 };
 
 struct RetentionOptions {

@@ -43,6 +43,11 @@ struct EngineContext {
            (!options.lease->is_placement_node || options.lease->is_placement_node(database_name));
   }
 
+  bool IsPlacedRemotely(const std::string& database_name) const {
+    return options.lease && options.lease->is_placed_remotely &&
+           options.lease->is_placed_remotely(database_name);
+  }
+
   // Returns the time of the StoreClock in the unit of the manifest.
   uint64_t GetUnixMilliseconds() const {
     return ToWholeMilliseconds(scheduler.GetClock().GetTime().time_since_epoch());

@@ -19,11 +19,18 @@ FifoSemaphore::Permit FifoSemaphore::AcquirePermit(const WaitFunction& wait) {
   return nullptr;
 }
 
-FifoSemaphore::Permit FifoSemaphore::Acquire(Duration timeout) {
+FifoSemaphore::Permit FifoSemaphore::Acquire(Duration timeout,
+                                             const std::function<bool()>& should_stop) {
+  constexpr Duration kStopPollInterval = std::chrono::milliseconds(100);
   return AcquirePermit([&](Waiter& waiter, MutexLock& lock) {
     const TimePoint now = runtime_.GetTime();
     const TimePoint deadline = timeout < kNoDeadline - now ? now + timeout : kNoDeadline;
-    waiter.condition->WaitUntil(lock, deadline, [&] { return waiter.has_permit; });
+    for (TimePoint poll_time = now; poll_time < deadline;) {
+      poll_time =
+          should_stop ? std::min(deadline, runtime_.GetTime() + kStopPollInterval) : deadline;
+      if (waiter.condition->WaitUntil(lock, poll_time, [&] { return waiter.has_permit; })) return;
+      if (should_stop && should_stop()) return;
+    }
   });
 }
 

@@ -20,8 +20,8 @@ class FifoSemaphore {
   FifoSemaphore(Runtime& runtime, size_t permit_count)
       : runtime_(runtime), free_count_(permit_count) {}
 
-  // Returns null if `timeout` passes first.
-  Permit Acquire(Duration timeout);
+  // Returns null if `timeout` passes first, or if `should_stop`, which is polled, returns true.
+  Permit Acquire(Duration timeout, const std::function<bool()>& should_stop = nullptr);
   // Waits as WaitForResource does.
   Result<Permit> AcquireUnlessCancelled(std::string_view resource_name);
   // Returns whether Acquire would wait.

@@ -64,13 +64,15 @@ Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
   return identity;
 }
 
-Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
+Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background,
+                                         const std::function<bool()>& should_stop) {
   WriterLock lock;
   if (is_background) {
     lock.head = head_lock_.Acquire(timeout);
   } else {
-    lock.transaction = transaction_lock_.Acquire(timeout);
-    if (lock.transaction) lock.head = head_lock_.Acquire(engine_.options.limits.commit_timeout);
+    lock.transaction = transaction_lock_.Acquire(timeout, should_stop);
+    if (lock.transaction)
+      lock.head = head_lock_.Acquire(engine_.options.limits.commit_timeout, should_stop);
   }
   if (lock.head) return lock;
   return MakeError(StatusCode::kBusy, "another transaction held the writer lock for {:.0f} ms",
@@ -78,6 +80,17 @@ Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
 }
 
 Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
+  if (!request.should_restart) return AcquireUnlessStopped(request, nullptr);
+  bool is_stopped = false;
+  Result<WriteAccess> access = AcquireUnlessStopped(
+      request, [&] { return is_stopped = is_stopped || request.should_restart(); });
+  if (!is_stopped) return access;
+  return Status(StatusCode::kFenced,
+                "the database was placed on another node while the write waited");
+}
+
+Result<WriteAccess> Ownership::AcquireUnlessStopped(const AccessRequest& request,
+                                                    const std::function<bool()>& should_stop) {
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.takeover_timeout;
   uint64_t awaited_epoch = 0;
   FifoSemaphore::Permit contender_permit;
@@ -87,7 +100,7 @@ Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
     }
     ASSIGN_OR_RETURN(const Owner identity, GetIdentity(deadline));
     ASSIGN_OR_RETURN(WriterLock writer_lock,
-                     LockWriter(request.lock_timeout, request.is_background));
+                     LockWriter(request.lock_timeout, request.is_background, should_stop));
     ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> queue, PrepareQueue(request, identity));
     if (queue) {
       if (contender_permit) ++finished_contention_count_;
@@ -98,12 +111,14 @@ Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
     writer_lock.Release();
     if (const TimePoint now = engine_.runtime.GetTime();
         !contender_permit && !request.is_background && now < deadline) {
-      contender_permit = contender_lock_.Acquire(deadline - now);
+      contender_permit = contender_lock_.Acquire(deadline - now, should_stop);
+      if (should_stop && should_stop())
+        return Status(StatusCode::kCancelled, "the wait was stopped");
       if (finished_contention_count_ != contention_count) contender_permit.reset();
       continue;
     }
-    RETURN_IF_ERROR(
-        WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(), deadline));
+    RETURN_IF_ERROR(WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(),
+                                 deadline, should_stop));
     awaited_epoch = latest->manifest.epoch();
   }
 }
@@ -139,14 +154,18 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
   return queue;
 }
 
-Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline) {
+Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline,
+                               const std::function<bool()>& should_stop) {
   const Owner& owner = manifest.owner();
   const auto make_busy_error = [&](const Status& cause) {
     return MakeError(StatusCode::kBusy, "node {:?} owns database {:?} and did not release it{}{}",
                      owner.node_id(), manifest.database_name(), cause.ok() ? "" : ": ",
                      cause.message());
   };
-  if (engine_.runtime.GetTime() >= deadline) return make_busy_error({});
+  const auto has_wait_ended = [&] {
+    return engine_.runtime.GetTime() >= deadline || (should_stop && should_stop());
+  };
+  if (has_wait_ended()) return make_busy_error({});
   engine_.probe.Start();
   if (owner.node_id().empty()) {
     engine_.shutdown.SleepFor(kManifestPollInterval);
@@ -162,7 +181,10 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
       watch->record ? RequestRelease(engine_, *watch->record, manifest.database_name())
                     : Status(StatusCode::kCorrupt, "its lease is missing or damaged");
   if (!request_status.ok()) {
-    if (!watch->result.WaitUntil(deadline)) return make_busy_error(request_status);
+    while (!watch->result.WaitUntil(
+        std::min(deadline, engine_.runtime.GetTime() + kManifestPollInterval))) {
+      if (has_wait_ended()) return make_busy_error(request_status);
+    }
     const Status& watch_status = watch->result.WaitForValue();
     // Only a node that is unreachable or slow is worth another request.
     const StatusCode code = request_status.code();

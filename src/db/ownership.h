@@ -37,6 +37,9 @@ struct AccessRequest {
   // Optional. Called with the newest manifest before its owner is disturbed, and under the writer
   // lock before an exclusive access or a takeover is granted.
   std::function<Status(const Manifest&)> check_manifest;
+  // Optional. Polled while waiting for other writers or for the owner. True ends the wait with
+  // kFenced.
+  std::function<bool()> should_restart;
 };
 
 struct WriteAccess {
@@ -53,7 +56,8 @@ class Ownership {
   // must have been read before. Blocks.
   Result<WriteAccess> Acquire(const AccessRequest& request);
   // Returns kBusy after `timeout`.
-  Result<WriterLock> LockWriter(Duration timeout, bool is_background);
+  Result<WriterLock> LockWriter(Duration timeout, bool is_background,
+                                const std::function<bool()>& should_stop = nullptr);
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
   size_t GetWaitingWriterCount() { return transaction_lock_.GetWaiterCount(); }
   // Writes `owner = none` if this process is the owner, after a bounded wait for all pins. Blocks.
@@ -71,12 +75,15 @@ class Ownership {
   bool HasReleasedSince(TimePoint time) const;
 
  private:
+  Result<WriteAccess> AcquireUnlessStopped(const AccessRequest& request,
+                                           const std::function<bool()>& should_stop);
   Result<Owner> GetIdentity(TimePoint deadline) const;
   // Returns null if the current owner has to release the database or be revoked first.
   Result<std::shared_ptr<CommitQueue>> PrepareQueue(const AccessRequest& request,
                                                     const Owner& identity);
   // Returns when the manifest is worth another look.
-  Status WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline);
+  Status WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline,
+                      const std::function<bool()>& should_stop);
   Result<FifoSemaphore::Permit> LockRelease(Duration timeout);
   // Returns exclusive access once no pin exists or the wait for pins has timed out. Returns kFenced
   // if this process is not the owner.

@@ -110,11 +110,11 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
   engine_options.peer_client =
       CreateHttpPeerClient({options.credentials.admin_token, options.tls_ca_file});
   const Membership* membership = resources.membership.get();
-  engine_options.lease = {.node_id = options.node_id,
-                          .url = membership->GetLocalMember().url,
-                          .is_placement_node = [membership](const std::string& database_name) {
-                            return membership->IsPlacedLocally(database_name);
-                          }};
+  engine_options.lease = {
+      .node_id = options.node_id,
+      .url = membership->GetLocalMember().url,
+      .is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership),
+      .is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership)};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
   return {};
 }

@@ -22,7 +22,9 @@ class HandBackTest : public EngineFixture {
     return StartProcess(
         LeaseOptions{.node_id = node_id,
                      .url = fmt::format("node://{}", processes_.size()),
-                     .is_placement_node = [](const std::string&) { return false; }});
+                     .is_placement_node = [](const std::string&) { return false; },
+                     .is_placed_remotely =
+                         [this](const std::string&) { return is_placement_node_serving_.load(); }});
   }
 
   static Status IncrementCounter(Session& session) {
@@ -57,6 +59,7 @@ class HandBackTest : public EngineFixture {
   }
   uint64_t CountTakeovers() { return GetManifest().epoch() - initial_epoch_; }
 
+  std::atomic<bool> is_placement_node_serving_ = false;  // In the view of the interim nodes.
   TestProcess& interim_node_ = StartInterimNode("interim");
   TestProcess& placement_node_ = StartNode("placement");
   uint64_t initial_epoch_ = 0;
@@ -106,6 +109,30 @@ TEST_F(HandBackTest, RequestThatLostTheTakeoverIsRestarted) {
   EXPECT_OK(interim_node_.engine->ReleaseDatabase(kTenant));
   ExpectSuccess(StartRequest(placement_node_, 1));
   ExpectRestart(waiting_request);
+  EXPECT_EQ(CountTakeovers(), 1);
+}
+
+TEST_F(HandBackTest, QueuedRequestMovesWhenThePlacementNodeReturns) {
+  const auto lock_holder = GetValueOrThrow(interim_node_.BeginWrite());
+  const auto queued_request = StartRequest(interim_node_, 1);
+  runtime_.SleepFor(3s);
+  EXPECT_FALSE(queued_request.IsReady());
+  is_placement_node_serving_ = true;
+  runtime_.SleepFor(200ms);
+  EXPECT_TRUE(queued_request.IsReady());
+  ExpectRestart(queued_request);
+}
+
+TEST_F(HandBackTest, RequestsDoNotWaitForAReleaseByThePlacementNode) {
+  ExpectSuccess(StartRequest(placement_node_, 1));
+  runtime_.SleepFor(5s);
+  placement_node_.is_reachable = false;
+  const std::array requests = {StartRequest(interim_node_, 1), StartRequest(interim_node_, 1)};
+  runtime_.SleepFor(3s);
+  is_placement_node_serving_ = true;
+  runtime_.SleepFor(1500ms);
+  for (const auto& request : requests) EXPECT_TRUE(request.IsReady());
+  for (const auto& request : requests) ExpectRestart(request);
   EXPECT_EQ(CountTakeovers(), 1);
 }
 

@@ -124,6 +124,7 @@ void ServeOnHosts(World& world, Cluster& cluster, Network& network) {
       membership->AddMember(GetHostMember(index));
     }
     options.lease->is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership);
+    options.lease->is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership);
     return [&, membership, host_index](Process& process) {
       NodeServer(process, *membership, DrawQueryOptions(world.random))
           .ServeUntilStopped(network, GetHostAddress(host_index).port);
