@@ -272,7 +272,21 @@ had 119 other commits. Times are seconds after the probe's fault.
 | 48.4 to 65.5 | 4 | Saved | Node 4 has three partitions. |
 
 The last attempt started within 60 s, so the check before 4934131 would have accepted it. Run 7 had a
-write of over 60 s too. It is not fixed.
+write of over 60 s too.
+
+The logs show two causes. Writes that had not started stayed queued on a node that had lost its lease,
+or on an interim node, while another node committed: the first attempt missed two periods with 20 and 11
+commits. Such a write now moves to the placement node after waiting for 1 s
+(`src/vfs/hand_back_test.cc`). Unlike fix 11, the rule applies during the wait. The larger cause
+remains: each fault of an owner costs a lease duration, and about five faults overlap.
+
+| `--isolated-rounds 0`, first write after a fault, s | p50 | p90 | p99 | Worst |
+|---|---|---|---|---|
+| Before, seed 3 | 6.8 | 16.3 | 29.6 | 55.3 |
+| After, seed 3 | 6.1 | 15.7 | 25.9 | 45.4 |
+| After, seed 4 | 5.7 | 16.4 | 31.8 | 40.0 |
+
+These single runs do not separate the gain from noise, and the 60 s limit can still be missed.
 
 ### Review of 4934131
 

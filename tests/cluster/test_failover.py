@@ -99,6 +99,7 @@ def test_stream_with_stored_sql_follows_its_database(cluster: Cluster,
 
     owner, other_nodes = start_tenant_cluster(cluster)
     owner.pause()
+    os.waitid(os.P_PID, owner.process.pid, os.WSTOPPED | os.WNOWAIT)
     client = other_nodes[0].connect("tenant")
     client.send_pipeline([
         store_sql(1, 'INSERT INTO "items"(name)\nVALUES (last_insert_rowid())'),
