@@ -196,6 +196,8 @@ Models that wrote none of the product ran the unchanged test.
 | 4fd6a8e | Seed 2 | Passed |
 | 4934131 | Seed 1 | Passed |
 | 4934131 | Seed 2 | Failed with 43 false `REQUEST_QUARANTINED` replies (fault 16) and one recovery of 65.5 s (fault 17), and no violation of P1 to P6 |
+| 1af504f | Seed 1 | Failed with 44 availability violations, all at one kill (fault 18), and none of P1 to P6 |
+| 1af504f | Seed 2 | Passed |
 
 Each seed ran once on each commit, with default settings, on its own virtual machine with 8 cores.
 
@@ -205,6 +207,8 @@ Each seed ran once on each commit, with default settings, on its own virtual mac
 | 4fd6a8e | 2 | 460,301 | 238,330 | 317 | 0.48 | 4.64 | 48.7 | 1.19 |
 | 4934131 | 1 | 449,692 | 237,455 | 317 | 0.48 | 4.69 | 34.2 | 1.24 |
 | 4934131 | 2 | 460,063 | 244,237 | 317 | 0.50 | 4.65 | 65.5 | 1.20 |
+| 1af504f | 1 | 477,396 | 252,480 | 317 | 0.53 | 4.97 | 42.7 | 1.23 |
+| 1af504f | 2 | 476,872 | 250,367 | 317 | 0.48 | 4.64 | 45.2 | 1.21 |
 
 ### Fault 15: a held stream takes a database back to the interim node
 
@@ -288,6 +292,47 @@ remains: each fault of an owner costs a lease duration, and about five faults ov
 
 These single runs do not separate the gain from noise, and the 60 s limit can still be missed.
 
+### Fault 18: the interim node is killed while it relays queued writes
+
+`tenant-hot-1` is placed on node 3, which was paused, and node 4 was its interim owner. Times are seconds
+after the kill of node 4, from the record and the slow-query logs.
+
+| Time | Event |
+|---|---|
+| -3.00 | Node 3 resumes. Its lease is valid again at -2.40. |
+| -2.77 to -2.06 | The 44 operations start. Their entry nodes still forward them to node 4, where they wait. |
+| -2.11 | A request from before the pause takes the database over on node 3. |
+| -1.9 to -1.8 | About 60 writes reach node 3 at once. Those from -1.86 on wait, as they do during a release. |
+| -1.17 | The last earlier request finishes on node 3, at chain position 5,926. |
+| -1.05 | Node 3 reads the manifest for requests, so it no longer owns the database. |
+| -0.25 | Node 3 takes the database over again. The chain is still at position 5,926. |
+| 0.04 to 0.17 | Node 3 finishes 93 waiting requests, but node 4 can no longer relay replies. The 44 operations get `COMMIT_OUTCOME_UNKNOWN`. Other replies show that at least 19 were saved. |
+
+The logs do not name the sender of a release request, so the cause is inferred, and was not reproduced.
+A write on node 4 probably passed `CheckHandBack` while node 4 still suspected node 3, and then asked
+node 3 to release the database. `Ownership::WaitForOwner` does not check placement again between
+`WatchOwner` and `RequestRelease`. Node 3 then waited for the requester (`kWriteYieldDuration`), although
+no other node extended the chain. The writes that reached node 3 just before that release finished by
+-1.17. The record does not show whether c548145 makes this more likely.
+
+### Review of 1af504f
+
+A model that wrote none of it read the diff from 4934131, and found no wrong answer, repeated write or
+deadlock. `tools/fault_test` is unchanged, and no check is weaker. 2,000 engine schedules and 2,000 SQL
+schedules of the simulator pass.
+
+fc966fd weakens crash containment. Only the observer of a second death repeats the hold, which expires
+after 1 s. If the observer stops during the verification, the other nodes run their waiting copies with
+a count of one death. A temporary test started 8 nodes, and sent a read that raises SIGKILL through one
+of them. When that node logged the hold or the quarantine, the test applied a fault to it, and sent
+one concurrent retry through each other live node.
+
+| Nodes that the request kills | 4934131, 2 runs | 1af504f, 4 runs |
+|---|---|---|
+| The observer has no fault | 2, 2 | 2, 2, 2, 2 |
+| The observer is paused for 2 s | 2, 2 | 7, 7, 7, 6 |
+| The observer is killed | 2, 2 | 3, 4, 4, 4 |
+
 ### Review of 4934131
 
 A model that wrote none of it read the diff, and found no wrong answer, repeated write or lost text.
@@ -343,8 +388,10 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
-- Seed 2 failed on 4934131 with fault 16, and has not been repeated since the fix.
-- A text in `moved_stream` can contain a NUL byte.
+- Fault 18: a placement node can release a database that it has just taken back, while the interim node
+  relays writes to it. Seed 1 failed on 1af504f.
+- A request can kill more than two nodes if the observer of its second death is paused or killed during
+  the verification. See the review of 1af504f.
 - A stream with a transaction, temporary objects or settings still takes its database back from the
   placement node.
 - Two weaker checks of the simulator, in the review of 4fd6a8e, are not restored:
@@ -354,4 +401,4 @@ between tenants. 150 random transactions on a disk that filled and emptied match
   window of 5 s, it reads only recent history.
 - With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fixes 11
   and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). Seed 2 on 4934131
-  missed the 60 s limit with 65.5 s (fault 17).
+  missed the 60 s limit with 65.5 s (fault 17). The worst on 1af504f were 42.7 and 45.2 s.
