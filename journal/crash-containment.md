@@ -74,11 +74,23 @@ forwarded, with a pause, and with a graceful exit.
 | Probe and read the lease every 200 ms for a lease duration (`cluster/death_verifier`) | Chosen. One reply or two renewals show that the node lives |
 
 A probe's reply has the node's uptime, so a restart confirms the death. A node that exits revokes its
-lease with an empty URL. The observer holds the request on the database's next nodes while it verifies,
-or a retry would kill a third. The hold is also stored: without that, a restarted node ran the retry
-before it received the hold. A real second SIGKILL is therefore refused 3.4 s later than before. A
+lease with an empty URL. A real second SIGKILL is therefore refused after about 3.5 s. A
 first death is published at once, and withdrawn if the node lives. A lost announcement is now sent
 again; before, it left a finished request active on the peer.
+
+During the verification the request is held on the database's next nodes, or a retry would kill a third.
+
+| Hold | Result |
+|---|---|
+| The observer renews a hold of 1 s | Built and removed. The request killed 6 or 7 of 8 nodes if the observer was paused for 2 s, and 3 or 4 if it was killed |
+| A node verifies when a retry arrives | Not built. A later, unrelated restart of the accused node would confirm a stale hold |
+| The hold names the accused node, and each recipient verifies at once | Chosen. The request kills 2 nodes in both cases |
+
+With nine verifiers, one that has lost the store must not confirm a death, so that needs successful
+lease reads. A verification without a result keeps the hold: if the accused node is paused, a copy
+that used to run after 10 s now gets `UNAVAILABLE` after 7 s. The hold is also stored: without that, a
+restarted node ran the retry before it received the hold. A node that starts verifies a stored hold,
+and confirms the death if the hold names its own id.
 
 ## Results
 
@@ -96,8 +108,10 @@ none now. 20,000 simulated SQL schedules have none; the simulator does not model
   first would add a round trip to each.
 - A harmless request is refused for an hour if it is in flight at one kill and uses a CPU at the next,
   with no completion in between. That is likely only for a long computation.
-- A live node counts as dead if, for 3.5 s, all connections to it fail without a timeout and the observer
-  sees no renewal of its lease.
+- A live node counts as dead if, for 3.5 s, all connections from one verifier fail without a timeout and
+  the node does not renew its lease.
+- If the accused node's host stays unreachable, its held requests get `UNAVAILABLE` for up to an hour.
+- If no verifier can delete a stored hold, a restart of the accused node within 30 s counts as its death.
 - Memory that background tasks exhaust while the request waits gives it no second death.
 - A killed process frees its memory before it closes its sockets. If that takes over 240 ms, the
   forwarder of a read sees a paused node, and counts no death. This follows from the code; no test covers it.

@@ -19,7 +19,7 @@ std::string EncodeCrashRecords(const std::vector<CrashRecord>& records) {
   for (const CrashRecord& record : records) {
     AppendFixed(bytes, record.fingerprint);
     AppendFixed(bytes, record.crash_count);
-    AppendFixed<uint8_t>(bytes, record.is_held ? 1 : 0);
+    AppendLengthPrefixed(bytes, record.accused_node_id);
   }
   return bytes;
 }
@@ -29,7 +29,7 @@ Result<std::vector<CrashRecord>> DecodeCrashRecords(std::string_view bytes) {
   ByteReader reader(bytes);
   while (!reader.IsAtEnd()) {
     records.push_back({reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint8_t>(),
-                       reader.ReadFixed<uint8_t>() != 0});
+                       std::string(reader.ReadLengthPrefixed())});
   }
   if (!reader.ok()) return Status(StatusCode::kInvalidArgument, "a crash record is truncated");
   return records;
@@ -49,8 +49,7 @@ void CrashTable::MergeRecord(const CrashRecord& record, TimePoint crash_time) {
   if (record.crash_count == 0) {
     if (entry.GetRefusalEndTime() <= crash_time) entries_.erase(record.fingerprint);
   } else if (record.crash_count >= entry.crash_count || IsExpired(entry, crash_time)) {
-    entry = {record.crash_count, crash_time,
-             record.is_held ? crash_time + kHoldDuration : entry.hold_end_time};
+    entry = {record.crash_count, crash_time};
   }
 }
 

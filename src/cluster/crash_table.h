@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <unordered_map>
 #include <vector>
 
@@ -15,7 +16,8 @@ struct CrashRecord {
 
   uint64_t fingerprint = 0;
   uint8_t crash_count = 0;
-  bool is_held = false;  // The sender is verifying a second death, so the request must wait.
+  // If not empty, the request is held until the death or survival of this node is verified.
+  std::string accused_node_id;
 };
 
 std::string EncodeCrashRecords(const std::vector<CrashRecord>& records);
@@ -25,13 +27,10 @@ Result<std::vector<CrashRecord>> DecodeCrashRecords(std::string_view bytes);
 class CrashTable {
  public:
   static constexpr Duration kRecordLifetime = std::chrono::hours(1);
-  // A hold expires unless its sender repeats it, because the sender can die too.
-  static constexpr Duration kHoldDuration = std::chrono::seconds(1);
 
   struct Entry {
     uint8_t crash_count = 0;
     TimePoint crash_time = TimePoint::min();
-    TimePoint hold_end_time = TimePoint::min();
 
     TimePoint GetRefusalEndTime() const;
   };

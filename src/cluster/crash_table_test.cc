@@ -24,11 +24,10 @@ TEST(CrashTableTest, ReportsOfOneDeathDoNotAccumulate) {
   EXPECT_LT(table.FindEntry(7, kCrashTime).GetRefusalEndTime(), kCrashTime);
 }
 
-TEST(CrashTableTest, ReportOfFirstDeathKeepsHold) {
-  CrashTable table;
-  table.MergeRecord({.fingerprint = 7, .crash_count = 1, .is_held = true}, kCrashTime);
-  table.MergeRecord({7, 1}, kCrashTime);
-  EXPECT_EQ(table.FindEntry(7, kCrashTime).hold_end_time, kCrashTime + CrashTable::kHoldDuration);
+TEST(CrashTableTest, ReportNamesAccusedNode) {
+  const auto records = DecodeCrashRecords(EncodeCrashRecords({{7, 1, "node-3"}, {8, 1}}));
+  EXPECT_EQ(records->front().accused_node_id, "node-3");
+  EXPECT_EQ(records->back().accused_node_id, "");
 }
 
 TEST(CrashTableTest, RecordExpires) {

@@ -8,6 +8,9 @@
 
 namespace coldpage {
 
+// A graceful exit counts as kSurvived.
+enum class PeerLiveness { kUnknown, kSurvived, kDied };
+
 // Decides whether a peer whose connections fail has died. Thread-safe.
 //
 // The network, a proxy and a peer at its connection limit also close and refuse connections. So a
@@ -19,20 +22,26 @@ class DeathVerifier {
       : scheduler_(scheduler), transport_(transport) {}
   ~DeathVerifier();
 
-  // The result is true if `peer` has died. Otherwise the optional `withdraw_report` is called.
-  // Concurrent calls for one peer share their requests. Does not block.
-  Future<bool> VerifyDeath(const Member& peer, Task withdraw_report = nullptr);
+  // Calls the optional `withdraw_report` if `peer` has survived. The result is kUnknown only after
+  // CancelVerifications or CrashTable::kRecordLifetime. Concurrent calls for one peer share their
+  // requests. Does not block.
+  Future<PeerLiveness> VerifyDeath(const Member& peer, Task withdraw_report = nullptr);
+  void CancelVerifications() { shutdown_.Set(); }
 
  private:
   struct Verification {
-    Future<bool> has_died;
+    TimePoint start_time;
+    Future<PeerLiveness> liveness;
+    Future<bool> lease_expiry;  // Is set when the store has shown that the lease was not renewed.
     std::vector<Task> withdrawals;
   };
 
-  // Returns whether the probes show a death. Ends early when `has_died` is set.
-  bool ProbePeer(const Member& peer, const Future<bool>& has_died);
-  // Sets `has_died` to false if the lease shows that the node is alive or has exited gracefully.
-  void WatchLease(const std::string& node_id, const Future<bool>& has_died);
+  // Returns false if the verification has ended.
+  bool WaitForNextPoll(const Verification& verification);
+  // Ends early when `verification.liveness` is set.
+  PeerLiveness ProbePeer(const Member& peer, const Verification& verification);
+  // Sets `verification.lease_expiry`, or `verification.liveness` to kSurvived.
+  void WatchLease(const std::string& node_id, const Verification& verification);
   void FinishVerification(const std::string& node_id);
 
   FetchScheduler& scheduler_;

@@ -4,6 +4,8 @@
 #include <charconv>
 
 #include "cluster/peer_protocol.h"
+#include "db/lease_store.h"
+#include "format/keys.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -11,12 +13,17 @@ namespace {
 
 // The key of a refused request is this prefix and its fingerprint.
 constexpr std::string_view kQuarantinePrefix = "quarantine/";
-constexpr std::string_view kHeldKeySuffix = ".held";
+// The key of a held request continues with this separator and the accused node id.
+constexpr std::string_view kHeldKeySeparator = ".held.";
+// An older object remains from a failed deletion, and its node can have restarted for other
+// reasons.
+constexpr Duration kStoredHoldLifetime = std::chrono::seconds(30);
 // A request runs again only this long after a death. Nodes that are killed together are then all
 // dead, so they count as one death for the requests that they ran.
 constexpr Duration kRerunDelay = std::chrono::milliseconds(200);
-// A hold is repeated and polled at this interval, so it outlasts a few lost messages.
-constexpr Duration kHoldInterval = CrashTable::kHoldDuration / 5;
+constexpr Duration kHoldPollInterval = std::chrono::milliseconds(50);
+// Two lease durations. A verification takes one, unless a pause or an outage blocks it.
+constexpr Duration kHoldWaitTimeout = std::chrono::seconds(7);
 
 thread_local uint64_t thread_fingerprint = 0;
 
@@ -26,13 +33,18 @@ FetchOptions MakeQuarantineFetchOptions() {
 }
 
 std::string FormatRecordKey(const CrashRecord& record) {
-  return fmt::format("{}{:016x}{}", kQuarantinePrefix, record.fingerprint,
-                     record.is_held ? kHeldKeySuffix : "");
+  return fmt::format("{}{:016x}{}{}", kQuarantinePrefix, record.fingerprint,
+                     record.accused_node_id.empty() ? "" : kHeldKeySeparator,
+                     record.accused_node_id);
 }
 
 std::optional<CrashRecord> ParseRecordKey(std::string_view key) {
   CrashRecord record{.crash_count = CrashRecord::kRefusedCount};
-  if (key.ends_with(kHeldKeySuffix)) record = {.crash_count = 1, .is_held = true};
+  if (const size_t offset = key.find(kHeldKeySeparator); offset != std::string_view::npos) {
+    record.crash_count = 1;
+    record.accused_node_id = key.substr(offset + kHeldKeySeparator.size());
+    if (!ValidateDatabaseName(record.accused_node_id).ok()) return std::nullopt;
+  }
   std::from_chars(key.begin() + kQuarantinePrefix.size(), key.end(), record.fingerprint, 16);
   return FormatRecordKey(record) == key ? std::optional(record) : std::nullopt;
 }
@@ -64,11 +76,18 @@ Status RequestQuarantine::LoadRecords() {
       const std::optional<CrashRecord> record = ParseRecordKey(object.key);
       if (!record) continue;
       const auto age = std::max<Duration>(runtime_.GetWallTime() - object.last_modified, {});
-      if (age < CrashTable::kRecordLifetime) {
-        table_.MergeRecord(*record, runtime_.GetTime() - (record->is_held ? Duration() : age));
+      const bool is_hold = !record->accused_node_id.empty();
+      if (age >= (is_hold ? kStoredHoldLifetime : CrashTable::kRecordLifetime)) {
+        RETURN_IF_ERROR(SendStoreRequest(StoreMethod::kDelete, *record));
+      } else if (!is_hold) {
+        table_.MergeRecord(*record, runtime_.GetTime() - age);
+      } else if (record->accused_node_id == membership_.GetLocalMember().node_id) {
+        // This process replaces the accused process, which confirms the death.
+        const CrashRecord refusal{record->fingerprint, CrashRecord::kRefusedCount};
+        table_.MergeRecord(refusal, runtime_.GetTime());
+        StoreRecord(refusal);
       } else {
-        RETURN_IF_ERROR(scheduler_.Execute({.method = StoreMethod::kDelete, .key = object.key},
-                                           MakeQuarantineFetchOptions()));
+        StartHold(*record, false);
       }
     }
     return {};
@@ -79,15 +98,28 @@ Status RequestQuarantine::LoadRecords() {
 
 Status RequestQuarantine::HandleReport(std::string_view body) {
   ASSIGN_OR_RETURN(const std::vector<CrashRecord> records, DecodeCrashRecords(body));
-  for (const CrashRecord& record : records) table_.MergeRecord(record, runtime_.GetTime());
+  for (const CrashRecord& record : records) {
+    if (record.accused_node_id.empty()) {
+      table_.MergeRecord(record, runtime_.GetTime());
+    } else {
+      RETURN_IF_ERROR(ValidateDatabaseName(record.accused_node_id).AddContext("accused_node_id"));
+      StartHold(record, false);
+    }
+  }
   return {};
 }
 
 Result<CrashRecord> RequestQuarantine::CheckRequest(uint64_t fingerprint) const {
-  const auto is_held = [&](TimePoint time) {
-    return time < table_.FindEntry(fingerprint, time).hold_end_time;
-  };
-  while (is_held(runtime_.GetTime())) runtime_.SleepFor(kHoldInterval);
+  const TimePoint deadline = runtime_.GetTime() + kHoldWaitTimeout;
+  while (IsHeld(fingerprint)) {
+    if (runtime_.GetTime() >= deadline) {
+      return MakeError(StatusCode::kUnavailable,
+                       "request {:016x} was not run: the node that last ran it is unreachable, and "
+                       "may have crashed",
+                       fingerprint);
+    }
+    runtime_.SleepFor(kHoldPollInterval);
+  }
   const TimePoint now = runtime_.GetTime();
   const CrashTable::Entry entry = table_.FindEntry(fingerprint, now);
   if (now >= entry.GetRefusalEndTime()) return CrashRecord{fingerprint, entry.crash_count};
@@ -153,23 +185,61 @@ void RequestQuarantine::ReportFirstDeath(const Member& peer, std::string_view da
 
 void RequestQuarantine::ReportSecondDeath(const Member& peer, std::string_view database_name,
                                           uint64_t fingerprint) {
-  const auto publish_record = [&](const CrashRecord& record, size_t peer_count) {
-    table_.MergeRecord(record, runtime_.GetTime());
-    std::vector<Member> peers = membership_.RankPeers(database_name, peer_count);
-    // After a restart, `peer` can serve before this node stops suspecting it.
-    if (std::ranges::find(peers, peer) == peers.end()) peers.push_back(peer);
-    PublishRecords({record}, peers);
-  };
-  const CrashRecord held_record{.fingerprint = fingerprint, .crash_count = 1, .is_held = true};
-  const Future<bool> has_died = verifier_.VerifyDeath(peer);
-  tasks_.Spawn([this, held_record, has_died] { StoreHold(held_record, has_died); });
-  publish_record(held_record, kMaxForwardingAttemptCount);
+  const CrashRecord record{fingerprint, 1, peer.node_id};
+  StartHold(record, true);
+  std::vector<Member> peers = membership_.RankPeers(database_name, kMaxForwardingAttemptCount);
+  std::erase(peers, peer);
+  PublishRecords({record}, peers);
   GetLogger().warn("request {:016x} is held while the death of node {} is verified", fingerprint,
                    peer.node_id);
-  while (!has_died.WaitUntil(runtime_.GetTime() + kHoldInterval)) {
-    publish_record(held_record, kMaxForwardingAttemptCount);
+}
+
+void RequestQuarantine::StartHold(const CrashRecord& record, bool stores_hold) {
+  table_.MergeRecord(record, runtime_.GetTime());
+  const MutexLock lock(mutex_);
+  if (holds_.contains({record.fingerprint, record.accused_node_id})) return;
+  tasks_.Spawn([this, record, stores_hold] {
+    LogExceptions([&] { ResolveHold(record, stores_hold); });
+    const MutexLock task_lock(mutex_);
+    holds_.erase({record.fingerprint, record.accused_node_id});
+  });
+  holds_.emplace(record.fingerprint, record.accused_node_id);
+}
+
+void RequestQuarantine::ResolveHold(const CrashRecord& record, bool stores_hold) {
+  const Member peer = FindAccusedMember(record.accused_node_id);
+  const Future<PeerLiveness> liveness = verifier_.VerifyDeath(peer);
+  if (stores_hold) std::ignore = SendStoreRequest(StoreMethod::kPut, record);
+  const CrashRecord refusal{record.fingerprint, CrashRecord::kRefusedCount};
+  if (liveness.WaitForValue() == PeerLiveness::kDied) {
+    std::vector<Member> peers = membership_.RankPeers("", SIZE_MAX);
+    // After a restart, `peer` can serve before this node stops suspecting it.
+    if (std::ranges::find(peers, peer) == peers.end()) peers.push_back(peer);
+    PublishRecords({refusal}, peers);
+    table_.MergeRecord(refusal, runtime_.GetTime());
+  } else if (liveness.WaitForValue() == PeerLiveness::kSurvived) {
+    // If `peer` restarted before this verification began, its LoadRecords has stored the refusal.
+    if (SendStoreRequest(StoreMethod::kGet, refusal).ok()) {
+      table_.MergeRecord(refusal, runtime_.GetTime());
+    }
+    tasks_.Spawn([this, record] { std::ignore = SendStoreRequest(StoreMethod::kDelete, record); });
   }
-  if (has_died.WaitForValue()) publish_record({fingerprint, CrashRecord::kRefusedCount}, SIZE_MAX);
+}
+
+bool RequestQuarantine::IsHeld(uint64_t fingerprint) const {
+  // A refusal or a completion on another node ends the wait too.
+  if (table_.FindEntry(fingerprint, runtime_.GetTime()).crash_count != 1) return false;
+  const MutexLock lock(mutex_);
+  const auto hold = holds_.lower_bound({fingerprint, ""});
+  return hold != holds_.end() && hold->first == fingerprint;
+}
+
+Member RequestQuarantine::FindAccusedMember(const std::string& node_id) {
+  if (const std::optional<Member> member = membership_.FindMember(node_id)) return *member;
+  // A node that starts after the revocation of a lease does not know its holder.
+  const Result<ObservedLease> lease = ReadLease(scheduler_, node_id);
+  const std::optional<LeaseRecord> record = lease.ok() ? lease->record : std::nullopt;
+  return {node_id, record ? record->url : ""};
 }
 
 void RequestQuarantine::ReportCompletedRequest(std::string_view database_name,
@@ -215,18 +285,14 @@ void RequestQuarantine::PublishRecords(const std::vector<CrashRecord>& records,
                               kBroadcastConcurrency, send_request);
 }
 
-void RequestQuarantine::StoreHold(const CrashRecord& record, const Future<bool>& has_died) {
-  const auto send_request = [&](StoreMethod method) {
-    std::ignore = scheduler_.Execute({.method = method, .key = FormatRecordKey(record)},
-                                     MakeQuarantineFetchOptions());
-  };
-  send_request(StoreMethod::kPut);
-  if (!has_died.WaitForValue()) send_request(StoreMethod::kDelete);
+Result<StoreResponse> RequestQuarantine::SendStoreRequest(StoreMethod method,
+                                                          const CrashRecord& record) {
+  return scheduler_.Execute({.method = method, .key = FormatRecordKey(record)},
+                            MakeQuarantineFetchOptions());
 }
 
 void RequestQuarantine::StoreRecord(const CrashRecord& record) {
-  const Result<StoreResponse> response = scheduler_.Execute(
-      {.method = StoreMethod::kPut, .key = FormatRecordKey(record)}, MakeQuarantineFetchOptions());
+  const Result<StoreResponse> response = SendStoreRequest(StoreMethod::kPut, record);
   GetLogger().error("request {:016x} is quarantined after a crash; storing its record: {}",
                     record.fingerprint, response.status().ToString());
 }

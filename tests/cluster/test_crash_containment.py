@@ -234,6 +234,11 @@ def test_node_that_did_not_crash_is_no_second_death(
         if fault == "resets and pause":
             time.sleep(1)
             peer_proxies[second_node].is_closing_connections = False
+            # No node can verify that `second_node` is alive until it resumes.
+            with expect_error("UNAVAILABLE"):
+                rows.result()
+            second_node.resume()
+            rows = executor.submit(entry_node.connect("tenant").execute, sql)
         elif fault == "resets and exit":
             # No peer receives the end of the request, or the announcement of the exit.
             for node in other_nodes:
@@ -259,3 +264,37 @@ def test_retry_during_verification_kills_no_third_node(cluster: Cluster, placeme
             executor.submit(retry_through_nodes, [node], READ_SQL, signal.SIGKILL)
     assert len(list_live_nodes(cluster)) == 2 + restarts_node
     assert_quarantine_survives_restart(cluster, READ_SQL, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("observer_signal", [signal.SIGSTOP, signal.SIGKILL])
+def test_observer_failure_during_verification_kills_no_third_node(
+        cluster: Cluster, placement_node: Node, observer_signal: int) -> None:
+    cluster.start_nodes(4)
+    placement_node = cluster.find_placement_node("tenant", placement_node)
+    observer = next(node for node in cluster.nodes if node is not placement_node)
+    with ThreadPoolExecutor(len(cluster.nodes)) as executor:
+        executor.submit(retry_through_nodes, [observer], READ_SQL, signal.SIGKILL)
+        wait_until(lambda: "is held" in observer.read_log() and len(list_live_nodes(cluster)) == 6)
+        other_nodes = set(list_live_nodes(cluster)) - {observer}
+        observer.process.send_signal(observer_signal)
+        for node in other_nodes:
+            executor.submit(retry_through_nodes, [node], READ_SQL, signal.SIGKILL)
+        time.sleep(2)
+        observer.resume()
+    assert set(list_live_nodes(cluster)) - {observer} == other_nodes
+    assert_quarantine_survives_restart(cluster, READ_SQL, signal.SIGKILL)
+
+
+@pytest.mark.parametrize("restarts_accused_node", [False, True])
+def test_stored_hold_is_verified_after_all_nodes_are_killed(
+        cluster: Cluster, placement_node: Node, restarts_accused_node: bool) -> None:
+    observer = next(node for node in cluster.nodes if node is not placement_node)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(retry_through_nodes, [observer], READ_SQL, signal.SIGKILL)
+        wait_until(lambda: "is held" in observer.read_log())
+        time.sleep(1)  # Longer than the PUT of the hold, and shorter than the verification.
+        [accused_node] = set(cluster.nodes) - {placement_node, *list_live_nodes(cluster)}
+        cluster.kill_nodes()
+    node = cluster.start_node(node_id=accused_node.node_id if restarts_accused_node else "new")
+    with expect_error("REQUEST_QUARANTINED"):
+        node.connect("tenant").execute(READ_SQL, [int(signal.SIGKILL)])
