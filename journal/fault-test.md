@@ -315,6 +315,10 @@ node 3 to release the database. `Ownership::WaitForOwner` does not check placeme
 no other node extended the chain. The writes that reached node 3 just before that release finished by
 -1.17. The record does not show whether c548145 makes this more likely.
 
+`src/vfs/hand_back_test.cc` then reproduced it. A returning node announced itself up to 1 s after it
+began to serve, so its release request could arrive first. It now does so within 0.2 s, and for 1.5 s
+after a release, a write that can be forwarded does not request the database back.
+
 ### Review of 1af504f
 
 A model that wrote none of it read the diff from 4934131, and found no wrong answer, repeated write or

@@ -170,9 +170,10 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
   };
   AccessRequest request{.lock_timeout = lock_timeout, .check_manifest = check_manifest};
   if (restartable_start_time) {
-    request.should_restart = [this,
-                              restart_time = *restartable_start_time + kMisplacedWriteTimeout] {
-      return engine_.runtime.GetTime() >= restart_time && engine_.IsPlacedRemotely(name_);
+    request.should_restart = [this, start_time = *restartable_start_time] {
+      const bool is_due = engine_.runtime.GetTime() >= start_time + kMisplacedWriteTimeout ||
+                          ownership_.HasReleasedSince(start_time - kStaleRoutingDuration);
+      return is_due && engine_.IsPlacedRemotely(name_);
     };
   }
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;

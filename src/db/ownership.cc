@@ -167,7 +167,11 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
   };
   if (has_wait_ended()) return make_busy_error({});
   engine_.probe.Start();
-  if (owner.node_id().empty()) {
+  // A node that requested a release may be a placement node whose announcement has not arrived yet.
+  // A write that could then be forwarded does not request the database back before that.
+  const bool awaits_announcement =
+      should_stop && HasReleasedSince(engine_.runtime.GetTime() - kWriteYieldDuration);
+  if (owner.node_id().empty() || awaits_announcement) {
     engine_.shutdown.SleepFor(kManifestPollInterval);
     return reader_->GetTracker().Refresh().status();
   }
@@ -177,6 +181,7 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
     if (!is_repeated && engine_.GetUnixMilliseconds() > age_limit) return {};
     return reader_->GetTracker().Refresh().status();
   }
+  if (has_wait_ended()) return make_busy_error({});
   const Status request_status =
       watch->record ? RequestRelease(engine_, *watch->record, manifest.database_name())
                     : Status(StatusCode::kCorrupt, "its lease is missing or damaged");

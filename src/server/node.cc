@@ -137,7 +137,9 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->discovery_.AnnounceJoin();
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
                                      [self] { self->RefreshMembers(); });
-  self->periodic_tasks_.emplace_back(kProbeInterval, [self] { self->ContactMembers(); });
+  self->periodic_tasks_.emplace_back(kProbeInterval,
+                                     [self] { self->discovery_.ProbeSuspectedMembers(); });
+  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->AnnounceIfNeeded(); });
   self->periodic_tasks_.emplace_back(kPurgeInterval, [self] { self->PurgeDeletedDatabases(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
@@ -192,9 +194,8 @@ void Node::RefreshMembers() {
   if (!status.ok()) GetLogger().warn("the members were not refreshed: {}", status.ToString());
 }
 
-void Node::ContactMembers() {
+void Node::AnnounceIfNeeded() {
   if (is_serving_ && needs_announcement_.exchange(false)) discovery_.AnnounceJoin();
-  discovery_.ProbeSuspectedMembers();
 }
 
 void Node::PurgeDeletedDatabases() {

@@ -46,7 +46,7 @@ class Node {
   HttpResponse MakeMetricsResponse();
 
   void RefreshMembers();
-  void ContactMembers();
+  void AnnounceIfNeeded();
   void PurgeDeletedDatabases();
   void RunMaintenance();
   void ReclaimMemory();

@@ -136,6 +136,25 @@ TEST_F(HandBackTest, RequestsDoNotWaitForAReleaseByThePlacementNode) {
   EXPECT_EQ(CountTakeovers(), 1);
 }
 
+TEST_F(HandBackTest, NodeWithOutdatedPlacementDoesNotRequestTheDatabaseBack) {
+  const auto has_returned = [this](const std::string&) {
+    return is_placement_node_serving_.load();
+  };
+  const TestProcess& outdated_node =
+      StartProcess(LeaseOptions{.node_id = "outdated",
+                                .url = fmt::format("node://{}", processes_.size()),
+                                .is_placement_node = std::not_fn(has_returned),
+                                .is_placed_remotely = has_returned});
+  ExpectSuccess(StartRequest(outdated_node, 1));
+  ExpectSuccess(StartRequest(placement_node_, 1));
+  const auto request = StartRequest(outdated_node, 1);
+  runtime_.SleepFor(800ms);
+  is_placement_node_serving_ = true;
+  ExpectRestart(request);
+  EXPECT_EQ(GetManifest().owner().node_id(), "placement");
+  EXPECT_EQ(CountTakeovers(), 2);
+}
+
 TEST_F(HandBackTest, NewRequestDoesNotDelayAPendingRelease) {
   ExpectSuccess(StartRequest(placement_node_, 1));
   const auto running_script = StartRequest(placement_node_, 4);
