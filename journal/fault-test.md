@@ -319,6 +319,11 @@ no other node extended the chain. The writes that reached node 3 just before tha
 began to serve, so its release request could arrive first. It now does so within 0.2 s, and for 1.5 s
 after a release, a write that can be forwarded does not request the database back.
 
+One of three runs with `--faults 0` (seeds 5 to 7) still lost two relayed replies. A deferred `BEGIN` had
+run on the interim node, and its `INSERT` took the database back. Two more changes followed. Such a
+transaction now moves like stored SQL. And the interim node returns a request to its entry node instead
+of relaying it, so its failure affects only the requests that run on it.
+
 ### Review of 1af504f
 
 A model that wrote none of it read the diff from 4934131, and found no wrong answer, repeated write or

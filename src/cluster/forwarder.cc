@@ -46,6 +46,7 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
   if (!request.check_progress) peer_request.check_progress = nullptr;
   if (request.is_read_only) peer_request.fields.Add(kReadOnlyField, "true");
   if (request.can_commit) peer_request.fields.Add(kCanCommitField, "true");
+  if (request.can_be_returned) peer_request.fields.Add(kCanReturnField, "true");
   if (request.token_issue_time) {
     peer_request.fields.Add(kTokenIssueTimeField, std::to_string(*request.token_issue_time));
   }

@@ -11,8 +11,9 @@ struct ForwardedRequest {
   std::string_view target;
   std::function<std::string_view()> get_body;  // Called only if the request is sent.
   bool is_read_only = false;                   // The client must not write.
-  bool can_commit = true;      // If false, it may be resent, and the receiver refuses commits.
-  bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
+  bool can_commit = true;        // If false, it may be resent, and the receiver refuses commits.
+  bool may_take_lock = false;    // Its stream may need ownership, even if it cannot commit.
+  bool can_be_returned = false;  // See kReturnedStatusCode.
   std::function<Status(uint64_t body_bytes)> check_progress;  // See PeerRequest.
 };
 

@@ -19,6 +19,8 @@ inline constexpr std::string_view kTokenIssueTimeField = "Coldpage-Token-Issue-T
 // Present if the sender resends the request only after a proof that it did not run. "Expect:
 // 100-continue" implies it. The receiver lets no other request of a new stream commit.
 inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
+// Present if the sender accepts kReturnedStatusCode.
+inline constexpr std::string_view kCanReturnField = "Coldpage-Can-Return";
 // Present in a heartbeat if its sender does not serve, or gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 // In a heartbeat of a request under which a node has died: its CrashRecord::crash_count when it
@@ -41,6 +43,10 @@ inline constexpr size_t kMaxForwardingAttemptCount = 8;
 // The requests in flight while a node sends one message to many peers.
 inline constexpr size_t kBroadcastConcurrency = 32;
 
+// 307 Temporary Redirect: the request had no effect, and belongs on another node. The sender routes
+// it again, with the response's body if that is not empty. If the receiver relayed it instead, its
+// failure would lose the reply.
+inline constexpr int kReturnedStatusCode = 307;
 // 421 Misdirected Request: the node did not run the request, and is not serving.
 inline constexpr int kNotServingStatusCode = 421;
 // 428 Precondition Required: the request tried to commit without kCanCommitField, and had no

@@ -35,9 +35,9 @@ uint64_t GetTransactionFingerprint(std::string_view baton) {
 std::string EncodeStatelessBaton(std::string_view node_id, std::string_view database_name,
                                  const PortableStreamState& state) {
   const std::string prefix =
-      fmt::format("{}:{}:{}.{}.{}.{}.", node_id, database_name, state.counts.last_insert_rowid,
+      fmt::format("{}:{}:{}.{}.{}.{}.{:d}.", node_id, database_name, state.counts.last_insert_rowid,
                   state.counts.change_count, state.counts.total_change_count,
-                  static_cast<int>(state.foreign_keys_setting));
+                  static_cast<int>(state.foreign_keys_setting), state.has_empty_transaction);
   return fmt::format("{}{:016x}", prefix, ComputeChecksum(prefix));
 }
 
@@ -64,6 +64,7 @@ std::optional<PortableStreamState> DecodeStatelessBaton(std::string_view baton,
   state.foreign_keys_setting = static_cast<ForeignKeySetting>(
       std::clamp(ConsumeBatonField(payload), static_cast<int64_t>(ForeignKeySetting::kDefault),
                  static_cast<int64_t>(ForeignKeySetting::kOnExceptRebuilds)));
+  state.has_empty_transaction = ConsumeBatonField(payload) != 0;
   // This verifies the syntax, the ranges and the checksum at once.
   if (baton != EncodeStatelessBaton(*node_id, database_name, state)) return std::nullopt;
   return state;

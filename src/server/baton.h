@@ -18,6 +18,7 @@ namespace coldpage {
 struct PortableStreamState {
   ChangeCounts counts;
   ForeignKeySetting foreign_keys_setting = ForeignKeySetting::kDefault;
+  bool has_empty_transaction = false;  // The last statement was a deferred BEGIN.
 };
 
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,

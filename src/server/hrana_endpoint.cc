@@ -89,17 +89,26 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
     return MakeErrorResponse(status);
   }
-  Query query{.database_name = std::string(database_name),
-              .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
-                                               : access.grant.allows_writes,
-              .token_issue_time = GetTokenIssueTime(head, access),
-              .start_time = GetSystemRuntime().GetTime(),
-              .start_cpu_time = GetThreadCpuTime(),
-              .account = &exchange.GetAccount(),
-              .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
   const bool is_forwarded = access.is_admin && !head.FindField(kTargetNodeField).empty();
+  const auto route_query = [&](bool accepts_return) {
+    Query query{.database_name = std::string(database_name),
+                .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
+                                                 : access.grant.allows_writes,
+                .token_issue_time = GetTokenIssueTime(head, access),
+                .can_be_returned = is_forwarded && !head.FindField(kCanReturnField).empty(),
+                .start_time = GetSystemRuntime().GetTime(),
+                .start_cpu_time = GetThreadCpuTime(),
+                .account = &exchange.GetAccount(),
+                .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
+    return HandleQuery(exchange, query, is_cursor, is_forwarded, accepts_return);
+  };
   try {
-    Result<HttpResponse> response = HandleQuery(exchange, query, is_cursor, is_forwarded);
+    Result<HttpResponse> response = route_query(/*accepts_return=*/!is_forwarded);
+    if (!is_forwarded && response.ok() && response->status_code == kReturnedStatusCode) {
+      if (!response->body.empty()) exchange.GetBody() = std::move(response->body);
+      // If this node's placement is the outdated one, the same peer now relays the request.
+      response = route_query(/*accepts_return=*/false);
+    }
     if (!response.ok()) return MakeQueryErrorResponse(response.status());
     AdaptResponseToClient(head, *response);
     return *std::move(response);
@@ -111,7 +120,8 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
 }
 
 Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& query,
-                                                bool is_cursor, bool is_forwarded) {
+                                                bool is_cursor, bool is_forwarded,
+                                                bool accepts_return) {
   RETURN_IF_ERROR(ValidateDatabaseName(query.database_name));
   std::string& body = exchange.GetBody();
   std::optional<HeartbeatSender::Registration> heartbeat;
@@ -133,7 +143,8 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
                            .token_issue_time = query.token_issue_time,
                            .target = exchange.GetPath(),
                            .get_body = std::cref(get_body),
-                           .is_read_only = !query.allows_writes};
+                           .is_read_only = !query.allows_writes,
+                           .can_be_returned = accepts_return};
   const auto check_progress = [&](uint64_t body_bytes) -> Status {
     if (body_bytes == 0 && exchange.IsClientDisconnected()) {
       return {StatusCode::kCancelled, "the client disconnected"};
@@ -156,7 +167,8 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   request.can_commit = query.allows_commit && effect == PipelineEffect::kCanCommit;
   // An open transaction cannot move to another node, and its next request may write.
   request.may_take_lock = effect == PipelineEffect::kLocks ||
-                          (query.allows_writes && MayLeaveTransactionOpen(query.pipeline));
+                          (query.allows_writes && (query.stream_state.has_empty_transaction ||
+                                                   MayLeaveTransactionOpen(query.pipeline)));
   ASSIGN_OR_RETURN(HttpResponse response, StartStream(query, request, is_forwarded));
   if (response.status_code != kCommitNotAllowedStatusCode || !query.allows_commit) return response;
   // The classification is only a hint, and SQLite on the executing node has contradicted it.
@@ -189,6 +201,11 @@ Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedReq
     }
     // Each hop leads to a node with a higher placement score, so there is no cycle.
     if (!is_placed || attempt > 1) {
+      if (query.can_be_returned && node_.membership.IsPlacedRemotely(query.database_name)) {
+        return HttpResponse{
+            .status_code = kReturnedStatusCode,
+            .body = std::string(query.is_detached_stream ? request.get_body() : "")};
+      }
       ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,
                        node_.forwarder.ForwardToPlacement(request));
       if (forwarded_response) {

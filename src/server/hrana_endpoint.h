@@ -31,7 +31,7 @@ class HranaEndpoint {
 
  private:
   Result<HttpResponse> HandleQuery(HttpExchange& exchange, Query& query, bool is_cursor,
-                                   bool is_forwarded);
+                                   bool is_forwarded, bool accepts_return);
   Result<HttpResponse> ContinueStream(Query& query, const std::string& baton,
                                       const ForwardedRequest& request, bool is_forwarded);
   Result<HttpResponse> StartStream(Query& query, const ForwardedRequest& request,

@@ -1,7 +1,7 @@
 #pragma once
 
-// A held stream whose only state is stored SQL follows its database to another node. Otherwise each
-// of its writes would take the database back from the placement node.
+// A held stream with only stored SQL, or a transaction that has not read yet, follows its database
+// to another node. Otherwise its writes would take the database back from the placement node.
 
 #include "server/pipeline.h"
 

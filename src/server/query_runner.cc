@@ -57,7 +57,7 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       streams_(node_id, options.transaction_idle_timeout, budget.GetLimit() / 4 * 3) {}
 
 Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
-  const bool is_new_stream = !query.pipeline.baton;
+  const bool is_new_stream = !query.pipeline.baton && !query.is_detached_stream;
   FifoSemaphore::Permit wake_permit;
   if (is_new_stream) {
     ASSIGN_OR_RETURN(wake_permit, AdmitNewStream(query));
@@ -146,7 +146,7 @@ Result<Stream> QueryRunner::OpenStream(Query& query) {
   if (!session) {
     ASSIGN_OR_RETURN(session, sessions_.OpenSession(query.database_name));
   }
-  session->SetPortableState(query.stream_state);
+  RETURN_IF_ERROR(session->SetPortableState(query.stream_state));
   return Stream{std::move(session)};
 }
 
@@ -164,7 +164,8 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
   // A client that left while it waited for the writer lock never receives the baton.
   const bool is_closed = outcome.is_stream_closed ||
                          (session.IsInWriteTransaction() && query.is_client_disconnected());
-  if (is_closed || (session.IsStreamPortable() && stream.stored_sql.texts.empty())) {
+  if (is_closed ||
+      (session.IsAutocommit() && session.IsStreamPortable() && stream.stored_sql.texts.empty())) {
     std::string baton =
         is_closed ? ""
                   : EncodeStatelessBaton(node_id_, query.database_name, session.GetPortableState());
@@ -173,7 +174,9 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
   }
   stream.transaction_fingerprint =
       session.IsAutocommit() ? 0 : stream.transaction_fingerprint + query.fingerprint;
-  if (query.pipeline.baton) return streams_.AddStream(std::move(stream), Admission::kContinued);
+  if (query.pipeline.baton || query.is_detached_stream) {
+    return streams_.AddStream(std::move(stream), Admission::kContinued);
+  }
   return streams_.AddStream(
       std::move(stream), outcome.may_have_committed ? Admission::kRequired : Admission::kOptional);
 }

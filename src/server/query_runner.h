@@ -40,6 +40,7 @@ struct Query {
   StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
   PortableStreamState stream_state;  // With which a new stream starts.
   bool is_detached_stream = false;   // See QueryRunner::DetachStream.
+  bool can_be_returned = false;      // See kReturnedStatusCode.
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
@@ -62,7 +63,7 @@ class QueryRunner {
   Result<HttpResponse> RunQuery(Query& query);
 
   // Turns `query` into a new stream, which any node can run, if its baton names a stream on this
-  // node whose only state is stored SQL.
+  // node that has only portable state and stored SQL.
   void DetachStream(Query& query, size_t body_bytes);
 
   // While true, new streams are refused for the databases that hold much memory.

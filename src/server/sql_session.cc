@@ -79,7 +79,7 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   if (!connection_->IsDatabaseReplaced() || !IsStreamPortable()) return {};
   const PortableStreamState state = GetPortableState();
   RETURN_IF_ERROR(OpenConnection());
-  SetPortableState(state);
+  RETURN_IF_ERROR(SetPortableState(state));
   return connection_->BeginRequest(options);
 }
 
@@ -132,6 +132,7 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
 std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
                                                  PreparedStatement& prepared) {
   if (HandleProgress()) return ToApiError(interruption_);
+  was_last_statement_begin_ = false;  // A pragma takes effect when it is prepared.
   const char* const text_start = sql.data();
   sandbox_.TakeActions();
   PrepareResult result = PrepareFirstStatement(handle_, sql);
@@ -264,6 +265,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   is_read_only_transaction_ |=
       prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();
+  was_last_statement_begin_ = prepared.actions.begins_transaction && !result.error && !is_explain;
   if (result.error || summary == nullptr) return result;
 
   const int prepare_count = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_REPREPARE, 0);
@@ -317,20 +319,35 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer
   return {std::move(error), commit};
 }
 
-PortableStreamState SqlSession::GetPortableState() const {
-  return {change_counters_.GetCounts(handle_), foreign_keys_.GetStreamSetting()};
+bool SqlSession::HasEmptyTransaction() const {
+  return was_last_statement_begin_ && !IsAutocommit() && !is_read_only_transaction_ &&
+         sqlite3_txn_state(handle_, nullptr) == SQLITE_TXN_NONE;
 }
 
-void SqlSession::SetPortableState(const PortableStreamState& state) {
+PortableStreamState SqlSession::GetPortableState() const {
+  return {change_counters_.GetCounts(handle_), foreign_keys_.GetStreamSetting(),
+          HasEmptyTransaction()};
+}
+
+Status SqlSession::SetPortableState(const PortableStreamState& state) {
   change_counters_.SetCounts(handle_, state.counts);
   foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
+  was_last_statement_begin_ = state.has_empty_transaction;
+  if (!state.has_empty_transaction) return {};
+  const ScopedSqliteAccount account_scope(account_);
+  const int result_code = sqlite3_exec(handle_, "BEGIN", nullptr, nullptr, nullptr);
+  return result_code == SQLITE_OK ? Status() : MakeSqliteError(result_code).ToStatus();
 }
 
 bool SqlSession::ResetForNextStream() {
   if (!CheckNotAbandoned(handle_).ok()) return false;
   if (IsInterrupted() || !IsStreamPortable()) return false;
-  if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
   const ScopedSqliteAccount account_scope(account_);
+  if (!IsAutocommit() &&
+      sqlite3_exec(handle_, "ROLLBACK", nullptr, nullptr, nullptr) != SQLITE_OK) {
+    return false;
+  }
+  if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
   sqlite3_db_release_memory(handle_);
   return account_.GetUsedBytes() <= kMaxReusedSessionBytes;
 }

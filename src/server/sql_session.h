@@ -79,10 +79,12 @@ class SqlSession {
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
 
   // Returns whether the stream has no state other than GetPortableState.
-  bool IsStreamPortable() const { return IsAutocommit() && !sandbox_.HasSessionState(); }
+  bool IsStreamPortable() const {
+    return (IsAutocommit() || HasEmptyTransaction()) && !sandbox_.HasSessionState();
+  }
   PortableStreamState GetPortableState() const;
   // Each stream starts with this call.
-  void SetPortableState(const PortableStreamState& state);
+  Status SetPortableState(const PortableStreamState& state);
   // Releases memory. Returns false if the session cannot be reused.
   bool ResetForNextStream();
 
@@ -100,6 +102,7 @@ class SqlSession {
   SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
              MemoryBudget& budget);
 
+  bool HasEmptyTransaction() const;
   // Replaces `connection_`, which stays as it is after an error.
   Status OpenConnection();
   // Prepares the first statement of `sql`, which must end in a NUL byte, and removes it from `sql`.
@@ -128,6 +131,7 @@ class SqlSession {
   std::unordered_map<std::string, PreparedStatement> cached_statements_;
   uint64_t use_count_ = 0;
   bool is_read_only_transaction_ = false;
+  bool was_last_statement_begin_ = false;
 
   // The state of the current request.
   std::optional<ScopedSqliteAccount> account_scope_;

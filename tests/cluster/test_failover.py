@@ -15,6 +15,8 @@ from support.cluster import Cluster, Node
 from support.hrana import HranaClient, Json, decode_rows, expect_error, send_request
 from support.processes import wait_until
 
+FORWARDED_COUNT_METRIC = 'coldpage_query_duration_seconds_count{path="forwarded"}'
+
 
 def start_tenant_cluster(cluster: Cluster) -> tuple[Node, list[Node]]:
     """Starts three nodes. Returns the node that owns the database "tenant", and the other nodes."""
@@ -88,6 +90,36 @@ def test_deferred_transactions_begin_on_one_interim_node(cluster: Cluster) -> No
         assert client.baton and interim_node.node_id in client.baton
 
 
+def pause_and_wait(node: Node) -> None:
+    node.pause()
+    os.waitid(os.P_PID, node.process.pid, os.WSTOPPED | os.WNOWAIT)
+
+
+def test_moved_transaction_does_not_depend_on_interim_node(cluster: Cluster) -> None:
+    owner, other_nodes = start_tenant_cluster(cluster)
+    pause_and_wait(owner)
+    client = other_nodes[0].connect("tenant")
+    client.execute("BEGIN", keeps_open=True)
+    interim_node = cluster.find_placement_node("tenant", other_nodes[0])
+    [entry_node] = [node for node in other_nodes if node is not interim_node]
+    owner.resume()
+    wait_until(lambda: all(cluster.find_placement_node("tenant", node) is owner
+                           for node in other_nodes))
+
+    lock_holder = owner.connect("tenant")
+    lock_holder.execute("BEGIN IMMEDIATE", keeps_open=True)
+    client.node_url = entry_node.url
+    forwarded_count = entry_node.read_metric(FORWARDED_COUNT_METRIC)
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(client.execute, "DELETE FROM items RETURNING id", keeps_open=True)
+        wait_until(lambda: entry_node.read_metric(FORWARDED_COUNT_METRIC) > forwarded_count)
+        interim_node.kill()
+        lock_holder.execute("COMMIT")
+        assert write.result() == [(1,)]
+    client.execute("ROLLBACK")
+    assert client.execute("SELECT name FROM items") == [("first",)]
+
+
 @pytest.mark.parametrize("enters_at_holder", [False, True])
 def test_stream_with_stored_sql_follows_its_database(cluster: Cluster,
                                                      enters_at_holder: bool) -> None:
@@ -98,8 +130,7 @@ def test_stream_with_stored_sql_follows_its_database(cluster: Cluster,
         return {"type": "execute", "stmt": {"sql_id": sql_id}}
 
     owner, other_nodes = start_tenant_cluster(cluster)
-    owner.pause()
-    os.waitid(os.P_PID, owner.process.pid, os.WSTOPPED | os.WNOWAIT)
+    pause_and_wait(owner)
     client = other_nodes[0].connect("tenant")
     client.send_pipeline([
         store_sql(1, 'INSERT INTO "items"(name)\nVALUES (last_insert_rowid())'),
