@@ -198,6 +198,7 @@ Models that wrote none of the product ran the unchanged test.
 | 4934131 | Seed 2 | Failed with 43 false `REQUEST_QUARANTINED` replies (fault 16) and one recovery of 65.5 s (fault 17), and no violation of P1 to P6 |
 | 1af504f | Seed 1 | Failed with 44 availability violations, all at one kill (fault 18), and none of P1 to P6 |
 | 1af504f | Seed 2 | Passed |
+| 574f922 | Seeds 1, 2 and 3 | Passed |
 
 Each seed ran once on each commit, with default settings, on its own virtual machine with 8 cores.
 
@@ -209,6 +210,9 @@ Each seed ran once on each commit, with default settings, on its own virtual mac
 | 4934131 | 2 | 460,063 | 244,237 | 317 | 0.50 | 4.65 | 65.5 | 1.20 |
 | 1af504f | 1 | 477,396 | 252,480 | 317 | 0.53 | 4.97 | 42.7 | 1.23 |
 | 1af504f | 2 | 476,872 | 250,367 | 317 | 0.48 | 4.64 | 45.2 | 1.21 |
+| 574f922 | 1 | 460,579 | 246,204 | 317 | 0.58 | 4.69 | 35.3 | 1.23 |
+| 574f922 | 2 | 474,498 | 251,079 | 317 | 0.57 | 4.68 | 39.6 | 1.20 |
+| 574f922 | 3 | 386,265 | 203,743 | 317 | 0.63 | 4.99 | 50.2 | 1.24 |
 
 ### Fault 15: a held stream takes a database back to the interim node
 
@@ -324,6 +328,26 @@ run on the interim node, and its `INSERT` took the database back. Two more chang
 transaction now moves like stored SQL. And the interim node returns a request to its entry node instead
 of relaying it, so its failure affects only the requests that run on it.
 
+### Review of 574f922
+
+A model that wrote none of it read the diff from 1af504f. It found no wrong answer, broken transaction
+or repeated write, and no path that returns status 307 to a client that sends no peer fields.
+`tools/fault_test` is unchanged. 10,000 engine schedules and 10,000 SQL schedules of the simulator pass.
+
+| Temporary test | Result |
+|---|---|
+| 30 clients run deferred transactions of two inserts, each request through a random node, during 8 pauses of the placement node | Of 1,013 transactions, 141 moved. All 516 commits were saved once, with adjacent rows. The 349 rollbacks and 148 expired streams saved nothing. |
+| 11 combinations of `BEGIN`, savepoints and pragmas, followed by writes in the same request or in the next | The results are equal. |
+| A read raises SIGKILL among 6 nodes. Connections to the other nodes are reset until the observer logs the hold. 0.7 s after that, each of them gets a retry. | The request kills 2, 3 and 3 nodes in three runs, and 2, 2 and 2 on 1af504f. |
+
+The last is a regression of bbdd853: `ReportSecondDeath` sends the hold once, where it used to repeat it
+every 200 ms. A pause or kill of the observer no longer costs a third node.
+
+One check is weaker. The case "resets and pause" of `test_node_that_did_not_crash_is_no_second_death`
+required the request and its retries to succeed while the accused node stayed paused. It now expects
+`UNAVAILABLE`, and success only after that node resumes. It still rejects a false quarantine. This follows
+a [deliberate change](crash-containment.md) of the product.
+
 ### Review of 1af504f
 
 A model that wrote none of it read the diff from 4934131, and found no wrong answer, repeated write or
@@ -397,12 +421,12 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
-- Fault 18: a placement node can release a database that it has just taken back, while the interim node
-  relays writes to it. Seed 1 failed on 1af504f.
-- A request can kill more than two nodes if the observer of its second death is paused or killed during
-  the verification. See the review of 1af504f.
-- A stream with a transaction, temporary objects or settings still takes its database back from the
-  placement node.
+- A request is returned to its entry node only once. If that node's placement is still outdated, the peer
+  relays the request, and its failure loses the reply, as in fault 18.
+- A request can kill a third node that missed the hold, and a harmless request is unavailable while its
+  accused node stays paused. See the review of 574f922.
+- A stream with temporary objects, settings, or a transaction beyond a deferred `BEGIN` still takes its
+  database back from the placement node.
 - Two weaker checks of the simulator, in the review of 4fd6a8e, are not restored:
   `HasAcknowledgedWriteAfter` and the tolerance of a commit's time.
 - The simulator sends no stored SQL, and a lost text is no violation during the overlapping faults.
@@ -410,4 +434,4 @@ between tenants. 150 random transactions on a disk that filled and emptied match
   window of 5 s, it reads only recent history.
 - With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fixes 11
   and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). Seed 2 on 4934131
-  missed the 60 s limit with 65.5 s (fault 17). The worst on 1af504f were 42.7 and 45.2 s.
+  missed the 60 s limit with 65.5 s (fault 17). The worst on 574f922 were 35.3, 39.6 and 50.2 s.
