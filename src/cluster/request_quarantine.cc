@@ -190,6 +190,14 @@ void RequestQuarantine::ReportSecondDeath(const Member& peer, std::string_view d
   std::vector<Member> peers = membership_.RankPeers(database_name, kMaxForwardingAttemptCount);
   std::erase(peers, peer);
   PublishRecords({record}, peers);
+  // A peer that missed the hold would run a retry. The repetitions cover a usual verification.
+  tasks_.Spawn([this, record, peers, liveness = verifier_.VerifyDeath(peer)] {
+    const TimePoint end_time = runtime_.GetTime() + LeaseOptions().duration;
+    while (runtime_.GetTime() < end_time &&
+           !liveness.WaitUntil(runtime_.GetTime() + kReadSilenceTimeout)) {
+      LogExceptions([&] { PublishRecords({record}, peers); });
+    }
+  });
   GetLogger().warn("request {:016x} is held while the death of node {} is verified", fingerprint,
                    peer.node_id);
 }

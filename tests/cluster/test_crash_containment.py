@@ -20,14 +20,19 @@ WRITE_SQL = "UPDATE items SET name = acosh(?)"
 
 
 @pytest.fixture
-def placement_node(cluster: Cluster, build_directory: Path) -> Node:
-    """The node of the database `tenant`, among four nodes that load crash_injector.cc."""
+def crash_injector(cluster: Cluster, build_directory: Path) -> None:
+    """Makes the nodes that start later load crash_injector.cc."""
     environment = cluster.environment
     environment["LD_PRELOAD"] = str(build_directory / "tests" / "libcrash_injector.so")
     # The sanitizers must neither report the injected faults nor insist on being loaded first.
     for name in ("ASAN_OPTIONS", "TSAN_OPTIONS"):
         environment[name] = environment.get(name, "") + ":handle_segv=0"
     environment["ASAN_OPTIONS"] += ":verify_asan_link_order=0"
+
+
+@pytest.fixture
+def placement_node(cluster: Cluster, crash_injector: None) -> Node:
+    """The node of the database `tenant`, among four."""
     entry_node = cluster.start_nodes(4)[0]
     entry_node.create_items_database("tenant")
     return cluster.find_placement_node("tenant", entry_node)
@@ -49,6 +54,10 @@ def peer_proxies(cluster: Cluster) -> Iterator[dict[Node, TcpProxy]]:
 
 def list_live_nodes(cluster: Cluster) -> list[Node]:
     return [node for node in cluster.nodes if node.process.poll() is None]
+
+
+def is_running_request(node: Node) -> bool:
+    return node.read_metric("coldpage_running_requests") > 0
 
 
 def retry_through_nodes(nodes: list[Node], sql: str, signal_number: int) -> None:
@@ -298,3 +307,21 @@ def test_stored_hold_is_verified_after_all_nodes_are_killed(
     node = cluster.start_node(node_id=accused_node.node_id if restarts_accused_node else "new")
     with expect_error("REQUEST_QUARANTINED"):
         node.connect("tenant").execute(READ_SQL, [int(signal.SIGKILL)])
+
+
+def test_lost_hold_message_is_repeated(cluster: Cluster, crash_injector: None,
+                                       peer_proxies: dict[Node, TcpProxy]) -> None:
+    sql = f"{make_series(3_000_000)} SELECT acosh(? + count(*) * 0) FROM series"
+    first_node = cluster.find_placement_node("tenant", cluster.nodes[0])
+    observer, *other_nodes = [node for node in cluster.nodes if node is not first_node]
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(retry_through_nodes, [observer], sql, signal.SIGKILL)
+        first_node.process.wait()
+        wait_until(lambda: any(map(is_running_request, other_nodes)))
+        [last_node] = [node for node in other_nodes if not is_running_request(node)]
+        peer_proxies[last_node].is_closing_connections = True
+        wait_until(lambda: "is held" in observer.read_log())
+        peer_proxies[last_node].is_closing_connections = False
+        time.sleep(1.5)  # Several repetitions, and less than the verification takes.
+        retry_through_nodes([last_node], sql, signal.SIGKILL)
+    assert len(list_live_nodes(cluster)) == 2
