@@ -21,7 +21,10 @@ constexpr Duration kMinReductionInterval = std::chrono::milliseconds(50);
 constexpr double kRecoveryPerSecond = 0.5;
 constexpr double kRateDecayPerReduction = 0.99;
 
-double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+// A shorter interval would show which transfers happened to end together.
+constexpr Duration kMinNodeRateInterval = std::chrono::milliseconds(40);
+constexpr size_t kMaxRecentTransferCount = 128;
+constexpr double kNodeRateSampleWeight = 1.0 / 32;
 
 }  // namespace
 
@@ -38,6 +41,9 @@ void CongestionController::RecordTransfer(uint64_t byte_count, Duration transfer
   const bool is_slow = seconds > kSlowdownRatio * byte_count / uncongested_bytes_per_second_ +
                                      kSlowdownMarginSeconds;
   uncongested_bytes_per_second_ = std::max(uncongested_bytes_per_second_, byte_count / seconds);
+  recent_transfers_.push_front({now, byte_count});
+  if (recent_transfers_.size() > kMaxRecentTransferCount) recent_transfers_.pop_back();
+  UpdateNodeRate(MeasureNodeRate(std::max(transfer_time, kMinNodeRateInterval), now), is_slow);
   slow_fraction_ += kSlowSampleWeight * (is_slow - slow_fraction_);
   if (!is_slow || slow_fraction_ <= kMaxSlowFraction) return;
   ReduceCapacity(now);
@@ -50,6 +56,24 @@ void CongestionController::RecordTransfer(uint64_t byte_count, Duration transfer
 double CongestionController::GetCapacityFactor(TimePoint now) const {
   if (reduced_factor_ == 1) return 1;
   return std::min(reduced_factor_ + kRecoveryPerSecond * ToSeconds(now - reduction_time_), 1.0);
+}
+
+double CongestionController::MeasureNodeRate(Duration interval, TimePoint now) const {
+  uint64_t byte_count = 0;
+  for (const Transfer& transfer : recent_transfers_) {
+    if (transfer.end_time <= now - interval) break;
+    byte_count += transfer.byte_count;
+  }
+  return byte_count / ToSeconds(interval);
+}
+
+// Unless transfers are slow, the measured rate is only a lower bound, and a low estimate returns to
+// the prior.
+void CongestionController::UpdateNodeRate(double measured_bytes_per_second, bool is_saturated) {
+  const double sample = is_saturated ? measured_bytes_per_second
+                                     : std::max(node_bytes_per_second_, kNominalNodeBytesPerSecond);
+  node_bytes_per_second_ = std::max(
+      measured_bytes_per_second, std::lerp(node_bytes_per_second_, sample, kNodeRateSampleWeight));
 }
 
 void CongestionController::ReduceCapacity(TimePoint now) {

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "util/runtime.h"
+#include <deque>
+
+#include "fetch/cost_model.h"
 
 namespace coldpage {
 
@@ -19,11 +21,21 @@ class CongestionController {
   double GetCapacityFactor(TimePoint now) const;
   // Returns the recent transfer rate of one connection.
   double GetBytesPerSecond() const { return 1 / recent_seconds_per_byte_; }
+  // Returns the estimated limit of all connections together.
+  double GetNodeBytesPerSecond() const { return node_bytes_per_second_; }
 
  private:
-  // The rate of one connection that Amazon documents for S3.
-  static constexpr double kNominalBytesPerSecond = 85e6;
+  static constexpr double kNominalBytesPerSecond = CostInputs().connection_bytes_per_second;
+  static constexpr double kNominalNodeBytesPerSecond = CostInputs().node_bytes_per_second;
 
+  struct Transfer {
+    TimePoint end_time;
+    uint64_t byte_count = 0;
+  };
+
+  // Returns the rate of all transfers that have ended in the `interval` before `now`.
+  double MeasureNodeRate(Duration interval, TimePoint now) const;
+  void UpdateNodeRate(double measured_bytes_per_second, bool is_saturated);
   void ReduceCapacity(TimePoint now);
 
   double reduced_factor_ = 1;
@@ -32,6 +44,8 @@ class CongestionController {
   double slow_fraction_ = 0;
   double uncongested_bytes_per_second_ = kNominalBytesPerSecond;
   double recent_seconds_per_byte_ = 1 / kNominalBytesPerSecond;
+  double node_bytes_per_second_ = kNominalNodeBytesPerSecond;
+  std::deque<Transfer> recent_transfers_;  // Newest first.
 };
 
 }  // namespace coldpage

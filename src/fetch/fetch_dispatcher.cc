@@ -22,12 +22,20 @@ constexpr uint64_t kMaxBurstHedgeBytes = 32 * kKiB;
 constexpr uint64_t kMaxBurstGapBytes = 64 * kKiB;
 // Throttling of fewer tenants concerns their keys rather than the store.
 constexpr size_t kMaxThrottledTenantCount = 32;
+// The CPU slowdown is a mean over about this much work. One preempted thread must not dominate it.
+constexpr Duration kCpuSlowdownWindow = std::chrono::milliseconds(20);
+constexpr double kMaxCpuSlowdown = 8;
 
 uint64_t EstimateBytes(const StoreRequest& request, const FetchOptions& options) {
   if (request.method != StoreMethod::kGet) return request.body.size();
   const bool is_bounded = request.range && request.range->length != ByteRange::kToEnd;
   if (!is_bounded && options.expected_bytes == 0) return kNominalRequestBytes;
   return std::min(is_bounded ? request.range->length : options.expected_bytes, kMaxResponseBytes);
+}
+
+FetchSchedulerOptions ClampCopyCount(FetchSchedulerOptions options) {
+  options.max_copy_count = std::clamp(options.max_copy_count, 1, kMaxCopyCount);
+  return options;
 }
 
 Status MakeShutdownError() { return {StatusCode::kCancelled, "the fetch scheduler is shut down"}; }
@@ -38,7 +46,7 @@ FetchDispatcher::FetchDispatcher(Runtime& runtime, ObjectStore& store,
                                  const FetchSchedulerOptions& options)
     : runtime_(runtime),
       store_(store),
-      options_{std::clamp(options.max_copy_count, 1, kMaxCopyCount), options.query_request_budget},
+      options_(ClampCopyCount(options)),
       callbacks_finished_(runtime.CreateCondition()),
       hedging_policy_(latency_model_, options_) {
   for (size_t index = 0; index < kPriorityCount; ++index) {
@@ -101,6 +109,31 @@ MergeLimits FetchDispatcher::GetMergeLimits(Priority priority) {
       ChooseMergeLimits(latency_model_, congestion_controller_.GetBytesPerSecond(), priority);
   if (IsInBurst()) limits.max_gap_bytes = std::min(limits.max_gap_bytes, kMaxBurstGapBytes);
   return limits;
+}
+
+CostModel FetchDispatcher::GetCostModel() {
+  if (options_.fixed_cost_inputs) return CostModel(*options_.fixed_cost_inputs);
+  const MutexLock lock(mutex_);
+  const StoreTraits traits = is_shut_down_ ? StoreTraits() : store_.GetTraits();
+  const double capacity_factor = GetCapacityFactor();
+  CostInputs inputs{.copy_count = hedging_policy_.GetUsefulCopyCount(capacity_factor),
+                    .connection_bytes_per_second = congestion_controller_.GetBytesPerSecond(),
+                    .node_bytes_per_second = congestion_controller_.GetNodeBytesPerSecond(),
+                    .ready_connection_count = traits.ready_connection_count,
+                    .connection_setup_time = traits.connection_setup_time,
+                    .spare_fraction = capacity_factor,
+                    .cpu_slowdown = cpu_slowdown_};
+  latency_model_.UpdateCostInputs(inputs);
+  return CostModel(inputs);
+}
+
+void FetchDispatcher::RecordCpuTime(Duration nominal_time, Duration elapsed_time) {
+  if (nominal_time <= Duration::zero() || elapsed_time <= Duration::zero()) return;
+  const double sample = std::clamp(ToSeconds(elapsed_time) / ToSeconds(nominal_time),
+                                   1 / kMaxCpuSlowdown, kMaxCpuSlowdown);
+  const double weight = ToSeconds(nominal_time) / ToSeconds(nominal_time + kCpuSlowdownWindow);
+  const MutexLock lock(mutex_);
+  cpu_slowdown_ = std::lerp(cpu_slowdown_, sample, weight);
 }
 
 double FetchDispatcher::GetSpeculationFactor() {

@@ -25,6 +25,8 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
   int ChooseCopyCount(const RoundDescription& round);
   MergeLimits GetMergeLimits(Priority priority);
+  CostModel GetCostModel();
+  void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
   double GetSpeculationFactor();
   void ReportBurst();
   bool IsInBurst() const;
@@ -83,6 +85,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   CongestionController congestion_controller_ GUARDED_BY(mutex_);
   SilenceDetector silence_detector_ GUARDED_BY(mutex_);
   FetchStats stats_ GUARDED_BY(mutex_);
+  double cpu_slowdown_ GUARDED_BY(mutex_) = 1;
   uint64_t next_fetch_id_ GUARDED_BY(mutex_) = 1;
   size_t pending_callback_count_ GUARDED_BY(mutex_) = 0;
   bool is_shut_down_ GUARDED_BY(mutex_) = false;

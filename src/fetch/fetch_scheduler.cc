@@ -5,6 +5,16 @@
 
 namespace coldpage {
 
+FetchSize GetFetchSize(std::span<const ObjectRange> requests) {
+  FetchSize size{.request_count = requests.size()};
+  for (const ObjectRange& request : requests) {
+    const uint64_t byte_count = std::min(request.range.length, kMaxResponseBytes);
+    size.byte_count += byte_count;
+    size.max_request_bytes = std::max(size.max_request_bytes, byte_count);
+  }
+  return size;
+}
+
 FetchScheduler::FetchScheduler(Runtime& runtime, std::shared_ptr<ObjectStore> store,
                                FetchSchedulerOptions options)
     : runtime_(runtime),
@@ -42,6 +52,12 @@ int FetchScheduler::ChooseCopyCount(const RoundDescription& round) const {
 std::vector<ObjectRange> FetchScheduler::MergeRanges(std::vector<ObjectRange> ranges,
                                                      Priority priority) const {
   return MergeRangesWithinLimits(std::move(ranges), dispatcher_->GetMergeLimits(priority));
+}
+
+CostModel FetchScheduler::GetCostModel() const { return dispatcher_->GetCostModel(); }
+
+void FetchScheduler::RecordCpuTime(Duration nominal_time, Duration elapsed_time) {
+  dispatcher_->RecordCpuTime(nominal_time, elapsed_time);
 }
 
 double FetchScheduler::GetSpeculationFactor() const { return dispatcher_->GetSpeculationFactor(); }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "fetch/cost_model.h"
 #include "fetch/query_trace.h"
 #include "fetch/store_clock.h"
 #include "store/object_store.h"
@@ -56,6 +57,8 @@ struct ObjectRange {
   ByteRange range;
 };
 
+FetchSize GetFetchSize(std::span<const ObjectRange> requests);
+
 struct FetchSchedulerOptions {
   int max_copy_count = 3;  // 1 to 3. 1 turns hedging off.
   // Hedging decreases while the traced queries send more GETs than this on average.
@@ -63,6 +66,8 @@ struct FetchSchedulerOptions {
   // Failed connections are retried for only this long until the store's first reply, so that a
   // wrong address is reported quickly.
   Duration first_reply_timeout = std::chrono::seconds(3);
+  // Replaces the measurements behind GetCostModel, so that plans are deterministic.
+  std::optional<CostInputs> fixed_cost_inputs;
 };
 
 struct FetchStats {
@@ -101,6 +106,10 @@ class FetchScheduler {
   // Returns the requests that cover `ranges`, sorted by object and offset. Each input range lies
   // inside exactly one result. Gaps are included where that is faster than another request.
   std::vector<ObjectRange> MergeRanges(std::vector<ObjectRange> ranges, Priority priority) const;
+  // Returns a model of the latency, bandwidth and load that this process has measured so far.
+  CostModel GetCostModel() const;
+  // Reports that work of `nominal_time` took `elapsed_time`. See CostModel::EstimateCpuTime.
+  void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
   // Returns the factor in [0, 1] by which callers scale their budgets for speculative bytes.
   double GetSpeculationFactor() const;
   // Reports that queries arrive faster than they can be served. For the next second, the scheduler

@@ -212,6 +212,26 @@ TEST_F(FetchSchedulerTest, ShutdownCancelsActiveQueuedAndLaterRequests) {
   EXPECT_EQ(CountResults("a"), 0);
 }
 
+TEST_F(FetchSchedulerTest, MeasurementsCorrectPriorsOfCostModel) {
+  const auto get_inputs = [&] { return scheduler_.GetCostModel().GetInputs(); };
+  EXPECT_EQ(get_inputs().median_latency, CostInputs().median_latency);
+  store_->SetDelay(20ms);
+  SubmitReads(3, Priority::kInteractive, "a");
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(get_inputs().median_latency, 40ms);
+  SubmitReads(13, Priority::kInteractive, "a");
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(get_inputs().high_latency, 20ms);
+  scheduler_.RecordCpuTime(1s, 3s);
+  EXPECT_NEAR(get_inputs().cpu_slowdown, 3, 0.1);
+}
+
+TEST_F(FetchSchedulerTest, FixedCostInputsIgnoreLoad) {
+  FetchScheduler scheduler(runtime_, store_, {.fixed_cost_inputs = CostInputs()});
+  scheduler.ReportBurst();
+  EXPECT_EQ(scheduler.GetCostModel().GetInputs().spare_fraction, 1);
+}
+
 TEST_F(FetchSchedulerTest, ListsAllPages) {
   size_t page_count = 0;
   EXPECT_OK(scheduler_.ListAll({.max_key_count = 1}, {}, [&](const StoreResponse&) {

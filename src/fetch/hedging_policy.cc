@@ -76,6 +76,12 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacit
   return best_copy_count;
 }
 
+int HedgingPolicy::GetUsefulCopyCount(double capacity_factor) const {
+  const bool can_hedge =
+      capacity_factor >= kMinCapacityFactor && !latency_model_.AreCopiesCorrelated();
+  return can_hedge ? options_.max_copy_count : 1;
+}
+
 double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
   const double elapsed_ms = ToMilliseconds(round.elapsed_time);
   const double first_round_ms = latency_model_.GetQuantileMs(kFirstRoundQuantile);

@@ -18,6 +18,8 @@ class HedgingPolicy {
 
   // `capacity_factor` is CongestionController's.
   int ChooseCopyCount(const RoundDescription& round, double capacity_factor);
+  // Returns the most copies that ChooseCopyCount gives a round in order to shorten it.
+  int GetUsefulCopyCount(double capacity_factor) const;
 
   // Returns the time without a reply after which a request is a straggler.
   Duration GetLateHedgeDelay() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace coldpage {
 namespace {
@@ -33,6 +34,21 @@ void LatencyModel::AddPair(Duration first_latency, Duration second_latency) {
 double LatencyModel::GetQuantileMs(double probability) const {
   const size_t count = sorted_samples_ms_.size();
   return sorted_samples_ms_[std::min(static_cast<size_t>(probability * count), count - 1)];
+}
+
+void LatencyModel::UpdateCostInputs(CostInputs& inputs) const {
+  // The prior counts as one sample.
+  const double prior_ms = ToMilliseconds(inputs.median_latency);
+  const auto update_latency = [&](Duration& latency, double probability) {
+    const double latency_ms =
+        HasEstimate() ? GetQuantileMs(probability)
+                      : std::accumulate(samples_ms_.begin(), samples_ms_.end(), prior_ms) /
+                            (samples_ms_.size() + 1) * ToMilliseconds(latency) / prior_ms;
+    latency = Duration(std::llround(latency_ms * 1e6));
+  };
+  update_latency(inputs.low_latency, 0.05);
+  update_latency(inputs.median_latency, 0.5);
+  update_latency(inputs.high_latency, 0.95);
 }
 
 bool LatencyModel::AreCopiesCorrelated() const {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "util/runtime.h"
+#include "fetch/cost_model.h"
 
 namespace coldpage {
 
@@ -17,6 +17,8 @@ class LatencyModel {
   // Returns whether there are enough samples for GetQuantileMs.
   bool HasEstimate() const { return !sorted_samples_ms_.empty(); }
   double GetQuantileMs(double probability) const;
+  // Replaces the prior latencies of `inputs`, or scales them while there are only a few samples.
+  void UpdateCostInputs(CostInputs& inputs) const;
   // Returns whether copies of a request have been observed to arrive at about the same time.
   bool AreCopiesCorrelated() const;
 

@@ -91,6 +91,15 @@ uint64_t CachedSnapshot::EstimateFetchBytes(std::span<const PageNumber> page_num
   return byte_count;
 }
 
+FetchSize CachedSnapshot::EstimateFetchSize(std::span<const PageNumber> page_numbers) {
+  std::vector<ObjectRange> ranges;
+  for (const FrameLocation& location : ListFrames(page_numbers)) {
+    if (stores_.frames->IsFrameRequested(location)) continue;
+    ranges.push_back({location.object_identity, {location.offset, location.length}});
+  }
+  return GetFetchSize(stores_.access->scheduler.MergeRanges(std::move(ranges), Priority::kLarge));
+}
+
 std::unique_ptr<JoinIndexReader> CachedSnapshot::OpenJoinIndex() {
   return JoinIndexReader::Create(view_->GetJoinIndexDirectory(), view_->GetJoinIndexPatches(),
                                  *stores_.sections);

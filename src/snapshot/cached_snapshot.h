@@ -36,6 +36,8 @@ class CachedSnapshot final : public Snapshot {
   Future<Status> FetchPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
                             bool is_last_round) override;
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;
+  FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
+  uint64_t GetMaxPrefetchBytes() const override { return GetAccess().cache->GetMaxPrefetchBytes(); }
 
   std::unique_ptr<JoinIndexReader> OpenJoinIndex() override;
   bool IsSectionRequested(const SectionInfo& section) override;

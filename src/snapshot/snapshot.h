@@ -36,6 +36,10 @@ class Snapshot {
                                     const FetchContext& context, bool is_last_round = true) = 0;
   // Returns the stored bytes of the frames that FetchPages would request, without gaps.
   virtual uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) = 0;
+  // Returns the requests that FetchPages would send, and their bytes with gaps.
+  virtual FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) = 0;
+  // Returns the stored bytes of unread frames that the memory cache keeps until they are read.
+  virtual uint64_t GetMaxPrefetchBytes() const = 0;
 
   // Returns a reader over the sections that are resident when it first needs them. The snapshot
   // must outlive it.

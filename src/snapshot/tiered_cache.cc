@@ -43,6 +43,11 @@ void TieredCache::PostponeDiskWrites() {
   if (disk_) disk_->PostponeWrites();
 }
 
+// Unread frames have a quarter of a full cache, which includes the overhead of their entries.
+uint64_t TieredCache::GetMaxPrefetchBytes() const {
+  return std::max((options_.memory_bytes - memory_.GetUsedBytes()) / 2, options_.memory_bytes / 5);
+}
+
 void TieredCache::InsertOnDisk(const CacheKey& key, Bytes value) {
   if (disk_) disk_->Insert(key, std::move(value));
 }

@@ -22,6 +22,8 @@ class TieredCache final : public SharedCache {
 
   const CacheOptions& GetOptions() const { return options_; }
   MemoryCache& GetMemory() { return memory_; }
+  // See Snapshot::GetMaxPrefetchBytes.
+  uint64_t GetMaxPrefetchBytes() const;
   void InsertOnDisk(const CacheKey& key, Bytes value);
   std::optional<Bytes> FindOnDisk(const CacheKey& key);
   bool Contains(const CacheKey& key) const;

@@ -78,6 +78,8 @@ struct StoreTraits {
   uint64_t max_drain_bytes = 16 * kKiB;
   // Further requests would each need a connection that costs more time than a duplicate saves.
   size_t ready_connection_count = SIZE_MAX;
+  // The time by which the handshake of each further connection delays the requests sent with it.
+  Duration connection_setup_time{0};
   // False until the first reply of any kind. Until then, the address may be wrong.
   bool has_replied = true;
 };

@@ -16,6 +16,8 @@ constexpr uint64_t kMaxInteractiveUploadBytes = 256 * kKiB;
 constexpr uint64_t kMaxTlsDrainBytes = 2 * kMiB;
 // Handshakes run one after another on the client's thread, and delay all of its transfers.
 constexpr size_t kMaxTlsHandshakesPerRound = 4;
+// The CPU time of a handshake is 1 to 5 ms, depending on the system's key exchange group.
+constexpr Duration kTlsHandshakeTime = std::chrono::milliseconds(3);
 
 // Each client has its own thread. The first sends bulk requests, and the others take turns.
 class S3Store final : public ObjectStore {
@@ -50,6 +52,7 @@ class S3Store final : public ObjectStore {
     if (config_.UsesTls()) {
       traits.max_drain_bytes = kMaxTlsDrainBytes;
       traits.ready_connection_count = kMaxTlsHandshakesPerRound;
+      traits.connection_setup_time = kTlsHandshakeTime / (std::ssize(clients_) - 1);
       for (size_t index = 1; index < clients_.size(); ++index) {
         traits.ready_connection_count += clients_[index]->GetIdleConnectionCount();
       }

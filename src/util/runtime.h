@@ -32,6 +32,10 @@ inline double ToMilliseconds(Duration duration) {
   return std::chrono::duration<double, std::milli>(duration).count();
 }
 
+inline double ToSeconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 // A condition variable. Wake-ups can be spurious.
 class Condition {
  public:

@@ -72,10 +72,17 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
     return CreateReadyFuture();
   }
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override {
+    return cold_->EstimateFetchBytes(ListUnrequestedPages(page_numbers));
+  }
+  FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override {
+    return cold_->EstimateFetchSize(ListUnrequestedPages(page_numbers));
+  }
+  uint64_t GetMaxPrefetchBytes() const override { return cold_->GetMaxPrefetchBytes(); }
+  std::vector<PageNumber> ListUnrequestedPages(std::span<const PageNumber> page_numbers) const {
     std::vector<PageNumber> pages(page_numbers.begin(), page_numbers.end());
     std::erase_if(pages,
                   [&](PageNumber page_number) { return page_rounds_.contains(page_number); });
-    return cold_->EstimateFetchBytes(pages);
+    return pages;
   }
 
   std::unique_ptr<JoinIndexReader> OpenJoinIndex() override {
