@@ -423,8 +423,8 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
 - A request is returned to its entry node only once. If that node's placement is still outdated, the peer
   relays the request, and its failure loses the reply, as in fault 18.
-- A request can kill a third node that missed the hold, and a harmless request is unavailable while its
-  accused node stays paused. See the review of 574f922.
+- A harmless request is unavailable while its accused node stays paused. See the review of 574f922. Its
+  other finding is fixed: the hold is now repeated, and a test loses the first message.
 - A stream with temporary objects, settings, or a transaction beyond a deferred `BEGIN` still takes its
   database back from the placement node.
 - Two weaker checks of the simulator, in the review of 4fd6a8e, are not restored:
