@@ -5,6 +5,7 @@
 #include "btree/tree.h"
 #include "format/page_codec.h"
 #include "pack/page_reader.h"
+#include "pack/shadow_table_pages.h"
 
 namespace coldpage {
 namespace {
@@ -17,8 +18,9 @@ constexpr uint64_t kFileBytesPerEmbeddedByte = 8;
 constexpr uint64_t kMaxEmbeddedBytes = 128 * kMiB;
 
 constexpr uint64_t kMaxTinyTreeBytes = 32 * kKiB;
-// With small pages, the first leaf of an FTS5 index has several rows of 4 kB on overflow pages.
-constexpr uint64_t kMaxFullTextLeafBytes = 128 * kKiB;
+// The limit on the pages with the interior nodes of virtual tables, which every wake has to fetch.
+constexpr uint64_t kBaseShadowBytes = 256 * kKiB;
+constexpr uint64_t kFilePagesPerShadowPage = 512;
 // For all tiny trees together, after compression: 1,000 empty tables with 2 indexes each fit.
 constexpr uint64_t kTinyTreeBudgetBytes = 128 * kKiB;
 
@@ -132,36 +134,18 @@ class LayoutPlanner {
     return {};
   }
 
-  // The first leaf of the shadow table <name>_data has the structure record of an FTS5 index, which
-  // SQLite reads while it prepares a statement.
-  Status EmbedFullTextStructures(const std::vector<SchemaEntry>& schema) {
-    std::set<std::string> shadow_table_names;
-    for (const SchemaEntry& entry : schema) {
-      if (entry.type == "table" && entry.root_page == 0) {
-        shadow_table_names.insert(entry.name + "_data");
-      }
-    }
-    for (const SchemaEntry& entry : schema) {
-      if (!shadow_table_names.contains(entry.name)) continue;
-      ASSIGN_OR_RETURN(const PageNumber leaf, FindFirstLeaf(entry.root_page));
-      if (CountWithOverflow({&leaf, 1}) * source_.GetPageSize() <= kMaxFullTextLeafBytes) {
-        EmbedPages({&leaf, 1});
-      }
+  Status EmbedShadowTableInteriors(const std::vector<SchemaEntry>& schema) {
+    ASSIGN_OR_RETURN(std::vector<std::vector<PageNumber>> groups,
+                     ListShadowTableInteriorPages(source_, inventory_.GetHeader(), schema));
+    std::ranges::stable_sort(groups, {}, &std::vector<PageNumber>::size);
+    uint64_t remaining_page_count =
+        kBaseShadowBytes / source_.GetPageSize() + source_.GetPageCount() / kFilePagesPerShadowPage;
+    for (const std::vector<PageNumber>& group : groups) {
+      const uint64_t page_count = CountWithOverflow(group);
+      if (page_count <= remaining_page_count && EmbedPages(group))
+        remaining_page_count -= page_count;
     }
     return {};
-  }
-
-  // Returns zero if the tree is malformed.
-  Result<PageNumber> FindFirstLeaf(PageNumber page_number) {
-    for (size_t depth = 0; depth <= kMaxTreeDepth; ++depth) {
-      if (page_number == 0 || page_number > source_.GetPageCount()) break;
-      ASSIGN_OR_RETURN(const Bytes image, source_.ReadPage(page_number));
-      const auto page =
-          BtreePage::Parse(image.view(), page_number, inventory_.GetHeader().usable_size);
-      if (!page || page->IsLeaf()) return page_number;
-      page_number = page->GetChild(0);
-    }
-    return 0;
   }
 
   // Embeds what SQLite reads to open the database and to allocate a page. Returns the schema.
@@ -177,7 +161,7 @@ class LayoutPlanner {
     for (const SchemaEntry& entry : schema) {
       if (statistics_names.erase(entry.name) != 0) RETURN_IF_ERROR(EmbedWholeTree(entry.root_page));
     }
-    RETURN_IF_ERROR(EmbedFullTextStructures(schema));
+    RETURN_IF_ERROR(EmbedShadowTableInteriors(schema));
     return schema;
   }
 

@@ -93,7 +93,7 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageView& vi
     ColumnUses uses;
     for (Program& program : connection.ExplainStatement(statement, budget)) {
       AnalyzeDataFlow(program, view, uses);
-      AddVirtualTableUses(program, connection, uses);
+      AddVirtualTableUses(program, connection, view, uses);
       programs.push_back(std::move(program));
     }
     const std::map<PageNumber, uint64_t> whole_trees = ChooseWholeTrees(uses, view);

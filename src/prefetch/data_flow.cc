@@ -379,6 +379,9 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
       } else if (instruction.opcode == kVUpdate) {
         CursorState table;
         VisitSeek(instruction, table, ReadRange(instruction.p3, std::min(instruction.p2, 2)));
+        for (const int node : ReadRange(instruction.p3, instruction.p2)) {
+          sinks_.push_back({node, kRelevantMark});
+        }
       } else if (instruction.opcode == kProgram) {
         RecordPageRead();
         visited_count_ += program_.routines[instruction.count].instructions.size();

@@ -122,7 +122,7 @@ void Interpreter::OpenCursor(const Instruction& instruction) {
     const auto* original = dynamic_cast<EphemeralCursor*>(frame_->cursors[instruction.p2].get());
     cursor = original != nullptr ? original->Duplicate() : std::make_unique<Cursor>();
   } else if (instruction.opcode == kVOpen) {
-    cursor = pass_.virtual_tables.OpenCursor(program_, instruction);
+    cursor = pass_.virtual_tables.GetTable(pass_, program_, instruction).OpenCursor(program_);
   } else {
     cursor = std::make_unique<Cursor>();
     cursor->record_register = instruction.opcode == kOpenPseudo ? instruction.p2 : 0;
@@ -272,7 +272,9 @@ void Interpreter::ExecuteWrite(const Instruction& instruction) {
       if ((p2 & kNoopFlag) == 0) GetCursor(p1).Delete();
       break;
     default:
-      return pass_.virtual_tables.Update(program_, instruction, GetRegisters(p3, p2));
+      if (p2 <= 0) break;
+      return pass_.virtual_tables.GetTable(pass_, program_, instruction)
+          .PredictUpdate(GetRegisters(p3, p2));
   }
 }
 

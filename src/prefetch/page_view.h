@@ -8,6 +8,7 @@
 
 #include "btree/database_header.h"
 #include "btree/page.h"
+#include "fetch/cost_model.h"
 #include "prefetch/memory_charge.h"
 #include "prefetch/register.h"
 #include "snapshot/snapshot.h"
@@ -36,6 +37,7 @@ struct PageViewOptions {
   double assumed_selectivity = 1;  // The share of rows that is taken to pass an unknown filter.
   size_t max_lookahead_extent_count = 0;  // See PageView::ExtendLookahead.
   uint64_t max_search_bytes = 0;          // Uncompressed. See Cursor::PredictRestOfScan.
+  CostModel cost_model = CostModel();
 };
 
 // What one planning pass can read without I/O, and the pages that it predicts. Never blocks.
@@ -47,6 +49,7 @@ class PageView {
 
   Snapshot& GetSnapshot() const { return snapshot_; }
   const DatabaseHeader& GetHeader() const { return header_; }
+  const CostModel& GetCostModel() const { return options_.cost_model; }
   const PageViewOptions& GetOptions() const { return options_; }
   ValueContext& GetValues() { return values_; }
   JoinIndexReader& GetJoinIndex() { return *join_index_; }

@@ -38,7 +38,6 @@ Plan::Plan(PlannerConnection& connection, std::shared_ptr<std::vector<Program>> 
            const PageViewOptions& options)
     : programs_(std::move(programs)),
       view_(connection.GetSnapshot(), connection.GetHeader(), options),
-      virtual_tables_(view_, connection),
       pass_{view_, connection, virtual_tables_} {}
 
 std::string Plan::DescribeTrees(const std::set<PageNumber>& root_pages,

@@ -121,7 +121,6 @@ std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& 
 Result<Bytes> PlannerConnection::ReadPage(PageNumber page_number) {
   if (can_block_) return snapshot_->ReadPage(page_number, context_);
   if (Bytes page = snapshot_->FindResidentPage(page_number); !page.empty()) return page;
-  absent_page_ = page_number;
   return MakeError(StatusCode::kNotFound, "page {} is not resident", page_number);
 }
 
@@ -308,32 +307,42 @@ std::vector<Program> PlannerConnection::ExplainStatement(const BoundStatement& s
   return programs;
 }
 
-std::optional<std::vector<Row>> PlannerConnection::RunQuery(const std::string& sql, Key arguments,
-                                                            ValueContext& values) {
-  absent_page_ = 0;
+bool PlannerConnection::VisitRows(const std::string& sql, Key arguments, ValueContext& values,
+                                  int max_step_count, const std::function<bool(Key)>& visit) {
   if (queries_.size() >= kMaxCachedQueryCount) queries_.clear();
   StatementHandle& handle = queries_[sql];
   if (!handle) handle = Prepare(sql);
-  if (!handle) return std::nullopt;
+  if (!handle) return false;
   for (size_t index = 0; index < arguments.size(); ++index) {
     BindValue(handle.get(), static_cast<int>(index) + 1,
               ConvertToSqlValue(arguments[index], values), SQLITE_TRANSIENT);
   }
-  remaining_progress_count_ = kMaxProgressCallCount;
+  remaining_progress_count_ = max_step_count / kStepsPerProgressCall;
   can_block_ = false;
-  std::vector<Row> rows;
-  const size_t max_memory_bytes = values.GetMemoryBytes() + 2 * size_t{kMaxValueBytes};
+  Row row(sqlite3_column_count(handle.get()));
   int code = SQLITE_DONE;
-  while ((code = sqlite3_step(handle.get())) == SQLITE_ROW && rows.size() < kMaxQueryRowCount &&
-         values.GetMemoryBytes() < max_memory_bytes) {
-    Row& row = rows.emplace_back();
-    for (int column = 0; column < sqlite3_column_count(handle.get()); ++column) {
-      row.push_back(ReadRegister(handle.get(), column, values));
+  while ((code = sqlite3_step(handle.get())) == SQLITE_ROW) {
+    for (int column = 0; column < std::ssize(row); ++column) {
+      row[column] = ReadRegister(handle.get(), column, values);
     }
+    if (!visit(row)) break;
   }
   sqlite3_reset(handle.get());
   can_block_ = true;
-  if (code != SQLITE_DONE && code != SQLITE_ROW) return std::nullopt;
+  return code == SQLITE_DONE || code == SQLITE_ROW;
+}
+
+std::optional<std::vector<Row>> PlannerConnection::RunQuery(const std::string& sql, Key arguments,
+                                                            ValueContext& values) {
+  std::vector<Row> rows;
+  const size_t max_memory_bytes = values.GetMemoryBytes() + 2 * size_t{kMaxValueBytes};
+  const auto add_row = [&](Key row) {
+    rows.emplace_back(row.begin(), row.end());
+    return rows.size() < kMaxQueryRowCount && values.GetMemoryBytes() < max_memory_bytes;
+  };
+  if (!VisitRows(sql, arguments, values, kMaxProgressCallCount * kStepsPerProgressCall, add_row)) {
+    return std::nullopt;
+  }
   return rows;
 }
 

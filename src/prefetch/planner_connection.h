@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -51,8 +52,10 @@ class PlannerConnection : private PageSource {
   // number of steps. Returns nullopt if that is not enough.
   std::optional<std::vector<Row>> RunQuery(const std::string& sql, Key arguments,
                                            ValueContext& values);
-  // Returns the absent page that ended the last RunQuery, or zero.
-  PageNumber GetAbsentPage() const { return absent_page_; }
+  // As RunQuery, for at most `max_step_count` steps. Calls `visit` with each row until that returns
+  // false. Returns false if the query fails.
+  bool VisitRows(const std::string& sql, Key arguments, ValueContext& values, int max_step_count,
+                 const std::function<bool(Key)>& visit);
 
  private:
   uint32_t GetPageSize() const override { return snapshot_->GetPageSize(); }
@@ -73,7 +76,7 @@ class PlannerConnection : private PageSource {
   MemoryCharge schema_charge_;
   uint64_t statistics_checksum_ = 0;
   bool can_block_ = true;
-  PageNumber absent_page_ = 0;
+
   int remaining_progress_count_ = 0;
   std::set<std::string> referenced_tables_;  // By the statement that was prepared last.
   SqliteHandle connection_;

@@ -188,7 +188,8 @@ PageViewOptions PlanningPrefetcher::GetViewOptions() const {
           .assumed_selectivity = kAssumedSelectivities[std::min<size_t>(
               request_.pass_count, kAssumedSelectivities.size() - 1)],
           .max_lookahead_extent_count = static_cast<size_t>(budget_bytes / kBudgetBytesPerExtent),
-          .max_search_bytes = static_cast<uint64_t>(budget_bytes)};
+          .max_search_bytes = static_cast<uint64_t>(budget_bytes),
+          .cost_model = scheduler_.GetCostModel()};
 }
 
 PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,

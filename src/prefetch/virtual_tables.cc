@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "prefetch/fts5_cursor.h"
+#include "prefetch/full_text_table.h"
+#include "prefetch/rtree_table.h"
 
 namespace coldpage {
 namespace {
@@ -47,42 +48,79 @@ class JsonCursor : public Cursor {
   int round_count_ = 1;
 };
 
-bool CallsFunction(const Program& program, std::string_view name) {
-  return std::ranges::any_of(program.routines[0].instructions, [&](const Instruction& instruction) {
-    return instruction.opcode == Opcode::kFunction && instruction.text == name;
-  });
+class JsonTable final : public VirtualTable {
+ public:
+  JsonTable(PassContext& pass, std::string function_name)
+      : pass_(pass), function_name_(std::move(function_name)) {}
+
+  std::unique_ptr<Cursor> OpenCursor(const Program& /*program*/) override {
+    return std::make_unique<JsonCursor>(pass_.view, pass_.connection, function_name_);
+  }
+
+ private:
+  PassContext& pass_;
+  std::string function_name_;
+};
+
+std::unique_ptr<VirtualTable> CreateVirtualTable(PassContext& pass, const std::string& name) {
+  if (name == "json_each" || name == "json_tree") return std::make_unique<JsonTable>(pass, name);
+  const SchemaEntry* entry = pass.connection.FindSchemaEntry(name);
+  if (entry == nullptr) return std::make_unique<VirtualTable>();
+  pass.view.AddSteps(entry->sql.size() + pass.connection.GetSchema().size());
+  const VirtualTableDefinition definition(*entry);
+  if (definition.IsFullText()) return std::make_unique<FullTextTable>(definition, pass);
+  if (!definition.IsRtree()) return std::make_unique<VirtualTable>();
+  return std::make_unique<RtreeTable>(definition, pass.view, pass.connection);
+}
+
+// Returns the columns of a virtual table whose values affect the pages that `program` reads.
+std::set<size_t> ListRelevantColumns(const Program& program, const std::string& table_address) {
+  std::set<size_t> columns;
+  for (const Routine& routine : program.routines) {
+    std::set<int> cursor_numbers;
+    for (const Instruction& instruction : routine.instructions) {
+      if (instruction.opcode == Opcode::kVOpen && instruction.text == table_address) {
+        cursor_numbers.insert(instruction.p1);
+      } else if (instruction.opcode == Opcode::kVColumn && instruction.is_relevant &&
+                 cursor_numbers.contains(instruction.p1)) {
+        columns.insert(instruction.p2);
+      }
+    }
+  }
+  return columns;
 }
 
 }  // namespace
 
-std::unique_ptr<Cursor> VirtualTables::OpenCursor(const Program& program,
-                                                  const Instruction& instruction) {
+VirtualTable& VirtualTables::GetTable(PassContext& pass, const Program& program,
+                                      const Instruction& instruction) {
   const auto entry = program.virtual_table_names.find(instruction.text);
-  if (entry == program.virtual_table_names.end()) return std::make_unique<Cursor>();
-  const std::string& name = entry->second;
-  if (name == "json_each" || name == "json_tree") {
-    return std::make_unique<JsonCursor>(view_, connection_, name);
-  }
-  const auto [schema_entry, is_new] = fts5_schemas_.try_emplace(name);
-  std::optional<Fts5Schema>& schema = schema_entry->second;
-  if (is_new) schema = ReadFts5Schema(connection_, name);
-  if (!schema) return std::make_unique<Cursor>();
-  view_.AddSteps(program.routines[0].instructions.size() / 8 + schema->column_names.size());
-  return std::make_unique<Fts5Cursor>(view_, connection_, *schema, CallsFunction(program, "bm25"));
+  const std::string name = entry == program.virtual_table_names.end() ? "" : entry->second;
+  std::unique_ptr<VirtualTable>& table = tables_[name];
+  if (!table) table = CreateVirtualTable(pass, name);
+  return *table;
 }
 
-void VirtualTables::Update(const Program& program, const Instruction& instruction, Key arguments) {
-  const std::unique_ptr<Cursor> cursor = OpenCursor(program, instruction);
-  if (auto* table = dynamic_cast<Fts5Cursor*>(cursor.get())) table->PredictUpdate(arguments);
-}
-
-void AddVirtualTableUses(const Program& program, const PlannerConnection& connection,
+void AddVirtualTableUses(const Program& program, PlannerConnection& connection, PageView& view,
                          std::map<TreeColumn, ColumnUse>& uses) {
   for (const auto& [address, name] : program.virtual_table_names) {
-    const std::optional<Fts5Schema> schema = ReadFts5Schema(connection, name);
-    for (int column = 0; schema && column < kFts5IndexColumnCount; ++column) {
-      uses[{schema->index_root, column}] = {.role = ColumnRole::kCondition,
-                                            .has_other_effects = true};
+    const SchemaEntry* entry = connection.FindSchemaEntry(name);
+    if (entry == nullptr) continue;
+    const VirtualTableDefinition definition(*entry);
+    if (!definition.IsFullText()) continue;
+    for (int column = 0; definition.IsFts5() && column < kFts5IndexColumnCount; ++column) {
+      uses[{FindTableRoot(connection, name + "_idx"), column}] = {.role = ColumnRole::kCondition,
+                                                                  .has_other_effects = true};
+    }
+    FullTextSchema schema = ReadFullTextSchema(definition, connection, view);
+    uses.merge(schema.content_lookup_uses);
+    // An application stores the key of another table in a column that is not indexed.
+    for (const size_t index : ListRelevantColumns(program, address)) {
+      if (index >= schema.columns.size() || schema.columns[index].is_indexed) continue;
+      if (const std::optional<int> column = schema.columns[index].content_column) {
+        uses[{schema.content_root, *column}] = {.role = ColumnRole::kSeekKey,
+                                                .has_other_effects = true};
+      }
     }
   }
 }

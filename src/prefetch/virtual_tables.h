@@ -3,31 +3,26 @@
 #include <map>
 #include <memory>
 
-#include "prefetch/cursor.h"
 #include "prefetch/data_flow.h"
-#include "prefetch/fts5_schema.h"
+#include "prefetch/interpreter.h"
+#include "prefetch/virtual_table.h"
 
 namespace coldpage {
 
-// The virtual tables of one planning pass. json_each and json_tree are evaluated, and FTS5 is
-// followed into its shadow tables. Any other module has one row of unknown values.
+// The virtual tables of one planning pass. json_each and json_tree are evaluated. Full-text tables
+// and R-trees are followed into their shadow tables.
 class VirtualTables {
  public:
-  VirtualTables(PageView& view, PlannerConnection& connection)
-      : view_(view), connection_(connection) {}
-
-  std::unique_ptr<Cursor> OpenCursor(const Program& program, const Instruction& instruction);
-  // `arguments` are those of xUpdate.
-  void Update(const Program& program, const Instruction& instruction, Key arguments);
+  // Returns the table of a VOpen or VUpdate instruction. Every call has the same `pass`.
+  VirtualTable& GetTable(PassContext& pass, const Program& program, const Instruction& instruction);
 
  private:
-  PageView& view_;
-  PlannerConnection& connection_;
-  std::map<std::string, std::optional<Fts5Schema>> fts5_schemas_;
+  std::map<std::string, std::unique_ptr<VirtualTable>> tables_;
 };
 
-// Adds the columns of the shadow tables through which `program` finds its pages.
-void AddVirtualTableUses(const Program& program, const PlannerConnection& connection,
+// Adds the columns of the shadow tables through which `program` finds its pages. `program` has been
+// through AnalyzeDataFlow.
+void AddVirtualTableUses(const Program& program, PlannerConnection& connection, PageView& view,
                          std::map<TreeColumn, ColumnUse>& uses);
 
 }  // namespace coldpage

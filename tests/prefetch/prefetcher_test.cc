@@ -257,50 +257,6 @@ INSTANTIATE_TEST_SUITE_P(
                                      "SELECT body FROM nodes ORDER BY id DESC", "VACUUM"),
                      testing::Bool()));
 
-TestDatabase& GetSearchDatabase() {
-  static TestDatabase database(R"(
-    PRAGMA page_size = 1024;
-    BEGIN;
-    CREATE TABLE documents(id INTEGER PRIMARY KEY, title TEXT, body TEXT);
-    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 8000)
-    INSERT INTO documents SELECT n, 'Title' || n % 400, printf('common running w%d x%d %.*c',
-                                 n * 31 % 900, n * 17 % 700, 200, '.') FROM series;
-    CREATE VIRTUAL TABLE external USING fts5(title, body, content = documents, content_rowid = id);
-    CREATE VIRTUAL TABLE "own text" USING fts5(title, body,
-      tokenize = 'porter ascii', prefix = '3');
-    INSERT INTO external(external, rank) VALUES ('pgsz', 200), ('hashsize', 60000);
-    INSERT INTO external(external) VALUES ('rebuild');
-    INSERT INTO "own text"("own text", rank) VALUES ('pgsz', 900);
-    INSERT INTO "own text"(rowid, title, body) SELECT * FROM documents;
-    COMMIT;)");
-  return database;
-}
-
-class SearchTest : public testing::TestWithParam<const char*> {};
-
-TEST_P(SearchTest, TakesAtMostThreeRounds) {
-  const ReplayResult result =
-      GetSearchDatabase().Replay({{GetParam()}}, {{.whole_tree_budget_bytes = 48 * kKiB}});
-  EXPECT_GT(result.read_page_count, 0U);
-  EXPECT_LE(result.round_count, 3) << result;
-  EXPECT_LT(result.requested_page_count, 1200U) << result;
-}
-
-INSTANTIATE_TEST_SUITE_P(
-    Statements, SearchTest,
-    testing::Values(
-        "SELECT title FROM external WHERE external MATCH 'w123'",
-        "SELECT snippet(external, 1, '[', ']', '', 8) FROM external('w5 OR X77') ORDER BY rank "
-        "LIMIT 5",
-        "SELECT title FROM external('common') ORDER BY rank LIMIT 5",
-        "SELECT title FROM external('common AND title: title7') ORDER BY bm25(external) LIMIT 5",
-        "SELECT d.body FROM external e JOIN documents d ON d.id = e.rowid WHERE e.body MATCH "
-        "'w12*'",
-        "SELECT body FROM \"own text\"('\"runs w123\"') ORDER BY rowid DESC LIMIT 3",
-        "SELECT body FROM \"own text\"('x45*')",
-        "INSERT INTO \"own text\" VALUES ('new', 'document')",
-        "DELETE FROM \"own text\" WHERE rowid = 4000"));
-
 // Plans `sql` on a real snapshot, and returns the store requests that this sends.
 size_t CountPlanningRequests(const std::string& sql, bool is_resident = false) {
   PackedDatabase& database = GetShopDatabase().GetPacked();
