@@ -44,19 +44,45 @@ const MemoryCache::Entry& MemoryCache::ClassQueues<kHook>::ChooseEvictedEntry() 
 
 void MemoryCache::Insert(const CacheKey& key, std::shared_ptr<const void> value,
                          uint64_t value_bytes, RetentionClass retention) {
-  auto entry = std::make_unique<Entry>(
-      Entry{key, std::move(value), value_bytes + kEntryOverheadBytes, retention});
+  Item item{key, std::move(value), value_bytes, retention};
+  InsertItems({&item, 1});
+}
+
+void MemoryCache::InsertItems(std::span<Item> items) {
+  EntryList added;
+  for (Item& item : items) {
+    added.push_back(std::make_unique<Entry>(Entry{
+        item.key, std::move(item.value), item.value_bytes + kEntryOverheadBytes, item.retention}));
+  }
   EntryList removed;
   const MutexLock lock(mutex_);
-  RemoveEntry(key, removed);
-  if (entry->charged_bytes > capacity_bytes_) return;
-  while (entries_.GetTotalBytes() + entry->charged_bytes > capacity_bytes_) {
-    RemoveEntry(ChooseEvictedEntry(key.database_id).key, removed);
+  for (std::unique_ptr<Entry>& entry : added) {
+    const CacheKey key = entry->key;
+    RemoveEntry(key, removed);
+    if (entry->charged_bytes > capacity_bytes_) continue;
+    while (entries_.GetTotalBytes() + entry->charged_bytes > capacity_bytes_) {
+      RemoveEntry(ChooseEvictedEntry(key.database_id).key, removed);
+    }
+    entry->database = &databases_[key.database_id];
+    entry->database->Add(*entry);
+    entries_.Add(*entry);
+    index_[key] = std::move(entry);
   }
-  entry->database = &databases_[key.database_id];
-  entry->database->Add(*entry);
-  entries_.Add(*entry);
-  index_[key] = std::move(entry);
+}
+
+void MemoryCache::SetRetention(const CacheKey& key, RetentionClass retention) {
+  const MutexLock lock(mutex_);
+  if (const auto found = index_.find(key); found != index_.end()) {
+    RequeueEntry(*found->second, retention);
+  }
+}
+
+void MemoryCache::RequeueEntry(Entry& entry, RetentionClass retention) {
+  entries_.Remove(entry);
+  entry.database->Remove(entry);
+  entry.retention = retention;
+  entries_.Add(entry);
+  entry.database->Add(entry);
 }
 
 std::shared_ptr<const void> MemoryCache::FindValue(const CacheKey& key) {
@@ -64,10 +90,7 @@ std::shared_ptr<const void> MemoryCache::FindValue(const CacheKey& key) {
   const auto found = index_.find(key);
   if (found == index_.end()) return nullptr;
   Entry& entry = *found->second;
-  entries_.Remove(entry);
-  entries_.Add(entry);
-  entry.database->Remove(entry);
-  entry.database->Add(entry);
+  RequeueEntry(entry, entry.retention);
   return entry.value;
 }
 

@@ -1,11 +1,12 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <boost/intrusive/list.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <span>
 #include <unordered_map>
-#include <vector>
 
 #include "cache/cache_key.h"
 #include "util/mutex.h"
@@ -27,11 +28,22 @@ enum class RetentionClass {
 // When the cache is full, a database that holds more than a third of it replaces its own entries.
 class MemoryCache {
  public:
+  struct Item {
+    CacheKey key;
+    std::shared_ptr<const void> value;
+    uint64_t value_bytes = 0;
+    RetentionClass retention = RetentionClass::kData;
+  };
+
   explicit MemoryCache(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   // Replaces an existing entry. The kind of `key` determines the type of `value`.
   void Insert(const CacheKey& key, std::shared_ptr<const void> value, uint64_t value_bytes,
               RetentionClass retention);
+  // As Insert for each of `items`, but takes the lock once. Moves their values.
+  void InsertItems(std::span<Item> items);
+  // Has no effect if `key` is absent.
+  void SetRetention(const CacheKey& key, RetentionClass retention);
 
   template <typename T>
   std::shared_ptr<const T> Find(const CacheKey& key) {
@@ -79,10 +91,12 @@ class MemoryCache {
   };
 
   struct DatabaseEntries : ClassQueues<&Entry::database_hook> {};
-  using EntryList = std::vector<std::unique_ptr<Entry>>;
+  using EntryList = boost::container::small_vector<std::unique_ptr<Entry>, 4>;
 
   std::shared_ptr<const void> FindValue(const CacheKey& key);
   const Entry& ChooseEvictedEntry(uint64_t inserting_database_id) const REQUIRES(mutex_);
+  // Makes `entry` the most recently used one of the class `retention`.
+  void RequeueEntry(Entry& entry, RetentionClass retention) REQUIRES(mutex_);
   // Moves the entry to `removed`, which the caller destroys after it releases `mutex_`.
   void RemoveEntry(const CacheKey& key, EntryList& removed) REQUIRES(mutex_);
 

@@ -1,6 +1,7 @@
 #include "server/cpu_scheduler.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace coldpage {
 namespace {
@@ -28,6 +29,7 @@ constexpr Duration kMaxSustainedDelay = milliseconds(200);
 constexpr int kMeanWindowCount = 32;
 
 thread_local CpuScheduler::Ticket* current_ticket = nullptr;
+std::atomic<size_t> idle_cpu_count = 0;
 
 }  // namespace
 
@@ -105,6 +107,8 @@ CpuScheduler::~CpuScheduler() {
                           [this]() REQUIRES(mutex_) { return !is_timer_started_; });
 }
 
+size_t CpuScheduler::GetIdleCpuCount() { return idle_cpu_count.load(std::memory_order_relaxed); }
+
 CpuSchedulerStats CpuScheduler::GetStats() const {
   const MutexLock lock(mutex_);
   return {request_count_, GetWaitingCount()};
@@ -145,6 +149,13 @@ void CpuScheduler::StartRunning(Ticket& ticket, TimePoint now) {
   ticket.slot_ = slot_holders_.insert(slot_holders_.end(), &ticket);
   long_running_holder_count_ += ticket.is_long_running_;
   running_tenant_count_ += ticket.tenant_->running_count++ == 0;
+  SetRunningCount(running_count_ + 1);
+}
+
+void CpuScheduler::SetRunningCount(size_t running_count) {
+  running_count_ = running_count;
+  idle_cpu_count.store(GetCpuCount() - std::min(running_count, GetCpuCount()),
+                       std::memory_order_relaxed);
 }
 
 void CpuScheduler::ReleaseSlot(Ticket& ticket) {
@@ -157,6 +168,7 @@ void CpuScheduler::StopRunning(Ticket& ticket) {
   ReleaseSlot(ticket);
   ticket.is_running_ = false;
   running_tenant_count_ -= --ticket.tenant_->running_count == 0;
+  SetRunningCount(running_count_ - 1);
 }
 
 bool CpuScheduler::GrantSlot(size_t queue_index, size_t max_running_count, TimePoint now) {

@@ -75,6 +75,8 @@ class CpuScheduler {
   // Requires that no ticket exists.
   ~CpuScheduler();
 
+  // Returns the CPUs of this process's scheduler on which no request runs. Takes no lock.
+  static size_t GetIdleCpuCount();
   CpuSchedulerStats GetStats() const;
   bool HasRequests(const std::string& tenant_name) const;
 
@@ -98,6 +100,7 @@ class CpuScheduler {
   Status CheckAdmission(const Tenant& tenant, TimePoint now) const REQUIRES(mutex_);
   size_t GetSlotCount() const REQUIRES(mutex_);
   void StartRunning(Ticket& ticket, TimePoint now) REQUIRES(mutex_);
+  void SetRunningCount(size_t running_count) REQUIRES(mutex_);
   void ReleaseSlot(Ticket& ticket) REQUIRES(mutex_);
   void StopRunning(Ticket& ticket) REQUIRES(mutex_);
   void GrantSlots(TimePoint now) REQUIRES(mutex_);
@@ -116,6 +119,7 @@ class CpuScheduler {
   std::list<Ticket*> slot_holders_ GUARDED_BY(mutex_);  // By the start of their slice.
   std::array<Queue, 2> queues_ GUARDED_BY(mutex_);
   size_t request_count_ GUARDED_BY(mutex_) = 0;
+  size_t running_count_ GUARDED_BY(mutex_) = 0;
   size_t running_tenant_count_ GUARDED_BY(mutex_) = 0;
   size_t long_running_count_ GUARDED_BY(mutex_) = 0;
   size_t long_running_holder_count_ GUARDED_BY(mutex_) = 0;  // Among `slot_holders_`.

@@ -31,6 +31,9 @@ class SlotReleasingRuntime final : public Runtime {
   }
   void Spawn(Task task) override { system_.Spawn(std::move(task)); }
   bool TrySpawn(Task task) override { return system_.TrySpawn(std::move(task)); }
+  size_t GetIdleCpuCount() override {
+    return std::min(system_.GetIdleCpuCount(), CpuScheduler::GetIdleCpuCount());
+  }
   TimerId StartTimer(Duration delay, Task task) override {
     return system_.StartTimer(delay, std::move(task));
   }

@@ -84,20 +84,12 @@ Future<Status> CachedSnapshot::FetchPages(std::span<const PageNumber> page_numbe
 }
 
 uint64_t CachedSnapshot::EstimateFetchBytes(std::span<const PageNumber> page_numbers) {
-  uint64_t byte_count = 0;
-  for (const FrameLocation& location : ListFrames(page_numbers)) {
-    if (!stores_.frames->IsFrameRequested(location)) byte_count += location.length;
-  }
-  return byte_count;
+  return GetFetchSize(ListUnrequestedFrames(page_numbers)).byte_count;
 }
 
 FetchSize CachedSnapshot::EstimateFetchSize(std::span<const PageNumber> page_numbers) {
-  std::vector<ObjectRange> ranges;
-  for (const FrameLocation& location : ListFrames(page_numbers)) {
-    if (stores_.frames->IsFrameRequested(location)) continue;
-    ranges.push_back({location.object_identity, {location.offset, location.length}});
-  }
-  return GetFetchSize(stores_.access->scheduler.MergeRanges(std::move(ranges), Priority::kLarge));
+  return GetFetchSize(
+      stores_.access->scheduler.MergeRanges(ListUnrequestedFrames(page_numbers), Priority::kLarge));
 }
 
 std::unique_ptr<JoinIndexReader> CachedSnapshot::OpenJoinIndex() {
@@ -119,17 +111,34 @@ std::optional<FrameLocation> CachedSnapshot::FindFrameLocation(PageNumber page_n
   return location.ok() ? *location : std::nullopt;
 }
 
-std::vector<FrameLocation> CachedSnapshot::ListFrames(
+std::vector<OrderedFrame> CachedSnapshot::ListFrames(
     std::span<const PageNumber> page_numbers) const {
-  std::vector<FrameLocation> locations;
-  for (const PageNumber page_number : page_numbers) {
-    const std::optional<FrameLocation> location = FindFrameLocation(page_number);
-    if (location && (locations.empty() || locations.back() != *location))
-      locations.push_back(*location);
+  std::vector<OrderedFrame> frames;
+  const uint64_t page_size = GetPageSize();
+  for (size_t index = 0; index < page_numbers.size(); ++index) {
+    const std::optional<FrameLocation> location = FindFrameLocation(page_numbers[index]);
+    if (location && (frames.empty() || frames.back().location != *location)) {
+      frames.push_back({*location, index * page_size});
+    }
   }
-  std::sort(locations.begin(), locations.end());
-  locations.erase(std::unique(locations.begin(), locations.end()), locations.end());
-  return locations;
+  if (!std::ranges::is_sorted(frames, {}, &OrderedFrame::location)) {
+    std::ranges::stable_sort(frames, {}, &OrderedFrame::location);
+  }
+  const auto is_same_frame = [](const OrderedFrame& left, const OrderedFrame& right) {
+    return left.location == right.location;
+  };
+  frames.erase(std::unique(frames.begin(), frames.end(), is_same_frame), frames.end());
+  return frames;
+}
+
+std::vector<ObjectRange> CachedSnapshot::ListUnrequestedFrames(
+    std::span<const PageNumber> page_numbers) const {
+  std::vector<ObjectRange> ranges;
+  for (const auto& [location, position] : ListFrames(page_numbers)) {
+    if (stores_.frames->IsFrameRequested(location)) continue;
+    ranges.push_back({location.object_identity, {location.offset, location.length}});
+  }
+  return ranges;
 }
 
 }  // namespace coldpage

@@ -51,8 +51,9 @@ class CachedSnapshot final : public Snapshot {
   const DatabaseAccess& GetAccess() const { return *stores_.access; }
 
  private:
-  // Returns the frames of the pages, sorted and without duplicates.
-  std::vector<FrameLocation> ListFrames(std::span<const PageNumber> page_numbers) const;
+  // Returns the frames of the pages, sorted by location and without duplicates.
+  std::vector<OrderedFrame> ListFrames(std::span<const PageNumber> page_numbers) const;
+  std::vector<ObjectRange> ListUnrequestedFrames(std::span<const PageNumber> page_numbers) const;
 
   const PageStores stores_;
   const std::vector<LoadedSegment> segments_;

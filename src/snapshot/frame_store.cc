@@ -2,106 +2,78 @@
 
 #include <algorithm>
 
+#include "util/exceptions.h"
+
 namespace coldpage {
 namespace {
 
-// A scan reads each page of a frame about once. A frame that is read more often is in regular use.
-constexpr size_t kPromotionReadsPerPage = 3;
-// Read-ahead that a database reads at up to 1 MB/s, in bursts of 8 MB, is not part of a scan.
-constexpr Duration kPromotionTimePerByte = std::chrono::microseconds(1);
-constexpr Duration kPromotionBurstTime = std::chrono::seconds(8);
 constexpr Duration kRecentMissInterval = std::chrono::seconds(3);
-constexpr size_t kMaxUndecodedFrameCount = 1024;
-
-RetentionClass GetRetention(Priority priority) {
-  return priority >= Priority::kSpeculative ? RetentionClass::kReadAhead : RetentionClass::kData;
-}
+// Stored bytes that take about 0.2 ms to decompress, which is the most that a batch delays a
+// reader.
+constexpr uint64_t kDecodeBatchBytes = 64 * kKiB;
+// Starting a worker costs about as much CPU time as caching this many frames.
+constexpr size_t kMaxInlineFrameCount = 32;
+constexpr size_t kBatchesPerWorker = 4;
+// A larger round is a scan, which must not evict what other tenants use, in memory or on disk.
+constexpr uint64_t kMaxDataRoundBytes = 4 * kMiB;
 
 bool IsInsideRange(const FrameLocation& location, const ObjectRange& range) {
   return location.object_identity == range.object_id && location.offset >= range.range.offset &&
          location.offset + location.length <= range.range.offset + range.range.length;
 }
 
-// A slice would keep the whole response in memory, gaps included, without being charged for it.
-Bytes CopyFrame(const Bytes& body, uint64_t body_offset, const FrameLocation& location) {
-  return Bytes(std::string(body.view().substr(location.offset - body_offset, location.length)));
+std::string_view GetFrameBytes(const Bytes& body, uint64_t body_offset,
+                               const FrameLocation& location) {
+  return body.view().substr(location.offset - body_offset, location.length);
 }
 
 }  // namespace
 
-struct FrameStore::CachedFrame {
-  Bytes stored_bytes;
-  RetentionClass retention = RetentionClass::kData;
-  std::weak_ptr<const Frame> decoded;  // Owned by a cache entry of its own.
-  mutable std::atomic<uint32_t> read_count = 0;
-};
+FrameStore::~FrameStore() {
+  MutexLock lock(mutex_);
+  decode_queue_.SetWindow(0, 0);
+  while (worker_count_ > 0) state_changed_->WaitUntil(lock, kNoDeadline);
+}
 
 std::shared_ptr<const Frame> FrameStore::FindFrame(const FrameLocation& location) {
-  TieredCache& cache = *access_->cache;
-  const CacheKey key = access_->MakeKey(location);
-  const auto cached = cache.GetMemory().Find<CachedFrame>(key);
-  if (auto frame = cached ? cached->decoded.lock() : nullptr) {
-    cache.CountMemoryHit();
-    if (cached->retention == RetentionClass::kScanned &&
-        ++cached->read_count == kPromotionReadsPerPage * frame->page_numbers.size()) {
-      InsertFrame(location, cached->stored_bytes, RetentionClass::kData, frame);
-    }
-    return frame;
-  }
-  std::optional<Bytes> stored_bytes = cached ? cached->stored_bytes : cache.FindOnDisk(key);
-  if (!stored_bytes) return nullptr;
-  // A frame that is decoded a second time is in regular use too.
-  const bool is_read_ahead = cached && cached->retention == RetentionClass::kReadAhead;
-  const bool is_scanned = is_read_ahead && !AdmitPromotion(location.length);
-  if (is_read_ahead && !is_scanned) cache.InsertOnDisk(key, *stored_bytes);
-  auto frame = DecodeAndCache(location, *std::move(stored_bytes),
-                              is_scanned ? RetentionClass::kReadAhead : RetentionClass::kData);
-  return frame.ok() ? *std::move(frame) : nullptr;
+  FrameCache::ReadResult result = cache_.ReadFrame(location);
+  if (result.batch) RecordFirstRead(*result.batch);
+  return std::move(result.frame);
 }
 
-bool FrameStore::AdmitPromotion(uint64_t byte_count) {
-  const TimePoint now = access_->GetRuntime().GetTime();
-  const TimePoint end_time = std::max(promotion_end_time_.load(), now) +
-                             kPromotionTimePerByte * static_cast<int64_t>(byte_count);
-  if (end_time > now + kPromotionBurstTime) return false;
-  promotion_end_time_ = end_time;  // A concurrent call can go uncounted.
-  return true;
-}
-
-Bytes FrameStore::FindStoredBytes(const FrameLocation& location) {
-  const CacheKey key = access_->MakeKey(location);
-  if (const auto cached = access_->cache->GetMemory().Find<CachedFrame>(key))
-    return cached->stored_bytes;
-  return access_->cache->FindOnDisk(key).value_or(Bytes());
+void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
+                             RetentionClass retention) {
+  const StoredFrame frame{location, std::move(stored_bytes)};
+  cache_.InsertFrames({&frame, 1}, retention);
 }
 
 bool FrameStore::HasRecentMisses() const {
-  return access_->GetRuntime().GetTime() < last_miss_time_.load() + kRecentMissInterval;
+  return runtime_.GetTime() < last_miss_time_.load() + kRecentMissInterval;
 }
 
 bool FrameStore::IsFrameRequested(const FrameLocation& location) {
   const MutexLock lock(mutex_);
-  return in_flight_.contains(location) || access_->cache->Contains(access_->MakeKey(location));
+  return in_flight_.contains(access_->MakeKey(location)) || cache_.Contains(location);
 }
 
 Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& content,
                                                            const FrameLocation& location,
                                                            const FetchContext& context) {
+  const OrderedFrame ordered_frame{location};
   Status error;
   for (int attempt_count = 0; attempt_count < kMaxFetchAttemptCount;) {
     if (auto frame = FindFrame(location)) return frame;
-    const RequestSet requests = RequestFrames(content, {&location, 1}, context, true);
+    const RequestSet requests = RequestFrames(content, {&ordered_frame, 1}, context, true);
     if (requests.all.empty()) continue;  // The frame arrived after FindFrame.
     const SharedRequest& request = *requests.all.front();
-    DecodeUntilArrival(location, request);
+    WorkUntilArrival(location, request);
     const Result<Bytes>& body = request.WaitForResult();
     ++attempt_count;
     if (body.ok()) {
       if (auto frame = FindFrame(location)) return frame;
       // The frame is damaged, or the cache has already evicted it.
-      auto frame = DecodeAndCache(location, CopyFrame(*body, request.GetOffset(), location),
-                                  GetRetention(context.priority));
-      if (frame.ok()) return frame;
+      auto frame = DecodeFrame(GetFrameBytes(*body, request.GetOffset(), location), location);
+      if (frame.ok()) return std::make_shared<const Frame>(*std::move(frame));
       error = frame.status();
       continue;
     }
@@ -113,154 +85,224 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
   return access_->ExplainFailedRead(object_name, error);
 }
 
-void FrameStore::DecodeUntilArrival(const FrameLocation& location, const SharedRequest& request) {
-  MutexLock lock(mutex_);
-  const auto is_in_flight = [&]() REQUIRES(mutex_) {
-    const auto found = in_flight_.find(location);
-    return found != in_flight_.end() && found->second.get() == &request;
-  };
-  while (is_in_flight()) {
-    if (undecoded_frames_.empty()) {
-      range_finished_->WaitOnce(lock);
-      continue;
-    }
-    const FrameLocation arrived = undecoded_frames_.back();
-    undecoded_frames_.pop_back();
-    lock.unlock();
-    FindFrame(arrived);
-    lock.lock();
-  }
-}
-
-Future<Status> FrameStore::FetchFrames(const Content& content,
-                                       std::span<const FrameLocation> locations,
+Future<Status> FrameStore::FetchFrames(const Content& content, std::span<const OrderedFrame> frames,
                                        const FetchContext& context, bool is_last_round) {
-  return SharedRequest::JoinAll(access_->GetRuntime(),
-                                RequestFrames(content, locations, context, is_last_round).all);
-}
-
-void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
-                             RetentionClass retention,
-                             const std::shared_ptr<const Frame>& decoded) {
-  const auto cached = std::make_shared<CachedFrame>();
-  cached->stored_bytes = std::move(stored_bytes);
-  cached->retention = retention;
-  cached->decoded = decoded;
-  access_->cache->GetMemory().Insert(access_->MakeKey(location), cached,
-                                     cached->stored_bytes.size(), retention);
+  return SharedRequest::JoinAll(runtime_,
+                                RequestFrames(content, frames, context, is_last_round).all);
 }
 
 FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
-                                                 std::span<const FrameLocation> locations,
+                                                 std::span<const OrderedFrame> frames,
                                                  const FetchContext& context, bool is_last_round) {
   RequestSet requests;
-  std::vector<FrameLocation> missing_frames;
-  std::vector<ObjectRange> ranges;
+  std::vector<OrderedFrame> missing_frames;
   MutexLock lock(mutex_);
-  for (const FrameLocation& location : locations) {
-    if (const auto found = in_flight_.find(location); found != in_flight_.end()) {
-      if (requests.all.empty() || requests.all.back() != found->second)
-        requests.all.push_back(found->second);
-    } else if (!access_->cache->Contains(access_->MakeKey(location))) {
-      missing_frames.push_back(location);
-      ranges.push_back({location.object_identity, {location.offset, location.length}});
+  for (const OrderedFrame& frame : frames) {
+    const auto found = in_flight_.find(access_->MakeKey(frame.location));
+    if (found == in_flight_.end()) {
+      if (!cache_.Contains(frame.location)) missing_frames.push_back(frame);
+    } else if (requests.all.empty() || requests.all.back() != found->second) {
+      requests.all.push_back(found->second);
     }
   }
-  if (ranges.empty()) return requests;
-
-  std::vector<RangeFetch> fetches;
-  uint64_t byte_count = 0;
-  auto next_frame = missing_frames.begin();
-  for (const ObjectRange& range :
-       access_->scheduler.MergeRanges(std::move(ranges), context.priority)) {
-    RangeFetch fetch{
-        range, {}, std::make_shared<SharedRequest>(access_->GetRuntime(), range.range.offset)};
-    for (; next_frame != missing_frames.end() && IsInsideRange(*next_frame, range); ++next_frame) {
-      fetch.frames.push_back(*next_frame);
-      in_flight_.emplace(*next_frame, fetch.request);
-    }
-    byte_count += range.range.length;
-    requests.all.push_back(fetch.request);
-    fetches.push_back(std::move(fetch));
-  }
+  if (missing_frames.empty()) return requests;
+  std::vector<RangeFetch> fetches = PlanRanges(missing_frames, context.priority);
   lock.unlock();
 
   access_->cache->CountMisses(missing_frames.size());
-  if (context.priority != Priority::kBackground) last_miss_time_ = access_->GetRuntime().GetTime();
+  if (context.priority != Priority::kBackground) last_miss_time_ = runtime_.GetTime();
+  uint64_t byte_count = 0;
+  for (const RangeFetch& fetch : fetches) {
+    byte_count += fetch.range.range.length;
+    requests.all.push_back(fetch.request);
+  }
   requests.started_count = fetches.size();
   const FetchOptions options =
       access_->MakeRoundOptions(context, fetches.size(), byte_count, is_last_round);
-  // Sending a wide round takes milliseconds, and the largest ranges take longest to arrive.
-  std::ranges::stable_sort(fetches, std::greater(),
-                           [](const RangeFetch& fetch) { return fetch.range.range.length; });
+  // Sending a wide round takes milliseconds. The largest ranges take longest to arrive, but a scan
+  // cannot start without its first one.
+  std::ranges::stable_sort(fetches, {}, [](const RangeFetch& fetch) {
+    return fetch.retention == RetentionClass::kData ? UINT64_MAX - fetch.range.range.length
+                                                    : fetch.frames.front().position;
+  });
   for (RangeFetch& fetch : fetches) SendRange(content, std::move(fetch), options);
   return requests;
 }
 
+std::vector<FrameStore::RangeFetch> FrameStore::PlanRanges(std::span<const OrderedFrame> frames,
+                                                           Priority priority) {
+  const uint64_t first_position = next_position_;
+  if (in_flight_.empty()) {
+    decode_queue_.SetWindow(first_position, access_->cache->GetDecodeWindowBytes());
+  }
+  std::vector<ObjectRange> ranges;
+  uint64_t frame_bytes = 0;
+  for (const auto& [location, position] : frames) {
+    ranges.push_back({location.object_identity, {location.offset, location.length}});
+    frame_bytes += location.length;
+    next_position_ = std::max(next_position_, first_position + position + 1);
+  }
+  const RetentionClass retention =
+      priority >= Priority::kSpeculative || frame_bytes > kMaxDataRoundBytes
+          ? RetentionClass::kReadAhead
+          : RetentionClass::kData;
+  in_flight_.reserve(in_flight_.size() + frames.size());
+  std::vector<RangeFetch> fetches;
+  auto frame = frames.begin();
+  for (const ObjectRange& range : access_->scheduler.MergeRanges(std::move(ranges), priority)) {
+    RangeFetch& fetch = fetches.emplace_back(
+        RangeFetch{.range = range,
+                   .request = std::make_shared<SharedRequest>(runtime_, range.range.offset),
+                   .priority = priority,
+                   .retention = retention});
+    for (; frame != frames.end() && IsInsideRange(frame->location, range); ++frame) {
+      fetch.frames.push_back({frame->location, first_position + frame->position});
+      in_flight_.emplace(access_->MakeKey(frame->location), fetch.request);
+    }
+    std::ranges::sort(fetch.frames, {}, &OrderedFrame::position);
+  }
+  return fetches;
+}
+
 void FrameStore::SendRange(const Content& content, RangeFetch fetch, const FetchOptions& options) {
-  const Priority priority = options.context.priority;
   const Result<ObjectName> object_name = FindObjectName(content, fetch.range.object_id);
-  if (!object_name.ok()) return FinishRange(fetch, priority, object_name.status());
+  if (!object_name.ok()) return FinishRange(fetch, object_name.status());
   StoreRequest request{.key = GetObjectKey(access_->database_name, *object_name),
                        .range = fetch.range.range};
   access_->scheduler.Submit(
       std::move(request), options,
-      [self = shared_from_this(), fetch = std::move(fetch),
-       priority](Result<StoreResponse> response) {
-        self->FinishRange(fetch, priority,
+      [self = shared_from_this(),
+       fetch = std::move(fetch)](Result<StoreResponse> response) mutable {
+        self->HandleReply(std::move(fetch),
                           response.ok() ? Result<Bytes>(response->body) : response.status());
       });
 }
 
-void FrameStore::FinishRange(const RangeFetch& fetch, Priority priority, Result<Bytes> body) {
+void FrameStore::HandleReply(RangeFetch fetch, Result<Bytes> body) {
   if (body.ok() && body->size() != fetch.range.range.length) {
     body = MakeError(StatusCode::kOutOfRange, "the object ends inside the requested range");
   }
-  std::vector<Bytes> stored_frames;
-  if (body.ok()) {
-    for (const FrameLocation& location : fetch.frames) {
-      stored_frames.push_back(CopyFrame(*body, fetch.range.range.offset, location));
-      InsertFrame(location, stored_frames.back(), GetRetention(priority));
-    }
+  if (!body.ok() || fetch.frames.size() <= kMaxInlineFrameCount ||
+      fetch.priority == Priority::kBackground) {
+    return FinishRange(fetch, std::move(body));
   }
+  const MutexLock lock(mutex_);
+  queued_replies_.emplace_back(std::move(fetch), *std::move(body));
+  StartWorkerIfDue();
+  if (worker_count_ == 0) RunNextJob();
+}
+
+void FrameStore::FinishRange(const RangeFetch& fetch, Result<Bytes> body) {
+  std::vector<std::shared_ptr<DecodeBatch>> batches;
+  if (body.ok()) batches = CacheFrames(fetch, *body);
   {
     const MutexLock lock(mutex_);
-    for (const FrameLocation& location : fetch.frames) in_flight_.erase(location);
-    if (in_flight_.empty()) {
-      undecoded_frames_ = {};
-    } else if (body.ok() && GetRetention(priority) == RetentionClass::kData &&
-               undecoded_frames_.size() < kMaxUndecodedFrameCount) {
-      undecoded_frames_.insert(undecoded_frames_.end(), fetch.frames.begin(), fetch.frames.end());
+    for (const OrderedFrame& frame : fetch.frames) {
+      in_flight_.erase(access_->MakeKey(frame.location));
+    }
+    if (in_flight_.empty()) in_flight_.rehash(0);  // An idle database keeps no table.
+    if (fetch.priority != Priority::kBackground) {
+      for (const auto& batch : batches) decode_queue_.AddBatch(batch);
     }
   }
-  range_finished_->NotifyAll();
-  // Read-ahead stays off the disk, so that a scan evicts nothing there.
-  if (GetRetention(priority) == RetentionClass::kData) {
-    for (size_t index = 0; index < stored_frames.size(); ++index) {
-      access_->cache->InsertOnDisk(access_->MakeKey(fetch.frames[index]), stored_frames[index]);
-    }
-  }
+  state_changed_->NotifyAll();
   fetch.request->Finish(std::move(body));
 }
 
-Result<std::shared_ptr<const Frame>> FrameStore::DecodeAndCache(const FrameLocation& location,
-                                                                Bytes stored_bytes,
-                                                                RetentionClass retention) {
-  const CacheKey key = access_->MakeKey(location);
-  Result<Frame> frame = DecodeFrame(stored_bytes.view(), location);
-  if (!frame.ok()) {
-    access_->cache->Erase(key);
-    return frame.status();
+std::vector<std::shared_ptr<DecodeBatch>> FrameStore::CacheFrames(const RangeFetch& fetch,
+                                                                  const Bytes& body) {
+  std::vector<std::shared_ptr<DecodeBatch>> batches;
+  std::vector<StoredFrame> frames;
+  uint64_t batch_bytes = kDecodeBatchBytes;
+  for (const auto& [location, position] : fetch.frames) {
+    if (batch_bytes >= kDecodeBatchBytes) {
+      batch_bytes = 0;
+      batches.push_back(std::make_shared<DecodeBatch>());
+      batches.back()->position = position;
+      batches.back()->is_speculative = fetch.priority >= Priority::kSpeculative;
+    }
+    // The stored size of a frame that compresses very well understates its work.
+    batch_bytes += std::max<uint64_t>(location.length, kKiB);
+    batches.back()->frames.push_back(location);
+    // A slice would keep the whole reply in memory, gaps included, without being charged for it.
+    const std::string_view bytes = GetFrameBytes(body, fetch.range.range.offset, location);
+    frames.push_back({location, Bytes(std::string(bytes)), batches.back()});
   }
-  const auto decoded = std::make_shared<const Frame>(*std::move(frame));
-  InsertFrame(location, std::move(stored_bytes),
-              retention == RetentionClass::kReadAhead ? RetentionClass::kScanned : retention,
-              decoded);
-  CacheKey decoded_key = key;
-  decoded_key.kind = EntryKind::kDecodedFrame;
-  access_->cache->GetMemory().Insert(decoded_key, decoded, decoded->pages.size(),
-                                     RetentionClass::kDecoded);
-  return decoded;
+  cache_.InsertFrames(frames, fetch.retention);
+  if (fetch.retention == RetentionClass::kData) {
+    for (const StoredFrame& frame : frames) {
+      access_->cache->InsertOnDisk(access_->MakeKey(frame.location), frame.bytes);
+    }
+  }
+  return batches;
+}
+
+void FrameStore::WorkUntilArrival(const FrameLocation& location, const SharedRequest& request) {
+  MutexLock lock(mutex_);
+  const auto is_in_flight = [&]() REQUIRES(mutex_) {
+    const auto found = in_flight_.find(access_->MakeKey(location));
+    return found != in_flight_.end() && found->second.get() == &request;
+  };
+  while (is_in_flight()) {
+    if (!RunNextJob()) state_changed_->WaitOnce(lock);
+  }
+}
+
+void FrameStore::RecordFirstRead(DecodeBatch& batch) {
+  const size_t read_count = ++batch.read_frame_count;
+  const bool is_dense = batch.is_speculative && read_count == batch.frames.size() / 2 + 1;
+  if (read_count > 1 && !is_dense) return;
+  const MutexLock lock(mutex_);
+  if (read_count > 1) decode_queue_.RecordDenseRead();
+  decode_queue_.SetWindow(batch.position, access_->cache->GetDecodeWindowBytes());
+  StartWorkerIfDue();
+}
+
+void FrameStore::StartWorkerIfDue() {
+  const size_t needed_count = (worker_count_ + 1) * kBatchesPerWorker;
+  if (queued_replies_.size() <= worker_count_ &&
+      decode_queue_.CountDueBatches(needed_count) < needed_count) {
+    return;
+  }
+  std::atomic<size_t>& total_count = access_->cache->GetWorkerCount();
+  if (++total_count <= runtime_.GetIdleCpuCount() && runtime_.TrySpawn([this] { RunWorker(); })) {
+    ++worker_count_;
+  } else {
+    --total_count;
+  }
+}
+
+// A worker ends as soon as a query needs its CPU, but leaves no reply behind.
+void FrameStore::RunWorker() {
+  std::atomic<size_t>& total_count = access_->cache->GetWorkerCount();
+  const MutexLock lock(mutex_);
+  LogExceptions([&]() NO_THREAD_SAFETY_ANALYSIS {
+    while (!queued_replies_.empty() || total_count <= runtime_.GetIdleCpuCount()) {
+      if (!RunNextJob()) return;
+    }
+  });
+  --total_count;
+  if (--worker_count_ == 0) state_changed_->NotifyAll();
+}
+
+bool FrameStore::RunNextJob() {
+  if (!queued_replies_.empty()) {
+    auto reply = std::move(queued_replies_.front());
+    queued_replies_.erase(queued_replies_.begin());
+    const ScopedUnlock unlock(mutex_);
+    // Freeing the body can take a system call, so it ends before `mutex_` is taken again.
+    const RangeFetch fetch = std::move(reply.first);
+    FinishRange(fetch, std::move(reply.second));
+    return true;
+  }
+  const std::shared_ptr<DecodeBatch> batch = decode_queue_.TakeBatch();
+  if (!batch) return false;
+  StartWorkerIfDue();
+  const ScopedUnlock unlock(mutex_);
+  // A reader that reaches the batch meanwhile starts at the other end, so no work is repeated.
+  std::for_each(batch->frames.rbegin(), batch->frames.rend(),
+                [&](const FrameLocation& location) { cache_.DecodeAhead(location); });
+  return true;
 }
 
 }  // namespace coldpage

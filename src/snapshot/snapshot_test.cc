@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "format/keys.h"
 #include "snapshot/striped_read.h"
 #include "tests/support/assertions.h"
@@ -43,6 +45,12 @@ class SnapshotTest : public testing::Test {
   void ExpectPage(Snapshot& snapshot, PageNumber page_number) {
     EXPECT_EQ(GetValueOrThrow(snapshot.ReadPage(page_number, {})).view(),
               file_.substr((page_number - 1) * kPageSize, kPageSize));
+  }
+
+  static Future<Status> FetchAllPages(Snapshot& snapshot) {
+    std::vector<PageNumber> pages(snapshot.GetPageCount());
+    std::iota(pages.begin(), pages.end(), 1);
+    return snapshot.FetchPages(pages, {Priority::kLarge});
   }
 
   std::string GetFrameKey(Snapshot& snapshot, PageNumber page_number) {
@@ -103,6 +111,27 @@ TEST_F(SnapshotTest, ConcurrentMissesShareOneRequest) {
   EXPECT_OK(first.WaitForValue());
   EXPECT_OK(second.WaitForValue());
   EXPECT_EQ(store_.GetCounters().request_count, 1);
+}
+
+TEST_F(SnapshotTest, WideRoundSendsEstimatedRequestsAndFetchesOnlyDamagedFrameAgain) {
+  const auto snapshot = Wake();
+  std::vector<PageNumber> pages(snapshot->GetPageCount());
+  std::iota(pages.rbegin(), pages.rend(), 1);
+  const FetchSize size = snapshot->EstimateFetchSize(pages);
+  store_.ResetCounters();
+  store_.SetFaultHook([count = 0](const StoreRequest&) mutable {
+    return count++ == 0 ? StoreFault::DamageBody(50) : StoreFault();
+  });
+  FetchAllPages(*snapshot);
+  EXPECT_TRUE(ReadAllPages(snapshot).substr(kPageSize) == file_.substr(kPageSize));
+  EXPECT_EQ(store_.GetCounters().request_count, size.request_count + 1);
+}
+
+TEST_F(SnapshotTest, WideRoundEndsAfterItsDatabaseIsClosed) {
+  const Future<Status> round = FetchAllPages(*Wake());
+  loader_.reset();
+  cache_.reset();
+  EXPECT_OK(round.WaitForValue());
 }
 
 TEST_F(SnapshotTest, ReadsEveryPageThroughACacheSmallerThanAFrame) {

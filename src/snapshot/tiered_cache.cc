@@ -48,6 +48,11 @@ uint64_t TieredCache::GetMaxPrefetchBytes() const {
   return std::max((options_.memory_bytes - memory_.GetUsedBytes()) / 2, options_.memory_bytes / 5);
 }
 
+// A full cache keeps a tenth for decoded frames, and a frame can hold pages that nobody requested.
+uint64_t TieredCache::GetDecodeWindowBytes() const {
+  return std::max((options_.memory_bytes - memory_.GetUsedBytes()) / 3, options_.memory_bytes / 64);
+}
+
 void TieredCache::InsertOnDisk(const CacheKey& key, Bytes value) {
   if (disk_) disk_->Insert(key, std::move(value));
 }

@@ -35,6 +35,11 @@ class TieredCache final : public SharedCache {
   void InsertMetadataInMemory(const CacheKey& key, const Bytes& value);
   Bytes FindMetadata(const CacheKey& key);
 
+  // Returns the bytes of pages that may be decoded ahead of a reader.
+  uint64_t GetDecodeWindowBytes() const;
+  // Counts the workers of every database's FrameStore.
+  std::atomic<size_t>& GetWorkerCount() { return worker_count_; }
+
   void CountMemoryHit() { memory_hit_count_.fetch_add(1, std::memory_order_relaxed); }
   void CountMisses(uint64_t count) { miss_count_.fetch_add(count, std::memory_order_relaxed); }
 
@@ -42,6 +47,7 @@ class TieredCache final : public SharedCache {
   const CacheOptions options_;
   MemoryCache memory_;
   const std::unique_ptr<DiskCache> disk_;
+  std::atomic<size_t> worker_count_ = 0;
   std::atomic<uint64_t> memory_hit_count_ = 0;
   std::atomic<uint64_t> disk_hit_count_ = 0;
   std::atomic<uint64_t> miss_count_ = 0;

@@ -78,6 +78,8 @@ class Runtime {
   }
   // Keeps `thread_count` threads from TrySpawn, so that Spawn makes progress at a thread limit.
   virtual void ReserveThreads(size_t /*thread_count*/) {}
+  // Returns the number of CPUs that no query is known to use, and that optional work may share.
+  virtual size_t GetIdleCpuCount() { return 0; }
   // Runs `task` after `delay`. The task must not block.
   virtual TimerId StartTimer(Duration delay, Task task) = 0;
   // Returns true if the timer's task will not run. Does not wait for a running task.

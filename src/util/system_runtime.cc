@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "util/exceptions.h"
+#include "util/process_limits.h"
 #include "util/runtime.h"
 #include "util/thread_pool.h"
 
@@ -109,12 +110,15 @@ class SystemRuntime final : public Runtime {
     timers_.StartTimer({}, [] {});  // Starts the thread of the timers.
     thread_pool_.ReserveThreads(thread_count);
   }
+  // One CPU is for the thread that runs SQLite.
+  size_t GetIdleCpuCount() override { return cpu_count_ - 1; }
   TimerId StartTimer(Duration delay, Task task) override {
     return timers_.StartTimer(delay, std::move(task));
   }
   bool CancelTimer(TimerId timer) override { return timers_.CancelTimer(timer); }
 
  private:
+  const size_t cpu_count_ = GetAvailableCpuCount();
   ThreadPool thread_pool_{*this};
   TimerQueue timers_;
 };
