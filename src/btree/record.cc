@@ -51,10 +51,13 @@ uint64_t RecordReader::ReadSerialType() {
 void RecordReader::SkipNext() { body_offset_ += GetSerialTypeSize(ReadSerialType()); }
 
 Value RecordReader::ReadNext() {
+  return DecodeNext(payload_.substr(std::min<uint64_t>(body_offset_, payload_.size())));
+}
+
+Value RecordReader::DecodeNext(std::string_view body) {
   const uint64_t serial_type = ReadSerialType();
   const uint64_t size = GetSerialTypeSize(serial_type);
-  const std::string_view bytes =
-      payload_.substr(std::min<uint64_t>(body_offset_, payload_.size()), size);
+  const std::string_view bytes = body.substr(0, size);
   body_offset_ += size;
   if (serial_type >= 12) {
     return {.type = serial_type % 2 == 1 ? ValueType::kText : ValueType::kBlob,

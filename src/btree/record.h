@@ -25,6 +25,10 @@ class RecordReader {
   // Both require HasNext().
   Value ReadNext();
   void SkipNext();
+  // Returns the offset of the next column in the whole record, which can be past `payload`.
+  uint64_t GetNextOffset() const { return body_offset_; }
+  // As ReadNext, but decodes `body`, which has the record's bytes from GetNextOffset() on.
+  Value DecodeNext(std::string_view body);
 
  private:
   uint64_t ReadSerialType();

@@ -83,7 +83,7 @@ class JoinIndexBuilder {
   Result<Bytes> BuildDirectory() {
     if (pages_.GetPageCount() != 0) {
       if (const Result<DatabaseHeader> header = ReadDatabaseHeader(pages_); header.ok()) {
-        usable_size_ = header->usable_size;
+        header_ = *header;
         ASSIGN_OR_RETURN(auto schemas, ReadTreeSchemas(pages_, options_));
         for (TreeSchema& schema : schemas) sources_.push_back({std::move(schema)});
       }
@@ -119,7 +119,7 @@ class JoinIndexBuilder {
       // Only trees that share pages, in a malformed file, reach this limit.
       if (leaf_count > pages_.GetPageCount()) return;
       SourceTree& source = sources_[index];
-      Result<TreePages> tree = ListTreePages(pages_, usable_size_, source.schema.root_page);
+      Result<TreePages> tree = ListTreePages(pages_, header_.usable_size, source.schema.root_page);
       if (tree.ok() && tree->is_table == source.schema.is_table)
         source.leaves = std::move(tree->leaves);
       leaf_count += source.leaves.size();
@@ -150,6 +150,19 @@ class JoinIndexBuilder {
     return true;
   }
 
+  Status ChooseSections(std::span<const size_t> tree_indexes) {
+    std::set<PageNumber> table_roots;
+    for (const size_t index : tree_indexes)
+      table_roots.insert(sources_[index].schema.table_root_page);
+    ASSIGN_OR_RETURN(const InferredKeys keys,
+                     InferKeys(pages_, header_, sources_, table_roots,
+                               std::bind_front(&JoinIndexBuilder::RunTasks, this)));
+    return RunTasks(tree_indexes.size(), [&](size_t index) {
+      trees_[tree_indexes[index]].sections =
+          PlanSections(pages_, header_.usable_size, sources_[tree_indexes[index]], keys);
+    });
+  }
+
   Status PlanTrees() {
     std::vector<size_t> unplanned_indexes;
     for (const auto& [schema, leaves] : sources_) {
@@ -160,19 +173,7 @@ class JoinIndexBuilder {
       if (leaves.size() <= (schema.is_resident ? 1 : 0) || ReusePlan(trees_.back())) continue;
       unplanned_indexes.push_back(trees_.size() - 1);
     }
-    if (!unplanned_indexes.empty()) {
-      std::vector<KeyDomains> tree_domains(sources_.size());
-      RETURN_IF_ERROR(RunTasks(sources_.size(), [&](size_t index) {
-        tree_domains[index] = SampleKeyDomain(pages_, usable_size_, sources_[index]);
-      }));
-      KeyDomains domains;
-      for (const KeyDomains& domain : tree_domains) domains.AddDomains(domain);
-      RETURN_IF_ERROR(RunTasks(unplanned_indexes.size(), [&](size_t index) {
-        const size_t tree_index = unplanned_indexes[index];
-        trees_[tree_index].sections =
-            PlanSections(pages_, usable_size_, sources_[tree_index], domains);
-      }));
-    }
+    if (!unplanned_indexes.empty()) RETURN_IF_ERROR(ChooseSections(unplanned_indexes));
     ApplySizeBudget(sources_, trees_, uint64_t{pages_.GetPageCount()} * pages_.GetPageSize());
     return {};
   }
@@ -238,7 +239,7 @@ class JoinIndexBuilder {
       const auto leaves =
           std::span(sources_[job.tree_index].leaves).subspan(tasks[index].second * task_leaf_count);
       Result<EncodedLeaves> result =
-          EncodeLeaves(pages_, usable_size_, trees_[job.tree_index],
+          EncodeLeaves(pages_, header_.usable_size, trees_[job.tree_index],
                        leaves.first(std::min(leaves.size(), task_leaf_count)),
                        job.previous ? &*job.previous : nullptr);
       if (result.ok()) job.results[tasks[index].second] = *std::move(result);
@@ -312,7 +313,7 @@ class JoinIndexBuilder {
   ErrorRecordingSource pages_;
   const JoinIndexBuildOptions& options_;
   SectionCatalog* previous_;  // Optional. Tasks use it only after PlanTrees parsed its directory.
-  uint32_t usable_size_ = 0;
+  DatabaseHeader header_;
   std::vector<SourceTree> sources_;
   std::vector<TreeEntry> trees_;  // Corresponds to `sources_`.
   uint64_t embedded_bytes_ = 0;

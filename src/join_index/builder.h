@@ -10,10 +10,11 @@
 
 namespace coldpage {
 
-// A table column that a query plan used as a seek key.
+// A table column that a query plan used as a seek key or as a filter.
 struct JoinColumn {
   std::string table_name;
   int column = 0;  // The position in the stored record.
+  bool is_filter = false;
 
   // clang-tidy 14 takes the zeros in a defaulted comparison for null pointers.
   auto operator<=>(const JoinColumn&) const = default;  // NOLINT(modernize-use-nullptr)

@@ -41,45 +41,47 @@ TEST(BuilderTest, InfersJoinAndFilterColumns) {
         iif(rand(9) = 0, i, NULL), filler(30), 1 + rand(90), filler(300))"));
   database.options.resident_roots = {database.GetRoot("teams")};
   database.Build();
-  EXPECT_THAT(database.ListIndexedColumns("tasks"), ElementsAre(1, 2, 4, 5));
+  EXPECT_THAT(database.ListIndexedColumns("tasks"), ElementsAre(1, 2, 4, 5, 7));
   database.options.observed_columns = {{"Tasks", 3}, {"tasks", 99}, {"absent", 0}};
   database.Build(true);
-  EXPECT_THAT(database.ListIndexedColumns("tasks"), ElementsAre(1, 2, 3, 4, 5));
+  EXPECT_THAT(database.ListIndexedColumns("tasks"), ElementsAre(1, 2, 3, 4, 5, 7));
   ExpectExactSummaries(database);
 }
 
-TEST(BuilderTest, InfersNaturalKeysFromTheNamesOfUniqueColumns) {
+TEST(BuilderTest, InfersForeignKeysFromValuesThatAUniqueKeyHolds) {
   IndexedDatabase database(
       R"(
-    CREATE TABLE products(id INTEGER PRIMARY KEY, sku UNIQUE, name UNIQUE);
-    CREATE TABLE customer_accounts(id INTEGER PRIMARY KEY, email UNIQUE);
-    CREATE TABLE sales(id INTEGER PRIMARY KEY, sku, customerEmail, name, reply_email, body);)" +
+    CREATE TABLE parents(id INTEGER PRIMARY KEY, a UNIQUE, b, body);
+    CREATE UNIQUE INDEX parents_b ON parents(b COLLATE NOCASE DESC);
+    CREATE TABLE children(u, v, w, parent_id, a, body);)" +
       RepeatSql(
           2000,
-          "INSERT INTO sales SELECT i, 's' || i, i || '@x', 'n' || i, i || '@y', filler(300)"));
+          "INSERT INTO parents SELECT rand(1 << 60), filler(5 + rand(9)), filler(8), filler(90)") +
+      R"(INSERT INTO children SELECT a, upper(b), id, rand(1 << 59), filler(5 + rand(9)), filler(300)
+        FROM parents)");
   database.Build();
-  EXPECT_THAT(database.ListIndexedColumns("sales"), ElementsAre(1, 2));
+  // The last two have the names and the types of keys, but not their values.
+  EXPECT_THAT(database.ListIndexedColumns("children"), ElementsAre(0, 1, 2));
+  ExpectExactSummaries(database);
 }
 
-TEST(BuilderTest, InfersIndexedForeignKeysFromTheirValues) {
+TEST(BuilderTest, InfersReferenceToFurtherKeyColumnFromItsSize) {
   IndexedDatabase database(
       R"(
-    CREATE TABLE parties(code TEXT PRIMARY KEY, body);
-    CREATE TABLE sales(buyer, seller, receipt UNIQUE, city);
-    CREATE INDEX sales_buyer ON sales(buyer);
-    CREATE INDEX sales_city ON sales(city);)" +
-      RepeatSql(2000, "INSERT INTO parties SELECT 'party-' || i, filler(90)") +
-      RepeatSql(20000, R"(INSERT INTO sales SELECT 'party-' || (1 + rand(2000)),
-        'party-' || (1 + rand(2000)), 'r-' || (100000 + i * 7919 % 20011), 'c' || rand(900))"));
+    CREATE TABLE parents(account, code, PRIMARY KEY(account, code));
+    CREATE TABLE children(u, v, body);)" +
+      RepeatSql(2000, "INSERT INTO parents SELECT rand(9), filler(26)") +
+      "INSERT INTO children SELECT code, filler(27), filler(300) FROM parents");
   database.Build();
-  // The budget for optional sections is spent, so only the essential one remains.
-  EXPECT_THAT(database.ListIndexedColumns("sales"), ElementsAre(0));
+  EXPECT_THAT(database.ListIndexedColumns("children"), ElementsAre(0));
 }
 
 TEST(BuilderTest, ReadsJoinColumnsFromOverflowPages) {
   IndexedDatabase database(
-      "CREATE TABLE posts(id INTEGER PRIMARY KEY, body, author_id, state);" +
-      RepeatSql(300, "INSERT INTO posts SELECT i, filler(9000), 100 + i, 2 + i % 3"));
+      "CREATE TABLE posts(id INTEGER PRIMARY KEY, body, author_id REFERENCES posts, state);" +
+      RepeatSql(
+          300,
+          "INSERT INTO posts SELECT i, filler(iif(i > 290, 300000, 9000)), 100 + i, 2 + i % 3"));
   database.Build();
   database.Commit("INSERT INTO posts VALUES (301, filler(9000), 401, 2)");
   const auto reader = database.CreateReader();

@@ -13,10 +13,10 @@ namespace coldpage {
 enum class SectionPriority : uint8_t {
   kOverflow,
   kKey,       // The leading key of an index with its row locator, or an observed join column.
-  kJoin,      // A foreign key, an id-like column, or a selective further key column.
-  kFilter,    // Rowids, flags, states and columns that are often NULL.
+  kJoin,      // A primary key, a declared or inferred foreign key, or a selective key column.
+  kFilter,    // Rowids, flags, states, columns that are often NULL, and observed filters.
   kInferred,  // Indexed columns, values that resemble keys, and other further key columns.
-  kSort,
+  kSort,      // Timestamps.
 };
 
 inline bool IsEssential(SectionPriority priority) { return priority <= SectionPriority::kJoin; }

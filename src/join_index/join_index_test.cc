@@ -157,6 +157,7 @@ TEST(JoinIndexTest, ResidentTreesKeepSummariesWhenTheyGrow) {
                            RepeatSql(10, "INSERT INTO one_leaf SELECT rand(99)") +
                            RepeatSql(1500, "INSERT INTO few_leaves SELECT rand(99)"));
   database.options.resident_roots = {database.GetRoot("one_leaf"), database.GetRoot("few_leaves")};
+  database.options.observed_columns = {{"few_leaves", 0}};
   database.Build();
   EXPECT_THAT(database.ListIndexedColumns("one_leaf"), testing::IsEmpty());
   for (int commit = 0; commit < 8; ++commit) {

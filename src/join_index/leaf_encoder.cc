@@ -15,7 +15,7 @@ class LeafEncoder {
       pending_values_.emplace_back(section.columns.size());
     for (const SectionEntry& section : tree.sections) {
       for (const SectionColumn& column : section.columns) {
-        if (IsEssential(section.priority) && !column.is_key)
+        if (IsEssential(section.priority))
           max_join_position_ = std::max(max_join_position_, column.position);
       }
     }

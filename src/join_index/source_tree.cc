@@ -1,13 +1,57 @@
 #include "join_index/source_tree.h"
 
 #include "btree/record.h"
+#include "btree/sqlite_coding.h"
 #include "join_index/column_chunk.h"
 #include "join_index/key_prefix.h"
 
 namespace coldpage {
 namespace {
 
-constexpr uint32_t kMaxReadPayloadBytes = 256 * kKiB;
+// Reads a payload of any size at ascending offsets, with about one page in memory.
+class PayloadScanner {
+ public:
+  PayloadScanner(PageSource& pages, uint32_t usable_size, const Cell& cell)
+      : pages_(pages),
+        usable_size_(usable_size),
+        window_(cell.local_payload),
+        next_page_(cell.first_overflow_page),
+        remaining_page_count_(std::min(cell.overflow_page_count, pages.GetPageCount())) {}
+
+  // Returns at most `size` bytes, which are valid until the next call.
+  Result<std::string_view> ReadBytes(uint64_t offset, size_t size) {
+    while (true) {
+      const size_t skipped_bytes = std::min<uint64_t>(offset - window_offset_, window_.size());
+      window_.erase(0, skipped_bytes);
+      window_offset_ += skipped_bytes;
+      if (window_.size() >= size || remaining_page_count_ == 0)
+        return std::string_view(window_).substr(0, size);
+      RETURN_IF_ERROR(AppendNextPage());
+    }
+  }
+
+ private:
+  Status AppendNextPage() {
+    if (next_page_ == 0 || next_page_ > pages_.GetPageCount()) {
+      return MakeError(StatusCode::kCorrupt, "overflow page {} exceeds page_count={}", next_page_,
+                       pages_.GetPageCount());
+    }
+    ASSIGN_OR_RETURN(const Bytes image, pages_.ReadPage(next_page_));
+    if (image.size() < usable_size_)
+      return MakeError(StatusCode::kCorrupt, "page {} has {} bytes", next_page_, image.size());
+    window_.append(image.view().substr(sizeof(PageNumber), usable_size_ - sizeof(PageNumber)));
+    next_page_ = LoadBigEndian32(image.data());
+    --remaining_page_count_;
+    return {};
+  }
+
+  PageSource& pages_;
+  uint32_t usable_size_;
+  std::string window_;
+  uint64_t window_offset_ = 0;  // In the payload.
+  PageNumber next_page_;
+  uint32_t remaining_page_count_;
+};
 
 }  // namespace
 
@@ -32,7 +76,7 @@ Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size, PageNum
 }
 
 bool HasOverflowColumns(const Cell& cell, int max_position) {
-  if (cell.overflow_page_count == 0 || cell.payload_size > kMaxReadPayloadBytes) return false;
+  if (cell.overflow_page_count == 0) return false;
   RecordReader reader(cell.local_payload);
   int cut_count = 0;
   for (int position = 0; position <= max_position && reader.HasNext() && cut_count < 2; ++position)
@@ -44,10 +88,13 @@ Status ReadOverflowColumns(PageSource& pages, uint32_t usable_size, int max_posi
                            LeafCells& leaf) {
   for (size_t index = 0; index < leaf.cells.size(); ++index) {
     if (!HasOverflowColumns(leaf.cells[index], max_position)) continue;
-    ASSIGN_OR_RETURN(const std::string payload, ReadPayload(pages, usable_size, leaf.cells[index]));
+    PayloadScanner payload(pages, usable_size, leaf.cells[index]);
+    RecordReader reader(leaf.cells[index].local_payload);
     std::vector<Value>& values = leaf.overflow_values[index];
-    for (RecordReader reader(payload); reader.HasNext() && std::ssize(values) <= max_position;) {
-      Value& value = values.emplace_back(TruncateValue(reader.ReadNext(), kMaxSummaryValueBytes));
+    while (reader.HasNext() && std::ssize(values) <= max_position) {
+      ASSIGN_OR_RETURN(const std::string_view body,
+                       payload.ReadBytes(reader.GetNextOffset(), kMaxSummaryValueBytes));
+      Value& value = values.emplace_back(reader.DecodeNext(body));
       if (value.HasBytes())
         value.bytes = leaf.overflow_strings.emplace_back(std::string(value.bytes)).view();
     }
@@ -59,18 +106,20 @@ void AppendColumnValues(const LeafCells& leaf, const SectionColumn& column,
                         bool uses_overflow_values, std::vector<Value>& values) {
   const size_t first_index = values.size();
   for (const Cell& cell : leaf.cells) {
-    const Value value =
-        ReadRecordColumn(cell.local_payload, column.position).value_or(Value{.is_missing = true});
     values.push_back(
-        column.is_key || !value.HasBytes() ? value : TruncateValue(value, column.prefix_bytes));
+        ReadRecordColumn(cell.local_payload, column.position).value_or(Value{.is_missing = true}));
   }
+  const std::span<Value> leaf_values = std::span(values).subspan(first_index);
   for (const auto& [cell_index, row] : leaf.overflow_values) {
-    if (!uses_overflow_values || column.is_key || column.position >= std::ssize(row)) continue;
-    const Value& value = row[column.position];
-    values[first_index + cell_index] =
-        value.HasBytes() ? TruncateValue(value, column.prefix_bytes) : value;
+    if (uses_overflow_values && column.position < std::ssize(row) &&
+        row[column.position].bytes.size() >= leaf_values[cell_index].bytes.size()) {
+      leaf_values[cell_index] = row[column.position];
+    }
   }
-  if (column.is_key) TruncateKeys(std::span(values).subspan(first_index), column.prefix_bytes);
+  if (column.is_key) return TruncateKeys(leaf_values, column.prefix_bytes);
+  for (Value& value : leaf_values) {
+    if (value.HasBytes()) value = TruncateValue(value, column.prefix_bytes);
+  }
 }
 
 }  // namespace coldpage

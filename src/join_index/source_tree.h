@@ -28,8 +28,7 @@ struct LeafCells {
 Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size, PageNumber page_number,
                                 bool is_table);
 
-// Returns whether a long value pushes a later column, up to `max_position`, to an overflow page,
-// in a payload that is small enough to be read for it.
+// Returns whether a long value pushes a later column, up to `max_position`, to an overflow page.
 bool HasOverflowColumns(const Cell& cell, int max_position);
 
 // Reads the overflow pages of the cells for which HasOverflowColumns holds.

@@ -1,0 +1,92 @@
+#include "join_index/tree_sample.h"
+
+#include <algorithm>
+
+#include "join_index/column_chunk.h"
+#include "join_index/value_heuristics.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kTargetSampleRowCount = 1024;
+constexpr size_t kMinSampleLeafCount = 4;
+constexpr size_t kMaxSampleLeafCount = 64;
+// Reaching a column after a long value reads all of that value. Once a sample has read this much,
+// such columns stay unknown in its remaining leaves.
+constexpr uint64_t kMaxSampleOverflowBytes = 16 * kMiB;
+
+}  // namespace
+
+std::vector<Value> TreeSample::ListValues(const SectionColumn& column) const {
+  std::vector<Value> values;
+  for (const LeafCells& leaf : leaves) AppendColumnValues(leaf, column, true, values);
+  return values;
+}
+
+std::vector<Value> TreeSample::ListWholeValues(size_t position) const {
+  return ListValues({static_cast<int>(position), kMaxSummaryValueBytes});
+}
+
+uint64_t TreeSample::EstimateSize(std::span<const Value> values) const {
+  return static_cast<uint64_t>(scale * static_cast<double>(EncodeColumnChunk(values).size()));
+}
+
+TreeSample ReadTreeSample(PageSource& pages, uint32_t usable_size, const SourceTree& tree) {
+  if (tree.leaves.empty()) return {};
+  uint64_t overflow_bytes = 0;
+  const auto read_leaf = [&](PageNumber page_number) -> Result<LeafCells> {
+    ASSIGN_OR_RETURN(LeafCells leaf,
+                     ReadLeafCells(pages, usable_size, page_number, tree.schema.is_table));
+    if (overflow_bytes > kMaxSampleOverflowBytes) return leaf;
+    RETURN_IF_ERROR(ReadOverflowColumns(pages, usable_size, kMaxProfiledColumnCount, leaf));
+    for (const auto& [cell_index, values] : leaf.overflow_values)
+      overflow_bytes += leaf.cells[cell_index].payload_size;
+    return leaf;
+  };
+  const Result<LeafCells> first_leaf = read_leaf(tree.leaves[0].page_number);
+  if (!first_leaf.ok()) return {};
+  const size_t leaf_count = std::min(
+      tree.leaves.size(), std::clamp(kTargetSampleRowCount / (first_leaf->cells.size() + 1),
+                                     kMinSampleLeafCount, kMaxSampleLeafCount));
+  std::vector<PageNumber> page_numbers;
+  for (size_t index = 1; index < leaf_count; ++index) {
+    page_numbers.push_back(
+        tree.leaves[index * (tree.leaves.size() - 1) / (leaf_count - 1)].page_number);
+  }
+  pages.PrefetchPages(page_numbers);
+  TreeSample sample{{*first_leaf},
+                    static_cast<double>(tree.leaves.size()) / static_cast<double>(leaf_count)};
+  for (const PageNumber page_number : page_numbers) {
+    Result<LeafCells> leaf = read_leaf(page_number);
+    if (!leaf.ok()) return {};
+    sample.leaves.push_back(*std::move(leaf));
+  }
+  return sample;
+}
+
+ColumnProfile ProfileColumn(std::span<const Value> values) {
+  ColumnProfile profile{.row_count = values.size()};
+  std::vector<Value> distinct_values;
+  for (const Value& value : values) {
+    if (distinct_values.size() <= kMaxStateCount &&
+        std::ranges::find(distinct_values, value) == distinct_values.end()) {
+      distinct_values.push_back(value);
+    }
+    if (value.type == ValueType::kInteger) {
+      ++profile.integer_count;
+      profile.min_integer = std::min(profile.min_integer, value.integer);
+      profile.max_integer = std::max(profile.max_integer, value.integer);
+    } else if (!value.bytes.empty()) {
+      ++profile.string_count;
+      profile.min_string_bytes = std::min(profile.min_string_bytes, value.bytes.size());
+      profile.max_string_bytes = std::max(profile.max_string_bytes, value.bytes.size());
+    } else if (value.is_missing || (value.IsExact() && value.type != ValueType::kReal)) {
+      ++profile.null_count;
+    }
+    if (ResemblesTimestamp(value)) ++profile.timestamp_count;
+  }
+  profile.distinct_count = distinct_values.size();
+  return profile;
+}
+
+}  // namespace coldpage
