@@ -27,7 +27,7 @@ def write_json_lines(path: Path, records: list[dict[str, Any]]) -> None:
 def write_trace(path: Path, requests: list[tuple[str, list[Any]]]) -> None:
     write_json_lines(path, [
         {"at_ms": 10 * tenant_index + index, "tenant": f"t{tenant_index}", "class": query_class,
-         "first": index == 0, "statements": statements}
+         "label": f"request{index}", "first": index == 0, "statements": statements}
         for tenant_index in range(TENANT_COUNT)
         for index, (query_class, statements) in enumerate(requests)])
 
@@ -88,6 +88,8 @@ def test_replay_with_history_and_baselines_over_tls(bench: Bench) -> None:
             if sample["series"] == "one page per request"] == [3, 3]
     assert all(sample["round_count"] >= 1 for sample in report["samples"]
                if sample["series"] == "first requests")
+    assert [sample["reference_page_count"] for sample in report["samples"]
+            if sample["label"] == "request2"] == [2] * TENANT_COUNT
     assert report["figures"]["PUTs per wake"] >= 1
 
 

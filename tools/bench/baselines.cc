@@ -143,6 +143,7 @@ Result<Sample> MeasureQuery(const Benchmark& benchmark, ObjectStore& store, cons
                 .template_name = query.template_name,
                 .template_bytes = source.size,
                 .query_class = request.query_class,
+                .label = request.label,
                 .start_ms = request.at_ms,
                 .latency_ms = ToMilliseconds(Clock::now() - start_time)};
   run.CopyCounters(sample);

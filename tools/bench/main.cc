@@ -104,6 +104,7 @@ class CommandLine {
 
  private:
   void AddOutputOptions(CLI::App& command) {
+    command.add_flag("--brief", is_brief_, "Print only the totals and the slowest groups");
     command.add_option("--json", json_path_, "Write the report and every sample as JSON");
     command.add_option("--html", html_path_, "Write the report as one HTML page with plots");
   }
@@ -252,7 +253,7 @@ class CommandLine {
   }
 
   Status WriteReport(const Report& report) const {
-    std::cout << FormatText(report) << std::flush;
+    std::cout << (is_brief_ ? FormatBriefText(report) : FormatText(report)) << std::flush;
     for (const auto& [path, format] :
          {std::pair(json_path_, &FormatJson), std::pair(html_path_, &FormatHtml)}) {
       if (!path.empty() && !(std::ofstream(path) << format(report) << std::flush)) {
@@ -274,6 +275,7 @@ class CommandLine {
   Population population_;
   std::string scan_sql_;
   std::vector<std::string> report_paths_;
+  bool is_brief_ = false;
   std::string json_path_;
   std::string html_path_;
   std::string command_text_;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "tools/bench/baselines.h"
+#include "tools/bench/reference_cost.h"
 #include "util/checksum.h"
 
 namespace coldpage::bench {
@@ -175,6 +176,7 @@ Status Replay::MeasureTrace() {
   ASSIGN_OR_RETURN(const Measurement measurement,
                    benchmark_.Measure(sessions, load_options, finish_background_work));
   ReportSessions(sessions, measurement);
+  RETURN_IF_ERROR(AddReferenceCosts(sessions));
   for (Sample& sample : benchmark_.GetReport().samples) {
     const std::optional<Member> member = membership->FindRemotePlacement(sample.database_name);
     if (member) sample.placement_node_id = member->node_id;
@@ -208,6 +210,26 @@ void Replay::ReportSessions(const std::vector<Session>& sessions, const Measurem
   benchmark_.AddUsageFigures("wake", wake_count, usage);
   benchmark_.AddFigure("answers not checked", unchecked_count);
   benchmark_.AddFigure("ms of load generator lag, p99", ComputePercentile(send_lags, 99));
+}
+
+// Each request runs on its template, without the earlier writes of its tenant.
+Status Replay::AddReferenceCosts(const std::vector<Session>& sessions) {
+  QueryList queries;
+  for (const Session& session : sessions) {
+    std::ranges::transform(session.outcomes, std::back_inserter(queries), &Outcome::query);
+  }
+  std::vector<Sample>& samples = benchmark_.GetReport().samples;
+  COLDPAGE_CHECK(samples.size() == queries.size());
+  const auto add_cost = [&](size_t index) -> Status {
+    const Query& query = *queries[index];
+    const FileSource& source = benchmark_.GetChecker().GetTemplate(query.template_name);
+    ASSIGN_OR_RETURN(const ReferenceCost cost, MeasureReferenceCost(source, *query.request));
+    samples[index].reference_page_count = cost.page_count;
+    samples[index].reference_warm_ms = cost.warm_ms;
+    return {};
+  };
+  return RunInParallel(GetSystemRuntime(), queries.size(), std::thread::hardware_concurrency(),
+                       add_cost);
 }
 
 Status Replay::CompareWithBaselines(const std::vector<Session>& sessions) {

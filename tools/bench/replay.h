@@ -44,6 +44,7 @@ class Replay {
   std::vector<Session> BuildSessions(const QueryList& queries, double speed) const;
   std::vector<Session> BuildWarmUpSessions() const;
   void ReportSessions(const std::vector<Session>& sessions, const Measurement& measurement);
+  Status AddReferenceCosts(const std::vector<Session>& sessions);
   Status CompareWithBaselines(const std::vector<Session>& sessions);
 
   Benchmark& benchmark_;

@@ -12,19 +12,26 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Verdict, {{Verdict::kWrong, "wrong"},
                                        {Verdict::kRefused, "refused"},
                                        {Verdict::kUnchecked, "unchecked"},
                                        {Verdict::kCorrect, "correct"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sample, series, template_name, template_bytes, query_class,
-                                   verdict, start_ms, latency_ms, server_cpu_ms, round_count,
-                                   store_request_count, store_bytes, database_name,
-                                   placement_node_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, series, grouping, group, request_count, p50_ms, p99_ms,
-                                   max_ms, miss_percent, wrong_count, error_count, refusal_count,
-                                   unchecked_count, mean_round_count, max_round_count,
-                                   p99_server_cpu_ms, mean_store_request_count, mean_store_mb)
+// Reports of earlier releases lack some fields.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sample, series, template_name, template_bytes,
+                                                query_class, label, verdict, start_ms, latency_ms,
+                                                server_cpu_ms, round_count, store_request_count,
+                                                store_bytes, database_name, placement_node_id,
+                                                reference_page_count, reference_warm_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, series, grouping, group, request_count, p50_ms, p95_ms,
+                                   p99_ms, max_ms, miss_percent, wrong_count, error_count,
+                                   refusal_count, unchecked_count, mean_round_count,
+                                   max_round_count, p99_server_cpu_ms, mean_store_request_count,
+                                   mean_store_mb, mean_reference_page_count, mean_reference_warm_ms)
 
 namespace {
 
 using Json = nlohmann::json;
 using SampleList = std::vector<const Sample*>;
+
+constexpr size_t kSlowestLabelCount = 12;
+// With this many rows of each grouping, a brief report of a replay has under 2,000 characters.
+constexpr size_t kBriefRowsPerGrouping = 3;
 
 Summary SummarizeGroup(const char* grouping, const std::string& group, const SampleList& samples) {
   Summary summary{samples.front()->series, grouping, group, samples.size()};
@@ -43,12 +50,43 @@ Summary SummarizeGroup(const char* grouping, const std::string& group, const Sam
     summary.max_round_count = std::max(summary.max_round_count, sample->round_count);
     summary.mean_store_request_count += sample->store_request_count / count;
     summary.mean_store_mb += sample->store_bytes / 1e6 / count;
+    summary.mean_reference_page_count += sample->reference_page_count / count;
+    summary.mean_reference_warm_ms += sample->reference_warm_ms / count;
   }
   summary.p50_ms = ComputePercentile(latencies, 50);
+  summary.p95_ms = ComputePercentile(latencies, 95);
   summary.p99_ms = ComputePercentile(latencies, 99);
   summary.max_ms = ComputePercentile(latencies, 100);
   summary.p99_server_cpu_ms = ComputePercentile(cpu_times, 99);
   return summary;
+}
+
+void SummarizePageCounts(const SampleList& samples, std::vector<Summary>& summaries) {
+  std::map<std::string_view, SampleList> by_comparison;
+  for (const Sample* sample : samples) {
+    if (sample->reference_warm_ms == 0) continue;
+    const bool is_small = sample->reference_page_count <= kMaxSmallRequestPageCount;
+    by_comparison[is_small ? "<=" : ">"].push_back(sample);
+  }
+  for (const auto& [comparison, group] : by_comparison) {
+    const std::string name = fmt::format("{}{} pages", comparison, kMaxSmallRequestPageCount);
+    summaries.push_back(SummarizeGroup("pages", name, group));
+  }
+}
+
+// Ranks by the median, because a label has too few samples for a higher percentile.
+void SummarizeSlowestLabels(const SampleList& samples, std::vector<Summary>& summaries) {
+  std::map<std::string, SampleList> by_label;
+  for (const Sample* sample : samples) {
+    if (sample->label.empty()) continue;
+    by_label[fmt::format("{} on {}", sample->label, sample->template_name)].push_back(sample);
+  }
+  std::vector<Summary> labels;
+  labels.reserve(by_label.size());
+  for (const auto& [name, group] : by_label) labels.push_back(SummarizeGroup("label", name, group));
+  std::ranges::stable_sort(labels, std::greater(), &Summary::p50_ms);
+  labels.resize(std::min(labels.size(), kSlowestLabelCount));
+  std::ranges::move(labels, std::back_inserter(summaries));
 }
 
 void SummarizeSeries(const SampleList& samples, std::vector<Summary>& summaries) {
@@ -59,12 +97,33 @@ void SummarizeSeries(const SampleList& samples, std::vector<Summary>& summaries)
     by_class[sample->query_class].push_back(sample);
   }
   summaries.push_back(SummarizeGroup("all", "all", samples));
+  SummarizePageCounts(samples, summaries);
   for (const auto& [size, group] : by_size) {
     summaries.push_back(SummarizeGroup("size", size.second, group));
   }
   for (const auto& [query_class, group] : by_class) {
     summaries.push_back(SummarizeGroup("class", query_class, group));
   }
+  SummarizeSlowestLabels(samples, summaries);
+}
+
+// Keeps the total of each series, and the groups of the first series that have the highest p99.
+std::vector<Summary> SelectBriefSummaries(std::vector<Summary> summaries) {
+  std::vector<Summary> selected;
+  for (auto begin = summaries.begin(); begin != summaries.end();) {
+    const auto end = std::find_if(begin, summaries.end(), [&](const Summary& summary) {
+      return summary.grouping != begin->grouping;
+    });
+    if (begin->grouping == "all") {
+      selected.emplace_back(*begin).group = begin->series;
+    } else if (begin->series == summaries.front().series) {
+      std::ranges::stable_sort(begin, end, std::greater(), &Summary::p99_ms);
+      std::copy_n(begin, std::min<size_t>(end - begin, kBriefRowsPerGrouping),
+                  std::back_inserter(selected));
+    }
+    begin = end;
+  }
+  return selected;
 }
 
 std::string FormatTextRow(const std::vector<std::string>& cells, size_t label_width) {
@@ -105,14 +164,16 @@ std::vector<Summary> SummarizeSamples(std::span<const Sample> samples) {
 }
 
 std::vector<std::string> GetTableHeader() {
-  return {"",       "count",   "p50 ms", "p99 ms",     "max ms",  ">300 ms",  "wrong",
-          "errors", "refused", "rounds", "max rounds", "CPU p99", "requests", "MB"};
+  return {"",        "count",    "p50 ms", "p95 ms",  "p99 ms", "max ms",
+          ">300 ms", "wrong",    "errors", "refused", "rounds", "max rounds",
+          "CPU p99", "requests", "MB",     "pages",   "warm ms"};
 }
 
 std::vector<std::string> FormatTableRow(const Summary& summary) {
   return {summary.group,
           fmt::to_string(summary.request_count),
           fmt::format("{:.1f}", summary.p50_ms),
+          fmt::format("{:.1f}", summary.p95_ms),
           fmt::format("{:.1f}", summary.p99_ms),
           fmt::format("{:.1f}", summary.max_ms),
           fmt::format("{:.2f}%", summary.miss_percent),
@@ -123,7 +184,9 @@ std::vector<std::string> FormatTableRow(const Summary& summary) {
           fmt::format("{:.0f}", summary.max_round_count),
           fmt::format("{:.1f}", summary.p99_server_cpu_ms),
           fmt::format("{:.1f}", summary.mean_store_request_count),
-          fmt::format("{:.3f}", summary.mean_store_mb)};
+          fmt::format("{:.3f}", summary.mean_store_mb),
+          fmt::format("{:.0f}", summary.mean_reference_page_count),
+          fmt::format("{:.2f}", summary.mean_reference_warm_ms)};
 }
 
 std::string FormatFigure(double value) {
@@ -149,6 +212,19 @@ std::string FormatText(const Report& report) {
     text += fmt::format("{:>12}  {}\n", FormatFigure(value), name);
   }
   for (const std::string& problem : report.problems) text += fmt::format("problem: {}\n", problem);
+  return text;
+}
+
+std::string FormatBriefText(const Report& report) {
+  std::string text;
+  if (!report.problems.empty()) text = fmt::format("problem: {:.200}\n", report.problems.front());
+  for (const auto& [name, value] : report.figures) {
+    text += fmt::format("{} {}\n", FormatFigure(value), name);
+  }
+  text += fmt::format("{}\n", fmt::join(GetTableHeader(), "|"));
+  for (const Summary& summary : SelectBriefSummaries(SummarizeSamples(report.samples))) {
+    text += fmt::format("{}\n", fmt::join(FormatTableRow(summary), "|"));
+  }
   return text;
 }
 

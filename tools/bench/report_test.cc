@@ -28,14 +28,59 @@ Report MakeReport(const std::string& label) {
   return report;
 }
 
+// Sample N reads 10 * N pages, and shares its label and its template with three others.
+Report MakeLabeledReport() {
+  Report report = MakeReport("point");
+  for (size_t index = 0; index < report.samples.size(); ++index) {
+    Sample& sample = report.samples[index];
+    sample.label = fmt::format("statement{}", index / 4);
+    sample.template_name = fmt::format("template{}", index / 4);
+    sample.reference_page_count = 10 * (index + 1);
+    sample.reference_warm_ms = 1;
+  }
+  return report;
+}
+
+std::vector<Summary> SummarizeGrouping(const Report& report, std::string_view grouping) {
+  std::vector<Summary> summaries = SummarizeSamples(report.samples);
+  std::erase_if(summaries, [&](const Summary& summary) { return summary.grouping != grouping; });
+  return summaries;
+}
+
 TEST(ReportTest, SummarizesAllSamplesAndEachGroup) {
   const std::vector<Summary> summaries = SummarizeSamples(MakeReport("point").samples);
   ASSERT_EQ(summaries.size(), 4);
   EXPECT_EQ(summaries[0].p50_ms, 200);
+  EXPECT_EQ(summaries[0].p95_ms, 380);
   EXPECT_EQ(summaries[0].p99_ms, 396);
   EXPECT_EQ(summaries[0].miss_percent, 25);
   EXPECT_EQ(summaries[1].group, "small");
   EXPECT_EQ(summaries[1].max_ms, 200);
+}
+
+TEST(ReportTest, SplitsRequestsByPageCount) {
+  const std::vector<Summary> summaries = SummarizeGrouping(MakeLabeledReport(), "pages");
+  ASSERT_EQ(summaries.size(), 2);
+  EXPECT_EQ(summaries[0].group, "<=500 pages");
+  EXPECT_EQ(summaries[0].request_count, 50);
+  EXPECT_DOUBLE_EQ(summaries[0].mean_reference_page_count, 255);
+  EXPECT_EQ(summaries[1].request_count, 150);
+}
+
+TEST(ReportTest, ListsOnlyTheSlowestLabels) {
+  const std::vector<Summary> summaries = SummarizeGrouping(MakeLabeledReport(), "label");
+  ASSERT_EQ(summaries.size(), 12);
+  EXPECT_EQ(summaries.front().group, "statement49 on template49");
+  EXPECT_EQ(summaries.back().group, "statement38 on template38");
+}
+
+TEST(ReportTest, BriefTextKeepsTheTotalAndTheSlowestGroups) {
+  const std::string text = FormatBriefText(MakeLabeledReport());
+  EXPECT_LT(text.size(), 2000);
+  EXPECT_THAT(text, HasSubstr("\npoint|200|200.0|380.0|396.0|"));
+  EXPECT_THAT(text, HasSubstr("\n<=500 pages|50|"));
+  EXPECT_THAT(text, HasSubstr("\ntemplate49|"));
+  EXPECT_THAT(text, Not(HasSubstr("template46")));
 }
 
 TEST(ReportTest, FastFailuresCountAsMisses) {
@@ -58,7 +103,7 @@ TEST(ReportTest, HtmlEscapesWorkloadText) {
 
 TEST(ReportTest, JsonKeepsTheSamples) {
   const TemporaryDirectory directory;
-  Report report = MakeReport("point");
+  Report report = MakeLabeledReport();
   report.figures.clear();
   report.samples[0].verdict = Verdict::kWrong;
   WriteTestFile(directory.GetPath("report.json"), FormatJson(report));

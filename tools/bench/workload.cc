@@ -27,6 +27,7 @@ TraceRequest ParseRequest(const Json& line, bool binds_floats) {
   line.at("at_ms").get_to(request.at_ms);
   line.at("tenant").get_to(request.tenant);
   line.at("class").get_to(request.query_class);
+  request.label = line.value("label", "");
   line.at("first").get_to(request.is_first);
   for (const Json& input : line.at("statements")) {
     Statement& statement = request.statements.emplace_back();

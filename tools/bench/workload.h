@@ -32,6 +32,7 @@ struct TraceRequest {
   double at_ms = 0;
   std::string tenant;
   std::string query_class;
+  std::string label;  // Optional. It identifies the statements within their class.
   bool is_first = false;
   std::vector<Statement> statements;
 };
