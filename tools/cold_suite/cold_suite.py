@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs `coldpage-bench replay` once for each variant in docs/benchmarks.md, and prints a table."""
+"""Runs `coldpage-bench replay --tls` for each variant in docs/benchmarks.md; prints a table."""
 
 import argparse
 import json
@@ -14,7 +14,6 @@ VARIANTS = {
     "disk-cache": "--repeat --history-speed 4 --keep-disk-cache --node-arg=--no-learning",
     "correlated": "--profile correlated",
     "heavy-tail": "--profile heavy-tail",
-    "tls": "--tls",
     "floats": "--floats",
     "no-fleet-state": "--no-fleet-state",
     "no-join-index": "--node-arg=--no-join-index",
@@ -33,8 +32,8 @@ FIGURE_NAMES = ["store requests per wake", "kB downloaded per wake", "kB uploade
 def run_variant(name: str, arguments: argparse.Namespace) -> Any:
     report_path = arguments.output_directory / f"{name}.json"
     with report_path.with_suffix(".txt").open("w") as log_file:
-        subprocess.run([arguments.bench, "replay", arguments.workload, "--json", report_path,
-                        *VARIANTS[name].split(), *arguments.bench_arguments],
+        subprocess.run([arguments.bench, "replay", arguments.workload, "--tls",
+                        "--json", report_path, *VARIANTS[name].split(), *arguments.bench_arguments],
                        stdout=log_file, stderr=log_file, check=False)
     return json.loads(report_path.read_text())
 
