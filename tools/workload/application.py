@@ -118,17 +118,20 @@ class Application:
     herd_weights: dict[str, int]
     session_weights: dict[str, int]
 
-    def build_template(self, path: Path, size_mb: int, seed: int) -> None:
+    def build_template(self, path: Path, size_mb: float, seed: int, extra_table_count: int) -> None:
+        """Writes `size_mb` of application rows, and then `extra_table_count` unrelated tables."""
         temporary_path = path.with_suffix(".tmp")
         temporary_path.unlink(missing_ok=True)
         connection = sqlite3.connect(temporary_path)
         connection.executescript("PRAGMA journal_mode=OFF; PRAGMA synchronous=OFF; "
                                  "PRAGMA cache_size=-400000;")
-        builder = self.builder_type(connection, f"{seed}-{size_mb}", user_count=3 + size_mb // 6)
+        builder = self.builder_type(connection, f"{seed}-{size_mb}",
+                                    user_count=3 + int(size_mb) // 6)
         builder.create_schema()
         page_size = connection.execute("PRAGMA page_size").fetchone()[0]
         while connection.execute("PRAGMA page_count").fetchone()[0] * page_size < size_mb * 10**6:
             builder.insert_batch()
+        builder.create_lookup_tables([f"extra_{index}" for index in range(extra_table_count)])
         builder.finish_template()
         connection.commit()
         connection.close()

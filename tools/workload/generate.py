@@ -2,7 +2,9 @@
 """Writes a seeded workload directory; docs/workloads.md describes the applications."""
 
 import argparse
+import itertools
 import json
+import math
 import random
 from concurrent.futures import ProcessPoolExecutor
 from operator import itemgetter
@@ -29,6 +31,42 @@ APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI, "shop": SHOP, "cha
 
 def sample_key(rng: random.Random, weights: dict[Any, Any]) -> Any:
     return rng.choices(list(weights), list(weights.values()))[0]
+
+
+def compute_size_share(low_mb: float, high_mb: float) -> float:
+    """Returns the share of tenants from `low_mb` to `high_mb`.
+
+    Each weight of SIZE_WEIGHTS is spread log-uniformly over the sizes that are nearest to its key.
+    """
+    log_sizes = [math.log(size) for size in SIZE_WEIGHTS]
+    bounds = [log_sizes[0], *(sum(pair) / 2 for pair in itertools.pairwise(log_sizes)),
+              log_sizes[-1]]
+    share = 0.0
+    for weight, (begin, end) in zip(SIZE_WEIGHTS.values(), itertools.pairwise(bounds)):
+        overlap = min(end, math.log(high_mb)) - max(begin, math.log(low_mb))
+        share += weight * max(overlap, 0) / (end - begin)
+    return share
+
+
+def sample_size_weights(template_count: int, max_size_mb: int, seed: int) -> dict[float, float]:
+    """Returns a random size from each of `template_count` log-spaced intervals, with its share."""
+    rng = random.Random(f"{seed}-sizes")
+    min_size_mb = min(SIZE_WEIGHTS)
+    ratio = (min(max_size_mb, max(SIZE_WEIGHTS)) / min_size_mb) ** (1 / template_count)
+    size_weights: dict[float, float] = {}
+    for index in range(template_count):
+        low_mb = min_size_mb * ratio ** index
+        size = round(low_mb * ratio ** rng.random(), 2)
+        size_weights[size] = size_weights.get(size, 0) + compute_size_share(low_mb, low_mb * ratio)
+    return size_weights
+
+
+def select_size_weights(args: argparse.Namespace) -> dict[float, float]:
+    if args.size_mb:
+        return {args.size_mb: 1}
+    if args.templates:
+        return sample_size_weights(args.templates, args.max_size_mb, args.seed)
+    return {size: weight for size, weight in SIZE_WEIGHTS.items() if size <= args.max_size_mb}
 
 
 def build_trace(application: Application, tenants: dict[str, QuerySampler], scenario: str,
@@ -75,7 +113,7 @@ def write_jsonl(path: Path, records: list[dict[str, Any]]) -> None:
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
 
 
-def main() -> None:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--application", choices=list(APPLICATIONS), default="crm")
@@ -85,21 +123,36 @@ def main() -> None:
     parser.add_argument("--tenants", type=int, default=1500)
     parser.add_argument("--wakes-per-minute", type=int, default=1500)
     parser.add_argument("--max-size-mb", type=int, default=2000)
-    parser.add_argument("--size-mb", type=int, help="give every tenant this size")
+    size_options = parser.add_mutually_exclusive_group()
+    size_options.add_argument("--size-mb", type=int, help="give every tenant this size")
+    size_options.add_argument("--templates", type=int, default=0,
+                              help="replace the fixed sizes by this many random, log-spaced sizes")
+    parser.add_argument("--extra-tables", type=int, default=0,
+                        help="add this many indexed tables that no query reads to each template")
     parser.add_argument("--history-wakes", type=int, default=0, help="earlier wakes of each tenant")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--trace-seed", default="", help="varies the trace, and not the templates")
     args = parser.parse_args()
+    if args.templates < 0 or args.extra_tables < 0:
+        parser.error("--templates and --extra-tables must not be negative")
+    if args.templates and args.max_size_mb <= min(SIZE_WEIGHTS):
+        parser.error(f"--templates requires --max-size-mb above {min(SIZE_WEIGHTS)}")
+    return args
+
+
+def main() -> None:
+    args = parse_arguments()
     application = APPLICATIONS[args.application]
 
-    size_weights: dict[int, float] = {args.size_mb: 1} if args.size_mb else {
-        size: weight for size, weight in SIZE_WEIGHTS.items() if size <= args.max_size_mb}
+    size_weights = select_size_weights(args)
     template_directory = args.output_directory / "templates"
     template_directory.mkdir(parents=True, exist_ok=True)
-    paths = {size: template_directory / f"{args.application}-{size}mb-s{args.seed}.db"
+    suffix = f"-t{args.extra_tables}" if args.extra_tables else ""
+    paths = {size: template_directory / f"{args.application}-{size}mb-s{args.seed}{suffix}.db"
              for size in size_weights}
     with ProcessPoolExecutor() as executor:
-        for future in [executor.submit(application.build_template, path, size, args.seed)
+        for future in [executor.submit(application.build_template, path, size, args.seed,
+                                       args.extra_tables)
                        for size, path in paths.items() if not path.exists()]:
             future.result()
 
