@@ -11,6 +11,7 @@ using enum Opcode;
 
 constexpr int kMaxExpressionLength = 64;  // Instructions.
 constexpr int kPrimaryCodeMask = 0xff;
+constexpr int kRootIsRegisterFlag = 0x10;  // In P5 of OpenRead and OpenWrite.
 
 }  // namespace
 
@@ -43,6 +44,37 @@ bool IsPatternTest(const Routine& routine, int address) {
   if (address == 0) return false;
   const Instruction& call = routine.instructions[address - 1];
   return call.opcode == kFunction && (call.text == "like" || call.text == "glob");
+}
+
+bool CanJumpToP2(Opcode opcode) {
+  // clang-format off
+  switch (opcode) {
+    case kNoop: case kReturn: case kEndCoroutine: case kHalt: case kParam: case kPermutation:
+    case kCompare: case kFkCounter:
+      return false;
+    case kRowSetRead: case kRowSetTest: case kSequenceTest: case kVFilter:
+      return true;
+    default:
+      return opcode < kInteger || (opcode >= kSeekLT && opcode <= kIfNullRow);
+  }
+  // clang-format on
+}
+
+PageNumber GetOpenedRootPage(const Instruction& open) {
+  return open.p3 == 0 && (open.p5 & kRootIsRegisterFlag) == 0 ? open.p2 : 0;
+}
+
+// An iteration starts with the end test: one instruction for an index, and two for a rowid.
+std::pair<int, int> FindLoopEndKey(const Routine& routine, const Instruction& next) {
+  if (next.p2 < 0 || next.p2 + 1 >= std::ssize(routine.instructions)) return {};
+  const Instruction& first = routine.instructions[next.p2];
+  const Instruction& second = routine.instructions[next.p2 + 1];
+  if (first.p1 != next.p1) return {};
+  if (first.opcode >= kIdxLE && first.opcode <= kIdxGE) return {first.p3, first.count};
+  const bool is_rowid_test = first.opcode == kRowid && second.opcode >= kLt &&
+                             second.opcode <= kGe && second.p3 == first.p2 &&
+                             second.p2 > next.loop_end;
+  return is_rowid_test ? std::pair(second.p1, 1) : std::pair(0, 0);
 }
 
 // The key of a unique index omits the rowid, but its columns are read from the row just before.

@@ -16,6 +16,14 @@ bool IsExistsResult(const Routine& routine, int address);
 // Returns whether the jump at `address` tests the result of LIKE or GLOB.
 bool IsPatternTest(const Routine& routine, int address);
 
+// Returns whether P2 of `opcode` is an address, which is zero if the instruction never jumps.
+bool CanJumpToP2(Opcode opcode);
+// Returns the root page that a kOpenTree opens, or zero if it is not a tree of the main database.
+PageNumber GetOpenedRootPage(const Instruction& open);
+// Returns the first register and the length of the key that ends the loop of `next`, which is a
+// Next or Prev. The length is zero if the loop has no such key.
+std::pair<int, int> FindLoopEndKey(const Routine& routine, const Instruction& next);
+
 // Sets Instruction::guards_seek.
 void ResolveSeekGuards(Routine& routine);
 // Returns the cursor of the table row whose index entry the IdxDelete at `address` removes.

@@ -4,6 +4,9 @@
 
 namespace coldpage {
 
+// Any value between zero and one would do: a LIMIT takes such a row to be behind an unknown filter.
+inline constexpr double kUncertainRowCount = 0.5;
+
 struct SeekRequest {
   Key key;  // Empty for the first or last row.
   bool is_backward = false;
@@ -36,8 +39,10 @@ class Cursor {
   virtual Register ReadRow() { return Register::CreateUnknown(1); }
   // Predicts the pages that reading `column` needs besides the leaf.
   virtual void PredictColumn(int /*column*/) {}
-  // Predicts the leaves that a loop over a table can still reach, if they are few.
-  virtual void PredictRestOfScan() {}
+  // Returns about how often Advance will find a row up to `end_key`, which can be empty.
+  virtual double EstimateRemainingRowCount(bool /*is_backward*/, Key /*end_key*/) {
+    return static_cast<double>(loop_iteration_count - 1);
+  }
 
   // Returns the result of a function, such as bm25(), whose first argument is this virtual table.
   virtual Register CallFunction(std::string_view /*name*/, Key arguments) {
@@ -57,9 +62,14 @@ class Cursor {
   virtual bool IsOrdered() const { return true; }
 
   // The rows that the current one stands for: more than one in an absent leaf without a summary,
-  // and less than one if it may precede the start of the range.
+  // zero if it may precede the start of the range, and kUncertainRowCount if it may not match.
   double row_count = 1;
   bool is_row_uncertain = false;  // It may not be one of the rows that SQLite sees.
+  uint64_t loop_start_step = 0;   // The view's step count at the start of the running loop.
+  uint64_t loop_iteration_count = 1;
+  double uncertain_row_probability = 0.5;
+  // Of a top-N sorter: the rows that it kept beyond N, because their order is not known.
+  size_t excess_row_count = 0;
   bool is_null_row = false;
   bool has_equality_seeks = false;
   int record_register = 0;  // Of a pseudo-table: the register that holds its one row.

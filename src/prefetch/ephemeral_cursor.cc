@@ -39,7 +39,12 @@ Truth EphemeralCursor::LoadRow() {
   position_->is_deleted = false;
   if (position_->index >= table_->rows.size()) return Truth::kFalse;
   row_ = table_->rows[position_->index];
-  is_row_uncertain = row_.is_uncertain || is_seek_inexact_;
+  is_row_uncertain = row_.is_uncertain || is_seek_inexact_ || excess_row_count > 0;
+  if (excess_row_count > 0) {
+    uncertain_row_probability = std::max(
+        1 - static_cast<double>(excess_row_count) / static_cast<double>(table_->rows.size()),
+        1.0 / kMaxRowCount);
+  }
   // Any row of a sorter whose order is unknown can be among the first.
   row_count = table_->is_ordered ? 1 : 0;
   return Truth::kTrue;
@@ -70,11 +75,13 @@ Truth EphemeralCursor::Seek(const SeekRequest& request) {
 Truth EphemeralCursor::Find(Key key) {
   is_seek_inexact_ = false;
   const std::deque<StoredRow>& rows = table_->rows;
-  const bool is_binary_search = table_->is_ordered && IsExactKey(key);
+  const bool is_key_exact = IsExactKey(key);
+  const bool is_binary_search = table_->is_ordered && is_key_exact;
   const size_t first = is_binary_search ? FindBound(key, false) : 0;
   const size_t end = std::min(rows.size(), is_binary_search ? first + 1 : kMaxLinearSearchRowCount);
   bool is_possible = table_->is_truncated || (!is_binary_search && end < rows.size());
-  for (size_t index = first; index < end; ++index) {
+  // Only an exact key can be found with certainty.
+  for (size_t index = first; index < end && (is_key_exact || !is_possible); ++index) {
     view_.AddSteps(1);
     const auto order = view_.GetValues().CompareKeys(rows[index].key, key, table_->key_info);
     is_possible = is_possible || order == std::partial_ordering::unordered;
@@ -105,6 +112,14 @@ Register EphemeralCursor::ReadColumn(int column) {
 }
 
 Register EphemeralCursor::ReadRow() { return Register::CreateRecord(row_.fields); }
+
+double EphemeralCursor::EstimateRemainingRowCount(bool is_backward, Key end_key) {
+  size_t end_index = is_backward ? 0 : table_->rows.size();
+  if (!end_key.empty() && IsOrdered()) end_index = FindBound(end_key, !is_backward);
+  const double distance = static_cast<double>(end_index) -
+                          static_cast<double>(std::min(position_->index, table_->rows.size()));
+  return std::max(is_backward ? -distance : distance - 1, 0.0);
+}
 
 void EphemeralCursor::Insert(const Register* rowid, Key fields, bool is_uncertain) {
   Table& table = *table_;
@@ -152,6 +167,7 @@ void EphemeralCursor::Delete() {
 }
 
 void EphemeralCursor::Clear() {
+  excess_row_count = 0;
   table_->rows.clear();
   table_->is_ordered = true;
   table_->is_truncated = false;

@@ -23,6 +23,7 @@ class EphemeralCursor : public Cursor {
   std::partial_ordering CompareRow(Key key) override;
   Register ReadColumn(int column) override;
   Register ReadRow() override;
+  double EstimateRemainingRowCount(bool is_backward, Key end_key) override;
   void Insert(const Register* rowid, Key fields, bool is_uncertain) override;
   void Delete() override;
   void Clear() override;

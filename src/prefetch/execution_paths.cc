@@ -1,26 +1,40 @@
 #include "prefetch/execution_paths.h"
 
-#include <algorithm>
-#include <cstring>
+#include <bit>
 
 namespace coldpage {
 namespace {
 
-// Further branches are followed one way only.
-constexpr size_t kMaxWaitingPathCount = 32;
-constexpr size_t kMaxWaitingRegisterCount = 1 << 16;
+constexpr size_t kMaxSavedRegisterCount = 1 << 16;  // Bounds the memory of the waiting paths.
 
 }  // namespace
 
-ExecutionPaths::ExecutionPaths(const Routine& routine) : routine_(routine) {
+ExecutionPaths::ExecutionPaths(const Routine& routine) : saved_masks_(routine.register_count) {
   Register unassigned = Register::CreateUnknown(1);
   unassigned.is_assigned = false;
-  current_.registers.assign(routine.register_count, unassigned);
+  registers_.assign(routine.register_count, unassigned);
+  for (const int index : routine.shared_registers) saved_masks_[index] = ~PathMask{0};
 }
 
-ExecutionPath* ExecutionPaths::FindFirstWaiting(int context) {
-  ExecutionPath* first = nullptr;
-  for (ExecutionPath& path : waiting_) {
+std::vector<Location> ExecutionPaths::ListLocations() const {
+  std::vector<Location> locations = {{current_.address, current_.context}};
+  for (PathMask mask = waiting_mask_; mask != 0; mask &= mask - 1) {
+    locations.push_back(waiting_[std::countr_zero(mask)]);
+  }
+  return locations;
+}
+
+void ExecutionPaths::SaveRegister(int index) {
+  for (PathMask mask = waiting_mask_ & ~saved_masks_[index]; mask != 0; mask &= mask - 1) {
+    waiting_[std::countr_zero(mask)].saved_registers.emplace_back(index, registers_[index]);
+  }
+  saved_masks_[index] |= waiting_mask_;
+}
+
+ExecutionPaths::WaitingPath* ExecutionPaths::FindFirstWaiting(int context) {
+  WaitingPath* first = nullptr;
+  for (PathMask mask = waiting_mask_; mask != 0; mask &= mask - 1) {
+    WaitingPath& path = waiting_[std::countr_zero(mask)];
     if (path.context == context && (first == nullptr || path.address < first->address)) {
       first = &path;
     }
@@ -28,72 +42,67 @@ ExecutionPath* ExecutionPaths::FindFirstWaiting(int context) {
   return first;
 }
 
-void ExecutionPaths::MergeInto(ExecutionPath& target, const ExecutionPath& source) const {
-  for (size_t index = 0; index < target.registers.size(); ++index) {
-    Register& value = target.registers[index];
-    // Most registers are unchanged copies. A difference in padding only takes the slower path.
-    // NOLINTNEXTLINE(bugprone-suspicious-memory-comparison)
-    if (std::memcmp(&value, &source.registers[index], sizeof(Register)) == 0) continue;
-    if (std::ranges::count(routine_.shared_registers, static_cast<int>(index)) != 0) continue;
-    value = MergeRegisters(value, source.registers[index]);
+void ExecutionPaths::Absorb(WaitingPath& path) {
+  copied_register_count_ += path.saved_registers.size();
+  for (const auto& [index, saved] : path.saved_registers) {
+    Register& value = GetMutableRegister(index);
+    value = MergeRegisters(value, saved);
   }
+  current_.probability += path.probability;
+  Remove(path);
 }
 
-void ExecutionPaths::SwitchTo(ExecutionPath& path) {
-  for (const int index : routine_.shared_registers)
-    path.registers[index] = current_.registers[index];
-  std::swap(current_, path);
+void ExecutionPaths::SwitchTo(WaitingPath& path) {
+  copied_register_count_ += path.saved_registers.size();
+  for (auto& [index, saved] : path.saved_registers) std::swap(GetMutableRegister(index), saved);
+  std::swap<ExecutionPath>(current_, path);
 }
 
-void ExecutionPaths::Remove(ExecutionPath& path) {
-  free_registers_.push_back(std::move(path.registers));
-  std::swap(path, waiting_.back());
-  waiting_.pop_back();
+void ExecutionPaths::Remove(WaitingPath& path) {
+  for (const auto& [index, saved] : path.saved_registers) saved_masks_[index] &= ~GetMask(path);
+  path.saved_registers.clear();
+  waiting_mask_ &= ~GetMask(path);
 }
 
 void ExecutionPaths::Fork(int address, double share) {
   const Location location{address, current_.context};
-  auto path =
-      std::ranges::find_if(waiting_, [&](const Location& other) { return other == location; });
-  if (path != waiting_.end()) {
-    MergeInto(*path, current_);
-  } else {
-    if (waiting_.size() >= kMaxWaitingPathCount ||
-        waiting_.size() * current_.registers.size() > kMaxWaitingRegisterCount) {
-      return;
-    }
-    path = waiting_.insert(waiting_.end(), {location, 0});
-    if (!free_registers_.empty()) {
-      path->registers = std::move(free_registers_.back());
-      free_registers_.pop_back();
-    }
-    path->registers = current_.registers;
+  PathMask mask = waiting_mask_;
+  while (mask != 0 && location != waiting_[std::countr_zero(mask)]) mask &= mask - 1;
+  const size_t path_index = mask != 0 ? std::countr_zero(mask) : std::countr_one(waiting_mask_);
+  if (path_index == kMaxWaitingPathCount ||
+      path_index * registers_.size() > kMaxSavedRegisterCount) {
+    return;
   }
-  path->probability += current_.probability * share;
+  WaitingPath& path = waiting_[path_index];
+  if (mask == 0) static_cast<ExecutionPath&>(path) = {location, 0};
+  waiting_mask_ |= GetMask(path);
+  copied_register_count_ += path.saved_registers.size();
+  for (auto& [index, saved] : path.saved_registers) {
+    saved = MergeRegisters(saved, registers_[index]);
+  }
+  path.probability += current_.probability * share;
   current_.probability *= 1 - share;
 }
 
 void ExecutionPaths::Reschedule() {
-  while (ExecutionPath* path = FindFirstWaiting(current_.context)) {
+  while (WaitingPath* path = FindFirstWaiting(current_.context)) {
     if (path->address > current_.address) return;
     if (path->address < current_.address) {
       SwitchTo(*path);
-      continue;
+    } else {
+      Absorb(*path);
     }
-    MergeInto(current_, *path);
-    current_.probability += path->probability;
-    Remove(*path);
   }
 }
 
 void ExecutionPaths::LeaveContext(Location target) {
-  ExecutionPath* remaining = FindFirstWaiting(current_.context);
+  WaitingPath* remaining = FindFirstWaiting(current_.context);
   static_cast<Location&>(current_) = target;
   if (remaining != nullptr) SwitchTo(*remaining);
 }
 
 bool ExecutionPaths::EndCurrent() {
-  ExecutionPath* next = FindFirstWaiting(current_.context);
+  WaitingPath* next = FindFirstWaiting(current_.context);
   if (next == nullptr) return false;
   next->probability += current_.probability;
   SwitchTo(*next);
@@ -102,16 +111,14 @@ bool ExecutionPaths::EndCurrent() {
 }
 
 void ExecutionPaths::AbsorbPathsBefore(int address) {
-  for (ExecutionPath* path = FindFirstWaiting(current_.context);
+  for (WaitingPath* path = FindFirstWaiting(current_.context);
        path != nullptr && path->address < address; path = FindFirstWaiting(current_.context)) {
-    MergeInto(current_, *path);
-    current_.probability += path->probability;
-    Remove(*path);
+    Absorb(*path);
   }
 }
 
 void ExecutionPaths::DiscardContext(int context) {
-  while (ExecutionPath* path = FindFirstWaiting(context)) {
+  while (WaitingPath* path = FindFirstWaiting(context)) {
     current_.probability += path->probability;
     Remove(*path);
   }

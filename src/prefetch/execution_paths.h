@@ -2,8 +2,11 @@
 
 // A branch on an unknown value is followed both ways. The path with the lowest address runs first,
 // and paths that reach the same address merge, so the cost of a branch ends where its two sides
-// meet. Paths have their own registers, and share their cursors.
+// meet. Paths share their cursors. A waiting path stores only the registers that were written since
+// it last ran, so a branch costs time in proportion to those writes and not to the register count.
 
+#include <array>
+#include <utility>
 #include <vector>
 
 #include "prefetch/program.h"
@@ -17,10 +20,12 @@ struct Location {
   bool operator==(const Location&) const = default;
 };
 
+// Of an equality or pattern test on an unknown value. A column with few values has a section.
+inline constexpr double kMatchProbability = 1.0 / 1024;
+
 struct ExecutionPath : Location {
   // Of reaching this location. Zero on a path that is possible and not expected.
   double probability = 1;
-  std::vector<Register> registers;
 };
 
 class ExecutionPaths {
@@ -28,7 +33,19 @@ class ExecutionPaths {
   explicit ExecutionPaths(const Routine& routine);
 
   ExecutionPath& GetCurrent() { return current_; }
-  bool HasWaitingPaths() const { return !waiting_.empty(); }
+  bool HasWaitingPaths() const { return waiting_mask_ != 0; }
+  // Returns the locations of all paths, the current one first.
+  std::vector<Location> ListLocations() const;
+
+  // The registers of the current path.
+  Key GetRegisters() const { return registers_; }
+  // The result must not be written after a call that forks or switches paths.
+  Register& GetMutableRegister(int index) {
+    if ((waiting_mask_ & ~saved_masks_[index]) != 0) SaveRegister(index);
+    return registers_[index];
+  }
+  // Returns how many registers were merged or exchanged since the last call.
+  size_t TakeCopiedRegisterCount() { return std::exchange(copied_register_count_, 0); }
 
   // Adds a copy of the current path at `address`, with `share` of its probability.
   void Fork(int address, double share);
@@ -44,16 +61,31 @@ class ExecutionPaths {
   void DiscardContext(int context);
 
  private:
-  // Returns the waiting path of `context` with the lowest address, or null.
-  ExecutionPath* FindFirstWaiting(int context);
-  void MergeInto(ExecutionPath& target, const ExecutionPath& source) const;
-  void SwitchTo(ExecutionPath& path);
-  void Remove(ExecutionPath& path);
+  using PathMask = uint32_t;  // One bit for each element of `waiting_`.
+  // Further branches are followed one way only.
+  static constexpr size_t kMaxWaitingPathCount = 32;
 
-  const Routine& routine_;
+  struct WaitingPath : ExecutionPath {
+    std::vector<std::pair<int, Register>> saved_registers;  // With their indexes.
+  };
+
+  PathMask GetMask(const WaitingPath& path) const {
+    return PathMask{1} << (&path - waiting_.data());
+  }
+  // Copies the register to the waiting paths that still share it with the current one.
+  void SaveRegister(int index);
+  // Returns the waiting path of `context` with the lowest address, or null.
+  WaitingPath* FindFirstWaiting(int context);
+  void Absorb(WaitingPath& path);
+  void SwitchTo(WaitingPath& path);
+  void Remove(WaitingPath& path);
+
   ExecutionPath current_;
-  std::vector<ExecutionPath> waiting_;
-  std::vector<std::vector<Register>> free_registers_;
+  std::vector<Register> registers_;
+  std::vector<PathMask> saved_masks_;  // By register: the paths that need no copy of it.
+  PathMask waiting_mask_ = 0;
+  size_t copied_register_count_ = 0;
+  std::array<WaitingPath, kMaxWaitingPathCount> waiting_;
 };
 
 }  // namespace coldpage

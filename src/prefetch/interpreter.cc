@@ -16,15 +16,11 @@ constexpr int kNullEqualityFlag = 0x80;
 constexpr int kPermuteFlag = 0x01;
 
 constexpr size_t kMaxTriggerDepth = 8;
-// Several outer joins have exponentially many combinations of null rows.
-constexpr int kMaxNestedNullRowCount = 256;
-constexpr double kCertainProbability = 1 - 1e-9;
+// Seeks often return to the same pages, so a small sample overestimates the rest. A choice that is
+// repeated after each interval can wait for a larger one, at a cost of the inverse of this factor.
+constexpr double kMaxPeriodicExtrapolationFactor = 10;
+constexpr double kMaxFinalExtrapolationFactor = 1e5;
 constexpr size_t kRegistersPerStep = 8;
-// Lookahead covers filters that are up to this many times more selective than assumed.
-constexpr double kLookaheadFactor = 64;
-// Of an equality or pattern test on an unknown value. A column with few values has a section.
-constexpr double kMatchProbability = 1.0 / 1024;
-constexpr double kMaxSearchProbability = 16 * kMatchProbability;  // Of several joined by OR.
 
 Truth TestOrder(Opcode opcode, std::partial_ordering order) {
   if (order == std::partial_ordering::unordered) return Truth::kUnknown;
@@ -33,54 +29,62 @@ Truth TestOrder(Opcode opcode, std::partial_ordering order) {
   return ToTruth(opcode == kNe || opcode == kGt || opcode == kGe);
 }
 
-// A counter keeps the fraction of a row that it has counted in `real`.
-void Decrement(Register& counter, double row_count) {
-  counter.real += row_count;
-  const auto whole_count = static_cast<int64_t>(std::min(counter.real + 1e-9, 1e15));
-  counter.real -= static_cast<double>(whole_count);
-  counter.integer -= std::min(whole_count, counter.integer);
-}
-
 }  // namespace
-
-Interpreter::Frame::Frame(const Routine& routine, int parameter_base)
-    : routine(routine),
-      parameter_base(parameter_base),
-      paths(routine),
-      cursors(routine.cursor_count),
-      has_run_once(routine.instructions.size()) {}
 
 Interpreter::Interpreter(const Program& program, PassContext& pass)
     : program_(program),
       pass_(pass),
       view_(pass.view),
       values_(pass.view.GetValues()),
-      frame_(&frames_.emplace_back(program.routines[0], 0)) {}
+      frame_(&frames_.emplace_back(program.routines[0], 0)),
+      first_step_(view_.GetStepCount()) {}
 
 bool Interpreter::Run(uint64_t max_step_count, size_t max_new_page_count) {
+  last_run_ = {view_.GetStepCount(), view_.GetAbsentPages().size()};
   while (frame_ != nullptr && view_.GetStepCount() < max_step_count &&
          view_.GetNewPageCount() < max_new_page_count && !view_.IsFull()) {
-    view_.AddSteps(1);
-    if (!tree_reads_.empty()) {
-      ContinueTreeReads();
-      continue;
-    }
-    if (frame_->paths.HasWaitingPaths()) frame_->paths.Reschedule();
-    const auto address = static_cast<size_t>(GetPath().address++);
-    if (address >= frame_->routine.instructions.size()) {
-      Halt();
-      continue;
-    }
-    const Instruction& instruction = frame_->routine.instructions[address];
-    if (instruction.opcode >= kOpenTree) {
-      ExecuteCursor(instruction);
-    } else if (instruction.opcode >= kInteger) {
-      ExecuteValue(instruction);
-    } else {
-      ExecuteControl(instruction);
-    }
+    const uint64_t first_step = view_.GetStepCount();
+    const double probability = GetPath().probability;
+    ExecuteStep();
+    last_run_.probable_step_count +=
+        probability * static_cast<double>(view_.GetStepCount() - first_step);
   }
+  view_.SetReadProbability(1);
   return frame_ == nullptr;
+}
+
+void Interpreter::ExecuteStep() {
+  view_.AddSteps(1);
+  if (!tree_reads_.empty()) return ContinueTreeReads();
+  if (frame_->paths.HasWaitingPaths()) {
+    frame_->paths.Reschedule();
+    view_.AddSteps(frame_->paths.TakeCopiedRegisterCount());
+  }
+  const auto address = static_cast<size_t>(GetPath().address++);
+  if (address >= frame_->routine.instructions.size()) return Halt();
+  const Instruction& instruction = frame_->routine.instructions[address];
+  if (instruction.opcode >= kOpenTree) {
+    view_.SetReadProbability(GetPath().probability);
+    ExecuteCursor(instruction);
+  } else if (instruction.opcode >= kInteger) {
+    ExecuteValue(instruction);
+  } else {
+    ExecuteControl(instruction);
+  }
+}
+
+PlanCosts Interpreter::EstimateCosts(const Instruction* limit) {
+  const bool is_unfilled = limit != nullptr && frame_->limits[limit->p1].certain_row_count == 0;
+  const uint64_t step_count = view_.GetStepCount();
+  RemainingWork work = EstimateRemainingWork(program_, frames_, view_, step_count - first_step_,
+                                             is_unfilled ? limit : nullptr);
+  if (!tree_reads_.empty()) work.is_complete = false;
+  const uint64_t sample_step_count = step_count - last_run_.first_step;
+  return {view_,
+          std::move(work),
+          {view_.GetAbsentPages().subspan(last_run_.first_page_index), sample_step_count,
+           last_run_.probable_step_count / static_cast<double>(sample_step_count + 1),
+           limit == nullptr ? kMaxPeriodicExtrapolationFactor : kMaxFinalExtrapolationFactor}};
 }
 
 void Interpreter::Halt() {
@@ -92,7 +96,6 @@ void Interpreter::Halt() {
 void Interpreter::JumpIf(Truth condition, int target, double share) {
   if (condition == Truth::kTrue) GetPath().address = target;
   if (condition != Truth::kUnknown) return;
-  view_.AddSteps(GetPath().registers.size() / kRegistersPerStep);
   frame_->paths.Fork(target, share);
 }
 
@@ -150,7 +153,7 @@ void Interpreter::ExecuteControl(const Instruction& instruction) {
                     instruction.guards_seek ? 0 : 0.5);
     }
     case kMustBeInt: {
-      Register& value = GetRegister(p1);
+      Register& value = GetMutableRegister(p1);
       values_.ApplyAffinity(value, 'C');
       return JumpIf(ToTruth(p2 != 0 && value.IsExact() && !value.IsInteger()), p2);
     }
@@ -172,15 +175,15 @@ void Interpreter::ExecuteCall(const Instruction& instruction) {
   }
   if (opcode == kParam) {
     if (frames_.size() < 2) return;
-    const std::vector<Register>& caller = frames_[frames_.size() - 2].paths.GetCurrent().registers;
+    const Key caller = frames_[frames_.size() - 2].paths.GetRegisters();
     const size_t index = frame_->parameter_base + instruction.p1;
-    GetRegister(instruction.p2) =
+    GetMutableRegister(instruction.p2) =
         index < caller.size() ? caller[index] : Register::CreateUnknown(1);
     return;
   }
   Location& saved = frame_->return_locations[instruction.p1];
   if (opcode == kGosub) {
-    GetRegister(instruction.p1) = Register::CreateUnknown(0);
+    GetMutableRegister(instruction.p1) = Register::CreateUnknown(0);
     saved = std::exchange(static_cast<Location&>(path), {instruction.p2, instruction.p2});
   } else if (opcode == kReturn) {
     // Window functions load a return address with Integer. An inline subroutine has none.
@@ -247,96 +250,6 @@ void Interpreter::ExecuteVectorComparison(const Instruction& instruction) {
                                            GetRegister(instruction.p2 + offset),
                                            instruction.key_info, column);
   }
-}
-
-double Interpreter::GetLoopRowCount(const Instruction& instruction) {
-  double row_count = 1;
-  for (const int cursor_number : instruction.loop_cursors) {
-    const Cursor* cursor = frame_->cursors[cursor_number].get();
-    if (cursor != nullptr && !cursor->is_null_row) row_count *= cursor->row_count;
-  }
-  return row_count;
-}
-
-double Interpreter::CountRow(const Instruction& instruction, Register& counter) {
-  const double probability = GetPath().probability;
-  const double row_count = GetLoopRowCount(instruction);
-  // An unexpected path repeats a row that was counted, unless no expected path yields rows.
-  if (probability == 0 && counter.has_counted_row) return 0;
-  counter.has_counted_row = counter.has_counted_row || probability > 0;
-  if (probability >= kCertainProbability) return row_count;
-  const double selectivity = view_.GetOptions().assumed_selectivity;
-  return row_count > selectivity ? row_count * selectivity : row_count;
-}
-
-// The filter may pass fewer rows than assumed, and more rows cost far less than another round.
-bool Interpreter::ContinuesPastLimit(const Instruction& instruction, double counted_row_count) {
-  const bool is_certain = GetPath().probability >= kCertainProbability;
-  Lookahead& lookahead = lookaheads_[&instruction];
-  const double row_count = GetLoopRowCount(instruction);
-  if (GetRegister(instruction.p1).integer > 0) {
-    lookahead.is_search = lookahead.is_search && GetPath().probability <= kMaxSearchProbability;
-    if (is_certain) return false;
-    lookahead.uncertain_row_count += row_count * kLookaheadFactor;
-    lookahead.certain_row_count += counted_row_count;
-    return false;
-  }
-  // A search can find its rows anywhere, or none.
-  if (std::exchange(lookahead.is_search, false) && GetPath().probability <= kMaxSearchProbability &&
-      !instruction.loop_cursors.empty()) {
-    GetCursor(instruction.loop_cursors.front()).PredictRestOfScan();
-  }
-  double& remaining_count =
-      is_certain ? lookahead.certain_row_count : lookahead.uncertain_row_count;
-  const bool has_remaining_rows = remaining_count > 0;
-  remaining_count = std::max(remaining_count - row_count, 0.0);
-  return has_remaining_rows && view_.ExtendLookahead();
-}
-
-void Interpreter::ExecuteCounter(const Instruction& instruction) {
-  Register& counter = GetRegister(instruction.p1);
-  const int target = instruction.p2;
-  if (instruction.opcode == kIfPos && instruction.p3 == 0) {
-    // Usually the flag that an outer join found a row. It is expected to be set.
-    if (counter.IsInteger()) return JumpIf(ToTruth(counter.integer > 0), target);
-    const bool skips_null_row =
-        GetPath().probability == 0 && ++nested_null_row_count_ > kMaxNestedNullRowCount;
-    return JumpIf(skips_null_row ? Truth::kTrue : Truth::kUnknown, target, 1);
-  }
-  if (instruction.opcode == kIfNotZero) {
-    // A row that may not exist must not displace another from a top-N sorter.
-    if (GetPath().probability < kCertainProbability) return JumpIf(Truth::kTrue, target);
-    JumpIf(ToTruth(!counter.IsInteger() || counter.integer != 0), target);
-  }
-  if (!counter.IsInteger() || counter.integer <= 0) return;
-  double row_count = CountRow(instruction, counter);
-  if (instruction.opcode == kIfPos) {
-    // OFFSET ends as early as it can, and LIMIT as late as it can.
-    const double max_row_count = std::max(2 * GetLoopRowCount(instruction) - 1, 1.0);
-    const double skipped_count = std::min(max_row_count, static_cast<double>(counter.integer));
-    if (GetPath().probability < kCertainProbability) row_count = 0;
-    uncounted_row_count_ += std::max(skipped_count - row_count, 0.0);
-    const bool is_ordered = std::ranges::all_of(instruction.loop_cursors, [&](int cursor_number) {
-      return GetCursor(cursor_number).IsOrdered();
-    });
-    Decrement(counter, skipped_count);
-    return JumpIf(ToTruth(is_ordered && skipped_count == max_row_count), target);
-  }
-  const double repaid_count = std::min(row_count, uncounted_row_count_);
-  uncounted_row_count_ -= repaid_count;
-  const bool can_be_last = counter.integer == 1;
-  Decrement(counter, row_count - repaid_count);
-  if (instruction.opcode != kDecrJumpZero) return;
-  if (ContinuesPastLimit(instruction, row_count)) {
-    // The next row that counts ends the LIMIT again.
-    counter.integer = 1;
-    counter.real = 1 - 1e-6;
-  }
-  if (counter.integer == 0) frame_->paths.AbsorbPathsBefore(target);
-  JumpIf(counter.integer == 0 ? Truth::kTrue
-         : can_be_last        ? Truth::kUnknown
-                              : Truth::kFalse,
-         target, 0);
 }
 
 }  // namespace coldpage

@@ -8,8 +8,7 @@
 #include <set>
 #include <vector>
 
-#include "prefetch/cursor.h"
-#include "prefetch/execution_paths.h"
+#include "prefetch/lookahead.h"
 #include "prefetch/planner_connection.h"
 #include "prefetch/tree_path.h"
 
@@ -22,6 +21,7 @@ struct PassContext {
   PageView& view;
   PlannerConnection& connection;
   VirtualTables& virtual_tables;
+  Lookahead lookahead{view};
   Register last_insert_rowid = Register::CreateUnknown(1);
 };
 
@@ -33,25 +33,15 @@ class Interpreter {
   // Continues until the view reaches `max_step_count` or `max_new_page_count`, or is full.
   // Returns true when the program has ended.
   bool Run(uint64_t max_step_count, size_t max_new_page_count);
+  // Extrapolates from the last Run. Requires that the program has not ended. `limit` is the LIMIT
+  // instruction, if any, whose loop would otherwise end now.
+  PlanCosts EstimateCosts(const Instruction* limit = nullptr);
 
  private:
-  struct RowSet {
-    std::set<int64_t> rowids;
-    std::optional<Register> unknown_rowid;
-  };
-
-  // The state of the main program, or of one call of a trigger.
-  struct Frame {
-    Frame(const Routine& routine, int parameter_base);
-
-    const Routine& routine;
-    int parameter_base;  // The caller's register that Param counts from.
-    ExecutionPaths paths;
-    std::vector<std::unique_ptr<Cursor>> cursors;
-    std::map<int, Location> return_locations;      // By register.
-    std::map<int, std::vector<Register>> records;  // The output of each MakeRecord, by address.
-    std::map<int, RowSet> row_sets;                // By register.
-    std::vector<bool> has_run_once;                // By address.
+  struct RunStatistics {
+    uint64_t first_step = 0;
+    size_t first_page_index = 0;     // In PageView::GetAbsentPages.
+    double probable_step_count = 0;  // Each step is weighted by the probability of its path.
   };
 
   // A tree that one instruction reads as a whole.
@@ -61,29 +51,27 @@ class Interpreter {
     bool reads_overflow = true;
   };
 
-  // The rows that may still be followed past the estimated end of a LIMIT.
-  struct Lookahead {
-    double uncertain_row_count = 0;
-    double certain_row_count = 0;  // These replace the uncertain rows that the LIMIT counted.
-    bool is_search = true;         // Each row so far is unlikely to pass its filter.
-  };
-
   // interpreter.cc: control flow.
+  void ExecuteStep();
   void ExecuteControl(const Instruction& instruction);
   void ExecuteCall(const Instruction& instruction);
   void ExecuteComparison(const Instruction& instruction);
   void ExecuteVectorComparison(const Instruction& instruction);
-  void ExecuteCounter(const Instruction& instruction);
   void Halt();
   // Jumps to `target` if `condition` holds. If it is unknown, `share` of the probability jumps.
   void JumpIf(Truth condition, int target, double share = 0.5);
+
+  // interpreter_counters.cc
+  void ExecuteCounter(const Instruction& instruction);
+  void ExecuteOffset(const Instruction& instruction, Register& counter);
+  void ExecuteLimit(const Instruction& instruction, Register& counter);
   // Returns the product of the row counts of the loops around `instruction`.
   double GetLoopRowCount(const Instruction& instruction);
-  // Returns how many rows the current one counts as against `counter`.
-  double CountRow(const Instruction& instruction, Register& counter);
-  // Returns whether to follow a loop beyond the row that is estimated to be the last of its LIMIT.
-  // The current row has counted as `counted_row_count` rows.
-  bool ContinuesPastLimit(const Instruction& instruction, double counted_row_count);
+  // Returns whether SQLite is known to reach `instruction` with the current rows of its loops.
+  bool IsRowCertain(const Instruction& instruction);
+  // Returns whether to follow the loops of a LIMIT that may already be filled. Ends the program if
+  // it predicts all pages that the program can reach.
+  bool ShouldLookAhead(const Instruction& instruction, const LimitProgress& limit);
 
   // interpreter_values.cc
   void ExecuteValue(const Instruction& instruction);
@@ -108,20 +96,26 @@ class Interpreter {
   void ContinueTreeReads();
 
   ExecutionPath& GetPath() { return frame_->paths.GetCurrent(); }
-  Register& GetRegister(int index) { return GetPath().registers[index]; }
-  Key GetRegisters(int first, int count) { return Key(GetPath().registers).subspan(first, count); }
+  const Register& GetRegister(int index) { return frame_->paths.GetRegisters()[index]; }
+  Register& GetMutableRegister(int index) { return frame_->paths.GetMutableRegister(index); }
+  Key GetRegisters(int first, int count) {
+    return frame_->paths.GetRegisters().subspan(first, count);
+  }
   Register ConvertConstant(const SqlValue& value);
 
   const Program& program_;
   PassContext& pass_;
   PageView& view_;
   ValueContext& values_;
-  std::deque<Frame> frames_;
-  Frame* frame_ = nullptr;  // The last of `frames_`, or null after the program has ended.
+  std::deque<InterpreterFrame> frames_;
+  InterpreterFrame* frame_ =
+      nullptr;  // The last of `frames_`, or null after the program has ended.
   std::partial_ordering last_order_ = std::partial_ordering::unordered;
   // Rows that OFFSET skipped although they may not exist. LIMIT lasts that much longer.
   double uncounted_row_count_ = 0;
-  std::map<const Instruction*, Lookahead> lookaheads_;  // By LIMIT counter.
+  std::set<const Instruction*> costed_limits_;  // The LIMITs whose completion cost was estimated.
+  const uint64_t first_step_;  // The view's step count at the start of the program.
+  RunStatistics last_run_;
   int nested_null_row_count_ = 0;
   bool has_key_violation_ = false;  // A foreign key violation may be outstanding.
   std::deque<TreeRead> tree_reads_;

@@ -17,7 +17,6 @@ using enum Opcode;
 
 // Flags in P5 of OpenRead and Column, and in P2 of Delete.
 constexpr int kSeekEqualityFlag = 0x02;
-constexpr int kRootIsRegisterFlag = 0x10;
 constexpr int kTypeofArgumentFlag = 0x80;
 constexpr int kLastRowidFlag = 0x20;
 constexpr int kNoopFlag = 0x40;
@@ -54,15 +53,18 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
   switch (opcode) {
     case kColumn:
     case kVColumn:
-      GetRegister(p3) = ReadColumn(instruction);
+      GetMutableRegister(p3) = ReadColumn(instruction);
       break;
     case kRowid:
-      GetRegister(p2) = instruction.is_relevant ? ReadRowid(p1) : Register::CreateUnknown(1);
+      GetMutableRegister(p2) = instruction.is_relevant ? ReadRowid(p1) : Register::CreateUnknown(1);
       break;
     case kNext:
     case kPrev:
       if (cursor.is_null_row || cursor.Advance(opcode == kPrev) == Truth::kFalse) break;
-      if (cursor.is_row_uncertain) JumpIf(Truth::kUnknown, GetPath().address - 1);
+      ++cursor.loop_iteration_count;
+      if (cursor.is_row_uncertain) {
+        JumpIf(Truth::kUnknown, GetPath().address - 1, 1 - cursor.uncertain_row_probability);
+      }
       return JumpIf(Truth::kTrue, p2);
     case kSeekRowid:
     case kFound:
@@ -79,7 +81,7 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
       // The test reads only the root page. An empty table just makes the rest of the loop cheap.
       break;
     case kIfNullRow:
-      if (cursor.is_null_row) GetRegister(p3) = Value::CreateNull();
+      if (cursor.is_null_row) GetMutableRegister(p3) = Value::CreateNull();
       return JumpIf(ToTruth(cursor.is_null_row), p2);
     case kNullRow:
       cursor.is_null_row = true;
@@ -87,10 +89,10 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
     case kRowData:
     case kSorterData:
       GetCursor(p1).PredictColumn(INT_MAX);
-      GetRegister(p2) = cursor.ReadRow();
+      GetMutableRegister(p2) = cursor.ReadRow();
       break;
     case kSequence:
-      GetRegister(p2) = Value::CreateInteger(cursor.sequence_number++);
+      GetMutableRegister(p2) = Value::CreateInteger(cursor.sequence_number++);
       break;
     case kSequenceTest:
       return JumpIf(ToTruth(cursor.sequence_number++ == 0), p2);
@@ -98,7 +100,7 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
       return cursor.Clear();
     case kVFilter: {
       // The plan number and the argument count precede the arguments.
-      const Key rest = Key(GetPath().registers).subspan(p3 + 2);
+      const Key rest = frame_->paths.GetRegisters().subspan(p3 + 2);
       const Key arguments = rest.first(std::min<size_t>(GetRegister(p3 + 1).integer, rest.size()));
       return StartLoop(instruction, cursor.Filter(static_cast<int>(GetRegister(p3).integer),
                                                   instruction.text, arguments));
@@ -110,9 +112,8 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
 
 void Interpreter::OpenCursor(const Instruction& instruction) {
   std::unique_ptr<Cursor>& cursor = frame_->cursors[instruction.p1];
-  const bool is_main_tree = instruction.p3 == 0 && (instruction.p5 & kRootIsRegisterFlag) == 0;
   view_.AddSteps(4);
-  if (instruction.opcode == kOpenTree && is_main_tree) {
+  if (instruction.opcode == kOpenTree && GetOpenedRootPage(instruction) != 0) {
     cursor = std::make_unique<TreeCursor>(view_, instruction.p2, instruction.key_info,
                                           instruction.is_relevant);
     cursor->has_equality_seeks = (instruction.p5 & kSeekEqualityFlag) != 0;
@@ -130,10 +131,13 @@ void Interpreter::OpenCursor(const Instruction& instruction) {
 }
 
 void Interpreter::StartLoop(const Instruction& instruction, Truth has_row) {
+  Cursor& cursor = *frame_->cursors[instruction.p1];
+  cursor.loop_start_step = view_.GetStepCount();
+  cursor.loop_iteration_count = 1;
   if (instruction.p2 != 0) JumpIf(Negate(has_row), instruction.p2, 0);
-  if (has_row != Truth::kFalse && frame_->cursors[instruction.p1]->is_row_uncertain &&
-      instruction.loop_end != 0 && instruction.p2 != 0) {
-    JumpIf(Truth::kUnknown, instruction.loop_end);
+  if (has_row != Truth::kFalse && cursor.is_row_uncertain && instruction.loop_end != 0 &&
+      instruction.p2 != 0) {
+    JumpIf(Truth::kUnknown, instruction.loop_end, 1 - cursor.uncertain_row_probability);
   }
 }
 
@@ -203,6 +207,7 @@ void Interpreter::ExecuteRangeTest(const Instruction& instruction) {
       instructions[std::min<size_t>(GetPath().address, instructions.size() - 1)];
   if (next.opcode == kDelete && next.p1 == instruction.p1 && (is_unknown || !cursor.IsOrdered())) {
     // A top-N sorter keeps every row once it cannot tell which one to drop.
+    ++cursor.excess_row_count;
     return JumpIf(Truth::kTrue, GetPath().address + 1);
   }
   if (!cursor.IsOrdered() && instruction.loop_end != 0) {
@@ -254,7 +259,7 @@ void Interpreter::ExecuteWrite(const Instruction& instruction) {
   const bool is_uncertain = GetPath().probability < 1;
   switch (instruction.opcode) {
     case kNewRowid:
-      GetRegister(p2) = GetCursor(p1).CreateRowid();
+      GetMutableRegister(p2) = GetCursor(p1).CreateRowid();
       break;
     case kInsert:
       GetCursor(p1).Insert(&GetRegister(p3), GetRegister(p2).GetFields(), is_uncertain);
@@ -280,7 +285,7 @@ void Interpreter::ExecuteWrite(const Instruction& instruction) {
 
 void Interpreter::StartTreeReads(const Instruction& instruction) {
   if (instruction.opcode == kCount) {
-    GetRegister(instruction.p2) = Register::CreateUnknown(1);
+    GetMutableRegister(instruction.p2) = Register::CreateUnknown(1);
     const auto* cursor = dynamic_cast<TreeCursor*>(&GetCursor(instruction.p1));
     if (cursor != nullptr && instruction.p3 == 0) {
       tree_reads_.push_back({.root_page = cursor->GetRootPage(), .reads_overflow = false});

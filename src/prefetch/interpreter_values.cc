@@ -35,8 +35,7 @@ Register Interpreter::ConvertConstant(const SqlValue& value) {
 void Interpreter::ExecuteValue(const Instruction& instruction) {
   const auto [p1, p2, p3] = std::tuple(instruction.p1, instruction.p2, instruction.p3);
   const Opcode opcode = instruction.opcode;
-  Register* const registers = GetPath().registers.data();
-  Register& output = registers[instruction.GetOutputRegister()];
+  Register& output = GetMutableRegister(instruction.GetOutputRegister());
   switch (opcode) {
     case kInteger:
       output = CreateInteger(p1);
@@ -54,7 +53,9 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
       [[fallthrough]];
     case kNull:
       view_.AddSteps(std::max(p3 - p2, 0) / kAssignedRegistersPerStep);
-      std::fill(registers + p2, registers + std::max(p2, p3) + 1, Value::CreateNull());
+      for (int index = p2; index <= std::max(p2, p3); ++index) {
+        GetMutableRegister(index) = Value::CreateNull();
+      }
       break;
     case kSoftNull:
       output = Value::CreateNull();
@@ -62,25 +63,27 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
     case kMove:
     case kCopy:
       view_.AddSteps(std::max(p3, 0) / kAssignedRegistersPerStep);
-      for (int offset = 0; offset <= p3; ++offset) registers[p2 + offset] = registers[p1 + offset];
+      for (int offset = 0; offset <= p3; ++offset) {
+        GetMutableRegister(p2 + offset) = GetRegister(p1 + offset);
+      }
       break;
     case kAddImm:
-      registers[p1] = values_.ComputeBinary(kAdd, registers[p1], CreateInteger(p2));
+      GetMutableRegister(p1) = values_.ComputeBinary(kAdd, GetRegister(p1), CreateInteger(p2));
       break;
     case kRealAffinity:
-      if (registers[p1].IsInteger()) registers[p1] = values_.Cast(registers[p1], 'E');
+      if (GetRegister(p1).IsInteger()) GetMutableRegister(p1) = values_.Cast(GetRegister(p1), 'E');
       break;
     case kCast:
-      registers[p1] = values_.Cast(registers[p1], static_cast<char>(p2));
+      GetMutableRegister(p1) = values_.Cast(GetRegister(p1), static_cast<char>(p2));
       break;
     case kIsTrue:
     case kNot: {
-      const Truth truth = values_.TestValue(registers[p1]);
+      const Truth truth = values_.TestValue(GetRegister(p1));
       const int inversion = opcode == kNot ? 1 : instruction.count;
       if (truth == Truth::kUnknown) {
-        output = Register::CreateUnknown(registers[p1].round_count);
-      } else if (registers[p1].IsNull()) {
-        output = opcode == kNot ? registers[p1] : CreateInteger(p3 ^ inversion);
+        output = Register::CreateUnknown(GetRegister(p1).round_count);
+      } else if (GetRegister(p1).IsNull()) {
+        output = opcode == kNot ? GetRegister(p1) : CreateInteger(p3 ^ inversion);
       } else {
         output = CreateInteger((truth == Truth::kTrue ? 1 : 0) ^ inversion);
       }
@@ -88,33 +91,33 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
     }
     case kBitNot:
       output =
-          values_.ComputeBinary(kSubtract, CreateInteger(-1), values_.Cast(registers[p1], 'D'));
+          values_.ComputeBinary(kSubtract, CreateInteger(-1), values_.Cast(GetRegister(p1), 'D'));
       break;
     case kZeroOrNull:
-      output = registers[p1].IsNull() || registers[p3].IsNull() ? Value::CreateNull()
-                                                                : Value::CreateInteger(0);
+      output = GetRegister(p1).IsNull() || GetRegister(p3).IsNull() ? Value::CreateNull()
+                                                                    : Value::CreateInteger(0);
       break;
     case kAffinity:
       view_.AddSteps(instruction.text.size() / kAssignedRegistersPerStep);
       for (int offset = 0; offset < std::min<int>(p2, instruction.text.size()); ++offset) {
-        values_.ApplyAffinity(registers[p1 + offset], instruction.text[offset]);
+        values_.ApplyAffinity(GetMutableRegister(p1 + offset), instruction.text[offset]);
       }
       break;
     case kMakeRecord:
       return MakeRecord(instruction);
     case kOffsetLimit: {
-      const bool is_limited = registers[p1].IsInteger() && registers[p1].integer > 0;
-      const bool is_negative = registers[p3].IsInteger() && registers[p3].integer < 0;
+      const bool is_limited = GetRegister(p1).IsInteger() && GetRegister(p1).integer > 0;
+      const bool is_negative = GetRegister(p3).IsInteger() && GetRegister(p3).integer < 0;
       output = !is_limited   ? CreateInteger(-1)
-               : is_negative ? registers[p1]
-                             : values_.ComputeBinary(kAdd, registers[p1], registers[p3]);
+               : is_negative ? GetRegister(p1)
+                             : values_.ComputeBinary(kAdd, GetRegister(p1), GetRegister(p3));
       break;
     }
     case kFunction:
       return ExecuteFunction(instruction);
     case kCollSeq:
       // min() and max() report in P1 whether the current row replaced their value.
-      if (p1 != 0) registers[p1] = Register::CreateUnknown(1);
+      if (p1 != 0) GetMutableRegister(p1) = Register::CreateUnknown(1);
       break;
     case kAggStep:
     case kAggValue:
@@ -126,7 +129,7 @@ void Interpreter::ExecuteValue(const Instruction& instruction) {
       break;
     default:
       if (opcode >= kRowSetAdd) return ExecuteRowSet(instruction);
-      output = values_.ComputeBinary(opcode, registers[p2], registers[p1]);
+      output = values_.ComputeBinary(opcode, GetRegister(p2), GetRegister(p1));
   }
 }
 
@@ -138,7 +141,7 @@ void Interpreter::MakeRecord(const Instruction& instruction) {
     values_.ApplyAffinity(fields[index], instruction.text[index]);
   }
   view_.AddSteps(fields.size() / 8);
-  GetRegister(instruction.p3) = Register::CreateRecord(fields);
+  GetMutableRegister(instruction.p3) = Register::CreateRecord(fields);
 }
 
 void Interpreter::ExecuteFunction(const Instruction& instruction) {
@@ -154,7 +157,7 @@ void Interpreter::ExecuteFunction(const Instruction& instruction) {
     for (const Register& argument : arguments) view_.AddSteps(argument.bytes.size());
     result = pass_.connection.EvaluateFunction(instruction.text, arguments, values_);
   }
-  GetRegister(instruction.p3) = result;
+  GetMutableRegister(instruction.p3) = result;
 }
 
 // The accumulator holds the value so far of count(), sum(), min() and max(), and is NULL at first.
@@ -167,11 +170,11 @@ void Interpreter::ExecuteAggregate(const Instruction& instruction) {
     if (!is_final || (name == "count" && value.is_nullable)) {
       value = Register::CreateUnknown(std::max<int>(value.round_count, 1));
     }
-    GetRegister(is_final ? instruction.p1 : instruction.p3) = value;
+    GetMutableRegister(is_final ? instruction.p1 : instruction.p3) = value;
     return;
   }
   const Key arguments = GetRegisters(instruction.p2, instruction.count);
-  Register& total = GetRegister(instruction.p3);
+  Register& total = GetMutableRegister(instruction.p3);
   if (!total.is_assigned) total = Value::CreateNull();
   const Register argument = arguments.empty() ? CreateInteger(1) : arguments[0];
   const bool is_extremum = name == "min" || name == "max";
@@ -191,11 +194,11 @@ void Interpreter::ExecuteAggregate(const Instruction& instruction) {
 }
 
 void Interpreter::ExecuteRowSet(const Instruction& instruction) {
-  RowSet& row_set = frame_->row_sets[instruction.p1];
+  InterpreterFrame::RowSet& row_set = frame_->row_sets[instruction.p1];
   if (GetRegister(instruction.p1).IsNull()) row_set = {};
-  GetRegister(instruction.p1) = Register::CreateUnknown(0);
+  GetMutableRegister(instruction.p1) = Register::CreateUnknown(0);
   if (instruction.opcode == kRowSetRead) {
-    Register& output = GetRegister(instruction.p3);
+    Register& output = GetMutableRegister(instruction.p3);
     if (!row_set.rowids.empty()) {
       output = CreateInteger(row_set.rowids.extract(row_set.rowids.begin()).value());
     } else if (row_set.unknown_rowid) {

@@ -1,5 +1,7 @@
 #include "prefetch/page_view.h"
 
+#include <climits>
+
 #include "btree/sqlite_coding.h"
 #include "btree/tree.h"
 
@@ -11,11 +13,9 @@ constexpr size_t kDecodedPagesPerStep = 32;
 constexpr size_t kMaxEmbeddedLeafCount = 256;
 constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
+constexpr double kMinCacheShare = 1.0 / 8;  // Of one round, on a node that serves many at once.
 constexpr size_t kPredictedPageBytes = 32;  // One entry of a hash set.
 constexpr size_t kPointerMapEntryBytes = 5;
-// Frames in one extent merge into one request.
-constexpr uint64_t kExtentBytes = 128 * kKiB;
-constexpr uint64_t kMaxLookaheadStepCount = 50'000;
 constexpr size_t kMaxRowidSearchCount = 8;  // Each can visit every leaf of an index.
 
 }  // namespace
@@ -27,19 +27,39 @@ PageView::PageView(Snapshot& snapshot, const DatabaseHeader& header, const PageV
       values_(header.encoding),
       join_index_(snapshot.OpenJoinIndex()) {}
 
+uint64_t PageView::EstimateStoredBytes(PageNumber page_number) const {
+  return snapshot_.EstimateFetchBytes({&page_number, 1}) /
+         std::max<uint64_t>(8 * kKiB / header_.page_size, 1);
+}
+
+uint64_t PageView::GetMaxRoundBytes() const {
+  return static_cast<uint64_t>(static_cast<double>(snapshot_.GetMaxPrefetchBytes()) *
+                               std::max(GetCostModel().GetInputs().spare_fraction, kMinCacheShare));
+}
+
+ResidentPage PageView::LoadPage(PageNumber page_number) {
+  if (page_number == 0 || page_number > snapshot_.GetPageCount()) return {};
+  ResidentPage resident{snapshot_.FindResidentPage(page_number)};
+  if (resident.image.empty()) return {};
+  AddSteps(kPageLoadStepCount);
+  resident.page = BtreePage::Parse(resident.image.view(), page_number, header_.usable_size);
+  return resident;
+}
+
 const BtreePage* PageView::FindPage(PageNumber page_number) {
-  if (page_number == 0 || page_number > snapshot_.GetPageCount()) return nullptr;
   const auto [entry, is_new] = pages_.try_emplace(page_number);
   ResidentPage& resident = entry->second;
   if (is_new) {
-    resident.image = snapshot_.FindResidentPage(page_number);
+    resident = LoadPage(page_number);
     memory_bytes_ += sizeof(ResidentPage) + resident.image.size();
-    if (!resident.image.empty()) {
-      AddSteps(kPageLoadStepCount);
-      resident.page = BtreePage::Parse(resident.image.view(), page_number, header_.usable_size);
-    }
   }
   return resident.page ? &*resident.page : nullptr;
+}
+
+const BtreePage* PageView::FindLeaf(PageNumber page_number, ResidentPage& buffer) {
+  if (memory_bytes_ < kMaxMemoryBytes / 2) return FindPage(page_number);
+  buffer = LoadPage(page_number);
+  return buffer.page ? &*buffer.page : nullptr;
 }
 
 std::string_view PageView::FindPayload(const Cell& cell) {
@@ -115,21 +135,23 @@ void PageView::PredictPage(PageNumber root_page, PageNumber page_number) {
   AddSteps(4);
   memory_bytes_ += kPredictedPageBytes;
   if (snapshot_.IsPageRequested(page_number)) return;
-  new_pages_.push_back(page_number);
-  new_root_pages_.insert(root_page);
+  absent_pages_.push_back({root_page, page_number, read_probability_});
 }
 
-void PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column) {
+int PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column) {
   AddSteps(2);
-  if (IsExhausted()) return;
+  int covered_column = INT_MAX;
+  if (IsExhausted()) return covered_column;
   for (const OverflowChain& chain : join_index_->FindOverflowChains(leaf, rowid)) {
     if (column < chain.first_column) {
       AddSteps(chain.pages.size() / kDecodedPagesPerStep);
+      covered_column = std::min(covered_column, chain.first_column - 1);
       continue;
     }
     AddSteps(chain.pages.size());
     for (const PageNumber page_number : chain.pages) PredictPage(leaf.root_page, page_number);
   }
+  return covered_column;
 }
 
 void PageView::PredictCellOverflow(PageNumber root_page, const Cell& cell) {
@@ -153,34 +175,22 @@ void PageView::PredictAllocation(PageNumber root_page, PageNumber page_number) {
   }
 }
 
-bool PageView::ExtendLookahead() {
-  const bool is_first_row = !lookahead_;
-  if (is_first_row) lookahead_ = {.max_step_count = step_count_ + kMaxLookaheadStepCount};
-  Lookahead& lookahead = *lookahead_;
-  if (step_count_ >= lookahead.max_step_count) return false;
-  for (; lookahead.page_count < new_pages_.size(); ++lookahead.page_count) {
-    const auto frame = snapshot_.GetView().FindFrame(new_pages_[lookahead.page_count]);
-    if (!frame.ok() || !frame->has_value()) continue;
-    lookahead.extents.emplace((*frame)->object_identity, (*frame)->offset / kExtentBytes);
-  }
-  if (is_first_row) {
-    lookahead.max_extent_count = lookahead.extents.size() + options_.max_lookahead_extent_count;
-  }
-  return lookahead.extents.size() < lookahead.max_extent_count;
-}
-
 bool PageView::StartRowidSearch(PageNumber root_page) {
   return options_.uses_join_index && join_index_->FindSectionInfo(root_page, kRowidColumn) &&
          ++rowid_search_count_ <= kMaxRowidSearchCount;
 }
 
 std::vector<PageNumber> PageView::TakeNewPages(std::set<PageNumber>& root_pages) {
-  // The step limit ends the lookahead with its batch.
-  if (lookahead_) lookahead_->max_step_count = 0;
   if (!IsExhausted()) max_step_count_ = GetStepCount() + kMaxStepsPerBatch;
-  root_pages.merge(new_root_pages_);
-  new_root_pages_.clear();
-  return std::exchange(new_pages_, {});
+  std::vector<PageNumber> pages;
+  const size_t max_count = std::exchange(first_batch_page_count_, 0);
+  const size_t end =
+      max_count == 0 ? absent_pages_.size() : std::min(max_count, absent_pages_.size());
+  for (; taken_page_count_ < end; ++taken_page_count_) {
+    pages.push_back(absent_pages_[taken_page_count_].page_number);
+    root_pages.insert(absent_pages_[taken_page_count_].root_page);
+  }
+  return pages;
 }
 
 }  // namespace coldpage

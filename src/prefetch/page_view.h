@@ -1,9 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <set>
 #include <unordered_map>
-#include <unordered_set>
 #include <vector>
 
 #include "btree/database_header.h"
@@ -32,12 +33,20 @@ struct UnknownSeeks {
 
 struct PageViewOptions {
   bool uses_join_index = true;
-  uint64_t dense_tree_budget_bytes = 0;  // For a tree in which a long statement seeks at random.
-
-  double assumed_selectivity = 1;  // The share of rows that is taken to pass an unknown filter.
-  size_t max_lookahead_extent_count = 0;  // See PageView::ExtendLookahead.
-  uint64_t max_search_bytes = 0;          // Uncompressed. See Cursor::PredictRestOfScan.
   CostModel cost_model = CostModel();
+  int failed_pass_count = 0;     // The earlier passes over the same statements.
+  bool may_defer_reads = false;  // See PageView::DeferUncertainReads.
+};
+
+struct ResidentPage {
+  Bytes image;
+  std::optional<BtreePage> page;
+};
+
+struct PredictedPage {
+  PageNumber root_page = 0;
+  PageNumber page_number = 0;
+  float probability = 1;  // Of the execution path that first read it.
 };
 
 // What one planning pass can read without I/O, and the pages that it predicts. Never blocks.
@@ -49,8 +58,11 @@ class PageView {
 
   Snapshot& GetSnapshot() const { return snapshot_; }
   const DatabaseHeader& GetHeader() const { return header_; }
-  const CostModel& GetCostModel() const { return options_.cost_model; }
   const PageViewOptions& GetOptions() const { return options_; }
+  const CostModel& GetCostModel() const { return options_.cost_model; }
+  uint64_t EstimateStoredBytes(PageNumber page_number) const;
+  // Returns the most stored bytes that a round may request at once.
+  uint64_t GetMaxRoundBytes() const;
   ValueContext& GetValues() { return values_; }
   JoinIndexReader& GetJoinIndex() { return *join_index_; }
   // A full view is dropped, and the next miss starts another.
@@ -66,6 +78,8 @@ class PageView {
 
   // Returns null if the page is absent or malformed. The page lives as long as this view.
   const BtreePage* FindPage(PageNumber page_number);
+  // As FindPage, but once half of the view's memory is used, the page lives only in `buffer`.
+  const BtreePage* FindLeaf(PageNumber page_number, ResidentPage& buffer);
   // Returns the whole payload of a cell if it is small and its overflow pages are resident, or else
   // an empty range. It lives as long as this view.
   std::string_view FindPayload(const Cell& cell);
@@ -77,28 +91,39 @@ class PageView {
   // Returns whether the tree's leaves arrive with the boot segment.
   bool IsTreeEmbedded(PageNumber root_page);
 
+  // Sets the probability that SQLite performs the reads that follow.
+  void SetReadProbability(double probability) {
+    read_probability_ = static_cast<float>(probability);
+  }
+  // Leaves the seeks behind unknown filters to the next pass, in which the filters are known.
+  void DeferUncertainReads() { defers_reads_ = true; }
+  bool DefersReads() const { return defers_reads_; }
+  bool IsReadDeferred() const { return defers_reads_ && read_probability_ < 1; }
+
   // Records that SQLite will read the page.
   void PredictPage(PageNumber root_page, PageNumber page_number);
   // Records the overflow pages that a read of `column` follows, in one row or in all rows.
-  void PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column);
+  // Returns the last column whose read follows no other pages.
+  int PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column);
   // Records the overflow pages of a resident cell. Absent ones are taken to be consecutive.
   void PredictCellOverflow(PageNumber root_page, const Cell& cell);
   // Records the pages that allocating or freeing a page near `page_number` reads.
   void PredictAllocation(PageNumber root_page, PageNumber page_number);
 
-  // Called for each row past the estimated end of a LIMIT. Returns false once such rows have
-  // predicted pages in too many extents of stored objects, or have taken too many steps.
-  bool ExtendLookahead();
-
   // Returns whether the summaries of an index may be searched for one more rowid.
   bool StartRowidSearch(PageNumber root_page);
 
-  // Counts a leaf that was predicted for the first time by a seek.
-  void CountSoughtLeaf(PageNumber root_page) { ++sought_leaf_counts_[root_page]; }
-  std::map<PageNumber, size_t>& GetSoughtLeafCounts() { return sought_leaf_counts_; }
-
-  const std::unordered_set<PageNumber>& GetPredictedPages() const { return predicted_pages_; }
-  size_t GetNewPageCount() const { return new_pages_.size(); }
+  const boost::unordered_flat_set<PageNumber>& GetPredictedPages() const {
+    return predicted_pages_;
+  }
+  // Returns all predicted pages that were not requested before, in the order of their first read.
+  std::span<const PredictedPage> GetAbsentPages() const { return absent_pages_; }
+  size_t GetNewPageCount() const { return absent_pages_.size() - taken_page_count_; }
+  // Keeps further pages out of the first result of TakeNewPages. They are speculative, and would
+  // enlarge the requests that SQLite is certain to wait for.
+  void EndFirstBatch() {
+    first_batch_page_count_ = std::min(first_batch_page_count_, absent_pages_.size());
+  }
   // Returns the pages that were predicted since the last call and are not requested, in the order
   // of their first read, and adds their trees to `root_pages`.
   std::vector<PageNumber> TakeNewPages(std::set<PageNumber>& root_pages);
@@ -117,17 +142,7 @@ class PageView {
   static constexpr uint64_t kMaxStepsPerBatch = 5'000'000;  // About 0.15 s.
   static constexpr uint64_t kBytesPerStep = 64;
 
-  struct ResidentPage {
-    Bytes image;
-    std::optional<BtreePage> page;
-  };
-
-  struct Lookahead {
-    std::set<std::pair<uint64_t, uint64_t>> extents;  // By object identity and extent index.
-    size_t page_count = 0;  // The pages of `new_pages_` that `extents` covers.
-    size_t max_extent_count = 0;
-    uint64_t max_step_count = 0;
-  };
+  ResidentPage LoadPage(PageNumber page_number);
 
   Snapshot& snapshot_;
   DatabaseHeader header_;
@@ -135,22 +150,23 @@ class PageView {
   ValueContext values_;
   std::unique_ptr<JoinIndexReader> join_index_;
   std::unordered_map<PageNumber, ResidentPage> pages_;
-  std::unordered_map<PageNumber, LeafSummary*> summaries_;
+  boost::unordered_flat_map<PageNumber, LeafSummary*> summaries_;
   std::unordered_map<PageNumber, std::string> payloads_;  // By first overflow page.
-  std::unordered_map<PageNumber, int> tree_heights_;
-  std::unordered_map<PageNumber, bool> embedded_trees_;
-  std::unordered_set<PageNumber> predicted_pages_;
-  std::vector<PageNumber> new_pages_;
-  std::set<PageNumber> new_root_pages_;
-  std::map<PageNumber, size_t> sought_leaf_counts_;
+  boost::unordered_flat_map<PageNumber, int> tree_heights_;
+  boost::unordered_flat_map<PageNumber, bool> embedded_trees_;
+  boost::unordered_flat_set<PageNumber> predicted_pages_;
+  std::vector<PredictedPage> absent_pages_;
+  size_t taken_page_count_ = 0;
+  size_t first_batch_page_count_ = SIZE_MAX;  // Zero once that batch was taken.
   std::map<SeekGroup, UnknownSeeks> unknown_seeks_;
   std::map<std::pair<PageNumber, int64_t>, Key> written_rows_;
-  std::optional<Lookahead> lookahead_;
   size_t rowid_search_count_ = 0;
   size_t memory_bytes_ = 0;
   uint64_t step_count_ = 0;
   uint64_t max_step_count_ = kMaxStepsPerBatch;
   MemoryCharge value_charge_;  // The pages belong to the shared cache.
+  float read_probability_ = 1;
+  bool defers_reads_ = false;
   bool is_full_ = false;
 };
 

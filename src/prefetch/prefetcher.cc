@@ -18,15 +18,7 @@ constexpr uint64_t kFirstBatchPageBytes = 8 * kMiB;
 constexpr uint64_t kPlannedWindowBytes = 8 * kMiB;
 constexpr uint64_t kUnplannedWindowBytes = 512 * kKiB;
 constexpr uint64_t kMaxSectionBytes = 32 * kMiB;
-// Such a statement would pull most of the tree through the cache anyway, in far more requests.
-constexpr double kDenseTreeBudgetFactor = 24;
-// How much a row that passes an unknown filter counts against a LIMIT, in each pass.
-constexpr std::array kAssumedSelectivities = {1.0 / 4, 1.0 / 32, 1.0 / 1024, 0.0};
-// The default budget allows 16 more requests past the estimated end of a LIMIT.
-constexpr double kBudgetBytesPerExtent = 512 * kKiB;
 constexpr uint64_t kWholeTreeTolerance = 3;  // For pages that do not compress.
-constexpr int kMaxBudgetFactor = 4;
-constexpr int kMaxReplayedBatchCount = 32;  // For all passes of a request.
 constexpr int kMaxLoadPassCount = 4;
 
 uint64_t ComputeFingerprint(const BoundStatement& statement) {
@@ -97,9 +89,7 @@ class PlanningPrefetcher final : public Prefetcher {
   struct Request {
     std::vector<uint64_t> fingerprints;
     int pass_count = 0;
-    int replayed_batch_count = 0;
     unsigned unpredicted_miss_count = 0;
-    uint64_t speculated_bytes = 0;
     std::vector<Future<Status>> round;
     bool has_dependent_round = false;
     MissHistory miss_history;
@@ -109,7 +99,7 @@ class PlanningPrefetcher final : public Prefetcher {
     std::shared_ptr<Plan> plan;
     PageBatch batch;
     Speculation speculation;
-    // Speculation up to this size replaces a section, so it is as urgent as exact pages are.
+    // Speculation up to this size replaces a section.
     uint64_t whole_tree_bytes = 0;
   };
 
@@ -126,9 +116,10 @@ class PlanningPrefetcher final : public Prefetcher {
   PageViewOptions GetViewOptions() const;
   size_t GetFirstBatchPageCount() const { return kFirstBatchPageBytes / snapshot_->GetPageSize(); }
   // Returns the stored bytes that it requested.
-  uint64_t FetchBatch(const PageBatch& batch, Priority priority, bool is_last_round,
-                      const FetchContext& context);
-  uint64_t GetSpeculationBudget() const;
+  uint64_t FetchBatch(const PageBatch& batch, bool is_last_round, const FetchContext& context);
+  // Requests the batches of `pass`, each while the next one is planned, until the plan ends or the
+  // first has probably arrived. Read-ahead continues from there.
+  void FetchPass(Pass pass, const FetchContext& context);
 
   FetchScheduler& scheduler_;
   FleetState& fleet_state_;
@@ -161,19 +152,12 @@ bool PlanningPrefetcher::WaitForRound() {
   return !round.empty();
 }
 
-uint64_t PlanningPrefetcher::GetSpeculationBudget() const {
-  const double budget_bytes = static_cast<double>(options_.whole_tree_budget_bytes) *
-                              std::min(request_.pass_count + 1, kMaxBudgetFactor) *
-                              scheduler_.GetSpeculationFactor();
-  return static_cast<uint64_t>(
-      std::max(budget_bytes - static_cast<double>(request_.speculated_bytes), 0.0));
-}
-
-uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority priority,
-                                        bool is_last_round, const FetchContext& context) {
+uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, bool is_last_round,
+                                        const FetchContext& context) {
   if (batch.pages.empty()) return 0;
   const uint64_t byte_count = snapshot_->EstimateFetchBytes(batch.pages);
-  if (byte_count > kMaxInteractiveBytes) priority = std::max(priority, Priority::kLarge);
+  const Priority priority =
+      byte_count > kMaxInteractiveBytes ? Priority::kLarge : Priority::kInteractive;
   request_.round.push_back(snapshot_->FetchPages(
       batch.pages, {std::max(priority, context.priority), context.trace, batch.reason},
       is_last_round));
@@ -181,15 +165,11 @@ uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority priorit
 }
 
 PageViewOptions PlanningPrefetcher::GetViewOptions() const {
-  const double budget_bytes =
-      static_cast<double>(options_.whole_tree_budget_bytes) * scheduler_.GetSpeculationFactor();
   return {.uses_join_index = options_.uses_join_index,
-          .dense_tree_budget_bytes = static_cast<uint64_t>(budget_bytes * kDenseTreeBudgetFactor),
-          .assumed_selectivity = kAssumedSelectivities[std::min<size_t>(
-              request_.pass_count, kAssumedSelectivities.size() - 1)],
-          .max_lookahead_extent_count = static_cast<size_t>(budget_bytes / kBudgetBytesPerExtent),
-          .max_search_bytes = static_cast<uint64_t>(budget_bytes),
-          .cost_model = scheduler_.GetCostModel()};
+          .cost_model = scheduler_.GetCostModel(),
+          .failed_pass_count = request_.pass_count,
+          // A filter can stay unknown on resident pages, as with an application's function.
+          .may_defer_reads = request_.unpredicted_miss_count == 0};
 }
 
 PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,
@@ -203,7 +183,6 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   std::vector<SectionInfo>& sections = compiled.sections;
   pass.whole_tree_bytes =
       options_.uses_join_index ? compiled.whole_tree_bytes * kWholeTreeTolerance : 0;
-  const uint64_t budget_bytes = std::max(GetSpeculationBudget(), pass.whole_tree_bytes);
   std::vector<SectionInfo> requested_sections;
   uint64_t unrequested_bytes = 0;
   if (!options_.uses_join_index) sections.clear();
@@ -229,18 +208,18 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     arrival.WaitUntil(kNoDeadline);
     run_again();
   }
-  pass.speculation = pass.plan->ChooseSpeculation(budget_bytes);
+  pass.speculation = ChooseSpeculation(pass.plan->GetView(), pass.whole_tree_bytes);
   // The other sections cost a round of their own, as one dependent hop does.
   const bool saves_rounds = pass.speculation.further_round_count >= 2;
-  const bool saves_bytes =
-      pass.speculation.further_round_count == 1 && unrequested_bytes < pass.speculation.byte_count;
+  const bool saves_bytes = pass.speculation.further_round_count == 1 &&
+                           unrequested_bytes < pass.speculation.size.byte_count;
   if (unrequested_bytes > 0 && unrequested_bytes <= kMaxSectionBytes &&
       (saves_rounds || saves_bytes)) {
     const Future<Status> late_arrival = snapshot_->FetchSections(sections, section_context);
-    if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kInteractive, false, context);
+    if (pass.batch.is_last) FetchBatch(pass.batch, false, context);
     late_arrival.WaitUntil(kNoDeadline);
     run_again();
-    pass.speculation = pass.plan->ChooseSpeculation(budget_bytes);
+    pass.speculation = ChooseSpeculation(pass.plan->GetView(), pass.whole_tree_bytes);
   }
   return pass;
 }
@@ -248,32 +227,50 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
 bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
                                  const FetchContext& context) {
   read_ahead_.Stop();
-  auto [plan, batch, speculation, whole_tree_bytes] = PlanRound(statements, context);
+  Pass pass = PlanRound(statements, context);
   ++request_.pass_count;
-  // A long statement first repeats the part that SQLite has already run.
-  while (missed_page != 0 && !batch.is_last && batch.pages.empty() &&
-         request_.replayed_batch_count++ < kMaxReplayedBatchCount) {
-    batch = plan->PredictBatch(GetFirstBatchPageCount());
+  const std::shared_ptr<Plan> plan = pass.plan;
+  const auto& predicted_pages = plan->GetView().GetPredictedPages();
+  if (missed_page != 0 && !predicted_pages.contains(missed_page)) {
+    pass.batch.pages.push_back(missed_page);
+    pass.batch.reason += fmt::format(", and page {} that was not predicted", missed_page);
   }
-  const bool has_predicted_miss = plan->GetView().GetPredictedPages().contains(missed_page);
-  if (missed_page != 0 && !has_predicted_miss) {
-    batch.pages.push_back(missed_page);
-    batch.reason += fmt::format(", and page {} that was not predicted", missed_page);
-  }
+  FetchPass(std::move(pass), context);
+  return predicted_pages.contains(missed_page);
+}
 
-  const bool is_last_round = speculation.further_round_count == 0;
-  request_.has_dependent_round = !is_last_round || plan->HasUnknownSeeks();
-  const bool is_scan = batch.pages.size() >= GetFirstBatchPageCount();
-  const uint64_t requested_bytes = FetchBatch(
-      batch, is_scan ? Priority::kSpeculative : Priority::kInteractive, is_last_round, context);
-  request_.speculated_bytes += FetchBatch(
-      speculation.batch,
-      speculation.byte_count <= whole_tree_bytes ? Priority::kInteractive : Priority::kSpeculative,
-      is_last_round, context);
-  if (!batch.is_last) {
-    read_ahead_.Start(snapshot_, plan, batch, requested_bytes, kPlannedWindowBytes, context);
+void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
+  PageView& view = pass.plan->GetView();
+  uint64_t requested_bytes = 0;
+  const auto fetch = [&](const PageBatch& batch) {
+    const bool is_last_round = pass.speculation.further_round_count == 0 && !view.DefersReads();
+    request_.has_dependent_round = !is_last_round || pass.plan->HasUnknownSeeks();
+    requested_bytes += FetchBatch(batch, is_last_round, context);
+  };
+  // The window advances when SQLite reaches these pages, and not only after all requested ones.
+  const PageBatch first_batch = pass.batch;
+  fetch(first_batch);
+  fetch(pass.plan->PredictSpeculation(pass.speculation));
+  const CostModel& model = view.GetCostModel();
+  const auto get_step_time = [&] {
+    return GetNominalStepTime(static_cast<double>(view.GetStepCount()));
+  };
+  while (!pass.batch.is_last && requested_bytes < view.GetMaxRoundBytes() / 2 &&
+         model.EstimateCpuTime(get_step_time()) < model.EstimateRoundTime()) {
+    const TimePoint start_time = scheduler_.GetRuntime().GetTime();
+    const Duration start_step_time = get_step_time();
+    pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount());
+    scheduler_.RecordCpuTime(get_step_time() - start_step_time,
+                             scheduler_.GetRuntime().GetTime() - start_time);
+    fetch(pass.batch);
+    if (!pass.batch.is_last) continue;
+    pass.speculation = ChooseSpeculation(view, pass.whole_tree_bytes);
+    fetch(pass.plan->PredictSpeculation(pass.speculation));
   }
-  return has_predicted_miss;
+  if (!pass.batch.is_last) {
+    read_ahead_.Start(snapshot_, pass.plan, first_batch, requested_bytes, kPlannedWindowBytes,
+                      context);
+  }
 }
 
 void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,

@@ -35,7 +35,7 @@ struct Register : Value {
   bool is_bounded = false;
   bool is_nullable = false;  // NULL on another execution path.
   bool is_assigned = true;
-  bool has_counted_row = false;  // LIMIT counters: a probable row has decremented it.
+  bool has_counted_row = false;  // LIMIT counters: a row has reached it since it was set.
 
   Register() = default;
   Register(const Value& value) : Value(value), round_count(value.IsExact() ? 0 : 1) {}

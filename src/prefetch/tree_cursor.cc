@@ -77,6 +77,11 @@ std::partial_ordering TreeCursor::ComparePayload(std::string_view payload, Key k
 }
 
 void TreeCursor::DescendToKey(TreePath& path, Key key, bool is_after_equal, bool is_upper_bound) {
+  const LeafAddress& leaf = path.GetLeaf();
+  if (IsTable() && key[0].IsInteger() && leaf.leaf_page != 0 && leaf.min_rowid <= key[0].integer &&
+      key[0].integer <= leaf.max_rowid) {
+    return;
+  }
   path.Descend([&](const BtreePage& page) {
     if (IsTable() && key[0].IsInteger()) return page.FindRowidLowerBound(key[0].integer);
     return FindPartitionPoint(page.GetCellCount(), [&](size_t index) {
@@ -95,12 +100,9 @@ void TreeCursor::DescendToKey(TreePath& path, Key key, bool is_after_equal, bool
 
 void TreeCursor::EnterLeaf(bool decodes_cells) {
   const LeafAddress& leaf = path_.GetLeaf();
-  const size_t new_page_count = view_.GetNewPageCount();
   view_.PredictPage(root_page_, leaf.leaf_page);
-  if (entered_leaf_count_ == 0 && view_.GetNewPageCount() > new_page_count)
-    view_.CountSoughtLeaf(root_page_);
   ++entered_leaf_count_;
-  page_ = decodes_cells ? view_.FindPage(leaf.leaf_page) : nullptr;
+  page_ = decodes_cells ? view_.FindLeaf(leaf.leaf_page, leaf_buffer_) : nullptr;
   // A search and a range test read the overflow pages of the index entries that they compare. The
   // join index is slow for a leaf that many commits changed, so a resident leaf is checked first.
   if (!IsTable() && !key_.empty() && (page_ == nullptr || HasOverflowCell(*page_))) {
@@ -140,7 +142,7 @@ void TreeCursor::CheckRangeStart() {
   } else if (position_ == Position::kOpaqueLeaf ||
              ReadColumn(static_cast<int>(key_.size()) - 1).IsUnknown()) {
     // A prefix that matches is taken as equal, and a column that is not known as a filter.
-    row_count = view_.GetOptions().assumed_selectivity;
+    row_count = kUncertainRowCount;
   }
 }
 
@@ -153,6 +155,11 @@ Truth TreeCursor::Seek(const SeekRequest& request) {
   entered_leaf_count_ = 0;
   last_candidate_.reset();
   row_count = 1;
+  if (view_.IsReadDeferred() && !view_.IsTreeEmbedded(root_page_)) {
+    position_ = Position::kUnknownLeaf;
+    unknown_seeks_ = nullptr;
+    return Truth::kUnknown;
+  }
   if (key_.empty()) {
     path_.DescendToEnd(request.is_backward);
     return SeekInLeaf(request);
@@ -232,7 +239,7 @@ Truth TreeCursor::SeekUnknownKey(const SeekRequest& request) {
   position_ = Position::kUnknownLeaf;
   is_key_known_ = request.is_equality;
   is_row_uncertain = false;
-  if (!request.is_single_row) row_count = view_.GetOptions().assumed_selectivity;
+  if (!request.is_single_row) row_count = kUncertainRowCount;
 
   row_round_count_ = round_count + (needs_round ? 1 : 0);
   return Truth::kUnknown;
@@ -376,7 +383,10 @@ Register TreeCursor::ReadColumn(int column) {
       const std::optional<Cell> cell = page_->GetCell(cell_index_);
       if (!cell) return Register::CreateUnknown(1);
       if (IsTable() && column == kRowidColumn) return Value::CreateInteger(cell->rowid);
-      return ReadCellColumn(*cell, column);
+      Register value = ReadCellColumn(*cell, column);
+      if (leaf_buffer_.page && value.HasBytes())
+        value.bytes = view_.GetValues().CreateBlob(value.bytes).bytes;
+      return value;
     }
     case Position::kSeparator:
       return ReadCellColumn(separator_, column);
@@ -391,7 +401,7 @@ Register TreeCursor::ReadColumn(int column) {
 }
 
 void TreeCursor::PredictColumn(int column) {
-  if (position_ == Position::kUnknownLeaf) {
+  if (position_ == Position::kUnknownLeaf && unknown_seeks_ != nullptr) {
     unknown_seeks_->max_column = std::max(unknown_seeks_->max_column, column);
   }
   if (column <= predicted_column_) return;
@@ -410,27 +420,43 @@ void TreeCursor::PredictColumn(int column) {
     }
   }
   const Register rowid = IsTable() ? ReadColumn(kRowidColumn) : Register();
-  view_.PredictOverflow(path_.GetLeaf(),
-                        rowid.IsInteger() ? std::optional(rowid.integer) : std::nullopt, column);
+  predicted_column_ = view_.PredictOverflow(
+      path_.GetLeaf(), rowid.IsInteger() ? std::optional(rowid.integer) : std::nullopt, column);
   if (cell && !view_.GetPredictedPages().contains(cell->first_overflow_page)) {
     view_.PredictCellOverflow(root_page_, *cell);
   }
 }
 
-void TreeCursor::PredictRestOfScan() {
-  if (!IsTable() || position_ >= Position::kUnknownLeaf) return;
-  TreePath path = path_;
-  TreePath end = path_;
-  end.DescendToEnd(!is_backward_);
-  const uint64_t max_page_count = view_.GetOptions().max_search_bytes / view_.GetHeader().page_size;
-  if (std::abs(path.EstimateDistance(end)) > static_cast<double>(max_page_count)) return;
-  const size_t end_page_count = view_.GetPredictedPages().size() + max_page_count;
-  for (uint64_t count = 0;
-       count < max_page_count && view_.GetPredictedPages().size() < end_page_count; ++count) {
-    view_.PredictPage(root_page_, path.GetLeaf().leaf_page);
-    view_.PredictOverflow(path.GetLeaf(), std::nullopt, predicted_column_);
-    if (!path.Advance(is_backward_)) break;
+std::optional<LeafRange> TreeCursor::GetRemainingLeaves(bool is_backward, Key end_key) {
+  if (position_ == Position::kNoRow || position_ >= Position::kUnknownLeaf) return std::nullopt;
+  const auto start = std::make_shared<TreePath>(path_);
+  const auto end = std::make_shared<TreePath>(path_);
+  if (end_key.empty()) {
+    end->DescendToEnd(!is_backward);
+  } else {
+    DescendToKey(*end, end_key, !is_backward, !is_backward);
+    end->Advance(is_backward);  // The row that fails the end test can be in the next leaf.
   }
+  const LeafRange range = is_backward ? LeafRange{end, start} : LeafRange{start, end};
+  return range.first->EstimateDistance(*range.last) < 0 ? LeafRange{start, start} : range;
+}
+
+double TreeCursor::EstimateRemainingRowCount(bool is_backward, Key end_key) {
+  const std::optional<LeafRange> leaves = GetRemainingLeaves(is_backward, end_key);
+  if (!leaves) return 0;
+  const size_t rows_per_leaf = needs_cells_ ? std::max<size_t>(cell_count_, 1) : 1;
+  double row_count =
+      leaves->first->EstimateDistance(*leaves->last) * static_cast<double>(rows_per_leaf);
+  if (position_ != Position::kCell) return row_count;
+  const size_t current_index = cell_index_;
+  while ((cell_index_ += is_backward ? -1 : 1) < cell_count_) {
+    view_.AddSteps(1);
+    const std::partial_ordering order = CompareRow(end_key);
+    if (is_backward ? std::is_lt(order) : std::is_gt(order)) break;
+    ++row_count;
+  }
+  cell_index_ = current_index;
+  return row_count;
 }
 
 // The free space of an absent leaf is not known, so any write can split or merge it.

@@ -20,13 +20,15 @@ class TreeCursor : public Cursor {
   std::partial_ordering CompareRow(Key key) override;
   Register ReadColumn(int column) override;
   void PredictColumn(int column) override;
-  void PredictRestOfScan() override;
+  double EstimateRemainingRowCount(bool is_backward, Key end_key) override;
   void Insert(const Register* rowid, Key fields, bool is_uncertain) override;
   void Delete() override;
   void DeleteEntry(Key key, const Register& rowid, bool is_uncertain) override;
   Register CreateRowid() override;
 
   PageNumber GetRootPage() const { return root_page_; }
+  // Returns the leaves from the current one to that of `end_key`, if the current one is known.
+  std::optional<LeafRange> GetRemainingLeaves(bool is_backward, Key end_key);
   // Predicts the leaves from `first_key` to `last_key` with their overflow pages, at most
   // `max_leaf_count` of them. Both keys are exact, and in an index they can be empty.
   void PredictRange(Key first_key, Key last_key, size_t max_leaf_count);
@@ -75,6 +77,7 @@ class TreeCursor : public Cursor {
   std::optional<TreePath> last_candidate_;  // The last leaf that a key that is not exact can reach.
   Position position_ = Position::kNoRow;
   const BtreePage* page_ = nullptr;
+  ResidentPage leaf_buffer_;
   LeafSummary* summary_ = nullptr;
   size_t cell_count_ = 0;
   size_t cell_index_ = 0;

@@ -53,6 +53,22 @@ bool TreePath::Advance(bool is_backward) {
   return true;
 }
 
+void TreePath::SkipLeaves(uint64_t leaf_count) {
+  std::vector<uint64_t> child_indexes(levels_.size());
+  uint64_t carry = leaf_count;
+  for (size_t depth = levels_.size(); depth-- > 0;) {
+    const uint64_t child_count = levels_[depth].page->GetCellCount() + 1;
+    const uint64_t index = levels_[depth].child_index + carry;
+    child_indexes[depth] = depth == 0 ? index : index % child_count;
+    carry = index / child_count;
+  }
+  Descend([&](const BtreePage& page) {
+    const uint64_t index =
+        levels_.size() < child_indexes.size() ? child_indexes[levels_.size()] : 0;
+    return std::min<size_t>(index, page.GetCellCount());
+  });
+}
+
 bool TreePath::FindLeaf(PageNumber leaf_page) {
   DescendToEnd(false);
   while (!view_->IsExhausted()) {

@@ -19,6 +19,8 @@ class TreePath {
   void DescendToEnd(bool is_last);
   // Moves to the adjacent leaf, or returns false and stays.
   bool Advance(bool is_backward);
+  // Moves forward by about `leaf_count` leaves, in the measure of EstimateDistance.
+  void SkipLeaves(uint64_t leaf_count);
   // Moves to `leaf_page` by searching the interior pages. Returns false if the tree lacks it.
   bool FindLeaf(PageNumber leaf_page);
 

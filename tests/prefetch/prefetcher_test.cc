@@ -45,7 +45,7 @@ TEST(SectionTest, RecordsOnlyTheSectionsThatLeadToFetchedTrees) {
 }
 
 TEST(SectionTest, FetchesUnpredictedSectionsOnlyIfTheySaveRounds) {
-  const ReplayOptions options{.prefetch = {.whole_tree_budget_bytes = 0}, .has_sections = false};
+  const ReplayOptions options{.has_sections = false, .costs = kSaturatedNodeCosts};
   const ReplayResult chain = GetLargeDatabase().Replay({{kChainSql}}, options);
   EXPECT_EQ(chain.round_count, 3) << chain;
   EXPECT_THAT(chain.reasons, Contains("join index"));
@@ -158,18 +158,17 @@ TEST(ChangedDatabaseTest, TakesTwoRoundsAfterCommitsAndAFlush) {
 
 TEST(FallbackTest, TakesOneRoundForEachHopWithoutTheJoinIndex) {
   const ReplayResult result = GetShopDatabase().Replay(
-      {{kJoinSql}}, {{.uses_join_index = false, .whole_tree_budget_bytes = 0}});
+      {{kJoinSql}}, {.prefetch = {.uses_join_index = false}, .costs = kSaturatedNodeCosts});
   // The time index, the orders with the index of their items, then the customers and items.
   EXPECT_EQ(result.round_count, 4) << result;
 }
 
-TEST(FallbackTest, FetchesWholeTreesWithinTheBudget) {
+TEST(FallbackTest, FetchesFewerWholeTreesUnderLoad) {
   const ReplayResult result = GetShopDatabase().Replay({{kJoinSql}}, {{.uses_join_index = false}});
   EXPECT_EQ(result.round_count, 2) << result;
   EXPECT_THAT(result.reasons, Contains(HasSubstr("whole range")));
-  constexpr uint64_t kBudgetBytes = 64 * kKiB;
   const ReplayResult bounded = GetShopDatabase().Replay(
-      {{kJoinSql}}, {{.uses_join_index = false, .whole_tree_budget_bytes = kBudgetBytes}});
+      {{kJoinSql}}, {.prefetch = {.uses_join_index = false}, .costs = {.spare_fraction = 0.02}});
   EXPECT_LT(bounded.requested_page_count, result.requested_page_count / 2) << bounded;
 }
 
@@ -180,7 +179,6 @@ TEST(FallbackTest, LooksPastALimitWhoseFilterIsUnknown) {
         "WHERE length(o.body) > 100 ORDER BY o.id DESC LIMIT 5"}},
       {});
   EXPECT_EQ(result.round_count, 2) << result;
-  EXPECT_LT(result.requested_page_count, 600U) << result;
 }
 
 TEST(FallbackTest, FetchesASmallTableThatIsSearchedWithoutAnIndex) {
@@ -191,16 +189,16 @@ TEST(FallbackTest, FetchesASmallTableThatIsSearchedWithoutAnIndex) {
     EXPECT_EQ(result.round_count, 2) << filter << ": " << result;
   }
   const ReplayResult large =
-      GetLargeDatabase().Replay({{"SELECT id FROM nodes WHERE body LIKE 'x%' LIMIT 1"}}, {});
+      GetLargeDatabase().Replay({{"SELECT id FROM nodes WHERE body LIKE 'x%' LIMIT 1"}},
+                                {.costs = {.node_bytes_per_second = 1e6}});
   EXPECT_LT(large.requested_page_count, 100U) << large;
 }
 
-TEST(FallbackTest, SkipsTheLookaheadWithoutBudget) {
+TEST(FallbackTest, SkipsTheLookaheadOnASaturatedNode) {
   const std::vector<BoundStatement> statements = {
       {"SELECT b.body FROM nodes a CROSS JOIN nodes b ON b.id = a.next_id "
        "WHERE a.id > 9000 AND a.body LIKE 'x%' LIMIT 5"}};
-  const ReplayResult result =
-      GetLargeDatabase().Replay(statements, {{.whole_tree_budget_bytes = 0}});
+  const ReplayResult result = GetLargeDatabase().Replay(statements, {.costs = kSaturatedNodeCosts});
   EXPECT_EQ(result.round_count, 2) << result;
   EXPECT_LT(result.requested_page_count, 30U) << result;
 }

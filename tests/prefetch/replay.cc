@@ -1,6 +1,6 @@
 #include "tests/prefetch/replay.h"
 
-#include <chrono>
+#include <ctime>
 #include <unordered_map>
 
 #include "format/keys.h"
@@ -62,6 +62,7 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
   Future<Status> FetchPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
                             bool /*is_last_round*/) override {
     result_.requested_bytes += EstimateFetchBytes(page_numbers);
+    result_.request_count += EstimateFetchSize(page_numbers).request_count;
     result_.reasons.push_back(context.reason);
     for (const PageNumber page_number : page_numbers) {
       if (IsPageRequested(page_number)) continue;
@@ -137,6 +138,8 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
   bool has_requests_in_flight_ = false;
 };
 
+double GetCpuMilliseconds() { return 1e3 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
 double Divide(size_t part, size_t whole) {
   return whole == 0 ? 1 : static_cast<double>(part) / static_cast<double>(whole);
 }
@@ -158,11 +161,12 @@ ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
   const std::shared_ptr<Snapshot> snapshot = counter;
   const auto known_statements =
       std::span(statements).first(options.knows_statements ? statements.size() : 0);
-  const auto prefetcher =
-      Prefetcher::Create(database.GetScheduler(), fleet_state, options.prefetch);
-  const auto start_time = std::chrono::steady_clock::now();
+  FetchScheduler scheduler(GetSystemRuntime(), std::make_shared<MemoryStore>(),
+                           {.fixed_cost_inputs = options.costs});
+  const auto prefetcher = Prefetcher::Create(scheduler, fleet_state, options.prefetch);
+  result.planning_milliseconds -= GetCpuMilliseconds();
   prefetcher->PrefetchStatements(snapshot, known_statements, {});
-  result.planning_milliseconds = ToMilliseconds(std::chrono::steady_clock::now() - start_time);
+  result.planning_milliseconds += GetCpuMilliseconds();
 
   std::set<PageNumber> read_pages;
   for (const auto& [page_number, statement_index] : reads) {
@@ -172,9 +176,11 @@ ReplayResult ReplayStatements(PackedDatabase& database, const std::string& path,
     if (snapshot->FindResidentPage(page_number).empty()) {
       // The prefetcher waits for the round in flight before it plans the next one.
       if (!snapshot->IsPageRequested(page_number)) counter->FinishRound();
+      result.planning_milliseconds -= GetCpuMilliseconds();
       prefetcher->HandleMiss(
           snapshot, page_number,
           known_statements.subspan(std::min(statement_index, known_statements.size())), {});
+      result.planning_milliseconds += GetCpuMilliseconds();
       COLDPAGE_CHECK(snapshot->ReadPage(page_number, {}).ok());
     }
     result.first_round_hit_count += counter->GetPageRound(page_number) == 2 ? 1 : 0;

@@ -9,10 +9,15 @@
 
 namespace coldpage {
 
+// The inputs are fixed, so that a replay does not depend on the machine or on earlier replays.
+inline constexpr CostInputs kIdleNodeCosts{};
+inline constexpr CostInputs kSaturatedNodeCosts{.spare_fraction = 1e-4};  // Nothing is speculated.
+
 struct ReplayOptions {
   PrefetchOptions prefetch;
   bool has_sections = true;  // Round 1 has delivered the join index sections.
   bool knows_statements = true;
+  CostInputs costs = kIdleNodeCosts;
 };
 
 struct ReplayResult {
@@ -23,7 +28,8 @@ struct ReplayResult {
   size_t first_round_hit_count = 0;  // Read pages that the round after round 1 delivered.
   size_t max_unread_page_count = 0;  // The most pages that were requested and not yet read.
   uint64_t requested_bytes = 0;
-  double planning_milliseconds = 0;  // Of the first pass.
+  size_t request_count = 0;          // If the ranges were merged.
+  double planning_milliseconds = 0;  // CPU time.
   std::vector<std::string> reasons;
   std::vector<SectionUse> sections;
   std::set<JoinColumn> join_columns;

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "tests/prefetch/replay.h"
 #include "util/linked_sqlite.h"
@@ -21,6 +22,7 @@ using QueryClasses = std::map<std::string, std::vector<std::vector<BoundStatemen
 struct ReportOptions {
   std::string directory;
   std::string template_name;
+  std::string class_pattern = ".*";
   size_t max_query_count = 30;  // For each class.
   bool uses_observed_columns = true;
   bool lists_sections = false;
@@ -47,11 +49,14 @@ QueryClasses ReadQueries(const ReportOptions& options) {
     if (tenant["template"] == options.template_name) tenants.insert(tenant["tenant"]);
   }
   QueryClasses classes;
+  const std::regex class_pattern(options.class_pattern);
   std::ifstream trace_file(options.directory + "/trace.jsonl");
   for (std::string line; std::getline(trace_file, line);) {
     const auto request = nlohmann::json::parse(line);
     if (!request["first"] || !tenants.contains(request["tenant"])) continue;
-    auto& queries = classes[request["class"]];
+    const std::string class_name = request.value("label", request["class"]);
+    if (!std::regex_match(class_name, class_pattern)) continue;
+    auto& queries = classes[class_name];
     if (queries.size() >= options.max_query_count) continue;
     std::vector<BoundStatement>& statements = queries.emplace_back();
     for (const auto& statement : request["statements"]) {
@@ -79,6 +84,7 @@ void PrintClass(const std::string& name, std::span<const ReplayResult> results) 
     total.read_page_count += result.read_page_count;
     total.requested_page_count += result.requested_page_count;
     total.first_round_hit_count += result.first_round_hit_count;
+    total.request_count += result.request_count;
     total.requested_bytes += result.requested_bytes;
     total.planning_milliseconds += result.planning_milliseconds;
     if (result.round_count > slowest->round_count) slowest = &result;
@@ -90,10 +96,11 @@ void PrintClass(const std::string& name, std::span<const ReplayResult> results) 
   const auto count = static_cast<double>(results.size());
   fmt::print(
       "{:22} n={:<3} rounds={:.2f}/{} recall={:.3f} precision={:.3f} pages={:.0f} kB={:.0f} "
-      "section_kB={:.0f} ms={:.2f}/{:.2f}\n",
+      "section_kB={:.0f} ms={:.2f}/{:.2f} requests={:.1f}\n",
       name, count, total.round_count / count, slowest->round_count, total.GetRecall(),
       total.GetPrecision(), total.read_page_count / count, total.requested_bytes / count / 1e3,
-      section_bytes / count / 1e3, total.planning_milliseconds / count, max_milliseconds);
+      section_bytes / count / 1e3, total.planning_milliseconds / count, max_milliseconds,
+      total.request_count / count);
   if (slowest->round_count <= 2 && total.GetPrecision() > 0.3) return;
   for (size_t index = 0; index < std::min<size_t>(slowest->reasons.size(), 6); ++index) {
     fmt::print("    {}\n", slowest->reasons[index]);
@@ -142,8 +149,9 @@ int main(int argc, char** argv) try {
   app.add_option("workload", options.directory, "Workload directory")->required();
   app.add_option("template", options.template_name, "Template name")->required();
   app.add_option("--queries", options.max_query_count, "Most queries of each class");
-  app.add_option("--budget-bytes", options.replay.prefetch.whole_tree_budget_bytes,
-                 "For whole trees");
+  app.add_option("--class", options.class_pattern, "Regular expression for the classes or labels");
+  app.add_option("--spare-fraction", options.replay.costs.spare_fraction,
+                 "Spare capacity of the node, above 0 and up to 1");
   app.add_flag("!--no-join-index", options.replay.prefetch.uses_join_index,
                "Ignore the join index");
   app.add_flag("!--no-sections", options.replay.has_sections, "Round 1 delivers no sections");

@@ -12,9 +12,9 @@ class TestDatabase {
  public:
   explicit TestDatabase(const std::string& sql, std::vector<JoinColumn> observed_columns = {});
 
-  // By default there is no budget for whole trees, so a missed prediction costs a round.
+  // By default nothing is speculated, so a missed prediction costs a round.
   ReplayResult Replay(const std::vector<BoundStatement>& statements,
-                      const ReplayOptions& options = {{.whole_tree_budget_bytes = 0}});
+                      const ReplayOptions& options = {.costs = kSaturatedNodeCosts});
   // Runs `sql` on the file, and appends the changed pages to the log.
   void Commit(const std::string& sql);
   PackedDatabase& GetPacked() { return packed_; }

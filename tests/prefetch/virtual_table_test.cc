@@ -190,14 +190,14 @@ TEST(VirtualTableTest, BoundsRoundsOnSmallIndexes) {
 }
 
 TEST(VirtualTableTest, BoundsRoundsOnLargeIndexes) {
-  ExpectRoundCounts(GetImportedSearchDatabase(), {{.whole_tree_budget_bytes = 0}},
+  ExpectRoundCounts(GetImportedSearchDatabase(), {.costs = kSaturatedNodeCosts},
                     &RoundCase::large_round_count);
 }
 
 TEST(VirtualTableTest, BoundsRoundsOnAgedIndexes) {
   const std::unique_ptr<TestDatabase> database = CreateAgedSearchDatabase();
   ExpectRoundCounts(*database, {}, &RoundCase::small_round_count);
-  ExpectRoundCounts(*database, {{.whole_tree_budget_bytes = 0}}, &RoundCase::large_round_count);
+  ExpectRoundCounts(*database, {.costs = kSaturatedNodeCosts}, &RoundCase::large_round_count);
 }
 
 class SegmentMergeTest : public testing::TestWithParam<const char*> {};

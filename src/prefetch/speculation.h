@@ -1,0 +1,19 @@
+#pragma once
+
+#include "prefetch/remaining_work.h"
+
+namespace coldpage {
+
+// The whole trees and key ranges that are fetched for seeks with unknown keys.
+struct Speculation {
+  std::vector<ReachableRange> ranges;
+  FetchSize size;
+  // The rounds that the statements need after the one that fetches `ranges` and the exact pages.
+  int further_round_count = 0;
+};
+
+// Chooses the ranges that cost less than the rounds that they save. Ranges of up to
+// `prepaid_bytes` in all are chosen at any cost, because they replace larger sections.
+Speculation ChooseSpeculation(PageView& view, uint64_t prepaid_bytes);
+
+}  // namespace coldpage

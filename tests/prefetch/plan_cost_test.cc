@@ -1,0 +1,96 @@
+// Choices between exact pages, whole ranges and another round.
+
+#include <gmock/gmock.h>
+
+#include "tests/prefetch/shop_database.h"
+
+namespace coldpage {
+namespace {
+
+TestDatabase& GetSensorDatabase() {
+  static TestDatabase database(R"(
+    CREATE TABLE sensors(id INTEGER PRIMARY KEY, site INTEGER, serial TEXT, memo TEXT);
+    CREATE TABLE readings(id INTEGER PRIMARY KEY, sensor_id INTEGER REFERENCES sensors, data BLOB);
+    CREATE TEMP TABLE numbers AS WITH RECURSIVE series(n) AS
+      (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 60000) SELECT n FROM series;
+    INSERT INTO sensors SELECT n, 1, 'serial no ' || n, printf('%100d', n) FROM numbers LIMIT 20000;
+    INSERT INTO readings SELECT n, (n + 2) / 3, randomblob(150) FROM numbers;
+    CREATE INDEX sensors_site ON sensors(site);
+    CREATE INDEX readings_sensor ON readings(sensor_id);)");
+  return database;
+}
+
+// With this bandwidth, the readings take ten times as long as a round.
+const ReplayOptions kSlowLinkOptions{.costs = {.node_bytes_per_second = 8e6}};
+
+TEST(PlanCostTest, StopsNamingPagesThatAnUnselectiveIndexCovers) {
+  const ReplayResult result =
+      GetSensorDatabase().Replay({{"SELECT max(memo) FROM sensors WHERE site = 1"}}, {});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_GE(result.GetPrecision(), 0.99) << result;
+  EXPECT_THAT(result.reasons, testing::ElementsAre(testing::HasSubstr("all reachable leaves")));
+}
+
+TEST(PlanCostTest, ReachableLeavesEndWithTheRangeOfTheLoop) {
+  for (const char* order : {"ASC", "DESC"}) {
+    const ReplayResult result = GetSensorDatabase().Replay(
+        {{fmt::format("SELECT memo FROM readings r CROSS JOIN sensors s ON s.id = sensor_id "
+                      "WHERE r.id BETWEEN 20000 AND 40000 ORDER BY r.id {}",
+                      order)}},
+        {});
+    EXPECT_EQ(result.round_count, 2) << result;
+    EXPECT_GE(result.GetPrecision(), 0.65) << result;
+    EXPECT_EQ(result.reasons.size(), 1U) << result;
+  }
+}
+
+TEST(PlanCostTest, ReachableLeavesIncludeTheRestOfTheProgram) {
+  for (const char* sql : {"SELECT data FROM readings WHERE sensor_id = (SELECT sum(length(memo)) % "
+                          "999 FROM sensors WHERE site = 1)",
+                          "SELECT data FROM (SELECT id FROM sensors WHERE site = 1 LIMIT 9 OFFSET "
+                          "19000) s CROSS JOIN readings ON sensor_id = s.id"}) {
+    const ReplayResult result = GetSensorDatabase().Replay({{sql}}, {});
+    EXPECT_EQ(result.round_count, 2) << sql << ": " << result;
+  }
+}
+
+TEST(PlanCostTest, KeepsNamingPagesIfTheTreeTakesLongerToFetch) {
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT max(data) FROM readings WHERE sensor_id BETWEEN 3000 AND 7000"}}, kSlowLinkOptions);
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_GE(result.GetPrecision(), 0.99) << result;
+}
+
+TEST(PlanCostTest, CoversTheRangeOfAnExistenceTestWithoutAMatch) {
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT EXISTS (SELECT 1 FROM sensors WHERE site = 1 AND length(memo) < 5)"}}, {});
+  EXPECT_GT(result.read_page_count, 500U);
+  EXPECT_EQ(result.round_count, 2) << result;
+}
+
+TEST(PlanCostTest, LookaheadGrowsGeometricallyIfTheRangeCostsMoreThanARound) {
+  const auto replay = [](const char* filter) {
+    return GetSensorDatabase().Replay(
+        {{fmt::format("SELECT id FROM readings WHERE {} LIMIT 10", filter)}}, kSlowLinkOptions);
+  };
+  const ReplayResult filled = replay("length(data) > 5");
+  EXPECT_EQ(filled.round_count, 2) << filled;
+  EXPECT_LT(filled.requested_page_count, 50U) << filled;
+  const ReplayResult unfilled = replay("length(data) < 5");
+  EXPECT_LE(unfilled.round_count, 5) << unfilled;
+}
+
+TEST(PlanCostTest, DefersAnExpensiveJoinBehindAnUnknownFilterOrSortKey) {
+  for (const char* source : {"WHERE serial = 'serial no 17777'", "ORDER BY memo DESC LIMIT 5"}) {
+    const ReplayResult result =
+        GetSensorDatabase().Replay({{fmt::format("SELECT data FROM (SELECT id FROM sensors {}) s "
+                                                 "CROSS JOIN readings ON sensor_id = s.id",
+                                                 source)}},
+                                   kSlowLinkOptions);
+    EXPECT_EQ(result.round_count, 3) << source << ": " << result;
+    EXPECT_LT(result.requested_bytes, 3 * kMiB) << source << ": " << result;
+  }
+}
+
+}  // namespace
+}  // namespace coldpage
