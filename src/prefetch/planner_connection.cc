@@ -19,6 +19,7 @@ constexpr int kMaxProgramLength = 50'000;
 constexpr size_t kMaxParameterNameComparisonCount = 4'000'000;
 // Some text functions take quadratic time.
 constexpr size_t kMaxFunctionArgumentBytes = 16 * kKiB;
+constexpr int kMaxUnknownModuleCount = 4;  // For each statement. Each repeats the schema parse.
 constexpr size_t kMaxCachedQueryCount = 64;
 constexpr size_t kMaxQueryRowCount = 10'000;
 constexpr int kStepsPerProgressCall = 1000;
@@ -119,6 +120,8 @@ std::vector<SqlValue> BindArguments(sqlite3_stmt* handle, const BoundStatement& 
 }
 
 Result<Bytes> PlannerConnection::ReadPage(PageNumber page_number) {
+  has_cached_pages_ = true;
+  if (const auto page = overlay_.find(page_number); page != overlay_.end()) return page->second;
   if (can_block_) return snapshot_->ReadPage(page_number, context_);
   if (Bytes page = snapshot_->FindResidentPage(page_number); !page.empty()) return page;
   return MakeError(StatusCode::kNotFound, "page {} is not resident", page_number);
@@ -132,25 +135,27 @@ bool PlannerConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchCo
   snapshot_ = std::move(snapshot);
   const DatabaseHeader previous = std::exchange(header_, {});
   if (snapshot_->GetPageCount() > 0) {
-    if (const Result<DatabaseHeader> header = ReadDatabaseHeader(*this); header.ok())
-      header_ = *header;
+    const auto header = ReadDatabaseHeader(*CreatePageSource(snapshot_, context_));
+    if (header.ok()) header_ = *header;
   }
   // The connection is immutable. EXPLAIN reads no pages once the schema is loaded, but a virtual
   // table does, and caches them.
   const bool has_virtual_tables = std::ranges::any_of(schema_, [](const SchemaEntry& entry) {
     return entry.type == "table" && entry.root_page == 0;
   });
-  // An empty script fails only on a connection that the SQLite guard has abandoned.
-  const bool is_usable =
-      connection_ && sqlite3_exec(connection_.get(), "", nullptr, nullptr, nullptr) == SQLITE_OK;
-  if (is_usable && header_.page_size == previous.page_size &&
+  if (IsConnectionUsable() && header_.page_size == previous.page_size &&
       header_.schema_cookie == previous.schema_cookie &&
       (header_.change_counter == previous.change_counter ||
        (!has_virtual_tables && ComputeStatisticsChecksum() == statistics_checksum_))) {
     return true;
   }
   CloseConnection();
-  return header_.page_size != 0 && OpenConnection();
+  return header_.page_size != 0 && LoadSchema() && OpenConnection();
+}
+
+// An empty script fails only on a connection that the SQLite guard has abandoned.
+bool PlannerConnection::IsConnectionUsable() const {
+  return connection_ && sqlite3_exec(connection_.get(), "", nullptr, nullptr, nullptr) == SQLITE_OK;
 }
 
 // ANALYZE does not change the schema cookie, and it rewrites sqlite_stat1 together with
@@ -158,10 +163,11 @@ bool PlannerConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchCo
 uint64_t PlannerConnection::ComputeStatisticsChecksum() {
   const SchemaEntry* table = FindSchemaEntry("sqlite_stat1");
   if (table == nullptr) return 0;
-  const Result<TreePages> tree = ListTreePages(*this, header_.usable_size, table->root_page);
+  const std::unique_ptr<PageSource> pages = CreatePageSource(snapshot_, context_);
+  const Result<TreePages> tree = ListTreePages(*pages, header_.usable_size, table->root_page);
   uint64_t checksum = 0;
   for (size_t index = 0; tree.ok() && index < tree->leaves.size(); ++index) {
-    const Result<Bytes> page = ReadPage(tree->leaves[index].page_number);
+    const Result<Bytes> page = pages->ReadPage(tree->leaves[index].page_number);
     if (page.ok()) checksum = ComputeChecksum(page->view(), checksum);
   }
   return checksum;
@@ -178,23 +184,46 @@ void PlannerConnection::Detach() {
 void PlannerConnection::CloseConnection() {
   queries_.clear();
   connection_.reset();
+  overlay_.clear();
+  overlay_charge_ = {};
+  subset_ = {};
   schema_.clear();
   schema_charge_ = {};
 }
 
-bool PlannerConnection::OpenConnection() {
+bool PlannerConnection::LoadSchema() {
   Result<std::vector<SchemaEntry>> schema = ReadSchema(*this, header_);
-  Result<SqliteHandle> connection = OpenPageSourceConnection(*this);
-  if (!schema.ok() || !connection.ok()) return false;
+  if (!schema.ok()) return false;
   size_t schema_bytes = 0;
   for (const SchemaEntry& entry : *schema) {
-    schema_bytes += sizeof(entry) + entry.type.size() + entry.name.size() +
-                    entry.table_name.size() + entry.sql.size();
+    // The factor covers the entry's share of `subset_`.
+    schema_bytes += 2 * (sizeof(entry) + entry.table_name.size()) + entry.type.size() +
+                    entry.name.size() + entry.sql.size();
   }
   if (!schema_charge_.TryRaiseTo(schema_bytes)) return false;
   schema_ = *std::move(schema);
   statistics_checksum_ = ComputeStatisticsChecksum();
+  subset_ = SchemaSubset(schema_);
+  return true;
+}
+
+bool PlannerConnection::ApplySubset() {
+  Result<PageOverlay> overlay =
+      subset_.CreateOverlay(*CreatePageSource(snapshot_, context_), header_);
+  if (!overlay.ok() || !overlay_charge_.TryRaiseTo(overlay->size() * header_.page_size))
+    return false;
+  overlay_ = *std::move(overlay);
+  // An immutable connection never discards its pages or its schema.
+  return !has_cached_pages_ || OpenConnection();
+}
+
+bool PlannerConnection::OpenConnection() {
+  Result<SqliteHandle> connection = OpenPageSourceConnection(*this);
+  if (!connection.ok()) return false;
+  queries_.clear();
   connection_ = *std::move(connection);
+  placeholder_tables_ = {};
+  has_cached_pages_ = false;
   sqlite3* handle = connection_.get();
   sqlite3_limit(handle, SQLITE_LIMIT_LENGTH, kMaxValueBytes);
   sqlite3_limit(handle, SQLITE_LIMIT_VDBE_OP, kMaxProgramLength);
@@ -254,6 +283,21 @@ StatementHandle PlannerConnection::Prepare(const std::string& sql) {
   return PrepareWithPlaceholderFunctions(handle, sql);
 }
 
+StatementHandle PlannerConnection::PrepareTenantStatement(const std::string& sql) {
+  StatementHandle statement = Prepare(sql);
+  for (int module_count = 0; !statement; statement = Prepare(sql)) {
+    // Without its entry in the schema, the table of an unknown module is a missing table.
+    if (const auto module_name = FindErrorSubject(connection_.get(), {"no such module: "})) {
+      if (++module_count > kMaxUnknownModuleCount || !subset_.ExcludeModule(*module_name) ||
+          !ApplySubset())
+        break;
+    } else if (!placeholder_tables_.DefineMissingName(connection_.get())) {
+      break;
+    }
+  }
+  return statement;
+}
+
 // VOpen shows only the address of its virtual table, so each candidate is compiled for comparison.
 void PlannerConnection::ResolveVirtualTables(Program& program, CompileBudget& budget) {
   const auto is_virtual = [](const Instruction& instruction) {
@@ -286,7 +330,9 @@ std::vector<Program> PlannerConnection::ExplainStatement(const BoundStatement& s
     if (text.empty()) break;
     const std::string sql = "EXPLAIN " + std::string(text);
     referenced_tables_.clear();
-    const StatementHandle handle = Prepare(sql);
+    // A new connection would let a script repeat the work for which the guard abandoned this one.
+    if (!IsConnectionUsable() || (subset_.AddStatement(text) && !ApplySubset())) break;
+    const StatementHandle handle = PrepareTenantStatement(sql);
     if (!handle) continue;
     const size_t parameter_count = sqlite3_bind_parameter_count(handle.get());
     const int64_t earlier_bytes = budget.byte_count;

@@ -7,8 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "btree/tree.h"
+#include "prefetch/placeholder_tables.h"
 #include "prefetch/program.h"
+#include "prefetch/schema_subset.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
@@ -24,7 +25,8 @@ struct CompileBudget {
 };
 
 // A read-only SQLite connection over a snapshot, for the planner's own use. It compiles a tenant's
-// SQL and never runs it. Not thread-safe.
+// SQL and never runs it. SQLite parses only the part of the schema that those statements can reach,
+// because the whole schema would delay round 2 by about 50 us for each table. Not thread-safe.
 class PlannerConnection : private PageSource {
  public:
   PlannerConnection() = default;
@@ -42,6 +44,7 @@ class PlannerConnection : private PageSource {
   const std::vector<SchemaEntry>& GetSchema() const { return schema_; }
   const SchemaEntry* FindSchemaEntry(PageNumber root_page) const;
   const SchemaEntry* FindSchemaEntry(const std::string& name) const;
+  // ExplainStatement replaces the handle if its statement reaches a further table.
   sqlite3* GetHandle() const { return connection_.get(); }
 
   // Returns the programs of the statements in `statement` that compile within `budget`.
@@ -62,10 +65,16 @@ class PlannerConnection : private PageSource {
   uint32_t GetPageCount() const override { return snapshot_->GetPageCount(); }
   Result<Bytes> ReadPage(PageNumber page_number) override;
 
+  bool IsConnectionUsable() const;
+  bool LoadSchema();
   bool OpenConnection();
+  // Makes `subset_` the schema that SQLite parses next. Returns false after an error.
+  bool ApplySubset();
   void CloseConnection();
   uint64_t ComputeStatisticsChecksum();
   StatementHandle Prepare(const std::string& sql);
+  // As Prepare, with placeholders for the tables that only the application defines.
+  StatementHandle PrepareTenantStatement(const std::string& sql);
   void ResolveVirtualTables(Program& program, CompileBudget& budget);
   int AuthorizeAction(int action, const char* name);
 
@@ -74,6 +83,11 @@ class PlannerConnection : private PageSource {
   DatabaseHeader header_;
   std::vector<SchemaEntry> schema_;
   MemoryCharge schema_charge_;
+  SchemaSubset subset_;
+  PageOverlay overlay_;  // Hides what is outside `subset_`.
+  MemoryCharge overlay_charge_;
+  bool has_cached_pages_ = false;  // Whether a page has been read since `connection_` was opened.
+  PlaceholderTables placeholder_tables_;
   uint64_t statistics_checksum_ = 0;
   bool can_block_ = true;
 

@@ -234,15 +234,29 @@ std::optional<PrepareResult> PrepareLimitedWrite(sqlite3* connection, WriteClaus
   return result;
 }
 
-// SQLite has the second wording for functions in the definition of a table or an index.
-std::optional<std::string> FindUnknownFunction(std::string_view message) {
-  for (const std::string_view prefix : {"no such function: ", "unknown function: "}) {
-    const size_t start = message.find(prefix);
-    if (start == std::string_view::npos) continue;
-    if (message.ends_with("()")) message.remove_suffix(2);
-    return ConvertToLowerCase(message.substr(start + prefix.size()));
+// Returns the name of the function that the last prepare lacked, or nullopt after any other error.
+// `scalar_names` are earlier results, which become aggregates if the statement uses them as such.
+std::optional<std::string> DefinePlaceholderFunction(sqlite3* connection,
+                                                     const std::set<std::string>& scalar_names) {
+  constexpr int kFlags = SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS;
+  const auto ignore_arguments = [](sqlite3_context*, int, sqlite3_value**) {};
+  const auto return_null = [](sqlite3_context*) {};
+  // SQLite has the second wording for functions in the definition of a table or an index.
+  if (auto name = FindErrorSubject(connection, {"no such function: ", "unknown function: "})) {
+    sqlite3_create_function(connection, name->c_str(), -1, kFlags, nullptr, ignore_arguments,
+                            nullptr, nullptr);
+    return name;
   }
-  return std::nullopt;
+  auto name = FindErrorSubject(connection, {"FILTER may not be used with non-aggregate "});
+  if (const std::string_view message = sqlite3_errmsg(connection);
+      message.ends_with("() may not be used as a window function")) {
+    name = ConvertToLowerCase(message.substr(0, message.rfind('(')));
+  }
+  // The name of a built-in function must keep its definition for later statements.
+  if (!name || !scalar_names.contains(*name)) return std::nullopt;
+  sqlite3_create_window_function(connection, name->c_str(), -1, kFlags, nullptr, ignore_arguments,
+                                 return_null, return_null, ignore_arguments, nullptr);
+  return name;
 }
 
 }  // namespace
@@ -269,17 +283,29 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
 
 StatementHandle PrepareWithPlaceholderFunctions(sqlite3* connection, const std::string& sql,
                                                 std::set<std::string>* function_names) {
+  std::set<std::string> defined_names;
   for (int function_count = 0;; ++function_count) {
     std::string_view remaining_sql = sql;
     PrepareResult result = PrepareFirstStatement(connection, remaining_sql);
     if (result.result_code == SQLITE_OK) return std::move(result.statement);
-    const std::optional<std::string> name = FindUnknownFunction(sqlite3_errmsg(connection));
-    if (!name || function_count == kMaxUnknownFunctionCount) return nullptr;
+    if (function_count == kMaxUnknownFunctionCount) return nullptr;
+    const std::optional<std::string> name = DefinePlaceholderFunction(connection, defined_names);
+    if (!name) return nullptr;
+    defined_names.insert(*name);
     if (function_names != nullptr) function_names->insert(*name);
-    sqlite3_create_function(
-        connection, name->c_str(), -1, SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS,
-        nullptr, [](sqlite3_context*, int, sqlite3_value**) {}, nullptr, nullptr);
   }
+}
+
+std::optional<std::string> FindErrorSubject(sqlite3* connection,
+                                            std::initializer_list<std::string_view> prefixes) {
+  std::string_view message = sqlite3_errmsg(connection);
+  if (message.ends_with("()")) message.remove_suffix(2);
+  for (const std::string_view prefix : prefixes) {
+    const size_t start = message.find(prefix);
+    if (start != std::string_view::npos)
+      return ConvertToLowerCase(message.substr(start + prefix.size()));
+  }
+  return std::nullopt;
 }
 
 }  // namespace coldpage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -27,5 +28,10 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql);
 // can be null. Returns null after any other error.
 StatementHandle PrepareWithPlaceholderFunctions(sqlite3* connection, const std::string& sql,
                                                 std::set<std::string>* function_names = nullptr);
+
+// Returns the name that follows one of `prefixes` in the message of the connection's last error, in
+// lower case, or nullopt.
+std::optional<std::string> FindErrorSubject(sqlite3* connection,
+                                            std::initializer_list<std::string_view> prefixes);
 
 }  // namespace coldpage

@@ -179,8 +179,8 @@ void ReplaceRoutines() {
       &Routines::column_bytes, &Routines::column_database_name, &Routines::column_decltype,
       &Routines::column_origin_name, &Routines::column_name, &Routines::column_text,
       &Routines::create_collation, &Routines::create_function, &Routines::create_module,
-      &Routines::db_release_memory, &Routines::expanded_sql, &Routines::file_control,
-      &Routines::next_stmt, &Routines::reset, &Routines::txn_state>();
+      &Routines::create_window_function, &Routines::db_release_memory, &Routines::expanded_sql,
+      &Routines::file_control, &Routines::next_stmt, &Routines::reset, &Routines::txn_state>();
   guarded_routines.db_config = ConfigureConnection;
   guarded_routines.set_authorizer = SetAuthorizer;
   guarded_routines.malloc = [](int size) {

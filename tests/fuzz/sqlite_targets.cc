@@ -4,6 +4,7 @@
 
 #include "btree/compare.h"
 #include "btree/record.h"
+#include "btree/row_filter.h"
 #include "btree/tree.h"
 #include "pack/sqlite_file.h"
 #include "tests/fuzz/sample_database.h"
@@ -51,6 +52,8 @@ bool FuzzBtree(std::string_view input) {
     ReadCells(pages, *header, page_number);
     std::ignore = ListTreePages(pages, header->usable_size, page_number);
   }
+  std::ignore = FilterTableRows(pages, *header, 1,
+                                {2, [](std::string_view name) { return name.size() % 2 == 0; }});
   return ReadSchema(pages, *header).ok();
 }
 
