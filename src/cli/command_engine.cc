@@ -15,7 +15,11 @@ Status RunWithEngine(const CommandLine& command_line, EngineOptions options,
 
 Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
                       const std::function<Status(Engine&, LeasedEngine&)>& run) {
-  ASSIGN_OR_RETURN(options.store, OpenObjectStore(command_line.GetStoreUrl()));
+  ASSIGN_OR_RETURN(options.store,
+                   OpenObjectStore(command_line.GetStoreUrl(), GetUnpooledStoreOptions()));
+  // Such a command shows what a running node would do, and a node has open connections.
+  constexpr size_t kInitialConnectionCount = 64;
+  if (options.loads_fleet_state) options.store->OpenConnections(kInitialConnectionCount);
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
   options.is_short_lived = true;
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine, Engine::Create(options));

@@ -30,6 +30,9 @@ struct ReadOptions {
   // Called at most once, on the caller's thread, while the manifest request is in flight, with the
   // last known version. It may prefetch and block. It must not answer from that snapshot.
   std::function<void(const std::shared_ptr<Snapshot>&)> prefetch;
+  // Whether the caller's first statements each wait for a manifest read of their own. In the first
+  // second of a wake, those reads are then hedged like any other round.
+  bool hedges_manifest_reads = false;
   // BeginWrite only: called like `prefetch` before the writer lock is taken, if other writers are
   // active and the pages may not be resident. It should return once the pages of the transaction
   // are resident.

@@ -10,6 +10,8 @@ namespace {
 
 // Round 2 overlaps the manifest request, so it needs fewer copies than the boot hint.
 constexpr int kMaxColdManifestCopyCount = 2;
+// Covers an open, an ORM's pragmas and the first query.
+constexpr Duration kHedgedWakeDuration = std::chrono::seconds(1);
 // A version can expire between the read of its manifest and that of its segments.
 constexpr int kMaxExpiredLoadCount = 3;
 
@@ -47,6 +49,15 @@ std::optional<DatabaseVersion> VersionReader::ReadUnderLease() const {
   return MakeVersion(manifest, loaded_.snapshot);
 }
 
+int VersionReader::ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load) const {
+  const bool is_critical =
+      options.hedges_manifest_reads && engine_.runtime.GetTime() < wake_end_time_.load();
+  if (!is_critical && !is_cold_load) return 1;
+  const int copy_count = engine_.scheduler.ChooseCopyCount(
+      {.priority = options.context.priority, .is_last_round = false});
+  return is_critical ? copy_count : std::min(kMaxColdManifestCopyCount, copy_count);
+}
+
 Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options) {
   ++engine_.counters.validated_read_count;
   std::shared_ptr<Snapshot> candidate = GetLoadedSnapshot();
@@ -54,11 +65,8 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options)
   const Future<Result<ManifestPointer>> reply(engine_.runtime);
   // Receives the hint's Content, or nullopt if the manifest arrives first.
   const Future<std::optional<Content>> first_reply(engine_.runtime);
-  const int copy_count =
-      is_cold_load ? std::min(kMaxColdManifestCopyCount,
-                              engine_.scheduler.ChooseCopyCount(
-                                  {.priority = options.context.priority, .is_last_round = false}))
-                   : 1;
+  if (is_cold_load) wake_end_time_ = engine_.runtime.GetTime() + kHedgedWakeDuration;
+  const int copy_count = ChooseManifestCopyCount(options, is_cold_load);
   tracker_->StartRead({.context = options.context, .copy_count = copy_count},
                       [reply, first_reply](Result<ManifestPointer> stored) {
                         reply.SetValue(std::move(stored));

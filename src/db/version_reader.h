@@ -50,10 +50,12 @@ class VersionReader {
   Result<DatabaseVersion> LoadVersion(Result<ManifestPointer> stored,
                                       std::shared_ptr<Snapshot> candidate,
                                       const FetchContext& context);
+  int ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load) const;
 
   EngineContext& engine_;
   const std::shared_ptr<ManifestTracker> tracker_;
   const std::shared_ptr<SnapshotLoader> loader_;
+  std::atomic<TimePoint> wake_end_time_ = TimePoint::min();
   std::atomic<bool> is_cold_load_running_ = false;
   mutable Mutex mutex_;
   LoadedVersion loaded_ GUARDED_BY(mutex_);

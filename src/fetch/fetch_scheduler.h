@@ -101,6 +101,9 @@ class FetchScheduler {
   Status ListAll(StoreRequest request, const FetchOptions& options,
                  const std::function<Status(const StoreResponse&)>& visit_page);
 
+  // See ObjectStore::OpenConnections.
+  void OpenConnections(size_t request_count) { store_->OpenConnections(request_count); }
+
   // Returns FetchOptions::copy_count for the requests of `round`, from observed latencies and load.
   int ChooseCopyCount(const RoundDescription& round) const;
   // Returns the requests that cover `ranges`, sorted by object and offset. Each input range lies

@@ -24,6 +24,8 @@ constexpr long kMaxCachedConnectionCount = 2048;
 // A TLS handshake occupies the thread for milliseconds, so the pool starts one at each check.
 constexpr size_t kMaxTlsHandshakesPerCheck = 1;
 constexpr size_t kMaxPoolHandshakeCount = 64;
+// With these, OpenConnections keeps the thread busy while the server computes its key share.
+constexpr size_t kMaxRequestedHandshakeCount = 2;
 // A wide round is often followed by a wider one, so the pool grows while it is in flight.
 constexpr size_t kIdleConnectionsPerTransfer = 6;
 constexpr size_t kMaxPoolGrowthFactor = 4;
@@ -48,7 +50,7 @@ class CurlHttpClient final : public HttpClient {
 
   ~CurlHttpClient() override {
     if (thread_.joinable()) {
-      PostCommand({.kind = Command::kStop});
+      PostCommand([this] { is_stopping_ = true; });
       thread_.join();
     }
     curl_multi_cleanup(multi_handle_);
@@ -64,29 +66,49 @@ class CurlHttpClient final : public HttpClient {
   uint64_t Submit(RequestBuilder build_request, HttpCallback callback) override {
     const uint64_t request_id = next_request_id_++;
     ++queued_request_count_;
-    PostCommand({Command::kStart, request_id, std::move(build_request), std::move(callback)});
+    PostCommand([this, request_id, build_request = std::move(build_request),
+                 callback = std::move(callback)]() mutable {
+      StartRequest(request_id, build_request, std::move(callback));
+    });
     return request_id;
   }
 
-  void Cancel(uint64_t request_id) override { PostCommand({Command::kCancel, request_id}); }
+  void Cancel(uint64_t request_id) override {
+    PostCommand([this, request_id] { CancelTransfer(request_id); });
+  }
+
+  void OpenConnections(size_t connection_count) override {
+    PostCommand([this, connection_count] {
+      const size_t open_count = CountIdleConnections() + transfers_.size();
+      unopened_connection_count_ = connection_count - std::min(open_count, connection_count);
+    });
+  }
+
+  void CancelHandshakes() override {
+    const Future<Status> completion(runtime_);
+    PostCommand([this, completion] {
+      unopened_connection_count_ = 0;
+      for (auto entry = transfers_.begin(); entry != transfers_.end();) {
+        const auto& [request_id, active] = *entry++;
+        if (!active.callback) RemoveTransfer(request_id);
+      }
+      pool_handshake_count_ = 0;
+      completion.SetValue({});
+    });
+    completion.WaitUntil(kNoDeadline);
+  }
 
   size_t GetIdleConnectionCount() const override {
     return std::max<int64_t>(idle_connection_count_ - queued_request_count_, 0);
   }
 
  private:
-  struct Command {
-    enum Kind { kStart, kCancel, kStop } kind;
-    uint64_t request_id = 0;
-    RequestBuilder build_request;
-    HttpCallback callback;
-  };
   struct ActiveTransfer {
     std::unique_ptr<HttpTransfer> transfer;
     HttpCallback callback;  // Empty for a handshake of the pool.
   };
 
-  void PostCommand(Command command) {
+  void PostCommand(Task command) {
     const MutexLock lock(mutex_);
     if (commands_.empty()) poller_.Interrupt();
     commands_.push_back(std::move(command));
@@ -102,6 +124,14 @@ class CurlHttpClient final : public HttpClient {
       FinishCompletedTransfers();
       RunCommands();
       if (pool_check_time_ <= runtime_.GetTime()) ReplenishPool();
+      for (; unopened_connection_count_ > 0 && pool_handshake_count_ < kMaxRequestedHandshakeCount;
+           --unopened_connection_count_) {
+        StartHandshake();
+      }
+      // A pool counts its connections at each check.
+      if (options_.idle_connection_count == 0 && !options_.pool_url.empty()) {
+        idle_connection_count_ = CountIdleConnections() + pool_handshake_count_;
+      }
     }
     // A callback can submit another request.
     do {
@@ -114,27 +144,26 @@ class CurlHttpClient final : public HttpClient {
     for (size_t count = 0; count < kMaxStartsPerIteration; ++count) {
       MutexLock lock(mutex_);
       if (commands_.empty()) return count > 0;
-      Command command = std::move(commands_.front());
+      const Task command = std::move(commands_.front());
       commands_.pop_front();
       lock.unlock();
-      if (command.kind == Command::kStop) is_stopping_ = true;
-      if (command.kind == Command::kCancel) CancelTransfer(command.request_id);
-      if (command.kind == Command::kStart) StartRequest(std::move(command));
+      command();
     }
     poller_.Interrupt();
     return true;
   }
 
-  void StartRequest(Command command) {
+  void StartRequest(uint64_t request_id, const RequestBuilder& build_request,
+                    HttpCallback callback) {
     --queued_request_count_;
     --idle_connection_count_;
-    Result<HttpClientRequest> request = command.build_request();
-    if (!request.ok()) return command.callback(request.status());
+    Result<HttpClientRequest> request = build_request();
+    if (!request.ok()) return callback(request.status());
     if (std::exchange(is_pool_idle_, false)) {
       pool_check_time_ = runtime_.GetTime() + kBusyPoolCheckInterval;
     }
-    AddTransfer(command.request_id, {std::make_unique<HttpTransfer>(*std::move(request), options_),
-                                     std::move(command.callback)});
+    AddTransfer(request_id, {std::make_unique<HttpTransfer>(*std::move(request), options_),
+                             std::move(callback)});
   }
 
   void AddTransfer(uint64_t request_id, ActiveTransfer active) {
@@ -166,20 +195,38 @@ class CurlHttpClient final : public HttpClient {
       const CURLcode code = message->data.result;
       void* request_id = nullptr;
       curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &request_id);
-      const ActiveTransfer active = RemoveTransfer(reinterpret_cast<uint64_t>(request_id));
+      ActiveTransfer active = RemoveTransfer(reinterpret_cast<uint64_t>(request_id));
+      if (code == CURLE_PEER_FAILED_VERIFICATION && active.transfer->SwitchToCaBundle()) {
+        options_.ca_directory.clear();
+        AddTransfer(reinterpret_cast<uint64_t>(request_id), std::move(active));
+        continue;
+      }
       if (active.callback) {
         active.callback(active.transfer->TakeResult(code));
         continue;
       }
       --pool_handshake_count_;
       if (!HttpTransfer::IsHandshakeComplete(code)) {
+        unopened_connection_count_ = 0;
         pool_check_time_ = runtime_.GetTime() + kFailedHandshakeBackoff;
       }
     }
   }
 
+  size_t CountIdleConnections() const {
+    return poller_.CountIdleConnections(kMaxIdleTime - kReplacementLeadTime);
+  }
+
+  void StartHandshake() {
+    auto transfer =
+        std::make_unique<HttpTransfer>(HttpClientRequest{.url = options_.pool_url}, options_);
+    transfer->LimitToHandshake();
+    AddTransfer(next_request_id_++, {std::move(transfer)});
+    ++pool_handshake_count_;
+  }
+
   void ReplenishPool() {
-    idle_connection_count_ = poller_.CountIdleConnections(kMaxIdleTime - kReplacementLeadTime);
+    idle_connection_count_ = CountIdleConnections();
     const size_t ready_count = idle_connection_count_ + pool_handshake_count_;
     const size_t needed_count = std::clamp(
         kIdleConnectionsPerTransfer * (transfers_.size() - pool_handshake_count_),
@@ -196,28 +243,25 @@ class CurlHttpClient final : public HttpClient {
     pool_check_time_ =
         runtime_.GetTime() + (is_pool_idle_ ? kIdlePoolCheckInterval : kBusyPoolCheckInterval);
     for (; missing_count > 0 && pool_handshake_count_ < kMaxPoolHandshakeCount; --missing_count) {
-      auto transfer =
-          std::make_unique<HttpTransfer>(HttpClientRequest{.url = options_.pool_url}, options_);
-      transfer->LimitToHandshake();
-      AddTransfer(next_request_id_++, {std::move(transfer)});
-      ++pool_handshake_count_;
+      StartHandshake();
     }
   }
 
-  const HttpClientOptions options_;
   Runtime& runtime_ = GetSystemRuntime();
   std::atomic<uint64_t> next_request_id_ = 1;
-  std::atomic<int64_t> idle_connection_count_ = 0;  // Counted at each check of the pool.
+  std::atomic<int64_t> idle_connection_count_ = 0;
   std::atomic<int64_t> queued_request_count_ = 0;
   Mutex mutex_;
-  std::deque<Command> commands_ GUARDED_BY(mutex_);
+  std::deque<Task> commands_ GUARDED_BY(mutex_);
 
   // Used only by `thread_` while it runs.
+  HttpClientOptions options_;
   SocketPoller poller_;
   CURLM* const multi_handle_ = curl_multi_init();
   CURLSH* const share_handle_ = curl_share_init();
   std::unordered_map<uint64_t, ActiveTransfer> transfers_;
   size_t pool_handshake_count_ = 0;
+  size_t unopened_connection_count_ = 0;  // Of those that OpenConnections requested.
   size_t pool_target_count_ = 0;
   TimePoint pool_shrink_time_;
   TimePoint pool_check_time_ = kNoDeadline;
@@ -234,6 +278,7 @@ Result<std::unique_ptr<HttpClient>> HttpClient::Create(HttpClientOptions options
     return MakeError(StatusCode::kInternal, "cannot initialize libcurl: {}",
                      curl_easy_strerror(kInitializationCode));
   }
+  if (options.ca_directory.empty()) options.ca_directory = HttpTransfer::GetDefaultCaDirectory();
   auto client = std::make_unique<CurlHttpClient>(std::move(options));
   RETURN_IF_ERROR(client->Start());
   return client;

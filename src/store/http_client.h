@@ -37,6 +37,8 @@ using HttpCallback = std::function<void(Result<HttpClientResponse>)>;
 struct HttpClientOptions {
   std::string user_agent = "coldpage";
   std::string ca_bundle_path;  // Empty: the system's bundle.
+  // Without `ca_bundle_path`: the system's certificates by hashed name. Empty: libcurl's default.
+  std::string ca_directory;
   // The client keeps this many unused connections open to the server of `pool_url`.
   size_t idle_connection_count = 0;
   std::string pool_url;
@@ -56,7 +58,12 @@ class HttpClient {
   virtual uint64_t Submit(RequestBuilder build_request, HttpCallback callback) = 0;
   // Closes the request's connection.
   virtual void Cancel(uint64_t request_id) = 0;
-  // Returns an estimate of the open connections that no submitted request uses.
+  // Opens connections to the server of `pool_url` until the client has `connection_count`. They are
+  // not replaced when they expire. Does not block.
+  virtual void OpenConnections(size_t connection_count) = 0;
+  // Ends the work of OpenConnections, and blocks until none of its handshakes runs.
+  virtual void CancelHandshakes() = 0;
+  // Returns an estimate of the connections, open or opening, that no submitted request uses.
   virtual size_t GetIdleConnectionCount() const = 0;
 
   // Submits `request` and blocks until its result.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "store/text_formats.h"
 
@@ -13,6 +14,15 @@ constexpr long kNoProgressTimeoutSeconds = 20;
 // Allocated for each transfer, so it stays below the size at which malloc uses mmap.
 constexpr long kReceiveBufferBytes = 96 * kKiB;
 constexpr size_t kMaxHeaderCount = 256;
+
+// An empty `path` selects the system's bundle.
+void SetCaBundle(CURL* handle, const std::string& path) {
+  const char* bundle_path = path.c_str();
+  if (path.empty()) curl_easy_getinfo(handle, CURLINFO_CAINFO, &bundle_path);
+  curl_easy_setopt(handle, CURLOPT_CAINFO, bundle_path);
+  // With a CA directory too, libcurl would parse the whole bundle again for each connection.
+  curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+}
 
 }  // namespace
 
@@ -47,10 +57,14 @@ HttpTransfer::HttpTransfer(HttpClientRequest request, const HttpClientOptions& o
   curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_TIME, kNoProgressTimeoutSeconds);
   if (request_.should_bypass_proxy) curl_easy_setopt(handle_, CURLOPT_NOPROXY, "*");
   curl_easy_setopt(handle_, CURLOPT_SUPPRESS_CONNECT_HEADERS, 1L);
-  // With a CA directory, libcurl parses the whole bundle again for each connection.
-  curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);
-  if (!options.ca_bundle_path.empty()) {
-    curl_easy_setopt(handle_, CURLOPT_CAINFO, options.ca_bundle_path.c_str());
+  // Parsing the system's bundle delays the first request by about 50 ms. From a directory, OpenSSL
+  // reads only the certificate that it needs.
+  uses_ca_directory_ = options.ca_bundle_path.empty() && !options.ca_directory.empty();
+  if (uses_ca_directory_) {
+    curl_easy_setopt(handle_, CURLOPT_CAPATH, options.ca_directory.c_str());
+    curl_easy_setopt(handle_, CURLOPT_CAINFO, nullptr);
+  } else {
+    SetCaBundle(handle_, options.ca_bundle_path);
   }
   curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_message_);
   curl_easy_setopt(handle_, CURLOPT_HEADERFUNCTION, &ReceiveHeader);
@@ -73,6 +87,19 @@ void HttpTransfer::LimitToHandshake() {
   curl_easy_setopt(handle_, CURLOPT_FRESH_CONNECT, 1L);
   curl_easy_setopt(handle_, CURLOPT_TIMECONDITION, static_cast<long>(CURL_TIMECOND_IFMODSINCE));
   curl_easy_setopt(handle_, CURLOPT_TIMEVALUE_LARGE, std::numeric_limits<curl_off_t>::max());
+}
+
+std::string HttpTransfer::GetDefaultCaDirectory() {
+  const std::unique_ptr<CURL, void (*)(CURL*)> handle(curl_easy_init(), curl_easy_cleanup);
+  const char* path = nullptr;
+  curl_easy_getinfo(handle.get(), CURLINFO_CAPATH, &path);
+  return path == nullptr ? "" : path;
+}
+
+bool HttpTransfer::SwitchToCaBundle() {
+  if (!std::exchange(uses_ca_directory_, false)) return false;
+  SetCaBundle(handle_, "");
+  return true;
 }
 
 Result<HttpClientResponse> HttpTransfer::TakeResult(CURLcode code) {

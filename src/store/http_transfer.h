@@ -20,6 +20,12 @@ class HttpTransfer {
   void LimitToHandshake();
   static bool IsHandshakeComplete(CURLcode code) { return code == CURLE_BAD_FUNCTION_ARGUMENT; }
 
+  // Returns an empty path if libcurl was built without one.
+  static std::string GetDefaultCaDirectory();
+  // Prepares a retry of a transfer whose server the CA directory could not verify. Returns false if
+  // the transfer has already used a bundle.
+  bool SwitchToCaBundle();
+
   // Returns the outcome of the transfer, which libcurl ended with `code`.
   Result<HttpClientResponse> TakeResult(CURLcode code);
 
@@ -34,6 +40,7 @@ class HttpTransfer {
   curl_slist* header_list_ = nullptr;
   HttpClientResponse response_;
   int send_count_ = 0;
+  bool uses_ca_directory_ = false;
   bool is_too_large_ = false;
   char error_message_[CURL_ERROR_SIZE] = {};
 };

@@ -99,6 +99,12 @@ class ObjectStore {
   // Ends the request early with kCancelled, unless it completes first. A write may still apply.
   virtual void Cancel(StoreRequestId request_id) = 0;
 
+  // Starts the handshakes that a coming round of `request_count` requests would otherwise wait for.
+  // Sends no request, and does not block.
+  virtual void OpenConnections(size_t /*request_count*/) {}
+  // Ends those handshakes, so that the process can exit without destroying the store. Blocks.
+  virtual void CancelHandshakes() {}
+
   virtual StoreTraits GetTraits() const { return {}; }
 };
 
@@ -109,6 +115,9 @@ struct StoreOptions {
   // Threads for the transfers that queries wait for. One sends about 10 requests a millisecond.
   size_t transfer_thread_count = 1;
 };
+
+// Returns the options of a process that keeps no connection pool, such as the CLI or the extension.
+StoreOptions GetUnpooledStoreOptions();
 
 // Returns `url`, or if it is empty COLDPAGE_STORE, or else the URL of the embedded store under the
 // XDG data directory.

@@ -3,6 +3,7 @@
 #include "store/object_store.h"
 #include "store/s3_store.h"
 #include "store/text_formats.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
@@ -38,6 +39,13 @@ Result<std::string> RefuseStrayText(const std::string& url) {
 }
 
 }  // namespace
+
+StoreOptions GetUnpooledStoreOptions() {
+  // Each request of the first rounds needs a TLS handshake, which occupies its thread for
+  // milliseconds. More threads than this gain nothing measurable.
+  constexpr size_t kMaxUnpooledThreadCount = 4;
+  return {.transfer_thread_count = std::min(GetAvailableCpuCount(), kMaxUnpooledThreadCount)};
+}
 
 Result<std::string> ResolveStoreUrl(const std::string& url) {
   if (!url.empty()) return RefuseStrayText(url);

@@ -1,11 +1,13 @@
 #include "store/s3_store.h"
 
 #include <atomic>
+#include <span>
 
 #include "store/credential_cache.h"
 #include "store/s3_protocol.h"
 #include "store/sigv4.h"
 #include "store/text_formats.h"
+#include "util/process_limits.h"
 
 namespace coldpage {
 namespace {
@@ -47,12 +49,22 @@ class S3Store final : public ObjectStore {
     clients_[request_id % clients_.size()]->Cancel(request_id / clients_.size());
   }
 
+  void OpenConnections(size_t request_count) override {
+    for (const auto& client : std::span(clients_).subspan(1)) {
+      client->OpenConnections(request_count / (clients_.size() - 1));
+    }
+  }
+
+  void CancelHandshakes() override {
+    for (const auto& client : clients_) client->CancelHandshakes();
+  }
+
   StoreTraits GetTraits() const override {
     StoreTraits traits{.is_remote = true, .has_replied = has_replied_};
     if (config_.UsesTls()) {
       traits.max_drain_bytes = kMaxTlsDrainBytes;
-      traits.ready_connection_count = kMaxTlsHandshakesPerRound;
       traits.connection_setup_time = kTlsHandshakeTime / (std::ssize(clients_) - 1);
+      traits.ready_connection_count = kMaxTlsHandshakesPerRound * (clients_.size() - 1);
       for (size_t index = 1; index < clients_.size(); ++index) {
         traits.ready_connection_count += clients_[index]->GetIdleConnectionCount();
       }
@@ -129,7 +141,9 @@ Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
   ASSIGN_OR_RETURN(S3Config config, LoadS3Config(url, environment, profile));
   ASSIGN_OR_RETURN(const CredentialSource source,
                    SelectCredentialSource(environment, profile, config));
-  HttpClientOptions client_options{options.user_agent, config.ca_bundle_path};
+  HttpClientOptions client_options{options.user_agent, config.ca_bundle_path,
+                                   environment("SSL_CERT_DIR")};
+  GrowDescriptorTable();
   ASSIGN_OR_RETURN(auto credential_cache,
                    CredentialCache::Create(GetSystemRuntime(), [source, client_options] {
                      return LoadCredentials(source, client_options);

@@ -3,12 +3,31 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/single_threaded.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 
+#include "util/runtime.h"
+
 namespace coldpage {
+namespace {
+
+void GrowDescriptorTableTo(uint64_t descriptor_count) {
+  const auto last_descriptor =
+      static_cast<int>(std::min(GetDescriptorLimit(), descriptor_count) - 1);
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
+}
+
+}  // namespace
+
+void GrowDescriptorTable() {
+  constexpr uint64_t kWideRoundDescriptorCount = 1024;
+  // In a process with one thread, the kernel waits for no grace period.
+  if (__libc_single_threaded != 0) return GrowDescriptorTableTo(kWideRoundDescriptorCount);
+  GetSystemRuntime().TrySpawn([] { GrowDescriptorTableTo(kWideRoundDescriptorCount); });
+}
 
 void ReserveDescriptors() {
   constexpr rlim_t kMaxReservedCount = 32'768;
@@ -16,8 +35,7 @@ void ReserveDescriptors() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-  const auto last_descriptor = static_cast<int>(std::min(limit.rlim_cur, kMaxReservedCount) - 1);
-  close(fcntl(STDERR_FILENO, F_DUPFD, last_descriptor));
+  GrowDescriptorTableTo(kMaxReservedCount);
 }
 
 uint64_t GetDescriptorLimit() {

@@ -9,6 +9,9 @@ namespace coldpage {
 // before a second thread starts: later, each growth blocks socket() and accept() in all threads for
 // an RCU grace period, which is tens of milliseconds.
 void ReserveDescriptors();
+// For a library: grows the table for a wide round's connections, and leaves the limit unchanged.
+// Does not block.
+void GrowDescriptorTable();
 
 // Returns the number of descriptors that this process may open.
 uint64_t GetDescriptorLimit();

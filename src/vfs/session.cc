@@ -71,7 +71,7 @@ Status Session::EndRequest() {
 }
 
 ReadOptions Session::MakeReadOptions() {
-  ReadOptions options{.context = context_};
+  ReadOptions options{.context = context_, .hedges_manifest_reads = !request_};
   options.get_cold_start_hint = [this] {
     if (options_.prefetch.mode == PrefetchMode::kOff) return ColdStartHint();
     std::vector<std::string_view> sql_texts;

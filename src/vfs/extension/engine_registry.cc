@@ -14,6 +14,7 @@ namespace {
 
 struct RegisteredEngine {
   StoreSettings settings;  // With every default filled in.
+  std::shared_ptr<ObjectStore> store;
   std::unique_ptr<Engine> engine;
 };
 
@@ -37,6 +38,7 @@ void ShutDownEngines() {
         GetLogger().warn("shutdown: {}", status.ToString());
       }
       registered.engine->GetScheduler().Shutdown();
+      registered.store->CancelHandshakes();
     }
   }).join();
 }
@@ -47,9 +49,9 @@ T ApplyDefault(std::optional<T>& setting, T default_value) {
   return *setting;
 }
 
-Result<std::unique_ptr<Engine>> CreateEngine(StoreSettings& settings) {
-  EngineOptions options;
-  ASSIGN_OR_RETURN(options.store, OpenObjectStore(settings.url));
+Result<std::unique_ptr<Engine>> CreateEngine(std::shared_ptr<ObjectStore> store,
+                                             StoreSettings& settings) {
+  EngineOptions options{.store = std::move(store)};
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
   CacheOptions& cache = options.cache;
   cache.memory_bytes = ApplyDefault(settings.memory_cache_bytes, cache.memory_bytes);
@@ -95,11 +97,12 @@ Result<Engine*> GetProcessEngine(StoreSettings settings) {
     RETURN_IF_ERROR(CheckSettings(settings, found->second.settings));
     return found->second.engine.get();
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(settings));
+  ASSIGN_OR_RETURN(const auto store, OpenObjectStore(settings.url, GetUnpooledStoreOptions()));
+  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(store, settings));
   // Handlers run in reverse order, so this one runs before the cleanup of the libraries that the
   // store has just initialized.
   std::atexit(ShutDownEngines);
-  registry.engines[key] = {std::move(settings), std::move(engine)};
+  registry.engines[key] = {std::move(settings), store, std::move(engine)};
   return registry.engines[key].engine.get();
 }
 
