@@ -6,7 +6,14 @@
 
 namespace coldpage {
 
-enum class EntryKind : uint64_t { kFrame, kSegment, kSection, kBootHint, kDecodedFrame };
+enum class EntryKind : uint64_t {
+  kFrame,
+  kSegment,
+  kSection,
+  kBootHint,
+  kDecodedFrame,
+  kDecodedDirectory
+};
 
 // Every key but that of a boot hint names immutable bytes. Stored as is in disk cache files.
 struct CacheKey {

@@ -3,8 +3,9 @@
 #include <array>
 
 #include "fleet/fleet_objects.h"
+#include "fleet/join_column_table.h"
+#include "fleet/section_table.h"
 #include "fleet/size_table.h"
-#include "fleet/statement_fingerprint.h"
 #include "fleet/statement_table.h"
 #include "util/checksum.h"
 
@@ -12,26 +13,48 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kSizeShardCount = 64;
+// Every node reads the shard of each new statement, and an ORM can generate thousands of those.
+constexpr size_t kStatementShardCount = 16;
 constexpr size_t kStoreConcurrency = 32;
 constexpr size_t kMaxPredictedStatementCount = 64;
-constexpr size_t kMaxUnknownStatementCount = 4;
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
-const std::string kStatementsName = "statements";
 
 std::string GetShardName(size_t shard_index) { return fmt::format("sizes-{:02}", shard_index); }
 
 // Only databases that have hint keys besides the boot hint are listed.
 SizeEntry MakeSizeEntry(const SizeClass& size_class) {
   const bool has_boot_section = size_class.boot_segment_bytes > kMaxHintedBootSegmentBytes;
-  if (!has_boot_section && !size_class.has_external_sections) return {};
+  if (!has_boot_section && size_class.external_sections.empty()) return {};
   return {EncodeSize(size_class.database_bytes),
           has_boot_section ? EncodeSize(size_class.boot_segment_bytes) : SizeCode{0}};
 }
 
+std::vector<std::string> SelectKeys(std::span<const std::string> keys, uint32_t value_mask) {
+  // Every part has the ends of its tree.
+  if (value_mask == KeyAccess::kTreeEndBit) return {""};
+  std::vector<std::string> selected_keys;
+  for (size_t index = 0; index < std::min(keys.size(), kMaxStatementValueCount); ++index) {
+    if ((value_mask >> index & 1) != 0) selected_keys.push_back(keys[index]);
+  }
+  return selected_keys;
+}
+
+// An object to which every node adds its observations, and the local copy of its table.
+template <typename Table>
+struct MergedObject {
+  std::string name;
+  Table table;
+  bool has_unstored_changes = false;
+};
+
 class StoredFleetState final : public FleetState {
  public:
   explicit StoredFleetState(FetchScheduler& scheduler)
-      : runtime_(scheduler.GetRuntime()), objects_(scheduler) {}
+      : scheduler_(scheduler), runtime_(scheduler.GetRuntime()), objects_(scheduler) {
+    for (size_t index = 0; index < kStatementShardCount; ++index) {
+      statement_shards_[index].name = fmt::format("statements-{:02}", index);
+    }
+  }
 
   Status Refresh() override {
     RETURN_IF_ERROR(objects_.LoadChangedObjects(
@@ -49,8 +72,11 @@ class StoredFleetState final : public FleetState {
         if (!shards_[index].unstored_entries.empty())
           updates.emplace_back([this, index] { return StoreShard(index); });
       }
-      if (std::exchange(has_unstored_statements_, false))
-        updates.emplace_back([this] { return StoreStatements(); });
+      VisitMergedObjects([&](auto& object) {
+        if (std::exchange(object.has_unstored_changes, false)) {
+          updates.emplace_back([this, &object] { return StoreMergedObject(object); });
+        }
+      });
     }
     Status first_error;
     // One failed update does not keep the others from being stored and announced.
@@ -66,29 +92,26 @@ class StoredFleetState final : public FleetState {
   }
 
   ColdStartHint PredictColdStart(const std::string& database_name,
-                                 std::span<const std::string_view> sql_texts) const override {
-    const uint64_t name_hash = ComputeChecksum(database_name);
-    const MutexLock lock(mutex_);
-    const SizeEntry entry = shards_[name_hash % kSizeShardCount].FindEntry(name_hash);
+                                 std::span<const StatementKeys> statements) const override {
+    const SizeEntry entry = FindSizeEntry(database_name);
     if (entry == SizeEntry()) return {};
-    std::map<std::string, uint64_t> sizes_by_name;
-    size_t unknown_count = 0;
-    for (const std::string_view sql_text :
-         sql_texts.first(std::min(sql_texts.size(), kMaxPredictedStatementCount))) {
-      if (!statements_.PredictSections(ComputeStatementFingerprint(sql_text), entry.database_size,
-                                       sizes_by_name) &&
-          ++unknown_count <= kMaxUnknownStatementCount) {
-        statements_.PredictCommonSections(ComputeTableMask(sql_text), entry.database_size,
-                                          sizes_by_name);
+    ObjectSizes objects;
+    std::set<std::string> guessed_sections;
+    for (const StatementKeys& statement :
+         statements.first(std::min(statements.size(), kMaxPredictedStatementCount))) {
+      if (!PredictObjects(statement, entry.database_size, objects)) {
+        guessed_sections.merge(GuessSections(statement.sql_text, entry.database_size));
       }
     }
+    if (!guessed_sections.empty())
+      AddGuessedObjects(guessed_sections, entry.database_size, objects);
     ColdStartHint hint;
     if (entry.boot_segment_size != 0) {
       hint.boot_segment_bytes =
           std::max(DecodeSize(entry.boot_segment_size), kMaxHintedBootSegmentBytes + 1);
     }
     uint64_t predicted_bytes = 0;
-    for (const auto& [name, size] : sizes_by_name) {
+    for (const auto& [name, size] : objects) {
       if (predicted_bytes + size > kMaxPredictedBytes) continue;
       predicted_bytes += size;
       hint.sections.push_back({name, size});
@@ -98,7 +121,7 @@ class StoredFleetState final : public FleetState {
 
   std::vector<JoinColumn> GetObservedJoinColumns() const override {
     const MutexLock lock(mutex_);
-    return {statements_.GetJoinColumns().begin(), statements_.GetJoinColumns().end()};
+    return {join_columns_.table.GetColumns().begin(), join_columns_.table.GetColumns().end()};
   }
 
   void RecordSizeClass(const std::string& database_name, const SizeClass& size_class) override {
@@ -108,24 +131,38 @@ class StoredFleetState final : public FleetState {
     Shard& shard = shards_[name_hash % kSizeShardCount];
     if (!is_loaded_ || shard.FindEntry(name_hash) != entry)
       shard.unstored_entries[name_hash] = entry;
+    sections_.has_unstored_changes |=
+        sections_.table.RecordSections(size_class.external_sections, entry.database_size, GetDay());
   }
 
   void RecordStatement(std::string_view sql_text, uint64_t database_bytes,
                        std::span<const SectionUse> sections) override {
     const uint64_t fingerprint = ComputeStatementFingerprint(sql_text);
-    const uint64_t table_mask = ComputeTableMask(sql_text);
-    const auto day =
-        std::chrono::floor<std::chrono::days>(runtime_.GetWallTime().time_since_epoch()).count();
+    const ColumnReferences references = FindColumnReferences(sql_text);
+    // Such statements can be countless, as with the generated names of savepoints.
+    if (references.table_set_hash == 0 && sections.empty()) return;
+    const SizeCode database_size = EncodeSize(database_bytes);
+    const uint32_t day = GetDay();
     const MutexLock lock(mutex_);
-    // A process that has not loaded the state cannot tell what is new, so it stores nothing.
-    has_unstored_statements_ |=
-        statements_.RecordStatement(fingerprint, table_mask, database_bytes, sections, day) &&
-        is_loaded_;
+    RecordSectionUses(fingerprint, database_size, sections, day);
+    // The text does not name the columns that views, triggers and index updates read. Unknown
+    // statements on the same tables probably read them too.
+    std::vector<SectionUse> implicit_uses;
+    for (const SectionUse& use : sections) {
+      if (use.section.is_embedded || use.section.size == 0) continue;
+      sections_.has_unstored_changes |=
+          sections_.table.RecordSections({&use.section, 1}, database_size, day);
+      if (use.is_needed && !references.column_ids.contains(use.section.column_id)) {
+        implicit_uses.push_back({{.name = use.section.name}});
+      }
+    }
+    if (implicit_uses.empty()) return;
+    RecordSectionUses(references.table_set_hash, database_size, implicit_uses, day);
   }
 
   void RecordJoinColumn(const JoinColumn& column) override {
     const MutexLock lock(mutex_);
-    has_unstored_statements_ |= statements_.RecordJoinColumn(column) && is_loaded_;
+    join_columns_.has_unstored_changes |= join_columns_.table.RecordColumn(column) && is_loaded_;
   }
 
  private:
@@ -139,12 +176,91 @@ class StoredFleetState final : public FleetState {
     }
   };
 
-  void InstallObject(const std::string& name, std::string_view payload) {
-    if (name == kStatementsName) {
-      const StatementTable stored = StatementTable::Decode(payload);
-      const MutexLock lock(mutex_);
-      statements_.Merge(stored);
+  uint32_t GetDay() const {
+    return std::chrono::floor<std::chrono::days>(runtime_.GetWallTime().time_since_epoch()).count();
+  }
+
+  SizeEntry FindSizeEntry(const std::string& database_name) const {
+    const uint64_t name_hash = ComputeChecksum(database_name);
+    const MutexLock lock(mutex_);
+    return shards_[name_hash % kSizeShardCount].FindEntry(name_hash);
+  }
+
+  void RecordSectionUses(uint64_t fingerprint, SizeCode database_size,
+                         std::span<const SectionUse> sections, uint32_t day) REQUIRES(mutex_) {
+    auto& shard = statement_shards_[fingerprint % kStatementShardCount];
+    // A process that has not loaded the state cannot tell what is new, so it stores nothing.
+    shard.has_unstored_changes |=
+        shard.table.RecordStatement(fingerprint, database_size, sections, day) && is_loaded_;
+  }
+
+  std::optional<std::map<std::string, KeyAccess>> FindSectionUses(uint64_t fingerprint,
+                                                                  SizeCode database_size) const
+      REQUIRES(mutex_) {
+    const StatementTable& table = statement_shards_[fingerprint % kStatementShardCount].table;
+    return table.PredictSections(fingerprint, database_size, GetDay());
+  }
+
+  // Returns false if the statement is unknown.
+  bool PredictObjects(const StatementKeys& statement, SizeCode database_size,
+                      ObjectSizes& objects) const {
+    const uint64_t fingerprint = ComputeStatementFingerprint(statement.sql_text);
+    const MutexLock lock(mutex_);
+    const auto sections = FindSectionUses(fingerprint, database_size);
+    if (!sections) return false;
+    for (const auto& [name, access] : *sections) {
+      sections_.table.PredictObjects(name, database_size, access.key_tree_id,
+                                     SelectKeys(statement.keys, access.value_mask), objects);
     }
+    return true;
+  }
+
+  std::set<std::string> GuessSections(std::string_view sql_text, SizeCode database_size) const {
+    const ColumnReferences references = FindColumnReferences(sql_text);
+    if (references.table_set_hash == 0) return {};
+    const MutexLock lock(mutex_);
+    std::set<std::string> names = sections_.table.GuessSections(references, database_size);
+    if (const auto implicit_uses = FindSectionUses(references.table_set_hash, database_size)) {
+      for (const auto& [name, access] : *implicit_uses) names.insert(name);
+    }
+    return names;
+  }
+
+  // Adds the smallest sections first, while they cost less than the round that they can save.
+  void AddGuessedObjects(const std::set<std::string>& section_names, SizeCode database_size,
+                         ObjectSizes& objects) const {
+    std::multimap<uint64_t, ObjectSizes> sections_by_size;
+    for (const std::string& name : section_names) {
+      ObjectSizes parts;
+      const MutexLock lock(mutex_);
+      sections_.table.PredictObjects(name, database_size, 0, {}, parts);
+      uint64_t byte_count = 0;
+      for (const auto& [part_name, size] : parts) byte_count += size;
+      sections_by_size.emplace(byte_count, std::move(parts));
+    }
+    const CostModel model = scheduler_.GetCostModel();
+    FetchSize total;
+    for (auto& [byte_count, parts] : sections_by_size) {
+      total = {total.request_count + parts.size(), total.byte_count + byte_count};
+      if (model.EstimateSpeculationCost(total) > model.EstimateRoundTime()) break;
+      objects.merge(parts);
+    }
+  }
+
+  // The names are constant, and `visit` needs the mutex for the other members.
+  void VisitMergedObjects(const auto& visit) NO_THREAD_SAFETY_ANALYSIS {
+    visit(sections_);
+    visit(join_columns_);
+    std::ranges::for_each(statement_shards_, visit);
+  }
+
+  void InstallObject(const std::string& name, std::string_view payload) {
+    VisitMergedObjects([&]<typename Table>(MergedObject<Table>& object) {
+      if (name != object.name) return;
+      const Table stored = Table::Decode(payload);
+      const MutexLock lock(mutex_);
+      object.table.Merge(stored);
+    });
     for (size_t index = 0; index < kSizeShardCount; ++index) {
       if (name != GetShardName(index)) continue;
       SizeTable stored = SizeTable::Decode(payload);
@@ -175,17 +291,17 @@ class StoredFleetState final : public FleetState {
     return has_written;
   }
 
-  Result<bool> StoreStatements() {
-    Result<bool> has_written =
-        objects_.UpdateObject(kStatementsName, [&](std::string_view payload) {
-          StatementTable stored = StatementTable::Decode(payload);
-          MutexLock lock(mutex_);
-          const bool has_changed = stored.Merge(statements_);
-          lock.unlock();
-          return has_changed ? std::optional(stored.Encode()) : std::nullopt;
-        });
+  template <typename Table>
+  Result<bool> StoreMergedObject(MergedObject<Table>& object) {
+    Result<bool> has_written = objects_.UpdateObject(object.name, [&](std::string_view payload) {
+      Table stored = Table::Decode(payload);
+      MutexLock lock(mutex_);
+      const bool has_changed = stored.Merge(object.table);
+      lock.unlock();
+      return has_changed ? std::optional(stored.Encode()) : std::nullopt;
+    });
     const MutexLock lock(mutex_);
-    has_unstored_statements_ |= !has_written.ok();
+    object.has_unstored_changes |= !has_written.ok();
     return has_written;
   }
 
@@ -199,13 +315,17 @@ class StoredFleetState final : public FleetState {
     return status;
   }
 
+  FetchScheduler& scheduler_;
   Runtime& runtime_;
   FleetObjects objects_;
   mutable Mutex mutex_;
   std::array<Shard, kSizeShardCount> shards_ GUARDED_BY(mutex_);
-  StatementTable statements_ GUARDED_BY(mutex_);
+  std::array<MergedObject<StatementTable>, kStatementShardCount> statement_shards_
+      GUARDED_BY(mutex_);
+  MergedObject<SectionTable> sections_ GUARDED_BY(mutex_) = {"sections"};
+  // Storage format 1 has the join columns under this name.
+  MergedObject<JoinColumnTable> join_columns_ GUARDED_BY(mutex_) = {"statements"};
   bool is_loaded_ GUARDED_BY(mutex_) = false;
-  bool has_unstored_statements_ GUARDED_BY(mutex_) = false;
   bool has_unannounced_changes_ GUARDED_BY(mutex_) = false;
 };
 

@@ -5,21 +5,47 @@
 #include <string>
 #include <vector>
 
+#include "fleet/statement_fingerprint.h"
 #include "join_index/builder.h"
 #include "snapshot/snapshot_loader.h"
 
 namespace coldpage {
 
+// Says that a statement reads only the rows of a section that are next to one key.
+struct KeyAccess {
+  static constexpr uint32_t kTreeEndBit = 1U << kMaxStatementValueCount;
+
+  uint16_t key_tree_id = 0;  // See PartLayout.
+  // One bit for each of the statement's values that can be that key, or kTreeEndBit if it starts at
+  // an end of the tree. Zero if it can read any row.
+  uint32_t value_mask = 0;
+
+  KeyAccess Intersect(const KeyAccess& other) const {
+    if (key_tree_id != other.key_tree_id) return {};
+    return {key_tree_id, value_mask & other.value_mask};
+  }
+  bool operator==(const KeyAccess&) const = default;
+};
+
 // A join index section that the plan of a statement can use. Overflow sections are always embedded,
 // so they are not recorded.
 struct SectionUse {
-  SectionInfo section;
+  SectionInfo section;  // Only a name if this tenant has no such section.
   // False if this tenant did not need it, because the tree that it leads to was embedded.
   bool is_needed = true;
+  KeyAccess access;
+  bool is_overrun = false;  // The plan read rows beyond the part of `access`.
+};
+
+struct StatementKeys {
+  std::string_view sql_text;
+  // EncodePartKey of the values that ComputeStatementFingerprint lists. They are never stored.
+  std::vector<std::string> keys;
 };
 
 // The hints that round 1 needs before any byte of a tenant has arrived: the size class of each
-// large tenant, and the sections that each statement uses. Shared through objects under fleet/.
+// large tenant, the sections that tenants of each size have, and those that each statement uses.
+// Shared through objects under fleet/.
 // Losing them costs time only. Thread-safe.
 class FleetState {
  public:
@@ -32,9 +58,9 @@ class FleetState {
   // request if nothing changed.
   virtual Status StoreChanges() = 0;
 
-  // Returns what round 1 should fetch for `sql_texts`, the statements of the first request.
+  // Returns what round 1 should fetch for the statements of the first request.
   virtual ColdStartHint PredictColdStart(const std::string& database_name,
-                                         std::span<const std::string_view> sql_texts) const = 0;
+                                         std::span<const StatementKeys> statements) const = 0;
   virtual std::vector<JoinColumn> GetObservedJoinColumns() const = 0;
 
   // A default `size_class` removes the database.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "fleet/join_column_table.h"
+#include "fleet/section_table.h"
 #include "fleet/size_table.h"
 #include "fleet/statement_fingerprint.h"
 #include "fleet/statement_table.h"
@@ -12,8 +14,20 @@ namespace coldpage {
 namespace {
 
 constexpr std::string_view kQuery = "SELECT * FROM orders WHERE customer_id = ?";
-constexpr SizeClass kLargeSize{
-    .database_bytes = 1024 * kMiB, .boot_segment_bytes = kMiB, .has_external_sections = true};
+
+uint32_t GetColumnId(std::string_view table_name, std::string_view column_name) {
+  return MakeColumnId(ComputeNameId(table_name), ComputeNameId(column_name));
+}
+
+SectionInfo MakeOrdersSection(uint64_t database_bytes, PartLayout layout = {}) {
+  return {.name = "orders-customer", .size = database_bytes / 512, .layout = layout};
+}
+
+SizeClass MakeSizeClass(uint64_t database_bytes, PartLayout layout = {}) {
+  return {database_bytes, database_bytes / 1024, {MakeOrdersSection(database_bytes, layout)}};
+}
+
+const SizeClass kLargeSize = MakeSizeClass(kGiB);
 
 class FleetStateTest : public testing::Test {
  protected:
@@ -24,11 +38,21 @@ class FleetStateTest : public testing::Test {
   }
 
   static ColdStartHint Predict(const FleetState& state, const std::string& database_name) {
-    return state.PredictColdStart(database_name, {&kQuery, 1});
+    const StatementKeys statement{kQuery};
+    return state.PredictColdStart(database_name, {&statement, 1});
+  }
+
+  static std::string PredictNames(const FleetState& state, const StatementKeys& statement) {
+    std::string names;
+    for (const SectionEstimate& object :
+         state.PredictColdStart("large", {&statement, 1}).sections) {
+      names += (names.empty() ? "" : " ") + object.name;
+    }
+    return names;
   }
 
   static void RecordSection(FleetState& state, uint64_t database_bytes, bool is_needed) {
-    const SectionUse use{{.name = "orders-customer", .size = database_bytes / 512}, is_needed};
+    const SectionUse use{MakeOrdersSection(database_bytes), is_needed};
     state.RecordStatement(kQuery, database_bytes, {&use, 1});
   }
 
@@ -53,7 +77,7 @@ TEST_F(FleetStateTest, NewNodeScalesSectionsThatAnotherObservedOnASmallTenant) {
 
 TEST_F(FleetStateTest, SkipsASectionOnlyUpToTheSizeAtWhichItWasUnneeded) {
   const auto state = StartNode();
-  state->RecordSizeClass("medium", {.database_bytes = 100 * kMiB, .has_external_sections = true});
+  state->RecordSizeClass("medium", MakeSizeClass(100 * kMiB));
   state->RecordSizeClass("large", kLargeSize);
   RecordSection(*state, 200 * kMiB, false);
   EXPECT_TRUE(Predict(*state, "medium").sections.empty());
@@ -62,7 +86,7 @@ TEST_F(FleetStateTest, SkipsASectionOnlyUpToTheSizeAtWhichItWasUnneeded) {
 
 TEST_F(FleetStateTest, SkipsASectionThatOnlySmallerDatabasesNeeded) {
   const auto state = StartNode();
-  state->RecordSizeClass("medium", {.database_bytes = 100 * kMiB, .has_external_sections = true});
+  state->RecordSizeClass("medium", MakeSizeClass(100 * kMiB));
   state->RecordSizeClass("large", kLargeSize);
   RecordSection(*state, 40 * kMiB, true);
   RecordSection(*state, kLargeSize.database_bytes, false);
@@ -71,18 +95,60 @@ TEST_F(FleetStateTest, SkipsASectionThatOnlySmallerDatabasesNeeded) {
   EXPECT_TRUE(Predict(*StartNode(), "large").sections.empty());
 }
 
-TEST_F(FleetStateTest, GivesAnUnknownStatementTheSectionsOfItsTablesThatFit) {
+TEST_F(FleetStateTest, RequestsOnlySectionsThatAreExternalAtTheTenantsSize) {
   const auto state = StartNode();
-  state->RecordSizeClass("large", kLargeSize);
-  const SectionUse uses[] = {{{.name = "small", .size = kMiB}},
-                             {{.name = "huge", .size = 20 * kMiB}}};
-  state->RecordStatement("SELECT a FROM orders JOIN u", kLargeSize.database_bytes, uses);
-  const SectionUse other_use{{.name = "other", .size = kMiB}};
-  state->RecordStatement("SELECT a FROM u", kLargeSize.database_bytes, {&other_use, 1});
-  EXPECT_THAT(Predict(*state, "large").sections,
-              testing::ElementsAre(testing::Field(&SectionEstimate::name, "small")));
-  state->RecordStatement(kQuery, kLargeSize.database_bytes, {});
-  EXPECT_TRUE(Predict(*state, "large").sections.empty());
+  state->RecordSizeClass("medium", {40 * kMiB, 0, {{.name = "other", .size = kMiB}}});
+  RecordSection(*state, kGiB, true);
+  EXPECT_TRUE(Predict(*state, "medium").sections.empty());
+}
+
+TEST_F(FleetStateTest, GuessesTheSectionsOfAnUnknownStatementFromItsColumns) {
+  const auto importer = FleetState::Create(scheduler_);
+  const SectionInfo hidden{
+      .name = "hidden", .size = kMiB, .column_id = GetColumnId("lines", "order_id")};
+  importer->RecordSizeClass(
+      "large",
+      {kGiB,
+       0,
+       {{.name = "index", .size = kMiB, .column_id = GetColumnId("orders", "customer_id")},
+        {.name = "table",
+         .size = kMiB,
+         .is_of_table = true,
+         .column_id = GetColumnId("orders", "customer_id")},
+        {.name = "huge", .size = 60 * kMiB, .column_id = GetColumnId("orders", "customer_id")},
+        hidden}});
+  ASSERT_OK(importer->StoreChanges());
+  const auto state = StartNode();
+  EXPECT_EQ(PredictNames(*state, {kQuery}), "index");
+  EXPECT_EQ(PredictNames(*state, {"SELECT customer_id FROM orders WHERE id = 5"}), "");
+  EXPECT_EQ(
+      PredictNames(*state, {"SELECT 1 FROM orders o, customers c WHERE o.customer_id = c.id"}),
+      "index table");
+  state->RecordStatement(kQuery, kGiB, {});
+  EXPECT_EQ(PredictNames(*state, {kQuery}), "");
+
+  const SectionUse use{hidden};
+  state->RecordStatement("SELECT * FROM order_view", kGiB, {&use, 1});
+  EXPECT_EQ(PredictNames(*state, {"SELECT total FROM order_view LIMIT 1"}), "hidden");
+}
+
+TEST_F(FleetStateTest, RequestsThePartOfEachLayoutAndEachCandidateKey) {
+  const auto state = StartNode();
+  constexpr PartLayout kLayout{.part_count = 4, .key_bit_count = 8, .key_tree_id = 7};
+  state->RecordSizeClass("large", MakeSizeClass(kGiB, kLayout));
+  const auto record_access = [&](PartLayout layout, KeyAccess access) {
+    const uint64_t database_bytes = layout.part_count == 0 ? kMiB : kGiB;
+    const SectionUse use{.section = MakeOrdersSection(database_bytes, layout), .access = access};
+    state->RecordStatement(kQuery, database_bytes, {&use, 1});
+    EXPECT_OK(state->StoreChanges());
+    return PredictNames(*StartNode(), {kQuery, {"\x01", "\x06"}});
+  };
+  EXPECT_EQ(record_access({}, {7, 0b11}), "orders-customer-p1 orders-customer-p2");
+  EXPECT_EQ(record_access(kLayout, {7, 0b10}), "orders-customer-p2");
+  // A small database with another plan does not count.
+  EXPECT_EQ(record_access({}, {}), "orders-customer-p2");
+  EXPECT_EQ(record_access({8, 8, 7}, {7, 0b10}), "orders-customer-p2 orders-customer-p6");
+  EXPECT_EQ(std::ranges::count(record_access(kLayout, {}), ' '), 7);
 }
 
 TEST_F(FleetStateTest, KeepsEverySectionOfAJoinOfEightTablesOnTextKeys) {
@@ -99,9 +165,11 @@ TEST_F(FleetStateTest, KeepsEverySectionOfAJoinOfEightTablesOnTextKeys) {
 
 TEST_F(FleetStateTest, UnchangedStateCostsOneConditionalRead) {
   const auto state = StartNode();
+  int savepoint_count = 0;
   const auto record_and_synchronize = [&] {
     state->RecordSizeClass("large", kLargeSize);
     state->RecordSizeClass("small", {.database_bytes = kMiB});
+    state->RecordStatement(fmt::format("SAVEPOINT s{}", ++savepoint_count), kGiB, {});
     RecordSection(*state, 8 * kMiB, true);
     ASSERT_OK(state->StoreChanges());
     ASSERT_OK(state->Refresh());
@@ -149,15 +217,43 @@ TEST_F(FleetStateTest, RemovesADatabaseAndIgnoresDamagedObjects) {
 
 TEST(StatementTableTest, StaysBoundedAndKeepsRecentStatements) {
   StatementTable table;
-  for (uint32_t index = 0; index < 20'000; ++index) {
-    const SectionUse use{{.name = std::to_string(index), .size = kMiB}};
-    table.RecordStatement(index, 1, kGiB, {&use, 1}, index);
+  const SectionUse use{{.name = std::string(100, 'x')}};
+  for (uint32_t index = 0; index < 2000; ++index) {
+    table.RecordStatement(index, EncodeSize(kGiB), {&use, 1}, index);
   }
-  const std::string bytes = table.Encode();
-  EXPECT_LT(bytes.size(), 160 * kKiB);
-  std::map<std::string, uint64_t> sizes_by_name;
-  StatementTable::Decode(bytes).PredictSections(19'999, EncodeSize(kGiB), sizes_by_name);
-  EXPECT_TRUE(sizes_by_name.contains("19999"));
+  EXPECT_LE(table.Encode().size(), StatementTable::kMaxEncodedBytes);
+  table = StatementTable::Decode(table.Encode());
+  EXPECT_FALSE(table.PredictSections(0, EncodeSize(kGiB), 2000));
+  EXPECT_TRUE(table.PredictSections(1999, EncodeSize(kGiB), 2000));
+}
+
+TEST(StatementTableTest, RetriesPartsAWeekAfterAnOverrun) {
+  StatementTable table;
+  const SectionUse use{.section = {.name = "a"}, .access = {7, 1}, .is_overrun = true};
+  table.RecordStatement(1, 100, {&use, 1}, 500);
+  EXPECT_EQ(table.PredictSections(1, 100, 506).value().at("a"), KeyAccess());
+  EXPECT_EQ(table.PredictSections(1, 100, 507).value().at("a"), use.access);
+}
+
+TEST(SectionTableTest, StaysBoundedAndKeepsRecentSections) {
+  SectionTable table;
+  for (uint32_t index = 0; index < 20'000; ++index) {
+    const SectionInfo section{.name = std::to_string(index), .size = kMiB};
+    table.RecordSections({&section, 1}, EncodeSize(kGiB), index);
+  }
+  ObjectSizes objects;
+  for (const char* name : {"0", "19999"}) {
+    SectionTable::Decode(table.Encode()).PredictObjects(name, EncodeSize(kGiB), 0, {}, objects);
+  }
+  EXPECT_THAT(objects, testing::ElementsAre(testing::Key("19999")));
+}
+
+TEST(JoinColumnTableTest, ReadsTheColumnsOfStorageFormat1) {
+  JoinColumnTable table;
+  table.RecordColumn({"orders", 2});
+  const std::string statement = std::string(20, 's') + "\x01\x03t-1" + std::string(10, 'n');
+  EXPECT_EQ(JoinColumnTable::Decode("\x01" + statement + table.Encode().substr(1)).GetColumns(),
+            table.GetColumns());
 }
 
 TEST(StatementFingerprintTest, IgnoresValuesAndFormatting) {
@@ -173,13 +269,27 @@ TEST(StatementFingerprintTest, IgnoresValuesAndFormatting) {
             ComputeStatementFingerprint("SELECT \"2\" FROM t"));
 }
 
-TEST(TableMaskTest, DependsOnlyOnTheNamesOfTables) {
-  const uint64_t mask = ComputeTableMask("SELECT a FROM t JOIN u ON t.id = u.id");
-  EXPECT_EQ(mask, ComputeTableMask("UPDATE t SET a = 1") | ComputeTableMask("DELETE FROM u"));
-  EXPECT_EQ(mask,
-            ComputeTableMask(R"(insert into [U] select 'from x' from (select * from "main"."t"))"));
-  EXPECT_NE(mask, ComputeTableMask("SELECT a FROM t"));
-  EXPECT_EQ(ComputeTableMask("BEGIN"), 0U);
+TEST(ColumnReferencesTest, ResolvesAliasesAndSkipsResultColumns) {
+  const std::set<uint32_t> column_ids = FindColumnReferences(R"(
+    SELECT "t"."shown", (SELECT U0.inner_key FROM u U0) FROM main."T"
+    LEFT JOIN v AS x ON (x.parent = t.id), w WHERE state = 'open' ORDER BY w.time)")
+                                            .column_ids;
+  EXPECT_THAT(column_ids,
+              testing::IsSupersetOf({GetColumnId("u", "inner_key"), GetColumnId("v", "parent"),
+                                     GetColumnId("t", "id"), GetColumnId("v", "state"),
+                                     GetColumnId("w", "time")}));
+  EXPECT_FALSE(column_ids.contains(GetColumnId("t", "shown")));
+  EXPECT_FALSE(column_ids.contains(GetColumnId("t", "parent")));
+}
+
+TEST(ColumnReferencesTest, TableSetHashDependsOnlyOnTheVerbAndTheTables) {
+  const uint64_t hash =
+      FindColumnReferences("SELECT a FROM t JOIN u ON t.id = u.id").table_set_hash;
+  EXPECT_EQ(hash,
+            FindColumnReferences("select 'from x' from (select * from [U]), t").table_set_hash);
+  EXPECT_NE(hash, FindColumnReferences("UPDATE OR IGNORE t SET a = 1 FROM u").table_set_hash);
+  EXPECT_NE(hash, FindColumnReferences("SELECT a FROM t").table_set_hash);
+  EXPECT_EQ(FindColumnReferences("BEGIN").table_set_hash, 0U);
 }
 
 TEST(SizeTableTest, RefusesTwoEntriesForOneHash) {

@@ -2,34 +2,13 @@
 
 #include <string>
 
-#include "sql/tokenizer.h"
 #include "util/checksum.h"
 #include "util/text.h"
 
 namespace coldpage {
-namespace {
 
-// Statements that differ only after this offset share a prediction, which bounds the memory used.
-constexpr size_t kMaxFingerprintedBytes = 1 << 20;
-
-}  // namespace
-
-uint64_t ComputeTableMask(std::string_view sql_text) {
-  uint64_t mask = 0;
-  SqlTokenizer tokenizer(sql_text.substr(0, kMaxFingerprintedBytes));
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (!token.MatchesAny({"FROM", "JOIN", "INTO", "UPDATE"})) continue;
-    if (tokenizer.SkipToken("OR")) tokenizer.ReadToken();  // Such as UPDATE OR IGNORE.
-    SqlToken name = tokenizer.ReadToken();
-    // A name before a period is that of a schema.
-    if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
-    if (!name.IsName()) continue;
-    mask |= uint64_t{1} << ComputeChecksum(ConvertToLowerCase(name.GetUnquotedText())) % 64;
-  }
-  return mask;
-}
-
-uint64_t ComputeStatementFingerprint(std::string_view sql_text) {
+uint64_t ComputeStatementFingerprint(std::string_view sql_text,
+                                     std::vector<SqlToken>* value_tokens) {
   std::string normalized;
   SqlTokenizer tokenizer(sql_text.substr(0, kMaxFingerprintedBytes));
   while (const SqlToken token = tokenizer.ReadToken()) {
@@ -45,6 +24,9 @@ uint64_t ComputeStatementFingerprint(std::string_view sql_text) {
       normalized.resize(normalized.size() - 2);
     } else if (!normalized.ends_with('?')) {
       normalized.push_back('?');
+      if (value_tokens != nullptr && value_tokens->size() < kMaxStatementValueCount) {
+        value_tokens->push_back(token);
+      }
     }
   }
   return ComputeChecksum(normalized);

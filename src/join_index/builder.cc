@@ -7,6 +7,7 @@
 #include "join_index/section_budget.h"
 #include "join_index/section_catalog.h"
 #include "join_index/section_plan.h"
+#include "join_index/section_writer.h"
 #include "util/checksum.h"
 #include "util/coding.h"
 #include "util/mutex.h"
@@ -88,19 +89,23 @@ class JoinIndexBuilder {
         for (TreeSchema& schema : schemas) sources_.push_back({std::move(schema)});
       }
     }
+    // A table is partitioned by the key of one of its indexes, so they must share a batch.
+    std::ranges::stable_sort(sources_, {}, [](const SourceTree& source) -> const std::string& {
+      return source.schema.table_name;
+    });
     RETURN_IF_ERROR(ListLeaves());
     RETURN_IF_ERROR(PlanTrees());
+    SectionWriter writer(runtime_, options_);
     for (size_t begin = 0, end = 0; begin < trees_.size(); begin = end) {
-      for (uint64_t batch_bytes = 0; end < trees_.size() && batch_bytes < kMaxBatchSectionBytes;
-           ++end) {
-        for (const SectionEntry& section : trees_[end].sections) batch_bytes += section.size;
-      }
+      end = FindBatchEnd(begin);
       RETURN_IF_ERROR(EncodeTrees(begin, end));
       if (end - begin == trees_.size() && FitEmbeddedBudget(trees_)) break;
-      RETURN_IF_ERROR(StoreSections(std::span(trees_).subspan(begin, end - begin)));
+      RETURN_IF_ERROR(writer.WriteSections(std::span(sources_).subspan(begin, end - begin),
+                                           std::span(trees_).subspan(begin, end - begin)));
     }
     RETURN_IF_ERROR(pages_.GetReadStatus());
     std::erase_if(trees_, [](const TreeEntry& tree) { return tree.sections.empty(); });
+    std::ranges::sort(trees_, {}, &TreeEntry::root_page);
     return Bytes(EncodeDirectory(trees_));
   }
 
@@ -111,6 +116,19 @@ class JoinIndexBuilder {
       run_task(index);
       return pages_.GetReadStatus();
     });
+  }
+
+  // A batch ends between two tables, unless one table and its indexes fill it.
+  size_t FindBatchEnd(size_t begin) const {
+    size_t table_begin = begin;
+    uint64_t batch_bytes = 0;
+    for (size_t end = begin; end < trees_.size(); ++end) {
+      if (sources_[end].schema.table_name != sources_[table_begin].schema.table_name)
+        table_begin = end;
+      if (batch_bytes >= kMaxBatchSectionBytes) return table_begin > begin ? table_begin : end;
+      for (const SectionEntry& section : trees_[end].sections) batch_bytes += section.size;
+    }
+    return trees_.size();
   }
 
   Status ListLeaves() {
@@ -271,44 +289,6 @@ class JoinIndexBuilder {
     for (SectionEntry& section : tree.sections) section.size = section.bytes.size();
   }
 
-  // Makes all but the overflow sections and the smallest others external.
-  Status StoreSections(std::span<TreeEntry> trees) {
-    std::vector<std::pair<const TreeEntry*, SectionEntry*>> sections;
-    for (TreeEntry& tree : trees) {
-      for (SectionEntry& section : tree.sections) {
-        if (!section.IsOverflow() && !section.bytes.empty()) sections.emplace_back(&tree, &section);
-      }
-    }
-    std::ranges::stable_sort(sections, {}, [](const auto& entry) { return entry.second->size; });
-    size_t embedded_count = 0;
-    for (const auto& [tree, section] : sections) {
-      if (section->size > kMaxEmbeddedSectionBytes ||
-          embedded_bytes_ + section->size > kMaxEmbeddedJoinIndexBytes)
-        break;
-      embedded_bytes_ += section->size;
-      ++embedded_count;
-    }
-    return RunInParallel(runtime_, sections.size() - embedded_count, options_.concurrency,
-                         [&](size_t index) {
-                           const auto [tree, section] = sections[sections.size() - 1 - index];
-                           return StoreSection(*tree, *section);
-                         });
-  }
-
-  Status StoreSection(const TreeEntry& tree, SectionEntry& section) const {
-    Bytes bytes = std::exchange(section.bytes, {});
-    section.checksum = ComputeChecksum(bytes.view());
-    const SectionInfo info = DescribeSection(tree, section);
-    if (const TreeEntry* previous = FindPreviousTree(tree)) {
-      for (const SectionEntry& stored : previous->sections) {
-        if (stored.bytes.empty() && stored.checksum == info.checksum &&
-            DescribeSection(tree, stored).name == info.name)
-          return {};
-      }
-    }
-    return options_.store_section(info, std::move(bytes));
-  }
-
   Runtime& runtime_;
   ErrorRecordingSource pages_;
   const JoinIndexBuildOptions& options_;
@@ -316,7 +296,6 @@ class JoinIndexBuilder {
   DatabaseHeader header_;
   std::vector<SourceTree> sources_;
   std::vector<TreeEntry> trees_;  // Corresponds to `sources_`.
-  uint64_t embedded_bytes_ = 0;
 };
 
 }  // namespace

@@ -25,6 +25,10 @@ class ColumnChunk {
   Value GetValue(size_t row) const;
   // Searches the rows of the chunk from `first_row` to before `end_row`.
   bool HasInteger(size_t first_row, size_t end_row, int64_t integer) const;
+  size_t GetMemoryBytes() const {
+    return sizeof(*this) + tags_.size() + payloads_.size() * sizeof(int64_t) + dictionary_.size() +
+           dictionary_offsets_.size() * sizeof(uint32_t);
+  }
 
  private:
   bool Decode(std::string_view encoded, size_t row_count);

@@ -7,7 +7,8 @@
 namespace coldpage {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+// Version 1 has no column ids and no parts.
+constexpr uint64_t kFormatVersion = 2;
 constexpr size_t kMaxReadableNameBytes = 24;
 constexpr uint64_t kMaxColumnPosition = 32767;  // As in SQLite.
 
@@ -21,7 +22,12 @@ void AppendSection(std::string& output, const SectionEntry& section) {
   AppendLengthPrefixed(output, section.bytes.view());
   if (!section.bytes.empty()) return;
   AppendVarint(output, section.size);
-  AppendFixed(output, section.checksum);
+  AppendFixed(output, section.column_id);
+  section.layout.Encode(output);
+  for (const ObjectDigest& object : section.objects) {
+    if (section.layout.part_count != 0) AppendVarint(output, object.size);
+    AppendFixed(output, object.checksum);
+  }
 }
 
 uint64_t ReadBounded(ByteReader& reader, uint64_t max_value) {
@@ -31,7 +37,7 @@ uint64_t ReadBounded(ByteReader& reader, uint64_t max_value) {
   return 0;
 }
 
-SectionEntry ReadSection(ByteReader& reader, const Bytes& directory) {
+SectionEntry ReadSection(ByteReader& reader, const Bytes& directory, uint64_t version) {
   SectionEntry section;
   section.priority = static_cast<SectionPriority>(
       ReadBounded(reader, static_cast<uint64_t>(SectionPriority::kSort)));
@@ -44,9 +50,16 @@ SectionEntry ReadSection(ByteReader& reader, const Bytes& directory) {
   }
   section.bytes = directory.Slice(reader.ReadLengthPrefixed());
   section.size = section.bytes.size();
-  if (section.bytes.empty()) {
-    section.size = ReadBounded(reader, UINT32_MAX);
-    section.checksum = reader.ReadFixed<uint64_t>();
+  if (!section.bytes.empty()) return section;
+  section.size = ReadBounded(reader, UINT32_MAX);
+  if (version > 1) {
+    section.column_id = reader.ReadFixed<uint32_t>();
+    section.layout = PartLayout::Decode(reader);
+  }
+  section.objects.resize(std::max<size_t>(section.layout.part_count, 1));
+  for (ObjectDigest& object : section.objects) {
+    object.size = section.layout.part_count != 0 ? ReadBounded(reader, UINT32_MAX) : section.size;
+    object.checksum = reader.ReadFixed<uint64_t>();
   }
   return section;
 }
@@ -72,7 +85,8 @@ std::string EncodeDirectory(const std::vector<TreeEntry>& trees) {
 
 std::vector<TreeEntry> DecodeDirectory(const Bytes& directory) {
   ByteReader reader(directory.view());
-  if (reader.ReadVarint() != kFormatVersion) return {};
+  const uint64_t version = reader.ReadVarint();
+  if (version == 0 || version > kFormatVersion) return {};
   std::vector<TreeEntry> trees;
   for (PageNumber previous_root = 0; !reader.IsAtEnd(); previous_root = trees.back().root_page) {
     TreeEntry& tree = trees.emplace_back();
@@ -84,30 +98,53 @@ std::vector<TreeEntry> DecodeDirectory(const Bytes& directory) {
     tree.planned_leaf_count = ReadBounded(reader, UINT32_MAX);
     tree.leaf_checksum = reader.ReadFixed<uint64_t>();
     for (uint64_t count = reader.ReadVarint(); count > 0 && reader.ok(); --count) {
-      tree.sections.push_back(ReadSection(reader, directory));
+      tree.sections.push_back(ReadSection(reader, directory, version));
     }
     if (!reader.ok() || tree.root_page <= previous_root) return {};
   }
   return trees;
 }
 
-SectionInfo DescribeSection(const TreeEntry& tree, const SectionEntry& section) {
-  std::string name = tree.name.substr(0, kMaxReadableNameBytes);
+std::string GetSectionName(std::string_view tree_name, int column) {
+  std::string name(tree_name.substr(0, kMaxReadableNameBytes));
   for (char& character : name) {
     const bool is_letter = (character | 0x20) >= 'a' && (character | 0x20) <= 'z';
     if (!is_letter && (character < '0' || character > '9')) character = '_';
   }
-  if (name != tree.name) name += fmt::format("-{:016x}", ComputeChecksum(tree.name));
-  if (section.columns.empty()) {
-    name += section.IsOverflow() ? "-overflow" : "-rowid";
-  } else {
-    name += fmt::format("-{}", section.columns[0].position);
+  if (name != tree_name) name += fmt::format("-{:016x}", ComputeChecksum(tree_name));
+  if (column >= 0) return fmt::format("{}-{}", name, column);
+  return name + (column == kOverflowColumn ? "-overflow" : "-rowid");
+}
+
+SectionInfo DescribeSection(const TreeEntry& tree, const SectionEntry& section) {
+  int column = section.IsOverflow() ? kOverflowColumn : kRowidColumn;
+  if (!section.columns.empty()) column = section.columns[0].position;
+  SectionInfo info{.name = GetSectionName(tree.name, column),
+                   .size = section.size,
+                   .is_embedded = !section.bytes.empty(),
+                   .is_essential = IsEssential(section.priority),
+                   .is_of_table = tree.is_table,
+                   .column_id = section.column_id,
+                   .layout = section.layout};
+  if (section.layout.part_count != 0) {
+    info.parts = section.objects;
+  } else if (!section.objects.empty()) {
+    info.checksum = section.objects[0].checksum;
   }
-  const bool is_embedded = !section.bytes.empty();
-  return {.name = std::move(name),
-          .size = section.size,
-          .checksum = is_embedded ? ComputeChecksum(section.bytes.view()) : section.checksum,
-          .is_embedded = is_embedded};
+  return info;
+}
+
+std::vector<SectionInfo> ListSectionObjects(const SectionInfo& section) {
+  if (section.parts.empty()) return {section};
+  std::vector<SectionInfo> objects;
+  objects.reserve(section.parts.size());
+  for (const ObjectDigest& part : section.parts) {
+    objects.push_back({.name = GetPartName(section.name, objects.size()),
+                       .size = part.size,
+                       .checksum = part.checksum,
+                       .is_essential = section.is_essential});
+  }
+  return objects;
 }
 
 }  // namespace coldpage

@@ -33,9 +33,12 @@ struct SectionEntry {
   SectionPriority priority = SectionPriority::kKey;
   // Empty for the overflow section, and for the section that has only the rowids of a table.
   std::vector<SectionColumn> columns;
-  uint64_t size = 0;      // An estimate until the section is encoded.
-  uint64_t checksum = 0;  // Only of an external section.
-  Bytes bytes;            // Empty for an external section.
+  uint64_t size = 0;  // An estimate until the section is encoded.
+  Bytes bytes;        // Empty for an external section.
+  // MakeColumnId of the table column that a statement names if it uses the section, or zero.
+  uint32_t column_id = 0;
+  PartLayout layout;
+  std::vector<ObjectDigest> objects;  // Of an external section: the whole section, or its parts.
 
   bool IsOverflow() const { return priority == SectionPriority::kOverflow; }
 };

@@ -36,29 +36,42 @@ std::optional<ColumnLocation> LocateColumn(const TreeEntry& tree, int column) {
 // The sections of one tree. A section that is not available is requested again at its next use.
 class TreeReader {
  public:
-  TreeReader(SectionCatalog& catalog, const TreeEntry& tree)
-      : catalog_(catalog), tree_(tree), cursors_(tree.sections.size()) {}
+  TreeReader(SectionCatalog& catalog, const TreeEntry& tree, size_t& decoded_bytes)
+      : catalog_(catalog),
+        tree_(tree),
+        decoded_bytes_(decoded_bytes),
+        cursors_(tree.sections.size()) {}
 
   bool IsTable() const { return tree_.is_table; }
 
+  TreeUsage GetUsage() const {
+    return {row_count_ - std::min(row_count_, 2 * max_run_row_count_), has_absent_rows_};
+  }
+
   // Returns the rows of a run, or nullopt if no available section has them.
   std::optional<RowRange> FindRows(const LeafPiece& run) {
-    SectionCursor* cursor = FindRowCursor();
-    if (cursor == nullptr) return std::nullopt;
-    if (tree_.is_table) return cursor->FindRowidRange(run.first, run.last);
-    const std::optional<RowRange> rows = cursor->FindLeafRows(run.source_page);
-    if (!rows) return std::nullopt;
-    return RowRange{std::min(rows->begin + run.first, rows->end),
-                    std::min(rows->begin + run.last + 1, rows->end)};
+    if (row_section_indexes_.empty()) LoadRowSections();
+    for (const size_t index : row_section_indexes_) {
+      const std::optional<RowRange> rows = FindSectionRows(index, run);
+      if (!rows) continue;
+      row_count_ += rows->size();
+      max_run_row_count_ = std::max(max_run_row_count_, rows->size());
+      return rows;
+    }
+    has_absent_rows_ |= !row_section_indexes_.empty() && IsPartial(row_section_indexes_[0]);
+    return std::nullopt;
   }
 
   // Requires that FindRows returned `row`.
   Value GetValue(uint64_t row, int column) {
-    if (column == kRowidColumn && tree_.is_table) return row_cursor_->GetRowid(row);
+    if (column == kRowidColumn && tree_.is_table) return GetTableRowid(row);
     const std::optional<ColumnLocation> location =
         column == kOverflowColumn ? std::nullopt : LocateColumn(tree_, column);
     SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
-    return cursor != nullptr ? cursor->GetValue(row, location->slot) : Value{};
+    if (cursor == nullptr) return {};
+    const Value value = cursor->GetValue(row, location->slot);
+    has_absent_rows_ |= value.type == ValueType::kUnknown && !cursor->HasValues(row);
+    return value;
   }
 
   bool HasIndexRowid(RowRange rows, int64_t rowid) {
@@ -80,29 +93,61 @@ class TreeReader {
  private:
   SectionCursor* LoadCursor(size_t index) {
     if (!cursors_[index]) {
-      if (auto section = catalog_.LoadSection(tree_, tree_.sections[index])) {
-        cursors_[index] = std::make_unique<SectionCursor>(std::move(section));
+      if (auto section = catalog_.LoadAvailableParts(tree_, tree_.sections[index])) {
+        cursors_[index] = std::make_unique<SectionCursor>(std::move(section), &decoded_bytes_);
       }
     }
     return cursors_[index].get();
   }
 
-  // Any section but the overflow section can address rows. Embedded ones are tried first.
-  SectionCursor* FindRowCursor() {
+  bool IsPartial(size_t index) const { return cursors_[index]->GetSection().is_partial; }
+
+  // Any section but the overflow section can address rows. Embedded ones are tried first. One
+  // complete section suffices, and otherwise each partial one can have other rows.
+  void LoadRowSections() {
     for (const bool is_external : {false, true}) {
-      for (size_t index = 0; index < cursors_.size() && row_cursor_ == nullptr; ++index) {
+      for (size_t index = 0; index < cursors_.size(); ++index) {
         const SectionEntry& section = tree_.sections[index];
-        if (!section.IsOverflow() && section.bytes.empty() == is_external)
-          row_cursor_ = LoadCursor(index);
+        if (section.IsOverflow() || section.bytes.empty() != is_external ||
+            LoadCursor(index) == nullptr) {
+          continue;
+        }
+        if (!IsPartial(index)) return row_section_indexes_.assign(1, index);
+        row_section_indexes_.push_back(index);
       }
     }
-    return row_cursor_;
+  }
+
+  std::optional<RowRange> FindSectionRows(size_t index, const LeafPiece& run) {
+    SectionCursor& cursor = *cursors_[index];
+    if (tree_.is_table) {
+      const RowRange rows = cursor.FindRowidRange(run.first, run.last);
+      return rows.size() == 0 && IsPartial(index) ? std::nullopt : std::optional(rows);
+    }
+    const std::optional<RowRange> rows = cursor.FindLeafRows(run.source_page);
+    if (!rows) return std::nullopt;
+    if (IsPartial(index) && !(cursor.HasValues(rows->begin) && cursor.HasValues(rows->end - 1))) {
+      return std::nullopt;
+    }
+    return RowRange{std::min(rows->begin + run.first, rows->end),
+                    std::min(rows->begin + run.last + 1, rows->end)};
+  }
+
+  Value GetTableRowid(uint64_t row) {
+    for (const size_t index : row_section_indexes_) {
+      if (const Value rowid = cursors_[index]->GetRowid(row); rowid.IsExact()) return rowid;
+    }
+    return {};
   }
 
   SectionCatalog& catalog_;
   const TreeEntry& tree_;
+  size_t& decoded_bytes_;
   std::vector<std::unique_ptr<SectionCursor>> cursors_;
-  SectionCursor* row_cursor_ = nullptr;
+  std::vector<size_t> row_section_indexes_;  // The loaded sections that address rows.
+  uint64_t row_count_ = 0;                   // Of all results of FindRows.
+  uint64_t max_run_row_count_ = 0;
+  bool has_absent_rows_ = false;
 };
 
 // A sequence of literal cells and of row ranges in the tree's sections.
@@ -155,10 +200,10 @@ class PiecewiseSummary : public LeafSummary {
 
 class CatalogReader : public JoinIndexReader {
  public:
-  CatalogReader(Bytes directory, std::vector<Bytes> patches, SectionSource& sections)
+  CatalogReader(DecodedDirectory directory, std::vector<Bytes> patches, SectionSource& sections)
       : catalog_(std::move(directory), std::move(patches), sections) {}
 
-  std::vector<SectionInfo> ListSections() const override {
+  std::vector<SectionInfo> DescribeSections() const override {
     std::vector<SectionInfo> sections;
     for (const TreeEntry& tree : catalog_.GetTrees()) {
       for (const SectionEntry& section : tree.sections)
@@ -184,6 +229,7 @@ class CatalogReader : public JoinIndexReader {
     } else if (tree != nullptr && !catalog_.GetPatches().IsChanged(leaf.leaf_page)) {
       summary = CreateSummary(tree, {tree->IsTable(), {CreateWholeRun(leaf, tree->IsTable())}});
     }
+    if (summary) memory_bytes_ += sizeof(PiecewiseSummary) + sizeof(LeafPiece);
     return summary.get();
   }
 
@@ -201,6 +247,19 @@ class CatalogReader : public JoinIndexReader {
     }
     return chains;
   }
+
+  bool MayHaveOverflowChains(const LeafAddress& leaf) const override {
+    const TreeEntry* tree = catalog_.FindTree(leaf.root_page);
+    return (tree != nullptr && LocateColumn(*tree, kOverflowColumn)) ||
+           catalog_.GetPatches().IsChanged(leaf.leaf_page);
+  }
+
+  TreeUsage GetTreeUsage(PageNumber root_page) const override {
+    const auto tree = trees_.find(root_page);
+    return tree != trees_.end() ? tree->second.GetUsage() : TreeUsage();
+  }
+
+  size_t GetMemoryBytes() const override { return memory_bytes_; }
 
   SectionCatalog& GetCatalog() override { return catalog_; }
 
@@ -235,8 +294,9 @@ class CatalogReader : public JoinIndexReader {
 
   TreeReader* FindTreeReader(PageNumber root_page) {
     const TreeEntry* tree = catalog_.FindTree(root_page);
-    return tree != nullptr ? &trees_.try_emplace(root_page, catalog_, *tree).first->second
-                           : nullptr;
+    return tree != nullptr
+               ? &trees_.try_emplace(root_page, catalog_, *tree, memory_bytes_).first->second
+               : nullptr;
   }
 
   // Returns null if the leaf is unchanged or unknown.
@@ -249,6 +309,7 @@ class CatalogReader : public JoinIndexReader {
   }
 
   SectionCatalog catalog_;
+  size_t memory_bytes_ = 0;
   std::unordered_map<PageNumber, TreeReader> trees_;
   std::unordered_map<PageNumber, std::optional<ResolvedLeaf>> patched_leaves_;
   std::unordered_map<uint64_t, std::unique_ptr<LeafSummary>> summaries_;  // By root and leaf.
@@ -256,7 +317,22 @@ class CatalogReader : public JoinIndexReader {
 
 }  // namespace
 
-std::unique_ptr<JoinIndexReader> JoinIndexReader::Create(Bytes directory,
+std::vector<SectionInfo> JoinIndexReader::ListSections() const {
+  std::vector<SectionInfo> objects;
+  for (const SectionInfo& section : DescribeSections()) {
+    std::ranges::move(ListSectionObjects(section), std::back_inserter(objects));
+  }
+  return objects;
+}
+
+std::unique_ptr<JoinIndexReader> JoinIndexReader::Create(const Bytes& directory,
+                                                         std::vector<Bytes> patches,
+                                                         SectionSource& sections) {
+  return Create(std::make_shared<const std::vector<TreeEntry>>(DecodeDirectory(directory)),
+                std::move(patches), sections);
+}
+
+std::unique_ptr<JoinIndexReader> JoinIndexReader::Create(DecodedDirectory directory,
                                                          std::vector<Bytes> patches,
                                                          SectionSource& sections) {
   return std::make_unique<CatalogReader>(std::move(directory), std::move(patches), sections);

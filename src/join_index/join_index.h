@@ -11,6 +11,7 @@
 
 #include "btree/page_source.h"
 #include "btree/value.h"
+#include "join_index/part_layout.h"
 
 namespace coldpage {
 
@@ -18,18 +19,41 @@ namespace coldpage {
 inline constexpr int kRowidColumn = -1;     // Of a table b-tree cell or of an index entry.
 inline constexpr int kOverflowColumn = -2;  // The overflow pages of each cell.
 
-// A join index of at most this size is embedded whole in its directory.
+// A directory embeds its overflow sections, and the smallest other sections up to this total.
 inline constexpr uint64_t kMaxEmbeddedJoinIndexBytes = 384 * kKiB;
-// A larger one still embeds its overflow sections, and sections up to this size within that total.
-inline constexpr uint64_t kMaxEmbeddedSectionBytes = 8 * kKiB;
 
+struct ObjectDigest {
+  uint64_t size = 0;
+  uint64_t checksum = 0;  // ComputeChecksum of the object.
+};
+
+// Describes a section, or one part of a section.
 struct SectionInfo {
   // Usable in an object key. Depends only on the names of the tree and the columns, so tenants
   // with one schema have equal section names.
   std::string name;
   uint64_t size = 0;
-  uint64_t checksum = 0;  // ComputeChecksum of the section.
+  uint64_t checksum = 0;  // ComputeChecksum of its object. Zero if it is embedded or has parts.
   bool is_embedded = false;
+  bool is_essential = false;  // Without it, a query can need a third round.
+  bool is_of_table = false;   // Its tree is a rowid table.
+  uint32_t column_id = 0;     // See SectionEntry::column_id.
+  PartLayout layout;
+  std::vector<ObjectDigest> parts;  // `layout.part_count` of them.
+};
+
+// Returns the parts of `section` in order, or the section itself if it has none. These are what a
+// store holds and what a SectionSource supplies.
+std::vector<SectionInfo> ListSectionObjects(const SectionInfo& section);
+
+// Returns the name of the section whose first column is `column`.
+std::string GetSectionName(std::string_view tree_name, int column);
+
+// What a reader has been asked about one tree.
+struct TreeUsage {
+  // The rows of the summarized leaves, without two leaves that a scan may have read only in part.
+  uint64_t min_scanned_row_count = 0;
+  bool has_absent_rows = false;  // A row was only in parts that are not loaded.
 };
 
 struct LeafAddress {
@@ -67,16 +91,24 @@ class SectionSource {
 };
 
 class SectionCatalog;
+struct TreeEntry;
+
+using DecodedDirectory = std::shared_ptr<const std::vector<TreeEntry>>;
 
 // Reads the join index of one version, and keeps what it decoded. Cheap to create. Not thread-safe.
 class JoinIndexReader {
  public:
   // A malformed `directory` or patch gives a reader that knows less. `sections` outlives it.
-  static std::unique_ptr<JoinIndexReader> Create(Bytes directory, std::vector<Bytes> patches,
+  static std::unique_ptr<JoinIndexReader> Create(const Bytes& directory, std::vector<Bytes> patches,
+                                                 SectionSource& sections);
+  static std::unique_ptr<JoinIndexReader> Create(DecodedDirectory directory,
+                                                 std::vector<Bytes> patches,
                                                  SectionSource& sections);
   virtual ~JoinIndexReader() = default;
 
-  virtual std::vector<SectionInfo> ListSections() const = 0;
+  virtual std::vector<SectionInfo> DescribeSections() const = 0;
+  // Returns ListSectionObjects of every section.
+  std::vector<SectionInfo> ListSections() const;
   // Returns the section that holds `column` of the tree. One section can hold several columns.
   virtual std::optional<SectionInfo> FindSectionInfo(PageNumber root_page, int column) const = 0;
   // Returns null if no available section describes the leaf. The reader owns the result.
@@ -85,6 +117,12 @@ class JoinIndexReader {
   // table row `rowid`.
   virtual std::vector<OverflowChain> FindOverflowChains(const LeafAddress& leaf,
                                                         std::optional<int64_t> rowid) = 0;
+  // Returns false only if FindOverflowChains returns none for the leaf. Decodes nothing.
+  virtual bool MayHaveOverflowChains(const LeafAddress& leaf) const = 0;
+
+  virtual TreeUsage GetTreeUsage(PageNumber root_page) const = 0;
+  // Returns the size of the decoded chunks and the summaries, in constant time.
+  virtual size_t GetMemoryBytes() const = 0;
 
   // For BuildJoinIndex.
   virtual SectionCatalog& GetCatalog() = 0;

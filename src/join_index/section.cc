@@ -27,6 +27,39 @@ std::vector<int64_t> ReadOffsets(ByteReader& reader, size_t count, int64_t min_s
   return offsets;
 }
 
+// Sets all members of `section` but the contents of its chunks.
+bool ReadSectionHeader(std::string_view bytes, bool is_table, Section& section) {
+  ByteReader reader(bytes);
+  const auto get_offset = [&] { return bytes.size() - reader.GetRemaining().size(); };
+  const uint64_t chunk_count = reader.ReadVarint();
+  const uint64_t leaf_count = reader.ReadVarint();
+  if (chunk_count > kMaxChunkCount || leaf_count > kMaxLeafCount) return false;
+  section.chunks.resize(chunk_count);
+  section.chunk_first_rows = ReadOffsets(reader, chunk_count, 1, kMaxChunkRowCount);
+  section.header_prefix = bytes.substr(0, get_offset());
+  ReadIntegerStream(reader, chunk_count);
+  const size_t suffix_offset = get_offset();
+  section.first_rowids = ReadIntegerStream(reader, is_table ? chunk_count : 0);
+  section.absent_rowid_counts = ReadIntegerStream(reader, is_table ? chunk_count : 0);
+  const std::vector<int64_t> leaf_pages = ReadIntegerStream(reader, leaf_count);
+  section.leaf_pages.assign(leaf_pages.begin(), leaf_pages.end());
+  section.leaf_first_rows = ReadOffsets(reader, leaf_count, 0, kMaxLeafCellCount);
+  section.header_suffix = bytes.substr(suffix_offset, get_offset() - suffix_offset);
+  return reader.ok();
+}
+
+// Adds the chunks of one object to `section`, whose header it must have.
+bool ReadSectionChunks(std::string_view bytes, Section& section) {
+  ByteReader reader(bytes);
+  if (reader.ReadBytes(section.header_prefix.size()) != section.header_prefix) return false;
+  const std::vector<int64_t> chunk_sizes = ReadIntegerStream(reader, section.chunks.size());
+  if (reader.ReadBytes(section.header_suffix.size()) != section.header_suffix) return false;
+  for (size_t index = 0; index < chunk_sizes.size(); ++index) {
+    if (chunk_sizes[index] != 0) section.chunks[index] = reader.ReadBytes(chunk_sizes[index]);
+  }
+  return reader.ok() && reader.IsAtEnd();
+}
+
 }  // namespace
 
 void SectionPart::AddLeaf(PageNumber leaf_page, size_t row_count) {
@@ -71,35 +104,50 @@ std::string SectionPart::EncodeSection() const {
   return output;
 }
 
-std::shared_ptr<const Section> Section::Parse(Bytes bytes, bool is_table) {
-  ByteReader reader(bytes.view());
-  const uint64_t chunk_count = reader.ReadVarint();
-  const uint64_t leaf_count = reader.ReadVarint();
-  if (chunk_count > kMaxChunkCount || leaf_count > kMaxLeafCount) return nullptr;
+std::shared_ptr<const Section> Section::Parse(std::span<const Bytes> objects, bool is_table,
+                                              bool is_partial) {
+  if (objects.empty()) return nullptr;
   auto section = std::make_shared<Section>();
-  section->chunk_first_rows = ReadOffsets(reader, chunk_count, 1, kMaxChunkRowCount);
-  section->chunk_offsets = ReadOffsets(reader, chunk_count, 0, std::ssize(bytes));
-  section->first_rowids = ReadIntegerStream(reader, is_table ? chunk_count : 0);
-  section->absent_rowid_counts = ReadIntegerStream(reader, is_table ? chunk_count : 0);
-  const std::vector<int64_t> leaf_pages = ReadIntegerStream(reader, leaf_count);
-  section->leaf_pages.assign(leaf_pages.begin(), leaf_pages.end());
-  section->leaf_first_rows = ReadOffsets(reader, leaf_count, 0, kMaxLeafCellCount);
-  if (!reader.ok() || section->chunk_offsets.back() != std::ssize(reader.GetRemaining()))
-    return nullptr;
-  section->chunks = bytes.Slice(reader.GetRemaining());
+  section->is_partial = is_partial;
+  section->buffers.assign(objects.begin(), objects.end());
+  if (!ReadSectionHeader(objects[0].view(), is_table, *section)) return nullptr;
+  for (const Bytes& object : objects) {
+    if (!ReadSectionChunks(object.view(), *section)) return nullptr;
+  }
   return section;
 }
 
-SectionCursor::SectionCursor(std::shared_ptr<const Section> section)
-    : section_(std::move(section)), chunks_(section_->chunk_offsets.size() - 1) {}
+std::string Section::EncodePart(std::span<const uint32_t> part_masks, size_t part_index) const {
+  std::vector<int64_t> chunk_sizes(chunks.size());
+  std::string chunk_bytes;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    if ((part_masks[index] >> part_index & 1) == 0) continue;
+    chunk_sizes[index] = std::ssize(chunks[index]);
+    chunk_bytes.append(chunks[index]);
+  }
+  std::string output(header_prefix);
+  AppendIntegerStream(output, chunk_sizes);
+  output.append(header_suffix).append(chunk_bytes);
+  return output;
+}
+
+SectionCursor::SectionCursor(std::shared_ptr<const Section> section, size_t* decoded_bytes)
+    : section_(std::move(section)),
+      chunks_(section_->chunks.size()),
+      decoded_bytes_(decoded_bytes) {}
+
+void SectionCursor::ReleaseChunksBefore(size_t chunk_index) {
+  for (; released_chunk_count_ < chunk_index; ++released_chunk_count_) {
+    chunks_[released_chunk_count_].reset();
+  }
+}
 
 SectionCursor::Chunk& SectionCursor::LoadChunk(size_t chunk_index) {
   std::unique_ptr<Chunk>& chunk = chunks_[chunk_index];
   if (chunk) return *chunk;
   chunk = std::make_unique<Chunk>();
   const Section& section = *section_;
-  ByteReader reader({section.chunks.data() + section.chunk_offsets[chunk_index],
-                     section.chunks.data() + section.chunk_offsets[chunk_index + 1]});
+  ByteReader reader(section.chunks[chunk_index]);
   if (!section.first_rowids.empty() && section.absent_rowid_counts[chunk_index] != 0) {
     chunk->rowids = ReadIntegerStream(
         reader, section.chunk_first_rows[chunk_index + 1] - section.chunk_first_rows[chunk_index]);
@@ -108,6 +156,8 @@ SectionCursor::Chunk& SectionCursor::LoadChunk(size_t chunk_index) {
     chunk->encoded_columns.push_back(reader.ReadLengthPrefixed());
   }
   chunk->columns.resize(chunk->encoded_columns.size());
+  if (decoded_bytes_ != nullptr)
+    *decoded_bytes_ += sizeof(Chunk) + chunk->rowids.size() * sizeof(int64_t);
   return *chunk;
 }
 
@@ -121,7 +171,7 @@ bool SectionCursor::SeekRow(uint64_t row) {
   return true;
 }
 
-uint64_t SectionCursor::CountRowsUpTo(int64_t max_rowid) {
+uint64_t SectionCursor::CountRowsUpTo(int64_t max_rowid, bool counts_absent_chunk) {
   const Section& section = *section_;
   const size_t chunk_count =
       std::ranges::upper_bound(section.first_rowids, max_rowid) - section.first_rowids.begin();
@@ -132,22 +182,24 @@ uint64_t SectionCursor::CountRowsUpTo(int64_t max_rowid) {
     const uint64_t distance = static_cast<uint64_t>(max_rowid) - section.first_rowids[index];
     return first_row + 1 + std::min(distance, section.chunk_first_rows[index + 1] - first_row - 1);
   }
+  if (section.chunks[index].empty()) return section.chunk_first_rows[index + counts_absent_chunk];
   const std::vector<int64_t>& rowids = LoadChunk(index).rowids;
   return first_row + (std::ranges::upper_bound(rowids, max_rowid) - rowids.begin());
 }
 
 RowRange SectionCursor::FindRowidRange(int64_t min_rowid, int64_t max_rowid) {
-  const uint64_t begin = min_rowid == INT64_MIN ? 0 : CountRowsUpTo(min_rowid - 1);
-  return {begin, std::max(begin, CountRowsUpTo(max_rowid))};
+  const uint64_t begin = min_rowid == INT64_MIN ? 0 : CountRowsUpTo(min_rowid - 1, true);
+  return {begin, std::max(begin, CountRowsUpTo(max_rowid, false))};
 }
 
 Value SectionCursor::GetRowid(uint64_t row) {
   if (section_->first_rowids.empty() || !SeekRow(row)) return {};
   const uint64_t offset = row - section_->chunk_first_rows[chunk_index_];
-  return Value::CreateInteger(
-      section_->absent_rowid_counts[chunk_index_] == 0
-          ? static_cast<int64_t>(section_->first_rowids[chunk_index_] + offset)
-          : LoadChunk(chunk_index_).rowids[offset]);
+  if (section_->absent_rowid_counts[chunk_index_] == 0) {
+    return Value::CreateInteger(
+        static_cast<int64_t>(section_->first_rowids[chunk_index_] + offset));
+  }
+  return HasValues(row) ? Value::CreateInteger(LoadChunk(chunk_index_).rowids[offset]) : Value{};
 }
 
 std::optional<RowRange> SectionCursor::FindLeafRows(PageNumber leaf_page) {
@@ -171,6 +223,7 @@ const ColumnChunk* SectionCursor::LoadColumn(uint64_t row, size_t slot) {
   if (!chunk.columns[slot]) {
     chunk.columns[slot] = std::make_unique<ColumnChunk>(
         chunk.encoded_columns[slot], section_->chunk_first_rows[chunk_index_ + 1] - first_row);
+    if (decoded_bytes_ != nullptr) *decoded_bytes_ += chunk.columns[slot]->GetMemoryBytes();
   }
   return chunk.columns[slot].get();
 }

@@ -51,12 +51,22 @@ struct RowRange {
 
 // The parsed header of a section. Immutable.
 struct Section {
-  // Returns null if the header is malformed.
-  static std::shared_ptr<const Section> Parse(Bytes bytes, bool is_table);
+  // `objects` is the whole section, or some of its parts. Returns null if one is malformed.
+  static std::shared_ptr<const Section> Parse(std::span<const Bytes> objects, bool is_table,
+                                              bool is_partial = false);
 
-  Bytes chunks;
+  // Returns a section with the same header, in which a chunk is empty unless its element of
+  // `part_masks` has the bit `part_index`.
+  std::string EncodePart(std::span<const uint32_t> part_masks, size_t part_index) const;
+
+  std::vector<Bytes> buffers;  // What the views point into.
+  // The header before and after its stream of chunk sizes. These are equal in all parts.
+  std::string_view header_prefix;
+  std::string_view header_suffix;
+  // A chunk that no loaded part has is empty. Its values are unknown.
+  std::vector<std::string_view> chunks;
+  bool is_partial = false;                // Some parts are not loaded.
   std::vector<int64_t> chunk_first_rows;  // One more than there are chunks.
-  std::vector<int64_t> chunk_offsets;     // One more than there are chunks.
   std::vector<int64_t> first_rowids;
   std::vector<int64_t> absent_rowid_counts;  // Zero if the rowids of a chunk are consecutive.
   std::vector<PageNumber> leaf_pages;
@@ -66,9 +76,13 @@ struct Section {
 // Decodes the chunks of a section on demand, and keeps them. Not thread-safe.
 class SectionCursor {
  public:
-  explicit SectionCursor(std::shared_ptr<const Section> section);
+  // Adds the size of what it decodes to `decoded_bytes`, which is optional and outlives it.
+  explicit SectionCursor(std::shared_ptr<const Section> section, size_t* decoded_bytes = nullptr);
 
-  // Table sections. The bounds are inclusive.
+  const Section& GetSection() const { return *section_; }
+
+  // Table sections. The bounds are inclusive. Omits the rows at either end whose rowids are only in
+  // a part that is not loaded.
   RowRange FindRowidRange(int64_t min_rowid, int64_t max_rowid);
   Value GetRowid(uint64_t row);
   // Index sections.
@@ -76,6 +90,11 @@ class SectionCursor {
   // `slot` is the position of the column in the section. The value is valid as long as the cursor.
   Value GetValue(uint64_t row, size_t slot);
   bool HasInteger(RowRange rows, size_t slot, int64_t integer);
+  // Returns false if `row` is only in a part that is not loaded, or if the section has no columns.
+  bool HasValues(uint64_t row) { return SeekRow(row) && !section_->chunks[chunk_index_].empty(); }
+
+  // Bounds the memory of a scan. The values of those chunks become invalid.
+  void ReleaseChunksBefore(size_t chunk_index);
 
  private:
   struct Chunk {
@@ -89,10 +108,13 @@ class SectionCursor {
   const ColumnChunk* LoadColumn(uint64_t row, size_t slot);
   // Sets `chunk_index_` to the chunk of `row`. Returns false if the section has no such row.
   bool SeekRow(uint64_t row);
-  uint64_t CountRowsUpTo(int64_t max_rowid);
+  // `counts_absent_chunk` tells whether the rows of a chunk with unknown rowids count.
+  uint64_t CountRowsUpTo(int64_t max_rowid, bool counts_absent_chunk);
 
   std::shared_ptr<const Section> section_;
   std::vector<std::unique_ptr<Chunk>> chunks_;
+  size_t* decoded_bytes_;
+  size_t released_chunk_count_ = 0;
   size_t chunk_index_ = 0;
   size_t leaf_index_ = 0;  // The last result of FindLeafRows, since scans visit its neighbors.
 };

@@ -4,10 +4,6 @@
 
 namespace coldpage {
 
-const std::vector<TreeEntry>& SectionCatalog::GetTrees() const {
-  return trees_ ? *trees_ : trees_.emplace(DecodeDirectory(directory_));
-}
-
 const TreeEntry* SectionCatalog::FindTree(PageNumber root_page) const {
   const std::vector<TreeEntry>& trees = GetTrees();
   const auto tree = std::ranges::lower_bound(trees, root_page, {}, &TreeEntry::root_page);
@@ -20,9 +16,19 @@ const PatchSet& SectionCatalog::GetPatches() const {
 
 std::shared_ptr<const Section> SectionCatalog::LoadSection(const TreeEntry& tree,
                                                            const SectionEntry& section) {
-  const Bytes bytes =
-      section.bytes.empty() ? source_.FindSection(DescribeSection(tree, section)) : section.bytes;
-  return bytes.empty() ? nullptr : Section::Parse(bytes, tree.is_table);
+  std::shared_ptr<const Section> loaded = LoadAvailableParts(tree, section);
+  return loaded && !loaded->is_partial ? loaded : nullptr;
+}
+
+std::shared_ptr<const Section> SectionCatalog::LoadAvailableParts(const TreeEntry& tree,
+                                                                  const SectionEntry& section) {
+  if (!section.bytes.empty()) return Section::Parse({&section.bytes, 1}, tree.is_table);
+  std::vector<Bytes> objects;
+  for (const SectionInfo& object : ListSectionObjects(DescribeSection(tree, section))) {
+    if (Bytes bytes = source_.FindSection(object); !bytes.empty())
+      objects.push_back(std::move(bytes));
+  }
+  return Section::Parse(objects, tree.is_table, objects.size() < section.objects.size());
 }
 
 }  // namespace coldpage

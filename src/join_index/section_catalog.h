@@ -10,24 +10,27 @@
 
 namespace coldpage {
 
-// The stored parts of one join index, each parsed on first use. Not thread-safe.
+// The directory of one join index, and its sections and patches, which are parsed on first use. Not
+// thread-safe.
 class SectionCatalog {
  public:
-  SectionCatalog(Bytes directory, std::vector<Bytes> patches, SectionSource& source)
+  SectionCatalog(DecodedDirectory directory, std::vector<Bytes> patches, SectionSource& source)
       : directory_(std::move(directory)), patches_(std::move(patches)), source_(source) {}
 
-  const std::vector<TreeEntry>& GetTrees() const;
+  const std::vector<TreeEntry>& GetTrees() const { return *directory_; }
   // Returns null if the directory has no such tree.
   const TreeEntry* FindTree(PageNumber root_page) const;
   const PatchSet& GetPatches() const;
   // Returns null if the section is not available or is malformed.
   std::shared_ptr<const Section> LoadSection(const TreeEntry& tree, const SectionEntry& section);
+  // As LoadSection, but one part suffices.
+  std::shared_ptr<const Section> LoadAvailableParts(const TreeEntry& tree,
+                                                    const SectionEntry& section);
 
  private:
-  Bytes directory_;
+  DecodedDirectory directory_;
   std::vector<Bytes> patches_;
   SectionSource& source_;
-  mutable std::optional<std::vector<TreeEntry>> trees_;
   mutable std::optional<PatchSet> patch_set_;
 };
 

@@ -82,15 +82,16 @@ std::vector<SectionUse> FindSections(const ColumnUses& uses,
 CompiledStatements CompileStatements(PlannerConnection& connection, PageView& view,
                                      std::span<const BoundStatement> statements,
                                      FleetState* fleet_state) {
-  const Snapshot& snapshot = view.GetSnapshot();
   CompiledStatements compiled;
   std::vector<Program>& programs = compiled.programs;
   std::map<PageNumber, uint64_t> all_whole_trees;
+  std::set<std::string> section_names;
   CompileBudget budget;
   for (const BoundStatement& statement :
        statements.first(std::min<size_t>(statements.size(), budget.statement_count))) {
     if (budget.IsExhausted()) break;  // Later statements are planned when one of them misses.
     ColumnUses uses;
+    const size_t first_program_index = programs.size();
     for (Program& program : connection.ExplainStatement(statement, budget)) {
       AnalyzeDataFlow(program, view, uses);
       AddVirtualTableUses(program, connection, view, uses);
@@ -101,13 +102,15 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageView& vi
     const std::vector<SectionUse> section_uses =
         FindSections(uses, whole_trees, connection, view, fleet_state);
     if (fleet_state != nullptr) {
-      fleet_state->RecordStatement(
-          statement.sql, uint64_t{snapshot.GetPageSize()} * snapshot.GetPageCount(), section_uses);
+      compiled.recorders.emplace_back(connection, view.GetJoinIndex(), statement,
+                                      std::span(programs).subspan(first_program_index), uses,
+                                      section_uses);
+      compiled.recorders.back().RecordSections(*fleet_state);
     }
-    for (const auto& [section, is_needed] : section_uses) {
-      if (is_needed && !section.is_embedded &&
-          std::ranges::count(compiled.sections, section.name, &SectionInfo::name) == 0) {
-        compiled.sections.push_back(section);
+    for (const SectionUse& use : section_uses) {
+      if (use.is_needed && !use.section.is_embedded &&
+          section_names.insert(use.section.name).second) {
+        std::ranges::move(ListSectionObjects(use.section), std::back_inserter(compiled.sections));
       }
     }
   }

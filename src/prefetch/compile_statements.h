@@ -5,12 +5,15 @@
 #include "fleet/fleet_state.h"
 #include "prefetch/data_flow.h"
 #include "prefetch/planner_connection.h"
+#include "prefetch/section_recorder.h"
 
 namespace coldpage {
 
 struct CompiledStatements {
   std::vector<Program> programs;
-  std::vector<SectionInfo> sections;  // Those that the programs need and that are not embedded.
+  // The objects of the external sections that the programs use. Some of the parts can suffice.
+  std::vector<SectionInfo> sections;
+  std::vector<SectionRecorder> recorders;  // Of the statements that were recorded.
   // The estimated stored bytes of the trees that replace a larger section. Round 2 has to fetch
   // them whole.
   uint64_t whole_tree_bytes = 0;

@@ -208,6 +208,9 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     arrival.WaitUntil(kNoDeadline);
     run_again();
   }
+  for (const SectionRecorder& recorder : compiled.recorders) {
+    recorder.RecordOverruns(pass.plan->GetView(), fleet_state_);
+  }
   pass.speculation = ChooseSpeculation(pass.plan->GetView(), pass.whole_tree_bytes);
   // The other sections cost a round of their own, as one dependent hop does.
   const bool saves_rounds = pass.speculation.further_round_count >= 2;

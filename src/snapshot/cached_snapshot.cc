@@ -32,12 +32,11 @@ std::unique_ptr<PageSource> CreatePageSource(std::shared_ptr<Snapshot> snapshot,
 }
 
 SizeClass GetSizeClass(Snapshot& snapshot) {
-  const std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
+  std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->DescribeSections();
+  std::erase_if(sections, [](const SectionInfo& section) { return section.is_embedded; });
   return {.database_bytes = uint64_t{snapshot.GetPageSize()} * snapshot.GetPageCount(),
           .boot_segment_bytes = snapshot.GetContent().boot().length(),
-          .has_external_sections =
-              std::any_of(sections.begin(), sections.end(),
-                          [](const SectionInfo& section) { return !section.is_embedded; })};
+          .external_sections = std::move(sections)};
 }
 
 Result<Bytes> ReadObjectRange(Snapshot& snapshot, uint64_t object_identity, ByteRange range,
@@ -93,8 +92,8 @@ FetchSize CachedSnapshot::EstimateFetchSize(std::span<const PageNumber> page_num
 }
 
 std::unique_ptr<JoinIndexReader> CachedSnapshot::OpenJoinIndex() {
-  return JoinIndexReader::Create(view_->GetJoinIndexDirectory(), view_->GetJoinIndexPatches(),
-                                 *stores_.sections);
+  return JoinIndexReader::Create(stores_.sections->LoadDirectory(*view_),
+                                 view_->GetJoinIndexPatches(), *stores_.sections);
 }
 
 bool CachedSnapshot::IsSectionRequested(const SectionInfo& section) {

@@ -1,5 +1,6 @@
 #include "snapshot/section_store.h"
 
+#include "join_index/directory.h"
 #include "snapshot/striped_read.h"
 
 namespace coldpage {
@@ -7,8 +8,26 @@ namespace {
 
 // After this time, another process may have replaced or repaired a section.
 constexpr Duration kObservationLifetime = std::chrono::seconds(10);
+// A smaller directory decodes in under 0.1 ms, which is not worth its share of the memory cache.
+constexpr size_t kMinCachedTreeCount = 256;
 
 }  // namespace
+
+DecodedDirectory SectionStore::LoadDirectory(const ContentView& view) const {
+  const SegmentRef& boot = view.GetContent().boot();
+  const CacheKey key{access_->database_id, EntryKind::kDecodedDirectory, boot.checksum()};
+  MemoryCache& cache = access_->cache->GetMemory();
+  if (DecodedDirectory trees = cache.Find<std::vector<TreeEntry>>(key)) return trees;
+  auto trees =
+      std::make_shared<const std::vector<TreeEntry>>(DecodeDirectory(view.GetJoinIndexDirectory()));
+  if (trees->size() < kMinCachedTreeCount) return trees;
+  size_t byte_count = boot.length();  // The embedded sections keep the segment in memory.
+  for (const TreeEntry& tree : *trees) {
+    byte_count += sizeof(tree) + tree.name.size() + tree.sections.size() * sizeof(SectionEntry);
+  }
+  cache.Insert(key, trees, byte_count, RetentionClass::kDecoded);
+  return trees;
+}
 
 Bytes SectionStore::FindSection(const SectionInfo& section) {
   return access_->cache->FindMetadata(access_->MakeSectionKey(section.checksum));

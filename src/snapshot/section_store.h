@@ -15,6 +15,9 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   explicit SectionStore(std::shared_ptr<const DatabaseAccess> access)
       : access_(std::move(access)) {}
 
+  // Returns the join index directory of `view`.
+  DecodedDirectory LoadDirectory(const ContentView& view) const;
+
   Bytes FindSection(const SectionInfo& section) override;
   // Also true for a section that the store does not have, since requesting it again gains nothing.
   bool IsSectionRequested(const SectionInfo& section);

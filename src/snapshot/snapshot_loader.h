@@ -56,11 +56,11 @@ struct ColdStartHint {
   std::vector<SectionEstimate> sections;
 };
 
-// The sizes that fleet-wide state records for a database.
+// What fleet-wide state records for a database.
 struct SizeClass {
   uint64_t database_bytes = 0;
   uint64_t boot_segment_bytes = 0;
-  bool has_external_sections = false;
+  std::vector<SectionInfo> external_sections;
 };
 
 SizeClass GetSizeClass(Snapshot& snapshot);

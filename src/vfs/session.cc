@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "db/lifecycle.h"
+#include "prefetch/statement_keys.h"
 
 namespace coldpage {
 namespace {
@@ -74,13 +75,13 @@ ReadOptions Session::MakeReadOptions() {
   ReadOptions options{.context = context_, .hedges_manifest_reads = !request_};
   options.get_cold_start_hint = [this] {
     if (options_.prefetch.mode == PrefetchMode::kOff) return ColdStartHint();
-    std::vector<std::string_view> sql_texts;
+    std::vector<StatementKeys> statements;
     if (options_.prefetch.uses_join_index) {
       for (const BoundStatement& statement : GetRemainingStatements()) {
-        sql_texts.emplace_back(statement.sql);
+        statements.push_back({statement.sql, ListStatementKeys(statement)});
       }
     }
-    return engine_.GetFleetState().PredictColdStart(database_->GetName(), sql_texts);
+    return engine_.GetFleetState().PredictColdStart(database_->GetName(), statements);
   };
   options.prefetch = [this](const std::shared_ptr<Snapshot>& snapshot) {
     const std::span<const BoundStatement> statements = GetRemainingStatements();

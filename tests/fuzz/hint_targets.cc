@@ -3,6 +3,8 @@
 
 #include "btree/tree.h"
 #include "cache/cache_file.h"
+#include "fleet/join_column_table.h"
+#include "fleet/section_table.h"
 #include "fleet/size_table.h"
 #include "fleet/statement_table.h"
 #include "format/keys.h"
@@ -60,14 +62,20 @@ const SampleJoinIndex& GetSampleJoinIndex() {
   return sample;
 }
 
-class EmptySectionSource final : public SectionSource {
-  Bytes FindSection(const SectionInfo& /*section*/) override { return {}; }
+// Supplies `bytes` as the first part of every section.
+struct FirstPartSource final : SectionSource {
+  Bytes FindSection(const SectionInfo& section) override {
+    return section.name.ends_with("-p0") ? bytes : Bytes();
+  }
+
+  Bytes bytes;
 };
 
 // Returns whether any leaf has a summary.
-bool ReadJoinIndex(const Bytes& directory, const std::vector<Bytes>& patches) {
+bool ReadJoinIndex(const Bytes& directory, const std::vector<Bytes>& patches, Bytes part = {}) {
   constexpr size_t kMaxReadCellCount = 8;
-  EmptySectionSource sections;
+  FirstPartSource sections;
+  sections.bytes = std::move(part);
   const auto reader = JoinIndexReader::Create(directory, patches, sections);
   std::ignore = reader->ListSections();
   std::string text;
@@ -110,7 +118,11 @@ bool FuzzSection(std::string_view input) {
       if (section_index++ != input[0]) continue;
       section.bytes = Bytes(std::string(input.substr(1)));
       section.size = section.bytes.size();
-      return ReadJoinIndex(Bytes(EncodeDirectory({tree})), GetSampleJoinIndex().patches);
+      ReadJoinIndex(Bytes(EncodeDirectory({tree})), GetSampleJoinIndex().patches);
+      const Bytes part = std::exchange(section.bytes, {});
+      section.layout.part_count = 2;
+      section.objects.resize(2);
+      return ReadJoinIndex(Bytes(EncodeDirectory({tree})), GetSampleJoinIndex().patches, part);
     }
   }
   return false;
@@ -133,13 +145,17 @@ bool FuzzPatch(std::string_view input) {
 Inputs CreateFleetTables() {
   SizeTable sizes;
   StatementTable statements;
+  SectionTable sections;
+  JoinColumnTable columns;
   for (uint64_t index = 1; index <= 3; ++index) {
     sizes.SetEntry(index << 60, {.database_size = 100, .boot_segment_size = 50});
-    const SectionUse use{.section = {.name = fmt::format("a.{}", index), .size = kMiB}};
-    statements.RecordStatement(index, index, index * kGiB, {&use, 1}, 20'000);
+    const SectionUse use{.section = {.name = "a", .size = kMiB, .layout = {4, 8, 1}},
+                         .access = {1, 1}};
+    statements.RecordStatement(index, 100, {&use, 1}, 20'000);
+    sections.RecordSections({&use.section, 1}, 100, 20'000);
   }
-  statements.RecordJoinColumn({"a", 1});
-  return {sizes.Encode(), statements.Encode()};
+  columns.RecordColumn({"a", 1});
+  return {sizes.Encode(), statements.Encode(), sections.Encode(), columns.Encode()};
 }
 
 bool FuzzFleetTables(std::string_view input) {
@@ -150,13 +166,17 @@ bool FuzzFleetTables(std::string_view input) {
 
   StatementTable statements;
   statements.Merge(StatementTable::Decode(input));
-  std::map<std::string, uint64_t> sizes_by_name;
+  SectionTable sections;
+  sections.Merge(SectionTable::Decode(input));
+  ObjectSizes objects;
+  bool has_statement = false;
   for (const SizeCode size : {0, 100, 255}) {
-    statements.PredictSections(1, size, sizes_by_name);
-    statements.PredictCommonSections(1, size, sizes_by_name);
+    has_statement |= statements.PredictSections(1, size, 20'000).has_value();
+    sections.PredictObjects("a", size, 1, std::vector<std::string>{"key"}, objects);
   }
-  std::ignore = statements.Encode();
-  return has_size || !sizes_by_name.empty();
+  COLDPAGE_CHECK(statements.Encode().size() <= StatementTable::kMaxEncodedBytes);
+  const bool has_column = !JoinColumnTable::Decode(input).GetColumns().empty();
+  return has_size || has_statement || has_column || !objects.empty();
 }
 
 const std::string& GetCachePath() {

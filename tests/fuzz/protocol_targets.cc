@@ -1,7 +1,8 @@
 // The parsers of what other processes send: leases, Hrana requests and S3 replies.
 
 #include "db/lease_store.h"
-#include "fleet/statement_fingerprint.h"
+#include "fleet/column_references.h"
+#include "prefetch/statement_keys.h"
 #include "server/pipeline_parser.h"
 #include "sql/analysis.h"
 #include "sql/cost_class.h"
@@ -107,7 +108,8 @@ bool FuzzSqlText(std::string_view input) {
   std::ignore = AnalyzeSql(input);
   std::ignore = EstimateCostClass(input);
   std::ignore = RedactLiterals(input, 100);
-  std::ignore = ComputeStatementFingerprint(input);
+  std::ignore = ListStatementKeys({std::string(input)});
+  std::ignore = FindColumnReferences(input);
   return HasStatement(input);
 }
 

@@ -63,8 +63,8 @@ TEST(SectionTest, RecordsASeekKeyThatHasNoSection) {
 
 std::vector<std::string> ListNeededSections(TestDatabase& database, const std::string& sql) {
   std::vector<std::string> names;
-  for (const auto& [section, is_needed] : database.Replay({{sql}}).sections) {
-    if (is_needed) names.push_back(section.name);
+  for (const SectionUse& use : database.Replay({{sql}}).sections) {
+    if (use.is_needed) names.push_back(use.section.name);
   }
   return names;
 }

@@ -16,7 +16,7 @@ class RecordingFleetState final : public FleetState {
   Status Refresh() override { return {}; }
   Status StoreChanges() override { return {}; }
   ColdStartHint PredictColdStart(const std::string&,
-                                 std::span<const std::string_view>) const override {
+                                 std::span<const StatementKeys>) const override {
     return {};
   }
   std::vector<JoinColumn> GetObservedJoinColumns() const override { return {}; }
@@ -94,7 +94,8 @@ class RoundCountingSnapshot final : public Snapshot, private SectionSource {
   bool IsSectionRequested(const SectionInfo& section) override {
     return section.is_embedded || fetched_sections_.contains(section.name) ||
            (has_sections_ && std::ranges::any_of(result_.sections, [&](const SectionUse& use) {
-              return use.is_needed && use.section.name == section.name;
+              return use.is_needed && std::ranges::count(ListSectionObjects(use.section),
+                                                         section.name, &SectionInfo::name) != 0;
             }));
   }
   Future<Status> FetchSections(std::span<const SectionInfo> sections,

@@ -1,0 +1,99 @@
+#include "fleet/column_references.h"
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "fleet/statement_fingerprint.h"
+#include "join_index/part_layout.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxReferencedTableCount = 64;  // As many as one join of SQLite can have.
+constexpr size_t kMaxReferencedColumnCount = 256;
+
+class ReferenceScanner {
+ public:
+  explicit ReferenceScanner(std::string_view sql_text) : tokenizer_(sql_text) {}
+
+  ColumnReferences Scan() {
+    const uint16_t verb_id = ComputeNameId(tokenizer_.PeekToken().text);
+    while (const SqlToken token = tokenizer_.ReadToken()) VisitToken(token);
+    ColumnReferences references{.has_join = tables_.size() > 1};
+    std::set<uint16_t> table_ids;
+    for (const auto& [table_id, alias_id] : tables_) {
+      table_ids.insert(table_id);
+      for (const auto& [qualifier_id, name_id] : columns_) {
+        if (!qualifier_id || qualifier_id == table_id || qualifier_id == alias_id) {
+          references.column_ids.insert(MakeColumnId(table_id, name_id));
+        }
+      }
+    }
+    std::string table_set;
+    for (const uint16_t table_id : table_ids) AppendFixed(table_set, table_id);
+    if (!table_set.empty()) references.table_set_hash = ComputeChecksum(table_set, verb_id);
+    return references;
+  }
+
+ private:
+  enum class Clause : uint8_t { kResults, kTables, kExpressions };
+  using QualifiedName = std::pair<std::optional<uint16_t>, uint16_t>;
+
+  void VisitToken(const SqlToken& token) {
+    const bool expects_table = std::exchange(expects_table_, false);
+    if (token.Matches("(")) {
+      clauses_.push_back(expects_table ? Clause::kTables : Clause::kExpressions);
+      expects_table_ = expects_table;
+    } else if (token.Matches(")")) {
+      if (clauses_.size() > 1) clauses_.pop_back();
+    } else if (token.Matches(",")) {
+      expects_table_ = clauses_.back() == Clause::kTables;
+    } else if (token.Matches("SELECT")) {
+      // The results of a subquery can be seek keys.
+      clauses_.back() = clauses_.size() == 1 ? Clause::kResults : Clause::kExpressions;
+    } else if (token.MatchesAny({"FROM", "JOIN", "INTO", "UPDATE"})) {
+      if (tokenizer_.SkipToken("OR")) tokenizer_.ReadToken();  // Such as UPDATE OR IGNORE.
+      clauses_.back() = Clause::kTables;
+      expects_table_ = true;
+    } else if (token.MatchesAny({"WHERE", "GROUP", "ORDER", "SET", "VALUES"})) {
+      clauses_.back() = Clause::kExpressions;
+    } else if (token.kind == SqlTokenKind::kWord || token.kind == SqlTokenKind::kQuotedName) {
+      VisitName(ReadQualifiedName(token), expects_table);
+    }
+  }
+
+  // Returns the last two components of a name such as schema.table.column.
+  QualifiedName ReadQualifiedName(const SqlToken& token) {
+    QualifiedName name{std::nullopt, ComputeNameId(token.GetUnquotedText())};
+    while (tokenizer_.SkipToken(".")) {
+      name = {name.second, ComputeNameId(tokenizer_.ReadToken().GetUnquotedText())};
+    }
+    return name;
+  }
+
+  // A keyword that is taken for an alias or a column matches no section, so it does no harm.
+  void VisitName(const QualifiedName& name, bool is_table) {
+    if (is_table && tables_.size() < kMaxReferencedTableCount) {
+      tokenizer_.SkipToken("AS");
+      tables_.emplace_back(name.second, ComputeNameId(tokenizer_.PeekToken().GetUnquotedText()));
+    } else if (clauses_.back() != Clause::kResults && columns_.size() < kMaxReferencedColumnCount) {
+      columns_.insert(name);
+    }
+  }
+
+  SqlTokenizer tokenizer_;
+  std::vector<Clause> clauses_ = {Clause::kExpressions};  // One more for each open parenthesis.
+  bool expects_table_ = false;
+  std::vector<std::pair<uint16_t, uint16_t>> tables_;  // With their aliases.
+  std::set<QualifiedName> columns_;
+};
+
+}  // namespace
+
+ColumnReferences FindColumnReferences(std::string_view sql_text) {
+  return ReferenceScanner(sql_text.substr(0, kMaxFingerprintedBytes)).Scan();
+}
+
+}  // namespace coldpage

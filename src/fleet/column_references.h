@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string_view>
+
+namespace coldpage {
+
+// What the text of a statement says about the sections that its plan can use. It is found without
+// the schema, so an unqualified column counts for each table of the statement.
+struct ColumnReferences {
+  // A hash of the statement's first keyword and of its set of tables and views. Zero if it has
+  // none.
+  uint64_t table_set_hash = 0;
+  // MakeColumnId of each column that appears outside the result list of the outermost SELECT.
+  std::set<uint32_t> column_ids;
+  bool has_join = false;  // It reads several tables, or one several times.
+};
+
+// Takes linear time and bounded memory.
+ColumnReferences FindColumnReferences(std::string_view sql_text);
+
+}  // namespace coldpage

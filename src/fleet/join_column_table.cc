@@ -1,0 +1,58 @@
+#include "fleet/join_column_table.h"
+
+#include "util/coding.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxJoinColumnCount = 4096;
+constexpr size_t kMaxTableNameBytes = 128;
+
+// In storage format 1, the object starts with a list of statements. That list is now empty.
+void SkipStatementList(ByteReader& reader) {
+  constexpr size_t kStatementBytes = 20;
+  constexpr size_t kSectionBytes = 10;
+  for (uint64_t count = reader.ReadVarint(); count > 0 && reader.ok(); --count) {
+    reader.ReadBytes(kStatementBytes);
+    for (uint64_t section_count = reader.ReadVarint(); section_count > 0 && reader.ok();
+         --section_count) {
+      reader.ReadLengthPrefixed();
+      reader.ReadBytes(kSectionBytes);
+    }
+  }
+}
+
+}  // namespace
+
+JoinColumnTable JoinColumnTable::Decode(std::string_view bytes) {
+  JoinColumnTable table;
+  ByteReader reader(bytes);
+  SkipStatementList(reader);
+  while (!reader.IsAtEnd()) {
+    table.RecordColumn({std::string(reader.ReadLengthPrefixed()), reader.ReadFixed<int32_t>()});
+  }
+  return reader.ok() ? table : JoinColumnTable();
+}
+
+std::string JoinColumnTable::Encode() const {
+  std::string bytes;
+  AppendVarint(bytes, 0);
+  for (const JoinColumn& column : columns_) {
+    AppendLengthPrefixed(bytes, column.table_name);
+    AppendFixed<int32_t>(bytes, column.column);
+  }
+  return bytes;
+}
+
+bool JoinColumnTable::RecordColumn(const JoinColumn& column) {
+  return columns_.size() < kMaxJoinColumnCount && column.table_name.size() <= kMaxTableNameBytes &&
+         columns_.insert(column).second;
+}
+
+bool JoinColumnTable::Merge(const JoinColumnTable& other) {
+  bool has_changed = false;
+  for (const JoinColumn& column : other.columns_) has_changed |= RecordColumn(column);
+  return has_changed;
+}
+
+}  // namespace coldpage
