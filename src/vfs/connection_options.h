@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -20,6 +21,8 @@ struct ConnectionOptions {
   Duration writer_lock_timeout = std::chrono::seconds(5);
   // Whether a missing database reads as empty, and is created by the first write.
   bool creates_database = false;
+  // Optional. Called after each page that SQLite reads from a snapshot, with the time of that read.
+  std::function<void(const std::shared_ptr<Snapshot>&, PageNumber, Duration)> observe_read;
 };
 
 // What became of the commits with changes that a statement attempted. A later value takes

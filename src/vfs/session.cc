@@ -259,7 +259,7 @@ bool Session::AllowsWrites() const {
 
 Status Session::Read(uint64_t offset, std::span<char> output) {
   return CopyRange(page_size_, offset, output,
-                   [this](PageNumber page_number) { return ReadPage(page_number); });
+                   [this](PageNumber page_number) { return ReadObservedPage(page_number); });
 }
 
 std::function<Status(uint64_t, std::span<char>)> Session::CreateConcurrentReader() const {
@@ -269,6 +269,15 @@ std::function<Status(uint64_t, std::span<char>)> Session::CreateConcurrentReader
           return snapshot->ReadPage(page_number, context);
         });
       };
+}
+
+Result<Bytes> Session::ReadObservedPage(PageNumber page_number) {
+  if (!options_.observe_read) return ReadPage(page_number);
+  Runtime& runtime = engine_.GetRuntime();
+  const TimePoint start_time = runtime.GetTime();
+  Result<Bytes> page = ReadPage(page_number);
+  options_.observe_read(version_->snapshot, page_number, runtime.GetTime() - start_time);
+  return page;
 }
 
 Result<Bytes> Session::ReadPage(PageNumber page_number) {

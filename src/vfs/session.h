@@ -76,6 +76,7 @@ class Session {
   Status CheckCommitIsAllowed();
   void RetireWriter();
   void ConfirmBases();
+  Result<Bytes> ReadObservedPage(PageNumber page_number);
   Result<Bytes> ReadPage(PageNumber page_number);
   std::span<const BoundStatement> GetRemainingStatements();
   void ResetPrefetcher();
