@@ -50,6 +50,24 @@ inline uint64_t ReadPacked(std::string_view packed, size_t index, unsigned bit_w
   return (LoadWord(packed, bit_offset / 8) >> (bit_offset % 8)) & ((uint64_t{1} << bit_width) - 1);
 }
 
+// Returns the sum of the first `count` values. Requires bit_width <= kMaxBitWidth.
+inline uint64_t SumPacked(std::string_view packed, size_t count, unsigned bit_width) {
+  const uint64_t mask = (uint64_t{1} << bit_width) - 1;
+  uint64_t sum = 0;
+  size_t index = 0;
+  if (4 * bit_width <= kMaxBitWidth) {
+    // One load reads four values, and one addition makes two sums of them.
+    const uint64_t even_mask = mask | mask << 2 * bit_width;
+    for (; index + 4 <= count; index += 4) {
+      const uint64_t word = ReadPacked(packed, index / 4, 4 * bit_width);
+      const uint64_t pairs = (word & even_mask) + (word >> bit_width & even_mask);
+      sum += (pairs & (mask | mask << bit_width)) + (pairs >> 2 * bit_width);
+    }
+  }
+  for (; index < count; ++index) sum += ReadPacked(packed, index, bit_width);
+  return sum;
+}
+
 // Returns the number of set bits among the first `bit_count`.
 inline size_t CountSetBits(std::string_view bitmap, size_t bit_count) {
   size_t count = 0;

@@ -287,6 +287,19 @@ std::vector<SegmentRef> ListSegments(const Content& content) {
   return references;
 }
 
+uint64_t ContentView::EstimateStoredBytes(std::span<const PageNumber> page_numbers,
+                                          size_t max_lookup_count) const {
+  const size_t lookup_count = std::min(page_numbers.size(), max_lookup_count);
+  if (lookup_count == 0) return 0;
+  double byte_count = 0;
+  for (size_t index = 0; index < lookup_count; ++index) {
+    const Result<PagePlacement> placement =
+        GetPlacement(page_numbers[(2 * index + 1) * page_numbers.size() / (2 * lookup_count)]);
+    if (placement.ok()) byte_count += placement->stored_bytes;
+  }
+  return static_cast<uint64_t>(byte_count * page_numbers.size() / lookup_count);
+}
+
 Result<std::shared_ptr<const ContentView>> ContentView::Create(
     Content content, std::vector<std::shared_ptr<const Segment>> segments,
     const ContentView* previous) {

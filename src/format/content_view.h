@@ -34,6 +34,7 @@ struct PagePlacement {
   std::optional<FrameLocation> frame;
   std::string_view encoded_page;  // An embedded page. Valid as long as the view.
   bool is_in_log = false;         // Inline log records changed the page.
+  uint32_t stored_bytes = 0;      // About the page's share of `frame`.
 
   // Whether the page reads as zeros because nothing stores it.
   bool IsHole() const { return !frame && encoded_page.empty() && !is_in_log; }
@@ -66,6 +67,10 @@ class ContentView {
   virtual Result<std::optional<FrameLocation>> FindFrame(PageNumber page_number) const = 0;
   // `frame` is the frame that FindFrame named, or null if it named none.
   virtual Result<Bytes> ReadPage(PageNumber page_number, const Frame* frame) const = 0;
+  // Returns the pages' share of the stored bytes of their frames, resident or not. An embedded page
+  // counts as zero. The result is extrapolated from at most `max_lookup_count` pages.
+  uint64_t EstimateStoredBytes(std::span<const PageNumber> page_numbers,
+                               size_t max_lookup_count = 32) const;
 
   // The encoded join index directory of the boot segment. Empty if it has none.
   virtual Bytes GetJoinIndexDirectory() const = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-// Maps frame indexes to locations. Like the page map, it is read without being expanded.
+// Maps entry indexes to frame locations. Like the page map, it is read without being expanded.
 
 #include <span>
 #include <string>
@@ -11,6 +11,7 @@
 namespace coldpage {
 
 // The result is smallest if frames that are adjacent in an object are adjacent in `frames`.
+// Consecutive entries can have the same frame.
 std::string EncodeFrameTable(std::span<const FrameLocation> frames);
 
 // Thread-safe.
@@ -19,7 +20,12 @@ class FrameTable {
   // `encoded` must outlive the result.
   static Result<FrameTable> Parse(std::string_view encoded);
 
-  Result<FrameLocation> GetLocation(uint64_t frame_index) const;
+  struct Entry {
+    FrameLocation frame;
+    uint32_t repeat_count = 1;  // The entries of its extent that have this frame.
+  };
+
+  Result<Entry> GetEntry(uint64_t frame_index) const;
   size_t GetMemoryBytes() const { return extents_.capacity() * sizeof(Extent); }
 
  private:

@@ -44,21 +44,43 @@ void SegmentBuilder::AddFrame(const FrameLocation& location,
     frame_pages_.push_back({page_number, static_cast<uint32_t>(frames_.size())});
   }
   frames_.push_back(location);
-  positions_per_frame_ = std::max(positions_per_frame_, page_numbers.size());
+  frame_page_counts_.push_back(page_numbers.size());
+}
+
+// Any value is correct. With the median, few frames take several entries, and few leave unused
+// positions, which break the runs of the page map.
+uint8_t SegmentBuilder::ChoosePositionsPerEntry() const {
+  std::vector<uint8_t> page_counts = frame_page_counts_;
+  if (page_counts.empty()) return 1;
+  const auto median = page_counts.begin() + page_counts.size() / 2;
+  std::ranges::nth_element(page_counts, median);
+  return std::max<uint8_t>(*median, 1);
+}
+
+std::vector<FrameLocation> SegmentBuilder::AssignFramePositions(size_t positions_per_entry) {
+  std::vector<FrameLocation> entries;
+  entries.reserve(frames_.size());
+  std::vector<uint32_t> next_positions(frames_.size());
+  for (size_t index = 0; index < frames_.size(); ++index) {
+    next_positions[index] = embedded_pages_.size() + entries.size() * positions_per_entry;
+    for (size_t count = 0; count < frame_page_counts_[index]; count += positions_per_entry) {
+      entries.push_back(frames_[index]);
+    }
+  }
+  frames_ = std::vector<FrameLocation>();
+  // A frame lists its own pages, so its positions can follow page number order, which gives the
+  // page map the longest runs.
+  std::ranges::sort(frame_pages_, {}, &PageMapEntry::page_number);
+  for (PageMapEntry& page : frame_pages_) page.position = next_positions[page.position]++;
+  return entries;
 }
 
 Result<std::string> SegmentBuilder::Build() && {
   std::sort(embedded_pages_.begin(), embedded_pages_.end());
+  const uint8_t positions_per_entry = ChoosePositionsPerEntry();
+  const std::vector<FrameLocation> frame_entries = AssignFramePositions(positions_per_entry);
   std::vector<PageMapEntry> entries = std::move(frame_pages_);
   entries.reserve(entries.size() + embedded_pages_.size());
-  // A frame lists its own pages, so its positions can follow page number order, which gives the
-  // page map the longest runs.
-  std::ranges::sort(entries, {}, &PageMapEntry::page_number);
-  std::vector<uint8_t> used_counts(frames_.size());
-  for (PageMapEntry& entry : entries) {
-    entry.position = embedded_pages_.size() + entry.position * positions_per_frame_ +
-                     used_counts[entry.position]++;
-  }
   const size_t frame_page_count = entries.size();
   std::string end_offsets;
   std::string embedded_data;
@@ -67,7 +89,7 @@ Result<std::string> SegmentBuilder::Build() && {
     embedded_data += encoded_page;
     AppendFixed(end_offsets, static_cast<uint32_t>(embedded_data.size()));
   }
-  if (embedded_pages_.size() + frames_.size() * positions_per_frame_ > UINT32_MAX ||
+  if (embedded_pages_.size() + frame_entries.size() * positions_per_entry > UINT32_MAX ||
       embedded_data.size() > UINT32_MAX) {
     return MakeError(StatusCode::kLimitExceeded, "a segment cannot map {} pages", entries.size());
   }
@@ -78,9 +100,9 @@ Result<std::string> SegmentBuilder::Build() && {
   std::string encoded;
   AppendFixed(encoded, page_size_);
   AppendFixed(encoded, inherited_page_count_);
-  AppendFixed(encoded, static_cast<uint8_t>(positions_per_frame_));
+  AppendFixed(encoded, positions_per_entry);
   AppendLengthPrefixed(encoded, EncodePageMap(entries));
-  AppendLengthPrefixed(encoded, EncodeFrameTable(frames_));
+  AppendLengthPrefixed(encoded, EncodeFrameTable(frame_entries));
   AppendLengthPrefixed(encoded, end_offsets);
   AppendLengthPrefixed(encoded, embedded_data);
   AppendJoinIndexData(encoded, join_index_data_.view());
@@ -101,7 +123,7 @@ Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
   ByteReader reader(bytes.view());
   segment->page_size_ = reader.ReadFixed<uint32_t>();
   segment->inherited_page_count_ = reader.ReadFixed<uint32_t>();
-  segment->positions_per_frame_ = reader.ReadFixed<uint8_t>();
+  segment->positions_per_entry_ = reader.ReadFixed<uint8_t>();
   ASSIGN_OR_RETURN(segment->page_map_, PageMap::Parse(reader.ReadLengthPrefixed()));
   ASSIGN_OR_RETURN(segment->frame_table_, FrameTable::Parse(reader.ReadLengthPrefixed()));
   segment->embedded_end_offsets_ = reader.ReadLengthPrefixed();
@@ -109,7 +131,7 @@ Result<std::shared_ptr<const Segment>> Segment::Parse(Bytes bytes) {
   segment->join_index_data_ = bytes.Slice(reader.ReadLengthPrefixed());
   segment->is_join_index_compressed_ = reader.ReadFixed<uint8_t>() != 0;
   if (!reader.ok() || !reader.IsAtEnd() || !IsValidPageSize(segment->page_size_) ||
-      segment->positions_per_frame_ == 0) {
+      segment->positions_per_entry_ == 0) {
     return MakeMalformedError();
   }
   if (segment->is_join_index_compressed_) {
@@ -134,8 +156,11 @@ Result<PagePlacement> Segment::GetPlacement(PageNumber page_number) const {
   if (!position) return placement;
   const size_t embedded_page_count = embedded_end_offsets_.size() * 8 / kOffsetBitWidth;
   if (*position >= embedded_page_count) {
-    ASSIGN_OR_RETURN(placement.frame, frame_table_.GetLocation((*position - embedded_page_count) /
-                                                               positions_per_frame_));
+    ASSIGN_OR_RETURN(
+        const FrameTable::Entry entry,
+        frame_table_.GetEntry((*position - embedded_page_count) / positions_per_entry_));
+    placement.frame = entry.frame;
+    placement.stored_bytes = entry.frame.length / (entry.repeat_count * positions_per_entry_);
     return placement;
   }
   const uint64_t start =

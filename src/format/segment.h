@@ -1,8 +1,9 @@
 #pragma once
 
 // A segment is one layer of a version: where its pages are, the pages that it embeds, and its join
-// index data. Positions below the embedded page count are embedded pages. Each frame has the same
-// number of positions after those.
+// index data. Positions below the embedded page count are embedded pages. Each entry of the frame
+// table has the same number of positions after those, and a frame with more pages takes several
+// entries.
 
 #include <unordered_map>
 
@@ -34,12 +35,16 @@ class SegmentBuilder {
   Result<std::string> Build() &&;
 
  private:
+  uint8_t ChoosePositionsPerEntry() const;
+  // Gives `frame_pages_` their final positions, and returns the entries of the frame table.
+  std::vector<FrameLocation> AssignFramePositions(size_t positions_per_entry);
+
   uint32_t page_size_;
   uint32_t inherited_page_count_;
   std::vector<std::pair<PageNumber, std::string>> embedded_pages_;
   std::vector<FrameLocation> frames_;
   std::vector<PageMapEntry> frame_pages_;  // The position is the index into `frames_`.
-  size_t positions_per_frame_ = 1;
+  std::vector<uint8_t> frame_page_counts_;
   Bytes join_index_data_;
 };
 
@@ -66,7 +71,7 @@ class Segment {
   Bytes bytes_;
   uint32_t page_size_ = 0;
   uint32_t inherited_page_count_ = 0;
-  uint32_t positions_per_frame_ = 0;
+  uint32_t positions_per_entry_ = 0;
   PageMap page_map_;
   FrameTable frame_table_;
   std::string_view embedded_end_offsets_;  // 32 bits for each embedded page.

@@ -44,14 +44,15 @@ size_t DivideRoundingUp(size_t dividend, size_t divisor) {
 // Returns groups of about equal size, and one empty group if there are no pages.
 std::vector<Group> SplitIntoGroups(const std::vector<PageSequence>& sequences, uint32_t page_size,
                                    const LayoutOptions& layout) {
-  const size_t frame_page_count =
-      std::clamp<size_t>(layout.frame_bytes / page_size, 1, kMaxFramePageCount);
   size_t page_count = 0;
   for (const PageSequence& sequence : sequences) page_count += sequence.page_numbers.size();
   const size_t group_count = DivideRoundingUp(page_count * page_size, layout.group_bytes);
   const size_t group_page_count = DivideRoundingUp(page_count, std::max<size_t>(group_count, 1));
   std::vector<Group> groups(1);
-  for (const auto& [role, page_numbers] : sequences) {
+  for (const auto& [role, page_numbers, min_frame_page_count] : sequences) {
+    const size_t frame_page_count =
+        std::clamp<size_t>(std::max<size_t>(layout.frame_bytes / page_size, min_frame_page_count),
+                           1, kMaxFramePageCount);
     for (size_t start = 0; start < page_numbers.size(); start += frame_page_count) {
       if (groups.back().page_numbers.size() >= group_page_count) groups.emplace_back();
       Group& group = groups.back();

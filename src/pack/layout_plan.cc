@@ -11,11 +11,14 @@ namespace coldpage {
 namespace {
 
 // The limit on embedded pages, before compression. Ordinary trees need about 0.3% of the file, and
-// a WITHOUT ROWID table up to 10%, because its interior pages hold whole rows. Beyond the limit,
-// the lowest interior level goes into frames, which costs two rounds for each hop of a join.
+// a WITHOUT ROWID table up to 25%, because its interior pages hold whole rows. Beyond the limit,
+// the lowest interior level goes into frames, which costs a round for each hop of a join.
 constexpr uint64_t kBaseEmbeddedBytes = 8 * kMiB;
 constexpr uint64_t kFileBytesPerEmbeddedByte = 8;
 constexpr uint64_t kMaxEmbeddedBytes = 128 * kMiB;
+// For each interior level. A seek rarely needs more of a key than the part on the interior page.
+constexpr uint64_t kMaxInteriorOverflowBytes = 2 * kMiB;
+constexpr PageNumber kUnvisitedPage = UINT32_MAX;  // Above SQLite's largest page number.
 
 constexpr uint64_t kMaxTinyTreeBytes = 32 * kKiB;
 // The limit on the pages with the interior nodes of virtual tables, which every wake has to fetch.
@@ -23,13 +26,6 @@ constexpr uint64_t kBaseShadowBytes = 256 * kKiB;
 constexpr uint64_t kFilePagesPerShadowPage = 512;
 // For all tiny trees together, after compression: 1,000 empty tables with 2 indexes each fit.
 constexpr uint64_t kTinyTreeBudgetBytes = 128 * kKiB;
-
-struct Tree {
-  PageNumber root_page = 0;
-  bool is_table = true;
-  std::vector<std::vector<PageNumber>> interior_levels;  // From the root down.
-  std::vector<PageNumber> leaves;                        // In key order.
-};
 
 // A malformed structure affects only the layout. If the error came from a damaged object instead,
 // the later read that copies the page reports it.
@@ -44,33 +40,20 @@ class LayoutPlanner {
   LayoutPlanner(PageSource& source, PageInventory inventory)
       : source_(source),
         inventory_(std::move(inventory)),
-        is_visited_(size_t{source.GetPageCount()} + 1) {
+        parent_pages_(size_t{source.GetPageCount()} + 1, kUnvisitedPage) {
     const uint64_t file_bytes = uint64_t{source.GetPageSize()} * source.GetPageCount();
     max_embedded_page_count_ =
         std::min(kMaxEmbeddedBytes, kBaseEmbeddedBytes + file_bytes / kFileBytesPerEmbeddedByte) /
         source.GetPageSize();
   }
 
-  Result<LayoutPlan> PlanBase() && {
+  Result<LayoutPlan> PlanBase(const LayoutOptions& layout) && {
     ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, EmbedMetadata());
-    std::vector<Tree> trees;
-    for (const SchemaEntry& entry : schema) {
-      ASSIGN_OR_RETURN(trees.emplace_back(), WalkTree(entry.root_page));
-    }
+    ASSIGN_OR_RETURN(std::vector<TreeStructure> trees, WalkTrees(schema));
     PrefetchFirstLeaves(trees);
-    EmbedInteriorLevels(trees);
+    EmbedInteriorLevels(trees, layout);
     RETURN_IF_ERROR(EmbedTinyTrees(trees));
-    // Writes scatter over indexes and cluster in tables, so groups of one role age alike.
-    std::stable_partition(trees.begin(), trees.end(),
-                          [](const Tree& tree) { return !tree.is_table; });
-    for (const Tree& tree : trees) {
-      std::vector<PageNumber>& output =
-          AddSequence(tree.is_table ? GROUP_ROLE_TABLE : GROUP_ROLE_INDEX);
-      for (const std::vector<PageNumber>& level : tree.interior_levels) {
-        for (const PageNumber page : level) inventory_.TakePageWithOverflow(page, output);
-      }
-      for (const PageNumber leaf : tree.leaves) inventory_.TakePageWithOverflow(leaf, output);
-    }
+    plan_.sequences = LayOutTrees(std::move(trees), parent_pages_, inventory_);
     TakeRemainingPages(AddSequence(GROUP_ROLE_OTHER));
     return std::move(plan_);
   }
@@ -95,30 +78,26 @@ class LayoutPlanner {
     return plan_.sequences.emplace_back(PageSequence{.role = role}).page_numbers;
   }
 
+  // As in a tree, the overflow pages follow the B-tree pages.
   void TakeRemainingPages(std::vector<PageNumber>& output) {
     for (const PageNumber page : inventory_.GetPages()) {
-      if (inventory_.GetKind(page) != PageKind::kOther) {
-        inventory_.TakePageWithOverflow(page, output);
-      }
+      if (inventory_.GetKind(page) != PageKind::kOther) inventory_.TakePage(page, output);
     }
+    for (const PageNumber page : inventory_.GetPages()) inventory_.TakeOverflowPages(page, output);
     for (const PageNumber page : inventory_.GetPages()) inventory_.TakePage(page, output);
-  }
-
-  uint64_t CountWithOverflow(std::span<const PageNumber> pages) const {
-    uint64_t page_count = pages.size();
-    for (const PageNumber page : pages) page_count += inventory_.CountOverflowPages(page);
-    return page_count;
   }
 
   bool IsTiny(std::span<const PageNumber> leaves) const {
     const uint64_t max_page_count =
         std::max<uint64_t>(1, kMaxTinyTreeBytes / source_.GetPageSize());
-    return leaves.size() <= max_page_count && CountWithOverflow(leaves) <= max_page_count;
+    return leaves.size() <= max_page_count &&
+           inventory_.CountWithOverflow(leaves) <= max_page_count;
   }
 
   // Embeds `pages` with their overflow pages if all of them fit, and otherwise none.
   bool EmbedPages(std::span<const PageNumber> pages) {
-    if (plan_.embedded_pages.size() + CountWithOverflow(pages) > max_embedded_page_count_) {
+    if (plan_.embedded_pages.size() + inventory_.CountWithOverflow(pages) >
+        max_embedded_page_count_) {
       return false;
     }
     for (const PageNumber page : pages) inventory_.TakePageWithOverflow(page, plan_.embedded_pages);
@@ -141,7 +120,7 @@ class LayoutPlanner {
     uint64_t remaining_page_count =
         kBaseShadowBytes / source_.GetPageSize() + source_.GetPageCount() / kFilePagesPerShadowPage;
     for (const std::vector<PageNumber>& group : groups) {
-      const uint64_t page_count = CountWithOverflow(group);
+      const uint64_t page_count = inventory_.CountWithOverflow(group);
       if (page_count <= remaining_page_count && EmbedPages(group))
         remaining_page_count -= page_count;
     }
@@ -165,16 +144,38 @@ class LayoutPlanner {
     return schema;
   }
 
+  Result<std::vector<TreeStructure>> WalkTrees(const std::vector<SchemaEntry>& schema) {
+    std::set<std::string_view> virtual_table_names;
+    for (const SchemaEntry& entry : schema) {
+      if (entry.type == "table" && entry.root_page == 0) virtual_table_names.insert(entry.name);
+    }
+    std::vector<TreeStructure> trees;
+    for (const SchemaEntry& entry : schema) {
+      ASSIGN_OR_RETURN(trees.emplace_back(), WalkTree(entry.root_page));
+      const bool is_shadow_table =
+          virtual_table_names.contains(entry.name.substr(0, entry.name.rfind('_')));
+      trees.back().table_name = entry.table_name;
+      trees.back().is_overflow_optional = entry.type == "table" && !is_shadow_table;
+    }
+    return trees;
+  }
+
+  // Appends `page` to `level`, unless it is invalid or has been visited.
+  void VisitPage(PageNumber page, PageNumber parent_page, std::vector<PageNumber>& level) {
+    if (page == 0 || page >= parent_pages_.size() || parent_pages_[page] != kUnvisitedPage) return;
+    parent_pages_[page] = parent_page;
+    level.push_back(page);
+  }
+
   // Reads listed pages only. Any other page is not being moved, and counts as a leaf.
-  Result<Tree> WalkTree(PageNumber root_page) {
-    Tree tree{.root_page = root_page};
-    std::vector<PageNumber> level = {root_page};
+  Result<TreeStructure> WalkTree(PageNumber root_page) {
+    TreeStructure tree{.root_page = root_page};
+    std::vector<PageNumber> level;
+    VisitPage(root_page, 0, level);
     for (size_t depth = 0; !level.empty() && depth <= kMaxTreeDepth; ++depth) {
       std::vector<PageNumber> pages_to_read;
       std::vector<PageNumber> interior_pages;
       for (const PageNumber page : std::exchange(level, {})) {
-        if (page == 0 || page >= is_visited_.size() || is_visited_[page]) continue;
-        is_visited_[page] = true;
         const PageKind kind = inventory_.GetKind(page);
         (kind == PageKind::kInterior ? interior_pages : tree.leaves).push_back(page);
         if (kind == PageKind::kInterior || (depth == 0 && kind == PageKind::kLeaf)) {
@@ -185,7 +186,7 @@ class LayoutPlanner {
         const auto page = BtreePage::Parse(image, page_number, inventory_.GetHeader().usable_size);
         if (page && depth == 0) tree.is_table = page->IsTable();
         for (size_t index = 0; page && !page->IsLeaf() && index <= page->GetCellCount(); ++index) {
-          level.push_back(page->GetChild(index));
+          VisitPage(page->GetChild(index), page_number, level);
         }
         return Status();
       };
@@ -196,31 +197,48 @@ class LayoutPlanner {
   }
 
   // The join index builder reads the first leaf of each tree, which would be a round trip each.
-  void PrefetchFirstLeaves(const std::vector<Tree>& trees) {
+  void PrefetchFirstLeaves(const std::vector<TreeStructure>& trees) {
     std::vector<PageNumber> leaves;
-    for (const Tree& tree : trees) {
+    for (const TreeStructure& tree : trees) {
       if (!tree.leaves.empty()) leaves.push_back(tree.leaves.front());
     }
     source_.PrefetchPages(leaves);
   }
 
-  void EmbedInteriorLevels(const std::vector<Tree>& trees) {
-    std::vector<std::span<const PageNumber>> levels;
-    for (const Tree& tree : trees) {
-      levels.insert(levels.end(), tree.interior_levels.begin(), tree.interior_levels.end());
+  void EmbedInteriorLevels(const std::vector<TreeStructure>& trees, const LayoutOptions& layout) {
+    struct Level {
+      std::span<const PageNumber> pages;
+      uint64_t max_embedded_page_count;
+    };
+    const uint32_t page_size = source_.GetPageSize();
+    std::vector<Level> levels;
+    for (const TreeStructure& tree : trees) {
+      const uint64_t max_bytes = HasSmallFanout(tree, page_size)
+                                     ? layout.max_small_fanout_embedded_bytes
+                                     : kMaxEmbeddedBytes;
+      for (const std::vector<PageNumber>& pages : tree.interior_levels) {
+        levels.push_back({pages, std::min(max_embedded_page_count_, max_bytes / page_size)});
+      }
     }
-    std::ranges::stable_sort(levels, {}, &std::span<const PageNumber>::size);
-    for (const std::span<const PageNumber> level : levels) EmbedPages(level);
+    std::ranges::stable_sort(levels, {}, [](const Level& level) { return level.pages.size(); });
+    for (const auto& [pages, max_page_count] : levels) {
+      if (plan_.embedded_pages.size() + pages.size() > max_page_count) continue;
+      const uint64_t overflow_bytes =
+          (inventory_.CountWithOverflow(pages) - pages.size()) * page_size;
+      if (overflow_bytes <= kMaxInteriorOverflowBytes && EmbedPages(pages)) continue;
+      for (const PageNumber page : pages) inventory_.TakePage(page, plan_.embedded_pages);
+    }
   }
 
-  Status EmbedTinyTrees(const std::vector<Tree>& trees) {
+  Status EmbedTinyTrees(const std::vector<TreeStructure>& trees) {
     // The estimated bytes of each candidate, and its index.
     std::vector<std::pair<uint64_t, size_t>> candidates;
     for (size_t index = 0; index < trees.size(); ++index) {
       const std::vector<PageNumber>& leaves = trees[index].leaves;
       const auto is_available = [&](PageNumber leaf) { return inventory_.IsAvailable(leaf); };
       if (!IsTiny(leaves) || !std::ranges::all_of(leaves, is_available)) continue;
-      uint64_t byte_count = (CountWithOverflow(leaves) - leaves.size()) * source_.GetPageSize();
+      uint64_t byte_count =
+          (inventory_.CountWithOverflow(leaves) - leaves.size()) * source_.GetPageSize();
       RETURN_IF_ERROR(VisitPages(source_, leaves, [&](PageNumber, std::string_view page) {
         byte_count += EncodePage(page).size();
         return Status();
@@ -240,15 +258,16 @@ class LayoutPlanner {
 
   PageSource& source_;
   PageInventory inventory_;
-  std::vector<bool> is_visited_;  // Indexed by page number.
+  std::vector<PageNumber> parent_pages_;  // Indexed by page number. Zero for a root.
   uint64_t max_embedded_page_count_ = 0;
   LayoutPlan plan_;
 };
 
 }  // namespace
 
-Result<LayoutPlan> PlanBaseLayout(PageSource& source, PageInventory inventory) {
-  return LayoutPlanner(source, std::move(inventory)).PlanBase();
+Result<LayoutPlan> PlanBaseLayout(PageSource& source, PageInventory inventory,
+                                  const LayoutOptions& layout) {
+  return LayoutPlanner(source, std::move(inventory)).PlanBase(layout);
 }
 
 Result<LayoutPlan> PlanDeltaLayout(PageSource& source, PageInventory inventory,

@@ -7,15 +7,10 @@
 #include <vector>
 
 #include "format/content_view.h"
-#include "pack/page_inventory.h"
+#include "pack/pack.h"
+#include "pack/tree_layout.h"
 
 namespace coldpage {
-
-// Pages that are read together, in order. Two sequences never share a frame.
-struct PageSequence {
-  GroupRole role = GROUP_ROLE_OTHER;
-  std::vector<PageNumber> page_numbers;
-};
 
 struct LayoutPlan {
   std::vector<PageNumber> embedded_pages;
@@ -24,7 +19,8 @@ struct LayoutPlan {
 };
 
 // Plans a boot segment and role groups. `inventory` must list the interior pages to walk.
-Result<LayoutPlan> PlanBaseLayout(PageSource& source, PageInventory inventory);
+Result<LayoutPlan> PlanBaseLayout(PageSource& source, PageInventory inventory,
+                                  const LayoutOptions& layout);
 
 // Plans an overlay or a large commit without walking the trees. Pages that `previous` embeds stay
 // embedded.

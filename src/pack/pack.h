@@ -25,6 +25,9 @@ struct LayoutOptions {
   uint64_t frame_bytes = 8 * kKiB;
   uint64_t group_bytes = 32 * kMiB;
   int compression_level = 4;
+  // Beyond this many embedded bytes, the interior levels of a tree with a small fanout go into
+  // frames. Every wake downloads the boot segment, and only joins through that tree gain from them.
+  uint64_t max_small_fanout_embedded_bytes = 32 * kMiB;
 };
 
 struct PackContext {

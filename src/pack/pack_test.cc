@@ -93,7 +93,7 @@ TEST_F(PackTest, SmallDatabaseIsOneObject) {
   EXPECT_EQ(database.GetContent().objects_size(), 1);
 }
 
-TEST_F(PackTest, LeavesAreInKeyOrderWithOverflowPagesBesideThem) {
+TEST_F(PackTest, LeavesAreInKeyOrder) {
   PackedDatabase database({.frame_bytes = 1024});
   database.ImportFile(path_);
   const ContentView& view = database.GetSnapshot()->GetView();
@@ -108,17 +108,8 @@ TEST_F(PackTest, LeavesAreInKeyOrderWithOverflowPagesBesideThem) {
     uint64_t previous_offset = 0;
     for (const TreeLeaf& leaf :
          GetValueOrThrow(ListTreePages(source, 1024, entry.root_page)).leaves) {
-      std::set<uint64_t> offsets = {get_offset(leaf.page_number)};
-      const Bytes image = GetValueOrThrow(source.ReadPage(leaf.page_number));
-      const BtreePage page = *BtreePage::Parse(image.view(), leaf.page_number, 1024);
-      for (size_t index = 0; index < page.GetCellCount(); ++index) {
-        for (const auto overflow :
-             GetValueOrThrow(ListOverflowPages(source, *page.GetCell(index)))) {
-          offsets.insert(get_offset(overflow));
-        }
-      }
-      ASSERT_GE(*offsets.begin(), previous_offset);
-      previous_offset = *offsets.rbegin() + 1;
+      ASSERT_GE(get_offset(leaf.page_number), previous_offset);
+      previous_offset = get_offset(leaf.page_number) + 1;
     }
   }
 }

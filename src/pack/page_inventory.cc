@@ -79,9 +79,11 @@ std::span<const PageInventory::OverflowLink> PageInventory::FindLinks(
           std::ranges::upper_bound(links_, page_number, {}, &OverflowLink::owner_page)};
 }
 
-uint64_t PageInventory::CountOverflowPages(PageNumber page_number) const {
-  uint64_t page_count = 0;
-  for (const OverflowLink& link : FindLinks(page_number)) page_count += link.page_count;
+uint64_t PageInventory::CountWithOverflow(std::span<const PageNumber> pages) const {
+  uint64_t page_count = pages.size();
+  for (const PageNumber page_number : pages) {
+    for (const OverflowLink& link : FindLinks(page_number)) page_count += link.page_count;
+  }
   return page_count;
 }
 
@@ -91,10 +93,7 @@ void PageInventory::TakePage(PageNumber page_number, std::vector<PageNumber>& ou
   output.push_back(page_number);
 }
 
-void PageInventory::TakePageWithOverflow(PageNumber page_number, std::vector<PageNumber>& output) {
-  if (!IsAvailable(page_number)) return;
-  const size_t start = output.size();
-  TakePage(page_number, output);
+void PageInventory::TakeOverflowPages(PageNumber page_number, std::vector<PageNumber>& output) {
   for (const OverflowLink& link : FindLinks(page_number)) {
     PageNumber overflow_page = link.first_page;
     for (uint32_t count = 0; count < link.page_count && IsAvailable(overflow_page); ++count) {
@@ -102,6 +101,13 @@ void PageInventory::TakePageWithOverflow(PageNumber page_number, std::vector<Pag
       overflow_page = next_overflow_pages_[overflow_page];
     }
   }
+}
+
+void PageInventory::TakePageWithOverflow(PageNumber page_number, std::vector<PageNumber>& output) {
+  if (!IsAvailable(page_number)) return;
+  const size_t start = output.size();
+  TakePage(page_number, output);
+  TakeOverflowPages(page_number, output);
   // SQLite allocates a cell's overflow pages before its new leaf. Ascending order keeps the runs of
   // the page map intact.
   std::sort(output.begin() + start, output.end());

@@ -30,11 +30,14 @@ class PageInventory {
   // Returns whether the page is listed and not yet taken.
   bool IsAvailable(PageNumber page_number) const;
 
-  // Returns the number of overflow pages that the cells of the page claim.
-  uint64_t CountOverflowPages(PageNumber page_number) const;
+  // Returns the number of `pages`, plus that of the overflow pages that their cells claim.
+  uint64_t CountWithOverflow(std::span<const PageNumber> pages) const;
+  size_t CountOverflowChains(PageNumber page_number) const { return FindLinks(page_number).size(); }
   // These append the page to `output` if it is available.
   void TakePage(PageNumber page_number, std::vector<PageNumber>& output);
   void TakePageWithOverflow(PageNumber page_number, std::vector<PageNumber>& output);
+  // Appends the available overflow pages of the page's cells to `output`.
+  void TakeOverflowPages(PageNumber page_number, std::vector<PageNumber>& output);
 
  private:
   struct OverflowLink {

@@ -88,7 +88,8 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
   ASSIGN_OR_RETURN(PageInventory inventory,
                    PageInventory::Scan(context.runtime, source, std::move(input.moved_pages),
                                        context.concurrency));
-  ASSIGN_OR_RETURN(const LayoutPlan plan, PlanBaseLayout(source, std::move(inventory)));
+  ASSIGN_OR_RETURN(const LayoutPlan plan,
+                   PlanBaseLayout(source, std::move(inventory), context.layout));
   SectionUploader sections(context);
   const auto build_join_index = [&]() -> Result<Bytes> {
     ASSIGN_OR_RETURN(
