@@ -1,8 +1,8 @@
 #pragma once
 
 // A short sequence of integers as bit-packed offsets from a base, of the values or of their
-// differences, plus a list of outliers. It decodes at about 2 ns a value and has no tables to
-// build.
+// differences, plus a list of outliers. The high bits of the offsets can be in unary, as in a Rice
+// code. It decodes at about 2 ns a value and has no tables to build.
 
 #include <span>
 #include <string>

@@ -2,7 +2,8 @@
 //
 //   children, gaps between cells, and then
 //   for a table: rowids;
-//   for an index, for each record field: serial types, integer values, shared prefix lengths.
+//   for an index, for each record field: serial types, integer values, shared prefix lengths;
+//   stale cell pointers, which a split leaves after the current ones.
 //
 // The remaining bytes are the suffixes of fields that are not integers, field by field, and then
 // every byte outside the header, the cell pointers and the cells, without trailing zeros.
@@ -24,6 +25,8 @@ namespace {
 constexpr size_t kChildSize = 4;
 constexpr size_t kMaxVarintSize = 9;
 constexpr size_t kMaxFieldCount = 32;  // Keeps the size of a record header within one byte.
+constexpr uint64_t kStalePointerCountFactor =
+    64;  // That count shares a varint with the field count.
 constexpr int kInteriorCompressionLevel = 9;
 
 bool IsIntegerType(uint64_t serial_type) { return serial_type >= 1 && serial_type <= 6; }
@@ -79,6 +82,7 @@ class InteriorEncoder {
       std::fill_n(is_covered_.begin() + offset, cell->bytes.size(), true);
     }
     std::string encoded(page_.substr(0, kInteriorHeaderSize));
+    const std::vector<uint64_t> stale_pointers = TakeStalePointers();
     const std::string remaining_bytes = CollectRemainingBytes();
     AppendLengthPrefixed(encoded, remaining_bytes.empty()
                                       ? ""
@@ -86,12 +90,13 @@ class InteriorEncoder {
     AppendIntegerColumn(encoded, children_);
     AppendIntegerColumn(encoded, gaps_);
     if (parsed.IsTable()) AppendIntegerColumn(encoded, rowids_);
-    AppendVarint(encoded, fields_.size());
+    AppendVarint(encoded, fields_.size() + kStalePointerCountFactor * stale_pointers.size());
     for (const Field& field : fields_) {
       AppendIntegerColumn(encoded, field.serial_types);
       AppendIntegerColumn(encoded, field.integers);
       AppendIntegerColumn(encoded, field.prefix_lengths);
     }
+    AppendIntegerColumn(encoded, stale_pointers);
     return encoded;
   }
 
@@ -135,6 +140,18 @@ class InteriorEncoder {
     return body.ok();
   }
 
+  std::vector<uint64_t> TakeStalePointers() {
+    std::vector<uint64_t> pointers;
+    for (size_t offset = kInteriorHeaderSize + children_.size() * kCellPointerSize;
+         offset + 1 < page_.size() && !is_covered_[offset + 1]; offset += kCellPointerSize) {
+      const size_t pointer = LoadBigEndian16(&page_[offset]);
+      if (pointer <= offset || pointer >= page_.size()) break;
+      pointers.push_back(pointer);
+      std::fill_n(is_covered_.begin() + offset, kCellPointerSize, true);
+    }
+    return pointers;
+  }
+
   std::string CollectRemainingBytes() const {
     std::string unused_bytes(
         page_.substr(kInteriorHeaderSize + children_.size() * kCellPointerSize));
@@ -175,12 +192,14 @@ class InteriorDecoder {
     const bool is_table = header.front() == static_cast<char>(PageType::kTableInterior);
     const std::vector<uint64_t> rowids = ReadIntegerColumn(reader_, is_table ? cell_count_ : 0);
     ByteReader bytes(remaining_bytes_);
-    ReadFields(bytes);
+    const uint64_t counts = reader_.ReadVarint();
+    ReadFields(counts % kStalePointerCountFactor, bytes);
     const std::string_view unused_bytes = bytes.GetRemaining();
     if (!reader_.ok() || !bytes.ok() || unused_bytes.size() > page_.size() - cells_start_) {
       return MakeMalformedError();
     }
     unused_bytes.copy(&page_[cells_start_], unused_bytes.size());
+    if (!WriteStalePointers(counts / kStalePointerCountFactor)) return MakeMalformedError();
     for (size_t index = 0; index < cell_count_; ++index) {
       if (!(is_table ? WriteTableCell(index, rowids[index]) : WriteIndexCell(index))) {
         return MakeMalformedError();
@@ -199,8 +218,7 @@ class InteriorDecoder {
   static Status MakeMalformedError() { return {StatusCode::kCorrupt, "malformed interior page"}; }
 
   // Afterwards every field size is at most the page size, and covers its prefix length.
-  void ReadFields(ByteReader& bytes) {
-    const uint64_t field_count = reader_.ReadVarint();
+  void ReadFields(uint64_t field_count, ByteReader& bytes) {
     if (field_count > kMaxFieldCount) return reader_.SetFailed();
     fields_.resize(field_count);
     for (Field& field : fields_) {
@@ -218,6 +236,15 @@ class InteriorDecoder {
       }
       field.suffixes = ByteReader(bytes.ReadBytes(suffix_bytes));
     }
+  }
+
+  bool WriteStalePointers(uint64_t pointer_count) {
+    if (pointer_count > (page_.size() - cells_start_) / kCellPointerSize) return false;
+    char* position = &page_[cells_start_];
+    for (const uint64_t pointer : ReadIntegerColumn(reader_, pointer_count)) {
+      StoreBigEndian(position, pointer, kCellPointerSize);
+    }
+    return reader_.ok();
   }
 
   // Writes the cell pointer and the child. Returns where the key goes, or null if it does not fit.

@@ -81,6 +81,22 @@ TEST(PageCodecTest, DiffIsSmallAndDetectsAWrongBase) {
   EXPECT_STATUS(DecodePage(diff, kPageSize), kCorrupt);
 }
 
+TEST(IntegerColumnTest, GeometricValuesTakeAboutTheirEntropy) {
+  std::mt19937_64 random(4);
+  std::vector<uint64_t> values(800);
+  for (uint64_t& value : values) value = 1000 + std::countr_zero(random());  // 2 bits of entropy.
+  std::string encoded;
+  AppendIntegerColumn(encoded, values);
+  EXPECT_LT(encoded.size() * 8, values.size() * 2.25);
+  ByteReader reader(encoded);
+  EXPECT_EQ(ReadIntegerColumn(reader, values.size()), values);
+  for (const size_t wrong_count : {values.size() - 1, values.size() + 1}) {
+    reader = ByteReader(encoded);
+    ReadIntegerColumn(reader, wrong_count);
+    EXPECT_FALSE(reader.ok());
+  }
+}
+
 TEST(IntegerColumnTest, RoundTripsValuesOfEveryWidth) {
   std::mt19937_64 random(3);
   for (int shift = 0; shift < 64; ++shift) {
