@@ -12,8 +12,8 @@ include(cmake/targets.cmake)
 # Each directory depends only on those before it.
 foreach(directory
     src/util src/sql src/store src/btree src/format src/join_index src/cache src/fetch src/snapshot
-    src/fleet src/pack src/db src/prefetch src/vfs src/sqlite_guard src/cluster src/server src/cli
-    tools/store tools/bench tools/vfs_bench)
+    src/fleet src/pack src/db src/prefetch src/vfs src/sqlite_guard src/cluster src/server
+    src/explain src/cli tools/store tools/bench tools/vfs_bench)
   add_subdirectory(${directory})
 endforeach()
 

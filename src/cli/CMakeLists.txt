@@ -1,4 +1,5 @@
-coldpage_add_module(cli DEPENDENCIES coldpage_vfs CLI11::CLI11 nlohmann_json::nlohmann_json)
+coldpage_add_module(cli DEPENDENCIES coldpage_explain coldpage_vfs CLI11::CLI11
+                                     nlohmann_json::nlohmann_json)
 
 add_executable(coldpage main.cc)
 target_link_libraries(coldpage PRIVATE coldpage_cli coldpage_linked_sqlite)

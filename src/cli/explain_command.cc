@@ -5,11 +5,16 @@
 #include "cli/script.h"
 #include "cli/terminal.h"
 #include "cli/waterfall.h"
+#include "explain/index_advisor.h"
+#include "explain/statement_bound.h"
 #include "server/json_writer.h"
 #include "util/log.h"
 
 namespace coldpage {
 namespace {
+
+// A longer query is not repeated, because its first run spent little on cold CPU caches.
+constexpr Duration kMaxRepeatedQueryTime = std::chrono::seconds(2);
 
 struct ExplainArguments {
   std::string database_name;
@@ -19,36 +24,105 @@ struct ExplainArguments {
   size_t max_line_count = 30;
 };
 
-struct Explanation {
+struct QueryRun {
   std::shared_ptr<QueryTrace> trace;
   TimePoint end_time;
   uint64_t row_count = 0;
+  std::shared_ptr<Snapshot> snapshot;  // Null if SQLite read no page.
+  std::set<PageNumber> read_pages;
+  Duration sqlite_time{};  // Without the time inside page reads.
+
+  Duration GetElapsedTime() const { return end_time - trace->GetStartTime(); }
 };
 
-Result<Explanation> RunColdQuery(Engine& engine, const ExplainArguments& arguments) {
-  ConnectionOptions options;
-  if (arguments.disables_prefetch) options.prefetch.mode = PrefetchMode::kOff;
-  Explanation explanation{.trace = std::make_shared<QueryTrace>(engine.GetRuntime().GetTime())};
-  ASSIGN_OR_RETURN(const auto connection,
-                   Connection::Open(engine, arguments.database_name, options));
-  const auto run = [&] {
-    Status status =
-        RunStatements(*connection, arguments.sql, [&](sqlite3_stmt*) { ++explanation.row_count; });
-    if (sqlite3_errcode(connection->GetHandle()) != SQLITE_READONLY) return status;
-    return Status(StatusCode::kInvalidArgument, "explain runs only statements that do not write");
-  };
-  RETURN_IF_ERROR(RunRequest(*connection, arguments.sql,
-                             {.trace = explanation.trace, .allows_writes = false}, run));
-  explanation.end_time = engine.GetRuntime().GetTime();
-  return explanation;
+struct QueryAnalysis {
+  size_t page_count = 0;
+  uint64_t stored_bytes = 0;
+  StatementBound bound;
+  double bound_ratio = 0;  // The elapsed time, divided by the bound.
+  std::vector<std::string> advised_indexes;
+};
+
+class QueryObserver {
+ public:
+  QueryObserver(Engine& engine, const ExplainArguments& arguments)
+      : engine_(engine), arguments_(arguments) {}
+
+  // The first call opens the connection, and later calls reuse it.
+  Result<QueryRun> RunQuery() {
+    Runtime& runtime = engine_.GetRuntime();
+    run_ = {.trace = std::make_shared<QueryTrace>(runtime.GetTime())};
+    if (!connection_) RETURN_IF_ERROR(OpenConnection());
+    const auto run_statements = [&] {
+      const TimePoint start_time = runtime.GetTime();
+      read_time_ = {};
+      Status status =
+          RunStatements(*connection_, arguments_.sql, [&](sqlite3_stmt*) { ++run_.row_count; });
+      run_.sqlite_time = runtime.GetTime() - start_time - read_time_;
+      if (sqlite3_errcode(connection_->GetHandle()) != SQLITE_READONLY) return status;
+      return Status(StatusCode::kInvalidArgument, "explain runs only statements that do not write");
+    };
+    RETURN_IF_ERROR(RunRequest(*connection_, arguments_.sql,
+                               {.trace = run_.trace, .allows_writes = false}, run_statements));
+    run_.end_time = runtime.GetTime();
+    return std::move(run_);
+  }
+
+ private:
+  Status OpenConnection() {
+    ConnectionOptions options;
+    if (arguments_.disables_prefetch) options.prefetch.mode = PrefetchMode::kOff;
+    options.observe_read = [this](const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
+                                  Duration elapsed_time) {
+      run_.snapshot = snapshot;
+      run_.read_pages.insert(page_number);
+      read_time_ += elapsed_time;
+    };
+    ASSIGN_OR_RETURN(connection_, Connection::Open(engine_, arguments_.database_name, options));
+    return {};
+  }
+
+  Engine& engine_;
+  const ExplainArguments& arguments_;
+  QueryRun run_;
+  Duration read_time_{};
+  std::unique_ptr<Connection> connection_;
+};
+
+Duration MeasureWarmTime(QueryObserver& observer, const QueryRun& cold_run) {
+  if (cold_run.GetElapsedTime() > kMaxRepeatedQueryTime) return cold_run.sqlite_time;
+  // SQL that creates a temporary table cannot be repeated.
+  const Result<QueryRun> warm_run = observer.RunQuery();
+  return warm_run.ok() ? std::min(warm_run->sqlite_time, cold_run.sqlite_time)
+                       : cold_run.sqlite_time;
 }
 
-void PrintAsJson(const Explanation& explanation) {
+QueryAnalysis AnalyzeQuery(const std::string& sql, const QueryRun& run, const CostModel& model,
+                           Duration warm_time) {
+  QueryAnalysis analysis{.page_count = run.read_pages.size()};
+  if (run.snapshot) {
+    const std::vector<PageNumber> pages(run.read_pages.begin(), run.read_pages.end());
+    analysis.stored_bytes = run.snapshot->GetView().EstimateStoredBytes(pages, pages.size());
+    const auto source = CreatePageSource(run.snapshot, {.reason = "index advice"});
+    auto advice = AdviseIndexes(*source, {sql, run.read_pages, run.row_count});
+    if (advice.ok()) {
+      analysis.advised_indexes = *std::move(advice);
+    } else {
+      PrintWarning("no index advice", advice.status().message());
+    }
+  }
+  analysis.bound = ComputeStatementBound(model, analysis.stored_bytes, warm_time);
+  analysis.bound_ratio =
+      ToMilliseconds(run.GetElapsedTime()) / ToMilliseconds(analysis.bound.GetTotalTime());
+  return analysis;
+}
+
+void PrintAsJson(const QueryRun& run, const QueryAnalysis& analysis) {
   const auto get_milliseconds = [&](TimePoint time) {
-    return ToMilliseconds(std::min(time, explanation.end_time) - explanation.trace->GetStartTime());
+    return ToMilliseconds(std::min(time, run.end_time) - run.trace->GetStartTime());
   };
   auto events = nlohmann::ordered_json::array();
-  for (const FetchEvent& event : explanation.trace->GetEvents()) {
+  for (const FetchEvent& event : run.trace->GetEvents()) {
     events.push_back({{"round", event.round},
                       {"reason", event.reason},
                       {"key", event.key},
@@ -57,22 +131,54 @@ void PrintAsJson(const Explanation& explanation) {
                       {"start_ms", get_milliseconds(event.start_time)},
                       {"end_ms", get_milliseconds(event.end_time)}});
   }
-  const TraceTotals totals = explanation.trace->GetTotals();
-  const nlohmann::ordered_json object = {
-      {"row_count", explanation.row_count}, {"elapsed_ms", get_milliseconds(explanation.end_time)},
-      {"round_count", totals.round_count},  {"request_count", totals.request_count},
-      {"byte_count", totals.byte_count},    {"events", events}};
+  const TraceTotals totals = run.trace->GetTotals();
+  const nlohmann::ordered_json bound = {
+      {"total_ms", ToMilliseconds(analysis.bound.GetTotalTime())},
+      {"round_ms", ToMilliseconds(analysis.bound.round_time)},
+      {"transfer_ms", ToMilliseconds(analysis.bound.transfer_time)},
+      {"warm_ms", ToMilliseconds(analysis.bound.warm_time)},
+      {"ratio", analysis.bound_ratio}};
+  const nlohmann::ordered_json object = {{"row_count", run.row_count},
+                                         {"elapsed_ms", get_milliseconds(run.end_time)},
+                                         {"round_count", totals.round_count},
+                                         {"request_count", totals.request_count},
+                                         {"byte_count", totals.byte_count},
+                                         {"page_count", analysis.page_count},
+                                         {"stored_bytes", analysis.stored_bytes},
+                                         {"bound", bound},
+                                         {"is_limited_by_plan", analysis.bound.IsLimitedByPlan()},
+                                         {"advised_indexes", analysis.advised_indexes},
+                                         {"events", events}};
   PrintLine("{}", FormatJson(object, /*indent=*/2));
 }
 
-void PrintAsText(const Explanation& explanation, size_t max_line_count) {
-  const QueryTrace& trace = *explanation.trace;
-  PrintText(FormatWaterfall(trace.GetEvents(), trace.GetStartTime(), explanation.end_time,
-                            max_line_count));
+void PrintAnalysis(const QueryAnalysis& analysis) {
+  const StatementBound& bound = analysis.bound;
+  PrintLine("\nSQLite read {} pages, stored in {}", analysis.page_count,
+            FormatByteCount(analysis.stored_bytes));
+  PrintLine(
+      "bound {:.1f} ms = {:.1f} for two rounds + {:.1f} transfer + {:.1f} in SQLite; "
+      "this run took {:.2f} times that",
+      ToMilliseconds(bound.GetTotalTime()), ToMilliseconds(bound.round_time),
+      ToMilliseconds(bound.transfer_time), ToMilliseconds(bound.warm_time), analysis.bound_ratio);
+  if (bound.IsLimitedByPlan()) {
+    PrintLine(
+        "the application's own plan is the limit: it adds {:.1f} ms that no prefetch can save",
+        ToMilliseconds(bound.GetPlanTime()));
+    if (analysis.advised_indexes.empty()) PrintLine("found no index that would halve its pages");
+  }
+  if (analysis.advised_indexes.empty()) return;
+  PrintLine("it would read fewer pages with:\n  {}", fmt::join(analysis.advised_indexes, "\n  "));
+}
+
+void PrintAsText(const QueryRun& run, const QueryAnalysis& analysis, size_t max_line_count) {
+  const QueryTrace& trace = *run.trace;
+  PrintText(FormatWaterfall(trace.GetEvents(), trace.GetStartTime(), run.end_time, max_line_count));
+  PrintAnalysis(analysis);
   const TraceTotals totals = trace.GetTotals();
-  PrintLine("\n{} rows in {:.1f} ms: {} rounds, {} requests, {}", explanation.row_count,
-            ToMilliseconds(explanation.end_time - trace.GetStartTime()), totals.round_count,
-            totals.request_count, FormatByteCount(totals.byte_count));
+  PrintLine("\n{} rows in {:.1f} ms: {} rounds, {} requests, {}", run.row_count,
+            ToMilliseconds(run.GetElapsedTime()), totals.round_count, totals.request_count,
+            FormatByteCount(totals.byte_count));
 }
 
 Status RunExplain(const CommandLine& command_line, const ExplainArguments& arguments) {
@@ -80,11 +186,15 @@ Status RunExplain(const CommandLine& command_line, const ExplainArguments& argum
   EngineOptions options{.loads_fleet_state = true};
   if (arguments.disables_prefetch) options.fetch.max_copy_count = 1;
   return RunWithEngine(command_line, options, [&](Engine& engine) -> Status {
-    ASSIGN_OR_RETURN(const Explanation explanation, RunColdQuery(engine, arguments));
+    QueryObserver observer(engine, arguments);
+    ASSIGN_OR_RETURN(const QueryRun run, observer.RunQuery());
+    const CostModel model = engine.GetScheduler().GetCostModel();
+    const QueryAnalysis analysis =
+        AnalyzeQuery(arguments.sql, run, model, MeasureWarmTime(observer, run));
     if (arguments.prints_json) {
-      PrintAsJson(explanation);
+      PrintAsJson(run, analysis);
     } else {
-      PrintAsText(explanation, arguments.max_line_count);
+      PrintAsText(run, analysis, arguments.max_line_count);
     }
     // As on a node, the next cold run of this statement fetches its join index sections in round 1.
     if (const Status status = engine.GetFleetState().StoreChanges(); !status.ok()) {

@@ -1,0 +1,1 @@
+coldpage_add_module(explain DEPENDENCIES coldpage_snapshot coldpage_sql)
