@@ -40,6 +40,7 @@ Result<DatabaseHeader> ParseDatabaseHeader(std::string_view first_page) {
   header.schema_cookie = LoadBigEndian32(bytes + kSchemaCookieOffset);
   header.schema_format = LoadBigEndian32(bytes + 44);
   header.is_auto_vacuum = LoadBigEndian32(bytes + 52) != 0;
+  header.is_incremental_vacuum = LoadBigEndian32(bytes + 64) != 0;
   // SQLite uses the two low bits, and reads zero as UTF-8.
   const uint32_t encoding = LoadBigEndian32(bytes + 56) & 3;
   if (encoding != 0) header.encoding = static_cast<TextEncoding>(encoding);

@@ -38,6 +38,7 @@ struct DatabaseHeader {
   uint32_t schema_cookie = 0;
   uint32_t schema_format = 0;
   bool is_auto_vacuum = false;
+  bool is_incremental_vacuum = false;  // Auto-vacuum that keeps free pages at a commit.
   TextEncoding encoding = TextEncoding::kUtf8;
 };
 

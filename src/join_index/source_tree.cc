@@ -78,10 +78,11 @@ Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size, PageNum
 bool HasOverflowColumns(const Cell& cell, int max_position) {
   if (cell.overflow_page_count == 0) return false;
   RecordReader reader(cell.local_payload);
-  int cut_count = 0;
-  for (int position = 0; position <= max_position && reader.HasNext() && cut_count < 2; ++position)
-    cut_count += reader.ReadNext().IsExact() ? 0 : 1;
-  return cut_count == 2;
+  for (int position = 0; position <= max_position && reader.HasNext(); ++position) {
+    const Value value = reader.ReadNext();
+    if (!value.IsExact() && value.bytes.size() < kMaxSummaryValueBytes) return true;
+  }
+  return false;
 }
 
 Status ReadOverflowColumns(PageSource& pages, uint32_t usable_size, int max_position,

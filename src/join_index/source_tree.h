@@ -28,7 +28,8 @@ struct LeafCells {
 Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size, PageNumber page_number,
                                 bool is_table);
 
-// Returns whether a long value pushes a later column, up to `max_position`, to an overflow page.
+// Returns whether an overflow page has bytes that a summary can hold, of a column up to
+// `max_position`.
 bool HasOverflowColumns(const Cell& cell, int max_position);
 
 // Reads the overflow pages of the cells for which HasOverflowColumns holds.

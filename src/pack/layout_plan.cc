@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "btree/pointer_map.h"
 #include "btree/tree.h"
 #include "format/page_codec.h"
 #include "pack/page_reader.h"
@@ -80,6 +81,10 @@ class LayoutPlanner {
 
   // As in a tree, the overflow pages follow the B-tree pages.
   void TakeRemainingPages(std::vector<PageNumber>& output) {
+    // A write prefetches the whole pointer map, so its pages are adjacent.
+    for (const PageNumber page :
+         ListPointerMapPages(inventory_.GetHeader(), source_.GetPageCount()))
+      inventory_.TakePage(page, output);
     for (const PageNumber page : inventory_.GetPages()) {
       if (inventory_.GetKind(page) != PageKind::kOther) inventory_.TakePage(page, output);
     }
@@ -133,6 +138,11 @@ class LayoutPlanner {
     RETURN_IF_ERROR(EmbedWholeTree(1));
     inventory_.TakePage(1, plan_.embedded_pages);
     inventory_.TakePage(header.first_freelist_trunk, plan_.embedded_pages);
+    // A commit with full auto-vacuum reads the parents of the last pages of the file. The last page
+    // of the pointer map can have just one of them.
+    const std::vector<PageNumber> map_pages = ListPointerMapPages(header, source_.GetPageCount());
+    if (!header.is_incremental_vacuum)
+      EmbedPages(std::span(map_pages).last(std::min<size_t>(map_pages.size(), 2)));
     ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema,
                      ReplaceCorruptWithEmpty(ReadSchema(source_, header)));
     // A malformed schema can repeat a name, and each tree is walked once.

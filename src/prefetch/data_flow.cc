@@ -331,13 +331,10 @@ void DataFlowGraph::VisitCursor(Instruction& instruction) {
       if (column < cursor.key_column_count) AddInput(cursor.position, fields[column]);
     }
     Read(p2);
-  } else if (opcode == kIdxInsert) {
-    VisitSeek(instruction, cursor, GetFields(p2));
-    Read(p2);
   } else if (opcode == kIdxDelete) {
     VisitEntryDeletion(instruction, cursor);
-  } else if (opcode == kInsert) {
-    VisitSeek(instruction, cursor, {Read(p3)});
+  } else if (opcode == kInsert || opcode == kIdxInsert) {
+    VisitSeek(instruction, cursor, opcode == kInsert ? std::vector{Read(p3)} : GetFields(p2));
     // Later statements can read the written row.
     for (const int field : GetFields(p2)) written_values_.push_back(field);
     Read(p2);

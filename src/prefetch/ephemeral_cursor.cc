@@ -11,6 +11,12 @@ constexpr size_t kMovedRowsPerStep = 32;
 // Longer searches among rows of unknown order return an unknown result.
 constexpr size_t kMaxLinearSearchRowCount = 256;
 
+// The join index chose a prefix to single out one key, so two identical prefixes are taken to be
+// equal. Without that, a recursive UNION over a cycle of such keys would not end.
+bool HaveSameValue(const Value& left, const Value& right) {
+  return left == right && (left.IsExact() || !left.bytes.empty());
+}
+
 }  // namespace
 
 EphemeralCursor::EphemeralCursor(PageView& view, KeyInfo key_info, bool is_unique)
@@ -85,7 +91,7 @@ Truth EphemeralCursor::Find(Key key) {
     view_.AddSteps(1);
     const auto order = view_.GetValues().CompareKeys(rows[index].key, key, table_->key_info);
     is_possible = is_possible || order == std::partial_ordering::unordered;
-    if (std::is_neq(order)) continue;
+    if (std::is_neq(order) && !std::ranges::equal(rows[index].key, key, HaveSameValue)) continue;
     position_->index = index;
     LoadRow();
     return row_.is_uncertain ? Truth::kUnknown : Truth::kTrue;

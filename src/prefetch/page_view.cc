@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "btree/pointer_map.h"
 #include "btree/sqlite_coding.h"
 #include "btree/tree.h"
 
@@ -15,8 +16,6 @@ constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
 constexpr double kMinCacheShare = 1.0 / 8;  // Of one round, on a node that serves many at once.
 constexpr size_t kPredictedPageBytes = 32;  // One entry of a hash set.
-constexpr size_t kPointerMapEntryBytes = 5;
-constexpr size_t kMaxRowidSearchCount = 8;  // Each can visit every leaf of an index.
 
 }  // namespace
 
@@ -150,6 +149,12 @@ int PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> ro
     }
     AddSteps(chain.pages.size());
     for (const PageNumber page_number : chain.pages) PredictPage(leaf.root_page, page_number);
+    overflow_page_count_ += chain.pages.size();
+    if (!header_.is_auto_vacuum || column == chain.first_column) continue;
+    // To skip or to free an overflow page, SQLite asks the pointer map whether the next page of the
+    // file continues the chain.
+    for (const PageNumber page_number : chain.pages)
+      PredictPointerMapEntry(leaf.root_page, page_number + 1);
   }
   return covered_column;
 }
@@ -166,18 +171,8 @@ void PageView::PredictCellOverflow(PageNumber root_page, const Cell& cell) {
   }
 }
 
-void PageView::PredictAllocation(PageNumber root_page, PageNumber page_number) {
-  PredictPage(root_page, header_.first_freelist_trunk);
-  if (!header_.is_auto_vacuum) return;
-  const PageNumber interval = header_.usable_size / kPointerMapEntryBytes + 1;
-  for (const PageNumber mapped_page : {page_number, snapshot_.GetPageCount()}) {
-    if (mapped_page >= 2) PredictPage(root_page, (mapped_page - 2) / interval * interval + 2);
-  }
-}
-
-bool PageView::StartRowidSearch(PageNumber root_page) {
-  return options_.uses_join_index && join_index_->FindSectionInfo(root_page, kRowidColumn) &&
-         ++rowid_search_count_ <= kMaxRowidSearchCount;
+void PageView::PredictPointerMapEntry(PageNumber root_page, PageNumber page_number) {
+  PredictPage(root_page, FindPointerMapPage(header_, page_number));
 }
 
 std::vector<PageNumber> PageView::TakeNewPages(std::set<PageNumber>& root_pages) {

@@ -11,6 +11,7 @@
 #include "btree/page.h"
 #include "fetch/cost_model.h"
 #include "prefetch/memory_charge.h"
+#include "prefetch/planned_writes.h"
 #include "prefetch/register.h"
 #include "snapshot/snapshot.h"
 
@@ -107,11 +108,10 @@ class PageView {
   int PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column);
   // Records the overflow pages of a resident cell. Absent ones are taken to be consecutive.
   void PredictCellOverflow(PageNumber root_page, const Cell& cell);
-  // Records the pages that allocating or freeing a page near `page_number` reads.
-  void PredictAllocation(PageNumber root_page, PageNumber page_number);
-
-  // Returns whether the summaries of an index may be searched for one more rowid.
-  bool StartRowidSearch(PageNumber root_page);
+  // Records the page that has the pointer map entry of `page_number`, if there is one.
+  void PredictPointerMapEntry(PageNumber root_page, PageNumber page_number);
+  // Returns the pages that all calls of PredictOverflow recorded, with repetitions.
+  size_t GetOverflowPageCount() const { return overflow_page_count_; }
 
   const boost::unordered_flat_set<PageNumber>& GetPredictedPages() const {
     return predicted_pages_;
@@ -129,8 +129,7 @@ class PageView {
   std::vector<PageNumber> TakeNewPages(std::set<PageNumber>& root_pages);
   std::map<SeekGroup, UnknownSeeks>& GetUnknownSeeks() { return unknown_seeks_; }
 
-  // The rows that the planned statements wrote, by root page and rowid.
-  std::map<std::pair<PageNumber, int64_t>, Key>& GetWrittenRows() { return written_rows_; }
+  PlannedWrites& GetWrites() { return writes_; }
   // Charges work that takes about as long as `step_count` instructions.
   void AddSteps(size_t step_count) { step_count_ += step_count; }
   uint64_t GetStepCount() const {
@@ -159,8 +158,8 @@ class PageView {
   size_t taken_page_count_ = 0;
   size_t first_batch_page_count_ = SIZE_MAX;  // Zero once that batch was taken.
   std::map<SeekGroup, UnknownSeeks> unknown_seeks_;
-  std::map<std::pair<PageNumber, int64_t>, Key> written_rows_;
-  size_t rowid_search_count_ = 0;
+  PlannedWrites writes_{AllocationPredictor(*this)};
+  size_t overflow_page_count_ = 0;
   size_t memory_bytes_ = 0;
   uint64_t step_count_ = 0;
   uint64_t max_step_count_ = kMaxStepsPerBatch;

@@ -18,7 +18,6 @@ constexpr double kMaxPrefixLeafCount = 256;
 // Ends a recursive query whose keys are all unknown.
 constexpr int kMaxRoundCount = 12;
 constexpr size_t kMaxUnknownRangeCount = 1024;
-constexpr size_t kMaxWrittenRowCount = 1000;
 constexpr size_t kMaxSkippedRowCount = 4096;
 constexpr double kMinTableCellBytes = 32;
 
@@ -147,6 +146,11 @@ void TreeCursor::CheckRangeStart() {
 }
 
 Truth TreeCursor::Seek(const SeekRequest& request) {
+  const Truth has_row = SeekStoredRow(request);
+  return FindWrittenEntry(SIZE_MAX) ? Truth::kTrue : has_row;
+}
+
+Truth TreeCursor::SeekStoredRow(const SeekRequest& request) {
   key_.assign(request.key.begin(), request.key.end());
   is_equality_ = request.is_equality;
   is_backward_ = request.is_backward;
@@ -192,16 +196,47 @@ Truth TreeCursor::SeekInLeaf(const SeekRequest& request) {
       position_ != Position::kCell || CompareRow(key_) != std::partial_ordering::unordered) {
     return has_row;
   }
-  const size_t first_candidate = cell_index_;
-  do {
-    cell_index_ += request.is_backward ? -1 : 1;
-  } while (cell_index_ < cell_count_ && IsRowExcluded());
-  if (cell_index_ < cell_count_ && CompareRow(key_) == std::partial_ordering::unordered) {
-    position_ = Position::kOpaqueLeaf;
-  }
+  if (!ChooseCandidateRow()) position_ = Position::kOpaqueLeaf;
   is_key_known_ = request.is_equality && (position_ == Position::kOpaqueLeaf || IsExactKey(key_));
-  cell_index_ = first_candidate;
   return Truth::kUnknown;
+}
+
+std::optional<size_t> TreeCursor::CountMatchedBytes() {
+  view_.AddSteps(1);
+  size_t byte_count = 0;
+  for (size_t column = 0; column < key_.size(); ++column) {
+    const Register value = ReadColumn(IsTable() ? kRowidColumn : static_cast<int>(column));
+    const auto order = view_.GetValues().CompareKeyColumn(value, key_[column], key_info_, column);
+    if (std::is_lt(order) || std::is_gt(order)) return std::nullopt;
+    byte_count += std::min(value.bytes.size(), key_[column].bytes.size());
+  }
+  return byte_count;
+}
+
+// A prefix tells a key only from the neighbors that it had at the last compaction. A key that was
+// inserted since can share that prefix, and then matches in more bytes.
+bool TreeCursor::ChooseCandidateRow() {
+  size_t best_index = cell_index_;
+  std::optional<size_t> best_byte_count = CountMatchedBytes();
+  while ((cell_index_ += is_backward_ ? -1 : 1) < cell_count_) {
+    const std::partial_ordering order = CompareRow(key_);
+    if (is_backward_ ? std::is_lt(order) : std::is_gt(order)) break;
+    const std::optional<size_t> byte_count = CountMatchedBytes();
+    if (byte_count == best_byte_count) return false;
+    if (byte_count < best_byte_count) continue;
+    best_index = cell_index_;
+    best_byte_count = byte_count;
+  }
+  // The inserted key can also have moved to the parent page.
+  const bool is_at_end = std::exchange(cell_index_, best_index) >= cell_count_;
+  const auto separator = is_at_end && !IsTable() ? path_.GetSeparator(is_backward_) : std::nullopt;
+  if (!separator) return true;
+  separator_ = *separator;
+  position_ = Position::kSeparator;
+  const bool is_separator_better = CountMatchedBytes() > best_byte_count;
+  position_ = Position::kCell;
+  if (is_separator_better) EnterAdjacentLeaf(is_backward_);
+  return true;
 }
 
 bool TreeCursor::IsRowExcluded() {
@@ -267,17 +302,7 @@ bool TreeCursor::RecordUnknownSeek(int round_count) {
 }
 
 Truth TreeCursor::Find(Key key) {
-  if (IsTable() && key[0].IsInteger()) {
-    const auto row = view_.GetWrittenRows().find({root_page_, key[0].integer});
-    if (row != view_.GetWrittenRows().end()) {
-      key_.assign(1, key[0]);
-      DescendToKey(path_, key, false, false);
-      written_row_ = row->second;
-      position_ = Position::kWrittenRow;
-      is_key_known_ = true;
-      return Truth::kTrue;
-    }
-  }
+  if (FindWrittenRow(key)) return Truth::kTrue;
   const Truth has_row = Seek({.key = key, .is_equality = true, .is_single_row = true});
   if (has_row != Truth::kTrue) return has_row;
   const std::partial_ordering order = CompareRow(key);
@@ -285,6 +310,7 @@ Truth TreeCursor::Find(Key key) {
 }
 
 Truth TreeCursor::Advance(bool is_backward) {
+  if (position_ == Position::kWrittenRow && !IsTable()) return AdvanceFromWrittenEntry();
   Truth has_row = AdvanceOneRow(is_backward);
   for (size_t count = 0; count < kMaxSkippedRowCount && has_row == Truth::kTrue && IsRowExcluded();
        ++count) {
@@ -393,6 +419,7 @@ Register TreeCursor::ReadColumn(int column) {
     case Position::kOpaqueLeaf:
       return ReadOpaqueColumn(column);
     case Position::kWrittenRow:
+      if (column == kRowidColumn && !IsTable()) return written_row_.back();
       if (static_cast<size_t>(column) < written_row_.size()) return written_row_[column];
       return Value::CreateNull();
     default:
@@ -457,86 +484,6 @@ double TreeCursor::EstimateRemainingRowCount(bool is_backward, Key end_key) {
   }
   cell_index_ = current_index;
   return row_count;
-}
-
-// The free space of an absent leaf is not known, so any write can split or merge it.
-void TreeCursor::PredictRebalance() {
-  view_.PredictAllocation(root_page_, path_.GetLeaf().leaf_page);
-  // Speculation fetches a short range of candidates whole, without the siblings at its ends.
-  const bool has_candidates =
-      last_candidate_ && path_.EstimateDistance(*last_candidate_) < kMaxPrefixLeafCount;
-  if (position_ == Position::kUnknownLeaf && !has_candidates) return;
-  for (const PageNumber sibling : path_.ListSiblings()) view_.PredictPage(root_page_, sibling);
-  if (!has_candidates) return;
-  for (const PageNumber sibling : last_candidate_->ListSiblings())
-    view_.PredictPage(root_page_, sibling);
-}
-
-void TreeCursor::Insert(const Register* rowid, Key fields, bool is_uncertain) {
-  const Key key =
-      rowid != nullptr ? Key(rowid, 1) : fields.first(std::min(fields.size(), key_info_.size()));
-  if (key.empty() || IsTable() != (rowid != nullptr)) return;
-  // The cursor can be in a loop, whose position the write keeps.
-  TreeCursor writer(view_, root_page_, key_info_, false);
-  writer.Seek({.key = key, .is_equality = true, .is_single_row = true});
-  if (IsTable()) writer.PredictColumn(INT_MAX);
-  writer.PredictRebalance();
-  if (rowid != nullptr && rowid->IsInteger() && !is_uncertain && !fields.empty() &&
-      view_.GetWrittenRows().size() < kMaxWrittenRowCount) {
-    view_.GetWrittenRows()[{root_page_, rowid->integer}] = view_.GetValues().CopyRecord(fields);
-  }
-}
-
-void TreeCursor::Delete() {
-  PredictColumn(INT_MAX);
-  PredictRebalance();
-}
-
-// Removing an entry reads the same pages as inserting it.
-void TreeCursor::DeleteEntry(Key key, const Register& rowid, bool is_uncertain) {
-  if (!IsTable() && !key.empty() && key[0].IsUnknown() && rowid.IsInteger()) {
-    TreeCursor writer(view_, root_page_, key_info_, false);
-    if (writer.FindRowidLeaf(rowid.integer)) {
-      view_.PredictPage(root_page_, writer.path_.GetLeaf().leaf_page);
-      view_.PredictOverflow(writer.path_.GetLeaf(), std::nullopt, INT_MAX);
-      return writer.PredictRebalance();
-    }
-  }
-  Insert(nullptr, key, is_uncertain);
-}
-
-// Backward, because recent rows change most often and an index on a time has them at its end.
-bool TreeCursor::FindRowidLeaf(int64_t rowid) {
-  if (!view_.StartRowidSearch(root_page_)) return false;
-  path_.DescendToEnd(true);
-  // The page count bounds the search in a malformed tree.
-  for (size_t count = 0; count < view_.GetSnapshot().GetPageCount(); ++count) {
-    LeafSummary* summary = view_.GetJoinIndex().FindLeafSummary(path_.GetLeaf());
-    if (summary == nullptr) return false;
-    if (summary->HasRowid(rowid)) return true;
-    const std::optional<Cell> separator = path_.GetSeparator(true);
-    if (!separator || !path_.Advance(true)) return false;
-    const Register separator_rowid = ReadCellColumn(*separator, kRowidColumn);
-    if (separator_rowid.IsInteger() && separator_rowid.integer == rowid) return true;
-  }
-  return false;
-}
-
-Register TreeCursor::CreateRowid() {
-  TreeCursor reader(view_, root_page_, {}, true);
-  int64_t rowid = 0;
-  if (reader.Seek({.is_backward = true}) != Truth::kFalse) {
-    const Register last = reader.ReadColumn(kRowidColumn);
-    // Any rowid above the stored ones reaches the same leaves.
-    const int64_t min_rowid = std::clamp<int64_t>(last.integer, 0, INT64_MAX / 2);
-    rowid = last.IsInteger() ? min_rowid : min_rowid + view_.GetHeader().page_size;
-  }
-  const auto& written_rows = view_.GetWrittenRows();
-  if (auto row = written_rows.upper_bound({root_page_, INT64_MAX / 2});
-      row != written_rows.begin() && (--row)->first.first == root_page_) {
-    rowid = std::max(rowid, row->first.second);
-  }
-  return Value::CreateInteger(rowid + 1);
 }
 
 void TreeCursor::PredictRange(Key first_key, Key last_key, size_t max_leaf_count) {

@@ -55,9 +55,13 @@ class TreeCursor : public Cursor {
   // Returns whether the row's order against the key of an equality seek is unknown, although a
   // later column rules out a match.
   bool IsRowExcluded();
-  // Searches the summaries of an index for the entry with `rowid`, and moves `path_` to its leaf,
-  // or to the leaf before it if an interior page holds it.
-  bool FindRowidLeaf(int64_t rowid);
+  // As Seek, but ignores the entries that the planned statements wrote.
+  Truth SeekStoredRow(const SeekRequest& request);
+  // Moves from the first row that can match the key of a single-row seek to the likeliest one.
+  // Returns false if several are equally likely.
+  bool ChooseCandidateRow();
+  // Returns how many bytes of the seek key the row is known to have, or nullopt if it differs.
+  std::optional<size_t> CountMatchedBytes();
   Truth SeekInLeaf(const SeekRequest& request);
   Truth SeekUnknownKey(const SeekRequest& request);
   // Records the leaves from `path_` to `last_candidate_`. Returns whether they need another round.
@@ -67,7 +71,20 @@ class TreeCursor : public Cursor {
   double EstimateLeafRowCount() const;
   Register ReadCellColumn(const Cell& cell, int column);
   Register ReadOpaqueColumn(int column) const;
-  void PredictRebalance();
+
+  // tree_cursor_writes.cc
+  void PredictRebalance(size_t payload_bytes);
+  void PredictSiblings(const TreePath& path);
+  // Predicts the pages that freeing the current row reads.
+  void PredictRemoval();
+  void RecordWrittenRow(const Register* rowid, Key fields, bool is_uncertain);
+  bool FindWrittenRow(Key key);
+  // Moves to the newest written index entry before `end_index` that matches the last seek.
+  bool FindWrittenEntry(size_t end_index);
+  Truth AdvanceFromWrittenEntry();
+  // Searches the leaves that `key` can reach for the entry with `rowid`, and moves `path_` to its
+  // leaf, or to the leaf before it if an interior page holds it.
+  bool FindRowidLeaf(Key key, int64_t rowid);
 
   PageView& view_;
   PageNumber root_page_;
@@ -83,6 +100,7 @@ class TreeCursor : public Cursor {
   size_t cell_index_ = 0;
   Cell separator_;
   Key written_row_;
+  size_t written_entry_index_ = 0;
   std::vector<Register> key_;  // Of the last seek.
   bool is_equality_ = false;
   bool is_backward_ = false;

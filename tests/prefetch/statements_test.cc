@@ -282,9 +282,12 @@ const StatementCase kWriteCases[] = {
      "INSERT INTO orders VALUES (NULL, 5, 1701000000, 'open', x'42', '', '') RETURNING id",
      {},
      0.3},
+    // Several writes to one leaf also request the siblings that its first split can give it.
     {"InsertThatSplits",
      "INSERT INTO products SELECT 'P01000' || value, printf('%100d', 1), 1 "
-     "FROM json_each('[1,2,3,4,5,6,7,8,9,10]')"},
+     "FROM json_each('[1,2,3,4,5,6,7,8,9,10]')",
+     {},
+     0.4},
     {"Trigger", "INSERT INTO items(order_id, code, quantity) VALUES (6000, 'P00100', 3)", {}, 0.3},
     {"Update", "UPDATE orders SET customer_id = 9 WHERE id = 4321", {}, 0.25},
     {"UpdateIntoPartialIndex", "UPDATE orders SET status = 'open' WHERE id = 4322", {}, 0.15},

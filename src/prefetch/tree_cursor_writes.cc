@@ -1,0 +1,211 @@
+// The functions of TreeCursor that predict what a write reads. See journal/write-prediction.md.
+
+#include <algorithm>
+#include <bit>
+#include <climits>
+
+#include "prefetch/tree_cursor.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxWrittenRowCount = 1000;
+constexpr int64_t kMaxCreatedRowid = INT64_MAX - INT32_MAX;  // Leaves room for the additions.
+constexpr size_t kMaxWrittenEntryCount = 64;  // In one index. Each seek compares with all of them.
+// Decoding and comparing the rowid of one index entry.
+constexpr Duration kEntrySearchTime = std::chrono::nanoseconds(2);
+// An entry whose key confines it to this many leaves is not searched for by its rowid.
+constexpr double kMaxUnsearchedLeafCount = 3;
+// Upper estimates. A row can fill a leaf, and an index leaf has dozens of entries.
+constexpr double kPagesPerTableRow = 1;
+constexpr double kPagesPerIndexEntry = 1.0 / 8;
+
+}  // namespace
+
+// The free space of an absent leaf is not known, so any write can split or merge it.
+void TreeCursor::PredictRebalance(size_t payload_bytes) {
+  const size_t overflow_page_count = payload_bytes / view_.GetHeader().usable_size;
+  view_.GetWrites().allocations.PredictAllocation(root_page_,
+                                                  static_cast<double>(overflow_page_count + 1));
+  // Speculation fetches a range of candidates whole, without the siblings at its ends.
+  if (position_ == Position::kUnknownLeaf && (!last_candidate_ || key_[0].IsUnknown())) return;
+  PredictSiblings(path_);
+  // Its predecessor replaces an entry of an interior page, so the same key returns to the next
+  // leaf.
+  if (TreePath next = path_; position_ == Position::kSeparator && next.Advance(false))
+    PredictSiblings(next);
+  if (last_candidate_ && last_candidate_->GetLeaf().leaf_page != path_.GetLeaf().leaf_page)
+    PredictSiblings(*last_candidate_);
+}
+
+// A rebalance gives a leaf other siblings, which a later write to it reads, even under another
+// parent page. It takes many writes to fill or to empty a leaf again, so the distance grows slowly.
+void TreeCursor::PredictSiblings(const TreePath& path) {
+  std::vector<PageNumber> siblings = path.ListSiblings();
+  const size_t write_count = ++view_.GetWrites().write_counts[path.GetLeaf().leaf_page];
+  if (!std::has_single_bit(write_count)) return;
+  const size_t distance = write_count == 1 ? 0 : 1 + std::bit_width(write_count) / 2;
+  for (const bool is_backward : {false, true}) {
+    TreePath neighbor = path;
+    for (size_t count = 0; count < distance && neighbor.Advance(is_backward); ++count)
+      siblings.push_back(neighbor.GetLeaf().leaf_page);
+  }
+  for (const PageNumber sibling : siblings) {
+    view_.PredictPage(root_page_, sibling);
+    view_.PredictPointerMapEntry(root_page_, sibling);
+  }
+}
+
+void TreeCursor::PredictRemoval() {
+  const size_t page_count = view_.GetOverflowPageCount();
+  predicted_column_ = -1;
+  PredictColumn(INT_MAX);
+  view_.GetWrites().allocations.PredictDeallocation(
+      root_page_,
+      static_cast<double>(view_.GetOverflowPageCount() - page_count) + kPagesPerTableRow);
+}
+
+void TreeCursor::Insert(const Register* rowid, Key fields, bool is_uncertain) {
+  const Key key =
+      rowid != nullptr ? Key(rowid, 1) : fields.first(std::min(fields.size(), key_info_.size()));
+  if (key.empty() || IsTable() != (rowid != nullptr)) return;
+  // The cursor can be in a loop, whose position the write keeps.
+  TreeCursor writer(view_, root_page_, key_info_, false);
+  const Truth has_row =
+      writer.SeekStoredRow({.key = key, .is_equality = true, .is_single_row = true});
+  const std::partial_ordering order = writer.CompareRow(key);
+  const bool holds_rows = IsTable() || fields.size() > key.size() + 1;
+  if (holds_rows && has_row != Truth::kFalse && !std::is_lt(order) && !std::is_gt(order))
+    writer.PredictRemoval();
+  size_t payload_bytes = 0;
+  for (const Register& field : fields)
+    payload_bytes += field.IsUnknown() ? kMaxPlannedValueBytes : field.bytes.size();
+  writer.PredictRebalance(payload_bytes);
+  if (!fields.empty()) RecordWrittenRow(rowid, fields, is_uncertain);
+}
+
+// A written table row replaces the stored one, so it must be certain. A written index entry is
+// visited in addition to the stored ones.
+void TreeCursor::RecordWrittenRow(const Register* rowid, Key fields, bool is_uncertain) {
+  PlannedWrites& writes = view_.GetWrites();
+  if (rowid == nullptr) {
+    std::vector<Key>& entries = writes.index_entries[root_page_];
+    if (entries.size() < kMaxWrittenEntryCount)
+      entries.push_back(view_.GetValues().CopyRecord(fields));
+  } else if (rowid->IsInteger() && !is_uncertain &&
+             writes.table_rows.size() < kMaxWrittenRowCount) {
+    writes.table_rows[{root_page_, rowid->integer}] = view_.GetValues().CopyRecord(fields);
+  }
+}
+
+bool TreeCursor::FindWrittenRow(Key key) {
+  if (!IsTable() || !key[0].IsInteger()) return false;
+  const auto& rows = view_.GetWrites().table_rows;
+  const auto row = rows.find({root_page_, key[0].integer});
+  if (row == rows.end()) return false;
+  key_.assign(1, key[0]);
+  last_candidate_.reset();
+  DescendToKey(path_, key, false, false);
+  written_row_ = row->second;
+  position_ = Position::kWrittenRow;
+  is_key_known_ = true;
+  return true;
+}
+
+// Newest first, because a lookup of one row sees only the first match.
+bool TreeCursor::FindWrittenEntry(size_t end_index) {
+  const auto& index_entries = view_.GetWrites().index_entries;
+  const auto entries = index_entries.find(root_page_);
+  if (entries == index_entries.end() || !is_equality_) return false;
+  for (size_t index = std::min(end_index, entries->second.size()); index-- > 0;) {
+    view_.AddSteps(1);
+    if (std::is_neq(view_.GetValues().CompareKeys(entries->second[index], key_, key_info_)))
+      continue;
+    written_row_ = entries->second[index];
+    written_entry_index_ = index;
+    position_ = Position::kWrittenRow;
+    is_key_known_ = false;
+    row_count = 0;  // It is visited out of order, so it must not fill a LIMIT.
+    return true;
+  }
+  return false;
+}
+
+Truth TreeCursor::AdvanceFromWrittenEntry() {
+  if (FindWrittenEntry(written_entry_index_)) return Truth::kTrue;
+  const std::vector<Register> key = key_;
+  return SeekStoredRow({.key = key, .is_backward = is_backward_, .is_equality = true});
+}
+
+void TreeCursor::Delete() {
+  PredictRemoval();
+  PredictRebalance(0);
+}
+
+void TreeCursor::DeleteEntry(Key key, const Register& rowid, bool /*is_uncertain*/) {
+  key = key.first(std::min(key.size(), key_info_.size()));
+  if (key.empty()) return;
+  view_.GetWrites().allocations.PredictDeallocation(root_page_, kPagesPerIndexEntry);
+  TreeCursor writer(view_, root_page_, key_info_, false);
+  if (!IsExactKey(key) && rowid.IsInteger() && writer.FindRowidLeaf(key, rowid.integer)) {
+    view_.PredictPage(root_page_, writer.path_.GetLeaf().leaf_page);
+    view_.PredictOverflow(writer.path_.GetLeaf(), std::nullopt, INT_MAX);
+  } else {
+    writer.SeekStoredRow({.key = key, .is_equality = true, .is_single_row = true});
+  }
+  writer.PredictRebalance(0);
+}
+
+// The search alternates between both ends of the candidates, because the newest and the oldest rows
+// change most often, and an index on a time has them there. All searches together may take as long
+// as the round that they save.
+bool TreeCursor::FindRowidLeaf(Key key, int64_t rowid) {
+  std::array<TreePath, 2> ends = {path_, path_};
+  DescendToKey(ends[0], key, false, false);
+  DescendToKey(ends[1], key, true, true);
+  if (!view_.GetOptions().uses_join_index ||
+      ends[0].EstimateDistance(ends[1]) < kMaxUnsearchedLeafCount) {
+    return false;
+  }
+  const CostModel& model = view_.GetCostModel();
+  const size_t max_entry_count =
+      model.EstimateRoundTime() / model.EstimateCpuTime(kEntrySearchTime);
+  size_t& entry_count = view_.GetWrites().searched_entry_count;
+  for (bool is_backward = true; entry_count < max_entry_count; is_backward = !is_backward) {
+    TreePath& path = ends[is_backward ? 1 : 0];
+    const bool is_last = ends[0].GetLeaf().leaf_page == ends[1].GetLeaf().leaf_page;
+    LeafSummary* summary = view_.GetJoinIndex().FindLeafSummary(path.GetLeaf());
+    if (summary == nullptr) return false;
+    entry_count += summary->GetCellCount();
+    if (summary->HasRowid(rowid)) {
+      path_ = path;
+      return true;
+    }
+    const std::optional<Cell> separator = path.GetSeparator(false);
+    if (separator && ReadCellColumn(*separator, kRowidColumn) == Value::CreateInteger(rowid)) {
+      path_ = path;
+      return true;
+    }
+    if (is_last || !path.Advance(is_backward)) break;
+  }
+  return false;
+}
+
+Register TreeCursor::CreateRowid() {
+  TreeCursor reader(view_, root_page_, {}, true);
+  int64_t rowid = 0;
+  if (reader.Seek({.is_backward = true}) != Truth::kFalse) {
+    const Register last = reader.ReadColumn(kRowidColumn);
+    // Any rowid above the stored ones reaches the same leaves.
+    const int64_t min_rowid = std::clamp<int64_t>(last.integer, 0, kMaxCreatedRowid);
+    rowid = last.IsInteger() ? min_rowid : min_rowid + view_.GetHeader().page_size;
+  }
+  const auto& written_rows = view_.GetWrites().table_rows;
+  if (auto row = written_rows.lower_bound({root_page_, INT64_MAX});
+      row != written_rows.begin() && (--row)->first.first == root_page_) {
+    rowid = std::max(rowid, row->first.second);
+  }
+  return Value::CreateInteger(rowid + 1);
+}
+
+}  // namespace coldpage
