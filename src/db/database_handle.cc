@@ -261,10 +261,11 @@ void DatabaseHandle::StartPreloadIfDue(const std::shared_ptr<Snapshot>& snapshot
     std::vector<PageNumber> page_numbers(snapshot->GetPageCount());
     std::iota(page_numbers.begin(), page_numbers.end(), 1);
     // After a failure, the writers fetch their pages themselves.
-    std::ignore =
-        snapshot
-            ->FetchPages(page_numbers, {.priority = Priority::kSpeculative, .reason = "preload"})
-            .WaitForValue();
+    std::ignore = snapshot
+                      ->FetchPages(page_numbers, {.priority = Priority::kSpeculative,
+                                                  .reason = "preload",
+                                                  .is_read_ahead = true})
+                      .WaitForValue();
   });
 }
 

@@ -24,6 +24,7 @@ constexpr double kRateDecayPerReduction = 0.99;
 // A shorter interval would show which transfers happened to end together.
 constexpr Duration kMinNodeRateInterval = std::chrono::milliseconds(40);
 constexpr size_t kMaxRecentTransferCount = 128;
+constexpr double kSaturatedNodeFraction = 2.0 / 3;
 constexpr double kNodeRateSampleWeight = 1.0 / 32;
 
 }  // namespace
@@ -34,16 +35,22 @@ void CongestionController::RecordReply(bool is_throttled, TimePoint now) {
 }
 
 void CongestionController::RecordTransfer(uint64_t byte_count, Duration transfer_time,
-                                          TimePoint now) {
+                                          size_t concurrent_count, TimePoint now) {
   if (byte_count < kMinSampleBytes) return;
   const double seconds = std::max(ToSeconds(transfer_time), byte_count / kNominalBytesPerSecond);
-  recent_seconds_per_byte_ += kSlowSampleWeight * (seconds / byte_count - recent_seconds_per_byte_);
   const bool is_slow = seconds > kSlowdownRatio * byte_count / uncongested_bytes_per_second_ +
                                      kSlowdownMarginSeconds;
   uncongested_bytes_per_second_ = std::max(uncongested_bytes_per_second_, byte_count / seconds);
   recent_transfers_.push_front({now, byte_count});
   if (recent_transfers_.size() > kMaxRecentTransferCount) recent_transfers_.pop_back();
-  UpdateNodeRate(MeasureNodeRate(std::max(transfer_time, kMinNodeRateInterval), now), is_slow);
+  const double node_rate = MeasureNodeRate(std::max(transfer_time, kMinNodeRateInterval), now);
+  UpdateNodeRate(node_rate, is_slow);
+  // A wide round slows its own transfers, which says nothing about the store or about a connection.
+  if (is_slow && std::max(node_rate, concurrent_count * byte_count / seconds) >
+                     kSaturatedNodeFraction * kNominalNodeBytesPerSecond) {
+    return;
+  }
+  recent_seconds_per_byte_ += kSlowSampleWeight * (seconds / byte_count - recent_seconds_per_byte_);
   slow_fraction_ += kSlowSampleWeight * (is_slow - slow_fraction_);
   if (!is_slow || slow_fraction_ <= kMaxSlowFraction) return;
   ReduceCapacity(now);

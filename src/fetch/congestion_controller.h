@@ -14,8 +14,10 @@ class CongestionController {
   static constexpr double kMinCapacityFactor = 1.0 / 32;
 
   void RecordReply(bool is_throttled, TimePoint now);
-  // `transfer_time` runs from the headers of a reply to the end of its body.
-  void RecordTransfer(uint64_t byte_count, Duration transfer_time, TimePoint now);
+  // `transfer_time` runs from the headers of a reply to the end of its body. At that end, the
+  // process was receiving `concurrent_count` bodies.
+  void RecordTransfer(uint64_t byte_count, Duration transfer_time, size_t concurrent_count,
+                      TimePoint now);
 
   // Returns a value in [kMinCapacityFactor, 1].
   double GetCapacityFactor(TimePoint now) const;

@@ -11,10 +11,11 @@ using namespace std::chrono_literals;
 
 class CongestionControllerTest : public testing::Test {
  protected:
-  // Records 1 MiB transfers, one after the other, and returns the capacity factor.
-  double RecordTransfers(int transfer_count, Duration transfer_time) {
+  // Records 1 MiB transfers, `concurrent_count` at a time, and returns the capacity factor.
+  double RecordTransfers(int transfer_count, Duration transfer_time, size_t concurrent_count = 1) {
     for (int index = 0; index < transfer_count; ++index) {
-      controller_.RecordTransfer(kMiB, transfer_time, now_ += transfer_time);
+      controller_.RecordTransfer(kMiB, transfer_time, concurrent_count,
+                                 now_ += transfer_time / concurrent_count);
     }
     return controller_.GetCapacityFactor(now_);
   }
@@ -28,6 +29,13 @@ TEST_F(CongestionControllerTest, YieldsToSustainedSlowdownAndRecovers) {
   EXPECT_EQ(RecordTransfers(2, 60ms), 1);
   EXPECT_LT(RecordTransfers(6, 60ms), 0.1);
   EXPECT_EQ(RecordTransfers(200, 12ms), 1);
+}
+
+TEST_F(CongestionControllerTest, LearnsNodeBandwidthFromWideRoundWithoutYielding) {
+  EXPECT_EQ(RecordTransfers(200, 50ms, 50), 1);
+  EXPECT_NEAR(controller_.GetNodeBytesPerSecond(), 1000.0 * kMiB, 20.0 * kMiB);
+  EXPECT_LT(RecordTransfers(200, 500ms, 50), 0.1);
+  EXPECT_NEAR(controller_.GetNodeBytesPerSecond(), 100.0 * kMiB, 20.0 * kMiB);
 }
 
 TEST_F(CongestionControllerTest, AcceptsPermanentlySlowLink) {

@@ -80,7 +80,8 @@ CostModel::HedgedRound CostModel::EstimateHedgedRound(FetchSize size) const {
         std::max({kMinRoundTime, EstimateSlowestLatency(size.request_count, copy_count),
                   inputs_.low_latency + copy_count * EstimateTransferTime(size.byte_count)}) +
         connection_time;
-    if (const Duration cost = time + copy_count * price; cost < best.cost) best = {time, cost};
+    if (const Duration cost = time + copy_count * price; cost < best.cost)
+      best = {time, cost, copy_count};
   }
   return best;
 }

@@ -59,6 +59,8 @@ class CostModel {
   Duration GetPrice(FetchSize size) const;
   // Returns the time and the price of a round that fetches `size`, its duplicates included.
   Duration EstimateFetchCost(FetchSize size) const;
+  // Returns the number of copies of each request that EstimateFetchCost assumes.
+  int ChooseCopyCount(FetchSize size) const { return EstimateHedgedRound(size).copy_count; }
   // Returns the cost of adding `extra`, which may be unneeded, to a round that fetches `base`: the
   // delay of that round, plus the price. Speculate if this is below the time saved, multiplied by
   // its probability.
@@ -70,6 +72,7 @@ class CostModel {
   struct HedgedRound {
     Duration time;
     Duration cost;
+    int copy_count = 1;
   };
 
   // Uses the number of copies that has the lowest cost.

@@ -18,8 +18,6 @@ constexpr Duration kMaxTransientBurstTime = std::chrono::milliseconds(1500);
 constexpr double kOverloadDispatchFactor = 0.25;
 // In a burst, a last round of one request up to this size is still hedged.
 constexpr uint64_t kMaxBurstHedgeBytes = 32 * kKiB;
-// Receiving this costs about as much CPU time as another request.
-constexpr uint64_t kMaxBurstGapBytes = 64 * kKiB;
 // Throttling of fewer tenants concerns their keys rather than the store.
 constexpr size_t kMaxThrottledTenantCount = 32;
 // The CPU slowdown is a mean over about this much work. One preempted thread must not dominate it.
@@ -59,10 +57,8 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
       std::make_shared<Fetch>(Fetch{std::move(request), std::move(options), std::move(callback)});
   const FetchContext& context = fetch->options.context;
   const TimePoint now = runtime_.GetTime();
-  const bool is_bulk = context.priority >= Priority::kSpeculative;
-  fetch->request.is_bulk = is_bulk;
   fetch->byte_count = EstimateBytes(fetch->request, fetch->options);
-  if (!is_bulk) fetch->StartTimeout(now);
+  if (context.priority < Priority::kSpeculative) fetch->StartTimeout(now);
   if (context.trace) {
     fetch->trace_event_index = context.trace->StartEvent({.method = fetch->request.method,
                                                           .key = fetch->request.key,
@@ -85,6 +81,10 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
     return;
   }
   if (context.trace && fetch->trace_event_index == 0) hedging_policy_.RecordQuery();
+  // While the node has spare capacity, scans share the threads and connections of urgent requests.
+  fetch->request.is_bulk =
+      context.priority == Priority::kBackground ||
+      (context.priority == Priority::kSpeculative && GetCapacityFactor() < kMinSpareCapacityFactor);
   fetch->id = next_fetch_id_++;
   fetches_.emplace(fetch->id, fetch);
   EnqueueFetch(fetch);
@@ -97,23 +97,21 @@ int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
   if (!traits.is_remote || round.request_count == 0) return 1;
   const bool is_small_last_round = round.is_last_round && round.request_count == 1 &&
                                    round.byte_count > 0 && round.byte_count <= kMaxBurstHedgeBytes;
-  const int copy_count = IsInBurst() && is_small_last_round && throttled_fetch_counts_.empty()
-                             ? std::min(hedging_policy_.ChooseCopyCount(round, 1), 2)
-                             : hedging_policy_.ChooseCopyCount(round, GetCapacityFactor());
+  const CostModel cost_model = MeasureCostModel();
+  const int copy_count =
+      IsInBurst() && is_small_last_round && throttled_fetch_counts_.empty()
+          ? std::min(hedging_policy_.ChooseCopyCount(round, CostModel(), 1), 2)
+          : hedging_policy_.ChooseCopyCount(round, cost_model, GetCapacityFactor());
   return std::clamp<size_t>(traits.ready_connection_count / round.request_count, 1, copy_count);
 }
 
-MergeLimits FetchDispatcher::GetMergeLimits(Priority priority) {
+CostModel FetchDispatcher::GetCostModel() {
   const MutexLock lock(mutex_);
-  MergeLimits limits =
-      ChooseMergeLimits(latency_model_, congestion_controller_.GetBytesPerSecond(), priority);
-  if (IsInBurst()) limits.max_gap_bytes = std::min(limits.max_gap_bytes, kMaxBurstGapBytes);
-  return limits;
+  return MeasureCostModel();
 }
 
-CostModel FetchDispatcher::GetCostModel() {
+CostModel FetchDispatcher::MeasureCostModel() {
   if (options_.fixed_cost_inputs) return CostModel(*options_.fixed_cost_inputs);
-  const MutexLock lock(mutex_);
   const StoreTraits traits = is_shut_down_ ? StoreTraits() : store_.GetTraits();
   const double capacity_factor = GetCapacityFactor();
   CostInputs inputs{.copy_count = hedging_policy_.GetUsefulCopyCount(capacity_factor),
@@ -328,7 +326,11 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
   const auto self = shared_from_this();
   if (request.method == StoreMethod::kGet) {
     if (!request.is_bulk) {
-      hedging_policy_.RecordRequest(fetch->options.context.trace != nullptr, index > 0);
+      // The ranges of a scan are not optional, so they must not cost other queries their
+      // duplicates.
+      const FetchOptions& options = fetch->options;
+      const bool is_scan = options.context.priority >= Priority::kLarge && options.copy_count == 1;
+      hedging_policy_.RecordRequest(options.context.trace && !is_scan, index > 0);
     }
     request.on_headers = [self, fetch, index](uint64_t body_size) {
       self->HandleHeaders(fetch, index, body_size);
@@ -348,6 +350,7 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   Attempt& attempt = fetch.attempts[attempt_index];
   const TimePoint now = runtime_.GetTime();
   attempt.first_byte_time = now;
+  receiving_count_ += attempt.is_in_flight;
   silence_detector_.RecordReply();
   const StoreTraits traits = store_.GetTraits();
   if (!std::exchange(fetch.has_first_byte, true) && body_size > traits.max_drain_bytes) {
@@ -366,11 +369,16 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   }
 }
 
+void FetchDispatcher::EndAttempt(const Fetch& fetch, Attempt& attempt) {
+  attempt.is_in_flight = false;
+  --GetClass(fetch).in_flight_count;
+  receiving_count_ -= attempt.first_byte_time.has_value();
+}
+
 void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
                                   const Result<StoreResponse>& result) {
   Attempt& attempt = fetch.attempts[attempt_index];
-  attempt.is_in_flight = false;
-  --GetClass(fetch).in_flight_count;
+  EndAttempt(fetch, attempt);
   const TimePoint now = runtime_.GetTime();
   const StatusCode code = result.status().code();
   const uint64_t body_size = result.ok() ? result->body.size() : 0;
@@ -381,7 +389,8 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   if (!IsTransientError(code)) silence_detector_.RecordReply();
   congestion_controller_.RecordReply(code == StatusCode::kThrottled, now);
   if (attempt.first_byte_time) {
-    congestion_controller_.RecordTransfer(body_size, now - *attempt.first_byte_time, now);
+    congestion_controller_.RecordTransfer(body_size, now - *attempt.first_byte_time,
+                                          receiving_count_ + 1, now);
   } else if (fetch.request.method == StoreMethod::kGet &&
              (result.ok() || code == StatusCode::kNotFound)) {
     RecordFirstByte(fetch, attempt_index, body_size);
@@ -391,8 +400,8 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
 void FetchDispatcher::CancelAttempts(Fetch& fetch, std::optional<size_t> kept_index) {
   for (size_t index = 0; index < fetch.attempts.size(); ++index) {
     Attempt& attempt = fetch.attempts[index];
-    if (index == kept_index || !std::exchange(attempt.is_in_flight, false)) continue;
-    --GetClass(fetch).in_flight_count;
+    if (index == kept_index || !attempt.is_in_flight) continue;
+    EndAttempt(fetch, attempt);
     store_.Cancel(attempt.store_request_id);
   }
 }

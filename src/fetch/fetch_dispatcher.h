@@ -8,7 +8,6 @@
 #include "fetch/fetch.h"
 #include "fetch/hedging_policy.h"
 #include "fetch/priority_class.h"
-#include "fetch/range_merger.h"
 #include "fetch/silence_detector.h"
 
 namespace coldpage {
@@ -24,7 +23,6 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   // See FetchScheduler.
   void Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
   int ChooseCopyCount(const RoundDescription& round);
-  MergeLimits GetMergeLimits(Priority priority);
   CostModel GetCostModel();
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
   double GetSpeculationFactor();
@@ -46,6 +44,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
 
   PriorityClass& GetClass(const Fetch& fetch) REQUIRES(mutex_);
   double GetCapacityFactor() REQUIRES(mutex_);
+  CostModel MeasureCostModel() REQUIRES(mutex_);
   double GetDispatchFactor() REQUIRES(mutex_);
   bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
   void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
@@ -53,6 +52,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void ActivateFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void SendAttempt(const FetchPointer& fetch) REQUIRES(mutex_);
   void RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size) REQUIRES(mutex_);
+  void EndAttempt(const Fetch& fetch, Attempt& attempt) REQUIRES(mutex_);
   void RecordReply(Fetch& fetch, size_t attempt_index, const Result<StoreResponse>& result)
       REQUIRES(mutex_);
   void CancelAttempts(Fetch& fetch, std::optional<size_t> kept_index = std::nullopt)
@@ -85,6 +85,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   CongestionController congestion_controller_ GUARDED_BY(mutex_);
   SilenceDetector silence_detector_ GUARDED_BY(mutex_);
   FetchStats stats_ GUARDED_BY(mutex_);
+  size_t receiving_count_ GUARDED_BY(mutex_) = 0;  // Attempts between their headers and their end.
   double cpu_slowdown_ GUARDED_BY(mutex_) = 1;
   uint64_t next_fetch_id_ GUARDED_BY(mutex_) = 1;
   size_t pending_callback_count_ GUARDED_BY(mutex_) = 0;

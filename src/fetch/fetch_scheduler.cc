@@ -1,6 +1,7 @@
 #include "fetch/fetch_scheduler.h"
 
 #include "fetch/fetch_dispatcher.h"
+#include "fetch/range_merger.h"
 #include "util/future.h"
 
 namespace coldpage {
@@ -51,7 +52,7 @@ int FetchScheduler::ChooseCopyCount(const RoundDescription& round) const {
 
 std::vector<ObjectRange> FetchScheduler::MergeRanges(std::vector<ObjectRange> ranges,
                                                      Priority priority) const {
-  return MergeRangesWithinLimits(std::move(ranges), dispatcher_->GetMergeLimits(priority));
+  return MergeRangesByCost(std::move(ranges), GetCostModel(), priority);
 }
 
 CostModel FetchScheduler::GetCostModel() const { return dispatcher_->GetCostModel(); }

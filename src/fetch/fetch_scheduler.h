@@ -26,6 +26,7 @@ struct FetchContext {
   Priority priority = Priority::kInteractive;
   std::shared_ptr<QueryTrace> trace;  // Optional.
   std::string reason;                 // Shown in the trace, such as "notes: exact leaves".
+  bool is_read_ahead = false;         // Nothing waits for it yet, so it gets no duplicates.
 };
 
 struct FetchOptions {
@@ -107,7 +108,7 @@ class FetchScheduler {
   // Returns FetchOptions::copy_count for the requests of `round`, from observed latencies and load.
   int ChooseCopyCount(const RoundDescription& round) const;
   // Returns the requests that cover `ranges`, sorted by object and offset. Each input range lies
-  // inside exactly one result. Gaps are included where that is faster than another request.
+  // inside exactly one result. Gaps are included where that costs less than another request.
   std::vector<ObjectRange> MergeRanges(std::vector<ObjectRange> ranges, Priority priority) const;
   // Returns a model of the latency, bandwidth and load that this process has measured so far.
   CostModel GetCostModel() const;

@@ -135,7 +135,7 @@ TEST_F(FetchSchedulerTest, LowerClassesDoNotDelayInteractiveRequests) {
        {Priority::kLarge, Priority::kSpeculative, Priority::kBackground}) {
     SubmitReads(1000, priority, "scan", scan);
   }
-  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 128 + 96 + 96);
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 128 + 128 + 96);
   EXPECT_OK(scheduler_.Execute({.key = "small"}, {}));
   EXPECT_EQ(GetElapsedTime(), 100ms);
   runtime_.SleepFor(2s);
@@ -203,12 +203,12 @@ TEST_F(FetchSchedulerTest, LastingBurstLeavesAShareToScans) {
 }
 
 TEST_F(FetchSchedulerTest, ShutdownCancelsActiveQueuedAndLaterRequests) {
-  SubmitReads(300, Priority::kSpeculative, "a");
+  SubmitReads(600, Priority::kSpeculative, "a");
   scheduler_.Shutdown();
-  EXPECT_EQ(CountResults("a", StatusCode::kCancelled), 300);
+  EXPECT_EQ(CountResults("a", StatusCode::kCancelled), 600);
   EXPECT_STATUS(scheduler_.Execute({.key = "small"}, {}), kCancelled);
   runtime_.SleepFor(60s);
-  EXPECT_EQ(CountRequests(), 128);
+  EXPECT_EQ(CountRequests(), 512);
   EXPECT_EQ(CountResults("a"), 0);
 }
 

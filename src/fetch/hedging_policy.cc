@@ -15,7 +15,7 @@ constexpr double kMeanTimeWeight = 0.02;
 // A duplicate must save this fraction of the median latency, while the budget is met.
 constexpr double kDuplicatePriceOfMedian = 0.0005;
 constexpr double kBytesPerDuplicatePrice = 256 * kKiB;
-// Wide rounds are the latency tail. At their full price they would be the first to lose copies.
+// The request budget prices this much of a round, and the CostModel the rest.
 constexpr double kMaxPricedRequestCount = 8;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 6;
@@ -28,8 +28,7 @@ constexpr double kQueryWindowDecay = 1 - 1.0 / 256;
 constexpr size_t kMaxHedgedRoundRequestCount = 448;
 constexpr int kIntegrationStepCount = 48;
 
-constexpr double kMinCapacityFactor = 0.6;
-constexpr size_t kMaxUninformedDuplicateCount = 16;  // For each round, before any estimate.
+constexpr size_t kMaxHedgedMissRequestCount = 2;
 constexpr uint64_t kCorrelatedRoundsPerProbe = 16;
 
 constexpr Duration kUninformedLateHedgeDelay = std::chrono::milliseconds(500);
@@ -40,16 +39,19 @@ constexpr double kMaxLateHedgeBurstCount = 16;
 
 }  // namespace
 
-int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacity_factor) {
-  if (options_.max_copy_count == 1 || round.priority > Priority::kLarge ||
-      round.request_count == 0 || capacity_factor < kMinCapacityFactor) {
+int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
+                                   double capacity_factor) {
+  if (options_.max_copy_count == 1 || round.priority == Priority::kBackground ||
+      round.request_count == 0 || capacity_factor < kMinSpareCapacityFactor) {
     return 1;
   }
-  // One unhedged round is still faster than a wake, and such rounds are most of a fleet's reads.
-  if (round.is_first_traffic && round.is_last_round) return 1;
+  // The misses of awake databases are most of a fleet's reads, so they get few duplicates.
+  const int max_copy_count = round.is_first_traffic && round.is_last_round
+                                 ? 1 + (round.request_count <= kMaxHedgedMissRequestCount)
+                                 : options_.max_copy_count;
   if (!latency_model_.HasEstimate()) {
-    return std::min<int>(options_.max_copy_count,
-                         1 + kMaxUninformedDuplicateCount / round.request_count);
+    return std::min(max_copy_count,
+                    cost_model.ChooseCopyCount({round.request_count, round.byte_count}));
   }
   if (latency_model_.AreCopiesCorrelated()) {
     // An occasional pair shows when the store's behavior changes.
@@ -57,15 +59,11 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacit
         round.request_count <= 2 && ++correlated_round_count_ % kCorrelatedRoundsPerProbe == 0;
     return is_probe ? 2 : 1;
   }
-  const double copy_price_ms =
-      kDuplicatePriceOfMedian * latency_model_.GetQuantileMs(0.5) *
-      std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling) *
-      std::min(round.request_count + round.byte_count / kBytesPerDuplicatePrice,
-               kMaxPricedRequestCount);
+  const double copy_price_ms = ComputeCopyPriceMs(round, cost_model);
   const double slack_ms = GetTargetSlackMs(round);
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
-  for (int copy_count = 1; copy_count <= options_.max_copy_count; ++copy_count) {
+  for (int copy_count = 1; copy_count <= max_copy_count; ++copy_count) {
     if (copy_count * round.request_count > kMaxHedgedRoundRequestCount) break;
     const double cost_ms =
         ComputeDelayCostMs(slack_ms, round.request_count, copy_count) + copy_count * copy_price_ms;
@@ -78,8 +76,18 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, double capacit
 
 int HedgingPolicy::GetUsefulCopyCount(double capacity_factor) const {
   const bool can_hedge =
-      capacity_factor >= kMinCapacityFactor && !latency_model_.AreCopiesCorrelated();
+      capacity_factor >= kMinSpareCapacityFactor && !latency_model_.AreCopiesCorrelated();
   return can_hedge ? options_.max_copy_count : 1;
+}
+
+double HedgingPolicy::ComputeCopyPriceMs(const RoundDescription& round,
+                                         const CostModel& cost_model) const {
+  const double weighted_count = round.request_count + round.byte_count / kBytesPerDuplicatePrice;
+  const double budgeted_count = std::min(weighted_count, kMaxPricedRequestCount);
+  return kDuplicatePriceOfMedian * latency_model_.GetQuantileMs(0.5) * budgeted_count *
+             std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling) +
+         ToMilliseconds(cost_model.GetPrice({round.request_count, round.byte_count})) *
+             (1 - budgeted_count / weighted_count);
 }
 
 double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
@@ -94,6 +102,9 @@ double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
 // A round ends with the slowest of its requests, each of which ends with its fastest copy.
 double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
                                          int copy_count) const {
+  // The slowest queries are the tail, so a delay counts double at half a median past the target. A
+  // query that has already missed the target counts only with its time.
+  const double convexity = slack_ms > 0 ? 1 / std::max(latency_model_.GetQuantileMs(0.5), 1.0) : 0;
   double cost_ms = 0;
   double step_start = 0;
   double previous_end_probability = 0;
@@ -102,8 +113,9 @@ double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
     const double step_end = 1 - std::pow(1 - static_cast<double>(step) / kIntegrationStepCount, 2);
     const double end_probability = std::pow(1 - std::pow(1 - step_end, copy_count), request_count);
     const double time_ms = latency_model_.GetQuantileMs((step_start + step_end) / 2);
+    const double excess_ms = std::max(time_ms - slack_ms, 0.0);
     cost_ms += (end_probability - previous_end_probability) *
-               (std::max(time_ms - slack_ms, 0.0) + kMeanTimeWeight * time_ms);
+               (excess_ms * (1 + convexity * excess_ms) + kMeanTimeWeight * time_ms);
     step_start = step_end;
     previous_end_probability = end_probability;
   }
@@ -120,7 +132,7 @@ Duration HedgingPolicy::GetLateHedgeDelay() const {
 }
 
 bool HedgingPolicy::AdmitLateHedge(double capacity_factor) {
-  if (capacity_factor < kMinCapacityFactor || late_hedge_debt_ >= kMaxLateHedgeBurstCount) {
+  if (capacity_factor < kMinSpareCapacityFactor || late_hedge_debt_ >= kMaxLateHedgeBurstCount) {
     return false;
   }
   ++late_hedge_debt_;

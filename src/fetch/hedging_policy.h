@@ -5,19 +5,24 @@
 
 namespace coldpage {
 
+// Below this capacity factor, a process sends no duplicates.
+inline constexpr double kMinSpareCapacityFactor = 0.6;
+
 // Decides when a GET is sent more than once. Not thread-safe.
 //
 // A round gets the copy count that minimizes the expected time by which its query exceeds a target,
 // plus a price for each duplicate. The target is a sum of observed latency quantiles, so a query
 // whose first round was fast sends its second round once. The price rises while queries exceed
-// their request budget. See journal/hedging.md.
+// their request budget. A wide round also pays the CostModel's price for its requests and bytes, so
+// it gets duplicates only if its query is late. See journal/hedging.md.
 class HedgingPolicy {
  public:
   HedgingPolicy(const LatencyModel& latency_model, const FetchSchedulerOptions& options)
       : latency_model_(latency_model), options_(options) {}
 
   // `capacity_factor` is CongestionController's.
-  int ChooseCopyCount(const RoundDescription& round, double capacity_factor);
+  int ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
+                      double capacity_factor);
   // Returns the most copies that ChooseCopyCount gives a round in order to shorten it.
   int GetUsefulCopyCount(double capacity_factor) const;
 
@@ -33,6 +38,7 @@ class HedgingPolicy {
 
  private:
   double GetTargetSlackMs(const RoundDescription& round) const;
+  double ComputeCopyPriceMs(const RoundDescription& round, const CostModel& cost_model) const;
   double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count) const;
 
   const LatencyModel& latency_model_;

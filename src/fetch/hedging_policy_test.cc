@@ -150,9 +150,11 @@ TEST(HedgingPolicyTest, HedgesOnlySmallUrgentRemoteRoundsWithoutObservations) {
   store->SetDelay(1ms);
   EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 2}), 3);
   EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 100}), 1);
-  EXPECT_EQ(scheduler.ChooseCopyCount({.is_first_traffic = true}), 1);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.is_first_traffic = true}), 2);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 3, .is_first_traffic = true}), 1);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.request_count = 8, .byte_count = 32 * kMiB}), 1);
   EXPECT_EQ(scheduler.ChooseCopyCount({.is_last_round = false, .is_first_traffic = true}), 3);
-  EXPECT_EQ(scheduler.ChooseCopyCount({.priority = Priority::kSpeculative}), 1);
+  EXPECT_EQ(scheduler.ChooseCopyCount({.priority = Priority::kBackground}), 1);
 }
 
 }  // namespace

@@ -41,7 +41,9 @@ Status PriorityClass::CheckQueueLimits(const std::string& tenant, uint64_t uploa
 }
 
 bool PriorityClass::HasFreeSlot(double capacity_factor) const {
-  const ClassLimits& limits = GetLimits(priority);
+  // On an idle node, speculation is as wide as an exact fetch, so that it takes one round too.
+  const bool is_unrestricted = priority == Priority::kSpeculative && capacity_factor == 1;
+  const ClassLimits& limits = GetLimits(is_unrestricted ? Priority::kLarge : priority);
   const double share = std::max(capacity_factor, limits.min_capacity_factor);
   return in_flight_count < share * limits.max_in_flight_count &&
          active_bytes < share * limits.max_active_bytes;

@@ -1,19 +1,22 @@
 #include "fetch/range_merger.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace coldpage {
 namespace {
 
-constexpr double kMinGapBytes = 32 * kKiB;
-constexpr double kMaxGapBytes = 256 * kKiB;
-// Another request delays a round of n by about spread / n^2. This is the value for n = 5.
-constexpr double kRequestDelayOfSpread = 1.0 / 25;
-constexpr uint64_t kMaxUrgentRequestBytes = kMiB;
-constexpr uint64_t kMaxBulkRequestBytes = 4 * kMiB;
-constexpr size_t kMaxSmallRoundRequestCount = 4;
-// Above this, one request less gains little, and the bytes of the gaps cost more.
-constexpr uint64_t kMaxWideGapRoundBytes = 2 * kMiB;
+// The limits that are tried are the powers of two between these. A gap below the minimum always
+// costs less than a request, and one above the maximum gains too little for its traffic.
+constexpr uint64_t kMinGapBytes = 16 * kKiB;
+constexpr uint64_t kMaxGapBytes = 512 * kKiB;
+constexpr uint64_t kMinRequestBytes = 512 * kKiB;
+constexpr uint64_t kMaxRequestBytes = 4 * kMiB;
+
+struct MergeLimits {
+  uint64_t max_gap_bytes = 0;
+  uint64_t max_request_bytes = 0;  // Exceeded only by one range, or by ranges that overlap.
+};
 
 uint64_t GetEndOffset(const ByteRange& range) {
   return range.offset + std::min(range.length, UINT64_MAX - range.offset);
@@ -41,30 +44,35 @@ std::vector<ObjectRange> MergeSortedRanges(const std::vector<ObjectRange>& range
 
 }  // namespace
 
-MergeLimits ChooseMergeLimits(const LatencyModel& latency_model, double bytes_per_second,
-                              Priority priority) {
-  double gap_bytes = kMaxGapBytes;
-  if (latency_model.HasEstimate()) {
-    const double spread_ms = latency_model.GetQuantileMs(0.95) - latency_model.GetQuantileMs(0.05);
-    gap_bytes = bytes_per_second * spread_ms / 1000 * kRequestDelayOfSpread;
-  }
-  return {static_cast<uint64_t>(std::clamp(gap_bytes, kMinGapBytes, kMaxGapBytes)),
-          priority == Priority::kBackground ? kMaxBulkRequestBytes : kMaxUrgentRequestBytes};
-}
-
-std::vector<ObjectRange> MergeRangesWithinLimits(std::vector<ObjectRange> ranges,
-                                                 const MergeLimits& limits) {
-  std::ranges::sort(ranges, {}, [](const ObjectRange& entry) {
+std::vector<ObjectRange> MergeRangesByCost(std::vector<ObjectRange> ranges,
+                                           const CostModel& cost_model, Priority priority) {
+  const auto get_sort_key = [](const ObjectRange& entry) {
     return std::tuple(entry.object_id, entry.range.offset, entry.range.length);
-  });
-  std::vector<ObjectRange> requests = MergeSortedRanges(ranges, limits);
-  if (requests.size() <= kMaxSmallRoundRequestCount) {
-    return MergeSortedRanges(requests, {2 * limits.max_gap_bytes, limits.max_request_bytes});
+  };
+  if (!std::ranges::is_sorted(ranges, {}, get_sort_key))
+    std::ranges::sort(ranges, {}, get_sort_key);
+  // This leaves few ranges for the search, even of a scan.
+  ranges = MergeSortedRanges(ranges, {kMinGapBytes, kMinRequestBytes / 4});
+  // Nothing waits for a single round of background work.
+  const auto get_cost = [&](const std::vector<ObjectRange>& requests) {
+    const FetchSize size = GetFetchSize(requests);
+    return priority == Priority::kBackground ? cost_model.GetPrice(size)
+                                             : cost_model.EstimateFetchCost(size);
+  };
+  std::vector<ObjectRange> best_requests = ranges;
+  Duration best_cost = get_cost(ranges);
+  for (uint64_t gap_bytes = kMinGapBytes; gap_bytes <= kMaxGapBytes; gap_bytes *= 2) {
+    size_t previous_count = ranges.size();
+    for (uint64_t bytes = kMinRequestBytes; bytes <= kMaxRequestBytes; bytes *= 2) {
+      std::vector<ObjectRange> requests = MergeSortedRanges(ranges, {gap_bytes, bytes});
+      if (std::exchange(previous_count, requests.size()) == requests.size()) continue;
+      if (const Duration cost = get_cost(requests); cost < best_cost) {
+        best_cost = cost;
+        best_requests = std::move(requests);
+      }
+    }
   }
-  uint64_t byte_count = 0;
-  for (const ObjectRange& request : requests) byte_count += std::min(request.range.length, kGiB);
-  if (byte_count <= kMaxWideGapRoundBytes) return requests;
-  return MergeSortedRanges(ranges, {limits.max_gap_bytes / 2, limits.max_request_bytes});
+  return best_requests;
 }
 
 }  // namespace coldpage

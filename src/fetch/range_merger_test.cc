@@ -13,9 +13,10 @@ TEST(RangeMergerTest, CoversEachRangeExactlyOnce) {
   for (size_t range_count = 0; range_count < 200; ++range_count) {
     std::vector<ObjectRange> ranges(range_count);
     for (ObjectRange& entry : ranges) {
-      entry = {generator() % 3, {generator() % 10'000, 1 + generator() % 100}};
+      entry = {generator() % 3, {generator() % (20 * kMiB), 1 + generator() % (200 * kKiB)}};
     }
-    const std::vector<ObjectRange> requests = MergeRangesWithinLimits(ranges, {100, 500});
+    const std::vector<ObjectRange> requests =
+        MergeRangesByCost(ranges, CostModel(), Priority::kLarge);
     for (const ObjectRange& entry : ranges) {
       const auto covers_entry = [&](const ObjectRange& request) {
         return request.object_id == entry.object_id && request.range.offset <= entry.range.offset &&
@@ -27,43 +28,38 @@ TEST(RangeMergerTest, CoversEachRangeExactlyOnce) {
   }
 }
 
-size_t CountRequests(size_t range_count, uint64_t gap_bytes) {
+// Merges `frame_count` frames of 4 KiB with `gap_bytes` between them.
+FetchSize MergeFrames(size_t frame_count, uint64_t gap_bytes, const CostInputs& inputs = {},
+                      Priority priority = Priority::kLarge) {
   std::vector<ObjectRange> ranges;
-  for (size_t index = 0; index < range_count; ++index) {
-    ranges.push_back({0, {index * (10 + gap_bytes), 10}});
+  for (size_t index = 0; index < frame_count; ++index) {
+    ranges.push_back({0, {index * (4 * kKiB + gap_bytes), 4 * kKiB}});
   }
-  return MergeRangesWithinLimits(ranges, {100, 1000}).size();
+  return GetFetchSize(MergeRangesByCost(ranges, CostModel(inputs), priority));
 }
 
-TEST(RangeMergerTest, LimitsGapsAndRequestSizes) {
-  EXPECT_EQ(CountRequests(9, 100), 1);
-  EXPECT_EQ(CountRequests(9, 101), 9);
-  EXPECT_EQ(CountRequests(3, 200), 1);
-  EXPECT_EQ(CountRequests(3, 201), 3);
-  EXPECT_EQ(CountRequests(1000, 0), 10);
-  EXPECT_EQ(MergeRangesWithinLimits({{0, {5}}, {0, {0, 9}}}, {}).at(0).range, ByteRange{});
+TEST(RangeMergerTest, MergesOverlappingOpenRange) {
+  EXPECT_EQ(MergeRangesByCost({{0, {5}}, {0, {0, 9}}}, CostModel(), Priority::kLarge).at(0).range,
+            ByteRange{});
 }
 
-TEST(RangeMergerTest, HalvesGapsInLargeRounds) {
-  const auto count_requests = [](uint64_t object_count) {
-    std::vector<ObjectRange> ranges;
-    for (uint64_t object_id = 0; object_id < object_count; ++object_id) {
-      ranges.push_back({object_id, {0, kKiB}});
-      ranges.push_back({object_id, {200 * kKiB, kKiB}});
-    }
-    return MergeRangesWithinLimits(ranges, {256 * kKiB, kMiB}).size();
-  };
-  EXPECT_EQ(count_requests(8), 8);
-  EXPECT_EQ(count_requests(20), 40);
+TEST(RangeMergerTest, AcceptsWiderGapsInSmallRounds) {
+  EXPECT_EQ(MergeFrames(3, 300 * kKiB).request_count, 1);
+  EXPECT_EQ(MergeFrames(400, 300 * kKiB).request_count, 400);
+  EXPECT_LT(MergeFrames(400, 50 * kKiB).request_count, 50);
 }
 
-TEST(RangeMergerTest, NarrowsGapsWhenBandwidthIsLow) {
-  LatencyModel model;
-  for (int milliseconds = 50; milliseconds < 178; ++milliseconds) {
-    model.AddSample(std::chrono::milliseconds(milliseconds));
-  }
-  EXPECT_EQ(ChooseMergeLimits(model, 90e6, Priority::kInteractive).max_gap_bytes, 256 * kKiB);
-  EXPECT_EQ(ChooseMergeLimits(model, 5e6, Priority::kInteractive).max_gap_bytes, 32 * kKiB);
+TEST(RangeMergerTest, NarrowsGapsAtLowBandwidthAndUnderLoad) {
+  EXPECT_EQ(MergeFrames(3, 300 * kKiB, {.connection_bytes_per_second = 5e6}).request_count, 3);
+  EXPECT_EQ(MergeFrames(3, 300 * kKiB, {.spare_fraction = 1.0 / 32}).request_count, 3);
+}
+
+TEST(RangeMergerTest, SplitsScanAmongAvailableConnections) {
+  const CostInputs new_process{.ready_connection_count = 4,
+                               .connection_setup_time = std::chrono::milliseconds(3)};
+  EXPECT_GE(MergeFrames(8192, 0).request_count, 32);
+  EXPECT_LE(MergeFrames(8192, 0, new_process).request_count, 16);
+  EXPECT_EQ(MergeFrames(8192, 0, {}, Priority::kBackground).request_count, 8);
 }
 
 }  // namespace

@@ -5,9 +5,9 @@
 namespace coldpage {
 namespace {
 
-// Stored bytes. At 150 ms a request this sustains 200 MB/s, or about 550 MB/s of pages.
-constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
-constexpr uint64_t kMinWindowBytes = 256 * kKiB;
+// A scan that has lasted for several rounds is expected to save this many more with a full window.
+constexpr int kSavedRoundsPerWindow = 3;
+constexpr uint64_t kMinWindowBytes = 256 * kKiB;  // Stored bytes.
 constexpr uint64_t kBatchesPerWindow = 4;
 constexpr uint64_t kMaxBatchPageBytes = 8 * kMiB;
 // Pages that compress better than this count as if they did not, which bounds their number.
@@ -25,7 +25,7 @@ void ReadAhead::Start(std::shared_ptr<Snapshot> snapshot, std::shared_ptr<PageSt
   Stop();
   snapshot_ = std::move(snapshot);
   stream_ = std::move(stream);
-  window_bytes_ = window_bytes;
+  window_bytes_ = std::min(std::max(window_bytes, requested_bytes), GetMaxWindowBytes());
   AddBatch(requested_batch.pages, requested_bytes);
   FillWindow(context);
 }
@@ -38,6 +38,13 @@ void ReadAhead::Stop() {
   first_batch_number_ = 0;
   empty_batch_count_ = 0;
   requested_bytes_ = 0;
+}
+
+// The window shares the cache with the batch that SQLite is reading.
+uint64_t ReadAhead::GetMaxWindowBytes() const {
+  const CostModel model = scheduler_.GetCostModel();
+  return std::min(model.GetSpeculationBudget(kSavedRoundsPerWindow * model.EstimateRoundTime()),
+                  snapshot_->GetMaxPrefetchBytes() / 2);
 }
 
 void ReadAhead::AddBatch(std::vector<PageNumber> pages, uint64_t byte_count) {
@@ -54,9 +61,7 @@ void ReadAhead::AddBatch(std::vector<PageNumber> pages, uint64_t byte_count) {
 }
 
 void ReadAhead::FillWindow(const FetchContext& context) {
-  const auto window_bytes = std::max(
-      static_cast<uint64_t>(static_cast<double>(window_bytes_) * scheduler_.GetSpeculationFactor()),
-      kMinWindowBytes);
+  const auto window_bytes = std::max(window_bytes_, kMinWindowBytes);
   const size_t page_count = std::max<size_t>(
       std::min(window_bytes / kBatchesPerWindow, kMaxBatchPageBytes) / snapshot_->GetPageSize(), 4);
   for (uint64_t empty_count = 0; requested_bytes_ < window_bytes;) {
@@ -64,7 +69,8 @@ void ReadAhead::FillWindow(const FetchContext& context) {
     empty_count = batch.pages.empty() ? empty_count + 1 : 0;
     if (!batch.pages.empty()) {
       const uint64_t byte_count = snapshot_->EstimateFetchBytes(batch.pages);
-      snapshot_->FetchPages(batch.pages, {Priority::kSpeculative, context.trace, batch.reason});
+      snapshot_->FetchPages(batch.pages, {Priority::kSpeculative, context.trace, batch.reason,
+                                          /*is_read_ahead=*/true});
       AddBatch(std::move(batch.pages), byte_count);
     }
     empty_batch_count_ += empty_count > 0 ? 1 : 0;
@@ -84,7 +90,7 @@ void ReadAhead::HandleRead(PageNumber page_number, const FetchContext& context) 
     const RequestedBatch& batch = batches_.front();
     for (const PageNumber page : batch.pages) batch_numbers_.erase(page);
     requested_bytes_ -= batch.byte_count;
-    window_bytes_ = std::min(window_bytes_ + 2 * batch.byte_count, kMaxWindowBytes);
+    window_bytes_ = std::min(window_bytes_ + 2 * batch.byte_count, GetMaxWindowBytes());
     batches_.pop_front();
   }
   FillWindow(context);

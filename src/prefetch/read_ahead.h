@@ -30,6 +30,7 @@ class ReadAhead {
     uint64_t byte_count = 0;
   };
 
+  uint64_t GetMaxWindowBytes() const;
   void AddBatch(std::vector<PageNumber> pages, uint64_t byte_count);
   void FillWindow(const FetchContext& context);
 

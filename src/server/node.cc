@@ -106,7 +106,7 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
                                    {.user_agent = "coldpage/" + options.node_id,
                                     .idle_connection_count = kIdleStoreConnectionCount,
                                     .transfer_thread_count = std::clamp<size_t>(
-                                        options.thread_count / 2, 1, kMaxTransferThreadCount)}));
+                                        options.thread_count - 1, 1, kMaxTransferThreadCount)}));
   engine_options.peer_client =
       CreateHttpPeerClient({options.credentials.admin_token, options.tls_ca_file});
   const Membership* membership = resources.membership.get();

@@ -12,8 +12,9 @@ FetchOptions DatabaseAccess::MakeRoundOptions(const FetchContext& context, size_
           context.trace ? GetRuntime().GetTime() - context.trace->GetStartTime() : Duration(0),
       .is_last_round = is_last_round,
       .is_first_traffic = context.trace && context.trace->IsEmpty()};
-  return {
-      .context = context, .tenant = database_name, .copy_count = scheduler.ChooseCopyCount(round)};
+  return {.context = context,
+          .tenant = database_name,
+          .copy_count = context.is_read_ahead ? 1 : scheduler.ChooseCopyCount(round)};
 }
 
 FetchOptions DatabaseAccess::MakeBackgroundOptions(std::string reason) const {
