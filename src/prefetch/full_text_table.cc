@@ -150,6 +150,10 @@ void FullTextTable::PredictUpdate(Key arguments) {
     // FTS3 tests whether any other row remains.
     if (!is_fts5_) content_.PredictRow(Value::CreateInteger(INT64_MIN));
     predict_write(arguments[0]);
+    // An update deletes the row and inserts it again, so its leaf can be rebalanced twice.
+    if (schema_.has_own_content && arguments.size() > 1 && arguments[0].IsInteger()) {
+      content_.PredictDeletion(arguments[0].integer, arguments[0].integer);
+    }
     changes_.text_bytes += unknown_value_bytes;
     changes_.has_deletion = true;
   }

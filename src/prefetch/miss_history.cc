@@ -3,64 +3,60 @@
 #include <climits>
 #include <cmath>
 
+#include "btree/virtual_table_definition.h"
+#include "prefetch/leaf_range.h"
+
 namespace coldpage {
 namespace {
 
 // Neighbors of a missed page arrive with it, so the next miss of a scan is up to this far away.
-constexpr double kMaxScanStride = 128;
-constexpr int kMissesPerTreeBudget = 4;
+constexpr int64_t kMaxScanStride = 128;
+// Parts grow by this factor and reach the budget at the third miss, so a short descent through a
+// large tree wastes little.
+constexpr double kPartGrowthFactor = 4;
+constexpr int kFullPartMissCount = 3;
+// Bounds the search for absent pages in a range that is mostly resident.
+constexpr size_t kVisitsPerPage = 16;
 
 // The leaves of one tree with their overflow pages, from a leaf on.
 class LeafScan : public PageStream {
  public:
-  explicit LeafScan(PlannerConnection& connection)
-      : view_(connection.GetSnapshot(), connection.GetHeader(), {}), path_(view_, 1) {}
+  LeafScan(PlannerConnection& connection, const LeafPosition& start, bool is_backward)
+      : view_(connection.GetSnapshot(), connection.GetHeader(), {}),
+        path_(view_, start.root_page),
+        reason_(connection.FindSchemaEntry(start.root_page)->name + ": read-ahead"),
+        is_backward_(is_backward),
+        has_leaf_(path_.FindLeaf(start.leaf_page)) {}
 
-  // Moves to `leaf_page` if it is in the tree.
-  bool FindLeaf(const SchemaEntry& tree, PageNumber leaf_page) {
-    path_ = TreePath(view_, tree.root_page);
-    name_ = tree.name;
-    return tree.root_page != 0 && path_.FindLeaf(leaf_page);
-  }
-
-  // Returns about how many leaves lie before the current one, or after it.
-  double EstimateLeafCount(bool is_after) const {
-    TreePath end = path_;
-    end.DescendToEnd(is_after);
-    return std::abs(path_.EstimateDistance(end));
-  }
-
-  PageNumber GetRootPage() const { return path_.GetLeaf().root_page; }
-  void Reverse() { is_backward_ = true; }
-  void CoverWholeTree() {
-    path_.DescendToEnd(false);
-    covers_whole_tree_ = true;
-  }
+  int64_t GetLeafCount() const { return leaf_count_; }
 
   PageBatch PredictBatch(size_t page_count) override {
-    PageBatch batch{.reason = name_ + ": read-ahead"};
-    if (covers_whole_tree_) page_count = view_.GetSnapshot().GetPageCount();
-    for (size_t leaf_count = 0;
-         !batch.is_last && view_.GetNewPageCount() < page_count && leaf_count < 16 * page_count;
-         ++leaf_count) {
-      view_.PredictPage(GetRootPage(), path_.GetLeaf().leaf_page);
+    for (size_t count = 0; has_leaf_ && pages_.size() + view_.GetNewPageCount() < page_count &&
+                           count < kVisitsPerPage * page_count;
+         ++count, ++leaf_count_) {
+      view_.PredictPage(path_.GetLeaf().root_page, path_.GetLeaf().leaf_page);
       view_.PredictOverflow(path_.GetLeaf(), std::nullopt, INT_MAX);
-      batch.is_last = !path_.Advance(is_backward_) || view_.IsFull();
+      has_leaf_ = path_.Advance(is_backward_) && !view_.IsFull();
     }
     std::set<PageNumber> root_pages;
-    batch.pages = view_.TakeNewPages(root_pages);
+    std::ranges::copy(view_.TakeNewPages(root_pages), std::back_inserter(pages_));
+    const auto end = pages_.begin() + std::min<ptrdiff_t>(page_count, std::ssize(pages_));
+    PageBatch batch{{pages_.begin(), end}, reason_, !has_leaf_ && end == pages_.end()};
+    pages_.erase(pages_.begin(), end);
     return batch;
   }
 
  private:
   PageView view_;
   TreePath path_;
-  std::string name_;
-  bool is_backward_ = false;
-  bool covers_whole_tree_ = false;
+  std::string reason_;
+  bool is_backward_;
+  bool has_leaf_;
+  int64_t leaf_count_ = 0;
+  std::vector<PageNumber> pages_;  // One leaf can have more overflow pages than a batch.
 };
 
-// The pages in file order, from a page on.
+// The pages in file order, after a page.
 class FileScan : public PageStream {
  public:
   FileScan(Snapshot& snapshot, PageNumber page_number)
@@ -68,7 +64,7 @@ class FileScan : public PageStream {
 
   PageBatch PredictBatch(size_t page_count) override {
     PageBatch batch{.reason = "read-ahead in file order"};
-    for (size_t count = 0; batch.pages.size() < page_count && count < 16 * page_count &&
+    for (size_t count = 0; batch.pages.size() < page_count && count < kVisitsPerPage * page_count &&
                            last_page_ < snapshot_.GetPageCount();
          ++count) {
       if (!snapshot_.IsPageRequested(++last_page_)) batch.pages.push_back(last_page_);
@@ -82,41 +78,118 @@ class FileScan : public PageStream {
   PageNumber last_page_;
 };
 
+// As in SQLite, the name of a shadow table is that of its virtual table, an underscore and a
+// suffix.
+bool IsShadowTree(const SchemaEntry& tree, const SchemaEntry& virtual_table) {
+  return tree.table_name.starts_with(virtual_table.name + "_");
+}
+
+const SchemaEntry* FindOwningVirtualTable(const PlannerConnection& connection,
+                                          const SchemaEntry& tree) {
+  const auto owner = std::ranges::find_if(connection.GetSchema(), [&](const SchemaEntry& entry) {
+    return IsVirtualTable(entry) && IsShadowTree(tree, entry);
+  });
+  return owner == connection.GetSchema().end() ? nullptr : &*owner;
+}
+
+uint64_t SumObjectBytes(const Content& content) {
+  uint64_t byte_count = 0;
+  for (const ObjectRef& object : content.objects()) byte_count += object.size();
+  return byte_count;
+}
+
 }  // namespace
 
-std::shared_ptr<PageStream> MissHistory::RecordMiss(PlannerConnection& connection,
-                                                    PageNumber page_number,
-                                                    uint64_t tree_budget_bytes) {
-  auto scan = std::make_shared<LeafScan>(connection);
-  const SchemaEntry* last_tree = connection.FindSchemaEntry(last_root_page_);
-  bool is_leaf = last_tree != nullptr && scan->FindLeaf(*last_tree, page_number);
-  for (const SchemaEntry& tree : connection.GetSchema()) {
-    is_leaf = is_leaf || (&tree != last_tree && scan->FindLeaf(tree, page_number));
+uint64_t MissHistory::CountMiss(Snapshot& snapshot, const CostModel& model, PageNumber page_number,
+                                bool expects_more_misses) {
+  ++miss_count_;
+  if (page_number < is_requested_.size() && is_requested_[page_number]) ++eviction_count_;
+  // A plan that has failed once is usually right about the rest.
+  const Duration saved_time = expects_more_misses
+                                  ? model.EstimateRoundTime() * miss_count_
+                                  : model.EstimateRoundTime() * (miss_count_ - 1) / 2;
+  // Speculation on a working set that exceeds the cache only evicts other pages of it.
+  return std::min(model.GetSpeculationBudget(saved_time),
+                  snapshot.GetMaxPrefetchBytes() >> std::min(2 * eviction_count_, 63));
+}
+
+bool MissHistory::PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
+                                    double budget_bytes, PageBatch& batch) const {
+  PageView view(connection.GetSnapshot(), connection.GetHeader(), {});
+  const auto predict_tree = [&](PageNumber root_page) {
+    const LeafRange range = GetWholeTreeRange(view, root_page);
+    const RangeSize size = EstimateRangeSize(view, range, INT_MAX);
+    if (size.byte_count > budget_bytes) return false;
+    budget_bytes -= size.byte_count;
+    return PredictLeafRange(view, range, INT_MAX, size);
+  };
+  const bool is_whole = predict_tree(tree.root_page);
+  // An index leads to its table, and a module reads its shadow tables together.
+  const SchemaEntry* owner = FindOwningVirtualTable(connection, tree);
+  for (const SchemaEntry& other : connection.GetSchema()) {
+    const bool is_related =
+        owner != nullptr ? IsShadowTree(other, *owner) : other.name == tree.table_name;
+    if (is_related && &other != &tree && other.root_page != 0 && !view.IsFull()) {
+      predict_tree(other.root_page);
+    }
   }
+  std::set<PageNumber> root_pages;
+  batch = {view.TakeNewPages(root_pages),
+           (owner != nullptr ? owner->name : tree.table_name) + ": whole trees after a miss"};
+  return is_whole;
+}
+
+MissResponse MissHistory::PredictTreePart(PlannerConnection& connection,
+                                          const std::optional<LeafPosition>& previous_leaf,
+                                          uint64_t part_bytes) {
+  if (previous_leaf && previous_leaf->root_page == last_leaf_->root_page) {
+    const int64_t stride = last_leaf_->leaf_index - previous_leaf->leaf_index;
+    if (stride >= -kMaxScanStride && stride <= last_part_leaf_count_ + kMaxScanStride) {
+      return {.stream = std::make_shared<LeafScan>(connection, *last_leaf_, stride < 0)};
+    }
+  }
+  LeafScan scan(connection, *last_leaf_, false);
+  MissResponse response{scan.PredictBatch(part_bytes / connection.GetHeader().page_size)};
+  last_part_leaf_count_ = scan.GetLeafCount();
+  total_part_bytes_ += connection.GetSnapshot().EstimateFetchBytes(response.batch.pages);
+  return response;
+}
+
+MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostModel& model,
+                                     PageNumber page_number, bool has_plan) {
+  Snapshot& snapshot = connection.GetSnapshot();
   const PageNumber previous_page = std::exchange(last_page_, page_number);
-  std::shared_ptr<PageStream> file_scan;
-  if (previous_page != 0 && page_number - previous_page <= kMaxScanStride) {
-    file_scan = std::make_shared<FileScan>(connection.GetSnapshot(), page_number);
-  }
-  if (!is_leaf) return file_scan;
-  const PageNumber root_page = scan->GetRootPage();
-  const double leaf_index = scan->EstimateLeafCount(false);
-  const bool is_same_tree = std::exchange(last_root_page_, root_page) == root_page;
-  const double leaf_stride = leaf_index - std::exchange(last_leaf_index_, leaf_index);
-  if (is_same_tree && std::abs(leaf_stride) <= kMaxScanStride) {
-    if (leaf_stride < 0) scan->Reverse();
-    return scan;
-  }
-  if (file_scan) return file_scan;
-  // The budget grows with the time that single misses have already cost.
+  const std::optional<LeafPosition> previous_leaf = last_leaf_;
+  const std::optional<LeafPosition> leaf = locator_.FindLeaf(connection, page_number);
+  // Any other page is taken to be an overflow page in the tree of the last missed leaf.
+  if (leaf) last_leaf_ = leaf;
+  const SchemaEntry* tree =
+      last_leaf_ ? connection.FindSchemaEntry(last_leaf_->root_page) : nullptr;
+  const SchemaEntry* owner = tree != nullptr ? FindOwningVirtualTable(connection, *tree) : nullptr;
+  if (tree != nullptr) missed_names_.insert((owner != nullptr ? owner : tree)->name);
   const uint64_t budget_bytes =
-      ++miss_counts_[root_page] / kMissesPerTreeBudget * tree_budget_bytes;
-  const double tree_bytes =
-      (leaf_index + scan->EstimateLeafCount(true) + 1) * connection.GetHeader().page_size;
-  if (tree_bytes > static_cast<double>(std::min(budget_bytes, 8 * tree_budget_bytes)))
-    return nullptr;
-  scan->CoverWholeTree();
-  return scan;
+      CountMiss(snapshot, model, page_number, !has_plan || owner != nullptr);
+  const auto part_bytes = static_cast<uint64_t>(
+      static_cast<double>(budget_bytes - std::min(budget_bytes, total_part_bytes_)) *
+      std::pow(kPartGrowthFactor, std::min(miss_count_ - kFullPartMissCount, 0)));
+  MissResponse response;
+  PageBatch whole_trees;
+  if (missed_names_.size() > 1 && SumObjectBytes(snapshot.GetContent()) <= budget_bytes) {
+    response.batch = FileScan(snapshot, 0).PredictBatch(snapshot.GetPageCount());
+  } else if (tree == nullptr ||
+             !PredictWholeTrees(connection, *tree, static_cast<double>(budget_bytes),
+                                whole_trees)) {
+    if (leaf) response = PredictTreePart(connection, previous_leaf, part_bytes);
+    if (!response.stream && previous_page != 0 && page_number - previous_page <= kMaxScanStride) {
+      response.stream = std::make_shared<FileScan>(snapshot, page_number);
+    }
+  }
+  if (!whole_trees.pages.empty()) response.batch.reason = whole_trees.reason;
+  std::ranges::copy(whole_trees.pages, std::back_inserter(response.batch.pages));
+  response.window_bytes = part_bytes;
+  is_requested_.resize(size_t{snapshot.GetPageCount()} + 1);
+  for (const PageNumber page : response.batch.pages) is_requested_[page] = true;
+  return response;
 }
 
 }  // namespace coldpage

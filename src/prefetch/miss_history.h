@@ -1,28 +1,55 @@
 #pragma once
 
-#include <map>
 #include <memory>
+#include <set>
 
+#include "fetch/cost_model.h"
+#include "prefetch/leaf_locator.h"
 #include "prefetch/page_stream.h"
-#include "prefetch/planner_connection.h"
-#include "prefetch/tree_path.h"
+#include "prefetch/page_view.h"
 
 namespace coldpage {
 
+// What to fetch in addition to a missed page.
+struct MissResponse {
+  PageBatch batch;
+  std::shared_ptr<PageStream> stream;  // For read-ahead, if the misses look like a scan.
+  uint64_t window_bytes = 0;           // The first window of `stream`.
+};
+
 // Predicts pages from the misses that no plan explains: those of an unknown statement, an unknown
 // virtual table, the backup API or a key from an application function.
+//
+// A statement is expected to miss about as often again as it has missed so far. It may spend the
+// time of those rounds on the whole tree, on related trees and on the whole database. A tree that
+// exceeds this budget is fetched in growing parts. One history serves one snapshot.
 class MissHistory {
  public:
-  // Records a miss, and returns a stream if the misses so far look like a scan, or are so many in
-  // one tree that fetching it whole is cheaper. `connection` is attached.
-  std::shared_ptr<PageStream> RecordMiss(PlannerConnection& connection, PageNumber page_number,
-                                         uint64_t tree_budget_bytes);
+  // `connection` is attached. `has_plan` is whether the running statement was planned.
+  MissResponse RecordMiss(PlannerConnection& connection, const CostModel& model,
+                          PageNumber page_number, bool has_plan);
 
  private:
+  // Updates the counters, and returns the stored bytes that the expected misses are worth.
+  uint64_t CountMiss(Snapshot& snapshot, const CostModel& model, PageNumber page_number,
+                     bool expects_more_misses);
+  // Returns whether `tree` fits `budget_bytes`.
+  bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
+                         double budget_bytes, PageBatch& batch) const;
+  // Continues from `last_leaf_`, which follows a miss on `previous_leaf`.
+  MissResponse PredictTreePart(PlannerConnection& connection,
+                               const std::optional<LeafPosition>& previous_leaf,
+                               uint64_t part_bytes);
+
+  LeafLocator locator_;
+  int miss_count_ = 0;
   PageNumber last_page_ = 0;
-  PageNumber last_root_page_ = 0;  // Of the last miss on a leaf.
-  double last_leaf_index_ = 0;
-  std::map<PageNumber, int> miss_counts_;  // By root page.
+  std::optional<LeafPosition> last_leaf_;
+  int64_t last_part_leaf_count_ = 0;
+  uint64_t total_part_bytes_ = 0;
+  std::set<std::string> missed_names_;  // Of tables, indexes and virtual tables.
+  std::vector<bool> is_requested_;      // By page number.
+  int eviction_count_ = 0;              // Misses on pages that this history has requested.
 };
 
 }  // namespace coldpage

@@ -92,6 +92,7 @@ class PlanningPrefetcher final : public Prefetcher {
     unsigned unpredicted_miss_count = 0;
     std::vector<Future<Status>> round;
     bool has_dependent_round = false;
+    bool has_plan = false;  // The last pass has predicted some page.
     MissHistory miss_history;
   };
 
@@ -133,7 +134,10 @@ class PlanningPrefetcher final : public Prefetcher {
 bool PlanningPrefetcher::SelectSnapshot(const std::shared_ptr<Snapshot>& snapshot,
                                         const FetchContext& context) {
   if (options_.mode == PrefetchMode::kOff) return false;
-  if (snapshot != snapshot_) read_ahead_.Stop();
+  if (snapshot != snapshot_) {
+    read_ahead_.Stop();
+    request_.miss_history = {};
+  }
   snapshot_ = snapshot;
   return connection_.Attach(snapshot, context);
 }
@@ -239,6 +243,7 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
     pass.batch.reason += fmt::format(", and page {} that was not predicted", missed_page);
   }
   FetchPass(std::move(pass), context);
+  request_.has_plan = !predicted_pages.empty();
   return predicted_pages.contains(missed_page);
 }
 
@@ -294,12 +299,21 @@ void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
     WaitForRound();
     if (RunPass(statements, page_number, context)) return;
   }
-  if (++request_.unpredicted_miss_count == 1 && !statements.empty()) return;
+  ++request_.unpredicted_miss_count;
   // The request overlaps the search for the page's tree.
-  snapshot->FetchPages({&page_number, 1}, {context.priority, context.trace, "page not predicted"});
-  if (auto stream = request_.miss_history.RecordMiss(connection_, page_number,
-                                                     options_.whole_tree_budget_bytes)) {
-    read_ahead_.Start(snapshot, std::move(stream), {}, 0, kUnplannedWindowBytes, context);
+  if (!snapshot->IsPageRequested(page_number)) {
+    snapshot->FetchPages({&page_number, 1},
+                         {context.priority, context.trace, "page not predicted"});
+  }
+  auto [batch, stream, window_bytes] = request_.miss_history.RecordMiss(
+      connection_, scheduler_.GetCostModel(), page_number, request_.has_plan);
+  if (!batch.pages.empty()) {
+    snapshot->FetchPages(batch.pages, {std::max(Priority::kSpeculative, context.priority),
+                                       context.trace, batch.reason});
+  }
+  if (stream) {
+    read_ahead_.Start(snapshot, std::move(stream), {}, 0,
+                      std::max(window_bytes, kUnplannedWindowBytes), context);
   }
 }
 

@@ -19,7 +19,6 @@ enum class PrefetchMode {
 struct PrefetchOptions {
   PrefetchMode mode = PrefetchMode::kPlan;
   bool uses_join_index = true;
-  uint64_t whole_tree_budget_bytes = 8 * kMiB;
 };
 
 // Predicts the pages that statements will read, and requests them. Everything here is a hint, so no

@@ -53,7 +53,9 @@ Truth RtreeCursor::Filter(int plan_flags, std::string_view plan, Key arguments) 
   if (plan_flags == kRowidStrategy && !arguments.empty()) return FindRow(arguments[0]);
   const std::optional<RtreeNode> root = table_.ReadNode(Value::CreateInteger(RtreeNode::kRootId));
   if (!root || !DecodeConstraints(plan, arguments)) {
-    return EnterUnknownRow(std::max(GetRoundCount(arguments), 1), root ? root->GetDepth() : 1);
+    // The children of the root are embedded, unless they are leaves.
+    return EnterUnknownRow(std::max(GetRoundCount(arguments), 1),
+                           root ? std::max(root->GetDepth() - 1, 1) : 1);
   }
   levels_.push_back({*root});
   return Advance(false);

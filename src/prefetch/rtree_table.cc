@@ -138,7 +138,10 @@ void RtreeTable::PredictDeletion(const Register& rowid) {
       parents_.PredictWrite(node_id);
       PredictRedistribution(*node, true, true);
     }
+    const bool is_known = node_id.IsExact();
     node_id = parents_.ReadColumn(node_id, 1);
+    // %_parent is small enough to be fetched whole, so all ancestors become known together.
+    if (!is_known) break;
   }
 }
 

@@ -23,11 +23,15 @@ std::string CreateSampleFile(int row_count, const std::string& settings) {
       CREATE INDEX a_name ON a(name DESC);
       CREATE INDEX b_a_id ON b(a_id, price);
       CREATE VIRTUAL TABLE f USING fts5(body);
+      CREATE VIRTUAL TABLE g USING fts4(name, content=a, matchinfo=fts3);
+      CREATE VIRTUAL TABLE r USING rtree(id, low, high);
       WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {})
         INSERT INTO a SELECT i * 2, printf('name %020x', i * 7919), zeroblob((i % 40 = 9) * 1200)
         FROM n;
       INSERT INTO b SELECT name, id * 6 % 700, id / 4.0 FROM a;
       INSERT INTO f SELECT name FROM a;
+      INSERT INTO g(g) VALUES ('rebuild');
+      INSERT INTO r SELECT id, id % 97, id % 97 + 2 FROM a;
       DELETE FROM a WHERE id = 98;)",
                                           kSamplePageSize, settings, row_count));
 }
@@ -40,6 +44,10 @@ std::vector<BoundStatement> ListSampleStatements() {
       {"WITH RECURSIVE r(i) AS (SELECT 18 UNION SELECT a_id FROM r, a, b WHERE id = i AND "
        "key = name) SELECT * FROM r"},
       {"SELECT rowid FROM f('name OR 0000*') ORDER BY rank LIMIT 3"},
+      {"SELECT offsets(g) FROM g WHERE g MATCH '00000000000000001* OR name' LIMIT 3"},
+      {"SELECT name FROM r JOIN a USING (id) WHERE low <= 9 AND high >= 9"},
+      {"INSERT INTO f VALUES ('x'); DELETE FROM g WHERE docid = 4; REPLACE INTO r VALUES (4, 1, "
+       "2)"},
       {"UPDATE a SET name = substr(name, 2) WHERE id = abs(?)", {int64_t{18}}},
       {"INSERT INTO b VALUES ('name 1', 4, 0.5) ON CONFLICT DO UPDATE SET price = price + 1"},
       {"DELETE FROM b WHERE a_id < 30 AND key LIKE 'name%'"}};

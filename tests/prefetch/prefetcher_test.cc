@@ -216,7 +216,7 @@ TEST(FallbackTest, BoundsTheMissesOfKeysFromAnApplicationFunction) {
         "WHERE a.id BETWEEN 5000 AND 6000"}},
       {});
   EXPECT_GT(result.read_page_count, 900U);
-  EXPECT_LE(result.round_count, 40) << result;
+  EXPECT_LE(result.round_count, 4) << result;
 }
 
 TEST(FallbackTest, FetchesATreeWholeWhenSeeksScatterOverIt) {

@@ -200,6 +200,17 @@ TEST(VirtualTableTest, BoundsRoundsOnAgedIndexes) {
   ExpectRoundCounts(*database, {.costs = kSaturatedNodeCosts}, &RoundCase::large_round_count);
 }
 
+TEST(VirtualTableTest, BoundsRoundsOfModulesThatAreNotPlanned) {
+  for (const char* sql : {"SELECT * FROM terms5", "SELECT * FROM terms4 WHERE term > 'w'",
+                          "SELECT count(*) FROM dbstat", "SELECT rtreecheck('boxes')",
+                          "INSERT INTO external5(external5) VALUES ('rebuild')",
+                          "INSERT INTO own4(own4) VALUES ('integrity-check')"}) {
+    const ReplayResult result = GetImportedSearchDatabase().Replay({{sql}}, {});
+    EXPECT_GT(result.read_page_count, 100U) << sql;
+    EXPECT_LE(result.round_count, 3) << sql << ": " << result;
+  }
+}
+
 class SegmentMergeTest : public testing::TestWithParam<const char*> {};
 
 // Both modules merge a level of 16 segments, and FTS5 also merges after each 64 leaves.
