@@ -48,11 +48,12 @@ class QueryObserver {
   QueryObserver(Engine& engine, const ExplainArguments& arguments)
       : engine_(engine), arguments_(arguments) {}
 
-  // The first call opens the connection, and later calls reuse it.
+  // The first call opens the connection and records the pages read. Later calls do neither.
   Result<QueryRun> RunQuery() {
     Runtime& runtime = engine_.GetRuntime();
     run_ = {.trace = std::make_shared<QueryTrace>(runtime.GetTime())};
-    if (!connection_) RETURN_IF_ERROR(OpenConnection());
+    is_first_run_ = !connection_;
+    if (is_first_run_) RETURN_IF_ERROR(OpenConnection());
     const auto run_statements = [&] {
       const TimePoint start_time = runtime.GetTime();
       read_time_ = {};
@@ -74,9 +75,10 @@ class QueryObserver {
     if (arguments_.disables_prefetch) options.prefetch.mode = PrefetchMode::kOff;
     options.observe_read = [this](const std::shared_ptr<Snapshot>& snapshot, PageNumber page_number,
                                   Duration elapsed_time) {
+      read_time_ += elapsed_time;
+      if (!is_first_run_) return;  // Recording a page would count as SQLite's time.
       run_.snapshot = snapshot;
       run_.read_pages.insert(page_number);
-      read_time_ += elapsed_time;
     };
     ASSIGN_OR_RETURN(connection_, Connection::Open(engine_, arguments_.database_name, options));
     return {};
@@ -85,6 +87,7 @@ class QueryObserver {
   Engine& engine_;
   const ExplainArguments& arguments_;
   QueryRun run_;
+  bool is_first_run_ = true;
   Duration read_time_{};
   std::unique_ptr<Connection> connection_;
 };

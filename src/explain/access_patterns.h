@@ -26,17 +26,21 @@ struct IndexTerm {
   bool operator==(const IndexTerm&) const = default;
 };
 
+using IndexTerms = std::vector<IndexTerm>;
+
 struct ColumnConstraint {
   IndexTerm term;
   bool is_equality = false;  // Otherwise it is one end of a range.
   // The operator and its value as SQL, such as "= 7". Empty unless the value is a literal.
   std::string comparison;
+
+  bool operator==(const ColumnConstraint&) const = default;
 };
 
 // One way in which the planner considered reading the table.
 struct AccessPattern {
   std::vector<ColumnConstraint> constraints;
-  std::vector<IndexTerm> ordering;
+  IndexTerms ordering;
   std::vector<int> used_columns;
 };
 

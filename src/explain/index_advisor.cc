@@ -7,6 +7,7 @@
 #include <map>
 
 #include "btree/page_source_connection.h"
+#include "explain/index_candidates.h"
 #include "explain/index_estimate.h"
 #include "explain/schema_copy.h"
 #include "sql/cpu_limit.h"
@@ -17,48 +18,14 @@ namespace {
 
 // An index slows down every write, so a small gain does not justify it.
 constexpr double kMaxRemainingPageShare = 0.5;
-// Estimates below this share count as equal, so that the index with fewer columns wins.
+// Estimates below this share count as equal. More seek keys then win, and then fewer columns.
 constexpr double kNegligiblePageShare = 0.05;
 // An index with larger entries would be a second copy of a table's long values.
 constexpr double kMaxIndexEntryBytes = 400;
 constexpr size_t kMaxNamedColumnCount = 3;
 
-using IndexTerms = std::vector<IndexTerm>;
+using AdviceByName = std::map<std::string, std::string>;  // CREATE INDEX statements.
 using PlanLines = std::vector<std::string>;
-
-void AddTerm(IndexTerms& terms, const IndexTerm& term) {
-  if (std::ranges::count(terms, term.column_index, &IndexTerm::column_index) == 0) {
-    terms.push_back(term);
-  }
-}
-
-// Returns the equalities followed by nothing, by the ordering or by one range, each also with the
-// other columns that make the index covering.
-std::vector<IndexTerms> ListCandidateTerms(const AccessPattern& pattern,
-                                           const std::vector<TableColumn>& columns) {
-  IndexTerms equalities;
-  for (const ColumnConstraint& constraint : pattern.constraints) {
-    if (!constraint.is_equality) continue;
-    if (columns[constraint.term.column_index].is_rowid) return {};
-    AddTerm(equalities, constraint.term);
-  }
-  std::vector<IndexTerms> keys(2, equalities);
-  for (const IndexTerm& term : pattern.ordering) AddTerm(keys.back(), term);
-  for (const ColumnConstraint& constraint : pattern.constraints) {
-    if (!constraint.is_equality) AddTerm(keys.emplace_back(equalities), constraint.term);
-  }
-  std::vector<IndexTerms> candidates;
-  const auto add_candidate = [&](const IndexTerms& terms) {
-    if (!terms.empty() && std::ranges::count(candidates, terms) == 0) candidates.push_back(terms);
-  };
-  for (IndexTerms& terms : keys) {
-    add_candidate(terms);
-    for (const int index : pattern.used_columns) AddTerm(terms, {index, columns[index].collation});
-    // Any index covers count(*).
-    add_candidate(terms.empty() ? IndexTerms{{0, columns[0].collation}} : terms);
-  }
-  return candidates;
-}
 
 // Returns the lines that use the index, each followed by a space.
 std::string FindIndexLines(const PlanLines& plan, const std::string& index_name) {
@@ -109,53 +76,64 @@ class TableAdvisor {
  public:
   TableAdvisor(const AdvisorInput& input, const TableReads& reads) : input_(input), reads_(reads) {}
 
-  // Creates the advised indexes in the schema copy, and adds them to `advice`, which maps their
-  // names to their statements. A query that reads the table in several ways can need several.
-  Status AddAdvice(std::map<std::string, std::string>& advice) {
-    ASSIGN_OR_RETURN(const std::vector<Candidate> candidates, RankCandidates());
-    for (const Candidate& candidate : candidates) {
-      ASSIGN_OR_RETURN(const std::string name, CreateIndex(candidate.terms));
-      advice[name] = FormatCreateIndex(name, candidate.terms);
+  // Creates the advised indexes in the schema copy, and adds them to `advice`. A query that reads
+  // the table in several ways can need several.
+  Status AddAdvice(AdviceByName& advice) {
+    ASSIGN_OR_RETURN(const std::vector<Trial> trials, RankCandidates());
+    for (const Trial& trial : trials) {
+      AdviceByName extended_advice = advice;
+      ASSIGN_OR_RETURN(const std::vector<std::string> names, CreateIndexes(trial.used_indexes));
+      for (size_t index = 0; index < names.size(); ++index) {
+        extended_advice[names[index]] =
+            FormatCreateIndex(names[index], trial.used_indexes[index].terms);
+      }
       const PlanLines plan = ExplainQuery();
       const auto is_unused = [&](const auto& entry) {
         return FindIndexLines(plan, entry.first).empty();
       };
-      if (std::ranges::none_of(advice, is_unused)) continue;
-      advice.erase(name);
-      RETURN_IF_ERROR(DropIndex(name));
+      if (std::ranges::any_of(extended_advice, is_unused)) {
+        RETURN_IF_ERROR(DropIndexes(names));
+      } else {
+        advice = std::move(extended_advice);
+      }
     }
     return {};
   }
 
  private:
-  struct Candidate {
-    IndexTerms terms;
-    double remaining_page_share = 1;
+  // The result of planning with a candidate set.
+  struct Trial {
+    CandidateSet used_indexes;
+    double remaining_page_share = 0;  // Of the pages that the query now reads of the table.
+    int seek_key_count = 0;
   };
 
   PlanLines ExplainQuery() const { return ExplainQueryPlan(input_.schema_copy, input_.query.sql); }
 
   // Returns the candidates that help, best first.
-  Result<std::vector<Candidate>> RankCandidates() {
-    std::vector<Candidate> candidates;
+  Result<std::vector<Trial>> RankCandidates() {
+    std::vector<Trial> trials;
     ASSIGN_OR_RETURN(columns_, ListTableColumns(input_.schema_copy, reads_.table_name));
-    if (columns_.empty() || reads_.table_name.starts_with("sqlite_")) return candidates;
+    if (columns_.empty() || reads_.table_name.starts_with("sqlite_")) return trials;
     RETURN_IF_ERROR(ReadPresentIndexes());
     ASSIGN_OR_RETURN(
         const std::vector<AccessPattern> patterns,
         ListAccessPatterns(input_.schema_copy, reads_.table_name, columns_, input_.query.sql));
-    for (const AccessPattern& pattern : patterns) {
-      for (IndexTerms& terms : ListCandidateTerms(pattern, columns_)) {
-        if (IsPrefixOfPresentIndex(terms)) continue;
-        ASSIGN_OR_RETURN(const double share, EstimateRemainingShare(terms, pattern));
-        if (share > kMaxRemainingPageShare) continue;
-        candidates.push_back({std::move(terms), std::max(share, kNegligiblePageShare)});
+    for (CandidateSet& indexes : ListCandidateSets(patterns, columns_)) {
+      std::erase_if(indexes,
+                    [&](const auto& index) { return IsPrefixOfPresentIndex(index.terms); });
+      ASSIGN_OR_RETURN(Trial trial, TryIndexes(indexes));
+      if (!trial.used_indexes.empty() && trial.remaining_page_share <= kMaxRemainingPageShare) {
+        trials.push_back(std::move(trial));
       }
     }
-    std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-      return std::pair(candidate.remaining_page_share, candidate.terms.size());
+    std::ranges::stable_sort(trials, {}, [](const Trial& trial) {
+      size_t term_count = 0;
+      for (const CandidateIndex& index : trial.used_indexes) term_count += index.terms.size();
+      return std::tuple(std::max(trial.remaining_page_share, kNegligiblePageShare),
+                        -trial.seek_key_count, term_count);
     });
-    return candidates;
+    return trials;
   }
 
   Status ReadPresentIndexes() {
@@ -188,27 +166,40 @@ class TableAdvisor {
     });
   }
 
-  // Returns the pages that the query would read of the table with the index, divided by those now.
-  Result<double> EstimateRemainingShare(const IndexTerms& terms, const AccessPattern& pattern) {
-    ASSIGN_OR_RETURN(const std::string name, CreateIndex(terms));
+  Result<Trial> TryIndexes(const CandidateSet& indexes) const {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, CreateIndexes(indexes));
     const PlanLines plan = ExplainQuery();
-    RETURN_IF_ERROR(DropIndex(name));
-    const std::string lines = FindIndexLines(plan, name);
-    if (lines.empty()) return 1.0;
-    IndexUse use{.terms = terms,
+    RETURN_IF_ERROR(DropIndexes(names));
+    Trial trial;
+    for (size_t index = 0; index < names.size(); ++index) {
+      const std::string lines = FindIndexLines(plan, names[index]);
+      if (lines.empty()) continue;
+      const IndexUse use = DescribeUse(indexes[index], plan, lines);
+      ASSIGN_OR_RETURN(const IndexEstimate estimate,
+                       EstimateIndexUse(input_.source, input_.page_size, reads_, columns_, use));
+      if (estimate.entry_bytes > kMaxIndexEntryBytes) return Trial();
+      trial.used_indexes.push_back(indexes[index]);
+      trial.remaining_page_share += estimate.page_count / reads_.page_count;
+      trial.seek_key_count += static_cast<int>(use.new_constraints.size());
+    }
+    return trial;
+  }
+
+  // `lines` are those of `plan` that use `index`.
+  IndexUse DescribeUse(const CandidateIndex& index, const PlanLines& plan,
+                       const std::string& lines) const {
+    IndexUse use{.terms = index.terms,
                  .is_covering = lines.find(" USING INDEX ") == std::string::npos,
                  .stops_at_limit =
                      CountSorts(plan) < CountSorts(present_plan_) && HasReachedLimit(input_.query),
                  .result_row_count = input_.query.result_row_count};
-    for (const ColumnConstraint& constraint : pattern.constraints) {
+    for (const ColumnConstraint& constraint : index.constraints) {
       const std::string& column_name = columns_[constraint.term.column_index].name;
       if (!HasSeekKey(lines, column_name)) continue;
       const bool is_old = HasSeekKey(present_index_lines_, column_name);
       (is_old ? use.old_constraints : use.new_constraints).push_back(constraint);
     }
-    ASSIGN_OR_RETURN(const IndexEstimate estimate,
-                     EstimateIndexUse(input_.source, input_.page_size, reads_, columns_, use));
-    return estimate.entry_bytes > kMaxIndexEntryBytes ? 1 : estimate.page_count / reads_.page_count;
+    return use;
   }
 
   // Returns a name that the schema does not have.
@@ -242,15 +233,22 @@ class TableAdvisor {
                        fmt::join(definitions, ", "));
   }
 
-  // Returns the name of the new index in the schema copy.
-  Result<std::string> CreateIndex(const IndexTerms& terms) const {
-    ASSIGN_OR_RETURN(std::string name, ChooseIndexName(terms));
-    RETURN_IF_ERROR(QueryTextRows(input_.schema_copy, FormatCreateIndex(name, terms)));
-    return name;
+  // Returns the names of the new indexes in the schema copy.
+  Result<std::vector<std::string>> CreateIndexes(const CandidateSet& indexes) const {
+    std::vector<std::string> names;
+    for (const CandidateIndex& index : indexes) {
+      ASSIGN_OR_RETURN(names.emplace_back(), ChooseIndexName(index.terms));
+      RETURN_IF_ERROR(
+          QueryTextRows(input_.schema_copy, FormatCreateIndex(names.back(), index.terms)));
+    }
+    return names;
   }
 
-  Status DropIndex(const std::string& name) const {
-    return QueryTextRows(input_.schema_copy, "DROP INDEX " + name).status();
+  Status DropIndexes(const std::vector<std::string>& names) const {
+    for (const std::string& name : names) {
+      RETURN_IF_ERROR(QueryTextRows(input_.schema_copy, "DROP INDEX " + name));
+    }
+    return {};
   }
 
   const AdvisorInput& input_;
@@ -262,8 +260,7 @@ class TableAdvisor {
 };
 
 Status AdviseTables(PageSource& pages, const ObservedQuery& query,
-                    const std::vector<TableReads>& tables,
-                    std::map<std::string, std::string>& advice) {
+                    const std::vector<TableReads>& tables, AdviceByName& advice) {
   ASSIGN_OR_RETURN(const SqliteHandle source, OpenPageSourceConnection(pages));
   ASSIGN_OR_RETURN(const SqliteHandle schema_copy, CopySchema(source.get()));
   const AdvisorInput input{query, source.get(), schema_copy.get(), pages.GetPageSize()};
@@ -282,7 +279,7 @@ Result<std::vector<std::string>> AdviseIndexes(PageSource& pages, const Observed
   if (query.read_pages.size() < min_page_count) return statements;
   ASSIGN_OR_RETURN(const std::vector<TableReads> tables,
                    ListTableReads(pages, query.read_pages, min_page_count));
-  std::map<std::string, std::string> advice;
+  AdviceByName advice;
   Status status;
   RETURN_IF_ERROR(RunWithSqliteCpuLimit(
       kMaxSchemaCpuTime, [&] { status = AdviseTables(pages, query, tables, advice); }));

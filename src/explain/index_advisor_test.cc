@@ -95,6 +95,11 @@ TEST_F(IndexAdvisorTest, ExtendsAnUnselectiveIndex) {
               ElementsAre(EndsWith(R"(("is_lent", "shelf");)")));
 }
 
+TEST_F(IndexAdvisorTest, IndexesEachBranchOfAnOr) {
+  EXPECT_THAT(ApplyAdvice("SELECT * FROM book WHERE code = 'c5' OR price = 3"),
+              ElementsAre(EndsWith(R"(("code");)"), EndsWith(R"(("price");)")));
+}
+
 TEST_F(IndexAdvisorTest, FollowsViewsJoinsAndSubqueries) {
   RunSql(R"(CREATE TABLE loan(id INTEGER PRIMARY KEY, code TEXT); INSERT INTO loan VALUES(1, 'c9');
             CREATE VIRTUAL TABLE search USING fts5(text);

@@ -7,7 +7,7 @@ namespace coldpage {
 
 // How a plan uses an index that does not exist yet.
 struct IndexUse {
-  std::vector<IndexTerm> terms;
+  IndexTerms terms;
   std::vector<ColumnConstraint> new_constraints;  // The present plan does not seek by these.
   std::vector<ColumnConstraint> old_constraints;  // Both plans seek by these.
   bool is_covering = false;
