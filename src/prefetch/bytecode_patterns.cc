@@ -77,6 +77,32 @@ std::pair<int, int> FindLoopEndKey(const Routine& routine, const Instruction& ne
   return is_rowid_test ? std::pair(second.p1, 1) : std::pair(0, 0);
 }
 
+int FindAbortFlag(const Routine& routine, const Instruction& limit) {
+  if (limit.p2 < 0 || limit.p2 + 1 >= std::ssize(routine.instructions)) return 0;
+  const Instruction& target = routine.instructions[limit.p2];
+  const bool sets_flag = target.opcode == kInteger && target.p1 == 1 && &target < &limit &&
+                         routine.instructions[limit.p2 + 1].opcode == kReturn;
+  return sets_flag ? target.p2 : 0;
+}
+
+// SQLite's pushOntoSorter emits "IfNot, Move" before the IfNotZero if a prefix of the key is
+// sorted, and "Last, IdxLE" after it. That IdxLE skips either the insertion or the rest of a loop.
+SorterExit FindSorterExit(const Routine& routine, int address) {
+  const std::vector<Instruction>& instructions = routine.instructions;
+  if (address < 2 || address + 2 >= std::ssize(instructions)) return {};
+  const Instruction& counter = instructions[address];
+  const Instruction& end_test = instructions[address - 2];
+  if (end_test.opcode == kIfNot && end_test.p1 == counter.p1) return {end_test.p2};
+  const Instruction& key_test = instructions[address + 2];
+  if (key_test.opcode != kIdxLE || key_test.p2 <= address ||
+      key_test.p2 > std::ssize(instructions)) {
+    return {};
+  }
+  const Opcode skipped = instructions[key_test.p2 - 1].opcode;
+  const bool leaves_loop = (skipped == kNext || skipped == kPrev) && !counter.loop_cursors.empty();
+  return leaves_loop ? SorterExit{key_test.p2, true} : SorterExit{};
+}
+
 // The key of a unique index omits the rowid, but its columns are read from the row just before.
 int FindRowCursor(const Routine& routine, int address) {
   for (int earlier = address - 1; earlier >= std::max(0, address - kMaxExpressionLength);

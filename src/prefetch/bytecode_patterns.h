@@ -24,6 +24,17 @@ PageNumber GetOpenedRootPage(const Instruction& open);
 // Next or Prev. The length is zero if the loop has no such key.
 std::pair<int, int> FindLoopEndKey(const Routine& routine, const Instruction& next);
 
+// Returns the register through which the DecrJumpZero `limit` ends a GROUP BY, or zero.
+int FindAbortFlag(const Routine& routine, const Instruction& limit);
+
+// How a full top-N sorter leaves a loop whose rows arrive partly sorted.
+struct SorterExit {
+  int address = 0;  // Zero if it never does.
+  bool leaves_inner_loop_only = false;
+};
+// `address` is that of the sorter's IfNotZero.
+SorterExit FindSorterExit(const Routine& routine, int address);
+
 // Sets Instruction::guards_seek.
 void ResolveSeekGuards(Routine& routine);
 // Returns the cursor of the table row whose index entry the IdxDelete at `address` removes.

@@ -66,6 +66,7 @@ class Cursor {
   double row_count = 1;
   bool is_row_uncertain = false;  // It may not be one of the rows that SQLite sees.
   uint64_t loop_start_step = 0;   // The view's step count at the start of the running loop.
+  double loop_start_probability = 0;
   uint64_t loop_iteration_count = 1;
   double uncertain_row_probability = 0.5;
   // Of a top-N sorter: the rows that it kept beyond N, because their order is not known.

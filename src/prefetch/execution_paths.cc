@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "prefetch/bytecode_patterns.h"
+
 namespace coldpage {
 namespace {
 
@@ -14,6 +16,17 @@ ExecutionPaths::ExecutionPaths(const Routine& routine) : saved_masks_(routine.re
   unassigned.is_assigned = false;
   registers_.assign(routine.register_count, unassigned);
   for (const int index : routine.shared_registers) saved_masks_[index] = ~PathMask{0};
+  for (const Instruction& instruction : routine.instructions) {
+    if (instruction.opcode != Opcode::kDecrJumpZero) continue;
+    if (const int flag = FindAbortFlag(routine, instruction)) saved_masks_[flag] = ~PathMask{0};
+  }
+}
+
+bool ExecutionPaths::IsCurrentCertain() const {
+  for (PathMask mask = waiting_mask_; mask != 0; mask &= mask - 1) {
+    if (waiting_[std::countr_zero(mask)].probability > 0) return false;
+  }
+  return true;
 }
 
 std::vector<Location> ExecutionPaths::ListLocations() const {

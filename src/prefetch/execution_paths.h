@@ -34,15 +34,22 @@ class ExecutionPaths {
 
   ExecutionPath& GetCurrent() { return current_; }
   bool HasWaitingPaths() const { return waiting_mask_ != 0; }
+  // Returns whether every waiting path is unexpected.
+  bool IsCurrentCertain() const;
   // Returns the locations of all paths, the current one first.
   std::vector<Location> ListLocations() const;
 
   // The registers of the current path.
   Key GetRegisters() const { return registers_; }
+  bool IsRegisterShared(int index) const { return saved_masks_[index] == ~PathMask{0}; }
   // The result must not be written after a call that forks or switches paths.
   Register& GetMutableRegister(int index) {
     if ((waiting_mask_ & ~saved_masks_[index]) != 0) SaveRegister(index);
     return registers_[index];
+  }
+  // Most columns are unknown in every row, and then need no copy and no merge.
+  void SetRegister(int index, const Register& value) {
+    if (!value.IsSameUnknown(registers_[index])) GetMutableRegister(index) = value;
   }
   // Returns how many registers were merged or exchanged since the last call.
   size_t TakeCopiedRegisterCount() { return std::exchange(copied_register_count_, 0); }

@@ -73,8 +73,7 @@ void Interpreter::ExecuteStep() {
   }
 }
 
-PlanCosts Interpreter::EstimateCosts(const Instruction* limit) {
-  const bool is_unfilled = limit != nullptr && frame_->limits[limit->p1].certain_row_count == 0;
+PlanCosts Interpreter::EstimateCosts(const Instruction* limit, bool is_unfilled) {
   const uint64_t step_count = view_.GetStepCount();
   RemainingWork work = EstimateRemainingWork(program_, frames_, view_, step_count - first_step_,
                                              is_unfilled ? limit : nullptr);
@@ -216,6 +215,10 @@ void Interpreter::ExecuteComparison(const Instruction& instruction) {
   if ((left.IsNull() || right.IsNull()) && (instruction.p5 & kNullEqualityFlag) == 0) {
     last_order_ = std::partial_ordering::greater;
     return JumpIf(ToTruth((instruction.p5 & kJumpIfNullFlag) != 0), instruction.p2);
+  }
+  if ((instruction.p5 & kNullEqualityFlag) != 0 && left.HasSameOrigin(right)) {
+    last_order_ = std::partial_ordering::equivalent;
+    return JumpIf(TestOrder(instruction.opcode, last_order_), instruction.p2);
   }
   const bool is_nullable = left.is_nullable || right.is_nullable;
   if (left.HasBytes() || right.HasBytes()) {

@@ -34,8 +34,8 @@ class Interpreter {
   // Returns true when the program has ended.
   bool Run(uint64_t max_step_count, size_t max_new_page_count);
   // Extrapolates from the last Run. Requires that the program has not ended. `limit` is the LIMIT
-  // instruction, if any, whose loop would otherwise end now.
-  PlanCosts EstimateCosts(const Instruction* limit = nullptr);
+  // instruction, if any, whose loop would otherwise end now. With `is_unfilled` it never fills.
+  PlanCosts EstimateCosts(const Instruction* limit = nullptr, bool is_unfilled = false);
 
  private:
   struct RunStatistics {
@@ -65,13 +65,20 @@ class Interpreter {
   void ExecuteCounter(const Instruction& instruction);
   void ExecuteOffset(const Instruction& instruction, Register& counter);
   void ExecuteLimit(const Instruction& instruction, Register& counter);
+  void ExecuteSorterLimit(const Instruction& instruction, Register& counter);
+  LimitProgress& GetLimitProgress(int counter_register);
+  // Jumps to `target` on all paths that wait before it.
+  void LeaveLoops(int target);
   // Returns the product of the row counts of the loops around `instruction`.
   double GetLoopRowCount(const Instruction& instruction);
   // Returns whether SQLite is known to reach `instruction` with the current rows of its loops.
   bool IsRowCertain(const Instruction& instruction);
   // Returns whether to follow the loops of a LIMIT that may already be filled. Ends the program if
   // it predicts all pages that the program can reach.
-  bool ShouldLookAhead(const Instruction& instruction, const LimitProgress& limit);
+  bool ShouldLookAhead(const Instruction& instruction, const LimitProgress& limit,
+                       double missing_row_count);
+  // Returns whether to run another iteration of the loop of `next`. Can end the program too.
+  bool ShouldAdvance(const Instruction& next, const Cursor& cursor);
 
   // interpreter_values.cc
   void ExecuteValue(const Instruction& instruction);

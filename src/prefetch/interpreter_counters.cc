@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "prefetch/bytecode_patterns.h"
 #include "prefetch/interpreter.h"
 
 namespace coldpage {
@@ -10,7 +11,6 @@ namespace {
 
 // Several outer joins have exponentially many combinations of null rows.
 constexpr int kMaxNestedNullRowCount = 256;
-constexpr double kCertainProbability = 1 - 1e-9;
 constexpr double kMaxSearchProbability = 16 * kMatchProbability;  // Of several joined by OR.
 
 // A counter keeps the fraction of a row that it has counted in `real`.
@@ -23,6 +23,14 @@ void Decrement(Register& counter, double row_count) {
 
 }  // namespace
 
+void LimitProgress::AddUncertainRows(double row_count, double probability) {
+  // An unexpected path repeats a row that was counted, unless no expected path yields rows.
+  const bool is_repeated = probability == 0 && (has_probable_row || certain_row_count > 0);
+  if (row_count > 0 && !is_repeated) uncertain_row_count += std::max(row_count, 1.0);
+  has_probable_row = has_probable_row || probability > 0;
+  is_search = is_search && certain_row_count == 0 && probability <= kMaxSearchProbability;
+}
+
 double Interpreter::GetLoopRowCount(const Instruction& instruction) {
   double row_count = 1;
   for (const int cursor_number : instruction.loop_cursors) {
@@ -33,7 +41,7 @@ double Interpreter::GetLoopRowCount(const Instruction& instruction) {
 }
 
 bool Interpreter::IsRowCertain(const Instruction& instruction) {
-  return GetPath().probability >= kCertainProbability &&
+  return frame_->paths.IsCurrentCertain() &&
          std::ranges::all_of(instruction.loop_cursors, [&](int cursor_number) {
            const Cursor* cursor = frame_->cursors[cursor_number].get();
            return cursor == nullptr || cursor->is_null_row || cursor->row_count >= 1;
@@ -43,19 +51,18 @@ bool Interpreter::IsRowCertain(const Instruction& instruction) {
 void Interpreter::ExecuteCounter(const Instruction& instruction) {
   Register& counter = GetMutableRegister(instruction.p1);
   const int target = instruction.p2;
+  const bool is_counting = counter.IsInteger() && counter.integer > 0;
   if (instruction.opcode == Opcode::kIfPos && instruction.p3 == 0) {
+    // The abort flag of a GROUP BY.
+    if (is_counting && frame_->paths.IsRegisterShared(instruction.p1)) return LeaveLoops(target);
     // Usually the flag that an outer join found a row. It is expected to be set.
     if (counter.IsInteger()) return JumpIf(ToTruth(counter.integer > 0), target);
     const bool skips_null_row =
         GetPath().probability == 0 && ++nested_null_row_count_ > kMaxNestedNullRowCount;
     return JumpIf(skips_null_row ? Truth::kTrue : Truth::kUnknown, target, 1);
   }
-  const bool is_counting = counter.IsInteger() && counter.integer > 0;
   if (instruction.opcode == Opcode::kIfNotZero) {
-    // A row that may not exist must not displace another from a top-N sorter.
-    if (!IsRowCertain(instruction)) return JumpIf(Truth::kTrue, target);
-    JumpIf(ToTruth(!counter.IsInteger() || counter.integer != 0), target);
-    if (is_counting) Decrement(counter, GetLoopRowCount(instruction));
+    ExecuteSorterLimit(instruction, counter);
   } else if (is_counting && instruction.opcode == Opcode::kIfPos) {
     ExecuteOffset(instruction, counter);
   } else if (is_counting) {
@@ -78,9 +85,7 @@ void Interpreter::ExecuteOffset(const Instruction& instruction, Register& counte
 }
 
 void Interpreter::ExecuteLimit(const Instruction& instruction, Register& counter) {
-  LimitProgress& limit = frame_->limits[instruction.p1];
-  if (!std::exchange(counter.has_counted_row, true)) limit = {};
-  const double probability = GetPath().probability;
+  LimitProgress& limit = GetLimitProgress(instruction.p1);
   const double row_count = GetLoopRowCount(instruction);
   const bool can_be_last = counter.integer == 1;
   if (IsRowCertain(instruction)) {
@@ -88,32 +93,78 @@ void Interpreter::ExecuteLimit(const Instruction& instruction, Register& counter
     uncounted_row_count_ -= repaid_count;
     limit.certain_row_count += row_count;
     Decrement(counter, row_count - repaid_count);
-  } else if (row_count > 0 && (probability > 0 || !limit.has_probable_row)) {
-    // An unexpected path repeats a row that was counted, unless no expected path yields rows.
-    limit.uncertain_row_count += std::max(row_count, 1.0);
+  } else {
+    limit.AddUncertainRows(row_count, GetPath().probability);
   }
-  limit.has_probable_row = limit.has_probable_row || probability > 0;
-  limit.is_search = limit.is_search && probability <= kMaxSearchProbability;
   if (counter.integer > 0 && limit.uncertain_row_count > 0 &&
-      !ShouldLookAhead(instruction, limit)) {
+      !ShouldLookAhead(instruction, limit,
+                       static_cast<double>(counter.integer) + uncounted_row_count_)) {
     counter.integer = 0;
   }
-  if (frame_ == nullptr) return;
-  if (counter.integer > 0)
-    return JumpIf(can_be_last ? Truth::kUnknown : Truth::kFalse, instruction.p2, 0);
-  frame_->paths.AbsorbPathsBefore(instruction.p2);
-  JumpIf(Truth::kTrue, instruction.p2);
+  if (counter.integer == 0) return LeaveLoops(instruction.p2);
+  // The result of a subquery can be that of this row. An abort flag would end all paths.
+  if (can_be_last && FindAbortFlag(frame_->routine, instruction) == 0) {
+    JumpIf(Truth::kUnknown, instruction.p2, 0);
+  }
 }
 
-bool Interpreter::ShouldLookAhead(const Instruction& instruction, const LimitProgress& limit) {
+void Interpreter::ExecuteSorterLimit(const Instruction& instruction, Register& counter) {
+  if (!counter.IsInteger() || counter.integer < 0) return JumpIf(Truth::kTrue, instruction.p2);
+  LimitProgress& limit = GetLimitProgress(instruction.p1);
+  const double row_count = GetLoopRowCount(instruction);
+  if (IsRowCertain(instruction)) {
+    JumpIf(ToTruth(counter.integer != 0), instruction.p2);
+    limit.certain_row_count += std::min(row_count, static_cast<double>(counter.integer));
+    return Decrement(counter, row_count);
+  }
+  const SorterExit exit = FindSorterExit(frame_->routine, GetPath().address - 1);
+  // A row that may not exist must not displace another.
+  JumpIf(Truth::kTrue, instruction.p2);
+  if (exit.address == 0) return;
+  limit.AddUncertainRows(row_count, GetPath().probability);
+  auto missing_row_count = static_cast<double>(std::max<int64_t>(counter.integer, 1));
+  if (exit.leaves_inner_loop_only) {
+    // Each run of the inner loop can replace all rows of the sorter.
+    missing_row_count += limit.certain_row_count;
+    const uint64_t iteration_count =
+        GetCursor(instruction.loop_cursors.back()).loop_iteration_count;
+    limit.uncertain_row_count =
+        std::min(limit.uncertain_row_count, static_cast<double>(iteration_count));
+  }
+  if (!ShouldLookAhead(instruction, limit, missing_row_count)) LeaveLoops(exit.address);
+}
+
+LimitProgress& Interpreter::GetLimitProgress(int counter_register) {
+  LimitProgress& limit = frame_->limits[counter_register];
+  if (!std::exchange(GetMutableRegister(counter_register).has_counted_row, true)) limit = {};
+  return limit;
+}
+
+void Interpreter::LeaveLoops(int target) {
+  if (frame_ == nullptr) return;
+  frame_->paths.AbsorbPathsBefore(target);
+  JumpIf(Truth::kTrue, target);
+}
+
+// Semi-joins, min() and max() leave a loop at its first match without a counter. Behind an unknown
+// filter, that shows as a probability that falls with each iteration.
+bool Interpreter::ShouldAdvance(const Instruction& next, const Cursor& cursor) {
+  if (GetPath().probability >= cursor.loop_start_probability / 2 || cursor.is_row_uncertain)
+    return true;
+  return ShouldLookAhead(
+      next,
+      {.uncertain_row_count = static_cast<double>(cursor.loop_iteration_count), .is_search = false},
+      1);
+}
+
+bool Interpreter::ShouldLookAhead(const Instruction& instruction, const LimitProgress& limit,
+                                  double missing_row_count) {
   Lookahead& lookahead = pass_.lookahead;
-  const double missing_row_count =
-      static_cast<double>(GetRegister(instruction.p1).integer) + uncounted_row_count_;
   if (lookahead.ShouldContinue(limit, missing_row_count)) return true;
   if (!costed_limits_.insert(&instruction).second) return false;
   // No row may pass the filter, and only the whole rest of the loop covers that case.
   const Duration max_cost = lookahead.GetMaxCompletionCost(limit, missing_row_count);
-  PlanCosts costs = EstimateCosts(&instruction);
+  PlanCosts costs = EstimateCosts(&instruction, limit.certain_row_count == 0);
   if (costs.EstimateExactCost() < std::min(max_cost, costs.EstimateWholeCost())) {
     lookahead.ReserveCost(max_cost);
     return true;

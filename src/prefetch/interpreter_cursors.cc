@@ -53,14 +53,15 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
   switch (opcode) {
     case kColumn:
     case kVColumn:
-      GetMutableRegister(p3) = ReadColumn(instruction);
+      frame_->paths.SetRegister(p3, ReadColumn(instruction));
       break;
     case kRowid:
       GetMutableRegister(p2) = instruction.is_relevant ? ReadRowid(p1) : Register::CreateUnknown(1);
       break;
     case kNext:
     case kPrev:
-      if (cursor.is_null_row || cursor.Advance(opcode == kPrev) == Truth::kFalse) break;
+      if (cursor.is_null_row || !ShouldAdvance(instruction, cursor)) break;
+      if (cursor.Advance(opcode == kPrev) == Truth::kFalse) break;
       ++cursor.loop_iteration_count;
       if (cursor.is_row_uncertain) {
         JumpIf(Truth::kUnknown, GetPath().address - 1, 1 - cursor.uncertain_row_probability);
@@ -134,6 +135,7 @@ void Interpreter::StartLoop(const Instruction& instruction, Truth has_row) {
   Cursor& cursor = *frame_->cursors[instruction.p1];
   cursor.loop_start_step = view_.GetStepCount();
   cursor.loop_iteration_count = 1;
+  cursor.loop_start_probability = GetPath().probability;
   if (instruction.p2 != 0) JumpIf(Negate(has_row), instruction.p2, 0);
   if (has_row != Truth::kFalse && cursor.is_row_uncertain && instruction.loop_end != 0 &&
       instruction.p2 != 0) {

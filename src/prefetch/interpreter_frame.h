@@ -16,6 +16,8 @@ struct LimitProgress {
   double uncertain_row_count = 0;  // They have passed a filter whose result is not known.
   bool has_probable_row = false;
   bool is_search = true;  // Each of those filters is an equality or pattern test.
+
+  void AddUncertainRows(double row_count, double probability);
 };
 
 // The interpreter's state for the main program, or for one call of a trigger.

@@ -47,12 +47,12 @@ ResidentPage PageView::LoadPage(PageNumber page_number) {
 
 const BtreePage* PageView::FindPage(PageNumber page_number) {
   const auto [entry, is_new] = pages_.try_emplace(page_number);
-  ResidentPage& resident = entry->second;
   if (is_new) {
-    resident = LoadPage(page_number);
-    memory_bytes_ += sizeof(ResidentPage) + resident.image.size();
+    ResidentPage resident = LoadPage(page_number);
+    memory_bytes_ += kPredictedPageBytes + resident.image.size();
+    if (resident.page) entry->second = std::make_unique<ResidentPage>(std::move(resident));
   }
-  return resident.page ? &*resident.page : nullptr;
+  return entry->second ? &*entry->second->page : nullptr;
 }
 
 const BtreePage* PageView::FindLeaf(PageNumber page_number, ResidentPage& buffer) {

@@ -148,7 +148,7 @@ class PageView {
   PageViewOptions options_;
   ValueContext values_;
   std::unique_ptr<JoinIndexReader> join_index_;
-  std::unordered_map<PageNumber, ResidentPage> pages_;
+  boost::unordered_flat_map<PageNumber, std::unique_ptr<ResidentPage>> pages_;  // Null if absent.
   boost::unordered_flat_map<PageNumber, LeafSummary*> summaries_;
   std::unordered_map<PageNumber, std::string> payloads_;  // By first overflow page.
   boost::unordered_flat_map<PageNumber, int> tree_heights_;

@@ -6,7 +6,7 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kNominalStepTime = std::chrono::nanoseconds(20);
+constexpr Duration kNominalStepTime = std::chrono::nanoseconds(35);
 // Nested loops can extrapolate to any number. This keeps the results in range.
 constexpr double kMaxEstimatedStepCount = 1e11;
 
@@ -94,7 +94,9 @@ bool PlanCosts::PredictCheaperRanges() {
       model_.EstimateRoundTime() + EstimateCost(probable_size_) +
       EstimateStepCost(model_, 2 * work_.step_count * probable_step_share_);
   if (view_.GetOptions().may_defer_reads && !view_.DefersReads() &&
-      deferred_cost < std::min(EstimateWholeCost(), EstimateExactCost())) {
+      deferred_cost < std::min(EstimateWholeCost(), EstimateExactCost()) &&
+      // Otherwise the next pass would know no more than this one.
+      std::ranges::count(view_.GetAbsentPages(), 1.0F, &PredictedPage::probability) > 0) {
     view_.DeferUncertainReads();
     return false;
   }

@@ -26,6 +26,7 @@ inline Truth Negate(Truth truth) {
 // A value that is exact, a prefix or unknown. Trivially copyable: it owns no memory.
 struct Register : Value {
   // kUnknown: inclusive integer bounds if `is_bounded`, with the lower one in `integer`.
+  // Without bounds, `max_integer` is zero or identifies the cell and column that it was read from.
   int64_t max_integer = 0;
   // The output of MakeRecord, with `integer` fields. Its type is kUnknown.
   const Register* fields = nullptr;
@@ -47,6 +48,19 @@ struct Register : Value {
   bool IsNull() const { return type == ValueType::kNull; }
   bool IsInteger() const { return type == ValueType::kInteger; }
   bool IsUnknown() const { return type == ValueType::kUnknown; }
+  // Returns whether both are unknown, and nothing tells them apart.
+  bool IsSameUnknown(const Register& other) const {
+    const auto is_plain = [](const Register& value) {
+      return value.IsUnknown() && value.is_assigned && !value.is_bounded && !value.is_nullable &&
+             value.fields == nullptr && value.virtual_cursor < 0;
+    };
+    return is_plain(*this) && is_plain(other) && round_count == other.round_count &&
+           max_integer == other.max_integer;
+  }
+  // Returns whether both are unknown and were read from the same column of the same row.
+  bool HasSameOrigin(const Register& other) const {
+    return max_integer != 0 && IsSameUnknown(other);
+  }
   std::span<const Register> GetFields() const {
     return {fields, fields == nullptr ? 0 : static_cast<size_t>(integer)};
   }

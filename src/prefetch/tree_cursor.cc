@@ -47,6 +47,14 @@ Register ReadPayloadColumn(std::string_view payload, int column) {
   return ReadRecordColumn(payload, column).value_or(Value{.is_missing = true});
 }
 
+// Returns whether the leaf has every rowid within its bounds, `rowid` among them.
+bool HasConsecutiveRowids(const LeafAddress& leaf, size_t cell_count, const Register& rowid) {
+  return rowid.IsInteger() && leaf.min_rowid <= rowid.integer && rowid.integer <= leaf.max_rowid &&
+         cell_count > 0 &&
+         static_cast<uint64_t>(leaf.max_rowid) - static_cast<uint64_t>(leaf.min_rowid) ==
+             cell_count - 1;
+}
+
 bool HasOverflowCell(const BtreePage& page) {
   for (size_t index = 0; index < page.GetCellCount(); ++index) {
     const std::optional<Cell> cell = page.GetCell(index);
@@ -182,7 +190,9 @@ Truth TreeCursor::SeekInLeaf(const SeekRequest& request) {
   }
   const bool is_after_equal = request.is_backward == request.is_inclusive;
   size_t index = request.is_backward ? cell_count_ : 0;
-  if (!key_.empty()) {
+  if (!key_.empty() && IsTable() && HasConsecutiveRowids(path_.GetLeaf(), cell_count_, key_[0])) {
+    index = key_[0].integer - path_.GetLeaf().min_rowid + (is_after_equal ? 1 : 0);
+  } else if (!key_.empty()) {
     index = FindPartitionPoint(cell_count_, [&](size_t middle) {
       view_.AddSteps(1);
       cell_index_ = middle;
@@ -398,6 +408,15 @@ Register TreeCursor::ReadCellColumn(const Cell& cell, int column) {
   return payload.empty() ? value : ReadPayloadColumn(payload, column);
 }
 
+Register TreeCursor::ReadSummaryColumn(int column) {
+  Register value = summary_->GetColumn(cell_index_, column);
+  if (value.IsUnknown()) {
+    value.max_integer = static_cast<int64_t>(uint64_t{path_.GetLeaf().leaf_page} << 32 |
+                                             cell_index_ << 16 | static_cast<uint16_t>(column));
+  }
+  return value;
+}
+
 Register TreeCursor::ReadColumn(int column) {
   const int key_index = IsTable() ? (column == kRowidColumn ? 0 : -1) : column;
   if (is_key_known_ && key_index >= 0 && static_cast<size_t>(key_index) < key_.size()) {
@@ -405,7 +424,7 @@ Register TreeCursor::ReadColumn(int column) {
   }
   switch (position_) {
     case Position::kCell: {
-      if (summary_ != nullptr) return summary_->GetColumn(cell_index_, column);
+      if (summary_ != nullptr) return ReadSummaryColumn(column);
       const std::optional<Cell> cell = page_->GetCell(cell_index_);
       if (!cell) return Register::CreateUnknown(1);
       if (IsTable() && column == kRowidColumn) return Value::CreateInteger(cell->rowid);

@@ -70,6 +70,7 @@ class TreeCursor : public Cursor {
   void CheckRangeStart();
   double EstimateLeafRowCount() const;
   Register ReadCellColumn(const Cell& cell, int column);
+  Register ReadSummaryColumn(int column);
   Register ReadOpaqueColumn(int column) const;
 
   // tree_cursor_writes.cc

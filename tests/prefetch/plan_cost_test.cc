@@ -80,6 +80,35 @@ TEST(PlanCostTest, LookaheadGrowsGeometricallyIfTheRangeCostsMoreThanARound) {
   EXPECT_LE(unfilled.round_count, 5) << unfilled;
 }
 
+TEST(PlanCostTest, LookaheadEndsEveryKindOfLoopThatSqliteLeavesEarly) {
+  for (const char* sql :
+       {"SELECT id FROM readings WHERE length(data) > 5 ORDER BY sensor_id DESC, data LIMIT 10",
+        "SELECT id FROM readings WHERE length(data) > 5 GROUP BY sensor_id LIMIT 10",
+        "SELECT id FROM sensors WHERE site IN (1, 2) AND length(memo) > 5 ORDER BY id LIMIT 10",
+        "SELECT min(id) FROM readings WHERE length(data) > 5",
+        "SELECT memo FROM sensors WHERE id = 9 AND EXISTS (SELECT 1 FROM readings WHERE "
+        "length(data) > site)"}) {
+    const ReplayResult result = GetSensorDatabase().Replay({{sql}}, kSlowLinkOptions);
+    EXPECT_EQ(result.round_count, 2) << sql << ": " << result;
+    EXPECT_LT(result.requested_page_count, 100U) << sql << ": " << result;
+  }
+}
+
+TEST(PlanCostTest, LimitEndsAGroupByWhoseKeysAreUnknown) {
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT max(data) FROM readings GROUP BY id LIMIT 5"}}, {{.uses_join_index = false}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_LT(result.requested_page_count, 1000U) << result;
+}
+
+TEST(PlanCostTest, DistinctDoesNotCountARepeatedRowOfUnknownValues) {
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT DISTINCT s.id, memo FROM sensors s CROSS JOIN readings r "
+        "ON r.id BETWEEN s.id * 200 AND s.id * 200 + 50 ORDER BY s.id LIMIT 20"}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_GE(result.GetPrecision(), 0.9) << result;
+}
+
 TEST(PlanCostTest, DefersAnExpensiveJoinBehindAnUnknownFilterOrSortKey) {
   for (const char* source : {"WHERE serial = 'serial no 17777'", "ORDER BY memo DESC LIMIT 5"}) {
     const ReplayResult result =
