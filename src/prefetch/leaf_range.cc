@@ -18,7 +18,7 @@ void AddPageSize(PageView& view, PageNumber page_number, RangeSize& size) {
   if (view.GetPredictedPages().contains(page_number) || snapshot.IsPageRequested(page_number))
     return;
   ++size.page_count;
-  size.byte_count += static_cast<double>(view.EstimateStoredBytes(page_number));
+  size.byte_count += static_cast<double>(snapshot.GetView().EstimateStoredBytes({&page_number, 1}));
 }
 
 // The first page of an overflow chain stands for the others.

@@ -45,7 +45,7 @@ void Lookahead::UpdateCost(bool is_speculative) {
     const auto frame = content.FindFrame(page.page_number);
     if (!frame.ok() || !frame->has_value()) continue;
     extents_.emplace((*frame)->object_identity, (*frame)->offset / kExtentBytes);
-    byte_count_ += view_.EstimateStoredBytes(page.page_number);
+    byte_count_ += content.EstimateStoredBytes({&page.page_number, 1});
   }
   // SQLite does not wait for a request that it does not need, so its latency costs nothing.
   const CostModel& model = view_.GetCostModel();

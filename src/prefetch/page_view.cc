@@ -26,11 +26,6 @@ PageView::PageView(Snapshot& snapshot, const DatabaseHeader& header, const PageV
       values_(header.encoding),
       join_index_(snapshot.OpenJoinIndex()) {}
 
-uint64_t PageView::EstimateStoredBytes(PageNumber page_number) const {
-  return snapshot_.EstimateFetchBytes({&page_number, 1}) /
-         std::max<uint64_t>(8 * kKiB / header_.page_size, 1);
-}
-
 uint64_t PageView::GetMaxRoundBytes() const {
   return static_cast<uint64_t>(static_cast<double>(snapshot_.GetMaxPrefetchBytes()) *
                                std::max(GetCostModel().GetInputs().spare_fraction, kMinCacheShare));
@@ -84,10 +79,10 @@ LeafSummary* PageView::FindLeafSummary(const LeafAddress& leaf) {
   const auto [entry, is_new] = summaries_.try_emplace(leaf.leaf_page);
   if (is_new) {
     entry->second = join_index_->FindLeafSummary(leaf);
-    if (entry->second != nullptr) {
-      AddSteps(kPageLoadStepCount);
-      memory_bytes_ += header_.page_size;
-    }
+    // Columns are decoded on demand, so this counts the chunks of the previous leaves.
+    const size_t previous_bytes = std::exchange(
+        join_index_bytes_, std::max(join_index_bytes_, join_index_->GetMemoryBytes()));
+    AddSteps(kPageLoadStepCount + (join_index_bytes_ - previous_bytes) / kBytesPerStep);
   }
   return entry->second;
 }
@@ -140,7 +135,7 @@ void PageView::PredictPage(PageNumber root_page, PageNumber page_number) {
 int PageView::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column) {
   AddSteps(2);
   int covered_column = INT_MAX;
-  if (IsExhausted()) return covered_column;
+  if (IsExhausted() || !join_index_->MayHaveOverflowChains(leaf)) return covered_column;
   for (const OverflowChain& chain : join_index_->FindOverflowChains(leaf, rowid)) {
     if (column < chain.first_column) {
       AddSteps(chain.pages.size() / kDecodedPagesPerStep);

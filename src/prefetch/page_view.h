@@ -61,16 +61,15 @@ class PageView {
   const DatabaseHeader& GetHeader() const { return header_; }
   const PageViewOptions& GetOptions() const { return options_; }
   const CostModel& GetCostModel() const { return options_.cost_model; }
-  uint64_t EstimateStoredBytes(PageNumber page_number) const;
   // Returns the most stored bytes that a round may request at once.
   uint64_t GetMaxRoundBytes() const;
   ValueContext& GetValues() { return values_; }
   JoinIndexReader& GetJoinIndex() { return *join_index_; }
   // A full view is dropped, and the next miss starts another.
   bool IsFull() {
-    is_full_ = is_full_ || IsExhausted() ||
-               memory_bytes_ + values_.GetMemoryBytes() >= kMaxMemoryBytes ||
-               !value_charge_.TryRaiseTo(values_.GetMemoryBytes());
+    const size_t owned_bytes = values_.GetMemoryBytes() + join_index_bytes_;
+    is_full_ = is_full_ || IsExhausted() || memory_bytes_ + owned_bytes >= kMaxMemoryBytes ||
+               !value_charge_.TryRaiseTo(owned_bytes);
     return is_full_;
   }
   // One instruction, or one walk of a malformed tree, can take any number of steps. Such loops end
@@ -161,6 +160,7 @@ class PageView {
   PlannedWrites writes_{AllocationPredictor(*this)};
   size_t overflow_page_count_ = 0;
   size_t memory_bytes_ = 0;
+  size_t join_index_bytes_ = 0;
   uint64_t step_count_ = 0;
   uint64_t max_step_count_ = kMaxStepsPerBatch;
   MemoryCharge value_charge_;  // The pages belong to the shared cache.
