@@ -89,8 +89,8 @@ void PrintClass(const std::string& name, std::span<const ReplayResult> results) 
     total.planning_milliseconds += result.planning_milliseconds;
     if (result.round_count > slowest->round_count) slowest = &result;
     max_milliseconds = std::max(max_milliseconds, result.planning_milliseconds);
-    for (const auto& [section, is_needed] : result.sections) {
-      section_bytes += is_needed && !section.is_embedded ? section.size : 0;
+    for (const SectionUse& use : result.sections) {
+      section_bytes += use.is_needed && !use.section.is_embedded ? use.section.size : 0;
     }
   }
   const auto count = static_cast<double>(results.size());
