@@ -97,3 +97,31 @@ ended too early. This run preceded the last changes to the join index.
   The 3 `shop` reads above 2 rounds were two such aggregates, probably for this reason, and one scan.
 - Updating an indexed column that has no section fetches the whole index: 4.9 MB at 600 MB.
 - A profile of planning on `tracker` at 600 MB (3 ms) is flat, with 14% in zstd. It was left alone.
+
+## A recorded application: Redmine
+
+Generated applications contain only the SQL that their author thought of. Redmine 5.0.4 (Debian
+5.0.4-5+deb12u1, Rails 6.1.7) was therefore recorded as a held-out test. It was chosen because it
+installs from Debian with SQLite, and was filled and recorded without reading the prefetcher's or
+the join index's code or manual pages. None of its files are in this repository.
+
+- **Schema.** Redmine's own migrations and default data, with no `ANALYZE` or `VACUUM`.
+- **Rows.** Synthetic events in time order, inserted by a script: issues with custom values,
+  watchers, attachments, subtasks and relations, updates with journals, time entries, commits, wiki
+  edits, forum messages, news and documents. Projects and users are skewed, updates favor recent
+  issues, 13% of issues stay open, and text lengths are log-normal.
+- **Statements.** On each template, six logged-in sessions requested 37 pages and 3 REST routes
+  through Redmine's Rack stack, in one process, and all got HTTP 200. ActiveRecord's notifications
+  gave each `SELECT` with its bound values. Query cache hits, schema queries and writes were omitted.
+- **Trace.** A shape is SQL without its literals and list lengths. 1,500 cold tenants each run one
+  statement that took under 20 ms on warm SQLite 3.40.1, cycling through the 941 pairs of shape and
+  template. The history runs each pair once on another tenant.
+
+| Template | Projects | Issues | Journals | Recorded | Distinct | Under 20 ms | Shapes of those |
+|---|---|---|---|---|---|---|---|
+| 30 MB | 12 | 5,176 | 22,158 | 10,284 | 2,353 | 2,353 | 510 |
+| 300 MB | 48 | 50,847 | 222,783 | 10,216 | 2,947 | 2,881 | 431 |
+
+Redmine writes a user's permissions and many ids into the SQL text. One source statement therefore
+has many shapes, which gives the large joins more weight than they have in a page load. Of the
+1,500 requests, 250 read more than 500 pages under stock SQLite, 2,141 on average, and the others 63.
