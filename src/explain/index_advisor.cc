@@ -4,6 +4,7 @@
 
 #include "explain/index_advisor.h"
 
+#include <functional>
 #include <map>
 
 #include "btree/page_source_connection.h"
@@ -65,6 +66,14 @@ bool HasReachedLimit(const ObservedQuery& query) {
   return false;
 }
 
+bool CanStopEarly(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"LIMIT", "EXISTS"})) return true;
+  }
+  return false;
+}
+
 struct AdvisorInput {
   const ObservedQuery& query;
   sqlite3* source;
@@ -116,10 +125,10 @@ class TableAdvisor {
     ASSIGN_OR_RETURN(columns_, ListTableColumns(input_.schema_copy, reads_.table_name));
     if (columns_.empty() || reads_.table_name.starts_with("sqlite_")) return trials;
     RETURN_IF_ERROR(ReadPresentIndexes());
-    ASSIGN_OR_RETURN(
-        const std::vector<AccessPattern> patterns,
-        ListAccessPatterns(input_.schema_copy, reads_.table_name, columns_, input_.query.sql));
-    for (CandidateSet& indexes : ListCandidateSets(patterns, columns_)) {
+    ASSIGN_OR_RETURN(patterns_, ListAccessPatterns(input_.schema_copy, reads_.table_name, columns_,
+                                                   input_.query.sql));
+    for (CandidateSet& indexes :
+         ListCandidateSets(patterns_, columns_, CanStopEarly(input_.query.sql))) {
       std::erase_if(indexes,
                     [&](const auto& index) { return IsPrefixOfPresentIndex(index.terms); });
       ASSIGN_OR_RETURN(Trial trial, TryIndexes(indexes));
@@ -162,7 +171,7 @@ class TableAdvisor {
 
   bool IsPrefixOfPresentIndex(const IndexTerms& terms) const {
     return std::ranges::any_of(present_indexes_, [&](const IndexTerms& present_terms) {
-      return std::ranges::mismatch(terms, present_terms).in1 == terms.end();
+      return IsPrefixOf(terms, present_terms);
     });
   }
 
@@ -175,6 +184,7 @@ class TableAdvisor {
       const std::string lines = FindIndexLines(plan, names[index]);
       if (lines.empty()) continue;
       const IndexUse use = DescribeUse(indexes[index], plan, lines);
+      if (!CanAttributeReads(use)) continue;
       ASSIGN_OR_RETURN(const IndexEstimate estimate,
                        EstimateIndexUse(input_.source, input_.page_size, reads_, columns_, use));
       if (estimate.entry_bytes > kMaxIndexEntryBytes) return Trial();
@@ -183,6 +193,15 @@ class TableAdvisor {
       trial.seek_key_count += static_cast<int>(use.new_constraints.size());
     }
     return trial;
+  }
+
+  // An index without a new seek key saves only the table's pages. If it serves the inner loop of a
+  // join while another loop reads the table too, most of those pages can be the other loop's.
+  bool CanAttributeReads(const IndexUse& use) const {
+    const auto is_literal = [](const auto& constraint) { return !constraint.comparison.empty(); };
+    return !use.new_constraints.empty() || use.stops_at_limit ||
+           std::ranges::all_of(use.old_constraints, is_literal) ||
+           std::ranges::all_of(patterns_, std::bind_front(IsCovering, use.terms));
   }
 
   // `lines` are those of `plan` that use `index`.
@@ -254,6 +273,7 @@ class TableAdvisor {
   const AdvisorInput& input_;
   const TableReads& reads_;
   std::vector<TableColumn> columns_;
+  std::vector<AccessPattern> patterns_;
   std::vector<IndexTerms> present_indexes_;
   PlanLines present_plan_;
   std::string present_index_lines_;  // The lines of `present_plan_` that use `present_indexes_`.

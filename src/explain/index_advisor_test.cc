@@ -95,6 +95,19 @@ TEST_F(IndexAdvisorTest, ExtendsAnUnselectiveIndex) {
               ElementsAre(EndsWith(R"(("is_lent", "shelf");)")));
 }
 
+TEST_F(IndexAdvisorTest, CoveringIndexKeepsTheRowOrderUnderALimit) {
+  RunSql("CREATE INDEX lent ON book(is_lent)");
+  EXPECT_THAT(ApplyAdvice("SELECT 1 FROM book WHERE is_lent = 1 AND shelf + price < 0 LIMIT 1"),
+              ElementsAre(EndsWith(R"(("is_lent", "id", "shelf", "price");)")));
+}
+
+TEST_F(IndexAdvisorTest, IgnoresAnInnerLoopOverPagesThatAScanReadsToo) {
+  RunSql("CREATE INDEX codes ON book(code)");
+  EXPECT_THAT(
+      ApplyAdvice("SELECT review, (SELECT price FROM book WHERE code = b.code) FROM book AS b"),
+      IsEmpty());
+}
+
 TEST_F(IndexAdvisorTest, IndexesEachBranchOfAnOr) {
   EXPECT_THAT(ApplyAdvice("SELECT * FROM book WHERE code = 'c5' OR price = 3"),
               ElementsAre(EndsWith(R"(("code");)"), EndsWith(R"(("price");)")));

@@ -24,12 +24,17 @@ size_t GetMaxSubtreeFramePageCount(uint32_t page_size) {
 // Large indexes come first and large tables last: writes scatter over indexes and cluster in
 // tables, so groups of one role age alike. Between them, the small trees of a table are adjacent.
 void SortTrees(std::vector<TreeStructure>& trees, uint32_t page_size) {
-  std::map<std::string, size_t> table_leaf_counts;
-  for (const TreeStructure& tree : trees) table_leaf_counts[tree.table_name] += tree.leaves.size();
-  using SortKey = std::tuple<int, size_t, std::string_view>;
+  // The leaf count and a root page of each table.
+  std::map<std::string, std::pair<size_t, PageNumber>> table_keys;
+  for (const TreeStructure& tree : trees) {
+    auto& [leaf_count, root_page] = table_keys[tree.table_name];
+    leaf_count += tree.leaves.size();
+    root_page = tree.root_page;
+  }
+  using SortKey = std::pair<int, std::pair<size_t, PageNumber>>;
   std::ranges::stable_sort(trees, {}, [&](const TreeStructure& tree) -> SortKey {
-    if (tree.leaves.size() * page_size > kMaxSmallTreeBytes) return {tree.is_table ? 2 : 0, 0, ""};
-    return {1, table_leaf_counts[tree.table_name], tree.table_name};
+    if (tree.leaves.size() * page_size > kMaxSmallTreeBytes) return {tree.is_table ? 2 : 0, {}};
+    return {1, table_keys[tree.table_name]};
   });
 }
 
