@@ -92,10 +92,9 @@ class Fts3Index final : public FullTextIndex {
     const int64_t first_level = (language_id * (std::ssize(schema_.prefix_lengths) + 1) +
                                  static_cast<int64_t>(term.index_number)) *
                                 kLevelsPerIndex;
-    for (const auto& [level, segments] :
-         std::ranges::subrange(levels_.lower_bound(first_level),
-                               levels_.lower_bound(first_level + kLevelsPerIndex))) {
-      for (const Fts3Segment& segment : segments) {
+    for (auto level = levels_.lower_bound(first_level);
+         level != levels_.end() && level->first < first_level + kLevelsPerIndex; ++level) {
+      for (const Fts3Segment& segment : level->second) {
         if (segment.first_leaf_id == 0 || view_.IsFull()) continue;
         const Register first = FindLeafBlock(segment, term.text);
         const Register last = term.is_prefix ? FindLeafBlock(segment, term.text + '\xff') : first;

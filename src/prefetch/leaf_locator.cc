@@ -12,7 +12,7 @@ std::vector<PageNumber> ListRootsByCost(const PlannerConnection& connection) {
     if (entry.root_page == 0 || entry.root_page > connection.GetSnapshot().GetPageCount()) continue;
     root_pages.push_back(entry.root_page);
   }
-  std::ranges::stable_partition(root_pages, [&](PageNumber root_page) {
+  std::stable_partition(root_pages.begin(), root_pages.end(), [&](PageNumber root_page) {
     const Bytes image = connection.GetSnapshot().FindResidentPage(root_page);
     return !image.view().starts_with(static_cast<char>(PageType::kTableInterior));
   });
