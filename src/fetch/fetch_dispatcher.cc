@@ -134,11 +134,6 @@ void FetchDispatcher::RecordCpuTime(Duration nominal_time, Duration elapsed_time
   cpu_slowdown_ = std::lerp(cpu_slowdown_, sample, weight);
 }
 
-double FetchDispatcher::GetSpeculationFactor() {
-  const MutexLock lock(mutex_);
-  return GetCapacityFactor();
-}
-
 void FetchDispatcher::ReportBurst() {
   const TimePoint now = runtime_.GetTime();
   if (burst_end_time_.exchange(now + kBurstHoldTime) <= now) burst_start_time_ = now;

@@ -25,7 +25,6 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   int ChooseCopyCount(const RoundDescription& round);
   CostModel GetCostModel();
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
-  double GetSpeculationFactor();
   void ReportBurst();
   bool IsInBurst() const;
   bool IsOverloaded();

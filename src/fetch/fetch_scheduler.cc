@@ -61,8 +61,6 @@ void FetchScheduler::RecordCpuTime(Duration nominal_time, Duration elapsed_time)
   dispatcher_->RecordCpuTime(nominal_time, elapsed_time);
 }
 
-double FetchScheduler::GetSpeculationFactor() const { return dispatcher_->GetSpeculationFactor(); }
-
 void FetchScheduler::ReportBurst() { dispatcher_->ReportBurst(); }
 
 bool FetchScheduler::IsInBurst() const { return dispatcher_->IsInBurst(); }

@@ -114,8 +114,6 @@ class FetchScheduler {
   CostModel GetCostModel() const;
   // Reports that work of `nominal_time` took `elapsed_time`. See CostModel::EstimateCpuTime.
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
-  // Returns the factor in [0, 1] by which callers scale their budgets for speculative bytes.
-  double GetSpeculationFactor() const;
   // Reports that queries arrive faster than they can be served. For the next second, the scheduler
   // minimizes duplicates, gap bytes and speculation, without waiting for slow replies.
   void ReportBurst();

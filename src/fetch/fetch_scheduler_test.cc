@@ -44,6 +44,7 @@ class FetchSchedulerTest : public testing::Test {
     return result_counts_[{tenant, code}];
   }
   uint64_t CountRequests() const { return store_->GetCounters().request_count; }
+  double GetSpareFraction() const { return scheduler_.GetCostModel().GetInputs().spare_fraction; }
   Duration GetElapsedTime() { return runtime_.GetTime() - start_time_; }
 
   ManualRuntime runtime_;
@@ -170,12 +171,12 @@ TEST_F(FetchSchedulerTest, YieldsWhileThrottledAndRecovers) {
     SubmitReads(1, Priority::kInteractive, std::to_string(index));
   }
   runtime_.SleepFor(2s);
-  EXPECT_LT(scheduler_.GetSpeculationFactor(), 0.2);
+  EXPECT_LT(GetSpareFraction(), 0.2);
   EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
   EXPECT_TRUE(scheduler_.IsOverloaded());
   store_->SetFaultHook(nullptr);
   runtime_.SleepFor(3s);
-  EXPECT_EQ(scheduler_.GetSpeculationFactor(), 1);
+  EXPECT_EQ(GetSpareFraction(), 1);
   EXPECT_FALSE(scheduler_.IsOverloaded());
 }
 
@@ -186,11 +187,11 @@ TEST_F(FetchSchedulerTest, ReportedBurstStopsDuplicatesGapsAndSpeculationForASec
   EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 1);
   EXPECT_EQ(scheduler_.ChooseCopyCount({.byte_count = 16 * kKiB}), 2);
   EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 2);
-  EXPECT_LT(scheduler_.GetSpeculationFactor(), 0.1);
+  EXPECT_LT(GetSpareFraction(), 0.1);
   runtime_.SleepFor(1s);
   EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 3);
   EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 1);
-  EXPECT_EQ(scheduler_.GetSpeculationFactor(), 1);
+  EXPECT_EQ(GetSpareFraction(), 1);
 }
 
 TEST_F(FetchSchedulerTest, LastingBurstLeavesAShareToScans) {

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <vector>
 
-#include "format/frame.h"
-
 namespace coldpage {
+
+struct CachedFrame;
 
 // Frames of one reply that SQLite is expected to read at about the same time. Their cache entries
 // own it, so it ends when they have all been evicted.
@@ -15,7 +16,7 @@ struct DecodeBatch {
   // The bytes of the pages that were requested before its first one. They give the read order.
   uint64_t position = 0;
   bool is_speculative = false;
-  std::vector<FrameLocation> frames;
+  std::vector<std::weak_ptr<CachedFrame>> frames;
   std::atomic<size_t> read_frame_count = 0;
 };
 

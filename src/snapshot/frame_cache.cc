@@ -10,33 +10,22 @@ constexpr size_t kPromotionReadsPerPage = 3;
 // Read-ahead that a database reads at up to 1 MB/s, in bursts of 8 MB, is not part of a scan.
 constexpr Duration kPromotionTimePerByte = std::chrono::microseconds(1);
 constexpr Duration kPromotionBurstTime = std::chrono::seconds(8);
+// The cache is charged for a batch only at its end, so this limits what is in no account.
+constexpr uint64_t kMaxDecodedBatchBytes = 2 * kMiB;
 
 }  // namespace
 
-struct FrameCache::Entry {
-  Entry(Bytes bytes, RetentionClass retention_class, std::shared_ptr<DecodeBatch> decode_batch)
-      : stored_bytes(std::move(bytes)),
-        batch(std::move(decode_batch)),
-        retention(retention_class) {}
-
-  Bytes stored_bytes;
-  std::shared_ptr<DecodeBatch> batch;
-  std::weak_ptr<const Frame> decoded;  // Owned by a cache entry of its own.
-  mutable std::atomic<RetentionClass> retention;
-  mutable std::atomic<uint32_t> read_count = 0;
-};
-
 FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
   const CacheKey key = access_.MakeKey(location);
-  const auto entry = memory_.Find<Entry>(key);
+  const auto entry = memory_.Find<CachedFrame>(key);
   if (!entry) {
     std::optional<Bytes> bytes = access_.cache->FindOnDisk(key);
     if (!bytes) return {};
-    return {DecodeEntry(
-        location, std::make_shared<Entry>(*std::move(bytes), RetentionClass::kData, nullptr))};
+    return {DecodeAndInsert(location, *std::move(bytes), RetentionClass::kData)};
   }
   const uint32_t read_count = ++entry->read_count;
-  ReadResult result{entry->decoded.lock(), read_count == 1 ? entry->batch : nullptr};
+  ReadResult result{entry->is_decoded ? entry->decoded.lock() : nullptr,
+                    read_count == 1 ? entry->batch : nullptr};
   const RetentionClass old_retention = entry->retention;
   RetentionClass retention = old_retention;
   if (retention == RetentionClass::kReadAhead) {
@@ -46,8 +35,7 @@ FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
     retention = RetentionClass::kData;
   }
   if (!result.frame) {
-    result.frame =
-        DecodeEntry(location, std::make_shared<Entry>(entry->stored_bytes, retention, nullptr));
+    result.frame = DecodeAndInsert(location, entry->stored_bytes, retention);
     return result;
   }
   access_.cache->CountMemoryHit();
@@ -70,7 +58,7 @@ RetentionClass FrameCache::PromoteReadAhead(const CacheKey& key, const Bytes& st
 
 Bytes FrameCache::FindStoredBytes(const FrameLocation& location) {
   const CacheKey key = access_.MakeKey(location);
-  if (const auto entry = memory_.Find<Entry>(key)) return entry->stored_bytes;
+  if (const auto entry = memory_.Find<CachedFrame>(key)) return entry->stored_bytes;
   return access_.cache->FindOnDisk(key).value_or(Bytes());
 }
 
@@ -78,42 +66,61 @@ bool FrameCache::Contains(const FrameLocation& location) const {
   return access_.cache->Contains(access_.MakeKey(location));
 }
 
-void FrameCache::InsertFrames(std::span<const StoredFrame> frames, RetentionClass retention) {
+void FrameCache::InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries) {
   std::vector<MemoryCache::Item> items;
-  items.reserve(frames.size());
-  for (const StoredFrame& frame : frames) {
-    items.push_back({access_.MakeKey(frame.location),
-                     std::make_shared<Entry>(frame.bytes, retention, frame.batch),
-                     frame.bytes.size(), retention});
+  items.reserve(entries.size());
+  for (const auto& entry : entries) items.push_back(MakeStoredItem(entry));
+  memory_.InsertItems(items);
+}
+
+// Each frame is readable at once, but the cache's lock, which readers need, is taken only once.
+void FrameCache::DecodeAhead(const DecodeBatch& batch) {
+  std::vector<MemoryCache::Item> items;
+  items.reserve(batch.frames.size());
+  uint64_t decoded_bytes = 0;
+  // A reader that reaches the batch meanwhile starts at the other end, so no work is repeated.
+  for (size_t index = batch.frames.size(); index-- > 0 && decoded_bytes < kMaxDecodedBatchBytes;) {
+    const std::shared_ptr<CachedFrame> entry = batch.frames[index].lock();
+    const auto frame = entry && entry->read_count == 0 ? DecodeEntry(*entry) : nullptr;
+    if (!frame) continue;
+    decoded_bytes += frame->pages.size();
+    items.push_back(MakeDecodedItem(entry->location, frame));
   }
   memory_.InsertItems(items);
 }
 
-void FrameCache::DecodeAhead(const FrameLocation& location) {
-  const auto entry = memory_.Find<Entry>(access_.MakeKey(location));
-  if (!entry || !entry->batch || entry->read_count > 0) return;
-  DecodeEntry(location,
-              std::make_shared<Entry>(entry->stored_bytes, entry->retention, entry->batch));
-}
-
-std::shared_ptr<const Frame> FrameCache::DecodeEntry(const FrameLocation& location,
-                                                     std::shared_ptr<Entry> entry) {
-  const CacheKey key = access_.MakeKey(location);
-  Result<Frame> frame = DecodeFrame(entry->stored_bytes.view(), location);
+std::shared_ptr<const Frame> FrameCache::DecodeEntry(CachedFrame& entry) {
+  Result<Frame> frame = DecodeFrame(entry.stored_bytes.view(), entry.location);
   if (!frame.ok()) {
-    access_.cache->Erase(key);
+    access_.cache->Erase(access_.MakeKey(entry.location));
     return nullptr;
   }
   auto decoded = std::make_shared<const Frame>(*std::move(frame));
-  entry->decoded = decoded;
-  CacheKey decoded_key = key;
-  decoded_key.kind = EntryKind::kDecodedFrame;
-  const RetentionClass retention = entry->retention;
-  MemoryCache::Item items[] = {
-      {key, std::move(entry), location.length, retention},
-      {decoded_key, decoded, decoded->pages.size(), RetentionClass::kDecoded}};
-  memory_.InsertItems(items);
+  entry.decoded = decoded;
+  entry.is_decoded = true;
   return decoded;
+}
+
+std::shared_ptr<const Frame> FrameCache::DecodeAndInsert(const FrameLocation& location,
+                                                         Bytes stored_bytes,
+                                                         RetentionClass retention) {
+  const auto entry = std::make_shared<CachedFrame>(location, std::move(stored_bytes), retention);
+  auto frame = DecodeEntry(*entry);
+  if (!frame) return nullptr;
+  std::array items = {MakeStoredItem(entry), MakeDecodedItem(location, frame)};
+  memory_.InsertItems(items);
+  return frame;
+}
+
+MemoryCache::Item FrameCache::MakeStoredItem(const std::shared_ptr<CachedFrame>& entry) const {
+  return {access_.MakeKey(entry->location), entry, entry->stored_bytes.size(), entry->retention};
+}
+
+MemoryCache::Item FrameCache::MakeDecodedItem(const FrameLocation& location,
+                                              const std::shared_ptr<const Frame>& frame) const {
+  CacheKey key = access_.MakeKey(location);
+  key.kind = EntryKind::kDecodedFrame;
+  return {key, frame, frame->pages.size(), RetentionClass::kDecoded};
 }
 
 }  // namespace coldpage

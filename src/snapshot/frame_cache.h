@@ -7,10 +7,19 @@
 
 namespace coldpage {
 
-struct StoredFrame {
-  FrameLocation location;
-  Bytes bytes;                         // Must not be a slice of a larger buffer.
+// The memory cache's entry for a frame.
+struct CachedFrame {
+  CachedFrame(const FrameLocation& frame_location, Bytes bytes, RetentionClass retention_class)
+      : location(frame_location), stored_bytes(std::move(bytes)), retention(retention_class) {}
+
+  const FrameLocation location;
+  const Bytes stored_bytes;            // Must not be a slice of a larger buffer.
   std::shared_ptr<DecodeBatch> batch;  // Optional.
+  // Owned by a cache entry of its own. It is written once, before `is_decoded` is set.
+  std::weak_ptr<const Frame> decoded;
+  std::atomic<bool> is_decoded = false;
+  mutable std::atomic<RetentionClass> retention;
+  mutable std::atomic<uint32_t> read_count = 0;
 };
 
 // The frames of one database in the memory and disk caches. Frames are cached as stored, and are
@@ -30,16 +39,19 @@ class FrameCache {
   bool Contains(const FrameLocation& location) const;
 
   // Adds to the memory cache.
-  void InsertFrames(std::span<const StoredFrame> frames, RetentionClass retention);
-  // Decodes the frame if it is in memory only as stored. That does not count as a read.
-  void DecodeAhead(const FrameLocation& location);
+  void InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries);
+  // Decodes the unread frames of `batch`, which does not count as a read. Call it once at most.
+  void DecodeAhead(const DecodeBatch& batch);
 
  private:
-  struct Entry;
-
-  // Verifies, decompresses and caches a frame. Returns null for a damaged frame, and removes it.
-  std::shared_ptr<const Frame> DecodeEntry(const FrameLocation& location,
-                                           std::shared_ptr<Entry> entry);
+  // Verifies and decompresses `entry`. Returns null for a damaged frame, and removes it.
+  std::shared_ptr<const Frame> DecodeEntry(CachedFrame& entry);
+  // As DecodeEntry, for a new entry that replaces any other.
+  std::shared_ptr<const Frame> DecodeAndInsert(const FrameLocation& location, Bytes stored_bytes,
+                                               RetentionClass retention);
+  MemoryCache::Item MakeStoredItem(const std::shared_ptr<CachedFrame>& entry) const;
+  MemoryCache::Item MakeDecodedItem(const FrameLocation& location,
+                                    const std::shared_ptr<const Frame>& frame) const;
   // Returns the class of read-ahead at its first read. If that is kData, it also goes to disk.
   RetentionClass PromoteReadAhead(const CacheKey& key, const Bytes& stored_bytes);
 

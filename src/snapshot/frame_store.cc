@@ -14,6 +14,8 @@ constexpr uint64_t kDecodeBatchBytes = 64 * kKiB;
 // Starting a worker costs about as much CPU time as caching this many frames.
 constexpr size_t kMaxInlineFrameCount = 32;
 constexpr size_t kBatchesPerWorker = 4;
+// These decompress about 2 GB/s of stored bytes, which is more than SQLite reads.
+constexpr size_t kMaxWorkerCount = 6;
 // A larger round is a scan, which must not evict what other tenants use, in memory or on disk.
 constexpr uint64_t kMaxDataRoundBytes = 4 * kMiB;
 
@@ -43,8 +45,8 @@ std::shared_ptr<const Frame> FrameStore::FindFrame(const FrameLocation& location
 
 void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
                              RetentionClass retention) {
-  const StoredFrame frame{location, std::move(stored_bytes)};
-  cache_.InsertFrames({&frame, 1}, retention);
+  const auto entry = std::make_shared<CachedFrame>(location, std::move(stored_bytes), retention);
+  cache_.InsertFrames({&entry, 1});
 }
 
 bool FrameStore::HasRecentMisses() const {
@@ -194,7 +196,10 @@ void FrameStore::HandleReply(RangeFetch fetch, Result<Bytes> body) {
 
 void FrameStore::FinishRange(const RangeFetch& fetch, Result<Bytes> body) {
   std::vector<std::shared_ptr<DecodeBatch>> batches;
-  if (body.ok()) batches = CacheFrames(fetch, *body);
+  for (std::span frames = fetch.frames; body.ok() && !frames.empty();) {
+    batches.push_back(CacheBatch(fetch, *body, frames));
+    frames = frames.subspan(batches.back()->frames.size());
+  }
   {
     const MutexLock lock(mutex_);
     for (const OrderedFrame& frame : fetch.frames) {
@@ -209,32 +214,27 @@ void FrameStore::FinishRange(const RangeFetch& fetch, Result<Bytes> body) {
   fetch.request->Finish(std::move(body));
 }
 
-std::vector<std::shared_ptr<DecodeBatch>> FrameStore::CacheFrames(const RangeFetch& fetch,
-                                                                  const Bytes& body) {
-  std::vector<std::shared_ptr<DecodeBatch>> batches;
-  std::vector<StoredFrame> frames;
-  uint64_t batch_bytes = kDecodeBatchBytes;
-  for (const auto& [location, position] : fetch.frames) {
-    if (batch_bytes >= kDecodeBatchBytes) {
-      batch_bytes = 0;
-      batches.push_back(std::make_shared<DecodeBatch>());
-      batches.back()->position = position;
-      batches.back()->is_speculative = fetch.priority >= Priority::kSpeculative;
-    }
+std::shared_ptr<DecodeBatch> FrameStore::CacheBatch(const RangeFetch& fetch, const Bytes& body,
+                                                    std::span<const OrderedFrame> frames) {
+  auto batch = std::make_shared<DecodeBatch>();
+  batch->position = frames.front().position;
+  batch->is_speculative = fetch.priority >= Priority::kSpeculative;
+  std::vector<std::shared_ptr<CachedFrame>> entries;
+  for (uint64_t byte_count = 0; byte_count < kDecodeBatchBytes && entries.size() < frames.size();) {
+    const FrameLocation& location = frames[entries.size()].location;
     // The stored size of a frame that compresses very well understates its work.
-    batch_bytes += std::max<uint64_t>(location.length, kKiB);
-    batches.back()->frames.push_back(location);
+    byte_count += std::max<uint64_t>(location.length, kKiB);
     // A slice would keep the whole reply in memory, gaps included, without being charged for it.
-    const std::string_view bytes = GetFrameBytes(body, fetch.range.range.offset, location);
-    frames.push_back({location, Bytes(std::string(bytes)), batches.back()});
-  }
-  cache_.InsertFrames(frames, fetch.retention);
-  if (fetch.retention == RetentionClass::kData) {
-    for (const StoredFrame& frame : frames) {
-      access_->cache->InsertOnDisk(access_->MakeKey(frame.location), frame.bytes);
+    const Bytes bytes(std::string(GetFrameBytes(body, fetch.range.range.offset, location)));
+    entries.push_back(std::make_shared<CachedFrame>(location, bytes, fetch.retention));
+    entries.back()->batch = batch;
+    if (fetch.retention == RetentionClass::kData) {
+      access_->cache->InsertOnDisk(access_->MakeKey(location), bytes);
     }
   }
-  return batches;
+  batch->frames.assign(entries.begin(), entries.end());
+  cache_.InsertFrames(entries);
+  return batch;
 }
 
 void FrameStore::WorkUntilArrival(const FrameLocation& location, const SharedRequest& request) {
@@ -259,6 +259,7 @@ void FrameStore::RecordFirstRead(DecodeBatch& batch) {
 }
 
 void FrameStore::StartWorkerIfDue() {
+  if (worker_count_ == kMaxWorkerCount) return;
   const size_t needed_count = (worker_count_ + 1) * kBatchesPerWorker;
   if (queued_replies_.size() <= worker_count_ &&
       decode_queue_.CountDueBatches(needed_count) < needed_count) {
@@ -299,9 +300,7 @@ bool FrameStore::RunNextJob() {
   if (!batch) return false;
   StartWorkerIfDue();
   const ScopedUnlock unlock(mutex_);
-  // A reader that reaches the batch meanwhile starts at the other end, so no work is repeated.
-  std::for_each(batch->frames.rbegin(), batch->frames.rend(),
-                [&](const FrameLocation& location) { cache_.DecodeAhead(location); });
+  cache_.DecodeAhead(*batch);
   return true;
 }
 

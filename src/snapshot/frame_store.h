@@ -65,7 +65,9 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // Runs on a transfer thread.
   void HandleReply(RangeFetch fetch, Result<Bytes> body);
   void FinishRange(const RangeFetch& fetch, Result<Bytes> body);
-  std::vector<std::shared_ptr<DecodeBatch>> CacheFrames(const RangeFetch& fetch, const Bytes& body);
+  // Caches the first few of `frames`, which are in the reply `body` to `fetch`.
+  std::shared_ptr<DecodeBatch> CacheBatch(const RangeFetch& fetch, const Bytes& body,
+                                          std::span<const OrderedFrame> frames);
 
   // Blocks while `location` is in flight, and meanwhile acts as a worker.
   void WorkUntilArrival(const FrameLocation& location, const SharedRequest& request);
