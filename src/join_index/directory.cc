@@ -10,13 +10,15 @@ namespace {
 // Version 1 has no column ids and no parts.
 constexpr uint64_t kFormatVersion = 2;
 constexpr size_t kMaxReadableNameBytes = 24;
-constexpr uint64_t kMaxColumnPosition = 32767;  // As in SQLite.
+constexpr uint64_t kMaxColumnPosition = 32767;                // As in SQLite.
+constexpr uint64_t kJsonColumnFlag = kMaxColumnPosition + 1;  // A mask of members follows.
 
 void AppendSection(std::string& output, const SectionEntry& section) {
   AppendFixed(output, section.priority);
   AppendVarint(output, section.columns.size());
   for (const SectionColumn& column : section.columns) {
-    AppendVarint(output, column.position);
+    AppendVarint(output, column.position + (column.json_member_mask != 0 ? kJsonColumnFlag : 0));
+    if (column.json_member_mask != 0) AppendFixed(output, column.json_member_mask);
     AppendVarint(output, 2 * column.prefix_bytes + column.is_key);
   }
   AppendLengthPrefixed(output, section.bytes.view());
@@ -43,7 +45,9 @@ SectionEntry ReadSection(ByteReader& reader, const Bytes& directory, uint64_t ve
       ReadBounded(reader, static_cast<uint64_t>(SectionPriority::kSort)));
   section.columns.resize(ReadBounded(reader, kMaxSectionColumnCount));
   for (SectionColumn& column : section.columns) {
-    column.position = static_cast<int>(ReadBounded(reader, kMaxColumnPosition));
+    const uint64_t position = ReadBounded(reader, kJsonColumnFlag + kMaxColumnPosition);
+    column.position = static_cast<int>(position % kJsonColumnFlag);
+    if (position >= kJsonColumnFlag) column.json_member_mask = reader.ReadFixed<uint64_t>();
     const uint64_t truncation = ReadBounded(reader, 2 * kMaxSummaryValueBytes + 1);
     column.prefix_bytes = truncation / 2;
     column.is_key = truncation % 2 == 1;

@@ -25,6 +25,8 @@ struct SectionColumn {
   int position = 0;           // In the stored record.
   uint32_t prefix_bytes = 0;  // Longer text and blobs are cut, keys only as far as they differ.
   bool is_key = false;        // The column is part of the tree's sort key.
+  // If not zero, a JSON object is stored as its projection on these members. See GetJsonMemberBit.
+  uint64_t json_member_mask = 0;
 
   bool operator==(const SectionColumn&) const = default;
 };

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "btree/record.h"
 #include "join_index/column_chunk.h"
+#include "join_index/json_projection.h"
 #include "join_index/key_lookup.h"
 #include "join_index/key_prefix.h"
 #include "join_index/value_heuristics.h"
@@ -37,6 +39,7 @@ struct SampledColumn {
   std::vector<Probe> probes;                   // Of a table's column.
   size_t prefix_bytes = 0;                     // Of a key column with strings.
   std::optional<IntegerKeyRange> dense_range;  // Of an integer key that is not sparse.
+  uint64_t json_member_mask = 0;  // Not zero for a member of the column's JSON objects.
 };
 
 struct SampledColumns {
@@ -97,6 +100,28 @@ SampledColumn DescribeRowids(const SourceTree& table) {
                                         kTypicalLeafRowCount * leaf_count)};
 }
 
+// Each member of a column's JSON objects is examined like a column of its own.
+void AppendJsonMembers(const TreeSample& sample, size_t position, const SampledColumn& column,
+                       std::vector<SampledColumn>& output) {
+  std::map<uint64_t, std::vector<Value>> values_by_member;
+  const JsonMemberFilter collect_member = [&](std::string_view name, const Value& value) {
+    values_by_member[GetJsonMemberBit(name)].push_back(value);
+    return std::nullopt;
+  };
+  if (column.profile.string_count == 0) return;
+  for (const LeafCells& leaf : sample.leaves) {
+    for (const Cell& cell : leaf.cells)
+      ProjectJson(ReadRecordColumn(cell.local_payload, position).value_or(Value{}), collect_member);
+  }
+  for (const auto& [member_bit, values] : values_by_member) {
+    output.push_back({.tree = column.tree,
+                      .id = column.id,
+                      .profile = ProfileColumn(values),
+                      .probes = ChooseProbes(values),
+                      .json_member_mask = member_bit});
+  }
+}
+
 SampledColumns SampleColumns(PageSource& pages, const DatabaseHeader& header,
                              const SourceTree& tree, bool is_examined) {
   const TreeSchema& schema = tree.schema;
@@ -105,7 +130,7 @@ SampledColumns SampleColumns(PageSource& pages, const DatabaseHeader& header,
   if (schema.is_table && tree.leaves.size() > 1)
     columns.leading_keys.push_back(DescribeRowids(tree));
   if (!is_examined && !schema.is_unique) return columns;
-  const TreeSample sample = ReadTreeSample(pages, header.usable_size, tree);
+  TreeSample sample = ReadTreeSample(pages, header.usable_size, tree);
   for (size_t position = 0; position < std::min(schema.columns.size(), kMaxProfiledColumnCount);
        ++position) {
     const ColumnSchema& declared = schema.columns[position];
@@ -113,8 +138,10 @@ SampledColumns SampleColumns(PageSource& pages, const DatabaseHeader& header,
     SampledColumn column{&tree, declared.id, declared.is_indexed, ProfileColumn(values)};
     const ColumnProfile& profile = column.profile;
     if (profile.integer_count + profile.string_count == 0) continue;
-    if (is_examined && schema.root_page == schema.table_root_page)
+    if (is_examined && schema.root_page == schema.table_root_page) {
       columns.table_columns.emplace_back(column).probes = ChooseProbes(values);
+      AppendJsonMembers(sample, position, column, columns.table_columns);
+    }
     if (position >= schema.key_column_count) continue;
     column.prefix_bytes = ComputeKeyPrefixBytes(values, profile.HasFixedSize(), header.encoding);
     if (profile.string_count == 0) {
@@ -143,23 +170,23 @@ std::vector<KeyReference> FindReferences(PageSource& pages, const DatabaseHeader
     for (const SampledColumn& column : columns) {
       const JoinRole role = GuessIntegerRole(column.profile, column.is_indexed, *key.dense_range);
       if (role != JoinRole::kNone && column.id != key.id)
-        references.push_back({column.id, key.id, role});
+        references.push_back({column.id, key.id, role, column.json_member_mask});
     }
     return references;
   }
   std::vector<Value> values;
-  std::vector<ColumnId> column_ids;  // Corresponds to `values`.
+  std::vector<KeyReference> candidates;  // Corresponds to `values`.
   for (size_t index = 0; index < kProbesPerColumn; ++index) {
     for (const SampledColumn& column : columns) {
       if (values.size() < max_probe_count && index < column.probes.size() && column.id != key.id &&
           CanHoldValue(key.profile, column.probes[index].value)) {
         values.push_back(column.probes[index].value);
-        column_ids.push_back(column.id);
+        candidates.push_back({column.id, key.id, JoinRole::kJoin, column.json_member_mask});
       }
     }
   }
   for (const size_t index : FindExistingKeys(pages, header, key.tree->schema, values))
-    references.push_back({column_ids[index], key.id});
+    references.push_back(candidates[index]);
   return references;
 }
 
@@ -170,7 +197,7 @@ void MarkResidentReferences(std::span<const SourceTree> trees, std::span<KeyRefe
     if (tree.schema.is_resident) resident_roots.insert(tree.schema.root_page);
   }
   std::set<PageNumber> terminal_roots = resident_roots;
-  for (const auto& [child, parent, role] : references) {
+  for (const auto& [child, parent, role, json_member_mask] : references) {
     if (role == JoinRole::kJoin && !resident_roots.contains(parent.table_root_page))
       terminal_roots.erase(child.table_root_page);
   }
@@ -181,7 +208,8 @@ void MarkResidentReferences(std::span<const SourceTree> trees, std::span<KeyRefe
 }
 
 void AddEvidence(InferredKey& key, JoinRole role, size_t prefix_bytes) {
-  key = {std::max(key.role, role), std::max(key.prefix_bytes, prefix_bytes)};
+  key.role = std::max(key.role, role);
+  key.prefix_bytes = std::max(key.prefix_bytes, prefix_bytes);
 }
 
 // No lookup finds a value in a further column of a composite key, as in (account, id). A column
@@ -211,8 +239,9 @@ InferredKeys CombineEvidence(const SampledColumns& columns,
   for (const SampledColumn& key : columns.leading_keys)
     AddEvidence(keys[key.id], JoinRole::kNone, key.prefix_bytes);
   std::set<ColumnId> resolved_columns;
-  for (const auto& [child, parent, role] : references) {
+  for (const auto& [child, parent, role, json_member_mask] : references) {
     const size_t prefix_bytes = keys[parent].prefix_bytes;
+    if (role != JoinRole::kNone) keys[child].json_member_mask |= json_member_mask;
     for (const ColumnId& id : {child, parent}) {
       AddEvidence(keys[id], role, prefix_bytes);
       if (prefix_bytes != 0) resolved_columns.insert(id);

@@ -16,6 +16,7 @@ struct InferredKey {
   JoinRole role = JoinRole::kNone;
   // The length of a string's prefix that finds its row among the keys. Zero if it is not known.
   size_t prefix_bytes = 0;
+  uint64_t json_member_mask = 0;  // The members that hold keys, if the column holds JSON objects.
 };
 
 using InferredKeys = std::map<ColumnId, InferredKey>;

@@ -79,9 +79,8 @@ class LeafEncoder {
  private:
   // An update in place changes an overflow page without its leaf, so no patch records it. Join
   // columns seldom change, and the others are better unknown than stale.
-  void AppendValues(const LeafCells& leaf) {
+  void AppendValues(LeafCells& leaf) {
     images_.push_back(leaf.image);
-    images_.insert(images_.end(), leaf.overflow_strings.begin(), leaf.overflow_strings.end());
     for (size_t index = 0; index < tree_.sections.size(); ++index) {
       const SectionEntry& section = tree_.sections[index];
       for (size_t slot = 0; slot < section.columns.size(); ++slot) {
@@ -89,6 +88,7 @@ class LeafEncoder {
                            pending_values_[index][slot]);
       }
     }
+    images_.insert(images_.end(), leaf.strings.begin(), leaf.strings.end());
   }
 
   void FinishLeaf(PageNumber page_number, size_t row_count) {

@@ -11,6 +11,7 @@
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
 #include "btree/tree.h"
+#include "join_index/json_projection.h"
 #include "join_index/key_prefix.h"
 #include "join_index/patch_set.h"
 #include "join_index/source_tree.h"
@@ -79,6 +80,14 @@ Value TruncateTableValue(const Value& value) {
 bool ResemblesIdentifier(const Value& value) {
   if (value.type == ValueType::kInteger) return value.integer > kMaxStateInteger;
   return value.IsExact() && value.bytes.size() >= kMinPatchIdentifierBytes;
+}
+
+// Returns an empty string unless `value` is a JSON object that is too long to be kept whole.
+std::string ProjectIdentifiers(const Value& value) {
+  if (TruncateTableValue(value).IsExact()) return {};
+  return ProjectJson(value, [](std::string_view, const Value& member) {
+    return ResemblesIdentifier(TruncateTableValue(member)) ? std::optional(member) : std::nullopt;
+  });
 }
 
 Value TruncateIndexValue(const Value& value, const CommitPage& page, size_t cell_index,
@@ -278,6 +287,10 @@ class PatchBuilder {
     RecordReader reader(cell.local_payload);
     while (reader.HasNext()) {
       const Value value = reader.ReadNext();
+      if (std::string projection = ProjectIdentifiers(value); !projection.empty()) {
+        values.push_back(CreateProjectionValue(literals_.emplace_back(std::move(projection))));
+        continue;
+      }
       values.push_back(is_table ? TruncateTableValue(value)
                                 : TruncateIndexValue(value, page, cell_index, values.size()));
     }

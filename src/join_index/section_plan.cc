@@ -117,7 +117,7 @@ void PrioritizeRowidSection(std::vector<SectionEntry>& sections) {
 std::vector<SectionEntry> PlanSections(PageSource& pages, uint32_t usable_size,
                                        const SourceTree& tree, const InferredKeys& keys) {
   const TreeSchema& schema = tree.schema;
-  const TreeSample sample = ReadTreeSample(pages, usable_size, tree);
+  TreeSample sample = ReadTreeSample(pages, usable_size, tree);
   if (sample.leaves.empty()) return {};
   const uint64_t base_size = kSectionOverheadBytes +
                              (schema.is_table ? EstimateRowidSize(sample) : 3 * tree.leaves.size());
@@ -146,7 +146,8 @@ std::vector<SectionEntry> PlanSections(PageSource& pages, uint32_t usable_size,
     SectionEntry& section = is_in_first_section ? sections.front() : sections.back();
     const bool is_unique_key = position == 0 && schema.has_unique_leading_key;
     section.columns.push_back({static_cast<int>(position),
-                               is_unique_key ? 0 : ChoosePrefixBytes(column), column.is_sort_key});
+                               is_unique_key ? 0 : ChoosePrefixBytes(column), column.is_sort_key,
+                               column.key.json_member_mask});
     section.size += sample.EstimateSize(sample.ListValues(section.columns.back()));
   }
   if (schema.is_table) PrioritizeRowidSection(sections);

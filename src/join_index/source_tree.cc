@@ -3,6 +3,7 @@
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
 #include "join_index/column_chunk.h"
+#include "join_index/json_projection.h"
 #include "join_index/key_prefix.h"
 
 namespace coldpage {
@@ -97,14 +98,14 @@ Status ReadOverflowColumns(PageSource& pages, uint32_t usable_size, int max_posi
                        payload.ReadBytes(reader.GetNextOffset(), kMaxSummaryValueBytes));
       Value& value = values.emplace_back(reader.DecodeNext(body));
       if (value.HasBytes())
-        value.bytes = leaf.overflow_strings.emplace_back(std::string(value.bytes)).view();
+        value.bytes = leaf.strings.emplace_back(std::string(value.bytes)).view();
     }
   }
   return {};
 }
 
-void AppendColumnValues(const LeafCells& leaf, const SectionColumn& column,
-                        bool uses_overflow_values, std::vector<Value>& values) {
+void AppendColumnValues(LeafCells& leaf, const SectionColumn& column, bool uses_overflow_values,
+                        std::vector<Value>& values) {
   const size_t first_index = values.size();
   for (const Cell& cell : leaf.cells) {
     values.push_back(
@@ -118,8 +119,17 @@ void AppendColumnValues(const LeafCells& leaf, const SectionColumn& column,
     }
   }
   if (column.is_key) return TruncateKeys(leaf_values, column.prefix_bytes);
+  const auto filter_member = [&](std::string_view name, const Value& member) {
+    const bool is_kept = (column.json_member_mask & GetJsonMemberBit(name)) != 0;
+    return is_kept ? std::optional(TruncateValue(member, column.prefix_bytes)) : std::nullopt;
+  };
   for (Value& value : leaf_values) {
-    if (value.HasBytes()) value = TruncateValue(value, column.prefix_bytes);
+    if (!value.HasBytes()) continue;
+    value = column.json_member_mask != 0 && value.type == ValueType::kText &&
+                    value.bytes.starts_with('{')
+                ? CreateProjectionValue(
+                      leaf.strings.emplace_back(ProjectJson(value, filter_member)).view())
+                : TruncateValue(value, column.prefix_bytes);
   }
 }
 

@@ -21,7 +21,7 @@ struct LeafCells {
   std::vector<Cell> cells;
   // By cell index: all columns of the cells that ReadOverflowColumns completed, with strings cut.
   std::map<size_t, std::vector<Value>> overflow_values;
-  std::vector<Bytes> overflow_strings;  // What those values point into.
+  std::vector<Bytes> strings;  // What those values and JSON projections point into.
 };
 
 // Returns kCorrupt if the page is not a valid leaf of a table or index, as `is_table` says.
@@ -38,7 +38,7 @@ Status ReadOverflowColumns(PageSource& pages, uint32_t usable_size, int max_posi
 
 // Appends the values of `column` for all cells of one leaf, cut as a section stores them. Without
 // `uses_overflow_values`, a value on an overflow page is unknown.
-void AppendColumnValues(const LeafCells& leaf, const SectionColumn& column,
-                        bool uses_overflow_values, std::vector<Value>& values);
+void AppendColumnValues(LeafCells& leaf, const SectionColumn& column, bool uses_overflow_values,
+                        std::vector<Value>& values);
 
 }  // namespace coldpage

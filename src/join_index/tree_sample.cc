@@ -17,13 +17,13 @@ constexpr uint64_t kMaxSampleOverflowBytes = 16 * kMiB;
 
 }  // namespace
 
-std::vector<Value> TreeSample::ListValues(const SectionColumn& column) const {
+std::vector<Value> TreeSample::ListValues(const SectionColumn& column) {
   std::vector<Value> values;
-  for (const LeafCells& leaf : leaves) AppendColumnValues(leaf, column, true, values);
+  for (LeafCells& leaf : leaves) AppendColumnValues(leaf, column, true, values);
   return values;
 }
 
-std::vector<Value> TreeSample::ListWholeValues(size_t position) const {
+std::vector<Value> TreeSample::ListWholeValues(size_t position) {
   return ListValues({static_cast<int>(position), kMaxSummaryValueBytes});
 }
 

@@ -19,8 +19,8 @@ struct TreeSample {
   double scale = 0;  // The tree's leaves for each sampled leaf.
 
   // Returns the values in key order, cut as a section stores them.
-  std::vector<Value> ListValues(const SectionColumn& column) const;
-  std::vector<Value> ListWholeValues(size_t position) const;
+  std::vector<Value> ListValues(const SectionColumn& column);
+  std::vector<Value> ListWholeValues(size_t position);
   // Returns the encoded size, in the whole tree, of the column whose sampled values are `values`.
   uint64_t EstimateSize(std::span<const Value> values) const;
 };

@@ -31,6 +31,7 @@ struct KeyReference {
   ColumnId child;
   ColumnId parent;
   JoinRole role = JoinRole::kJoin;
+  uint64_t json_member_mask = 0;  // Not zero if the reference is a member of the child's JSON.
 };
 
 struct ColumnSchema {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "btree/text_encoding.h"
+#include "join_index/json_projection.h"
 #include "prefetch/interpreter.h"
 
 namespace coldpage {
@@ -156,6 +157,12 @@ void Interpreter::ExecuteFunction(const Instruction& instruction) {
     view_.AddSteps(kFunctionStepCount);
     for (const Register& argument : arguments) view_.AddSteps(argument.bytes.size());
     result = pass_.connection.EvaluateFunction(instruction.text, arguments, values_);
+  } else if (instruction.is_relevant && arguments.size() == 2 && IsJsonProjection(arguments[0]) &&
+             (instruction.text == "json_extract" || instruction.text == "->>")) {
+    view_.AddSteps(kFunctionStepCount + arguments[0].bytes.size() + arguments[1].bytes.size());
+    const std::array<Register, 2> operands = {Value::CreateText(arguments[0].bytes), arguments[1]};
+    result = DecodeProjectedMember(
+        pass_.connection.EvaluateFunction(instruction.text, operands, values_));
   }
   GetMutableRegister(instruction.p3) = result;
 }
