@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxJoinColumnCount = 4096;
 constexpr size_t kMaxTableNameBytes = 128;
+// Added to the stored position of a filter column. SQLite's positions are all below it.
+constexpr int32_t kFilterColumnFlag = 1 << 16;
 
 // In storage format 1, the object starts with a list of statements. That list is now empty.
 void SkipStatementList(ByteReader& reader) {
@@ -29,7 +31,10 @@ JoinColumnTable JoinColumnTable::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
   SkipStatementList(reader);
   while (!reader.IsAtEnd()) {
-    table.RecordColumn({std::string(reader.ReadLengthPrefixed()), reader.ReadFixed<int32_t>()});
+    const std::string table_name(reader.ReadLengthPrefixed());
+    const auto position = reader.ReadFixed<int32_t>();
+    table.RecordColumn(
+        {table_name, position & ~kFilterColumnFlag, (position & kFilterColumnFlag) != 0});
   }
   return reader.ok() ? table : JoinColumnTable();
 }
@@ -39,7 +44,7 @@ std::string JoinColumnTable::Encode() const {
   AppendVarint(bytes, 0);
   for (const JoinColumn& column : columns_) {
     AppendLengthPrefixed(bytes, column.table_name);
-    AppendFixed<int32_t>(bytes, column.column);
+    AppendFixed<int32_t>(bytes, column.column | (column.is_filter ? kFilterColumnFlag : 0));
   }
   return bytes;
 }

@@ -2,16 +2,16 @@
 
 #include <algorithm>
 
-#include "prefetch/tree_path.h"
+#include "prefetch/tree_statistics.h"
 #include "prefetch/virtual_tables.h"
 
 namespace coldpage {
 namespace {
 
-// A larger tree would take longer in round 2 than its section's parallel ranges take in round 1.
-constexpr uint64_t kMaxWholeTreeBytes = 2 * kMiB;
-constexpr double kAssumedCompressionRatio = 0.4;
-constexpr uint64_t kMinSavingFactor = 2;  // Covers the error of that ratio.
+// A section also makes the rest of a join exact, and a tree can be larger than its estimate.
+constexpr double kMinSavingFactor = 1.25;
+// What may be added to a round for a saving that is uncertain, or is one of bytes only.
+constexpr double kMaxRoundShare = 1.0 / 8;
 
 using ColumnUses = std::map<TreeColumn, ColumnUse>;
 
@@ -21,14 +21,20 @@ uint64_t SumBytes(const std::map<PageNumber, uint64_t>& bytes_by_root) {
   return total_bytes;
 }
 
-// Does not depend on which pages are resident, so that every wake makes the same choice.
-uint64_t EstimateTreeBytes(PageView& view, PageNumber root_page) {
-  TreePath first(view, root_page);
-  TreePath last(view, root_page);
-  first.DescendToEnd(false);
-  last.DescendToEnd(true);
-  const double leaf_count = std::clamp(first.EstimateDistance(last), 0.0, 1e9) + 1;
-  return static_cast<uint64_t>(leaf_count * view.GetHeader().page_size * kAssumedCompressionRatio);
+// The fleet repeats these choices in later wakes, so they use the priors of the cost model, and not
+// the current load.
+bool IsCheapToFetch(size_t request_count, uint64_t byte_count) {
+  const CostModel model;
+  return model.EstimateSpeculationCost({request_count, byte_count}) <
+         model.EstimateRoundTime() * kMaxRoundShare;
+}
+
+bool IsSectionNeeded(const SectionInfo& section, const ColumnUse& use,
+                     const std::map<PageNumber, uint64_t>& whole_trees) {
+  if (use.role == ColumnRole::kFilter) return IsCheapToFetch(1, section.size);
+  return use.has_other_effects || std::ranges::any_of(use.lookup_roots, [&](PageNumber root_page) {
+           return !whole_trees.contains(root_page);
+         });
 }
 
 // A foreign key of a large table can have a larger section than the whole table that it refers to.
@@ -45,7 +51,10 @@ std::map<PageNumber, uint64_t> ChooseWholeTrees(const ColumnUses& uses, PageView
       if (!trees.contains(root_page))
         added_bytes += trees[root_page] = EstimateTreeBytes(view, root_page);
     }
-    if (added_bytes * kMinSavingFactor < section->size && SumBytes(trees) <= kMaxWholeTreeBytes)
+    // A statement often needs only one part of a section.
+    const uint64_t part_bytes = section->size / std::max<size_t>(section->parts.size(), 1);
+    if (static_cast<double>(added_bytes) * kMinSavingFactor < static_cast<double>(part_bytes) &&
+        IsCheapToFetch(trees.size(), SumBytes(trees)))
       whole_trees = trees;
   }
   return whole_trees;
@@ -63,15 +72,12 @@ std::vector<SectionUse> FindSections(const ColumnUses& uses,
       auto entry = std::ranges::find_if(
           sections, [&](const SectionUse& other) { return other.section.name == section->name; });
       if (entry == sections.end()) entry = sections.insert(entry, {*std::move(section), false});
-      entry->is_needed = entry->is_needed || use.has_other_effects ||
-                         std::ranges::any_of(use.lookup_roots, [&](PageNumber lookup_root) {
-                           return !whole_trees.contains(lookup_root);
-                         });
-    } else if (use.role == ColumnRole::kSeekKey && column >= 0 && fleet_state != nullptr &&
+      entry->is_needed = entry->is_needed || IsSectionNeeded(entry->section, use, whole_trees);
+    } else if (use.role >= ColumnRole::kFilter && column >= 0 && fleet_state != nullptr &&
                !view.IsTreeEmbedded(root_page)) {
       const SchemaEntry* tree = connection.FindSchemaEntry(root_page);
       if (tree != nullptr && tree->type == "table")
-        fleet_state->RecordJoinColumn({tree->name, column});
+        fleet_state->RecordJoinColumn({tree->name, column, use.role != ColumnRole::kSeekKey});
     }
   }
   return sections;

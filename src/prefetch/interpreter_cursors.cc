@@ -16,7 +16,6 @@ namespace {
 using enum Opcode;
 
 // Flags in P5 of OpenRead and Column, and in P2 of Delete.
-constexpr int kSeekEqualityFlag = 0x02;
 constexpr int kTypeofArgumentFlag = 0x80;
 constexpr int kLastRowidFlag = 0x20;
 constexpr int kNoopFlag = 0x40;

@@ -13,6 +13,7 @@
 namespace coldpage {
 
 inline constexpr int kMaxRegisterCount = 1 << 15;  // Cursor numbers have the same limit.
+inline constexpr int kSeekEqualityFlag = 0x02;     // In P5 of kOpenTree: every seek is by equality.
 
 struct ExplainRow {
   std::string opcode_name;

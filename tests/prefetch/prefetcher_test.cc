@@ -109,7 +109,8 @@ TEST(SectionTest, FetchesASmallTableInPlaceOfTheLargerSectionThatLeadsToIt) {
     CREATE TABLE events(id INTEGER PRIMARY KEY, user_name TEXT REFERENCES users(name), body TEXT);
     CREATE TEMP TABLE numbers AS WITH RECURSIVE series(n) AS
       (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 100000) SELECT n FROM series;
-    INSERT INTO users SELECT n, hex(randomblob(8)), randomblob(200) FROM numbers LIMIT 1000;
+    INSERT INTO users SELECT n, hex(randomblob(8)), randomblob(40) || printf('%160d', n)
+      FROM numbers LIMIT 1000;
     INSERT INTO events SELECT n, (SELECT name FROM users WHERE id = n * n * n % 997 + 1),
                               printf('%200d', n) FROM numbers;)");
   const std::string sql =

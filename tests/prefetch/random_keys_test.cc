@@ -33,12 +33,12 @@ class RandomKeysTest : public testing::TestWithParam<KeyFormat> {
         CREATE INDEX radky_doklad ON radky(doklad);
         CREATE TEMP TABLE numbers AS WITH RECURSIVE series(n) AS
           (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 6000) SELECT n FROM series;
-        INSERT INTO osoby SELECT {2}, n * 7919 % 10007 || '@example.org', zeroblob(150)
+        INSERT INTO osoby SELECT {2}, (n * 7919 % 10007) || '@example.org', zeroblob(150)
           FROM numbers LIMIT 1000;
         INSERT INTO faktury SELECT {3}, {4}, 1700000000 + n * n % 9973 * 600, zeroblob(90)
           FROM numbers LIMIT 3000;
-        INSERT INTO radky SELECT {5}, {6}, n % 2, {7}, (1 + n % 997) * 7919 % 10007 || '@example.org',
-          zeroblob(20) FROM numbers;
+        INSERT INTO radky SELECT {5}, {6}, n % 2, {7},
+          ((1 + n % 997) * 7919 % 10007) || '@example.org', zeroblob(300) FROM numbers;
         CREATE TRIGGER radky_insert AFTER INSERT ON radky BEGIN
           UPDATE osoby SET popis = '' WHERE klic = (SELECT platce FROM faktury WHERE klic = new.doklad);
         END)",

@@ -1,0 +1,57 @@
+// Which sections a statement uses, and what they make exact.
+
+#include <gmock/gmock.h>
+
+#include "tests/prefetch/shop_database.h"
+
+namespace coldpage {
+namespace {
+
+constexpr char kDocumentsSql[] = R"(PRAGMA page_size = 1024;
+    CREATE TABLE authors(code TEXT PRIMARY KEY, biography);
+    CREATE TABLE documents(id INTEGER PRIMARY KEY, shelf, label, attributes, body,
+                           writer AS (attributes ->> '$.credits.writer'));
+    CREATE INDEX documents_shelf ON documents(shelf);
+    CREATE TEMP TABLE numbers AS WITH RECURSIVE series(n) AS
+      (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 1500) SELECT n FROM series;
+    INSERT INTO authors SELECT printf('%08x-author', n * 2654435761 % 4294967291), zeroblob(200)
+      FROM numbers;
+    INSERT INTO documents SELECT n, n % 3, 'label ' || (n % 500),
+        json_object('title', printf('%90d', n), 'credits', json_object('writer', code)),
+        zeroblob(2100)
+      FROM numbers JOIN authors ON authors.rowid = 1 + n * 37 % 1499)";
+
+void ExpectExactPlan(TestDatabase& database, const std::string& sql) {
+  const ReplayResult result = database.Replay({{sql}});
+  EXPECT_EQ(result.round_count, 2) << sql << ": " << result;
+  EXPECT_GE(result.GetPrecision(), 0.9) << sql << ": " << result;
+}
+
+TEST(SectionUseTest, JoinFollowsKeyInJsonObject) {
+  TestDatabase database(kDocumentsSql);
+  database.Commit(
+      "INSERT INTO documents SELECT id + 1500, 0, '', attributes, '' FROM documents LIMIT 3");
+  database.GetPacked().Rewrite(RewriteKind::kFlush);
+  for (const char* key : {"writer", "json_extract(attributes, '$.credits.writer')"}) {
+    ExpectExactPlan(
+        database,
+        fmt::format(
+            "SELECT biography FROM documents CROSS JOIN authors ON code = {} WHERE id > 1490",
+            key));
+  }
+}
+
+TEST(SectionUseTest, ObservedFilterAvoidsTheOverflowPagesOfOtherRows) {
+  TestDatabase database(kDocumentsSql);
+  const std::string sql = "SELECT body FROM documents WHERE label = 'label 7'";
+  const std::string indexed_sql = sql + " AND shelf = 1";
+  const JoinColumn label{.table_name = "documents", .column = 2, .is_filter = true};
+  EXPECT_THAT(database.Replay({{indexed_sql}}).join_columns, testing::ElementsAre(label));
+  database.GetPacked().SetObservedJoinColumns({label});
+  database.GetPacked().Rewrite(RewriteKind::kCompaction);
+  ExpectExactPlan(database, sql);
+  ExpectExactPlan(database, indexed_sql);
+}
+
+}  // namespace
+}  // namespace coldpage
