@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "btree/pointer_map.h"
+#include "btree/record.h"
 #include "btree/tree.h"
 #include "format/page_codec.h"
 #include "pack/page_reader.h"
@@ -17,7 +18,7 @@ namespace {
 constexpr uint64_t kBaseEmbeddedBytes = 8 * kMiB;
 constexpr uint64_t kFileBytesPerEmbeddedByte = 8;
 constexpr uint64_t kMaxEmbeddedBytes = 128 * kMiB;
-// For each interior level. A seek rarely needs more of a key than the part on the interior page.
+// For the overflow pages of one interior level, if they hold only the end of one value of each row.
 constexpr uint64_t kMaxInteriorOverflowBytes = 2 * kMiB;
 constexpr PageNumber kUnvisitedPage = UINT32_MAX;  // Above SQLite's largest page number.
 
@@ -52,7 +53,7 @@ class LayoutPlanner {
     ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, EmbedMetadata());
     ASSIGN_OR_RETURN(std::vector<TreeStructure> trees, WalkTrees(schema));
     PrefetchFirstLeaves(trees);
-    EmbedInteriorLevels(trees, layout);
+    RETURN_IF_ERROR(EmbedInteriorLevels(trees, layout));
     RETURN_IF_ERROR(EmbedTinyTrees(trees));
     plan_.sequences = LayOutTrees(std::move(trees), parent_pages_, inventory_);
     TakeRemainingPages(AddSequence(GROUP_ROLE_OTHER));
@@ -215,7 +216,7 @@ class LayoutPlanner {
     source_.PrefetchPages(leaves);
   }
 
-  void EmbedInteriorLevels(const std::vector<TreeStructure>& trees, const LayoutOptions& layout) {
+  Status EmbedInteriorLevels(const std::vector<TreeStructure>& trees, const LayoutOptions& layout) {
     struct Level {
       std::span<const PageNumber> pages;
       uint64_t max_embedded_page_count;
@@ -233,11 +234,30 @@ class LayoutPlanner {
     std::ranges::stable_sort(levels, {}, [](const Level& level) { return level.pages.size(); });
     for (const auto& [pages, max_page_count] : levels) {
       if (plan_.embedded_pages.size() + pages.size() > max_page_count) continue;
-      const uint64_t overflow_bytes =
-          (inventory_.CountWithOverflow(pages) - pages.size()) * page_size;
-      if (overflow_bytes <= kMaxInteriorOverflowBytes && EmbedPages(pages)) continue;
+      const uint64_t page_count = inventory_.CountWithOverflow(pages);
+      bool embeds_overflow = plan_.embedded_pages.size() + page_count <= max_page_count;
+      if (embeds_overflow && (page_count - pages.size()) * page_size > kMaxInteriorOverflowBytes) {
+        ASSIGN_OR_RETURN(embeds_overflow, HasColumnAfterLongValue(pages.front()));
+      }
+      if (embeds_overflow) EmbedPages(pages);
       for (const PageNumber page : pages) inventory_.TakePage(page, plan_.embedded_pages);
     }
+    return {};
+  }
+
+  // Such a column can be a join key, or the rowid of an index entry. The join index does not
+  // describe the rows on interior pages, so the planner has to read it from the overflow pages.
+  Result<bool> HasColumnAfterLongValue(PageNumber page_number) const {
+    ASSIGN_OR_RETURN(const Bytes image, source_.ReadPage(page_number));
+    const auto page =
+        BtreePage::Parse(image.view(), page_number, inventory_.GetHeader().usable_size);
+    for (size_t index = 0; page && index < page->GetCellCount(); ++index) {
+      RecordReader record(page->GetCell(index).value_or(Cell()).local_payload);
+      int overflow_column_count = 0;
+      while (record.HasNext()) overflow_column_count += record.ReadNext().IsExact() ? 0 : 1;
+      if (overflow_column_count > 1) return true;
+    }
+    return false;
   }
 
   Status EmbedTinyTrees(const std::vector<TreeStructure>& trees) {

@@ -157,6 +157,13 @@ TEST_F(TreeLayoutTest, InteriorPageIsEmbeddedWithoutItsLongValues) {
   EXPECT_EQ(ListFrames(ListOverflow({&interior_pages.back(), 1})).size(), 1);
 }
 
+TEST_F(TreeLayoutTest, InteriorPageIsEmbeddedWithAColumnAfterALongValue) {
+  ImportSql(R"(CREATE TABLE item(id PRIMARY KEY, value, parent_id) WITHOUT ROWID;
+               INSERT INTO item SELECT i, zeroblob(8700), i / 2 FROM n)",
+            2800);
+  EXPECT_TRUE(ListFrames(ListOverflow(ListPages("item").interior_pages)).empty());
+}
+
 TEST_F(TreeLayoutTest, InteriorPageThatIsNotEmbeddedSharesAFrameWithItsSubtree) {
   RunSql(R"(CREATE TABLE item(id PRIMARY KEY, value) WITHOUT ROWID;
             INSERT INTO item SELECT i * 7919 % 5003, zeroblob(iif(i % 20, 210, 500)) FROM n)",
