@@ -51,6 +51,24 @@ unusual page costs bytes only.
 The goal of 1.2 MB at 2 GB is missed. Moving from 16 to 8 KiB frames added 162 kB, and saves 4 kB for
 each scattered leaf.
 
+## Stale pointers and unary codes
+
+A table's interior page took 10 bits a cell, although its children and rowids have 5 bits of entropy.
+A split leaves about 55 stale cell pointers in the page, which zstd stored at full size. They are now
+an integer column, and any column can have its high bits in unary.
+
+| At 2 GB | Before | After |
+|---|---|---|
+| Table interior pages | 513 kB | 364 kB |
+| Index interior pages | 415 kB | 406 kB |
+| Decoding one embedded page, on a busy machine | 7.5 µs | 6.5 µs |
+| Boot segment, with [separated overflow pages](overflow-layout.md) | 1,601 kB | 1,444 kB |
+
+The two were built together. Counting bytes beforehand put the stale pointers at about 100 kB of the
+gain. Padding frames to multiples of 32 bytes would take an estimated 150 kB off the frame table, but
+add 4 MB to the objects; it was not built. The rest is mostly random: frame lengths, and the page
+numbers and rowids of indexes with random keys.
+
 ## Classification
 
 Following overflow chains during the tree walk would cost a compaction one round trip for each page.

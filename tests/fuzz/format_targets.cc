@@ -77,6 +77,18 @@ const std::vector<std::shared_ptr<const Segment>>& GetDecodedSegments() {
   return segments;
 }
 
+Inputs CreateSegments() {
+  // The last frame takes several entries of the frame table.
+  const std::vector<PageNumber> page_numbers = {1, 2, 3, 4, 5, 6};
+  SegmentBuilder builder(kSamplePageSize, 0);
+  builder.AddFrame({kObjectIdentity, 0, 100}, std::span(page_numbers).first(1));
+  builder.AddFrame({kObjectIdentity, 100, 90}, std::span(page_numbers).subspan(1, 1));
+  builder.AddFrame({kObjectIdentity, 190, 400}, std::span(page_numbers).last(4));
+  Inputs inputs = ListSampleSegments();
+  inputs.push_back(GetValueOrThrow(std::move(builder).Build()));
+  return inputs;
+}
+
 bool FuzzSegment(std::string_view input) {
   const auto segment = Segment::Parse(Bytes(std::string(input)));
   if (!segment.ok()) return false;
@@ -120,7 +132,7 @@ std::vector<FuzzTarget> ListFormatTargets() {
   return {{"frame", CreateFrames, FuzzFrame},
           {"page_decoder", CreateEncodedPages, FuzzPageDecoder},
           {"page_encoder", GetSamplePages, FuzzPageEncoder},
-          {"segment", ListSampleSegments, FuzzSegment},
+          {"segment", CreateSegments, FuzzSegment},
           {"log", [] { return Inputs{GetSampleDatabase().GetContent().SerializeAsString()}; },
            FuzzLog}};
 }
