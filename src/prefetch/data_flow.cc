@@ -160,11 +160,11 @@ void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
   }
   std::set<PageNumber> relevant_trees;
   for (const Node& node : nodes_) {
-    if (node.marks >= kRelevantMark && node.instruction != nullptr) {
-      node.instruction->is_relevant = true;
-    }
+    // A seek into an embedded tree reads no page, but decides which rows reach a LIMIT.
+    const bool is_relevant = node.marks >= (has_limit_ ? kEmbeddedSeekMark : kRelevantMark);
+    if (is_relevant && node.instruction != nullptr) node.instruction->is_relevant = true;
     if (node.column.first == 0 || node.marks == 0) continue;
-    if (node.marks >= kRelevantMark) relevant_trees.insert(node.column.first);
+    if (is_relevant) relevant_trees.insert(node.column.first);
     // Without a LIMIT, a filter is worth its section only in a long loop.
     if (node.marks == kRelevantMark && !scanned_trees_.contains(node.column.first)) continue;
     AddUse(node, uses[node.column]);

@@ -78,12 +78,14 @@ PlanCosts Interpreter::EstimateCosts(const Instruction* limit, bool is_unfilled)
   RemainingWork work = EstimateRemainingWork(program_, frames_, view_, step_count - first_step_,
                                              is_unfilled ? limit : nullptr);
   if (!tree_reads_.empty()) work.is_complete = false;
+  const double max_factor =
+      limit == nullptr ? kMaxPeriodicExtrapolationFactor : kMaxFinalExtrapolationFactor;
   const uint64_t sample_step_count = step_count - last_run_.first_step;
   return {view_,
           std::move(work),
           {view_.GetAbsentPages().subspan(last_run_.first_page_index), sample_step_count,
            last_run_.probable_step_count / static_cast<double>(sample_step_count + 1),
-           limit == nullptr ? kMaxPeriodicExtrapolationFactor : kMaxFinalExtrapolationFactor}};
+           max_factor * static_cast<double>(step_count - first_step_)}};
 }
 
 void Interpreter::Halt() {

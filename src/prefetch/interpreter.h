@@ -94,6 +94,8 @@ class Interpreter {
   void ExecuteFind(const Instruction& instruction);
   void ExecuteRangeTest(const Instruction& instruction);
   void ExecuteWrite(const Instruction& instruction);
+  // Returns the probability that a seek with an unknown result finds no row.
+  double GetNoRowShare() const;
   void StartLoop(const Instruction& instruction, Truth has_row);
   Register ReadColumn(const Instruction& instruction);
   Register ReadRowid(int cursor_number);

@@ -130,12 +130,18 @@ void Interpreter::OpenCursor(const Instruction& instruction) {
   }
 }
 
+// A key is expected to find its row. If that has ended a LIMIT too early, it would do so again in
+// every pass, so later passes treat the seek as a filter.
+double Interpreter::GetNoRowShare() const {
+  return view_.GetOptions().failed_pass_count == 0 ? 0 : kMatchProbability;
+}
+
 void Interpreter::StartLoop(const Instruction& instruction, Truth has_row) {
   Cursor& cursor = *frame_->cursors[instruction.p1];
   cursor.loop_start_step = view_.GetStepCount();
   cursor.loop_iteration_count = 1;
   cursor.loop_start_probability = GetPath().probability;
-  if (instruction.p2 != 0) JumpIf(Negate(has_row), instruction.p2, 0);
+  if (instruction.p2 != 0) JumpIf(Negate(has_row), instruction.p2, GetNoRowShare());
   if (has_row != Truth::kFalse && cursor.is_row_uncertain && instruction.loop_end != 0 &&
       instruction.p2 != 0) {
     JumpIf(Truth::kUnknown, instruction.loop_end, 1 - cursor.uncertain_row_probability);
@@ -182,7 +188,7 @@ void Interpreter::ExecuteFind(const Instruction& instruction) {
     const Truth has_row = can_match ? cursor.Find(Key(&first, 1)) : Truth::kFalse;
     if (instruction.p2 == 0) return;
     const bool can_be_null = first.is_nullable && has_row == Truth::kTrue;
-    return JumpIf(can_be_null ? Truth::kUnknown : Negate(has_row), instruction.p2, 0);
+    return JumpIf(can_be_null ? Truth::kUnknown : Negate(has_row), instruction.p2, GetNoRowShare());
   }
   Key key =
       instruction.count > 0 ? GetRegisters(instruction.p3, instruction.count) : first.GetFields();
@@ -195,7 +201,7 @@ void Interpreter::ExecuteFind(const Instruction& instruction) {
   const bool is_lookup =
       instruction.opcode == kNotFound && dynamic_cast<TreeCursor*>(&cursor) != nullptr;
   JumpIf(instruction.opcode == kFound ? has_row : Negate(has_row), instruction.p2,
-         is_lookup ? 0 : 0.5);
+         is_lookup ? GetNoRowShare() : 0.5);
 }
 
 void Interpreter::ExecuteRangeTest(const Instruction& instruction) {

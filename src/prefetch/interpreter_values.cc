@@ -167,14 +167,16 @@ void Interpreter::ExecuteFunction(const Instruction& instruction) {
   GetMutableRegister(instruction.p3) = result;
 }
 
-// The accumulator holds the value so far of count(), sum(), min() and max(), and is NULL at first.
+// The accumulator holds the value so far of count(), row_number(), sum(), min() and max(), and is
+// NULL at first.
 void Interpreter::ExecuteAggregate(const Instruction& instruction) {
   const std::string& name = instruction.text;
+  const bool is_count = name == "count" || name == "row_number";
   if (instruction.opcode != kAggStep) {
     Register value = GetRegister(instruction.p1);
     if (name == "count" && value.IsNull()) value = CreateInteger(0);
     const bool is_final = instruction.opcode == kAggFinal;
-    if (!is_final || (name == "count" && value.is_nullable)) {
+    if ((!is_final && name != "row_number") || (is_count && value.is_nullable)) {
       value = Register::CreateUnknown(std::max<int>(value.round_count, 1));
     }
     GetMutableRegister(is_final ? instruction.p1 : instruction.p3) = value;
@@ -186,10 +188,10 @@ void Interpreter::ExecuteAggregate(const Instruction& instruction) {
   const Register argument = arguments.empty() ? CreateInteger(1) : arguments[0];
   const bool is_extremum = name == "min" || name == "max";
   if (!argument.IsExact() || !total.IsExact() || GetLoopRowCount(instruction) != 1 ||
-      !(is_extremum || name == "count" || name == "sum")) {
+      !(is_extremum || is_count || name == "sum")) {
     total = Register::CreateUnknown(std::max({GetRoundCount(arguments), 1, +total.round_count}));
   } else if (!argument.IsNull()) {
-    const Register value = name == "count" ? CreateInteger(1) : argument;
+    const Register value = is_count ? CreateInteger(1) : argument;
     const auto order = values_.Compare(value, total, Collation::kBinary);
     if (total.IsNull() ||
         (is_extremum && (name == "min" ? std::is_lt(order) : std::is_gt(order)))) {

@@ -35,7 +35,8 @@ struct UnknownSeeks {
 struct PageViewOptions {
   bool uses_join_index = true;
   CostModel cost_model = CostModel();
-  int failed_pass_count = 0;     // The earlier passes over the same statements.
+  int pass_count = 0;            // The earlier passes over the same statements.
+  int failed_pass_count = 0;     // Those of them that no dependent round explains.
   bool may_defer_reads = false;  // See PageView::DeferUncertainReads.
 };
 

@@ -71,7 +71,7 @@ PageBatch Plan::PredictBatch(size_t page_count) {
   // A page that is not predicted costs a round, so looking for the next one must not cost more.
   while (!has_ended && view_.GetNewPageCount() == 0 && CanContinue() &&
          EstimateStepCost(model, static_cast<double>(view_.GetStepCount() - first_step)) <
-             model.EstimateRoundTime() * (view_.GetOptions().failed_pass_count + 1)) {
+             model.EstimateRoundTime() * (view_.GetOptions().pass_count + 1)) {
     has_ended = RunInterval(page_count);
   }
   PageBatch batch = TakeBatch(std::exchange(has_whole_ranges_, false) ? "all reachable leaves"

@@ -7,8 +7,11 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kNominalStepTime = std::chrono::nanoseconds(35);
-// Nested loops can extrapolate to any number. This keeps the results in range.
+// A predicted page is copied, cached and decompressed, and a gap is not.
+constexpr double kNanosecondsPerPageByte = 2;
+// Nested loops can extrapolate to any number. These keep the results in range.
 constexpr double kMaxEstimatedStepCount = 1e11;
+constexpr double kMaxScaleFactor = 1e5;
 
 struct TreeSample {
   std::vector<PageNumber> pages;
@@ -18,11 +21,6 @@ struct TreeSample {
     return pages.empty() ? 1 : probability_sum / static_cast<double>(pages.size());
   }
 };
-
-FetchSize ScaleFetchSize(FetchSize size, double factor) {
-  return {static_cast<size_t>(std::ceil(static_cast<double>(size.request_count) * factor)),
-          static_cast<uint64_t>(static_cast<double>(size.byte_count) * factor)};
-}
 
 }  // namespace
 
@@ -39,8 +37,7 @@ PlanCosts::PlanCosts(PageView& view, RemainingWork work, const PlanSample& sampl
       model_(view.GetCostModel()),
       work_(std::move(work)),
       probable_step_share_(sample.mean_probability) {
-  work_.step_count = std::min(
-      work_.step_count, sample.max_extrapolation_factor * static_cast<double>(sample.step_count));
+  work_.step_count = std::min(work_.step_count, sample.max_extrapolated_step_count);
   std::map<PageNumber, TreeSample> samples;  // By root page.
   for (const PredictedPage& page : sample.pages) {
     TreeSample& tree = samples[page.root_page];
@@ -49,93 +46,123 @@ PlanCosts::PlanCosts(PageView& view, RemainingWork work, const PlanSample& sampl
   }
   for (const ReachableRange& range : work_.ranges) {
     const TreeSample& tree = samples[range.GetRootPage()];
-    const FetchSize whole = range.size.GetFetchSize();
-    const auto get_cheaper_size = [&](FetchSize size) {
-      return EstimateCost(size) < EstimateCost(whole) ? size : whole;
+    const Load whole(range.size);
+    const auto get_cheaper_load = [&](const Load& load) {
+      return EstimateCost(load) < EstimateCost(whole) ? load : whole;
     };
-    const FetchSize exact =
-        exact_sizes_.emplace_back(EstimateExactSize(range, tree.pages, sample.step_count));
-    whole_size_ += whole;
-    exact_size_ += get_cheaper_size(exact);
-    probable_size_ += get_cheaper_size(ScaleFetchSize(exact, tree.GetMeanProbability()));
+    const Load exact =
+        exact_loads_.emplace_back(EstimateExactLoad(range, tree.pages, sample.step_count));
+    whole_load_ += whole;
+    exact_load_ += get_cheaper_load(exact);
+    probable_load_ += get_cheaper_load(exact.ScaleBy(tree.GetMeanProbability()));
   }
 }
 
-FetchSize PlanCosts::EstimateExactSize(const ReachableRange& range,
-                                       std::span<const PageNumber> sample_pages,
-                                       uint64_t sample_step_count) const {
+PlanCosts::Load& PlanCosts::Load::operator+=(const Load& other) {
+  fetch += other.fetch;
+  page_bytes += other.page_bytes;
+  return *this;
+}
+
+PlanCosts::Load PlanCosts::Load::ScaleBy(double factor) const {
+  Load load;
+  load.fetch = {static_cast<size_t>(std::ceil(static_cast<double>(fetch.request_count) * factor)),
+                static_cast<uint64_t>(static_cast<double>(fetch.byte_count) * factor)};
+  load.page_bytes = page_bytes * factor;
+  return load;
+}
+
+// The requests join a round that is needed anyway.
+Duration PlanCosts::EstimateCost(const Load& load) const {
+  return model_.EstimateSpeculationCost(load.fetch) +
+         model_.EstimateCpuTime(
+             std::chrono::nanoseconds(std::llround(load.page_bytes * kNanosecondsPerPageByte)));
+}
+
+PlanCosts::Load PlanCosts::EstimateExactLoad(const ReachableRange& range,
+                                             std::span<const PageNumber> sample_pages,
+                                             uint64_t sample_step_count) const {
   if (range.scanned_share > 0 && range.max_column < 0) {
-    return ScaleFetchSize(range.size.GetFetchSize(), range.scanned_share);
+    return Load(range.size).ScaleBy(range.scanned_share);
   }
   // The first page and request show only that the tree is used, and not at what rate.
-  FetchSize size =
-      view_.GetSnapshot().EstimateFetchSize(sample_pages.subspan(sample_pages.empty() ? 0 : 1));
-  size.request_count -= std::min<size_t>(size.request_count, 1);
-  size = ScaleFetchSize(size, work_.step_count / static_cast<double>(sample_step_count + 1));
-  size.request_count +=
-      RangeSize{.byte_count = static_cast<double>(size.byte_count)}.GetFetchSize().request_count;
-  if (range.scanned_share == 0) return size;
+  if (!sample_pages.empty()) sample_pages = sample_pages.subspan(1);
+  Snapshot& snapshot = view_.GetSnapshot();
+  Load load;
+  load.fetch = snapshot.EstimateFetchSize(sample_pages);
+  load.fetch.request_count -= std::min<size_t>(load.fetch.request_count, 1);
+  load.page_bytes = static_cast<double>(snapshot.GetView().EstimateStoredBytes(sample_pages));
+  load = load.ScaleBy(
+      std::min(work_.step_count / static_cast<double>(sample_step_count + 1), kMaxScaleFactor));
+  const RangeSize contiguous_size{.byte_count = static_cast<double>(load.fetch.byte_count)};
+  load.fetch.request_count =
+      std::max(load.fetch.request_count, contiguous_size.GetFetchSize().request_count);
+  if (range.scanned_share == 0) return load;
   // A scan reads every leaf, but a filter can skip most overflow pages.
-  const FetchSize leaves = ScaleFetchSize(EstimateRangeSize(view_, range.leaves, -1).GetFetchSize(),
-                                          range.scanned_share);
-  return size.byte_count > leaves.byte_count ? size : leaves;
+  const Load leaves = Load(EstimateRangeSize(view_, range.leaves, -1)).ScaleBy(range.scanned_share);
+  return load.page_bytes > leaves.page_bytes ? load : leaves;
 }
 
 bool PlanCosts::PredictAllRanges() {
-  return work_.is_complete && whole_size_.byte_count <= view_.GetMaxRoundBytes() &&
+  return work_.is_complete && whole_load_.fetch.byte_count <= view_.GetMaxRoundBytes() &&
          std::ranges::all_of(work_.ranges, [&](const ReachableRange& range) {
            return PredictLeafRange(view_, range.leaves, range.max_column, range.size);
          });
 }
 
+bool PlanCosts::ShouldDeferReads() const {
+  if (!view_.GetOptions().may_defer_reads || view_.DefersReads()) return false;
+  // The next pass repeats the probable steps. It knows more only if this one fetches certain pages.
+  const Duration cost = model_.EstimateRoundTime() + EstimateCost(probable_load_) +
+                        EstimateStepCost(model_, 2 * work_.step_count * probable_step_share_);
+  return cost < std::min(EstimateWholeCost(), EstimateExactCost()) &&
+         std::ranges::count(view_.GetAbsentPages(), 1.0F, &PredictedPage::probability) > 0;
+}
+
 bool PlanCosts::PredictCheaperRanges() {
-  // The next pass repeats the probable steps.
-  const Duration deferred_cost =
-      model_.EstimateRoundTime() + EstimateCost(probable_size_) +
-      EstimateStepCost(model_, 2 * work_.step_count * probable_step_share_);
-  if (view_.GetOptions().may_defer_reads && !view_.DefersReads() &&
-      deferred_cost < std::min(EstimateWholeCost(), EstimateExactCost()) &&
-      // Otherwise the next pass would know no more than this one.
-      std::ranges::count(view_.GetAbsentPages(), 1.0F, &PredictedPage::probability) > 0) {
+  if (ShouldDeferReads()) {
     view_.DeferUncertainReads();
     return false;
   }
   if (EstimateWholeCost() <= EstimateExactCost() && PredictAllRanges()) return true;
   uint64_t byte_count = 0;
-  const auto try_range = [&](const ReachableRange& range, FetchSize exact) {
-    const FetchSize whole = range.size.GetFetchSize();
-    if (exact.request_count < whole.request_count ||
-        byte_count + whole.byte_count > view_.GetMaxRoundBytes() ||
+  const auto try_range = [&](const ReachableRange& range, const Load& exact) {
+    const Load whole(range.size);
+    if (byte_count + whole.fetch.byte_count > view_.GetMaxRoundBytes() ||
         EstimateCost(whole) > EstimateCost(exact)) {
       return false;
     }
-    byte_count += whole.byte_count;
-    return whole.byte_count == 0 ||
+    byte_count += whole.fetch.byte_count;
+    return whole.fetch.byte_count == 0 ||
            PredictLeafRange(view_, range.leaves, range.max_column, range.size);
   };
   for (size_t index = 0; index < work_.ranges.size(); ++index) {
     const ReachableRange& range = work_.ranges[index];
-    if (try_range(range, exact_sizes_[index]) || range.max_column < 0) continue;
-    // The bytes of the exact requests can be those of overflow pages, which this does not replace.
-    try_range({.leaves = range.leaves, .size = EstimateRangeSize(view_, range.leaves, -1)},
-              {exact_sizes_[index].request_count,
-               range.scanned_share == 1 ? exact_sizes_[index].byte_count : 0});
+    Load exact = exact_loads_[index];
+    if (try_range(range, exact) || range.max_column < 0) continue;
+    // The leaves alone replace the requests of seeks, but not the bytes of their overflow pages.
+    if (range.scanned_share < 1) {
+      exact.fetch.byte_count = 0;
+      exact.page_bytes = 0;
+    }
+    try_range({.leaves = range.leaves, .size = EstimateRangeSize(view_, range.leaves, -1)}, exact);
   }
   return false;
 }
 
 Duration PlanCosts::EstimateExactCost() const {
-  return EstimateStepCost(model_, work_.step_count) + EstimateCost(exact_size_);
+  return EstimateStepCost(model_, work_.step_count) + EstimateCost(exact_load_);
 }
 
+// Speculative pages are not decompressed unless SQLite reads them.
 bool PlanCosts::SpeculateAllRanges(Duration max_cost) {
-  return EstimateWholeCost() <= max_cost && PredictAllRanges();
+  return model_.EstimateSpeculationCost(whole_load_.fetch) <= max_cost && PredictAllRanges();
 }
 
 void PlanCosts::SpeculateTableScans(Duration max_cost) {
   for (const ReachableRange& range : work_.ranges) {
     const BtreePage* root = view_.FindPage(range.GetRootPage());
-    const Duration cost = EstimateCost(range.size.GetFetchSize());
+    const Duration cost = model_.EstimateSpeculationCost(range.size.GetFetchSize());
     if (range.scanned_share == 0 || root == nullptr || !root->IsTable() || cost > max_cost)
       continue;
     max_cost -= cost;

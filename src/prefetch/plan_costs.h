@@ -11,7 +11,7 @@ struct PlanSample {
   std::span<const PredictedPage> pages;
   uint64_t step_count = 0;
   double mean_probability = 1;  // Of the execution paths of those steps.
-  double max_extrapolation_factor = 1;
+  double max_extrapolated_step_count = 0;
 };
 
 // Returns the time of `step_count` steps of the interpreter on the cost model's nominal core.
@@ -26,7 +26,7 @@ class PlanCosts {
   // Returns the cost of naming the remaining pages and of fetching them.
   Duration EstimateExactCost() const;
   // Returns the cost of fetching all reachable pages.
-  Duration EstimateWholeCost() const { return EstimateCost(whole_size_); }
+  Duration EstimateWholeCost() const { return EstimateCost(whole_load_); }
   // Predicts all reachable pages and returns true if that is cheaper than naming them. Otherwise it
   // predicts only the ranges that cost no more than their exact requests would, or defers the reads
   // behind unknown filters if the improbable ones cost more than another round.
@@ -39,19 +39,31 @@ class PlanCosts {
   void SpeculateTableScans(Duration max_cost);
 
  private:
-  FetchSize EstimateExactSize(const ReachableRange& range, std::span<const PageNumber> sample_pages,
-                              uint64_t sample_step_count) const;
-  // The pages join a round that is needed anyway.
-  Duration EstimateCost(FetchSize size) const { return model_.EstimateSpeculationCost(size); }
+  // Requests, and the part of their bytes that is pages and not gaps.
+  struct Load {
+    Load() = default;
+    explicit Load(const RangeSize& size)
+        : fetch(size.GetFetchSize()), page_bytes(size.byte_count) {}
+    Load& operator+=(const Load& other);
+    Load ScaleBy(double factor) const;
+
+    FetchSize fetch;
+    double page_bytes = 0;
+  };
+
+  Load EstimateExactLoad(const ReachableRange& range, std::span<const PageNumber> sample_pages,
+                         uint64_t sample_step_count) const;
+  Duration EstimateCost(const Load& load) const;
+  bool ShouldDeferReads() const;
   bool PredictAllRanges();
 
   PageView& view_;
   const CostModel& model_;
   RemainingWork work_;
-  std::vector<FetchSize> exact_sizes_;  // One for each of `work_.ranges`.
-  FetchSize exact_size_;
-  FetchSize whole_size_;
-  FetchSize probable_size_;  // The part of `exact_size_` that SQLite is expected to read.
+  std::vector<Load> exact_loads_;  // One for each of `work_.ranges`.
+  Load exact_load_;
+  Load whole_load_;
+  Load probable_load_;  // The part of `exact_load_` that SQLite is expected to read.
   double probable_step_share_ = 1;
 };
 

@@ -89,6 +89,7 @@ class PlanningPrefetcher final : public Prefetcher {
   struct Request {
     std::vector<uint64_t> fingerprints;
     int pass_count = 0;
+    int dependent_round_count = 0;  // As the first pass expected.
     unsigned unpredicted_miss_count = 0;
     std::vector<Future<Status>> round;
     bool has_dependent_round = false;
@@ -116,8 +117,9 @@ class PlanningPrefetcher final : public Prefetcher {
   Pass PlanRound(std::span<const BoundStatement> statements, const FetchContext& context);
   PageViewOptions GetViewOptions() const;
   size_t GetFirstBatchPageCount() const { return kFirstBatchPageBytes / snapshot_->GetPageSize(); }
-  // Returns the stored bytes that it requested.
-  uint64_t FetchBatch(const PageBatch& batch, bool is_last_round, const FetchContext& context);
+  // Returns the stored bytes that it requested. A small batch is interactive.
+  uint64_t FetchBatch(const PageBatch& batch, Priority large_priority, bool is_last_round,
+                      const FetchContext& context);
   // Requests the batches of `pass`, each while the next one is planned, until the plan ends or the
   // first has probably arrived. Read-ahead continues from there.
   void FetchPass(Pass pass, const FetchContext& context);
@@ -156,12 +158,15 @@ bool PlanningPrefetcher::WaitForRound() {
   return !round.empty();
 }
 
-uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, bool is_last_round,
-                                        const FetchContext& context) {
+uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority large_priority,
+                                        bool is_last_round, const FetchContext& context) {
   if (batch.pages.empty()) return 0;
-  const uint64_t byte_count = snapshot_->EstimateFetchBytes(batch.pages);
+  // Counting the frames of a large batch would delay its requests by milliseconds.
+  const uint64_t byte_count = batch.pages.size() < GetFirstBatchPageCount()
+                                  ? snapshot_->EstimateFetchBytes(batch.pages)
+                                  : snapshot_->GetView().EstimateStoredBytes(batch.pages);
   const Priority priority =
-      byte_count > kMaxInteractiveBytes ? Priority::kLarge : Priority::kInteractive;
+      byte_count > kMaxInteractiveBytes ? large_priority : Priority::kInteractive;
   request_.round.push_back(snapshot_->FetchPages(
       batch.pages, {std::max(priority, context.priority), context.trace, batch.reason},
       is_last_round));
@@ -171,7 +176,8 @@ uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, bool is_last_rou
 PageViewOptions PlanningPrefetcher::GetViewOptions() const {
   return {.uses_join_index = options_.uses_join_index,
           .cost_model = scheduler_.GetCostModel(),
-          .failed_pass_count = request_.pass_count,
+          .pass_count = request_.pass_count,
+          .failed_pass_count = std::max(request_.pass_count - request_.dependent_round_count, 0),
           // A filter can stay unknown on resident pages, as with an application's function.
           .may_defer_reads = request_.unpredicted_miss_count == 0};
 }
@@ -223,7 +229,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   if (unrequested_bytes > 0 && unrequested_bytes <= kMaxSectionBytes &&
       (saves_rounds || saves_bytes)) {
     const Future<Status> late_arrival = snapshot_->FetchSections(sections, section_context);
-    if (pass.batch.is_last) FetchBatch(pass.batch, false, context);
+    if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kLarge, false, context);
     late_arrival.WaitUntil(kNoDeadline);
     run_again();
     pass.speculation = ChooseSpeculation(pass.plan->GetView(), pass.whole_tree_bytes);
@@ -250,15 +256,17 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
 void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
   PageView& view = pass.plan->GetView();
   uint64_t requested_bytes = 0;
-  const auto fetch = [&](const PageBatch& batch) {
-    const bool is_last_round = pass.speculation.further_round_count == 0 && !view.DefersReads();
+  const auto fetch = [&](const PageBatch& batch, Priority large_priority) {
+    const int round_count = pass.speculation.further_round_count + (view.DefersReads() ? 1 : 0);
+    if (request_.pass_count == 1) request_.dependent_round_count = round_count;
+    const bool is_last_round = round_count == 0;
     request_.has_dependent_round = !is_last_round || pass.plan->HasUnknownSeeks();
-    requested_bytes += FetchBatch(batch, is_last_round, context);
+    requested_bytes += FetchBatch(batch, large_priority, is_last_round, context);
   };
   // The window advances when SQLite reaches these pages, and not only after all requested ones.
   const PageBatch first_batch = pass.batch;
-  fetch(first_batch);
-  fetch(pass.plan->PredictSpeculation(pass.speculation));
+  fetch(first_batch, Priority::kLarge);
+  fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
   const CostModel& model = view.GetCostModel();
   const auto get_step_time = [&] {
     return GetNominalStepTime(static_cast<double>(view.GetStepCount()));
@@ -270,10 +278,10 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount());
     scheduler_.RecordCpuTime(get_step_time() - start_step_time,
                              scheduler_.GetRuntime().GetTime() - start_time);
-    fetch(pass.batch);
+    fetch(pass.batch, Priority::kLarge);
     if (!pass.batch.is_last) continue;
     pass.speculation = ChooseSpeculation(view, pass.whole_tree_bytes);
-    fetch(pass.plan->PredictSpeculation(pass.speculation));
+    fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
   }
   if (!pass.batch.is_last) {
     read_ahead_.Start(snapshot_, pass.plan, first_batch, requested_bytes, kPlannedWindowBytes,

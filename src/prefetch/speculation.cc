@@ -53,9 +53,8 @@ Speculation ChooseSpeculation(PageView& view, uint64_t prepaid_bytes) {
   std::set<RangeKey> chosen_keys;
   for (RoundCandidate& candidate : ListRoundCandidates(view)) {
     // A recursion can end at any level, and is expected to last as long again as it has.
-    const double saved_round_count =
-        std::clamp<double>(view.GetOptions().failed_pass_count, std::sqrt(candidate.round_count),
-                           candidate.round_count);
+    const double saved_round_count = std::clamp<double>(
+        view.GetOptions().pass_count, std::sqrt(candidate.round_count), candidate.round_count);
     std::erase_if(candidate.ranges,
                   [&](const auto& entry) { return chosen_keys.contains(entry.first); });
     FetchSize size;

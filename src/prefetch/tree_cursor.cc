@@ -193,7 +193,9 @@ Truth TreeCursor::SeekStoredRow(const SeekRequest& request) {
 }
 
 Truth TreeCursor::SeekInLeaf(const SeekRequest& request) {
-  EnterLeaf(needs_cells_ || !request.is_single_row || !IsTable());
+  // A rowid is taken to exist, unless the test is cheap or that assumption may have failed.
+  EnterLeaf(needs_cells_ || !request.is_single_row || !IsTable() ||
+            view_.GetOptions().failed_pass_count > 0 || view_.IsTreeEmbedded(root_page_));
   if (position_ == Position::kOpaqueLeaf) {
     CheckRangeStart();
     is_key_known_ = request.is_single_row && request.is_equality && !key_.empty();

@@ -15,6 +15,8 @@ TestDatabase& GetSensorDatabase() {
       (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 60000) SELECT n FROM series;
     INSERT INTO sensors SELECT n, 1, 'serial no ' || n, printf('%100d', n) FROM numbers LIMIT 20000;
     INSERT INTO readings SELECT n, (n + 2) / 3, randomblob(150) FROM numbers;
+    CREATE TABLE alarms(sensor_id INTEGER PRIMARY KEY);
+    INSERT INTO alarms VALUES (900);
     CREATE INDEX sensors_site ON sensors(site);
     CREATE INDEX readings_sensor ON readings(sensor_id);)");
   return database;
@@ -99,6 +101,13 @@ TEST(PlanCostTest, LimitEndsAGroupByWhoseKeysAreUnknown) {
       {{"SELECT max(data) FROM readings GROUP BY id LIMIT 5"}}, {{.uses_join_index = false}});
   EXPECT_EQ(result.round_count, 2) << result;
   EXPECT_LT(result.requested_page_count, 1000U) << result;
+}
+
+TEST(PlanCostTest, JoinWithAnEmbeddedTableFiltersTheRowsOfALimit) {
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT memo FROM sensors CROSS JOIN alarms ON sensor_id = id WHERE site = 1 LIMIT 1"}});
+  EXPECT_GE(result.GetPrecision(), 0.99) << result;
+  EXPECT_EQ(result.round_count, 2) << result;
 }
 
 TEST(PlanCostTest, DistinctDoesNotCountARepeatedRowOfUnknownValues) {
