@@ -32,7 +32,7 @@ Value NarrowToInteger(const Value& number) {
 }
 
 // Parses the longest numeric prefix of `text`, and returns whether it is the whole text.
-bool ParseNumber(std::string_view text, Value& number) {
+bool ParseNumericText(std::string_view text, Value& number) {
   number = Value::CreateInteger(0);
   text.remove_prefix(std::min(text.find_first_not_of(kSpaces), text.size()));
   text = text.substr(0, text.find_last_not_of(kSpaces) + 1);
@@ -182,7 +182,7 @@ std::string ValueContext::ConvertToUtf8Text(const Value& value) const {
 
 Value ValueContext::ConvertToNumber(const Value& value) const {
   Value number = value;
-  if (value.HasBytes()) ParseNumber(ConvertToUtf8Text(value), number);
+  if (value.HasBytes()) ParseNumericText(ConvertToUtf8Text(value), number);
   return number;
 }
 
@@ -240,7 +240,7 @@ void ValueContext::ApplyAffinity(Register& value, char affinity) {
   } else if (value.type == ValueType::kReal) {
     value = NarrowToInteger(value);
   } else if (Value number; value.type == ValueType::kText && !value.is_prefix &&
-                           ParseNumber(ConvertToUtf8Text(value), number)) {
+                           ParseNumericText(ConvertToUtf8Text(value), number)) {
     value = NarrowToInteger(number);
   }
 }
