@@ -25,7 +25,7 @@ constexpr PageNumber kUnvisitedPage = UINT32_MAX;  // Above SQLite's largest pag
 constexpr uint64_t kMaxTinyTreeBytes = 32 * kKiB;
 // The limit on the pages with the interior nodes of virtual tables, which every wake has to fetch.
 constexpr uint64_t kBaseShadowBytes = 256 * kKiB;
-constexpr uint64_t kFilePagesPerShadowPage = 512;
+constexpr uint64_t kFilePagesPerShadowPage = 256;
 // For all tiny trees together, after compression: 1,000 empty tables with 2 indexes each fit.
 constexpr uint64_t kTinyTreeBudgetBytes = 128 * kKiB;
 
@@ -126,9 +126,15 @@ class LayoutPlanner {
     uint64_t remaining_page_count =
         kBaseShadowBytes / source_.GetPageSize() + source_.GetPageCount() / kFilePagesPerShadowPage;
     for (const std::vector<PageNumber>& group : groups) {
+      if (group.size() > remaining_page_count) break;
+      // Long overflow chains are those of doclists that only share a leaf with a node.
       const uint64_t page_count = inventory_.CountWithOverflow(group);
-      if (page_count <= remaining_page_count && EmbedPages(group))
-        remaining_page_count -= page_count;
+      const bool has_overflow =
+          page_count <= std::min(remaining_page_count,
+                                 2 * group.size() + kMaxTinyTreeBytes / source_.GetPageSize()) &&
+          EmbedPages(group);
+      for (const PageNumber page : group) inventory_.TakePage(page, plan_.embedded_pages);
+      remaining_page_count -= has_overflow ? page_count : group.size();
     }
     return {};
   }

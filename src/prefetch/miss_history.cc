@@ -92,6 +92,33 @@ const SchemaEntry* FindOwningVirtualTable(const PlannerConnection& connection,
   return owner == connection.GetSchema().end() ? nullptr : &*owner;
 }
 
+// Returns whether `tree` fits `budget_bytes`.
+bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
+                       uint64_t budget_bytes, PageBatch& batch) {
+  PageView view(connection.GetSnapshot(), connection.GetHeader(), {});
+  const auto predict_tree = [&](PageNumber root_page) {
+    const LeafRange range = GetWholeTreeRange(view, root_page);
+    const RangeSize size = EstimateRangeSize(view, range, INT_MAX);
+    if (size.GetFetchSize().byte_count > budget_bytes) return false;
+    budget_bytes -= size.GetFetchSize().byte_count;
+    return PredictLeafRange(view, range, INT_MAX, size);
+  };
+  const bool is_whole = predict_tree(tree.root_page);
+  // An index leads to its table, and a module reads its shadow tables together.
+  const SchemaEntry* owner = FindOwningVirtualTable(connection, tree);
+  for (const SchemaEntry& other : connection.GetSchema()) {
+    const bool is_related =
+        owner != nullptr ? IsShadowTree(other, *owner) : other.name == tree.table_name;
+    if (is_related && &other != &tree && other.root_page != 0 && !view.IsFull()) {
+      predict_tree(other.root_page);
+    }
+  }
+  std::set<PageNumber> root_pages;
+  batch = {view.TakeNewPages(root_pages),
+           (owner != nullptr ? owner->name : tree.table_name) + ": whole trees after a miss"};
+  return is_whole;
+}
+
 uint64_t SumObjectBytes(const Content& content) {
   uint64_t byte_count = 0;
   for (const ObjectRef& object : content.objects()) byte_count += object.size();
@@ -113,46 +140,28 @@ uint64_t MissHistory::CountMiss(Snapshot& snapshot, const CostModel& model, Page
                   snapshot.GetMaxPrefetchBytes() >> std::min(2 * eviction_count_, 63));
 }
 
-bool MissHistory::PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
-                                    double budget_bytes, PageBatch& batch) const {
-  PageView view(connection.GetSnapshot(), connection.GetHeader(), {});
-  const auto predict_tree = [&](PageNumber root_page) {
-    const LeafRange range = GetWholeTreeRange(view, root_page);
-    const RangeSize size = EstimateRangeSize(view, range, INT_MAX);
-    if (size.byte_count > budget_bytes) return false;
-    budget_bytes -= size.byte_count;
-    return PredictLeafRange(view, range, INT_MAX, size);
-  };
-  const bool is_whole = predict_tree(tree.root_page);
-  // An index leads to its table, and a module reads its shadow tables together.
-  const SchemaEntry* owner = FindOwningVirtualTable(connection, tree);
-  for (const SchemaEntry& other : connection.GetSchema()) {
-    const bool is_related =
-        owner != nullptr ? IsShadowTree(other, *owner) : other.name == tree.table_name;
-    if (is_related && &other != &tree && other.root_page != 0 && !view.IsFull()) {
-      predict_tree(other.root_page);
-    }
-  }
-  std::set<PageNumber> root_pages;
-  batch = {view.TakeNewPages(root_pages),
-           (owner != nullptr ? owner->name : tree.table_name) + ": whole trees after a miss"};
-  return is_whole;
+std::shared_ptr<PageStream> MissHistory::DetectLeafScan(
+    PlannerConnection& connection, const std::optional<LeafPosition>& previous_leaf) const {
+  if (!previous_leaf || previous_leaf->root_page != last_leaf_->root_page) return nullptr;
+  const int64_t stride = last_leaf_->leaf_index - previous_leaf->leaf_index;
+  if (stride < -kMaxScanStride || stride > last_part_leaf_count_ + kMaxScanStride) return nullptr;
+  return std::make_shared<LeafScan>(connection, *last_leaf_, stride < 0);
 }
 
-MissResponse MissHistory::PredictTreePart(PlannerConnection& connection,
-                                          const std::optional<LeafPosition>& previous_leaf,
-                                          uint64_t part_bytes) {
-  if (previous_leaf && previous_leaf->root_page == last_leaf_->root_page) {
-    const int64_t stride = last_leaf_->leaf_index - previous_leaf->leaf_index;
-    if (stride >= -kMaxScanStride && stride <= last_part_leaf_count_ + kMaxScanStride) {
-      return {.stream = std::make_shared<LeafScan>(connection, *last_leaf_, stride < 0)};
-    }
+void MissHistory::AppendPart(PlannerConnection& connection, const std::optional<LeafPosition>& leaf,
+                             uint64_t part_bytes, PageBatch& batch) {
+  const size_t page_count = part_bytes / connection.GetHeader().page_size;
+  PageBatch part;
+  if (leaf) {
+    LeafScan scan(connection, *leaf, false);
+    part = scan.PredictBatch(page_count);
+    last_part_leaf_count_ = scan.GetLeafCount();
+  } else {
+    part = FileScan(connection.GetSnapshot(), last_page_).PredictBatch(page_count);
   }
-  LeafScan scan(connection, *last_leaf_, false);
-  MissResponse response{scan.PredictBatch(part_bytes / connection.GetHeader().page_size)};
-  last_part_leaf_count_ = scan.GetLeafCount();
-  total_part_bytes_ += connection.GetSnapshot().EstimateFetchBytes(response.batch.pages);
-  return response;
+  total_part_bytes_ += connection.GetSnapshot().EstimateFetchBytes(part.pages);
+  batch.pages.insert(batch.pages.begin(), part.pages.begin(), part.pages.end());
+  if (!part.pages.empty()) batch.reason = part.reason;
 }
 
 MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostModel& model,
@@ -169,24 +178,22 @@ MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostMo
   if (tree != nullptr) missed_names_.insert((owner != nullptr ? owner : tree)->name);
   const uint64_t budget_bytes =
       CountMiss(snapshot, model, page_number, !has_plan || owner != nullptr);
-  const auto part_bytes = static_cast<uint64_t>(
-      static_cast<double>(budget_bytes - std::min(budget_bytes, total_part_bytes_)) *
-      std::pow(kPartGrowthFactor, std::min(miss_count_ - kFullPartMissCount, 0)));
   MissResponse response;
-  PageBatch whole_trees;
   if (missed_names_.size() > 1 && SumObjectBytes(snapshot.GetContent()) <= budget_bytes) {
     response.batch = FileScan(snapshot, 0).PredictBatch(snapshot.GetPageCount());
   } else if (tree == nullptr ||
-             !PredictWholeTrees(connection, *tree, static_cast<double>(budget_bytes),
-                                whole_trees)) {
-    if (leaf) response = PredictTreePart(connection, previous_leaf, part_bytes);
-    if (!response.stream && previous_page != 0 && page_number - previous_page <= kMaxScanStride) {
+             !PredictWholeTrees(connection, *tree, budget_bytes, response.batch) || !leaf) {
+    const auto part_bytes = static_cast<uint64_t>(
+        static_cast<double>(budget_bytes - std::min(budget_bytes, total_part_bytes_)) *
+        std::pow(kPartGrowthFactor, std::min(miss_count_ - kFullPartMissCount, 0)));
+    const bool is_file_scan = previous_page != 0 && page_number - previous_page <= kMaxScanStride;
+    response.stream = leaf ? DetectLeafScan(connection, previous_leaf) : nullptr;
+    if (!response.stream && is_file_scan) {
       response.stream = std::make_shared<FileScan>(snapshot, page_number);
     }
+    response.window_bytes = part_bytes;
+    if (!response.stream) AppendPart(connection, leaf, part_bytes, response.batch);
   }
-  if (!whole_trees.pages.empty()) response.batch.reason = whole_trees.reason;
-  std::ranges::copy(whole_trees.pages, std::back_inserter(response.batch.pages));
-  response.window_bytes = part_bytes;
   is_requested_.resize(size_t{snapshot.GetPageCount()} + 1);
   for (const PageNumber page : response.batch.pages) is_requested_[page] = true;
   return response;

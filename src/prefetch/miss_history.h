@@ -33,13 +33,12 @@ class MissHistory {
   // Updates the counters, and returns the stored bytes that the expected misses are worth.
   uint64_t CountMiss(Snapshot& snapshot, const CostModel& model, PageNumber page_number,
                      bool expects_more_misses);
-  // Returns whether `tree` fits `budget_bytes`.
-  bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
-                         double budget_bytes, PageBatch& batch) const;
-  // Continues from `last_leaf_`, which follows a miss on `previous_leaf`.
-  MissResponse PredictTreePart(PlannerConnection& connection,
-                               const std::optional<LeafPosition>& previous_leaf,
-                               uint64_t part_bytes);
+  // Returns a stream from `last_leaf_` on, if that is close to `previous_leaf` or to its part.
+  std::shared_ptr<PageStream> DetectLeafScan(
+      PlannerConnection& connection, const std::optional<LeafPosition>& previous_leaf) const;
+  // Adds the pages that follow the last miss: in its tree if it is `leaf`, or else in the file.
+  void AppendPart(PlannerConnection& connection, const std::optional<LeafPosition>& leaf,
+                  uint64_t part_bytes, PageBatch& batch);
 
   LeafLocator locator_;
   int miss_count_ = 0;

@@ -198,6 +198,8 @@ TEST(VirtualTableTest, BoundsRoundsOnAgedIndexes) {
   const std::unique_ptr<TestDatabase> database = CreateAgedSearchDatabase();
   ExpectRoundCounts(*database, {}, &RoundCase::small_round_count);
   ExpectRoundCounts(*database, {.costs = kSaturatedNodeCosts}, &RoundCase::large_round_count);
+  database->GetPacked().Rewrite(RewriteKind::kCompaction);
+  ExpectRoundCounts(*database, {.costs = kSaturatedNodeCosts}, &RoundCase::large_round_count);
 }
 
 TEST(VirtualTableTest, BoundsRoundsOfModulesThatAreNotPlanned) {
@@ -209,6 +211,12 @@ TEST(VirtualTableTest, BoundsRoundsOfModulesThatAreNotPlanned) {
     EXPECT_GT(result.read_page_count, 100U) << sql;
     EXPECT_LE(result.round_count, 3) << sql << ": " << result;
   }
+}
+
+TEST(VirtualTableTest, BoundsRoundsInUtf16) {
+  TestDatabase database("PRAGMA encoding = UTF16le;" +
+                        (kSearchSchemaSql + FormatDocumentBatch(1, kDocumentCount)));
+  ExpectRoundCounts(database, {.costs = kSaturatedNodeCosts}, &RoundCase::large_round_count);
 }
 
 class SegmentMergeTest : public testing::TestWithParam<const char*> {};
