@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "btree/page_source_connection.h"
+
 namespace coldpage {
 namespace {
 
@@ -138,6 +140,13 @@ std::optional<std::vector<FullTextTerm>> ListFts3Terms(sqlite3* connection,
                                                        const FullTextSchema& schema,
                                                        std::string_view query) {
   const Fts3TokenizerMethods* methods = FindFts3Tokenizer(connection, schema.tokenizer[0]);
+  // On a UTF-16 database the name is converted, after which it no longer counts as bound.
+  SqliteHandle utf8_connection;
+  if (sqlite3* handle = nullptr; methods == nullptr) {
+    const int code = sqlite3_open_v2(":memory:", &handle, SQLITE_OPEN_READONLY, kPageSourceVfsName);
+    utf8_connection.reset(handle);
+    if (code == SQLITE_OK) methods = FindFts3Tokenizer(handle, schema.tokenizer[0]);
+  }
   const std::vector<const char*> arguments = ListTokenizerArguments(schema);
   using ObjectHandle = std::unique_ptr<Fts3TokenizerObject, int (*)(Fts3TokenizerObject*)>;
   Fts3TokenizerObject* object = nullptr;
