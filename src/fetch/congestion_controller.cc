@@ -14,6 +14,8 @@ constexpr double kSlowdownMarginSeconds = 0.005;
 // Three slow transfers or three throttled replies in a row pass these thresholds.
 constexpr double kSlowSampleWeight = 0.25;
 constexpr double kMaxSlowFraction = 0.5;
+// One stall of a transfer thread, as for a few handshakes, makes all of its transfers slow at once.
+constexpr Duration kMinSlowDuration = std::chrono::milliseconds(40);
 constexpr double kReplySampleWeight = 1.0 / 16;
 constexpr double kMaxThrottledFraction = 0.15;
 
@@ -52,7 +54,8 @@ void CongestionController::RecordTransfer(uint64_t byte_count, Duration transfer
   }
   recent_seconds_per_byte_ += kSlowSampleWeight * (seconds / byte_count - recent_seconds_per_byte_);
   slow_fraction_ += kSlowSampleWeight * (is_slow - slow_fraction_);
-  if (!is_slow || slow_fraction_ <= kMaxSlowFraction) return;
+  first_slow_time_ = is_slow ? std::min(first_slow_time_, now) : kNoDeadline;
+  if (slow_fraction_ <= kMaxSlowFraction || first_slow_time_ > now - kMinSlowDuration) return;
   ReduceCapacity(now);
   // Transfers that stay slow although this process has yielded show the normal rate of the link.
   if (reduction_time_ == now && reduced_factor_ < 4 * kMinCapacityFactor) {

@@ -44,6 +44,7 @@ class CongestionController {
   TimePoint reduction_time_ = TimePoint::min();
   double throttled_fraction_ = 0;
   double slow_fraction_ = 0;
+  TimePoint first_slow_time_ = kNoDeadline;  // Every transfer since then has been slow.
   double uncongested_bytes_per_second_ = kNominalBytesPerSecond;
   double recent_seconds_per_byte_ = 1 / kNominalBytesPerSecond;
   double node_bytes_per_second_ = kNominalNodeBytesPerSecond;

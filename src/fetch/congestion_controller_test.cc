@@ -31,6 +31,11 @@ TEST_F(CongestionControllerTest, YieldsToSustainedSlowdownAndRecovers) {
   EXPECT_EQ(RecordTransfers(200, 12ms), 1);
 }
 
+TEST_F(CongestionControllerTest, IgnoresTransfersThatOneStallDelays) {
+  for (int index = 0; index < 8; ++index) controller_.RecordTransfer(kMiB, 60ms, 8, now_ += 1ms);
+  EXPECT_EQ(controller_.GetCapacityFactor(now_), 1);
+}
+
 TEST_F(CongestionControllerTest, LearnsNodeBandwidthFromWideRoundWithoutYielding) {
   EXPECT_EQ(RecordTransfers(200, 50ms, 50), 1);
   EXPECT_NEAR(controller_.GetNodeBytesPerSecond(), 1000.0 * kMiB, 20.0 * kMiB);

@@ -321,11 +321,9 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
   const auto self = shared_from_this();
   if (request.method == StoreMethod::kGet) {
     if (!request.is_bulk) {
-      // The ranges of a scan are not optional, so they must not cost other queries their
-      // duplicates.
-      const FetchOptions& options = fetch->options;
-      const bool is_scan = options.context.priority >= Priority::kLarge && options.copy_count == 1;
-      hedging_policy_.RecordRequest(options.context.trace && !is_scan, index > 0);
+      // A long scan must not exhaust the request budget, which pays for the duplicates of others.
+      const FetchContext& context = fetch->options.context;
+      hedging_policy_.RecordRequest(context.trace && !context.is_read_ahead, index > 0);
     }
     request.on_headers = [self, fetch, index](uint64_t body_size) {
       self->HandleHeaders(fetch, index, body_size);
