@@ -4,8 +4,21 @@
 #include "prefetch/tree_statistics.h"
 
 namespace coldpage {
+namespace {
 
 using enum Opcode;
+
+// A uniqueness or foreign key check either ends the statement or continues at the same instruction,
+// so its outcome adds no page. SkipConflictErrors has replaced the Halt of a conflict with a Goto.
+bool IsConstraintCheck(const Routine& routine, int address) {
+  const int target = routine.instructions[address].p2;
+  if (target != address + 2 || target > std::ssize(routine.instructions)) return false;
+  const Instruction& next = routine.instructions[address + 1];
+  return next.opcode == kHalt || next.opcode == kFkCounter ||
+         (next.opcode == kGoto && next.p2 == target);
+}
+
+}  // namespace
 
 DataFlowGraph::EffectMask DataFlowGraph::GetSeekEffect(const Instruction& instruction,
                                                        const CursorState& cursor) {
@@ -40,7 +53,8 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
                is_tree ? AddColumnNode(cursor, index) : GetEphemeralColumn(cursor, index));
     }
   }
-  if (instruction.opcode >= kFound && instruction.opcode <= kNoConflict) {
+  if (instruction.opcode >= kFound && instruction.opcode <= kNoConflict &&
+      !IsConstraintCheck(program_.routines[routine_index_], address_)) {
     conditions_.push_back(cursor.position);
   }
 }

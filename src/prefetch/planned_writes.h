@@ -14,7 +14,7 @@ struct PlannedWrites {
   AllocationPredictor allocations;
   std::map<std::pair<PageNumber, int64_t>, Key> table_rows;  // By root page and rowid.
   std::map<PageNumber, std::vector<Key>> index_entries;      // By root page, oldest first.
-  std::map<PageNumber, size_t> write_counts;                 // By leaf page.
+  std::map<PageNumber, size_t> write_counts;                 // Near each leaf page.
   size_t searched_entry_count = 0;  // Of all searches for an index entry by its rowid.
 };
 

@@ -77,8 +77,9 @@ class TreeCursor : public Cursor {
   Register ReadOpaqueColumn(int column) const;
 
   // tree_cursor_writes.cc
-  void PredictRebalance(size_t payload_bytes);
-  void PredictSiblings(const TreePath& path);
+  // `inserted_bytes` is nullopt for a deletion.
+  void PredictRebalance(std::optional<size_t> inserted_bytes);
+  void PredictSiblings(const TreePath& path, size_t max_distance);
   // Predicts the pages that freeing the current row reads.
   void PredictRemoval();
   void RecordWrittenRow(const Register* rowid, Key fields, bool is_uncertain);

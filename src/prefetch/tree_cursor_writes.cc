@@ -16,6 +16,9 @@ constexpr size_t kMaxWrittenEntryCount = 64;  // In one index. Each seek compare
 constexpr Duration kEntrySearchTime = std::chrono::nanoseconds(2);
 // An entry whose key confines it to this many leaves is not searched for by its rowid.
 constexpr double kMaxUnsearchedLeafCount = 3;
+// A split puts new pages beside a leaf, and each merge brings a further stored one next to it.
+constexpr size_t kMaxSplitDistance = 2;
+constexpr size_t kMaxMergeDistance = 6;
 // Upper estimates. A row can fill a leaf, and an index leaf has dozens of entries.
 constexpr double kPagesPerTableRow = 1;
 constexpr double kPagesPerIndexEntry = 1.0 / 8;
@@ -23,28 +26,33 @@ constexpr double kPagesPerIndexEntry = 1.0 / 8;
 }  // namespace
 
 // The free space of an absent leaf is not known, so any write can split or merge it.
-void TreeCursor::PredictRebalance(size_t payload_bytes) {
-  const size_t overflow_page_count = payload_bytes / view_.GetHeader().usable_size;
+void TreeCursor::PredictRebalance(std::optional<size_t> inserted_bytes) {
+  const size_t overflow_page_count = inserted_bytes.value_or(0) / view_.GetHeader().usable_size;
   view_.GetWrites().allocations.PredictAllocation(root_page_,
                                                   static_cast<double>(overflow_page_count + 1));
   // Speculation fetches a range of candidates whole, without the siblings at its ends.
   if (position_ == Position::kUnknownLeaf && (!last_candidate_ || key_[0].IsUnknown())) return;
-  PredictSiblings(path_);
+  const size_t max_distance = inserted_bytes ? kMaxSplitDistance : kMaxMergeDistance;
+  PredictSiblings(path_, max_distance);
   // Its predecessor replaces an entry of an interior page, so the same key returns to the next
   // leaf.
   if (TreePath next = path_; position_ == Position::kSeparator && next.Advance(false))
-    PredictSiblings(next);
+    PredictSiblings(next, max_distance);
   if (last_candidate_ && last_candidate_->GetLeaf().leaf_page != path_.GetLeaf().leaf_page)
-    PredictSiblings(*last_candidate_);
+    PredictSiblings(*last_candidate_, max_distance);
 }
 
 // A rebalance gives a leaf other siblings, which a later write to it reads, even under another
 // parent page. It takes many writes to fill or to empty a leaf again, so the distance grows slowly.
-void TreeCursor::PredictSiblings(const TreePath& path) {
+void TreeCursor::PredictSiblings(const TreePath& path, size_t max_distance) {
   std::vector<PageNumber> siblings = path.ListSiblings();
-  const size_t write_count = ++view_.GetWrites().write_counts[path.GetLeaf().leaf_page];
-  if (!std::has_single_bit(write_count)) return;
-  const size_t distance = write_count == 1 ? 0 : 1 + std::bit_width(write_count) / 2;
+  std::map<PageNumber, size_t>& write_counts = view_.GetWrites().write_counts;
+  size_t write_count = 0;
+  for (const PageNumber sibling : siblings)
+    write_count = std::max(write_count, write_counts[sibling]);
+  write_counts[path.GetLeaf().leaf_page] = ++write_count;
+  const size_t distance =
+      write_count == 1 ? 0 : std::min<size_t>(std::bit_width(write_count), max_distance);
   for (const bool is_backward : {false, true}) {
     TreePath neighbor = path;
     for (size_t count = 0; count < distance && neighbor.Advance(is_backward); ++count)
@@ -139,7 +147,7 @@ Truth TreeCursor::AdvanceFromWrittenEntry() {
 
 void TreeCursor::Delete() {
   PredictRemoval();
-  PredictRebalance(0);
+  PredictRebalance(std::nullopt);
 }
 
 void TreeCursor::DeleteEntry(Key key, const Register& rowid, bool /*is_uncertain*/) {
@@ -153,7 +161,7 @@ void TreeCursor::DeleteEntry(Key key, const Register& rowid, bool /*is_uncertain
   } else {
     writer.SeekStoredRow({.key = key, .is_equality = true, .is_single_row = true});
   }
-  writer.PredictRebalance(0);
+  writer.PredictRebalance(std::nullopt);
 }
 
 // The search alternates between both ends of the candidates, because the newest and the oldest rows

@@ -53,5 +53,13 @@ TEST(SectionUseTest, ObservedFilterAvoidsTheOverflowPagesOfOtherRows) {
   ExpectExactPlan(database, indexed_sql);
 }
 
+TEST(SectionUseTest, ConstraintChecksNeedNoSection) {
+  TestDatabase database(kDocumentsSql);
+  const ReplayResult result =
+      database.Replay({{"INSERT INTO authors VALUES ('8', (SELECT 1 LIMIT 1))"}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_THAT(result.sections, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace coldpage
