@@ -1,6 +1,8 @@
 #include "explain/access_patterns.h"
 
+#include <cmath>
 #include <map>
+#include <set>
 
 #include "explain/schema_copy.h"
 #include "sql/tokenizer.h"
@@ -11,11 +13,13 @@ namespace {
 constexpr char kRecorderModuleName[] = "coldpage_pattern_recorder";
 // Bounds the work for a statement with thousands of OR terms or subqueries.
 constexpr size_t kMaxPatternCount = 64;
+constexpr int kLastColumnBit = 63;  // Of sqlite3_index_info::colUsed.
 
 struct PatternRecorder {
   const std::vector<TableColumn>& columns;
   std::string declaration;
   std::vector<AccessPattern> patterns;
+  std::set<std::string> read_column_names;  // Of any table.
 };
 
 struct RecorderTable : sqlite3_vtab {
@@ -33,18 +37,20 @@ std::string_view GetOperatorText(int operator_code) {
   return found == texts.end() ? "" : found->second;
 }
 
-// Returns an empty text if the constraint's value is known only at run time, or is a blob.
+// Returns an empty text if the constraint's value is known only at run time, a blob or infinite.
 std::string FormatConstraintValue(sqlite3_index_info& info, int constraint_index) {
   if (info.aConstraint[constraint_index].op == SQLITE_INDEX_CONSTRAINT_ISNULL) return "NULL";
   sqlite3_value* value = nullptr;
   if (sqlite3_vtab_rhs_value(&info, constraint_index, &value) != SQLITE_OK) return "";
   const int type = sqlite3_value_type(value);
-  if (type == SQLITE_BLOB) return "";
+  if (type == SQLITE_BLOB || (type == SQLITE_FLOAT && std::isinf(sqlite3_value_double(value))))
+    return "";
   const bool is_number = type == SQLITE_INTEGER || type == SQLITE_FLOAT;
   return FormatSql(is_number ? "%s" : "%Q", sqlite3_value_text(value));
 }
 
-AccessPattern ReadPattern(sqlite3_index_info& info, const std::vector<TableColumn>& columns) {
+AccessPattern ReadPattern(sqlite3_index_info& info, const PatternRecorder& recorder) {
+  const std::vector<TableColumn>& columns = recorder.columns;
   AccessPattern pattern;
   for (int index = 0; index < info.nConstraint; ++index) {
     const auto& constraint = info.aConstraint[index];
@@ -65,8 +71,11 @@ AccessPattern ReadPattern(sqlite3_index_info& info, const std::vector<TableColum
         {term.iColumn, columns[term.iColumn].collation, term.desc != info.aOrderBy[0].desc});
   }
   for (int index = 0; index < std::ssize(columns); ++index) {
-    // The last bit stands for all further columns.
-    if ((info.colUsed >> std::min(index, 63) & 1) != 0) pattern.used_columns.push_back(index);
+    // The last bit stands for all further columns, which only their names tell apart.
+    if ((info.colUsed >> std::min(index, kLastColumnBit) & 1) != 0 &&
+        (index < kLastColumnBit || recorder.read_column_names.contains(columns[index].name))) {
+      pattern.used_columns.push_back(index);
+    }
   }
   return pattern;
 }
@@ -74,11 +83,21 @@ AccessPattern ReadPattern(sqlite3_index_info& info, const std::vector<TableColum
 int RecordPattern(sqlite3_vtab* table, sqlite3_index_info* info) try {
   PatternRecorder& recorder = *static_cast<RecorderTable*>(table)->recorder;
   if (recorder.patterns.size() < kMaxPatternCount) {
-    recorder.patterns.push_back(ReadPattern(*info, recorder.columns));
+    recorder.patterns.push_back(ReadPattern(*info, recorder));
   }
   return SQLITE_OK;
 } catch (const std::bad_alloc&) {
   return SQLITE_NOMEM;
+}
+
+int RecordColumnRead(void* recorder, int action, const char* /*table_name*/,
+                     const char* column_name, const char* /*schema_name*/,
+                     const char* /*view_name*/) try {
+  if (action == SQLITE_READ)
+    static_cast<PatternRecorder*>(recorder)->read_column_names.insert(column_name);
+  return SQLITE_OK;
+} catch (const std::bad_alloc&) {
+  return SQLITE_DENY;
 }
 
 int ConnectRecorder(sqlite3* connection, void* context, int /*argument_count*/,
@@ -152,7 +171,9 @@ Result<std::vector<AccessPattern>> ListAccessPatterns(sqlite3* schema_copy,
   PatternRecorder recorder{.columns = columns, .declaration = FormatDeclaration(columns)};
   RETURN_IF_ERROR(QueryTextRows(schema_copy, "BEGIN"));
   sqlite3_create_module(schema_copy, kRecorderModuleName, &kRecorderModule, &recorder);
+  sqlite3_set_authorizer(schema_copy, RecordColumnRead, &recorder);
   const Status status = CompileWithRecorder(schema_copy, table_name, sql);
+  sqlite3_set_authorizer(schema_copy, nullptr, nullptr);
   const Status rollback_status = QueryTextRows(schema_copy, "ROLLBACK").status();
   sqlite3_create_module(schema_copy, kRecorderModuleName, nullptr, nullptr);
   RETURN_IF_ERROR(status);

@@ -89,6 +89,7 @@ class TableAdvisor {
   // the table in several ways can need several.
   Status AddAdvice(AdviceByName& advice) {
     ASSIGN_OR_RETURN(const std::vector<Trial> trials, RankCandidates());
+    std::map<std::string, IndexTerms> terms_by_name;
     for (const Trial& trial : trials) {
       AdviceByName extended_advice = advice;
       ASSIGN_OR_RETURN(const std::vector<std::string> names, CreateIndexes(trial.used_indexes));
@@ -102,11 +103,14 @@ class TableAdvisor {
       };
       if (std::ranges::any_of(extended_advice, is_unused)) {
         RETURN_IF_ERROR(DropIndexes(names));
-      } else {
-        advice = std::move(extended_advice);
+        continue;
+      }
+      advice = std::move(extended_advice);
+      for (size_t index = 0; index < names.size(); ++index) {
+        terms_by_name[names[index]] = trial.used_indexes[index].terms;
       }
     }
-    return {};
+    return RemovePrefixIndexes(terms_by_name, advice);
   }
 
  private:
@@ -118,6 +122,20 @@ class TableAdvisor {
   };
 
   PlanLines ExplainQuery() const { return ExplainQueryPlan(input_.schema_copy, input_.query.sql); }
+
+  // SQLite prefers the shorter of two such indexes where both fit, but the longer one can serve
+  // too.
+  Status RemovePrefixIndexes(const std::map<std::string, IndexTerms>& terms_by_name,
+                             AdviceByName& advice) const {
+    for (const auto& [name, terms] : terms_by_name) {
+      for (const auto& [other_name, other_terms] : terms_by_name) {
+        if (terms != other_terms && IsPrefixOf(terms, other_terms) && advice.erase(name) > 0) {
+          RETURN_IF_ERROR(DropIndexes({name}));
+        }
+      }
+    }
+    return {};
+  }
 
   // Returns the candidates that help, best first.
   Result<std::vector<Trial>> RankCandidates() {

@@ -113,6 +113,19 @@ TEST_F(IndexAdvisorTest, IndexesEachBranchOfAnOr) {
               ElementsAre(EndsWith(R"(("code");)"), EndsWith(R"(("price");)")));
 }
 
+TEST_F(IndexAdvisorTest, OmitsAPrefixOfAnotherAdvisedIndex) {
+  EXPECT_THAT(ApplyAdvice("SELECT * FROM book WHERE shelf BETWEEN 3 AND 4 UNION ALL "
+                          "SELECT * FROM book WHERE shelf = 1 AND price > 9e999"),
+              ElementsAre(EndsWith(R"(("shelf", "price");)")));
+}
+
+TEST_F(IndexAdvisorTest, CoversOnlyTheUsedColumnsOfAWideTable) {
+  std::string sql = "BEGIN;";
+  for (int index = 0; index < 70; ++index) sql += fmt::format("ALTER TABLE book ADD c{};", index);
+  RunSql(sql + "COMMIT");
+  EXPECT_THAT(ApplyAdvice("SELECT sum(c65) FROM book"), ElementsAre(EndsWith(R"(("c65");)")));
+}
+
 TEST_F(IndexAdvisorTest, FollowsViewsJoinsAndSubqueries) {
   RunSql(R"(CREATE TABLE loan(id INTEGER PRIMARY KEY, code TEXT); INSERT INTO loan VALUES(1, 'c9');
             CREATE VIRTUAL TABLE search USING fts5(text);

@@ -37,7 +37,9 @@ IndexTerms AddUsedColumns(IndexTerms terms, const AccessPattern& pattern,
                           const std::vector<TableColumn>& columns, bool keeps_row_order) {
   const auto add_column = [&](int index) { AddTerm(terms, {index, columns[index].collation}); };
   const auto rowid = std::ranges::find_if(columns, &TableColumn::is_rowid);
-  if (keeps_row_order && rowid != columns.end() && !IsCovering(terms, pattern)) {
+  const bool only_counts_rows = terms.empty() && pattern.used_columns.empty();
+  if (rowid != columns.end() &&
+      (only_counts_rows || (keeps_row_order && !IsCovering(terms, pattern)))) {
     add_column(static_cast<int>(rowid - columns.begin()));
   }
   std::ranges::for_each(pattern.used_columns, add_column);

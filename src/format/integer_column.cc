@@ -115,7 +115,7 @@ void AppendIntegerColumn(std::string& output, std::span<const uint64_t> values) 
   std::vector<uint64_t> differences(values.size());
   std::adjacent_difference(values.begin(), values.end(), differences.begin());
   const std::string plain = EncodeColumn({values.begin(), values.end()}, 0);
-  const std::string differenced = EncodeColumn(std::move(differences), kDifferenceFlag);
+  const std::string differenced = EncodeColumn(differences, kDifferenceFlag);
   output += plain.size() <= differenced.size() ? plain : differenced;
 }
 
