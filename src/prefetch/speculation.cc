@@ -6,6 +6,9 @@
 namespace coldpage {
 namespace {
 
+// The round that speculation replaces ends with the slowest request for a screen of scattered rows.
+constexpr size_t kDependentRoundRequestCount = 32;
+
 using RangeKey = std::tuple<PageNumber, PageNumber, int>;  // First leaf, last leaf and last column.
 
 // Seeks whose keys become known in the same round cost one more round together, so a round is saved
@@ -65,7 +68,8 @@ Speculation ChooseSpeculation(PageView& view, uint64_t prepaid_bytes) {
       const uint64_t total_bytes = speculation.size.byte_count + size.byte_count;
       return total_bytes <= prepaid_bytes ||
              (total_bytes <= view.GetMaxRoundBytes() &&
-              model.EstimateSpeculationCost(size) <= model.EstimateRoundTime() * saved_round_count);
+              model.EstimateSpeculationCost(size) <=
+                  model.EstimateRoundTime(kDependentRoundRequestCount) * saved_round_count);
     });
     if (!is_cheaper) {
       speculation.further_round_count += candidate.round_count;
