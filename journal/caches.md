@@ -16,8 +16,8 @@ the rejected options were not built unless stated.
 | **Five classes: scanned 5%, read-ahead 25%, data 30%, metadata 30%, and decoded bytes 10%, evicted first** | Chosen. A class can fill an idle cache; eviction takes from the class furthest above its share. A scanned frame that is read three times for each of its pages moves to the data class. |
 | Cache whole range replies | Gaps up to 128 KiB would stay in memory. Frames are copied out instead, about 6 kB each. |
 
-Frames are decompressed on their first read, by the query's thread, so that unread speculation costs
-no CPU and the transfer thread only copies.
+Frames are decompressed on their first read, so that unread speculation costs no CPU. Those of wide
+rounds are decompressed earlier: see [wide-reads.md](wide-reads.md).
 
 ## Disk
 

@@ -25,6 +25,8 @@ These were chosen by reasoning and are checked on virtual time. They did not suf
 
 ## Range merging
 
+The limits below have since been replaced by a search: see [cost-model.md](cost-model.md).
+
 From the prefetch simulation:
 
 | Frames | Gap | p99 ms | Requests | MB |

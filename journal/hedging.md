@@ -78,6 +78,8 @@ faster than a wake, and such rounds are most of a fleet's reads.
 
 ## Wide rounds
 
+[cost-model.md](cost-model.md#duplicates) has a later change to their price.
+
 The feed join on 2 GB reads 13 ranges (9.3 MB) in round 1, and 70 in round 2. A first set of changes
 halved the merged gaps in rounds above 2 MiB, grew the connection pool during a wide round, credited
 14 requests for each MiB of a round above 2 MiB, and decoded frames while waiting for others.

@@ -1,0 +1,54 @@
+# Statements that read thousands of pages
+
+## Decision
+
+A wide round uses every transfer thread and the connection pool. Workers on idle CPUs copy its frames
+into the cache, and decompress them in SQLite's read order while other ranges are still in flight.
+
+## Problem
+
+The bound of such a statement is two rounds, its stored bytes at the node's bandwidth, and SQLite's warm
+time. Two cases show what stood in the way: 4,000 wide rows behind an index, which are spread over 80 MB
+of frames, and a scan of 34 MB. In a new process over TLS, they took 859 and 504 ms.
+
+- Scans ran on the one thread for bulk transfers, which has no pool. Handshakes and decryption were a
+  third of the CPU time of the first case, all on that thread.
+- SQLite waits for the first late range, and then decompressed nearly everything by itself.
+- The transfer thread copied and cached each frame.
+
+## Design
+
+- A reply of more than 32 frames goes to a worker. A smaller one costs less than the handoff.
+- Frames are decoded in batches of 64 KiB, nearest to SQLite's last read first. A worker starts at the
+  end of its batch, so that a reader that catches up does not decode the same frames in step with it.
+  A reader that waits for a range acts as a worker.
+- Decoded frames go to the cache, which limits their memory and cleans up after an abandoned scan. The
+  window is a third of the cache's free bytes, or 1/64 of a full cache.
+- Speculative frames are decoded only after SQLite has read most of one batch. A few lookups in a whole
+  tree therefore cost no decompression.
+- Workers exist only while a CPU runs no request, and a database has at most six. On a busy node the
+  transfer thread and the reader do the work, as before.
+- A round of more than 4 MiB is cached as read-ahead whatever its priority, so it neither evicts the
+  data of other tenants nor competes with disk writes.
+
+Not built: keeping slices of the reply instead of copies. One hot frame would keep a megabyte in memory
+that the cache does not count.
+
+## Measurements
+
+`coldpage explain` in a new process on 4 CPUs, over TLS, with the rig on 4 others. Medians and ranges of
+seven runs, in ms. The rows are cumulative; the first three alternated on one machine, and the last is
+from another of the same kind.
+
+| Change | Wide rows | Scan |
+|---|---|---|
+| None | 859 (765 to 1,010) | 504 (477 to 537) |
+| Workers | 732 (676 to 821) | 480 (431 to 524) |
+| Ranges by cost ([cost-model.md](cost-model.md)), and no bulk thread | 556 (488 to 633) | 426 (417 to 477) |
+| Whole ranges in one round, 4 transfer threads with open connections, and the two changes below | 369 (334 to 397) | 287 (273 to 330) |
+
+The first workers took the cache's lock twice for each frame, and a profile showed as much time in futex
+wake-ups as in zstd. They now take it once for each batch. In the CLI, they also waited for each other's
+`mprotect` calls, so its heaps now grow in steps of 4 MiB. Neither change was timed alone.
+
+After the last reply, the scan still needs 34 ms, which is about the time of SQLite on cached frames.
