@@ -44,6 +44,9 @@ term. A round of 70 ranges then gets three copies only if it starts after about 
 queries of 2, 10 and 70 ranges went from 85 requests and a p99 of 258 ms to 45 and 275 ms. The usual mix
 stayed at 18 requests, with 246 ms against 248.
 
+The quadratic term first ended once a query had missed its target. That left the third round of a
+full-text search unhedged, and raised its p99 from 398 to 412 ms.
+
 Speculation that a query waits for is now hedged like exact pages. A miss of an awake database gets a
 second copy if it needs at most two requests. By calculation that takes a single miss from a mean of 95
 to 77 ms. Its cost in GETs was not measured.

@@ -102,9 +102,10 @@ double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
 // A round ends with the slowest of its requests, each of which ends with its fastest copy.
 double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
                                          int copy_count) const {
-  // The slowest queries are the tail, so a delay counts double at half a median past the target. A
-  // query that has already missed the target counts only with its time.
-  const double convexity = slack_ms > 0 ? 1 / std::max(latency_model_.GetQuantileMs(0.5), 1.0) : 0;
+  // The slowest queries are the tail, so a delay counts double at half a median past the target.
+  // For a query that has already missed it, the target is now.
+  const double convexity = 1 / std::max(latency_model_.GetQuantileMs(0.5), 1.0);
+  slack_ms = std::max(slack_ms, 0.0);
   double cost_ms = 0;
   double step_start = 0;
   double previous_end_probability = 0;

@@ -263,9 +263,8 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     request_.has_dependent_round = !is_last_round || pass.plan->HasUnknownSeeks();
     requested_bytes += FetchBatch(batch, large_priority, is_last_round, context);
   };
-  // The window advances when SQLite reaches these pages, and not only after all requested ones.
-  const PageBatch first_batch = pass.batch;
-  fetch(first_batch, Priority::kLarge);
+  PageBatch requested_batch = pass.batch;
+  fetch(pass.batch, Priority::kLarge);
   fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
   const CostModel& model = view.GetCostModel();
   const auto get_step_time = [&] {
@@ -279,12 +278,13 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     scheduler_.RecordCpuTime(get_step_time() - start_step_time,
                              scheduler_.GetRuntime().GetTime() - start_time);
     fetch(pass.batch, Priority::kLarge);
+    std::ranges::copy(pass.batch.pages, std::back_inserter(requested_batch.pages));
     if (!pass.batch.is_last) continue;
     pass.speculation = ChooseSpeculation(view, pass.whole_tree_bytes);
     fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
   }
   if (!pass.batch.is_last) {
-    read_ahead_.Start(snapshot_, pass.plan, first_batch, requested_bytes, kPlannedWindowBytes,
+    read_ahead_.Start(snapshot_, pass.plan, requested_batch, requested_bytes, kPlannedWindowBytes,
                       context);
   }
 }

@@ -26,7 +26,14 @@ void ReadAhead::Start(std::shared_ptr<Snapshot> snapshot, std::shared_ptr<PageSt
   snapshot_ = std::move(snapshot);
   stream_ = std::move(stream);
   window_bytes_ = std::min(std::max(window_bytes, requested_bytes), GetMaxWindowBytes());
-  AddBatch(requested_batch.pages, requested_bytes);
+  // In parts, so that the window advances only as fast as SQLite reads.
+  const std::vector<PageNumber>& pages = requested_batch.pages;
+  const ptrdiff_t max_page_count = kMaxBatchPageBytes / snapshot_->GetPageSize();
+  for (auto begin = pages.begin(); begin != pages.end();) {
+    const auto end = begin + std::min(max_page_count, pages.end() - begin);
+    AddBatch({begin, end}, requested_bytes * (end - begin) / pages.size());
+    begin = end;
+  }
   FillWindow(context);
 }
 
@@ -40,11 +47,10 @@ void ReadAhead::Stop() {
   requested_bytes_ = 0;
 }
 
-// The window shares the cache with the batch that SQLite is reading.
 uint64_t ReadAhead::GetMaxWindowBytes() const {
   const CostModel model = scheduler_.GetCostModel();
   return std::min(model.GetSpeculationBudget(kSavedRoundsPerWindow * model.EstimateRoundTime()),
-                  snapshot_->GetMaxPrefetchBytes() / 2);
+                  snapshot_->GetMaxPrefetchBytes());
 }
 
 void ReadAhead::AddBatch(std::vector<PageNumber> pages, uint64_t byte_count) {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <memory>
-#include <unordered_map>
 
 #include "prefetch/page_stream.h"
 #include "snapshot/snapshot.h"
@@ -39,7 +39,7 @@ class ReadAhead {
   std::shared_ptr<PageStream> stream_;
   std::deque<RequestedBatch> batches_;  // Those that SQLite has not reached.
   uint64_t first_batch_number_ = 0;
-  std::unordered_map<PageNumber, uint64_t> batch_numbers_;
+  boost::unordered_flat_map<PageNumber, uint64_t> batch_numbers_;
   uint64_t empty_batch_count_ = 0;
   uint64_t window_bytes_ = 0;
   uint64_t requested_bytes_ = 0;  // Of `batches_`.
