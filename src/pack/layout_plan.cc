@@ -5,6 +5,7 @@
 #include "btree/pointer_map.h"
 #include "btree/record.h"
 #include "btree/tree.h"
+#include "btree/virtual_table_definition.h"
 #include "format/page_codec.h"
 #include "pack/page_reader.h"
 #include "pack/shadow_table_pages.h"
@@ -164,7 +165,7 @@ class LayoutPlanner {
   Result<std::vector<TreeStructure>> WalkTrees(const std::vector<SchemaEntry>& schema) {
     std::set<std::string_view> virtual_table_names;
     for (const SchemaEntry& entry : schema) {
-      if (entry.type == "table" && entry.root_page == 0) virtual_table_names.insert(entry.name);
+      if (IsVirtualTable(entry)) virtual_table_names.insert(entry.name);
     }
     std::vector<TreeStructure> trees;
     for (const SchemaEntry& entry : schema) {
