@@ -24,8 +24,9 @@ void AddPageSize(PageView& view, PageNumber page_number, RangeSize& size) {
 // The first page of an overflow chain stands for the others.
 void AddLeafSize(PageView& view, const LeafAddress& leaf, int max_column, RangeSize& size) {
   AddPageSize(view, leaf.leaf_page, size);
-  if (max_column < 0) return;
+  if (max_column < 0 || view.IsExhausted()) return;
   for (const OverflowChain& chain : view.GetJoinIndex().FindOverflowChains(leaf, std::nullopt)) {
+    view.AddSteps(1 + chain.pages.size() / PageView::kDecodedPagesPerStep);
     if (chain.first_column > max_column || chain.pages.empty()) continue;
     RangeSize first_page;
     AddPageSize(view, chain.pages.front(), first_page);

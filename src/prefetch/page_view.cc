@@ -10,7 +10,6 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kPageLoadStepCount = 20;
-constexpr size_t kDecodedPagesPerStep = 32;
 constexpr size_t kMaxEmbeddedLeafCount = 256;
 constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;

@@ -55,6 +55,7 @@ struct PredictedPage {
 class PageView {
  public:
   using SeekGroup = std::pair<int, PageNumber>;  // Rounds until the keys are known, and the root.
+  static constexpr size_t kDecodedPagesPerStep = 32;  // Of an overflow chain in the join index.
 
   PageView(Snapshot& snapshot, const DatabaseHeader& header, const PageViewOptions& options);
 

@@ -88,8 +88,8 @@ TEST(PlanCostTest, LookaheadEndsEveryKindOfLoopThatSqliteLeavesEarly) {
         "SELECT id FROM readings WHERE length(data) > 5 GROUP BY sensor_id LIMIT 10",
         "SELECT id FROM sensors WHERE site IN (1, 2) AND length(memo) > 5 ORDER BY id LIMIT 10",
         "SELECT min(id) FROM readings WHERE length(data) > 5",
-        "SELECT memo FROM sensors WHERE id = 9 AND EXISTS (SELECT 1 FROM readings WHERE "
-        "length(data) > site)"}) {
+        R"(SELECT memo FROM sensors WHERE id = 9
+           AND EXISTS (SELECT 1 FROM readings WHERE length(data) > site))"}) {
     const ReplayResult result = GetSensorDatabase().Replay({{sql}}, kSlowLinkOptions);
     EXPECT_EQ(result.round_count, 2) << sql << ": " << result;
     EXPECT_LT(result.requested_page_count, 100U) << sql << ": " << result;

@@ -57,6 +57,25 @@ TEST_F(WorkLimitTest, ConversionsOfLongValuesCountAsSteps) {
   EXPECT_LT(byte_count, 100 * digits.size());
 }
 
+TEST_F(WorkLimitTest, PlanThatNamesNoPageEndsWithinTheCostOfARound) {
+  // On a saturated node the planner cannot stop by fetching the whole table.
+  const CostModel model(kSaturatedNodeCosts);
+  plan_.reset();
+  ASSERT_TRUE(connection_.Attach(GetShopDatabase().GetPacked().LoadColdSnapshot(), {}));
+  plan_.emplace(connection_, programs_, PageViewOptions{.cost_model = model});
+  ASSERT_EQ(
+      CompileStatement({"WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c) "
+                        "SELECT memo FROM c CROSS JOIN items ON items.rowid = n WHERE n < 0"}),
+      1U);
+  const PageBatch batch = plan_->PredictBatch(1000);
+  EXPECT_TRUE(batch.is_last);
+  EXPECT_TRUE(batch.pages.empty());
+  const Duration step_time =
+      GetNominalStepTime(static_cast<double>(plan_->GetView().GetStepCount()));
+  EXPECT_GT(step_time, model.EstimateRoundTime() / 4);
+  EXPECT_LT(step_time, model.EstimateRoundTime());
+}
+
 TEST_F(WorkLimitTest, EndlessTreeWalkExhaustsTheView) {
   PageView& view = plan_->GetView();
   TreePath path(view, connection_.FindSchemaEntry("items")->root_page);
