@@ -78,8 +78,8 @@ PlanCosts Interpreter::EstimateCosts(const Instruction* limit, bool is_unfilled)
   RemainingWork work = EstimateRemainingWork(program_, frames_, view_, step_count - first_step_,
                                              is_unfilled ? limit : nullptr);
   if (!tree_reads_.empty()) work.is_complete = false;
-  const double max_factor =
-      limit == nullptr ? kMaxPeriodicExtrapolationFactor : kMaxFinalExtrapolationFactor;
+  const double max_factor = limit == nullptr && !view_.IsFull() ? kMaxPeriodicExtrapolationFactor
+                                                                : kMaxFinalExtrapolationFactor;
   const uint64_t sample_step_count = step_count - last_run_.first_step;
   return {view_,
           std::move(work),

@@ -87,6 +87,7 @@ void Interpreter::ExecuteOffset(const Instruction& instruction, Register& counte
 void Interpreter::ExecuteLimit(const Instruction& instruction, Register& counter) {
   LimitProgress& limit = GetLimitProgress(instruction.p1);
   const double row_count = GetLoopRowCount(instruction);
+  const bool is_grouped = FindAbortFlag(frame_->routine, instruction) != 0;
   const bool can_be_last = counter.integer == 1;
   if (IsRowCertain(instruction)) {
     const double repaid_count = std::min(row_count, uncounted_row_count_);
@@ -94,7 +95,14 @@ void Interpreter::ExecuteLimit(const Instruction& instruction, Register& counter
     limit.certain_row_count += row_count;
     Decrement(counter, row_count - repaid_count);
   } else {
-    limit.AddUncertainRows(row_count, GetPath().probability);
+    // A GROUP BY outputs its rows in a subroutine. Each row of an absent leaf can start a group.
+    double candidate_count = row_count;
+    for (size_t index = 0; is_grouped && index < frame_->cursors.size(); ++index) {
+      const Cursor* cursor = frame_->cursors[index].get();
+      view_.AddSteps(1);
+      if (cursor != nullptr) candidate_count = std::max(candidate_count, cursor->row_count);
+    }
+    limit.AddUncertainRows(candidate_count, GetPath().probability);
   }
   if (counter.integer > 0 && limit.uncertain_row_count > 0 &&
       !ShouldLookAhead(instruction, limit,
@@ -103,7 +111,7 @@ void Interpreter::ExecuteLimit(const Instruction& instruction, Register& counter
   }
   if (counter.integer == 0) return LeaveLoops(instruction.p2);
   // The result of a subquery can be that of this row. An abort flag would end all paths.
-  if (can_be_last && FindAbortFlag(frame_->routine, instruction) == 0) {
+  if (can_be_last && !is_grouped) {
     JumpIf(Truth::kUnknown, instruction.p2, 0);
   }
 }

@@ -50,7 +50,7 @@ const BtreePage* PageView::FindPage(PageNumber page_number) {
 }
 
 const BtreePage* PageView::FindLeaf(PageNumber page_number, ResidentPage& buffer) {
-  if (memory_bytes_ < kMaxMemoryBytes / 2) return FindPage(page_number);
+  if (memory_bytes_ < kMaxMemoryBytes / 8) return FindPage(page_number);
   buffer = LoadPage(page_number);
   return buffer.page ? &*buffer.page : nullptr;
 }

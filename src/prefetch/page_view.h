@@ -80,7 +80,7 @@ class PageView {
 
   // Returns null if the page is absent or malformed. The page lives as long as this view.
   const BtreePage* FindPage(PageNumber page_number);
-  // As FindPage, but once half of the view's memory is used, the page lives only in `buffer`.
+  // As FindPage, but once an eighth of the view's memory is used, the page lives only in `buffer`.
   const BtreePage* FindLeaf(PageNumber page_number, ResidentPage& buffer);
   // Returns the whole payload of a cell if it is small and its overflow pages are resident, or else
   // an empty range. It lives as long as this view.

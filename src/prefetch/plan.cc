@@ -68,10 +68,13 @@ PageBatch Plan::PredictBatch(size_t page_count) {
   const CostModel& model = view_.GetCostModel();
   const uint64_t first_step = view_.GetStepCount();
   bool has_ended = RunInterval(page_count);
-  // A page that is not predicted costs a round, so looking for the next one must not cost more.
+  // A page that is not predicted costs a round and a pass that repeats the earlier steps, so
+  // looking for the next one must not cost more.
+  const Duration max_cost = model.EstimateRoundTime() * (view_.GetOptions().pass_count + 1) +
+                            EstimateStepCost(model, static_cast<double>(first_step));
   while (!has_ended && view_.GetNewPageCount() == 0 && CanContinue() &&
          EstimateStepCost(model, static_cast<double>(view_.GetStepCount() - first_step)) <
-             model.EstimateRoundTime() * (view_.GetOptions().pass_count + 1)) {
+             max_cost) {
     has_ended = RunInterval(page_count);
   }
   PageBatch batch = TakeBatch(std::exchange(has_whole_ranges_, false) ? "all reachable leaves"

@@ -105,10 +105,13 @@ double GetLimitRatio(InterpreterFrame& frame, int cursor, const Instruction* unf
         counter.integer <= 0) {
       continue;
     }
-    const double row_count =
-        counter.has_counted_row ? frame.limits[instruction.p1].certain_row_count : 0;
-    ratio = std::min(ratio, row_count > 0 ? static_cast<double>(counter.integer) / row_count
-                                          : kUnmatchedLimitFactor);
+    const LimitProgress limit =
+        counter.has_counted_row ? frame.limits[instruction.p1] : LimitProgress();
+    const auto missing_count = static_cast<double>(counter.integer);
+    ratio = std::min(ratio, limit.certain_row_count > 0 ? missing_count / limit.certain_row_count
+                                                        : kUnmatchedLimitFactor);
+    // The LIMIT may be filled already, and lookahead ends the loop soon.
+    if (limit.uncertain_row_count >= missing_count) ratio = std::min(ratio, 1.0);
   }
   return ratio;
 }

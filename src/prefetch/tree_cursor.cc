@@ -147,13 +147,11 @@ void TreeCursor::CheckRangeStart() {
     is_start_pending_ = is_equality_ && !IsExactKey(key_);
     return;
   }
-  if (!is_equality_) {
-    row_count = 0;
-  } else if (position_ == Position::kOpaqueLeaf ||
-             ReadColumn(static_cast<int>(key_.size()) - 1).IsUnknown()) {
+  if (is_equality_ && (position_ == Position::kOpaqueLeaf ||
+                       ReadColumn(static_cast<int>(key_.size()) - 1).IsUnknown())) {
     // A prefix that matches is taken as equal, and a column that is not known as a filter.
     row_count = kUncertainRowCount;
-  } else if (HasSecondMatchingKey()) {
+  } else if (!is_equality_ || HasSecondMatchingKey()) {
     row_count = 0;
   }
 }
