@@ -101,10 +101,12 @@ double GetLimitRatio(InterpreterFrame& frame, int cursor, const Instruction* unf
   for (const Instruction& instruction : frame.routine.instructions) {
     if (instruction.opcode != kDecrJumpZero || &instruction == unfilled_limit) continue;
     const Register& counter = frame.paths.GetRegisters()[instruction.p1];
-    if (std::ranges::count(instruction.loop_cursors, cursor) == 0 || !counter.IsInteger() ||
-        counter.integer <= 0) {
-      continue;
-    }
+    // A LIMIT without loops of its own gets its rows from a subroutine's caller or a coroutine,
+    // unless it is the LIMIT 1 of a subquery that looks up one row.
+    const bool ends_loop = instruction.loop_cursors.empty()
+                               ? counter.has_counted_row && counter.integer > 1
+                               : std::ranges::count(instruction.loop_cursors, cursor) != 0;
+    if (!ends_loop || !counter.IsInteger() || counter.integer <= 0) continue;
     const LimitProgress limit =
         counter.has_counted_row ? frame.limits[instruction.p1] : LimitProgress();
     const auto missing_count = static_cast<double>(counter.integer);
