@@ -44,6 +44,7 @@ Milliseconds are CPU time on a loaded machine, and can be off by a factor of two
 | Lookahead for partial sorts | Shop: `ORDER BY time, id LIMIT 20` behind an unknown filter | 27 MB | 0.7 MB |
 | Unknown values from one cell are equal | Shop: `DISTINCT` after a join, with a `LIMIT` | 4 rounds | 2 |
 | Seeks into embedded trees are evaluated under a `LIMIT` | A CRM existence test | 4 or 5 rounds | 2 |
+| `OFFSET` does not skip the row of an unknown key | Shop: a page after a cursor row | 3 rounds | 2 if the table is cheap |
 | `row_number()` is computed | Shop: the latest row of each group, then a join | 4 rounds | 2 |
 
 With the first change alone, the reference templates of 5, 30 and 200 MB requested the same 35, 87 and
@@ -79,7 +80,8 @@ section's chunk at a time.
 - A column of zero bytes (`NULL`, 0 or 1) after a long value needs no overflow page, but the join index
   does not say which columns those are. Scans of the notes application fetch 32 MB and read 20 MB.
 - On the 2.5 GB shop, a filtered scan of 2 million rows with a join fills the planner's 32 MiB. Each
-  further pass starts from the first row, so such statements take many rounds and seconds of CPU.
+  further pass starts from the first row, so such statements take 6 or 7 rounds (before: 22 to 30),
+  and 4 to 11 s of CPU in the replay, whose time includes decompressing the pages again.
 - A long loop is interpreted to its end if the rest of the program can reach a tree that is too large
   to fetch, even if nothing depends on the loop's result.
 - An `EXISTS` with an unknown filter inside a list with a `LIMIT` takes up to 4 rounds at 2.5 GB.

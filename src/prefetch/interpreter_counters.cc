@@ -81,7 +81,8 @@ void Interpreter::ExecuteOffset(const Instruction& instruction, Register& counte
     return GetCursor(cursor_number).IsOrdered();
   });
   Decrement(counter, skipped_count);
-  JumpIf(ToTruth(is_ordered && skipped_count == max_row_count), instruction.p2);
+  // The one row of a seek with an unknown key also stands for those after the offset.
+  JumpIf(ToTruth(is_ordered && row_count >= 1 && skipped_count == max_row_count), instruction.p2);
 }
 
 void Interpreter::ExecuteLimit(const Instruction& instruction, Register& counter) {

@@ -110,6 +110,13 @@ TEST(PlanCostTest, JoinWithAnEmbeddedTableFiltersTheRowsOfALimit) {
   EXPECT_EQ(result.round_count, 2) << result;
 }
 
+TEST(PlanCostTest, OffsetDoesNotHideTheReadsAfterASeekWithAnUnknownKey) {
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT memo FROM sensors WHERE site >= app_identity(1) ORDER BY site LIMIT 5 OFFSET 1"}},
+      {});
+  EXPECT_EQ(result.round_count, 2) << result;
+}
+
 TEST(PlanCostTest, DistinctDoesNotCountARepeatedRowOfUnknownValues) {
   const ReplayResult result = GetSensorDatabase().Replay(
       {{"SELECT DISTINCT s.id, memo FROM sensors s CROSS JOIN readings r "
