@@ -233,6 +233,17 @@ TEST_F(FetchSchedulerTest, FixedCostInputsIgnoreLoad) {
   EXPECT_EQ(scheduler.GetCostModel().GetInputs().spare_fraction, 1);
 }
 
+TEST_F(FetchSchedulerTest, TraceCountsBoundedRangesWhileTheyAreInFlight) {
+  const auto trace = std::make_shared<QueryTrace>(runtime_.GetTime());
+  for (const ByteRange range : {ByteRange{0, 1000}, ByteRange{5000, 200}, ByteRange{}}) {
+    scheduler_.Submit({.key = "large", .range = range}, {.context = {.trace = trace}},
+                      [](const Result<StoreResponse>&) {});
+  }
+  EXPECT_EQ(trace->GetPendingBytes(), 1200);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(trace->GetPendingBytes(), 0);
+}
+
 TEST_F(FetchSchedulerTest, ListsAllPages) {
   size_t page_count = 0;
   EXPECT_OK(scheduler_.ListAll({.max_key_count = 1}, {}, [&](const StoreResponse&) {

@@ -3,11 +3,19 @@
 #include <algorithm>
 
 namespace coldpage {
+namespace {
+
+uint64_t GetBoundedLength(const std::optional<ByteRange>& range) {
+  return range && range->length != ByteRange::kToEnd ? range->length : 0;
+}
+
+}  // namespace
 
 size_t QueryTrace::StartEvent(FetchEvent event) {
   const MutexLock lock(mutex_);
   event.round = finished_round_ + 1;
   event.end_time = kNoDeadline;
+  pending_bytes_ += GetBoundedLength(event.range);
   events_.push_back(std::move(event));
   return events_.size() - 1;
 }
@@ -19,12 +27,18 @@ void QueryTrace::FinishEvent(size_t event_index, TimePoint end_time, int request
   event.end_time = end_time;
   event.request_count = request_count;
   event.byte_count = byte_count;
+  pending_bytes_ -= GetBoundedLength(event.range);
   finished_round_ = std::max(finished_round_, event.round);
 }
 
 bool QueryTrace::IsEmpty() const {
   const MutexLock lock(mutex_);
   return events_.empty();
+}
+
+uint64_t QueryTrace::GetPendingBytes() const {
+  const MutexLock lock(mutex_);
+  return pending_bytes_;
 }
 
 std::vector<FetchEvent> QueryTrace::GetEvents() const {

@@ -37,6 +37,8 @@ class QueryTrace {
 
   TimePoint GetStartTime() const { return start_time_; }
   bool IsEmpty() const;
+  // Returns the bytes of the bounded ranges that are in flight.
+  uint64_t GetPendingBytes() const;
   std::vector<FetchEvent> GetEvents() const;
   TraceTotals GetTotals() const;
 
@@ -44,6 +46,7 @@ class QueryTrace {
   const TimePoint start_time_;
   mutable Mutex mutex_;
   std::vector<FetchEvent> events_ GUARDED_BY(mutex_);
+  uint64_t pending_bytes_ GUARDED_BY(mutex_) = 0;
   int finished_round_ GUARDED_BY(mutex_) = 0;
 };
 

@@ -4,6 +4,10 @@ namespace coldpage {
 
 FetchOptions DatabaseAccess::MakeRoundOptions(const FetchContext& context, size_t request_count,
                                               uint64_t byte_count, bool is_last_round) const {
+  // A planner sends a wide round in parts. Priced alone, each part would be worth its duplicates.
+  if (context.trace && context.priority >= Priority::kLarge) {
+    byte_count += context.trace->GetPendingBytes();
+  }
   const RoundDescription round{
       .request_count = request_count,
       .byte_count = byte_count,
