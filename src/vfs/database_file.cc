@@ -113,7 +113,7 @@ std::unique_ptr<File> DatabaseFile::CreateJournal() {
 
 std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
   if (host_.GetHandle() == nullptr) return std::nullopt;
-  sqlite3_stmt* statement = FindRunningStatement(host_.GetHandle());
+  sqlite3_stmt* statement = FindStatementToPlan(host_.GetHandle());
   if (statement == nullptr) return std::nullopt;
   return GetBoundStatement(statement);
 }

@@ -71,18 +71,50 @@ std::vector<SqlValue> RecoverArguments(sqlite3_stmt* statement, std::string_view
   }
 }
 
-}  // namespace
+// SQLite's modules write a table as 'main'.'name', and other modules as "main"."name_suffix".
+bool IsModuleStatement(sqlite3_stmt* statement) {
+  SqlTokenizer tokenizer(sqlite3_sql(statement));
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (!token.MatchesAny({"FROM", "INTO", "UPDATE"})) continue;
+    const SqlToken schema_name = tokenizer.ReadToken();
+    if (!tokenizer.SkipToken(".")) return false;
+    return schema_name.kind == SqlTokenKind::kString ||
+           (schema_name.text.starts_with('"') &&
+            tokenizer.ReadToken().text.find('_') != std::string_view::npos);
+  }
+  return false;
+}
 
-sqlite3_stmt* FindRunningStatement(sqlite3* connection) {
+bool HasNoRow(sqlite3_stmt* statement) { return sqlite3_data_count(statement) == 0; }
+
+// Returns the most recently prepared one that satisfies `predicate`, or null.
+sqlite3_stmt* FindBusyStatement(sqlite3* connection, bool (*predicate)(sqlite3_stmt*)) {
   for (sqlite3_stmt* statement = sqlite3_next_stmt(connection, nullptr); statement != nullptr;
        statement = sqlite3_next_stmt(connection, statement)) {
-    // A busy statement that has a row is paused. SQLite's schema queries have no text.
-    if (sqlite3_stmt_busy(statement) != 0 && sqlite3_data_count(statement) == 0 &&
-        sqlite3_sql(statement) != nullptr) {
+    // SQLite's schema queries have no text.
+    if (sqlite3_stmt_busy(statement) != 0 && sqlite3_sql(statement) != nullptr &&
+        predicate(statement)) {
       return statement;
     }
   }
   return nullptr;
+}
+
+}  // namespace
+
+sqlite3_stmt* FindRunningStatement(sqlite3* connection) {
+  return FindBusyStatement(connection, HasNoRow);
+}
+
+sqlite3_stmt* FindStatementToPlan(sqlite3* connection) {
+  sqlite3_stmt* statement = FindBusyStatement(connection, [](sqlite3_stmt* candidate) {
+    return HasNoRow(candidate) && !IsModuleStatement(candidate);
+  });
+  if (statement != nullptr) return statement;
+  // In newer releases of SQLite, a statement keeps its previous row while it computes the next.
+  statement = FindBusyStatement(
+      connection, [](sqlite3_stmt* candidate) { return !IsModuleStatement(candidate); });
+  return statement != nullptr ? statement : FindRunningStatement(connection);
 }
 
 BoundStatement GetBoundStatement(sqlite3_stmt* statement) {

@@ -12,6 +12,10 @@ namespace coldpage {
 // Returns the statement that is inside sqlite3_step, or null during a prepare or a backup.
 sqlite3_stmt* FindRunningStatement(sqlite3* connection);
 
+// Returns the application's statement that most probably causes the current read, or null. While it
+// runs, a virtual table module can be stepping statements of its own.
+sqlite3_stmt* FindStatementToPlan(sqlite3* connection);
+
 // Returns the SQL text of `statement` with its bound values. SQLite reveals them only as text with
 // 15 significant digits, so they are hints. Values that cannot be recovered are left out.
 BoundStatement GetBoundStatement(sqlite3_stmt* statement);

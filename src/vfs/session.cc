@@ -295,8 +295,13 @@ std::span<const BoundStatement> Session::GetRemainingStatements() {
   if (request_) {
     return request_->statements.subspan(std::min(statement_index_, request_->statements.size()));
   }
-  running_statement_ = find_statement_();
-  if (!running_statement_) return {};
+  std::optional<BoundStatement> statement = find_statement_();
+  if (!statement) return {};
+  // SQLite reveals no bound values during a nested statement, so the earlier ones are kept.
+  if (!running_statement_ || statement->sql != running_statement_->sql ||
+      !statement->arguments.empty()) {
+    running_statement_ = std::move(statement);
+  }
   return {&*running_statement_, 1};
 }
 
