@@ -17,7 +17,7 @@ struct SqlArguments {
   bool prints_json = false;
   bool selects_all = false;
   std::string migration_id;
-  ConnectionOptions connection;
+  ConnectionOptions connection{.reads_section_bundle = true};
   BulkOptions bulk;
 };
 

@@ -10,6 +10,7 @@
 #include "db/version_history.h"
 #include "format/keys.h"
 #include "snapshot/boot_hint_store.h"
+#include "snapshot/section_bundle.h"
 
 namespace coldpage {
 namespace {
@@ -290,6 +291,8 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
   if (manifest_.content().boot().length() > kMaxHintedBootSegmentBytes) {
     used_keys.insert(GetSectionKey(name, GetBootSection(manifest_.content().boot()).name));
   }
+  if (!ListBundledSections(*snapshot).empty())
+    used_keys.insert(GetSectionKey(name, kBundleSectionName));
   std::erase_if(hints, [&](const ListedObject& object) { return used_keys.contains(object.key); });
   return hints;
 }

@@ -37,6 +37,8 @@ struct EngineContext {
     }
   }
 
+  bool IsNode() const { return options.lease && !options.lease->url.empty(); }
+
   // Returns whether this process holds a lease and is responsible for the database.
   bool IsPlacementNode(const std::string& database_name) const {
     return options.lease &&

@@ -78,7 +78,7 @@ Status EngineImplementation::Start() {
     StartNodeTasks(*context_.options.lease);
   }
   StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
-    if (IsNode())
+    if (context_.IsNode())
       return CleanMarkedDatabases(
           {[this](const std::string& name, Duration) { return context_.IsPlacementNode(name); }});
     RunDueCleanups(/*is_background=*/true);
@@ -120,7 +120,7 @@ Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selecti
 
 void EngineImplementation::RunDueCleanups(bool is_background) {
   // A process that has only read may lack the permission to write.
-  if (IsNode() || context_.counters.takeover_count == 0) return;
+  if (context_.IsNode() || context_.counters.takeover_count == 0) return;
   const FifoSemaphore::Permit lock = cleanup_lock_.Acquire(Duration::zero());
   if (!lock || (!is_background && context_.runtime.GetTime() < next_cleanup_time_)) return;
   const Duration interval = context_.options.retention.cleanup_interval;

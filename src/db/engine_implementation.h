@@ -38,7 +38,6 @@ class EngineImplementation final : public Engine {
   // Runs `task` every `interval` until shutdown.
   void StartPeriodicTask(std::string_view name, Duration interval, std::function<Status()> task);
   void StartNodeTasks(const LeaseOptions& lease);
-  bool IsNode() const { return context_.options.lease && !context_.options.lease->url.empty(); }
   Status CleanMarkedDatabases(const MarkerSelection& selection);
   // Calls `visit` for every open database, and returns the first error.
   Status VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit);

@@ -139,6 +139,7 @@ Status Maintenance::RunRewrite(CommitQueue& queue, const KindSelector& select_ki
   ++(kind == RewriteKind::kFlush ? engine_.counters.flush_count
                                  : engine_.counters.compaction_count);
   StoreHints();
+  if (kind == RewriteKind::kCompaction) UpdateSectionBundle();
   ScheduleCleanup();
   if (kind == RewriteKind::kCompaction && !engine_.options.loads_fleet_state) {
     const Status status = engine_.fleet_state->StoreChanges();
@@ -210,6 +211,17 @@ void Maintenance::StoreHints() {
                      status.ToString());
   }
   engine_.fleet_state->RecordSizeClass(database_name_, GetSizeClass(*snapshot));
+}
+
+// Nodes do not read the bundle, and rewriting it would add several kB to each of their commits.
+void Maintenance::UpdateSectionBundle() {
+  const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
+  if (!snapshot) return;
+  const Status status = reader_->GetLoader().UpdateSectionBundle(*snapshot, !engine_.IsNode());
+  if (!status.ok()) {
+    GetLogger().info("cannot update the section bundle of database {}: {}", database_name_,
+                     status.ToString());
+  }
 }
 
 void Maintenance::ScheduleCleanup() {

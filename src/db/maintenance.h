@@ -44,6 +44,7 @@ class Maintenance {
                                         RewriteKind kind);
 
   Result<WriterLock> LockWriter();
+  void UpdateSectionBundle();
 
   EngineContext& engine_;
   const std::string database_name_;

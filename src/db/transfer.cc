@@ -153,7 +153,10 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
         ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
         return content;
       }));
-  LogHintError(*database, loader.StoreBootHint(*snapshot));
+  LogHintError(*database, RunInParallel(context.runtime, 2, 2, [&](size_t index) {
+    return index == 0 ? loader.StoreBootHint(*snapshot)
+                      : loader.UpdateSectionBundle(*snapshot, !context.IsNode());
+  }));
   if (options.report_warning) {
     std::ranges::for_each(ListSchemaProblems(*pages), options.report_warning);
   }

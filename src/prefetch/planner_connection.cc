@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "btree/page_source_connection.h"
+#include "btree/virtual_table_definition.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -140,9 +141,7 @@ bool PlannerConnection::Attach(std::shared_ptr<Snapshot> snapshot, const FetchCo
   }
   // The connection is immutable. EXPLAIN reads no pages once the schema is loaded, but a virtual
   // table does, and caches them.
-  const bool has_virtual_tables = std::ranges::any_of(schema_, [](const SchemaEntry& entry) {
-    return entry.type == "table" && entry.root_page == 0;
-  });
+  const bool has_virtual_tables = std::ranges::any_of(schema_, IsVirtualTable);
   if (IsConnectionUsable() && header_.page_size == previous.page_size &&
       header_.schema_cookie == previous.schema_cookie &&
       (header_.change_counter == previous.change_counter ||

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "btree/virtual_table_definition.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
 
@@ -23,10 +24,6 @@ bool NeedsWholeSchema(std::string_view sql) {
     if (ConvertToLowerCase(token.GetUnquotedText()).ends_with("_check")) return true;
   }
   return false;
-}
-
-bool DefinesVirtualTable(const SchemaEntry& entry) {
-  return entry.type == "table" && entry.root_page == 0;
 }
 
 }  // namespace
@@ -92,7 +89,7 @@ void SchemaSubset::AddDependencies(const Table& table) {
       AddNamedTables(entry->sql, Access::kWrite);
     } else if (entry->type == "view") {
       AddNamedTables(entry->sql, Access::kRead);
-    } else if (DefinesVirtualTable(*entry)) {
+    } else if (IsVirtualTable(*entry)) {
       // A module uses its shadow tables, and the tables that its arguments name.
       AddTablesWithPrefix(ConvertToLowerCase(entry->name) + '_', Access::kRead);
       AddNamedTables(entry->sql, Access::kRead);
@@ -131,7 +128,7 @@ bool SchemaSubset::ExcludeModule(std::string_view module_name) {
   for (auto& [name, table] : tables_) {
     const SchemaEntry& entry = *table.entries.front();
     SqlTokenizer tokenizer(entry.sql);
-    if (!table.is_excluded && DefinesVirtualTable(entry) &&
+    if (!table.is_excluded && IsVirtualTable(entry) &&
         ReadModuleName(tokenizer) == ConvertToLowerCase(module_name)) {
       table.is_excluded = has_excluded_tables_ = has_changed = true;
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "snapshot/section_bundle.h"
 #include "snapshot/striped_read.h"
 
 namespace coldpage {
@@ -60,7 +61,7 @@ SectionInfo GetBootSection(const SegmentRef& reference) {
           .checksum = reference.checksum()};
 }
 
-void BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
+bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                                   std::function<void(std::optional<Content>)> on_content) {
   const DatabaseAccess& access = *stores_.access;
   if (access.cache->GetOptions().learns_hot_frames) stores_.hot_pages->StartRecording();
@@ -106,7 +107,9 @@ void BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
         if (on_content) on_content(std::move(content));
       });
   if (!sections.empty()) stores_.sections->FetchSections(sections, round_options);
-  if (cached_content) on_content(std::move(cached_content));
+  if (!cached_content) return false;
+  on_content(std::move(cached_content));
+  return true;
 }
 
 void BootHintStore::WaitForColdLoad() {
@@ -240,6 +243,8 @@ Status BootHintStore::CopyHints(CachedSnapshot& snapshot, const std::string& des
   std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
   if (HasBootSection(destination_content))
     sections.push_back(GetBootSection(destination_content.boot()));
+  if (!ListBundledSections(snapshot).empty())
+    sections.push_back({.name = std::string(kBundleSectionName)});
   std::vector<StoreRequest> requests;
   for (const SectionInfo& section : sections) {
     if (section.is_embedded) continue;

@@ -18,7 +18,8 @@ class BootHintStore : public std::enable_shared_from_this<BootHintStore> {
  public:
   explicit BootHintStore(PageStores stores) : stores_(std::move(stores)) {}
 
-  void StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
+  // Returns whether the disk cache has a boot hint.
+  bool StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                      std::function<void(std::optional<Content>)> on_content);
   // Blocks while the request of StartColdLoad is in flight.
   void WaitForColdLoad();

@@ -56,18 +56,19 @@ void SectionStore::RequestSections(std::span<const SectionEstimate> sections,
     if (is_new) entry->second = std::make_shared<SharedRequest>(access_->GetRuntime());
     requests.push_back(entry->second);
     lock.unlock();
-    if (!is_new) continue;
-    FetchOptions section_options = options;
-    section_options.context.reason = "section " + section.name;
-    section_options.timeout = kHintTimeout;
-    StartStripedRead(access_->scheduler,
-                     {.key = GetSectionKey(access_->database_name, section.name),
-                      .expected_bytes = section.size},
-                     std::move(section_options),
-                     [self = shared_from_this(), name = section.name](Result<Bytes> bytes) {
-                       self->FinishSection(name, std::move(bytes));
-                     });
+    if (is_new) StartSectionRead(section, options);
   }
+}
+
+void SectionStore::StartSectionRead(const SectionEstimate& section, FetchOptions options) {
+  options.context.reason = "section " + section.name;
+  options.timeout = kHintTimeout;
+  StartStripedRead(
+      access_->scheduler,
+      {.key = GetSectionKey(access_->database_name, section.name), .expected_bytes = section.size},
+      std::move(options), [self = shared_from_this(), name = section.name](Result<Bytes> bytes) {
+        self->FinishSection(name, std::move(bytes));
+      });
 }
 
 Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> sections,
@@ -96,6 +97,19 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
                     access_->MakeRoundOptions(context, request_count, byte_count, false), requests);
   }
   return SharedRequest::JoinAll(access_->GetRuntime(), requests);
+}
+
+std::function<void(Result<Bytes>)> SectionStore::ExpectSection(const SectionInfo& section) {
+  if (IsSectionRequested(section)) return nullptr;
+  const auto request = std::make_shared<SharedRequest>(access_->GetRuntime());
+  const MutexLock lock(mutex_);
+  if (!in_flight_.emplace(section.name, request).second) return nullptr;
+  return [self = shared_from_this(), request, name = section.name,
+          size = section.size](Result<Bytes> bytes) {
+    if (bytes.ok() || !request->HasListeners()) return self->FinishSection(name, std::move(bytes));
+    self->StartSectionRead({name, size},
+                           self->access_->MakeRoundOptions({}, GetStripeCount(size), size, false));
+  };
 }
 
 void SectionStore::WaitForSection(const std::string& section_name) {

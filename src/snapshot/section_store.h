@@ -27,6 +27,10 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // Fetches the sections that are not cached as one round, and joins those in flight.
   Future<Status> FetchMissingSections(std::span<const SectionInfo> sections,
                                       const FetchContext& context);
+  // Treats `section` as in flight until the result is called, once, with its bytes or an error.
+  // After an error, a section that a caller already waits for is read from its own key.
+  // Returns null if the section is already requested.
+  std::function<void(Result<Bytes>)> ExpectSection(const SectionInfo& section);
   // Blocks while the section is in flight.
   void WaitForSection(const std::string& section_name);
 
@@ -38,6 +42,7 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // Appends the request of each section, joined or new, to `requests`.
   void RequestSections(std::span<const SectionEstimate> sections, const FetchOptions& options,
                        std::vector<std::shared_ptr<SharedRequest>>& requests);
+  void StartSectionRead(const SectionEstimate& section, FetchOptions options);
   void FinishSection(const std::string& section_name, Result<Bytes> bytes);
   bool IsRecentlyMismatched(const SectionInfo& section) const REQUIRES(mutex_);
 

@@ -4,22 +4,34 @@ namespace coldpage {
 
 Future<Status> SharedRequest::JoinAll(Runtime& runtime,
                                       const std::vector<std::shared_ptr<SharedRequest>>& requests) {
+  Future<Status> joined(runtime);
+  CallWhenFinished(requests, [joined](const Status& status) { joined.SetValue(status); });
+  return joined;
+}
+
+void SharedRequest::CallWhenFinished(const std::vector<std::shared_ptr<SharedRequest>>& requests,
+                                     std::function<void(const Status&)> callback) {
   struct Progress {
+    std::function<void(const Status&)> callback;
     Mutex mutex;
     size_t finished_count GUARDED_BY(mutex) = 0;
     Status first_error GUARDED_BY(mutex);
   };
-  Future<Status> joined(runtime);
-  if (requests.empty()) joined.SetValue({});
+  if (requests.empty()) return callback({});
   const auto progress = std::make_shared<Progress>();
+  progress->callback = std::move(callback);
   for (const auto& request : requests) {
-    request->AddListener([progress, joined, request_count = requests.size()](const Status& status) {
+    request->AddListener([progress, request_count = requests.size()](const Status& status) {
       const MutexLock lock(progress->mutex);
       if (progress->first_error.ok()) progress->first_error = status;
-      if (++progress->finished_count == request_count) joined.SetValue(progress->first_error);
+      if (++progress->finished_count == request_count) progress->callback(progress->first_error);
     });
   }
-  return joined;
+}
+
+bool SharedRequest::HasListeners() {
+  const MutexLock lock(mutex_);
+  return !listeners_.empty();
 }
 
 void SharedRequest::Finish(Result<Bytes> result) {

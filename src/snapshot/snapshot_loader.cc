@@ -3,12 +3,17 @@
 #include <algorithm>
 
 #include "snapshot/boot_hint_store.h"
+#include "snapshot/section_bundle.h"
 #include "snapshot/striped_read.h"
 
 namespace coldpage {
 namespace {
 
 constexpr size_t kSegmentReadConcurrency = 16;
+// A process that reads the section bundle has no connection pool. The leaves of a large database
+// are too far apart for a few ranges, so it opens connections while the sections are in flight.
+constexpr uint64_t kMinWideRoundDatabaseBytes = 64 * kMiB;
+constexpr size_t kWideRoundConnectionCount = 32;
 
 class CachingSnapshotLoader final : public SnapshotLoader {
  public:
@@ -21,17 +26,31 @@ class CachingSnapshotLoader final : public SnapshotLoader {
 
   void StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                      std::function<void(std::optional<Content>)> on_content) override {
-    hints_->StartColdLoad(hint, context, std::move(on_content));
+    // A disk cache that has the boot hint also has the sections of an earlier bundle.
+    if (hints_->StartColdLoad(hint, context, std::move(on_content)) || !hint.reads_section_bundle)
+      return;
+    SectionBundleRead bundle_read(access_, context);
+    const MutexLock lock(mutex_);
+    bundle_read_ = std::move(bundle_read);
   }
 
   Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
                                                  const FetchContext& context) override {
     const std::shared_ptr<CachedSnapshot> previous = GetLastSnapshot();
+    const std::optional<SectionBundleRead> bundle_read = TakeBundleRead();
+    if (bundle_read) {
+      bundle_read->DeliverBootSegment(content, stores_);
+      if (uint64_t{content.page_count()} * content.page_size() >= kMinWideRoundDatabaseBytes) {
+        access_.scheduler.OpenConnections(kWideRoundConnectionCount);
+      }
+    }
     ASSIGN_OR_RETURN(std::vector<LoadedSegment> segments,
                      LoadSegments(content, previous.get(), context));
     ASSIGN_OR_RETURN(auto view, ContentView::Create(content, ListDecodedSegments(segments),
                                                     previous ? &previous->GetView() : nullptr));
-    return CreateSnapshot(std::move(segments), std::move(view));
+    std::shared_ptr<Snapshot> snapshot = CreateSnapshot(std::move(segments), std::move(view));
+    if (bundle_read) bundle_read->DeliverSections(ListBundledSections(*snapshot), stores_);
+    return snapshot;
   }
 
   Result<std::shared_ptr<Snapshot>> ExtendSnapshot(Snapshot& base, Content commit,
@@ -67,6 +86,10 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     return hints_->StoreBootHint(dynamic_cast<CachedSnapshot&>(snapshot));
   }
 
+  Status UpdateSectionBundle(Snapshot& snapshot, bool is_kept) override {
+    return is_kept ? WriteSectionBundle(stores_, snapshot) : DeleteSectionBundle(access_, snapshot);
+  }
+
   Status CopyHints(Snapshot& snapshot, const std::string& destination_name,
                    const Content& destination_content) override {
     return hints_->CopyHints(dynamic_cast<CachedSnapshot&>(snapshot), destination_name,
@@ -99,6 +122,11 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     const MutexLock lock(mutex_);
     last_snapshot_ = snapshot;
     return snapshot;
+  }
+
+  std::optional<SectionBundleRead> TakeBundleRead() {
+    const MutexLock lock(mutex_);
+    return std::exchange(bundle_read_, std::nullopt);
   }
 
   std::shared_ptr<CachedSnapshot> GetLastSnapshot() const {
@@ -187,6 +215,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   const std::shared_ptr<BootHintStore> hints_;
   mutable Mutex mutex_;
   std::weak_ptr<CachedSnapshot> last_snapshot_ GUARDED_BY(mutex_);
+  std::optional<SectionBundleRead> bundle_read_ GUARDED_BY(mutex_);  // Until the first snapshot.
 };
 
 }  // namespace

@@ -54,6 +54,7 @@ struct SectionEstimate {
 struct ColdStartHint {
   uint64_t boot_segment_bytes = 0;  // Zero if unknown or small.
   std::vector<SectionEstimate> sections;
+  bool reads_section_bundle = false;  // See section_bundle.h.
 };
 
 // What fleet-wide state records for a database.
@@ -112,6 +113,9 @@ class SnapshotLoader {
   // the cold load read. Sends no request if the stored hint is known to be equivalent. Blocks.
   // Call it after an import, flush, compaction or restore, and once when the database becomes idle.
   virtual Status StoreBootHint(Snapshot& snapshot) = 0;
+  // Writes the section bundle of `snapshot`, or with `is_kept` false deletes the outdated one.
+  // Sends no request if the bundle would be empty. Blocks. Call it after an import or a compaction.
+  virtual Status UpdateSectionBundle(Snapshot& snapshot, bool is_kept) = 0;
   // Copies the hint keys of `snapshot` to the database `destination_name`, whose content is
   // `destination_content`: the same pages under other object names. Blocks.
   virtual Status CopyHints(Snapshot& snapshot, const std::string& destination_name,

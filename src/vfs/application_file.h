@@ -6,8 +6,9 @@ namespace coldpage {
 
 // A database that an application opens with sqlite3_open and uses without announcing its requests.
 //
-// The open is round 1 of the cold path, and the schema is parsed from its result. The first
-// statement then validates its own version and fetches its leaves together, in round 2.
+// The open starts round 1 of the cold path, and waits only for what SQLite needs to parse the
+// schema. The first statement waits for its part of the section bundle. It validates its own
+// version meanwhile, and fetches its leaves in round 2.
 class ApplicationFile final : public DatabaseFile {
  public:
   // Blocks for one read of the manifest.

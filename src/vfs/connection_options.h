@@ -23,6 +23,8 @@ struct ConnectionOptions {
   bool creates_database = false;
   // Optional. Called after each page that SQLite reads from a snapshot, with the time of that read.
   std::function<void(const std::shared_ptr<Snapshot>&, PageNumber, Duration)> observe_read;
+  // For a process without fleet-wide state: whether a wake reads the section bundle.
+  bool reads_section_bundle = false;
 };
 
 // What became of the commits with changes that a statement attempted. A later value takes

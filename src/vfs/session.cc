@@ -11,6 +11,7 @@ namespace {
 
 // Each holds a snapshot. Past this count, a request waits for them before it continues.
 constexpr size_t kMaxUnconfirmedWriterCount = 64;
+constexpr double kMinBundleSpareFraction = 0.5;
 
 template <typename PageReader>
 Status CopyRange(uint32_t page_size, uint64_t offset, std::span<char> output,
@@ -76,6 +77,12 @@ ReadOptions Session::MakeReadOptions() {
   options.get_cold_start_hint = [this] {
     if (options_.prefetch.mode == PrefetchMode::kOff) return ColdStartHint();
     std::vector<StatementKeys> statements;
+    // Most of the bundle is speculation, so a process under load takes a third round instead.
+    if (options_.reads_section_bundle &&
+        engine_.GetScheduler().GetCostModel().GetInputs().spare_fraction >
+            kMinBundleSpareFraction) {
+      return ColdStartHint{.reads_section_bundle = true};
+    }
     if (options_.prefetch.uses_join_index) {
       for (const BoundStatement& statement : GetRemainingStatements()) {
         statements.push_back({statement.sql, ListStatementKeys(statement)});

@@ -32,6 +32,7 @@ Result<std::unique_ptr<DatabaseFile>> OpenDatabaseFile(const char* file_name, in
     flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
   }
   parameters.connection.creates_database = (flags & SQLITE_OPEN_CREATE) != 0;
+  parameters.connection.reads_section_bundle = true;
   ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(*engine, file_name, parameters.connection));
   if (ResemblesLocalFile(file_name)) file->RefuseCreationByAttach();
   return file;

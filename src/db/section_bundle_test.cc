@@ -1,0 +1,70 @@
+// Which operations write, keep and delete the section bundle, and what a reader gains from it.
+
+#include "snapshot/section_bundle.h"
+
+#include "tests/support/engine_fixture.h"
+#include "tests/support/test_files.h"
+
+namespace coldpage {
+namespace {
+
+class SectionBundleTest : public EngineFixture {
+ protected:
+  // The keys do not compress, so their section is too large to be embedded.
+  SectionBundleTest() {
+    RunSqlOnFile(directory_.GetPath("file"), R"(
+      CREATE TABLE links(id INTEGER PRIMARY KEY, next_id REFERENCES links, body);
+      WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 200000)
+      INSERT INTO links SELECT n, n * n * n % 199967 + 1, zeroblob(20) FROM series)");
+    ImportFile(*tool_);
+  }
+
+  void ImportFile(TestProcess& process) {
+    EXPECT_OK(ImportDatabase(*process.engine, directory_.GetPath("file"), kTenant,
+                             {.should_overwrite = true}));
+  }
+
+  // Returns the rounds that a new process needs for the manifest and all sections.
+  int64_t CountRoundsUntilSectionsArrive() {
+    const TestProcess& process = StartProcess();
+    process.store->SetDelayFunction([this](const StoreRequest& request) {
+      return kStoreDelay + (request.key == bundle_key_ ? 10ms : 0ms);
+    });
+    const TimePoint start_time = runtime_.GetTime();
+    const auto database = process.Open();
+    const auto snapshot = GetValueOrThrow(database->BeginRead({.get_cold_start_hint = [] {
+                            return ColdStartHint{.reads_section_bundle = true};
+                          }})).snapshot;
+    const std::vector<SectionInfo> sections = ListBundledSections(*snapshot);
+    EXPECT_FALSE(sections.empty());
+    EXPECT_OK(snapshot->FetchSections(sections, {}).WaitForValue());
+    return (runtime_.GetTime() - start_time) / kStoreDelay;
+  }
+
+  const TemporaryDirectory directory_;
+  const std::string bundle_key_ = GetSectionKey(kTenant, kBundleSectionName);
+};
+
+TEST_F(SectionBundleTest, SavesARoundUnlessItIsDamaged) {
+  EXPECT_EQ(CountRoundsUntilSectionsArrive(), 1);
+  const std::string bundle(store_.GetObject(bundle_key_).value_or(Bytes()).view());
+  for (const std::string& damaged_bundle : {bundle.substr(0, 1000), "x" + bundle, std::string()}) {
+    store_.PutObject(bundle_key_, damaged_bundle);
+    EXPECT_EQ(CountRoundsUntilSectionsArrive(), 2);
+  }
+}
+
+TEST_F(SectionBundleTest, NodeDeletesItAndAnotherProcessRestoresIt) {
+  TestProcess& node = StartNode("node");
+  ImportFile(node);
+  EXPECT_FALSE(store_.GetObject(bundle_key_));
+  EXPECT_EQ(CountRoundsUntilSectionsArrive(), 2);
+  ASSERT_OK(node.engine->Shutdown());
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  runtime_.SleepFor(2 * options_.retention.reader_grace_period);
+  ASSERT_OK(CollectGarbage(*tool_->engine, kTenant, false).status());
+  EXPECT_EQ(CountRoundsUntilSectionsArrive(), 1);
+}
+
+}  // namespace
+}  // namespace coldpage

@@ -1,0 +1,41 @@
+#pragma once
+
+// The section bundle: copies of a database's most useful hints under one fixed key.
+//
+// A node names the sections of round 1 from fleet-wide state. A new process has no such state, and
+// the extension sees no SQL before SQLite has read the schema. They read fixed ranges of the bundle
+// in round 1 instead. It is the concatenation of the sections that ListBundledSections returns, and
+// has no header. A reader verifies each section's checksum, so a stale bundle costs only time.
+
+#include "snapshot/cached_snapshot.h"
+
+namespace coldpage {
+
+// The name under sections/. The name of a join index section always has a hyphen.
+inline constexpr std::string_view kBundleSectionName = "bundle";
+
+// Returns a boot segment that is outside the boot hint, and then the essential external
+// sections if they all fit.
+std::vector<SectionInfo> ListBundledSections(Snapshot& snapshot);
+
+// These block, and send no request if the bundle of `snapshot` is empty.
+Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot);
+Status DeleteSectionBundle(const DatabaseAccess& access, Snapshot& snapshot);
+
+// The requests for the bundle of one cold load. Thread-safe.
+class SectionBundleRead {
+ public:
+  // Starts the requests.
+  SectionBundleRead(const DatabaseAccess& access, const FetchContext& context);
+
+  // Makes `stores` treat `sections`, with which the bundle starts, as in flight until their ranges
+  // arrive. Does not block.
+  void DeliverSections(std::span<const SectionInfo> sections, const PageStores& stores) const;
+  // As DeliverSections, for the boot segment that holds the directory of the other sections.
+  void DeliverBootSegment(const Content& content, const PageStores& stores) const;
+
+ private:
+  std::vector<std::shared_ptr<SharedRequest>> requests_;  // One for each range.
+};
+
+}  // namespace coldpage
