@@ -65,6 +65,18 @@ TEST(BuilderTest, InfersForeignKeysFromValuesThatAUniqueKeyHolds) {
   ExpectExactSummaries(database);
 }
 
+TEST(BuilderTest, InfersReferencesToIndexesThatAreNotUniqueAndToRowidsAsText) {
+  IndexedDatabase database(
+      R"(
+    CREATE TABLE parents(code, body);
+    CREATE INDEX parents_code ON parents(code);
+    CREATE TABLE children(u, v TEXT, body);)" +
+      RepeatSql(800, "INSERT INTO parents SELECT filler(6 + rand(5)), filler(90)") +
+      "INSERT INTO children SELECT code, rowid, filler(300) FROM parents");
+  database.Build();
+  EXPECT_THAT(database.ListIndexedColumns("children"), ElementsAre(0, 1));
+}
+
 TEST(BuilderTest, InfersReferenceToFurtherKeyColumnFromItsSize) {
   IndexedDatabase database(
       R"(

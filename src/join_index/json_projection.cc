@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <utility>
 
 #include "join_index/column_chunk.h"
 #include "util/checksum.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -41,10 +41,8 @@ void SkipJsonContainer(std::string_view& text) {
 std::optional<Value> ParseKeyToken(std::string_view token) {
   if (token.starts_with('"') && token.find('\\') == std::string_view::npos)
     return Value::CreateText(token.substr(1, token.size() - 2));
-  int64_t integer = 0;
-  const auto [end, error] = std::from_chars(token.begin(), token.end(), integer);
-  if (error != std::errc() || end != token.end()) return std::nullopt;
-  return Value::CreateInteger(integer);
+  const std::optional<int64_t> integer = ParseNumber<int64_t>(token);
+  return integer ? std::optional(Value::CreateInteger(*integer)) : std::nullopt;
 }
 
 std::string FormatMember(const Value& value) {

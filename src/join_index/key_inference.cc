@@ -159,6 +159,16 @@ bool CanHoldValue(const ColumnProfile& key, const Value& value) {
   return key.HasFixedSize() ? value.bytes.size() == key.max_string_bytes : key.string_count != 0;
 }
 
+// Returns what finding a column's value in `key` shows. Two tables can also hold the same time,
+// state or text by coincidence, so an index that is not unique is weaker evidence.
+JoinRole GetReferenceRole(const SampledColumn& key) {
+  if (key.tree->schema.is_table || key.tree->schema.is_unique) return JoinRole::kJoin;
+  const bool is_plausible = !key.dense_range && !key.profile.HasFewValues() &&
+                            !key.profile.HasTimestamps() &&
+                            key.profile.max_string_bytes <= kMaxFilterValueBytes;
+  return is_plausible ? JoinRole::kPossibleJoin : JoinRole::kNone;
+}
+
 // Returns the references to `key` that at most `max_probe_count` comparisons or lookups show.
 std::vector<KeyReference> FindReferences(PageSource& pages, const DatabaseHeader& header,
                                          const SampledColumn& key,
@@ -181,7 +191,7 @@ std::vector<KeyReference> FindReferences(PageSource& pages, const DatabaseHeader
       if (values.size() < max_probe_count && index < column.probes.size() && column.id != key.id &&
           CanHoldValue(key.profile, column.probes[index].value)) {
         values.push_back(column.probes[index].value);
-        candidates.push_back({column.id, key.id, JoinRole::kJoin, column.json_member_mask});
+        candidates.push_back({column.id, key.id, GetReferenceRole(key), column.json_member_mask});
       }
     }
   }
@@ -279,7 +289,7 @@ Result<InferredKeys> InferKeys(PageSource& pages, const DatabaseHeader& header,
 
   std::vector<const SampledColumn*> parent_keys;
   for (const SampledColumn& key : columns.leading_keys) {
-    if (key.tree->schema.is_table || key.tree->schema.is_unique) parent_keys.push_back(&key);
+    if (GetReferenceRole(key) != JoinRole::kNone) parent_keys.push_back(&key);
   }
   std::vector<std::vector<KeyReference>> references_by_key(parent_keys.size());
   RETURN_IF_ERROR(run_tasks(parent_keys.size(), [&](size_t index) {

@@ -8,8 +8,6 @@
 namespace coldpage {
 namespace {
 
-// Longer strings are prose, which a filter cannot test on a prefix.
-constexpr size_t kMaxFilterValueBytes = 48;
 // For a join value whose key was not found. A UUID in UTF-16 has 72 bytes.
 constexpr size_t kMaxJoinValueBytes = 80;
 // A further key column is essential if the columns before it leave this many rows to choose from.

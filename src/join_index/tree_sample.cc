@@ -4,6 +4,7 @@
 
 #include "join_index/column_chunk.h"
 #include "join_index/value_heuristics.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -14,6 +15,13 @@ constexpr size_t kMaxSampleLeafCount = 64;
 // Reaching a column after a long value reads all of that value. Once a sample has read this much,
 // such columns stay unknown in its remaining leaves.
 constexpr uint64_t kMaxSampleOverflowBytes = 16 * kMiB;
+
+// SQLite converts text to a number to compare it with an integer key. A polymorphic column often
+// stores integer keys as text.
+std::optional<int64_t> GetIntegerKey(const Value& value) {
+  if (value.type == ValueType::kInteger) return value.integer;
+  return value.type == ValueType::kText ? ParseNumber<int64_t>(value.bytes) : std::nullopt;
+}
 
 }  // namespace
 
@@ -72,15 +80,17 @@ ColumnProfile ProfileColumn(std::span<const Value> values) {
         std::ranges::find(distinct_values, value) == distinct_values.end()) {
       distinct_values.push_back(value);
     }
-    if (value.type == ValueType::kInteger) {
+    if (const std::optional<int64_t> integer = GetIntegerKey(value)) {
       ++profile.integer_count;
-      profile.min_integer = std::min(profile.min_integer, value.integer);
-      profile.max_integer = std::max(profile.max_integer, value.integer);
-    } else if (!value.bytes.empty()) {
+      profile.min_integer = std::min(profile.min_integer, *integer);
+      profile.max_integer = std::max(profile.max_integer, *integer);
+    }
+    if (!value.bytes.empty()) {
       ++profile.string_count;
       profile.min_string_bytes = std::min(profile.min_string_bytes, value.bytes.size());
       profile.max_string_bytes = std::max(profile.max_string_bytes, value.bytes.size());
-    } else if (value.is_missing || (value.IsExact() && value.type != ValueType::kReal)) {
+    } else if (value.is_missing || value.type == ValueType::kNull ||
+               (value.HasBytes() && value.IsExact())) {
       ++profile.null_count;
     }
     if (ResemblesTimestamp(value)) ++profile.timestamp_count;

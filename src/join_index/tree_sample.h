@@ -13,6 +13,8 @@ namespace coldpage {
 inline constexpr size_t kMaxProfiledColumnCount = 128;
 // A column with at most this many distinct values is a flag or a state.
 inline constexpr size_t kMaxStateCount = 16;
+// Longer strings are prose, which a filter cannot test on a prefix.
+inline constexpr size_t kMaxFilterValueBytes = 48;
 
 struct TreeSample {
   std::vector<LeafCells> leaves;

@@ -32,6 +32,8 @@ std::string CreateSampleFile(int row_count, const std::string& settings) {
       INSERT INTO f SELECT name FROM a;
       INSERT INTO g(g) VALUES ('rebuild');
       INSERT INTO r SELECT id, id % 97, id % 97 + 2 FROM a;
+      CREATE TABLE j AS SELECT json_object('b', json_object('key', name), 'c', json_array(id)) AS doc
+        FROM a;
       DELETE FROM a WHERE id = 98;)",
                                           kSamplePageSize, settings, row_count));
 }
@@ -48,6 +50,7 @@ std::vector<BoundStatement> ListSampleStatements() {
       {"SELECT name FROM r JOIN a USING (id) WHERE low <= 9 AND high >= 9"},
       {"INSERT INTO f VALUES ('x'); DELETE FROM g WHERE docid = 4; REPLACE INTO r VALUES (4, 1, "
        "2)"},
+      {"SELECT price FROM j CROSS JOIN b ON key = doc ->> '$.b.key' LIMIT 5"},
       {"UPDATE a SET name = substr(name, 2) WHERE id = abs(?)", {int64_t{18}}},
       {"INSERT INTO b VALUES ('name 1', 4, 0.5) ON CONFLICT DO UPDATE SET price = price + 1"},
       {"DELETE FROM b WHERE a_id < 30 AND key LIKE 'name%'"}};
@@ -56,7 +59,7 @@ std::vector<BoundStatement> ListSampleStatements() {
 PackedDatabase& GetSampleDatabase() {
   static PackedDatabase* const database = [] {
     auto* packed = new PackedDatabase({}, 1);
-    std::string file = CreateSampleFile(1200);
+    std::string file = CreateSampleFile(1200, "PRAGMA auto_vacuum = FULL;");
     MemoryPageSource pages(file);
     packed->ImportPages(pages);
     for (int index = 1; index <= 4; ++index) {
