@@ -56,6 +56,7 @@ class LayoutPlanner {
     PrefetchFirstLeaves(trees);
     RETURN_IF_ERROR(EmbedInteriorLevels(trees, layout));
     RETURN_IF_ERROR(EmbedTinyTrees(trees));
+    EmbedFirstReadPages();
     plan_.sequences = LayOutTrees(std::move(trees), parent_pages_, inventory_);
     TakeRemainingPages(AddSequence(GROUP_ROLE_OTHER));
     return std::move(plan_);
@@ -109,6 +110,17 @@ class LayoutPlanner {
     }
     for (const PageNumber page : pages) inventory_.TakePageWithOverflow(page, plan_.embedded_pages);
     return true;
+  }
+
+  // SQLite first reads page 1 with the default page size, which spans several smaller pages. An
+  // overflow page among them stays with its chain.
+  void EmbedFirstReadPages() {
+    for (PageNumber page = 2; page <= kDefaultPageSize / source_.GetPageSize(); ++page) {
+      if (!inventory_.IsAvailable(page)) continue;
+      const bool is_pointer_map = FindPointerMapPage(inventory_.GetHeader(), page) == page;
+      if (is_pointer_map || (inventory_.GetKind(page) == PageKind::kLeaf && IsTiny({&page, 1})))
+        EmbedPages({&page, 1});
+    }
   }
 
   Status EmbedWholeTree(PageNumber root_page) {

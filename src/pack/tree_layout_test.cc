@@ -183,6 +183,8 @@ TEST_F(TreeLayoutTest, InteriorPageThatIsNotEmbeddedSharesAFrameWithItsSubtree) 
       dependent_pages.push_back(page.GetChild(index));
     }
     for (const PageNumber other : dependent_pages) {
+      // The leaves that SQLite's first read spans are embedded.
+      if (other <= kDefaultPageSize / database.GetContent().page_size()) continue;
       ASSERT_EQ(find_frame(other), find_frame(page_number));
     }
   }

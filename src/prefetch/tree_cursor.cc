@@ -131,14 +131,6 @@ double TreeCursor::EstimateLeafRowCount() const {
   return span * kMinTableCellBytes > 8 * half_page_bytes ? 1 : std::max(1.0, span * 0.75);
 }
 
-bool TreeCursor::HasSecondMatchingKey() {
-  const Register value = ReadColumn(static_cast<int>(key_.size()) - 1);
-  if (!first_matching_key_) first_matching_key_ = value;
-  const auto order =
-      view_.GetValues().CompareKeyColumn(value, *first_matching_key_, key_info_, key_.size() - 1);
-  return std::is_lt(order) || std::is_gt(order);
-}
-
 void TreeCursor::CheckRangeStart() {
   is_row_uncertain = false;
   row_count = position_ == Position::kOpaqueLeaf ? EstimateLeafRowCount() : 1;
@@ -151,7 +143,7 @@ void TreeCursor::CheckRangeStart() {
                        ReadColumn(static_cast<int>(key_.size()) - 1).IsUnknown())) {
     // A prefix that matches is taken as equal, and a column that is not known as a filter.
     row_count = kUncertainRowCount;
-  } else if (!is_equality_ || HasSecondMatchingKey()) {
+  } else if (!is_equality_) {
     row_count = 0;
   }
 }
@@ -169,7 +161,6 @@ Truth TreeCursor::SeekStoredRow(const SeekRequest& request) {
   is_start_pending_ = !key_.empty();
   entered_leaf_count_ = 0;
   last_candidate_.reset();
-  first_matching_key_.reset();
   row_count = 1;
   if (view_.IsReadDeferred() && !view_.IsTreeEmbedded(root_page_)) {
     position_ = Position::kUnknownLeaf;

@@ -66,9 +66,6 @@ class TreeCursor : public Cursor {
   Truth SeekUnknownKey(const SeekRequest& request);
   // Records the leaves from `path_` to `last_candidate_`. Returns whether they need another round.
   bool RecordUnknownSeek(int round_count);
-  // Returns whether the row matches a prefix that another key has matched since the last seek.
-  // SQLite finds only one of the two, so the second must not count against a LIMIT.
-  bool HasSecondMatchingKey();
   // Sets `row_count` for a row that may precede the start of the range.
   void CheckRangeStart();
   double EstimateLeafRowCount() const;
@@ -106,8 +103,7 @@ class TreeCursor : public Cursor {
   Cell separator_;
   Key written_row_;
   size_t written_entry_index_ = 0;
-  std::vector<Register> key_;                   // Of the last seek.
-  std::optional<Register> first_matching_key_;  // Its last column.
+  std::vector<Register> key_;  // Of the last seek.
   bool is_equality_ = false;
   bool is_backward_ = false;
   bool is_key_known_ = false;      // The current row has the columns of `key_`.

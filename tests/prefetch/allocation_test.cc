@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "btree/database_header.h"
 #include "tests/prefetch/shop_database.h"
 
 namespace coldpage {
@@ -30,12 +31,20 @@ TEST(AllocationTest, SplitsMergesAndOverflowChainsTakeTwoRounds) {
              "DELETE FROM files WHERE id = 1500",
              "DELETE FROM files WHERE id BETWEEN 700 AND 740",
              "SELECT size FROM files WHERE id = 4000",
+             "SELECT sum(size) FROM files",
          }) {
       const ReplayResult result = database.Replay({{sql}}, {.costs = kIdleNodeCosts});
       EXPECT_EQ(result.round_count, 2) << auto_vacuum << ", " << sql << ": " << result;
       EXPECT_LE(result.requested_page_count, 60 + 4 * result.read_page_count) << sql;
     }
   }
+}
+
+TEST(AllocationTest, PagesOfTheFirstReadAreEmbedded) {
+  TestDatabase database(GetFragmentedFileSql("INCREMENTAL"));
+  const std::shared_ptr<Snapshot> snapshot = database.GetPacked().LoadColdSnapshot();
+  for (PageNumber page = 1; page <= kDefaultPageSize / snapshot->GetPageSize(); ++page)
+    EXPECT_FALSE(snapshot->FindResidentPage(page).empty()) << page;
 }
 
 }  // namespace
