@@ -72,6 +72,10 @@ section's chunk at a time.
   plan that could reach 64 MB never stopped, and took 400 to 600 ms. It is a multiple of all steps.
 - Every later pass first counted as a failed lookahead. A join without sections then fetched 3,434
   pages for 29 under load. Passes that a dependent round explains no longer count.
+- On a project tracker, statements read 5 to 30% of a table's leaves, spread evenly. Their exact
+  requests merge into about the whole table, so the planner fetches it. Requesting such ranges as
+  speculative, so that they are not decompressed ahead, showed no gain: 469 and 531 ms of node CPU for
+  a wake, against 452 and 485. The machine was overloaded, so this is weak evidence. It was not kept.
 - The odds of 1 for an existence test and 1 in 8 for a list, and the square root prior, are
   assumptions. No workload was large enough to fit them.
 
