@@ -16,7 +16,9 @@ constexpr size_t kMaxReferencedColumnCount = 256;
 
 class ReferenceScanner {
  public:
-  explicit ReferenceScanner(std::string_view sql_text) : tokenizer_(sql_text) {}
+  explicit ReferenceScanner(std::string_view sql_text) : tokenizer_(sql_text) {
+    ComputeStatementFingerprint(sql_text, &value_tokens_);
+  }
 
   ColumnReferences Scan() {
     const uint16_t verb_id = ComputeNameId(tokenizer_.PeekToken().text);
@@ -25,9 +27,12 @@ class ReferenceScanner {
     std::set<uint16_t> table_ids;
     for (const auto& [table_id, alias_id] : tables_) {
       table_ids.insert(table_id);
-      for (const auto& [qualifier_id, name_id] : columns_) {
-        if (!qualifier_id || qualifier_id == table_id || qualifier_id == alias_id) {
-          references.column_ids.insert(MakeColumnId(table_id, name_id));
+      for (const auto& [name, comparison] : columns_) {
+        if (name.first && name.first != table_id && name.first != alias_id) continue;
+        const uint32_t column_id = MakeColumnId(table_id, name.second);
+        references.column_ids.insert(column_id);
+        if (comparison && (comparison->is_equality || has_limit_)) {
+          references.value_indexes[column_id] = comparison->value_index;
         }
       }
     }
@@ -41,8 +46,14 @@ class ReferenceScanner {
   enum class Clause : uint8_t { kResults, kTables, kExpressions };
   using QualifiedName = std::pair<std::optional<uint16_t>, uint16_t>;
 
+  struct Comparison {
+    size_t value_index = 0;
+    bool is_equality = false;
+  };
+
   void VisitToken(const SqlToken& token) {
     const bool expects_table = std::exchange(expects_table_, false);
+    has_limit_ = has_limit_ || token.Matches("LIMIT");
     if (token.Matches("(")) {
       clauses_.push_back(expects_table ? Clause::kTables : Clause::kExpressions);
       expects_table_ = expects_table;
@@ -79,15 +90,30 @@ class ReferenceScanner {
       tokenizer_.SkipToken("AS");
       tables_.emplace_back(name.second, ComputeNameId(tokenizer_.PeekToken().GetUnquotedText()));
     } else if (clauses_.back() != Clause::kResults && columns_.size() < kMaxReferencedColumnCount) {
-      columns_.insert(name);
+      std::optional<Comparison>& comparison = columns_[name];
+      if (!comparison) comparison = PeekComparison();
     }
+  }
+
+  std::optional<Comparison> PeekComparison() const {
+    SqlTokenizer tokenizer = tokenizer_;
+    const SqlToken operation = tokenizer.ReadToken();
+    const bool is_equality = operation.MatchesAny({"=", "=="});
+    if (!is_equality && !operation.MatchesAny({"<", "<=", ">", ">=", "BETWEEN"}))
+      return std::nullopt;
+    const auto value = std::ranges::find(value_tokens_, tokenizer.ReadToken().text.data(),
+                                         [](const SqlToken& token) { return token.text.data(); });
+    if (value == value_tokens_.end()) return std::nullopt;
+    return Comparison{static_cast<size_t>(value - value_tokens_.begin()), is_equality};
   }
 
   SqlTokenizer tokenizer_;
   std::vector<Clause> clauses_ = {Clause::kExpressions};  // One more for each open parenthesis.
+  std::vector<SqlToken> value_tokens_;
   bool expects_table_ = false;
+  bool has_limit_ = false;
   std::vector<std::pair<uint16_t, uint16_t>> tables_;  // With their aliases.
-  std::set<QualifiedName> columns_;
+  std::map<QualifiedName, std::optional<Comparison>> columns_;
 };
 
 }  // namespace

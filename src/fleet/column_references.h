@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string_view>
 
@@ -14,6 +15,9 @@ struct ColumnReferences {
   uint64_t table_set_hash = 0;
   // MakeColumnId of each column that appears outside the result list of the outermost SELECT.
   std::set<uint32_t> column_ids;
+  // By column id: the index of a value that can be the key of a short seek, as in `column = ?`, or
+  // in `column < ?` with a LIMIT. See ComputeStatementFingerprint.
+  std::map<uint32_t, size_t> value_indexes;
   bool has_join = false;  // It reads several tables, or one several times.
 };
 

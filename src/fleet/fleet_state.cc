@@ -39,6 +39,20 @@ std::vector<std::string> SelectKeys(std::span<const std::string> keys, uint32_t 
   return selected_keys;
 }
 
+using GuessedSections =
+    std::set<std::pair<uint64_t, ObjectSizes>>;  // By their objects' total size.
+
+// Adds the smallest sections first, while they cost less than the round that they can save.
+void AddGuessedObjects(const GuessedSections& sections, const CostModel& model,
+                       ObjectSizes& objects) {
+  FetchSize total;
+  for (const auto& [byte_count, parts] : sections) {
+    total = {total.request_count + parts.size(), total.byte_count + byte_count};
+    if (model.EstimateSpeculationCost(total) > model.EstimateRoundTime()) break;
+    objects.insert(parts.begin(), parts.end());
+  }
+}
+
 // An object to which every node adds its observations, and the local copy of its table.
 template <typename Table>
 struct MergedObject {
@@ -96,15 +110,15 @@ class StoredFleetState final : public FleetState {
     const SizeEntry entry = FindSizeEntry(database_name);
     if (entry == SizeEntry()) return {};
     ObjectSizes objects;
-    std::set<std::string> guessed_sections;
+    GuessedSections guessed_sections;
     for (const StatementKeys& statement :
          statements.first(std::min(statements.size(), kMaxPredictedStatementCount))) {
       if (!PredictObjects(statement, entry.database_size, objects)) {
-        guessed_sections.merge(GuessSections(statement.sql_text, entry.database_size));
+        guessed_sections.merge(GuessSections(statement, entry.database_size));
       }
     }
     if (!guessed_sections.empty())
-      AddGuessedObjects(guessed_sections, entry.database_size, objects);
+      AddGuessedObjects(guessed_sections, scheduler_.GetCostModel(), objects);
     ColdStartHint hint;
     if (entry.boot_segment_size != 0) {
       hint.boot_segment_bytes =
@@ -215,36 +229,24 @@ class StoredFleetState final : public FleetState {
     return true;
   }
 
-  std::set<std::string> GuessSections(std::string_view sql_text, SizeCode database_size) const {
-    const ColumnReferences references = FindColumnReferences(sql_text);
+  GuessedSections GuessSections(const StatementKeys& statement, SizeCode database_size) const {
+    const ColumnReferences references = FindColumnReferences(statement.sql_text);
     if (references.table_set_hash == 0) return {};
     const MutexLock lock(mutex_);
-    std::set<std::string> names = sections_.table.GuessSections(references, database_size);
-    if (const auto implicit_uses = FindSectionUses(references.table_set_hash, database_size)) {
-      for (const auto& [name, access] : *implicit_uses) names.insert(name);
+    auto accesses = sections_.table.GuessSections(references, database_size);
+    if (auto implicit_uses = FindSectionUses(references.table_set_hash, database_size)) {
+      accesses.merge(*implicit_uses);
     }
-    return names;
-  }
-
-  // Adds the smallest sections first, while they cost less than the round that they can save.
-  void AddGuessedObjects(const std::set<std::string>& section_names, SizeCode database_size,
-                         ObjectSizes& objects) const {
-    std::multimap<uint64_t, ObjectSizes> sections_by_size;
-    for (const std::string& name : section_names) {
+    GuessedSections sections;
+    for (const auto& [name, access] : accesses) {
       ObjectSizes parts;
-      const MutexLock lock(mutex_);
-      sections_.table.PredictObjects(name, database_size, 0, {}, parts);
+      sections_.table.PredictObjects(name, database_size, access.key_tree_id,
+                                     SelectKeys(statement.keys, access.value_mask), parts);
       uint64_t byte_count = 0;
       for (const auto& [part_name, size] : parts) byte_count += size;
-      sections_by_size.emplace(byte_count, std::move(parts));
+      sections.emplace(byte_count, std::move(parts));
     }
-    const CostModel model = scheduler_.GetCostModel();
-    FetchSize total;
-    for (auto& [byte_count, parts] : sections_by_size) {
-      total = {total.request_count + parts.size(), total.byte_count + byte_count};
-      if (model.EstimateSpeculationCost(total) > model.EstimateRoundTime()) break;
-      objects.merge(parts);
-    }
+    return sections;
   }
 
   // The names are constant, and `visit` needs the mutex for the other members.

@@ -6,10 +6,18 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxSectionEntryCount = 8192;
+constexpr std::string_view kKeySectionSuffix = "-0";  // See GetSectionName.
 
 // The bits cover the sizes from 1 MiB to 64 GiB.
 uint64_t GetSizeCodeBit(SizeCode size) {
   return uint64_t{1} << std::clamp(size - EncodeSize(kMiB), 0, 63);
+}
+
+// Returns the id of an index from its key section. If that has no parts and a shortened name, the
+// result matches no layout, and the sections of the index's table are requested whole.
+uint16_t GetIndexId(std::string_view section_name, const PartLayout& layout) {
+  section_name.remove_suffix(kKeySectionSuffix.size());
+  return layout.part_count != 0 ? layout.key_tree_id : ComputeNameId(section_name);
 }
 
 }  // namespace
@@ -84,10 +92,11 @@ void SectionTable::PredictObjects(const std::string& section_name, SizeCode data
   }
 }
 
-std::set<std::string> SectionTable::GuessSections(const ColumnReferences& references,
-                                                  SizeCode database_size) const {
+std::map<std::string, KeyAccess> SectionTable::GuessSections(const ColumnReferences& references,
+                                                             SizeCode database_size) const {
   const uint64_t size_bit = GetSizeCodeBit(database_size);
-  std::set<std::string> names;
+  std::map<std::string, KeyAccess> sections;
+  std::map<uint16_t, uint32_t> value_masks;  // By the id of an index.
   std::set<uint32_t> indexed_column_ids;
   for (const bool is_of_table : {false, true}) {
     for (const auto& [key, entry] : entries_) {
@@ -96,13 +105,19 @@ std::set<std::string> SectionTable::GuessSections(const ColumnReferences& refere
         continue;
       }
       if (!is_of_table) indexed_column_ids.insert(entry.column_id);
+      const auto value = references.value_indexes.find(entry.column_id);
+      if (!is_of_table && key.first.ends_with(kKeySectionSuffix) &&
+          value != references.value_indexes.end()) {
+        value_masks[GetIndexId(key.first, key.second)] = 1U << value->second;
+      }
       // A statement on one table that names one indexed column reads that column from the index.
       const bool is_read_from_index =
           is_of_table && !references.has_join && indexed_column_ids == std::set{entry.column_id};
-      if (!is_read_from_index) names.insert(key.first);
+      if (!is_read_from_index) sections[key.first].key_tree_id = key.second.key_tree_id;
     }
   }
-  return names;
+  for (auto& [name, access] : sections) access.value_mask = value_masks[access.key_tree_id];
+  return sections;
 }
 
 bool SectionTable::MergeEntry(const Key& key, const Entry& entry) {

@@ -5,8 +5,8 @@
 #include <span>
 
 #include "fleet/column_references.h"
+#include "fleet/fleet_state.h"
 #include "fleet/size_code.h"
-#include "join_index/join_index.h"
 
 namespace coldpage {
 
@@ -28,9 +28,9 @@ class SectionTable {
   // by the tree `key_tree_id` and `keys` is not empty, it adds only the parts of those keys.
   void PredictObjects(const std::string& section_name, SizeCode database_size, uint16_t key_tree_id,
                       std::span<const std::string> keys, ObjectSizes& objects) const;
-  // Returns the names of the sections that a statement with `references` probably uses.
-  std::set<std::string> GuessSections(const ColumnReferences& references,
-                                      SizeCode database_size) const;
+  // Returns the sections that a statement with `references` probably uses, by name.
+  std::map<std::string, KeyAccess> GuessSections(const ColumnReferences& references,
+                                                 SizeCode database_size) const;
 
  private:
   using Key = std::pair<std::string, PartLayout>;

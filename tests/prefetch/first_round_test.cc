@@ -72,12 +72,12 @@ class FirstRoundTest : public testing::Test {
   std::shared_ptr<FleetState> fleet_state_ = FleetState::Create(database_.GetScheduler());
 };
 
-TEST_F(FirstRoundTest, RequestsOnePartForTheKeyOfAKnownStatement) {
+TEST_F(FirstRoundTest, RequestsOnlyThePartOfTheSeekKey) {
   const std::string feed_sql =
       kEventJoinSql + std::string("WHERE time <= :time ORDER BY time DESC LIMIT 20");
   const WakeResult unknown = RunWake({feed_sql, {int64_t{5'000'000}}});
   EXPECT_TRUE(unknown.has_two_rounds);
-  EXPECT_EQ(unknown.CountObjects("events-2"), 4);
+  EXPECT_EQ(unknown.CountObjects("events-2"), 1);
   // Multiples of 2^20 are the first keys of their buckets, and some are outside the tree.
   for (int64_t time = 0; time < 14'000'000; time += 1 << 20) {
     const WakeResult result = RunWake({feed_sql, {}, {{"time", static_cast<double>(time)}}});
@@ -97,7 +97,9 @@ TEST_F(FirstRoundTest, RequestsOnePartForTheKeyOfAKnownStatement) {
     const WakeResult result =
         RunWake({fmt::format("SELECT body FROM events WHERE account_id = {}", account_id)});
     EXPECT_TRUE(result.has_two_rounds) << "row=" << row;
-    EXPECT_EQ(result.object_names.size(), row == 1 ? 4U : 1U) << "row=" << row;
+    EXPECT_THAT(result.object_names,
+                testing::ElementsAre(testing::StartsWith("events_account-0-p")))
+        << "row=" << row;
   }
 }
 
