@@ -124,12 +124,15 @@ bool PlanCosts::PredictCheaperRanges() {
     view_.DeferUncertainReads();
     return false;
   }
-  if (EstimateWholeCost() <= EstimateExactCost() && PredictAllRanges()) return true;
+  const bool is_whole_cheaper = EstimateWholeCost() <= EstimateExactCost();
+  if (is_whole_cheaper && PredictAllRanges()) return true;
+  // With a virtual table the program has to continue, but its trees need not wait for that.
+  const bool predicts_every_range = is_whole_cheaper && !work_.is_complete;
   uint64_t byte_count = 0;
   const auto try_range = [&](const ReachableRange& range, const Load& exact) {
     const Load whole(range.size);
     if (byte_count + whole.fetch.byte_count > view_.GetMaxRoundBytes() ||
-        EstimateCost(whole) > EstimateCost(exact)) {
+        (!predicts_every_range && EstimateCost(whole) > EstimateCost(exact))) {
       return false;
     }
     byte_count += whole.fetch.byte_count;
