@@ -70,4 +70,33 @@ to 62 ms. That includes the fall from 76 requests to 26.
 
 ## Latency
 
-LATENCY
+TLS, the reference profile, and one 8-core machine. The `wiki` runs replay the first 500 searches of
+seed 2, 80 ms apart, with the builds alternating. The new build also has the cost model and new layout.
+
+| `wiki`, 4 nodes | p99 ms | Above 300 ms | MB | Node CPU ms |
+|---|---|---|---|---|
+| Before | 363, 384, 383 | 14.2, 14.2, 16.6% | 3.6 | 63 |
+| After | 371, 360, 332 | 8.0, 6.2, 6.4% | 7.1 | 85 to 91 |
+
+On 2 nodes of 2 CPUs, an intermediate build was worse than the old one: 413 and 411 ms against 398. Two
+changes followed, and that configuration was not measured again.
+
+- Hedging gave a query that had missed the two-round target fewer copies, so the slowest third rounds
+  had none.
+- Speculation valued the saved round at 4 requests, and so refused 13 MB of content on half of the 80 MB
+  tenants. On a shared machine those took 288 ms at the median, against 230 with the content. It now
+  assumes 32 requests. The price: at the default costs, a lookup in the large R-tree fetches its 28 MB
+  of nodes to save one round, although that round has only a few requests.
+
+The FTS4 case of 99 MB takes three rounds and 296 to 355 ms in nine runs, against 40 rounds and 3 s.
+
+| Searches of a notes application | Rounds before | Rounds | p50 ms | Slowest of about 50 |
+|---|---|---|---|---|
+| 30 MB, one term | 17 | 2 | 220 | 281 |
+| 300 MB, one term | 54 | 3 | 322 to 332 | 388 to 412 |
+| 300 MB, filtered by a large subquery | 23 | 2.6 | 295, 305 | 371, 383 |
+
+The last one at first took 314 to 328 ms, and up to 457. The guess was that the second pass interprets
+the subquery before it reaches the content, but fetching every match's content first gained nothing
+(318 and 325 ms) and was dropped. The cause was in the first pass: a virtual table disabled whole
+ranges, so the subquery's last pages were requested 70 to 130 ms late. They are now requested at once.
