@@ -48,7 +48,5 @@ A generated schema with 18 columns and 2 indexes for each table, 700 wakes on 2 
 | 300 | 7 | 31 | 236 / 304 |
 | 1,000 | 27 | 137 | 268 / 351 |
 
-The schema is parsed twice: by the planner between the rounds, and by the tenant's connection during
-round 2. Two remedies were not built. A parsed schema that tenants share would rarely hit, because
-root pages differ between real tenants. Showing the planner only the tables that a statement names
-needs the closure over views, triggers and foreign keys, and saves under 10 ms up to 300 tables.
+The schema was parsed twice: by the planner between the rounds, and by the tenant's connection during
+round 2. [planner-schema.md](planner-schema.md) removes the first parse.

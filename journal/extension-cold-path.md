@@ -1,5 +1,12 @@
 # The extension's cold path
 
+## Decision
+
+The open starts round 1, and waits only for the manifest and the boot hint. Round 1 also reads the
+section bundle, a copy of up to 4 MiB of sections under a fixed key. The first statement validates its
+version and fetches its leaves in round 2. Above about 300 MB the sections do not fit, and a third
+round remains.
+
 ## Problem
 
 An application opens, prepares and steps. SQLite locks the file for the schema and again for the
@@ -18,10 +25,56 @@ No row is answered from the open's version. The first statement validates its ow
 fetched during that validation. Medians of 12 fresh processes on the reference profile: 211 and 217 ms
 for a lookup at 12 and 600 MB, and 209 to 220 ms for five-table joins at 12 MB.
 
-At 600 MB the joins take 325 and 403 ms: their join index sections are requested with the
-validation, and the leaves follow. Fetching all sections at open would cost 1 to 1.6% of the file on
-every open. A process that opens many databases could predict sections from fleet-wide state and its
-own recent statements; that is not built.
+## Sections in a new process
+
+With only the above, sections were requested with the validation, and the leaves in a third round. A
+2 GB database needed a fourth, for its boot segment.
+
+| Option | Result |
+|---|---|
+| Load the fleet-wide state in round 1 | It arrives no earlier than the boot hint, which also names the sections. Not built. |
+| Get the SQL before the schema | SQLite has no interface for that. Not built. |
+| Number the section keys, and request all | About 60 requests without duplicates, each with a handshake: an estimated 215 ms, against 180 ms for two narrow rounds. Not built. |
+| Learn a bundle from earlier processes | It costs a fleet no storage, but each database's first queries stay slow, and a reader uploads at exit. Not built. |
+| A bundle of 8 MiB in 6 ranges, smallest sections first | 600 MB stored 0.456 times its file, above the limit of 0.45. With 3 concurrent processes, its p50 / p90 were 291 / 381 ms at best (30 queries). |
+| **A bundle of 4 MiB in 3 ranges, with all essential sections or none** | Chosen. 80, 200, 600 and 2,000 MB store 0.443, 0.449, 0.443 and 0.437, of which the bundle is 0.009, 0.013, 0 and 0.001. |
+
+Rewriting the bundle would add several kB to each commit of a node (an estimate), so a node's compaction
+deletes it. The essential sections of 2 GB are about 30 MB, and take about as long as a third round.
+
+Over TLS, alternating on each query, with 2 concurrent processes on 8 virtual CPUs:
+
+| p50 / p99, ms | 5 MB | 30 MB | 80 MB | 200 MB | 600 MB | 2 GB |
+|---|---|---|---|---|---|---|
+| Before | 230 / 294 | 241 / 328 | 321 / 524 | 319 / 626 | 347 / 804 | 458 / 782 |
+| After | 196 / 287 | 207 / 276 | 228 / 299 | 228 / 317 | 316 / 508 | 315 / 465 |
+
+"After" includes the planner's cost model. The bundle was not measured alone. 600 MB has none, and its
+median is 88 ms above that of 200 MB, against 28 ms before.
+
+## Start-up
+
+| Step | Time | Change |
+|---|---|---|
+| Loading the library | 12 to 15 ms, before the open | None |
+| AWS settings, static credentials, libcurl, OpenSSL and threads | About 9 ms under `strace` | None |
+| The system's CA bundle | About 50 ms of CPU on each transfer thread | The hashed directory is tried first. The test store has one certificate, so no figure above includes this. |
+| A TLS handshake | 4 to 6 ms of CPU. The machine's configuration prefers P-384, whose key exchange takes 29 times as long as X25519's. | Four threads instead of one. The choice of groups stays with the system. |
+| The two manifest reads | Two copies and one | Three copies each, in a wake's first second |
+| Growth of the descriptor table | An RCU grace period at 64 descriptors; not measured here | It grows before the threads start. |
+
+Each variant has 30 queries, so differences under about 20 ms are noise:
+
+| p50 / p90, ms | 5 MB | 200 MB | 600 MB | 2 GB |
+|---|---|---|---|---|
+| 2 threads | 204 / 247 | 247 / 296 | 322 / 410 | 383 / 470 |
+| 4 threads | 205 / 253 | 229 / 283 | 310 / 429 | 355 / 449 |
+| The same, with 2 copies of the bundle | 190 / 228 | 239 / 270 | 322 / 391 | 379 / 447 |
+| **4 threads, and 32 connections after the boot hint** (kept from 64 MiB) | 211 / 230 | 235 / 288 | 320 / 403 | 335 / 446 |
+| The same, with 64 connections | 223 / 277 | 249 / 308 | 329 / 418 | 342 / 417 |
+
+More connections were a wrong guess: handshakes share their threads with the transfers. With 8 threads
+and 96 connections, three processes saturated the machine, and the median rose from 283 to 341 ms.
 
 ## Against Litestream's VFS
 

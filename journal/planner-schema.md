@@ -38,7 +38,7 @@ schema, the connection takes the whole schema, so no sequence of statements cost
 
 1,000 tables of 18 columns with two indexes each, 100 triggers and 100 views, 42 MB. Lookups, views
 and joins; 500 wakes over TLS on 2 nodes of 3 CPUs, on a machine with 8 virtual CPUs. The builds
-alternated, and have the same planner otherwise.
+alternated. The second also lets a round open 4 connections for each transfer thread.
 
 | Build | p50 ms | p99 ms | CPU p99 ms | Node CPU ms a wake |
 |---|---|---|---|---|
