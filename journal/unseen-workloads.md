@@ -125,3 +125,20 @@ the join index's code or manual pages. None of its files are in this repository.
 Redmine writes a user's permissions and many ids into the SQL text. One source statement therefore
 has many shapes, which gives the large joins more weight than they have in a page load. Of the
 1,500 requests, 250 read more than 500 pages under stock SQLite, 2,141 on average, and the others 63.
+
+### Untuned
+
+Nobody who changed the prefetcher had seen these statements. One run of each build, on a virtual machine
+with 8 cores: `replay --tls --nodes 1 --node-cpus 4 --speed 0.1667 --wakes 600`, which is the load of one
+node in six. With `--wakes`, only the 200 warm-up wakes preceded the run, so most statements were new to
+the fleet. No answer was wrong.
+
+| Build | p50 ms | p95 | p99 | Maximum | p99 up to 500 pages | Most rounds | Requests | MB |
+|---|---|---|---|---|---|---|---|---|
+| d68718d, with fixed budgets | 189 | 368 | 535 | 3,793 | 281 | 54 | 39.2 | 8.3 |
+| bbb154d and a few later commits, planning by cost | 170 | 321 | 418 | 483 | 276 | 2 | 21.9 | 6.9 |
+
+The slowest statements read 2,400 to 7,400 pages, which are 5 to 30% of a table's leaves and evenly
+spread. Merged ranges therefore cover the table: 31 to 67 MB, with 100 to 250 ms of the query thread's
+CPU time. No section is missing. Fetching those ranges at speculative priority, so that they are not
+decompressed ahead, showed no gain on a busy machine. That is not fixed.
