@@ -116,7 +116,11 @@ class PlanningPrefetcher final : public Prefetcher {
   // Waits for the join index sections if they are in flight, or if they are worth a round.
   Pass PlanRound(std::span<const BoundStatement> statements, const FetchContext& context);
   PageViewOptions GetViewOptions() const;
-  size_t GetFirstBatchPageCount() const { return kFirstBatchPageBytes / snapshot_->GetPageSize(); }
+  size_t GetFirstBatchPageCount() const {
+    return std::max<size_t>(
+        std::min(kFirstBatchPageBytes, snapshot_->GetMaxPrefetchBytes()) / snapshot_->GetPageSize(),
+        1);
+  }
   // Returns the stored bytes that it requested. A small batch is interactive.
   uint64_t FetchBatch(const PageBatch& batch, Priority large_priority, bool is_last_round,
                       const FetchContext& context);

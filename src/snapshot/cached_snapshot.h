@@ -37,7 +37,7 @@ class CachedSnapshot final : public Snapshot {
                             bool is_last_round) override;
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
-  uint64_t GetMaxPrefetchBytes() const override { return GetAccess().cache->GetMaxPrefetchBytes(); }
+  uint64_t GetMaxPrefetchBytes() const override { return stores_.frames->GetMaxPrefetchBytes(); }
 
   std::unique_ptr<JoinIndexReader> OpenJoinIndex() override;
   bool IsSectionRequested(const SectionInfo& section) override;

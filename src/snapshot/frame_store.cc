@@ -19,6 +19,10 @@ constexpr size_t kMaxWorkerCount = 6;
 // A larger round is a scan, which must not evict what other tenants use, in memory or on disk.
 constexpr uint64_t kMaxDataRoundBytes = 4 * kMiB;
 
+bool IsScanPriority(Priority priority) {
+  return priority == Priority::kLarge || priority == Priority::kSpeculative;
+}
+
 bool IsInsideRange(const FrameLocation& location, const ObjectRange& range) {
   return location.object_identity == range.object_id && location.offset >= range.range.offset &&
          location.offset + location.length <= range.range.offset + range.range.length;
@@ -119,8 +123,12 @@ FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
     requests.all.push_back(fetch.request);
   }
   requests.started_count = fetches.size();
-  const FetchOptions options =
+  FetchOptions options =
       access_->MakeRoundOptions(context, fetches.size(), byte_count, is_last_round);
+  // The bodies of duplicates take memory too.
+  if (IsScanPriority(context.priority) && byte_count * options.copy_count > GetMaxPrefetchBytes()) {
+    options.copy_count = 1;
+  }
   // Sending a wide round takes milliseconds. The largest ranges take longest to arrive, but a scan
   // cannot start without its first one.
   std::ranges::stable_sort(fetches, {}, [](const RangeFetch& fetch) {
@@ -162,6 +170,9 @@ std::vector<FrameStore::RangeFetch> FrameStore::PlanRanges(std::span<const Order
       in_flight_.emplace(access_->MakeKey(frame->location), fetch.request);
     }
     std::ranges::sort(fetch.frames, {}, &OrderedFrame::position);
+    if (IsScanPriority(priority) && scan_range_count_++ == 0) {
+      ++access_->cache->GetScanningDatabaseCount();
+    }
   }
   return fetches;
 }
@@ -204,6 +215,9 @@ void FrameStore::FinishRange(const RangeFetch& fetch, Result<Bytes> body) {
     const MutexLock lock(mutex_);
     for (const OrderedFrame& frame : fetch.frames) {
       in_flight_.erase(access_->MakeKey(frame.location));
+    }
+    if (IsScanPriority(fetch.priority) && --scan_range_count_ == 0) {
+      --access_->cache->GetScanningDatabaseCount();
     }
     if (in_flight_.empty()) in_flight_.rehash(0);  // An idle database keeps no table.
     if (fetch.priority != Priority::kBackground) {

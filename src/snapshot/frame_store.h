@@ -40,6 +40,10 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   void InsertFrame(const FrameLocation& location, Bytes stored_bytes, RetentionClass retention);
   // Returns whether a foreground read requested a frame in the last few seconds.
   bool HasRecentMisses() const;
+  // See Snapshot::GetMaxPrefetchBytes.
+  uint64_t GetMaxPrefetchBytes() const {
+    return access_->cache->GetMaxPrefetchBytes(scan_range_count_ > 0, runtime_.GetTime());
+  }
 
  private:
   struct RangeFetch {
@@ -82,6 +86,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Runtime& runtime_ = access_->GetRuntime();  // Workers can outlive the scheduler of `access_`.
   FrameCache cache_{*access_};
   std::atomic<TimePoint> last_miss_time_ = TimePoint::min();
+  std::atomic<size_t> scan_range_count_ = 0;  // In flight. Changes only under `mutex_`.
   Mutex mutex_;
   // Notified when a range has finished or a worker has ended.
   const std::unique_ptr<Condition> state_changed_ = runtime_.CreateCondition();

@@ -4,6 +4,7 @@
 
 #include "format/keys.h"
 #include "snapshot/striped_read.h"
+#include "snapshot/tiered_cache.h"
 #include "tests/support/assertions.h"
 #include "tests/support/packed_database.h"
 #include "tests/support/test_files.h"
@@ -125,6 +126,25 @@ TEST_F(SnapshotTest, WideRoundSendsEstimatedRequestsAndFetchesOnlyDamagedFrameAg
   FetchAllPages(*snapshot);
   EXPECT_TRUE(ReadAllPages(snapshot).substr(kPageSize) == file_.substr(kPageSize));
   EXPECT_EQ(store_.GetCounters().request_count, size.request_count + 1);
+}
+
+TEST_F(SnapshotTest, ScanOfAnotherDatabaseHalvesPrefetchLimitUntilItEnds) {
+  const auto snapshot = Wake();
+  const auto other_snapshot = GetValueOrThrow(
+      SnapshotLoader::Create(database_.GetName(), database_.GetScheduler(), cache_, {})
+          ->LoadSnapshot(database_.GetContent(), {}));
+  const uint64_t max_bytes = snapshot->GetMaxPrefetchBytes();
+  store_.SetFaultHook([](const StoreRequest&) { return StoreFault::HoldReply(); });
+  const PageNumber page_number = 100;
+  const Future<Status> scan = other_snapshot->FetchPages({&page_number, 1}, {Priority::kLarge});
+  EXPECT_EQ(other_snapshot->GetMaxPrefetchBytes(), max_bytes);
+  EXPECT_EQ(snapshot->GetMaxPrefetchBytes(), max_bytes / 2);
+  ASSERT_TRUE(store_.WaitForHeldRequests(1));
+  store_.ReleaseHeldRequests();
+  EXPECT_OK(scan.WaitForValue());
+  const TimePoint later = GetSystemRuntime().GetTime() + std::chrono::seconds(2);
+  EXPECT_GT(dynamic_cast<TieredCache&>(*cache_).GetMaxPrefetchBytes(/*is_scanning=*/false, later),
+            max_bytes - kMiB);
 }
 
 TEST_F(SnapshotTest, WideRoundEndsAfterItsDatabaseIsClosed) {

@@ -44,8 +44,17 @@ void TieredCache::PostponeDiskWrites() {
 }
 
 // Unread frames have a quarter of a full cache, which includes the overhead of their entries.
-uint64_t TieredCache::GetMaxPrefetchBytes() const {
-  return std::max((options_.memory_bytes - memory_.GetUsedBytes()) / 2, options_.memory_bytes / 5);
+uint64_t TieredCache::GetMaxPrefetchBytes(bool is_scanning, TimePoint now) {
+  // A scan that waits for a CPU has nothing in flight, but its frames are still unread.
+  constexpr Duration kPeakHoldTime = std::chrono::seconds(1);
+  const size_t scan_count = std::max<size_t>(scanning_database_count_ + !is_scanning, 1);
+  const uint64_t free_bytes = options_.memory_bytes - memory_.GetUsedBytes();
+  const MutexLock lock(peak_mutex_);
+  if (scan_count >= peak_scan_count_ || now > peak_time_ + kPeakHoldTime) {
+    peak_scan_count_ = scan_count;
+    peak_time_ = now;
+  }
+  return std::max(free_bytes / 2, options_.memory_bytes / 5) / peak_scan_count_;
 }
 
 // A full cache keeps a tenth for decoded frames, and a frame can hold pages that nobody requested.

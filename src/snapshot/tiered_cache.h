@@ -22,8 +22,11 @@ class TieredCache final : public SharedCache {
 
   const CacheOptions& GetOptions() const { return options_; }
   MemoryCache& GetMemory() { return memory_; }
-  // See Snapshot::GetMaxPrefetchBytes.
-  uint64_t GetMaxPrefetchBytes() const;
+  // See Snapshot::GetMaxPrefetchBytes. The databases that are scanning have equal shares.
+  // `is_scanning` tells whether the caller's is already counted.
+  uint64_t GetMaxPrefetchBytes(bool is_scanning, TimePoint now);
+  // Counts the databases that have large or speculative fetches in flight.
+  std::atomic<size_t>& GetScanningDatabaseCount() { return scanning_database_count_; }
   void InsertOnDisk(const CacheKey& key, Bytes value);
   std::optional<Bytes> FindOnDisk(const CacheKey& key);
   bool Contains(const CacheKey& key) const;
@@ -47,6 +50,10 @@ class TieredCache final : public SharedCache {
   const CacheOptions options_;
   MemoryCache memory_;
   const std::unique_ptr<DiskCache> disk_;
+  Mutex peak_mutex_;
+  size_t peak_scan_count_ GUARDED_BY(peak_mutex_) = 0;
+  TimePoint peak_time_ GUARDED_BY(peak_mutex_);
+  std::atomic<size_t> scanning_database_count_ = 0;
   std::atomic<size_t> worker_count_ = 0;
   std::atomic<uint64_t> memory_hit_count_ = 0;
   std::atomic<uint64_t> disk_hit_count_ = 0;
