@@ -118,7 +118,8 @@ class Application:
     herd_weights: dict[str, int]
     session_weights: dict[str, int]
 
-    def build_template(self, path: Path, size_mb: float, seed: int, extra_table_count: int = 0) -> None:
+    def build_template(self, path: Path, size_mb: float, seed: int,
+                       extra_table_count: int = 0) -> None:
         """Writes `size_mb` of application rows, and then `extra_table_count` unrelated tables."""
         temporary_path = path.with_suffix(".tmp")
         temporary_path.unlink(missing_ok=True)
