@@ -80,3 +80,7 @@ On an idle virtual machine with 8 CPUs, which also ran the rig. "After" includes
 | Herd of 280 on 3 nodes of 2 CPUs, 1,000 MB/s, three runs: slowest lookup, ms | 323, 332, 361 | 395, 300, 325 |
 | The same: p99 of all wakes, ms | 1,569, 1,571, 1,955 | 1,646, 1,445, 1,462 |
 | The same: requests; MB | 10.8; 0.98 | 9.9; 1.00 |
+
+With only 2 GB tenants over TLS, the feed join sends 125 requests for 16 MB, of which 7.3 MB are distinct,
+and has a p99 of 303 to 307 ms (two runs, before the second change under "Congestion"). Its round 1 alone
+is 3.9 MB in three copies, and its round 2 has 50 to 70 ranges. Fewer copies would raise the p99.

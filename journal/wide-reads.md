@@ -37,8 +37,8 @@ that the cache does not count.
 ## Measurements
 
 `coldpage explain` in a new process on 4 CPUs, over TLS, with the rig on 4 others. Medians and ranges of
-seven runs, in ms. The rows are cumulative; the first three alternated on one machine, and the last is
-from another of the same kind.
+seven runs, in ms. The rows are cumulative; the first three alternated on one machine, and the others are
+from two more of the same kind.
 
 | Change | Wide rows | Scan |
 |---|---|---|
@@ -46,9 +46,34 @@ from another of the same kind.
 | Workers | 732 (676 to 821) | 480 (431 to 524) |
 | Ranges by cost ([cost-model.md](cost-model.md)), and no bulk thread | 556 (488 to 633) | 426 (417 to 477) |
 | Whole ranges in one round, 4 transfer threads with open connections, and the two changes below | 369 (334 to 397) | 287 (273 to 330) |
+| The planner prices decompression, and other later changes | 311 (274 to 335) | 273 (237 to 305) |
 
 The first workers took the cache's lock twice for each frame, and a profile showed as much time in futex
 wake-ups as in zstd. They now take it once for each batch. In the CLI, they also waited for each other's
 `mprotect` calls, so its heaps now grow in steps of 4 MiB. Neither change was timed alone.
 
-After the last reply, the scan still needs 34 ms, which is about the time of SQLite on cached frames.
+After the last reply, the scan still needs about 30 ms, which is about the time of SQLite on cached frames.
+
+A scan of 711 MB in the same setup took 5.5 to 5.6 s, against 8.8 to 9.4 s before (three runs each).
+
+On a node with 4 CPUs, 16 heavy statements of two real applications read up to 28,000 pages. The medians
+of three runs were 259 to 360 ms for 13 of them. The others took 480, 571 and 1,215 ms, of which warm
+SQLite needs 14, 106 and 738 ms. Why the first two stay so far from their bounds was not found.
+
+## Concurrent scans on a small node
+
+The first version let each scan request a fifth of the cache, and at least 8 MiB, with duplicates. Before,
+the limits of the speculative class had throttled such scans. The table is for 24 tenants that each scan
+70 MB, on a node with a memory limit of 256 MiB and 32 shared CPUs.
+
+| Version | Time, s | GB fetched | GETs | CPU, s | Peak MiB |
+|---|---|---|---|---|---|
+| Before this design, two runs | 6.0, 7.3 | 1.9 | 2,800 | 11, 17 | 235 |
+| First version | No answer in 20 | 6.5 | 20,500 | 44 | 359 |
+| **Equal shares for the scans of the last second, first batch and duplicates included** | 7.0 to 7.5 | 1.7 to 1.8 | 12,400 | 39 to 41 | 224 |
+| The same, with read-ahead batches of up to a whole window | 7.1 to 7.3 | 2.2 to 2.5 | 6,800 to 8,100 | 51 to 56 | 234 |
+| Those batches, and shares only among scans with a request in flight | 8.6 | 4.2 | 10,900 | 80 | 291 |
+
+The windows are then half a megabyte, which explains the requests. A fifth of the CPU time is kernel
+wake-ups. Wrong guess: that the workers cause those. Without workers during many scans, the CPU time
+was still 37 to 41 s.
