@@ -69,7 +69,8 @@ Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot) {
     body = dynamic_cast<CachedSnapshot&>(snapshot).GetSegments().front().stored.bytes.view();
     index_sections = index_sections.subspan(1);
   }
-  RETURN_IF_ERROR(snapshot.FetchSections(index_sections, options.context).WaitForValue());
+  const Future<Status> fetch = snapshot.FetchSections(index_sections, options.context);
+  RETURN_IF_ERROR(fetch.WaitForValue());
   for (const SectionInfo& section : index_sections) {
     const size_t end_offset = body.size() + section.size;
     body += stores.sections->FindSection(section).view();
