@@ -199,6 +199,9 @@ Models that wrote none of the product ran the unchanged test.
 | 1af504f | Seed 1 | Failed with 44 availability violations, all at one kill (fault 18), and none of P1 to P6 |
 | 1af504f | Seed 2 | Passed |
 | 574f922 | Seeds 1, 2 and 3 | Passed |
+| 5e73674 | Seed 1 | Failed with one `missing_version` (fault 19), and no violation of P1 to P6 |
+| 5e73674 | Seed 2 | Failed with 3 availability violations, all at one kill (fault 20), and none of P1 to P6 |
+| 5e73674 | Seed 3 | Passed |
 
 Each seed ran once on each commit, with default settings, on its own virtual machine with 8 cores.
 
@@ -213,6 +216,16 @@ Each seed ran once on each commit, with default settings, on its own virtual mac
 | 574f922 | 1 | 460,579 | 246,204 | 317 | 0.58 | 4.69 | 35.3 | 1.23 |
 | 574f922 | 2 | 474,498 | 251,079 | 317 | 0.57 | 4.68 | 39.6 | 1.20 |
 | 574f922 | 3 | 386,265 | 203,743 | 317 | 0.63 | 4.99 | 50.2 | 1.24 |
+| 5e73674 | 1 | 430,509 | 226,451 | 317 | 0.51 | 4.59 | 38.4 | 1.21 |
+| 5e73674 | 2 | 363,665 | 190,435 | 317 | 0.62 | 4.76 | 45.1 | 1.22 |
+| 5e73674 | 3 | 394,481 | 208,639 | 317 | 0.51 | 4.84 | 32.8 | 1.18 |
+
+| Other figures of 574f922 | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Wrong versions in reads by time | 0 of 261 | 0 of 256 | 0 of 242 |
+| Worst first read; write after SIGTERM or the exit | 0.28 s; 1.60 s | 0.25 s; 2.25 s | 0.24 s; 1.73 s |
+| Worst first read during overlapping faults | 10.2 s | 9.8 s | 11.1 s |
+| Mean storage | 1.05 | 1.04 | 1.05 |
 
 ### Fault 15: a held stream takes a database back to the interim node
 
@@ -328,6 +341,51 @@ run on the interim node, and its `INSERT` took the database back. Two more chang
 transaction now moves like stored SQL. And the interim node returns a request to its entry node instead
 of relaying it, so its failure affects only the requests that run on it.
 
+### Fault 19: a version expires as soon as a delayed commit replaces it
+
+A `sql --at` on `tenant-plain-6` got `NOT_FOUND` for a time 1.8 s in the past, with a retention of 5 s.
+Times are seconds after the start of a store outage.
+
+| Time | Event |
+|---|---|
+| -0.01 | The commit time of version 5277, from the error message |
+| 3.45 | The selected time. No write is acknowledged between 0.03 and 4.93. |
+| 4.00 | The command starts. |
+| 4.73 | The outage ends. |
+| 4.93, 5.12 | Writes from before the outage are acknowledged. |
+| 5.25 | The command fails: `retains no version for "5271"; nearest: version 5277`. |
+
+The cause is inferred from the record and the code, and was not reproduced. The command resolves the
+time to a version number (`src/db/history.cc`), and looks that number up again for its transaction. It
+first read a manifest in which 5271 was still current. The delayed commits were then saved with their
+times from before the outage. Expiry counts from those times, so 5271 expired at about 5.0, well under
+a second after it was replaced in the store. Without the expiry, the same time would have selected
+different versions before and after the delayed write.
+
+### Fault 20: an entry node suspects the placement node, and the next node is killed
+
+`tenant-hot-1` is placed on node 3, which had been paused. Times are seconds after the kill of node 4.
+
+| Time | Event |
+|---|---|
+| -2.99 | Node 3 has resumed. Its lease is valid again at -2.18. |
+| -1.00, -0.93 | Nodes 0 and 5 log `suspecting node node-3: receive: timeout`. Node 3 has no fault. |
+| -0.74 to -0.14 | Node 3 logs a burst of slow queries. |
+| -0.50 to -0.26 | The three writes enter node 0, which forwards them to node 4. |
+| 0.53 to 0.57 | They get `COMMIT_OUTCOME_UNKNOWN`. |
+
+This is the kill of fault 18, but these writes started after a new, false suspicion of the placement
+node. The logs do not show why node 3 missed the timeout, or whether the changes since 574f922 make that
+more likely.
+
+### Check of 5e73674
+
+`tools/fault_test`, `tests/simulator`, `tests/faults` and `tests/support` are identical to 574f922.
+10,000 engine schedules and 10,000 SQL schedules pass. The mutants' edits still apply, but the mutants
+were not run. The three runs have 11% fewer commits than those of 574f922. They were not alternated on
+the same machines, so this does not establish a regression. The test's schema has no virtual tables or
+foreign keys, and the runs precede affdd5d, which fixes a use-after-free in `WriteSectionBundle`.
+
 ### Review of 574f922
 
 A model that wrote none of it read the diff from 1af504f. It found no wrong answer, broken transaction
@@ -419,6 +477,7 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
+- Faults 19 and 20 are not fixed.
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
 - A request is returned to its entry node only once. If that node's placement is still outdated, the peer
