@@ -8,6 +8,10 @@
 #include "util/log.h"
 #include "vfs/http_peer_client.h"
 
+// Only the sanitizers define this.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::weak]] size_t __sanitizer_get_current_allocated_bytes();
+
 namespace coldpage {
 namespace {
 
@@ -34,6 +38,10 @@ constexpr size_t kReservedThreadCount = 16;
 
 // Excludes file-backed pages, which the kernel can reclaim.
 uint64_t ReadAnonymousResidentBytes() {
+  // A sanitizer's shadow memory and quarantine are resident, but the node cannot reclaim them.
+  if (__sanitizer_get_current_allocated_bytes != nullptr) {
+    return __sanitizer_get_current_allocated_bytes();
+  }
   uint64_t total_count = 0;
   uint64_t resident_count = 0;
   uint64_t shared_count = 0;
