@@ -90,7 +90,11 @@ CursorUses ListCursorUses(const Routine& routine, const std::vector<bool>& is_re
                 ((opcode == kRewind || opcode == kLast) && instruction.loop_end != 0 &&
                  FindLoopEndKey(routine, routine.instructions[instruction.loop_end]).second == 0);
     if (opcode == kColumn) use.max_column = std::max(use.max_column, instruction.p2);
-    if (opcode == kRowData || is_write) use.max_column = INT_MAX;
+    // A search reads the overflow pages of each index entry that it compares. A seek by rowid has
+    // no key column count.
+    const bool searches_index = (opcode >= kSeekLT && opcode <= kSeekGT && instruction.count > 0) ||
+                                (opcode >= kFound && opcode <= kNoConflict);
+    if (opcode == kRowData || is_write || searches_index) use.max_column = INT_MAX;
   }
   return uses;
 }
