@@ -1,6 +1,9 @@
 // The rounds of each kind of statement on virtual tables, which docs/search.md summarizes.
 
 #include <gmock/gmock.h>
+#include <sqlite3.h>
+
+#include <cstring>
 
 #include "tests/prefetch/shop_database.h"
 
@@ -19,7 +22,6 @@ constexpr char kSearchSchemaSql[] = R"(
   CREATE VIRTUAL TABLE external5 USING fts5(title, body, content = documents, content_rowid = id);
   CREATE VIRTUAL TABLE indexed5 USING fts5(title, content = documents, content_rowid = code);
   CREATE VIRTUAL TABLE view5 USING fts5(title, body UNINDEXED, content = pairs, content_rowid = id);
-  CREATE VIRTUAL TABLE contentless5 USING fts5(title, content = '', contentless_delete = 1);
   CREATE VIRTUAL TABLE trigram5 USING fts5(title, tokenize = trigram);
   CREATE VIRTUAL TABLE own4 USING fts4(title, body, prefix="3", tokenize=unicode61 "tokenchars=_");
   CREATE VIRTUAL TABLE external4 USING fts4(content="documents", title, body, order=desc);
@@ -27,7 +29,6 @@ constexpr char kSearchSchemaSql[] = R"(
   CREATE VIRTUAL TABLE own3 USING fts3(title VARCHAR(20), body, tokenize porter);
   CREATE VIRTUAL TABLE boxes USING rtree(id, x0, x1, y0, y1, +label);
   CREATE VIRTUAL TABLE spans USING rtree_i32(id, first, last);
-  CREATE VIRTUAL TABLE shapes USING geopoly(label);
   CREATE VIRTUAL TABLE terms5 USING fts5vocab(external5, row);
   CREATE VIRTUAL TABLE terms4 USING fts4aux(own4);
   INSERT INTO external5(external5, rank) VALUES ('pgsz', 200);
@@ -41,6 +42,22 @@ constexpr char kSearchSchemaSql[] = R"(
       VALUES ('delete', old.id, old.title, old.body);
     DELETE FROM external4 WHERE docid = old.id;
   END;)";
+
+// The bundled SQLite has this module, and Debian's does not.
+bool HasGeopolyModule() { return sqlite3_compileoption_used("ENABLE_GEOPOLY") != 0; }
+
+std::string FormatSearchSchema() {
+  // Before SQLite 3.43, only a table that stores its content supports DELETE.
+  const bool has_contentless_delete = sqlite3_libversion_number() >= 3'043'000;
+  return fmt::format("{} CREATE VIRTUAL TABLE contentless5 USING fts5(title{}); {}",
+                     kSearchSchemaSql,
+                     has_contentless_delete ? ", content = '', contentless_delete = 1" : "",
+                     HasGeopolyModule() ? "CREATE VIRTUAL TABLE shapes USING geopoly(label);" : "");
+}
+
+constexpr char kInsertShapesSql[] = R"(
+  INSERT INTO shapes(rowid, _shape, label) SELECT id, geopoly_regular(x, y, 2, 3), title
+    FROM batch;)";
 
 // Returns one transaction, which adds a segment to each full-text index.
 std::string FormatDocumentBatch(int first_id, int last_id) {
@@ -63,24 +80,23 @@ std::string FormatDocumentBatch(int first_id, int last_id) {
     INSERT INTO own3(docid, title, body) SELECT id, title, body FROM batch;
     INSERT INTO boxes SELECT id, x, x + 3, y, y + 3, title FROM batch;
     INSERT INTO spans SELECT id, code, code + 50 FROM batch;
-    INSERT INTO shapes(rowid, _shape, label) SELECT id, geopoly_regular(x, y, 2, 3), title
-      FROM batch;
+    {}
     DROP TABLE batch;
     COMMIT;)",
-                     first_id, last_id);
+                     first_id, last_id, HasGeopolyModule() ? kInsertShapesSql : "");
 }
 
 constexpr int kDocumentCount = 6000;
 
 TestDatabase& GetImportedSearchDatabase() {
-  static TestDatabase database(kSearchSchemaSql + FormatDocumentBatch(1, kDocumentCount));
+  static TestDatabase database(FormatSearchSchema() + FormatDocumentBatch(1, kDocumentCount));
   return database;
 }
 
 // It has segments on several levels and tombstones. Its last commits are in an overlay and the log.
 std::unique_ptr<TestDatabase> CreateAgedSearchDatabase() {
   constexpr int kBatchSize = 100;
-  std::string sql = kSearchSchemaSql;
+  std::string sql = FormatSearchSchema();
   for (int last_id = kBatchSize; last_id < kDocumentCount; last_id += kBatchSize) {
     sql += FormatDocumentBatch(last_id - kBatchSize + 1, last_id);
   }
@@ -180,6 +196,7 @@ constexpr RoundCase kRoundCases[] = {
 void ExpectRoundCounts(TestDatabase& database, const ReplayOptions& options,
                        int RoundCase::*max_round_count) {
   for (const RoundCase& test_case : kRoundCases) {
+    if (!HasGeopolyModule() && std::strstr(test_case.sql, "geopoly") != nullptr) continue;
     const ReplayResult result = database.Replay({{test_case.sql}}, options);
     EXPECT_LE(result.round_count, test_case.*max_round_count) << test_case.sql << ": " << result;
   }
@@ -215,7 +232,7 @@ TEST(VirtualTableTest, BoundsRoundsOfModulesThatAreNotPlanned) {
 
 TEST(VirtualTableTest, BoundsRoundsInUtf16) {
   TestDatabase database("PRAGMA encoding = UTF16le;" +
-                        (kSearchSchemaSql + FormatDocumentBatch(1, kDocumentCount)));
+                        (FormatSearchSchema() + FormatDocumentBatch(1, kDocumentCount)));
   ExpectRoundCounts(database, {.costs = kSaturatedNodeCosts}, &RoundCase::large_round_count);
 }
 
@@ -250,7 +267,7 @@ INSTANTIATE_TEST_SUITE_P(Modules, SegmentMergeTest, testing::Values("fts4", "fts
 
 // Each statement leaves valid B-trees whose rows are malformed. The last makes an R-tree a cycle.
 TEST(VirtualTableTest, PlansOverMalformedShadowTables) {
-  TestDatabase database(kSearchSchemaSql + FormatDocumentBatch(1, 1500));
+  TestDatabase database(FormatSearchSchema() + FormatDocumentBatch(1, 1500));
   database.Commit(R"(
     UPDATE external5_data SET block = x'00000000ff7f7fff7f017fffffff7fffffff7f0001ffffffff7f'
       WHERE id = 10;
@@ -259,9 +276,12 @@ TEST(VirtualTableTest, PlansOverMalformedShadowTables) {
     UPDATE own4_segdir SET root = x'7f01ffffffffffffffffff01', end_block = 9223372036854775807;
     UPDATE external4_segdir SET level = -9223372036854775808;
     UPDATE own3_segments SET block = x'0501017a7f7f';
-    UPDATE spans_node SET data = x'00' WHERE nodeno > 1;
-    UPDATE boxes_node SET data = unhex('0028ffff' || replace(printf('%.*c', 18, 'c'), 'c',
-      '0000000000000001ff0000007f000000ff0000007f000000')) WHERE nodeno = 1;)");
+    UPDATE spans_node SET data = x'00' WHERE nodeno > 1;)");
+  std::string node_hex = "0028ffff";
+  for (int cell_index = 0; cell_index < 18; ++cell_index) {
+    node_hex += "0000000000000001ff0000007f000000ff0000007f000000";
+  }
+  database.Commit(fmt::format("UPDATE boxes_node SET data = x'{}' WHERE nodeno = 1", node_hex));
   PackedDatabase& packed = database.GetPacked();
   const auto fleet_state = FleetState::Create(packed.GetScheduler());
   const std::shared_ptr<Snapshot> snapshot = packed.LoadColdSnapshot();
