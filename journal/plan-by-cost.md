@@ -89,3 +89,26 @@ section's chunk at a time.
 - A long loop is interpreted to its end if the rest of the program can reach a tree that is too large
   to fetch, even if nothing depends on the loop's result.
 - An `EXISTS` with an unknown filter inside a list with a `LIMIT` takes up to 4 rounds at 2.5 GB.
+
+## All changes together
+
+Three alternating runs over TLS, with seed 3, on 32 cores. `docs/benchmarks.md` has the commands.
+
+| ms | fd1fa6e | 5e73674 |
+|---|---|---|
+| Reference, p99 | 249.4, 253.3, 254.8 | 259.2, 264.7, 258.5 |
+| Applications, p95 | 719, 660, 640 | 303, 310, 307 |
+| Applications, p99 | 3,114, 2,807, 3,060 | 363, 369, 367 |
+| Up to 500 pages, p99 | 3,169, 3,239, 3,250 | 317, 306, 320 |
+| 2 GB, p99 | Not run | 296, 289, 297 |
+
+The reference p99 regressed by 4 to 11 ms in each pair, while requests fell from 19 to 17. Fewer
+duplicates are the likely cause, which was not tested. One earlier run of f8fd647 with seed 2 had 253 ms.
+The slowest `join5_company` at 2 GB took about 380 ms in each run, with up to 100 ms of CPU time.
+
+A herd over TLS on 16 nodes of 2 CPUs did not change: p99 was 1,664, 1,725 and 1,698 ms on d68718d, and
+1,596, 1,668 and 1,693 on 3cafab6. Warm reads a second per core were 12,497, 11,508 and 15,089, and then
+11,919, 12,638 and 10,802.
+
+Under sanitizers, a node that stayed above 85% of its memory limit cleared its cache every 50 ms, and
+scans made no progress. Sanitized builds now count allocated bytes. The loop itself is unchanged.
