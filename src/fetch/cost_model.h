@@ -18,6 +18,10 @@ struct FetchSize {
   uint64_t max_request_bytes = 0;  // Zero if the requests have about equal sizes.
 };
 
+inline FetchSize& operator+=(FetchSize& sum, const FetchSize& size) {
+  return sum = {sum.request_count + size.request_count, sum.byte_count + size.byte_count};
+}
+
 // What a process has measured. The defaults are its priors, which describe Amazon S3 as seen from a
 // small virtual machine. See journal/cost-model.md.
 struct CostInputs {

@@ -6,10 +6,6 @@
 
 namespace coldpage {
 
-inline FetchSize& operator+=(FetchSize& sum, const FetchSize& size) {
-  return sum = {sum.request_count + size.request_count, sum.byte_count + size.byte_count};
-}
-
 // The pages of a range that are neither requested nor predicted.
 struct RangeSize {
   double page_count = 0;

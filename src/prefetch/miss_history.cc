@@ -119,12 +119,6 @@ bool PredictWholeTrees(PlannerConnection& connection, const SchemaEntry& tree,
   return is_whole;
 }
 
-uint64_t SumObjectBytes(const Content& content) {
-  uint64_t byte_count = 0;
-  for (const ObjectRef& object : content.objects()) byte_count += object.size();
-  return byte_count;
-}
-
 }  // namespace
 
 uint64_t MissHistory::CountMiss(Snapshot& snapshot, const CostModel& model, PageNumber page_number,
@@ -179,7 +173,7 @@ MissResponse MissHistory::RecordMiss(PlannerConnection& connection, const CostMo
   const uint64_t budget_bytes =
       CountMiss(snapshot, model, page_number, !has_plan || owner != nullptr);
   MissResponse response;
-  if (missed_names_.size() > 1 && SumObjectBytes(snapshot.GetContent()) <= budget_bytes) {
+  if (missed_names_.size() > 1 && GetObjectBytes(snapshot.GetContent()) <= budget_bytes) {
     response.batch = FileScan(snapshot, 0).PredictBatch(snapshot.GetPageCount());
   } else if (tree == nullptr ||
              !PredictWholeTrees(connection, *tree, budget_bytes, response.batch) || !leaf) {

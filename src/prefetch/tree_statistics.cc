@@ -4,7 +4,7 @@
 #include <climits>
 
 #include "btree/record.h"
-#include "prefetch/tree_path.h"
+#include "prefetch/leaf_range.h"
 
 namespace coldpage {
 namespace {
@@ -18,14 +18,11 @@ TreePath FindMiddleLeaf(PageView& view, PageNumber root_page) {
 }  // namespace
 
 uint64_t EstimateTreeBytes(PageView& view, PageNumber root_page) {
-  TreePath first(view, root_page);
-  TreePath last(view, root_page);
-  first.DescendToEnd(false);
-  last.DescendToEnd(true);
-  std::vector<PageNumber> sample = first.ListSiblings();
+  const auto [first, last] = GetWholeTreeRange(view, root_page);
+  std::vector<PageNumber> sample = first->ListSiblings();
   if (sample.empty()) sample.push_back(root_page);
   const auto leaf_count =
-      static_cast<uint64_t>(std::clamp(first.EstimateDistance(last), 0.0, 1e9)) + 1;
+      static_cast<uint64_t>(std::clamp(first->EstimateDistance(*last), 0.0, 1e9)) + 1;
   return leaf_count * view.GetSnapshot().GetView().EstimateStoredBytes(sample) / sample.size();
 }
 
