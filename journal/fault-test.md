@@ -378,6 +378,10 @@ This is the kill of fault 18, but these writes started after a new, false suspic
 node. The logs do not show why node 3 missed the timeout, or whether the changes since 574f922 make that
 more likely.
 
+### Simulator runs of 90e6730
+
+200,000 engine schedules and 20,000 SQL schedules from seed 1 passed, and all 74 mutants were detected.
+
 ### Check of 5e73674
 
 `tools/fault_test`, `tests/simulator`, `tests/faults` and `tests/support` are identical to 574f922.
