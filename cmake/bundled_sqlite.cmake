@@ -3,9 +3,9 @@
 #
 # The code of libcoldpage.so must not depend on this target. It is compiled with the system's older
 # headers, so that it cannot call a function that its host's SQLite lacks.
-set(sqlite_version 3.53.4)
-set(sqlite_archive_url https://www.sqlite.org/2026/sqlite-autoconf-3530400.tar.gz)
-set(sqlite_archive_sha256 0e9483900e92cd5de8fd48d16bf9200145a61f7fd5be542a5ac81d8a9516eb9c)
+set(sqlite_version 3.54.1)
+set(sqlite_archive_url https://www.sqlite.org/2026/sqlite-autoconf-3540100.tar.gz)
+set(sqlite_archive_sha256 926ef8d3eab93fbf6e06011901273eec076b25594a4e1cdadd50c987f4f6d64e)
 
 set(COLDPAGE_SQLITE_ARCHIVE "" CACHE STRING
     "Absolute path or URL of a copy of ${sqlite_archive_url}, for a build without that host")
@@ -41,7 +41,7 @@ function(coldpage_compile_sqlite_amalgamation url)
     LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/${sqlite_library_directory})
   # The options of conda-forge's build, and the results of SQLite's configure script on Linux.
   target_compile_definitions(coldpage_bundled_sqlite PRIVATE
-    SQLITE_DQS=3 SQLITE_LIKE_DOESNT_MATCH_BLOBS SQLITE_MAX_EXPR_DEPTH=10000
+    SQLITE_LIKE_DOESNT_MATCH_BLOBS SQLITE_MAX_EXPR_DEPTH=10000
     SQLITE_MAX_VARIABLE_NUMBER=250000 SQLITE_SOUNDEX SQLITE_STRICT_SUBTYPE SQLITE_THREADSAFE=1
     SQLITE_USE_URI HAVE_FDATASYNC HAVE_GMTIME_R HAVE_ISNAN HAVE_LOCALTIME_R HAVE_USLEEP)
   foreach(feature

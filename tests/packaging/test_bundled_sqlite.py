@@ -8,7 +8,7 @@ import pytest
 
 from support.programs import Programs
 
-MIN_SQLITE_VERSION = (3, 53, 4)
+MIN_SQLITE_VERSION = (3, 54, 1)
 
 
 @pytest.fixture
