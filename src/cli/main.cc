@@ -1,3 +1,5 @@
+#include <csignal>
+
 #include "cli/cluster_command.h"
 #include "cli/command_line.h"
 #include "cli/commands.h"
@@ -6,8 +8,22 @@
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/linked_sqlite.h"
 
+namespace {
+
+// Blocked and ignored signals survive exec. SIGHUP and SIGINT stay ignored, as nohup and a shell's
+// background jobs require.
+void ResetInheritedSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  signal(SIGCHLD, SIG_DFL);
+}
+
+}  // namespace
+
 // NOLINTNEXTLINE(bugprone-exception-escape): only a programming error in an option throws.
 int main(int argc, char** argv) {
+  ResetInheritedSignals();
   coldpage::RequireBundledSqliteVersion();
   coldpage::InitializeLinkedSqlite();
   coldpage::InstallCrashHandler();

@@ -70,6 +70,13 @@ void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context)
   if (!is_from_kernel) raise(signal_number);
 }
 
+// A thread inherits its signal mask, possibly from a library or from the parent process.
+void UnblockGuardSignals() {
+  sigset_t signals = stop_signal_set;
+  sigaddset(&signals, SIGSEGV);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 void InstallMutexHooks() {
   COLDPAGE_CHECK(sqlite3_config(SQLITE_CONFIG_GETMUTEX, &original_mutex_methods) == SQLITE_OK);
   sqlite3_mutex_methods methods = original_mutex_methods;
@@ -93,6 +100,7 @@ void InstallMutexHooks() {
 
 AbandonableCall::AbandonableCall(const void* frame_address) : frame_address(frame_address) {
   if (thread_stack_reserve == nullptr) [[unlikely]] {
+    UnblockGuardSignals();
     thread_local StackReserve reserve;
     thread_stack_reserve = &reserve;
   }

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <atomic>
-#include <csignal>
 #include <deque>
 #include <thread>
 
 #include "store/http_transfer.h"
 #include "store/socket_poller.h"
 #include "util/future.h"
+#include "util/signal_mask.h"
 
 namespace coldpage {
 namespace {
@@ -59,6 +59,7 @@ class CurlHttpClient final : public HttpClient {
 
   Status Start() {
     if (!poller_.IsValid()) return MakeErrnoError("creating the HTTP client's epoll instance");
+    const ScopedWorkerSignalMask signal_mask;
     thread_ = std::thread([this] { RunLoop(); });
     return {};
   }
@@ -115,9 +116,6 @@ class CurlHttpClient final : public HttpClient {
   }
 
   void RunLoop() {
-    sigset_t signals;  // The host program's handlers must not run here.
-    sigfillset(&signals);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     pthread_setname_np(pthread_self(), "coldpage-http");
     while (!is_stopping_) {
       poller_.ProcessEvents(pool_check_time_);

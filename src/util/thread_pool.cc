@@ -6,6 +6,7 @@
 
 #include "util/bytes.h"
 #include "util/exceptions.h"
+#include "util/signal_mask.h"
 
 namespace coldpage {
 namespace {
@@ -30,6 +31,7 @@ bool StartDetachedThread(Task task) {
   pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);
   auto* const thread_task = new Task(std::move(task));
   pthread_t thread{};
+  const ScopedWorkerSignalMask signal_mask;
   const bool is_started = pthread_create(&thread, &attributes, RunThreadTask, thread_task) == 0;
   pthread_attr_destroy(&attributes);
   if (!is_started) delete thread_task;
