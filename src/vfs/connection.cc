@@ -62,10 +62,7 @@ class SqliteConnection final : public Connection {
 
   void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) override {
     session_.SetStatementIndex(statement_index);
-    // BEGIN takes no lock, so its request applies to the first statement after it.
-    takes_writer_lock_ =
-        takes_writer_lock || (takes_writer_lock_ && sqlite3_get_autocommit(handle_.get()) == 0);
-    file_.SetTakesWriterLock(takes_writer_lock_);
+    file_.SetTakesWriterLock(takes_writer_lock);
   }
 
   void SetReadOnly(bool is_read_only) override { file_.SetReadOnly(is_read_only); }
@@ -131,7 +128,6 @@ class SqliteConnection final : public Connection {
   Session& session_;
   std::optional<SchemaVersion> last_version_;  // Of the last request outside a transaction.
   SchemaVersion first_version_;
-  bool takes_writer_lock_ = false;
 };
 
 }  // namespace

@@ -59,11 +59,11 @@ TEST_F(ConnectionTest, TransactionSpansRequests) {
   EXPECT_EQ(RunRequest(*reader, "SELECT count(*) FROM t; COMMIT; SELECT count(*) FROM t"), "300 0");
 }
 
-TEST_F(ConnectionTest, WriterLockRequestOfBeginAppliesToNextStatement) {
+TEST_F(ConnectionTest, WriterLockRequestAppliesToOneStatement) {
   const auto connection = Connect(*engine_);
   RunRequest(*connection, "BEGIN", true);
   RunRequest(*connection, "SELECT count(*) FROM t");
-  EXPECT_EQ(TrySql(Open().get(), "BEGIN IMMEDIATE"), SQLITE_BUSY);
+  EXPECT_EQ(TrySql(Open().get(), "BEGIN IMMEDIATE"), SQLITE_OK);
 }
 
 TEST_F(ConnectionTest, RowsOfRefusedGroupAreNeverReleased) {
