@@ -16,14 +16,16 @@ class ScriptRunner {
       : connection_(connection),
         handle_(connection.GetHandle()),
         options_(options),
-        foreign_keys_(/*is_on_by_default=*/false, options.is_transaction_implicit) {
+        foreign_keys_(/*is_on_by_default=*/true, options.is_transaction_implicit) {
     sqlite3_set_authorizer(handle_, AuthorizeAction, this);
+    foreign_keys_.SetStreamSetting(handle_, ForeignKeySetting::kDefault);
   }
   ScriptRunner(const ScriptRunner&) = delete;
   ScriptRunner& operator=(const ScriptRunner&) = delete;
   ~ScriptRunner() { sqlite3_set_authorizer(handle_, nullptr, nullptr); }
 
   Status RunSql(const std::string& sql, const RowVisitor& visit_row) {
+    const StatementCallbacks callbacks = MakeCallbacks(visit_row);
     bool has_statement = false;
     for (std::string_view remaining_sql = sql; !remaining_sql.empty();) {
       connection_.SetCurrentStatement(0, options_.takes_writer_lock);
@@ -32,8 +34,9 @@ class ScriptRunner {
       if (result.result_code != SQLITE_OK) return GetConnectionError(connection_);
       if (!result.statement) continue;
       has_statement = true;
-      RETURN_IF_ERROR(RunStatement(result.statement.get(), actions_, visit_row));
+      RETURN_IF_ERROR(RunStatement(result.statement.get(), actions_, remaining_sql, callbacks));
     }
+    if (options_.is_transaction_implicit && !foreign_keys_.CheckCommit(callbacks)) return error_;
     if (has_statement) return {};
     return {StatusCode::kInvalidArgument, "the SQL is empty or holds only comments"};
   }
@@ -45,23 +48,34 @@ class ScriptRunner {
     return SQLITE_OK;
   }
 
+  StatementCallbacks MakeCallbacks(const RowVisitor& visit_row) {
+    const auto step_statement = [this, &visit_row](sqlite3_stmt* statement) {
+      int result_code = SQLITE_OK;
+      while ((result_code = sqlite3_step(statement)) == SQLITE_ROW) {
+        if (visit_row) visit_row(statement);
+      }
+      if (result_code != SQLITE_DONE) error_ = GetConnectionError(connection_);
+      return error_.ok();
+    };
+    return {step_statement, [this] { error_ = GetConnectionError(connection_); },
+            [this](std::string message) {
+              error_ = {StatusCode::kInvalidArgument, std::move(message)};
+            }};
+  }
+
   // `actions` is a copy, because nested statements change `actions_`.
   Status RunStatement(sqlite3_stmt* statement, StatementActions actions,
-                      const RowVisitor& visit_row) {
+                      std::string_view& remaining_sql, const StatementCallbacks& callbacks) {
     if (options_.is_transaction_implicit &&
         (actions.begins_transaction || actions.ends_transaction)) {
       return {StatusCode::kInvalidArgument,
               "the SQL runs as one transaction, and cannot have BEGIN or COMMIT"};
     }
     if (ProtectMigrationIds(statement) != SQLITE_OK) return GetConnectionError(connection_);
-    foreign_keys_.BeginStatement(handle_, actions);
-    int result_code = SQLITE_OK;
-    while ((result_code = sqlite3_step(statement)) == SQLITE_ROW) {
-      if (visit_row) visit_row(statement);
-    }
-    if (result_code != SQLITE_DONE) return GetConnectionError(connection_);
-    foreign_keys_.EndStatement(handle_, actions);
-    return {};
+    // The policy reads before DROP TABLE writes, and SQLite cannot retry a write after a read.
+    if (actions.drops_table) connection_.SetCurrentStatement(0, /*takes_writer_lock=*/true);
+    foreign_keys_.RunStatement(statement, actions, remaining_sql, callbacks);
+    return error_;
   }
 
   Connection& connection_;
@@ -69,6 +83,7 @@ class ScriptRunner {
   const ScriptOptions options_;
   ForeignKeyPolicy foreign_keys_;
   StatementActions actions_;
+  Status error_;
 };
 
 }  // namespace

@@ -145,6 +145,7 @@ class PipelineRun {
       const bool was_autocommit = session_.IsAutocommit();
       std::optional<StatementResult> result = session_.ExecuteNext(call, sql);
       if (!result) return;
+      if (result->includes_next_statement) ++number;
       RecordResult(*std::move(result), call.index, number, was_autocommit);
       // The rest of the script is classified once for each transaction that it begins.
       if (was_autocommit && !session_.IsAutocommit()) {

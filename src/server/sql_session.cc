@@ -186,7 +186,8 @@ StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary&
   prepared.last_use_number = ++use_count_;
 
   const Status bound = BindArguments(prepared.handle.get(), source);
-  StatementResult result = bound.ok() ? RunStatement(call, prepared, &summary)
+  std::string_view remaining_sql;
+  StatementResult result = bound.ok() ? RunStatement(call, prepared, &summary, remaining_sql)
                                       : StatementResult{ApiError{"ARGS_INVALID", bound.message()}};
   sqlite3_clear_bindings(prepared.handle.get());
   if (!is_cached) CacheStatement(source.sql, std::move(uncached));
@@ -199,7 +200,7 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
   while (!sql.empty()) {
     PreparedStatement prepared;
     if (auto error = PrepareFirst(sql, prepared)) return StatementResult{std::move(error)};
-    if (prepared.handle) return RunStatement(call, prepared, nullptr);
+    if (prepared.handle) return RunStatement(call, prepared, nullptr, sql);
   }
   return std::nullopt;
 }
@@ -212,7 +213,11 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index,
       sqlite3_exec(handle_, "SELECT 1 FROM main.sqlite_schema LIMIT 0", nullptr, nullptr, nullptr);
   if (result != SQLITE_OK) return MakeSqliteError(result);
   PreparedStatement prepared;
-  if (auto error = PrepareSingle(statement_index, prepared)) return error;
+  // SQLite applies PRAGMA foreign_keys when it prepares it.
+  const ForeignKeySetting setting = foreign_keys_.GetStreamSetting();
+  std::optional<ApiError> error = PrepareSingle(statement_index, prepared);
+  if (IsAutocommit()) foreign_keys_.SetStreamSetting(handle_, setting);
+  if (error) return error;
   AppendDescription(description_json, prepared.handle.get());
   return std::nullopt;
 }
@@ -240,7 +245,8 @@ StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
 }
 
 StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStatement& prepared,
-                                         StatementSummary* summary) {
+                                         StatementSummary* summary,
+                                         std::string_view& remaining_sql) {
   sqlite3_stmt* const statement = prepared.handle.get();
   const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
   const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain;
@@ -257,9 +263,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
 
   const int64_t earlier_change_count = sqlite3_total_changes64(handle_);
-  foreign_keys_.BeginStatement(handle_, prepared.actions);
-  StatementResult result = StepToEnd(statement, call.consume_row);
-  foreign_keys_.EndStatement(handle_, prepared.actions);
+  StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
   if (is_write && prepared.actions.SetsChangeCount()) change_counters_.RecordWriteStatement();
   result.ends_transaction = prepared.actions.ends_transaction && !is_explain;
   is_read_only_transaction_ |=
@@ -278,6 +282,25 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   if (sqlite3_total_changes64(handle_) != earlier_change_count) {
     summary->affected_row_count = sqlite3_changes64(handle_);
   }
+  return result;
+}
+
+StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
+                                                     const PreparedStatement& prepared,
+                                                     std::string_view& remaining_sql) {
+  StatementResult result;
+  const StatementCallbacks callbacks{
+      [&](sqlite3_stmt* statement) {
+        result = StepToEnd(statement, call.consume_row);
+        return !result.error;
+      },
+      [&] { result.error = MakeSqliteError(sqlite3_errcode(handle_)); },
+      [&](std::string message) {
+        result.error = ApiError{"SQLITE_CONSTRAINT", std::move(message)};
+      }};
+  const size_t remaining_size = remaining_sql.size();
+  foreign_keys_.RunStatement(prepared.handle.get(), prepared.actions, remaining_sql, callbacks);
+  result.includes_next_statement = remaining_sql.size() != remaining_size;
   return result;
 }
 

@@ -45,7 +45,8 @@ struct StatementResult {
   // is kCommitUnknown.
   std::optional<ApiError> error;
   CommitOutcome commit = CommitOutcome::kNotSaved;
-  bool ends_transaction = false;  // See StatementActions.
+  bool ends_transaction = false;         // See StatementActions.
+  bool includes_next_statement = false;  // See ForeignKeyPolicy::RunStatement.
 };
 
 // A sandboxed connection with a cache of prepared statements. Not thread-safe. Between
@@ -113,7 +114,10 @@ class SqlSession {
   // Calls ProtectMigrationIds, and hides its writes from the stream.
   StatementResult PreserveMigrationIds(sqlite3_stmt* statement);
   StatementResult RunStatement(const StatementCall& call, PreparedStatement& prepared,
-                               StatementSummary* summary);
+                               StatementSummary* summary, std::string_view& remaining_sql);
+  StatementResult StepWithForeignKeyPolicy(const StatementCall& call,
+                                           const PreparedStatement& prepared,
+                                           std::string_view& remaining_sql);
   StatementResult StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);
   ApiError MakeSqliteError(int result_code);
   // Returns whether SQLite should interrupt the running statement.

@@ -109,7 +109,8 @@ def test_migration_applies_foreign_keys_pragma(programs: Programs) -> None:
                      "CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE);"
                      "INSERT INTO parent VALUES (1), (2), (3);"
                      "INSERT INTO child SELECT id FROM parent")
-    programs.run_command("sql", "--all", "DELETE FROM parent WHERE id = 1;"
+    programs.run_command("sql", "--all",
+                         "PRAGMA foreign_keys = OFF; DELETE FROM parent WHERE id = 1;"
                          "PRAGMA foreign_keys = ON; DELETE FROM parent WHERE id = 2;"
                          "PRAGMA foreign_keys = 0; DELETE FROM parent WHERE id = 3")
     assert programs.query_json("sql", "tenant", "SELECT id FROM child") == [{"id": 1}, {"id": 3}]

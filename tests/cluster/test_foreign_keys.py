@@ -1,4 +1,5 @@
-"""Nodes enforce foreign keys by default, and table rebuilds keep the child rows."""
+"""Nodes enforce foreign keys by default, and table rebuilds keep the child rows and commit no
+orphan."""
 
 import re
 import sqlite3
@@ -7,7 +8,7 @@ from typing import Callable
 import pytest
 
 from support.cluster import Cluster
-from support.hrana import HranaClient, expect_error, make_execute_request
+from support.hrana import HranaClient, HranaError, expect_error, make_execute_request
 from support.programs import Programs
 
 SCHEMA = ("CREATE TABLE parent(id INTEGER PRIMARY KEY);"
@@ -18,20 +19,38 @@ DISABLE, ENABLE = "PRAGMA foreign_keys=OFF", "PRAGMA foreign_keys=ON"
 REBUILD = ["CREATE TABLE new_parent(id INTEGER PRIMARY KEY, name TEXT)",
            "INSERT INTO new_parent(id) SELECT id FROM parent", "DROP TABLE parent",
            "ALTER TABLE new_parent RENAME TO parent"]
+COPY_BACK = ["CREATE TABLE saved AS SELECT id FROM parent", "DROP TABLE parent",
+             "CREATE TABLE parent(id INTEGER PRIMARY KEY, name TEXT)",
+             "INSERT INTO parent(id) SELECT id FROM saved"]
+DEFERRED = "DEFERRABLE INITIALLY DEFERRED"
+ACTIONS = ["CASCADE", "SET NULL", "RESTRICT", f"NO ACTION {DEFERRED}"]
+SELECT_JOINED_IDS = "SELECT id FROM child JOIN parent ON id = parent_id"
 MIGRATIONS = {
     "drizzle": [DISABLE, *REBUILD, ENABLE, *REBUILD],
     "prisma": ["PRAGMA defer_foreign_keys=ON", DISABLE, *REBUILD, ENABLE,
                "PRAGMA defer_foreign_keys=OFF"],
-    "no_pragma": REBUILD,
+    "alembic": REBUILD,
+    "after_enabling": [ENABLE, *REBUILD],
+    "copy_back": COPY_BACK,
     "rename_first": [DISABLE, "PRAGMA legacy_alter_table=ON",
                      "ALTER TABLE parent RENAME TO old_parent",
                      "CREATE TABLE parent(id INTEGER PRIMARY KEY, name TEXT)",
                      "INSERT INTO parent(id) SELECT id FROM old_parent", "DROP TABLE old_parent"]}
+# Outside a transaction, COPY_BACK would commit orphans.
+SCRIPT_MIGRATION_NAMES = [name for name in MIGRATIONS if name != "copy_back"]
+
+
+def list_failed_statements(client: HranaClient, statements: list[str]) -> list[str]:
+    """Runs `statements` on one stream. Each error must be that of a foreign key."""
+    results = client.send_pipeline([make_execute_request(sql) for sql in statements])
+    for error in [result["error"] for result in results if "error" in result]:
+        assert error["code"] == "SQLITE_CONSTRAINT", error
+        assert error["message"].startswith("FOREIGN KEY constraint failed")
+    return [sql for sql, result in zip(statements, results) if "error" in result]
 
 
 def send_as_pipeline(client: HranaClient, statements: list[str]) -> None:
-    results = client.send_pipeline([make_execute_request(sql) for sql in statements])
-    assert [result.get("error") for result in results] == [None] * len(statements)
+    assert list_failed_statements(client, statements) == []
 
 
 def send_as_transaction(client: HranaClient, statements: list[str]) -> None:
@@ -46,22 +65,22 @@ def send_as_sequence(client: HranaClient, statements: list[str]) -> None:
     client.execute_script(";".join(statements))
 
 
-def send_on_one_stream(client: HranaClient, statements: list[str]) -> None:
-    for sql in statements:
+def send_as_interactive_transaction(client: HranaClient, statements: list[str]) -> None:
+    for sql in ["BEGIN", *statements]:
         client.execute(sql, keeps_open=True)
-    client.send_pipeline([])
+    client.execute("COMMIT")
 
 
-def send_on_separate_streams(client: HranaClient, statements: list[str]) -> None:
-    for sql in statements:
-        client.execute(sql, keeps_open="legacy_alter_table" in sql)
+def send_with_savepoints(client: HranaClient, statements: list[str]) -> None:
+    steps = [step for sql in statements for step in ("SAVEPOINT s", sql, "RELEASE s")]
+    send_as_pipeline(client, ["SAVEPOINT s", *steps, "RELEASE s"])
 
 
-@pytest.mark.parametrize("action", ["CASCADE", "SET NULL", "RESTRICT"])
+@pytest.mark.parametrize("action", ACTIONS)
 @pytest.mark.parametrize("migration_name", MIGRATIONS)
 @pytest.mark.parametrize("send_statements", [
-    send_as_transaction, send_as_migrate_call, send_as_sequence, send_on_one_stream,
-    send_on_separate_streams])
+    send_as_transaction, send_as_migrate_call, send_as_interactive_transaction,
+    send_with_savepoints])
 def test_table_rebuild_keeps_child_rows(
         client: HranaClient, send_statements: Callable[[HranaClient, list[str]], None],
         migration_name: str, action: str) -> None:
@@ -73,8 +92,17 @@ def test_table_rebuild_keeps_child_rows(
         client.execute(INSERT_ORPHAN)
 
 
-@pytest.mark.parametrize("migration_name", MIGRATIONS)
-@pytest.mark.parametrize("target", ["tenant", "--all"])
+@pytest.mark.parametrize("migration_name", SCRIPT_MIGRATION_NAMES)
+def test_table_rebuild_by_sequence_keeps_child_rows(client: HranaClient,
+                                                    migration_name: str) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    send_as_sequence(client, MIGRATIONS[migration_name])
+    assert client.execute(f"{SELECT_JOINED_IDS} WHERE name IS NULL") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("target, migration_name", [
+    *(("tenant", name) for name in SCRIPT_MIGRATION_NAMES),
+    *(("--all", name) for name in MIGRATIONS)])
 def test_table_rebuild_by_command_keeps_child_rows(programs: Programs, target: str,
                                                    migration_name: str) -> None:
     programs.run_command("create", "tenant")
@@ -108,9 +136,152 @@ def test_pragma_inside_transaction_ends_with_it(client: HranaClient) -> None:
     assert client.execute("SELECT count(*), (SELECT count(*) FROM parent) FROM child") == [(2, 0)]
 
 
-def test_drop_table_cascades_after_explicit_pragma(client: HranaClient) -> None:
-    client.execute_script(f"{SCHEMA.format(action='CASCADE')}; {ENABLE}; DROP TABLE parent")
-    assert client.execute("SELECT * FROM child") == []
+@pytest.mark.parametrize("action", ACTIONS)
+@pytest.mark.parametrize("pragmas", [[], [ENABLE], [DISABLE, ENABLE]])
+def test_parent_of_child_rows_is_not_dropped_in_autocommit(client: HranaClient, action: str,
+                                                           pragmas: list[str]) -> None:
+    drops = ["DROP TABLE IF EXISTS parent", "; /**/ drop table MAIN.[Parent]",
+             "DROP TABLE 'parent'"]
+    client.execute(drops[0])  # The node can cache the statement while it has no effect.
+    client.execute_script(SCHEMA.format(action=action))
+    assert list_failed_statements(client, [*pragmas, *drops]) == drops
+    assert client.execute(SELECT_JOINED_IDS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("next_sql", [
+    "", "CREATE TABLE parent(id INTEGER PRIMARY KEY)", "ALTER TABLE missing RENAME TO parent",
+    "ALTER TABLE new_parent RENAME TO parent"])
+def test_sequence_rolls_back_incomplete_rebuild(client: HranaClient, next_sql: str) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    sequence, state = client.send_pipeline([
+        {"type": "sequence", "sql": f"{REBUILD[0]}; DROP TABLE parent; {next_sql}"},
+        {"type": "get_autocommit"}])
+    assert sequence["type"] == "error" and state["response"]["is_autocommit"]
+    assert client.execute(SELECT_JOINED_IDS) == [(1,), (2,)]
+
+
+def test_drop_table_finds_children_that_another_connection_created(client: HranaClient) -> None:
+    client.execute("CREATE TEMP TABLE keeps_connection(x)", keeps_open=True)
+    HranaClient(client.node_url, client.database_name, client.token).execute_script(
+        SCHEMA.format(action="CASCADE"))
+    with pytest.raises(HranaError, match="table child .* table parent; rebuild the table within"):
+        client.execute("DROP TABLE IF EXISTS parent")
+    assert client.execute(SELECT_JOINED_IDS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("statements", [
+    ["DELETE FROM parent", "DROP TABLE parent"],
+    ["UPDATE child SET parent_id = NULL", "DROP TABLE parent"],
+    ["BEGIN", "DROP TABLE parent", "DROP TABLE child", "COMMIT"],
+    ["ALTER TABLE parent ADD self REFERENCES parent", "UPDATE parent SET self = 1",
+     "DROP TABLE child", "DROP TABLE parent"],
+    [DISABLE, "DROP TABLE parent"]])
+def test_parent_can_be_dropped(client: HranaClient, statements: list[str]) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    send_as_pipeline(client, statements)
+    assert client.execute("PRAGMA table_info(parent)") == []
+
+
+def test_temporary_table_hides_parent(client: HranaClient) -> None:
+    schema = SCHEMA.format(action="CASCADE")
+    client.execute_script(schema)
+    assert list_failed_statements(client, [
+        *schema.replace("CREATE", "CREATE TEMP").split(";"), "DROP TABLE parent",
+        "DROP TABLE child", "DROP TABLE IF EXISTS parent"]) == ["DROP TABLE parent"]
+    assert client.execute(SELECT_JOINED_IDS) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("begin, commit", [
+    ("BEGIN", "COMMIT"), ("SAVEPOINT s", "end"), ("SAVEPOINT s", "RELEASE S")])
+@pytest.mark.parametrize("statements", [
+    ["DROP TABLE parent"],
+    [DISABLE, "DROP TABLE parent", ENABLE],
+    ["PRAGMA defer_foreign_keys=ON", "DROP TABLE parent", "PRAGMA defer_foreign_keys=OFF"],
+    [*REBUILD[:2], "DELETE FROM new_parent WHERE id = 1", *REBUILD[2:]],
+    [*COPY_BACK[:3], "ALTER TABLE parent RENAME TO renamed"],
+    ["DROP TABLE parent", "ALTER TABLE child RENAME TO renamed"],
+    [*REBUILD[:3], "SAVEPOINT t", REBUILD[3], "DELETE FROM items", "ROLLBACK TO t"]])
+def test_commit_refuses_orphans_of_dropped_table(client: HranaClient, begin: str, commit: str,
+                                                 statements: list[str]) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    assert list_failed_statements(client, [begin, *statements, commit]) == [commit]
+    assert client.execute(SELECT_JOINED_IDS) == [(1,), (2,)]
+
+
+def test_transaction_continues_after_refused_commit(client: HranaClient) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    statements = ["BEGIN", *REBUILD[:3], "COMMIT", REBUILD[3], "END"]
+    assert list_failed_statements(client, statements) == ["COMMIT"]
+    assert client.execute(f"{SELECT_JOINED_IDS} WHERE name IS NULL") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("statements", [
+    REBUILD, COPY_BACK,
+    [*REBUILD, "ALTER TABLE parent RENAME TO renamed"],
+    [DISABLE, *REBUILD, "CREATE TABLE new_child(parent_id TEXT REFERENCES parent)",
+     "INSERT INTO new_child SELECT * FROM child ORDER BY 1 DESC", "DROP TABLE child",
+     "ALTER TABLE new_child RENAME TO child"],
+    ["SAVEPOINT s", "DELETE FROM child WHERE parent_id = 99", "DROP TABLE parent",
+     "ROLLBACK TO s"]])
+def test_existing_orphans_do_not_prevent_rebuild(client: HranaClient,
+                                                 statements: list[str]) -> None:
+    client.execute_script(f"{SCHEMA.format(action='CASCADE')}; {DISABLE}; {INSERT_ORPHAN}")
+    send_as_transaction(client, statements)
+    assert client.execute("SELECT count(*) FROM child") == [(3,)]
+
+
+def test_mismatched_key_does_not_prevent_rebuild(client: HranaClient) -> None:
+    client.execute_script(f"{SCHEMA.format(action='CASCADE')}; {DISABLE};"
+                          "ALTER TABLE child ADD x REFERENCES parent(missing) DEFAULT 1")
+    send_as_transaction(client, [DISABLE, *REBUILD])
+    assert client.execute(f"{SELECT_JOINED_IDS} WHERE name IS NULL") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("collation, failed_statements", [("NOCASE", []), ("BINARY", ["COMMIT"])])
+def test_check_uses_affinity_and_collation_of_parent_key(client: HranaClient, collation: str,
+                                                         failed_statements: list[str]) -> None:
+    columns = "(a TEXT COLLATE {}, [b c] TEXT, PRIMARY KEY([b c], a))"
+    client.execute_script(
+        f'CREATE TABLE [p"]{columns.format("NOCASE")}; INSERT INTO [p"] VALUES (\'x\', 1);'
+        'CREATE TABLE c(i INT PRIMARY KEY, j, FOREIGN KEY(i, j) REFERENCES [p"]) WITHOUT ROWID;'
+        "INSERT INTO c VALUES (1, 'X'), (2, NULL)")
+    assert list_failed_statements(client, [
+        "BEGIN", f"CREATE TABLE n{columns.format(collation)}", 'INSERT INTO n SELECT * FROM [p"]',
+        'DROP TABLE [p"]', 'ALTER TABLE n RENAME TO [p"]', "COMMIT"]) == failed_statements
+
+
+def test_restored_parent_rows_do_not_hide_other_violations(client: HranaClient) -> None:
+    client.execute_script(f"{SCHEMA.format(action=f'NO ACTION {DEFERRED}')};"
+                          f"CREATE TABLE other(item_id REFERENCES items {DEFERRED})")
+    assert list_failed_statements(client, [
+        "BEGIN", *COPY_BACK[:3], "INSERT INTO other VALUES (98), (99)", COPY_BACK[3],
+        "COMMIT"]) == ["COMMIT"]
+
+
+@pytest.mark.parametrize("action, statements, failed_statements", [
+    ("NO ACTION", COPY_BACK, ["COMMIT"]),
+    ("NO ACTION", [*COPY_BACK, "INSERT INTO parent(id) VALUES (99)"], []),
+    ("CASCADE", ["DROP TABLE child"], []),
+    ("CASCADE", [DISABLE, "DROP TABLE parent", "INSERT INTO parent VALUES (99)"],
+     [DISABLE, "DROP TABLE parent"])])
+def test_deferred_violations_stay_counted(client: HranaClient, action: str, statements: list[str],
+                                          failed_statements: list[str]) -> None:
+    client.execute_script(SCHEMA.format(action=f"{action} {DEFERRED}"))
+    assert list_failed_statements(
+        client, ["BEGIN", INSERT_ORPHAN, *statements, "COMMIT"]) == failed_statements
+    assert client.execute("PRAGMA foreign_key_check") == []
+
+
+@pytest.mark.parametrize("target", ["tenant", "--all"])
+def test_command_enforces_foreign_keys(programs: Programs, target: str) -> None:
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", SCHEMA.format(action="CASCADE"))
+    for sql in (INSERT_ORPHAN, "DROP TABLE parent"):
+        result = programs.run_command("sql", target, sql, exit_code=1)
+        assert "FOREIGN KEY constraint failed" in result.stderr
+    programs.run_command("sql", target, "DELETE FROM parent WHERE id = 1")
+    programs.run_command("sql", target, f"{DISABLE}; DROP TABLE parent")
+    assert programs.run_sql("tenant", "SELECT group_concat(parent_id) FROM child") == "2"
 
 
 def test_option_turns_enforcement_off(cluster: Cluster) -> None:
@@ -120,7 +291,7 @@ def test_option_turns_enforcement_off(cluster: Cluster) -> None:
         client.execute_script(f"{ENABLE}; {INSERT_ORPHAN}")
     client.execute(INSERT_ORPHAN)
     assert client.execute("PRAGMA foreign_keys") == [(0,)]
-    send_on_one_stream(client, MIGRATIONS["drizzle"])
+    send_as_sequence(client, MIGRATIONS["drizzle"])
     assert client.execute("SELECT count(*) FROM child") == [(3,)]
 
 

@@ -1,0 +1,63 @@
+#pragma once
+
+// Queries about the rows that foreign keys relate. An orphan is a row whose foreign key matches no
+// parent row. In this file, kIoError means that the connection holds the error of a SQLite call.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "util/sqlite_api.h"
+#include "util/status.h"
+
+namespace coldpage {
+
+// Both names are in lower case.
+struct QualifiedTableName {
+  std::string schema_name;
+  std::string table_name;
+};
+
+struct ChildTable {
+  std::string name;
+  bool has_delete_action = false;  // CASCADE, SET NULL or SET DEFAULT.
+};
+
+// Returns another table with a row that references a row of `parent`, preferably one with a delete
+// action.
+Result<std::optional<ChildTable>> FindChildTable(sqlite3* connection,
+                                                 const QualifiedTableName& parent);
+
+// Detects the orphans that one transaction adds to one schema. Orphans that existed before are
+// identified by their key values, so their table can be renamed or rebuilt. Not thread-safe.
+class OrphanCheck {
+ public:
+  OrphanCheck(sqlite3* connection, std::string schema_name)
+      : connection_(connection), schema_name_(std::move(schema_name)) {}
+
+  // These include parent tables in the check, and record their current orphans, unless they are
+  // included already. They return kPreconditionFailed if there are too many orphans.
+  Status AddParent(const std::string& parent_name);
+  Status AddAllParents();
+  bool HasAllParents() const { return has_all_parents_; }
+  // The old name stays included, because ROLLBACK TO can restore it.
+  void RecordRename(const std::string& old_name, const std::string& new_name);
+
+  // Returns kPreconditionFailed, with the tables' names, if an included parent has a new orphan.
+  Status VerifyNoNewOrphans() const;
+
+ private:
+  using OrphanCounts = std::unordered_map<uint64_t, int64_t>;  // By the hash of the key values.
+
+  // Without `parent_name`, records the orphans of every parent.
+  Status RecordOrphans(const std::optional<std::string>& parent_name);
+
+  sqlite3* const connection_;
+  const std::string schema_name_;
+  std::map<std::string, OrphanCounts> initial_orphans_;  // By the parent's name.
+  std::string initial_schema_version_;                   // At the first AddParent.
+  bool has_all_parents_ = false;
+};
+
+}  // namespace coldpage
