@@ -3,6 +3,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/script.h"
+#include "cli/script_validation.h"
 #include "cli/terminal.h"
 #include "cli/waterfall.h"
 #include "explain/index_advisor.h"
@@ -185,6 +186,7 @@ void PrintAsText(const QueryRun& run, const QueryAnalysis& analysis, size_t max_
 }
 
 Status RunExplain(const CommandLine& command_line, const ExplainArguments& arguments) {
+  RETURN_IF_ERROR(ValidateScript(arguments.sql));
   // As on a running node, the fleet-wide state is loaded before the query arrives.
   EngineOptions options{.loads_fleet_state = true};
   if (arguments.disables_prefetch) options.fetch.max_copy_count = 1;

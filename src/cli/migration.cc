@@ -6,6 +6,8 @@
 #include <sstream>
 
 #include "cli/script.h"
+#include "cli/script_validation.h"
+#include "sql/tokenizer.h"
 #include "util/checksum.h"
 #include "util/text.h"
 #include "vfs/migration_log.h"
@@ -35,12 +37,14 @@ std::string TrimLines(const std::string& text) {
 }
 
 // Adds the hashes of `lines`, which has no final LF, with each byte order mark and line end.
-void AddHashesOfTextForms(const std::string& lines, std::set<std::string>& hashes) {
+void AddHashesOfTextForms(const std::string& lines, bool includes_invalid_forms,
+                          std::set<std::string>& hashes) {
   for (const std::string_view prefix : {std::string_view(), kByteOrderMark}) {
-    for (const char* line_end : {"\n", "\r\n", "\r"}) {
+    for (const std::string_view line_end : {"\n", "\r\n", "\r"}) {
       for (const char* suffix : {"", "\n", "\n\n"}) {
         const std::string form =
             boost::replace_all_copy(fmt::format("{}{}{}", prefix, lines, suffix), "\n", line_end);
+        if (!includes_invalid_forms && line_end == "\r" && !ValidateScript(form).ok()) continue;
         hashes.insert(HashSql(form));
         // A shell's command substitution removes the final LF, and keeps a CR before it.
         hashes.insert(HashSql(form.substr(0, form.find_last_not_of('\n') + 1)));
@@ -51,18 +55,33 @@ void AddHashesOfTextForms(const std::string& lines, std::set<std::string>& hashe
 
 // Editors, git and shells change a file's byte order mark, line ends and white space. The first
 // hash is that of the text without those differences. Version 0.1.0 recorded a hash of the exact
-// text, so the hashes of the other forms follow.
-std::vector<std::string> ListSqlHashes(const std::string& sql) {
+// text, so the hashes of the other forms follow. In an invalid form, a comment hid statements.
+std::vector<std::string> ListTextHashes(const std::string& sql, bool includes_invalid_forms) {
   std::string text = sql.substr(sql.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
   boost::replace_all(text, "\r\n", "\n");
   boost::replace_all(text, "\r", "\n");
   const std::string trimmed = TrimLines(text);
   std::set<std::string> other_hashes = {HashSql(sql)};
-  AddHashesOfTextForms(trimmed, other_hashes);
-  AddHashesOfTextForms(text.substr(0, text.find_last_not_of('\n') + 1), other_hashes);
+  AddHashesOfTextForms(trimmed, includes_invalid_forms, other_hashes);
+  AddHashesOfTextForms(text.substr(0, text.find_last_not_of('\n') + 1), includes_invalid_forms,
+                       other_hashes);
   std::vector<std::string> hashes = {HashSql(trimmed)};
   other_hashes.erase(hashes.front());
   hashes.insert(hashes.end(), other_hashes.begin(), other_hashes.end());
+  return hashes;
+}
+
+// White space at a line end inside a string or a quoted name is data, so the first hash covers it.
+std::vector<std::string> ListSqlHashes(const std::string& sql) {
+  std::vector<std::string> hashes = ListTextHashes(sql, /*includes_invalid_forms=*/false);
+  std::string multiline_tokens;
+  for (SqlTokenizer tokenizer(sql); const SqlToken token = tokenizer.ReadToken();) {
+    if (token.text.find_first_of("\r\n") != std::string_view::npos) multiline_tokens += token.text;
+  }
+  boost::replace_all(multiline_tokens, "\r\n", "\n");
+  if (!multiline_tokens.empty()) {
+    hashes.insert(hashes.begin(), HashSql(hashes.front() + multiline_tokens));
+  }
   return hashes;
 }
 
@@ -139,7 +158,7 @@ Result<ItemOutcome> AttemptMigration(Engine& engine, const std::string& database
 Migration::Migration(std::string sql_text, const std::string& id)
     : sql(std::move(sql_text)),
       sql_hashes(ListSqlHashes(sql)),
-      ids(id.empty() ? sql_hashes : std::vector{id}) {}
+      ids(id.empty() ? ListTextHashes(sql, /*includes_invalid_forms=*/true) : std::vector{id}) {}
 
 Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
                                    const std::string& database_name, const Migration& migration,

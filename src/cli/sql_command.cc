@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/migration.h"
 #include "cli/script.h"
+#include "cli/script_validation.h"
 #include "db/lifecycle.h"
 #include "server/api_error.h"
 
@@ -84,15 +85,16 @@ Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& argumen
   if (!first || arguments.selects_all == second.has_value()) {
     return {StatusCode::kInvalidArgument, "expected 'sql NAME SQL' or 'sql --all SQL'"};
   }
+  const std::string sql = ReadSql(second ? *second : *first);
+  RETURN_IF_ERROR(ValidateScript(sql));
   // Standard output holds rows only.
   RETURN_IF_ERROR(
       ReportSelectedVersion(engine, *first, arguments.connection.version_selector, stderr));
   RowPrinter printer(arguments.prints_json);
-  Status status = second ? RunOnDatabase(engine, leased_engine, *first, ReadSql(*second),
-                                         arguments.connection, printer)
-                         : RunOnAllDatabases(engine, leased_engine,
-                                             Migration(ReadSql(*first), arguments.migration_id),
-                                             arguments.bulk, printer);
+  Status status =
+      second ? RunOnDatabase(engine, leased_engine, *first, sql, arguments.connection, printer)
+             : RunOnAllDatabases(engine, leased_engine, Migration(sql, arguments.migration_id),
+                                 arguments.bulk, printer);
   printer.Finish(status.ok());
   return status;
 }
@@ -117,6 +119,7 @@ void AddSqlCommand(CommandLine& command_line) {
   command
       .add_option("--migration-id", arguments->migration_id,
                   "Writes are applied to each database once for each id. Default: a hash of SQL")
+      ->check(RefuseEmptyValue)
       ->needs(all);
   AddBulkOptions(command, arguments->bulk);
 }

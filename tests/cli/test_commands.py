@@ -81,9 +81,10 @@ def test_sql_from_standard_input(programs: Programs) -> None:
     for script in ("-- note\nSELECT 1, 'é';\n", "\ufeff-- note\r\nSELECT 1, 'é'"):
         assert programs.run_command("sql", "tenant", "-", input_text=script).stdout == "1|é\n"
     # To SQLite, a carriage return alone does not end a comment.
-    for script in ("", "-- note\rSELECT 1;\r"):
+    for script, expected_text in (("", "is empty"), ("-- note\r", "holds only comments"),
+                                  ("-- note\rSELECT 1;\r", "ends with CR")):
         failed = programs.run_command("sql", "tenant", "-", input_text=script, exit_code=1)
-        assert "empty or holds only comments" in failed.stderr
+        assert expected_text in failed.stderr
 
 
 def test_sql_errors_say_what_was_saved(programs: Programs) -> None:
