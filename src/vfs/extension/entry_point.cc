@@ -1,8 +1,5 @@
-#include <filesystem>
-
 #include "format/keys.h"
 #include "util/mutex.h"
-#include "util/text.h"
 #include "vfs/application_file.h"
 #include "vfs/extension/engine_registry.h"
 #include "vfs/last_error.h"
@@ -16,14 +13,6 @@ namespace {
 
 constexpr int kMinSqliteVersion = 3040001;
 
-// ATTACH and VACUUM INTO inherit the main database's VFS, also for a name such as "backup.db".
-bool ResemblesLocalFile(const char* file_name) {
-  const std::string extension =
-      ConvertToLowerCase(std::filesystem::path(file_name).extension().string());
-  return sqlite3_uri_parameter(file_name, "vfs") == nullptr &&
-         (extension.starts_with(".db") || extension.starts_with(".sqlite") || extension == ".bak");
-}
-
 Result<std::unique_ptr<DatabaseFile>> OpenDatabaseFile(const char* file_name, int& flags) {
   RETURN_IF_ERROR(ValidateDatabaseName(file_name));
   ASSIGN_OR_RETURN(OpenParameters parameters, ParseOpenParameters(file_name));
@@ -34,7 +23,8 @@ Result<std::unique_ptr<DatabaseFile>> OpenDatabaseFile(const char* file_name, in
   parameters.connection.creates_database = (flags & SQLITE_OPEN_CREATE) != 0;
   parameters.connection.reads_section_bundle = true;
   ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(*engine, file_name, parameters.connection));
-  if (ResemblesLocalFile(file_name)) file->RefuseCreationByAttach();
+  // ATTACH and VACUUM INTO inherit the main database's VFS, also for a name such as "backup.db".
+  if (sqlite3_uri_parameter(file_name, "vfs") == nullptr) file->RefuseCreationByAttach();
   return file;
 }
 
