@@ -69,6 +69,12 @@ TEST_F(AwsCredentialsTest, EnvironmentPrecedesProfile) {
   EXPECT_EQ(GetValueOrThrow(LoadCredentials()).access_key_id, "C");
 }
 
+TEST_F(AwsCredentialsTest, ProfileCanStartWithByteOrderMark) {
+  SetFileVariable("AWS_SHARED_CREDENTIALS_FILE",
+                  "\xEF\xBB\xBF[default]\naws_access_key_id = A\naws_secret_access_key = a\n");
+  EXPECT_EQ(GetValueOrThrow(LoadCredentials()).access_key_id, "A");
+}
+
 TEST_F(AwsCredentialsTest, ExchangesWebIdentityToken) {
   SetFileVariable("AWS_WEB_IDENTITY_TOKEN_FILE", "a+b\n");
   variables_["AWS_ROLE_ARN"] = "arn:role/x";

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "store/text_formats.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -22,6 +23,7 @@ bool ReadSection(const std::string& path, std::string_view section_name, AwsProf
   size_t setting_indent = std::string::npos;
   std::string parent_name;
   for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
     const std::string_view text = TrimWhitespace(line);
     if (text.empty() || text.starts_with('#') || text.starts_with(';')) continue;
     if (text.starts_with('[')) {
