@@ -19,7 +19,8 @@ unknown outcome becomes safe to retry: the late write and the retry are conditio
 manifest, so at most one is saved. Tests cover a kill during the run, three concurrent runs, and
 failed, lost and late manifest writes. SQL that does not write leaves no row and takes no ownership.
 
-`import DIRECTORY` resumes in the same way: a database that exists is skipped.
+`import DIRECTORY` resumes in the same way: it skips a file that
+[is already imported](misread-input.md#a-repeated-directory-import).
 
 ## Long transactions on active databases
 

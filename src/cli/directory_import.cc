@@ -5,6 +5,7 @@
 
 #include "cli/directory_listing.h"
 #include "cli/terminal.h"
+#include "db/import_source.h"
 #include "db/lifecycle.h"
 #include "util/log.h"
 
@@ -13,18 +14,6 @@ namespace {
 
 // Size classes share fleet-wide objects, so they are stored in batches.
 constexpr size_t kImportsPerSizeClassBatch = 256;
-
-// An empty database is the result of `create`, so it must not count as an earlier import.
-Result<ItemOutcome> SkipExistingDatabase(Engine& engine, const std::string& database_name,
-                                         const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const DatabaseInfo info, InspectDatabase(engine, database_name));
-  std::error_code error;
-  if (info.page_count != 0 || std::filesystem::file_size(path, error) == 0) {
-    return ItemOutcome::kSkipped;
-  }
-  return MakeError(StatusCode::kAlreadyExists,
-                   "database {} exists and is empty; import this file with --force", database_name);
-}
 
 void StoreSizeClasses(Engine& engine) {
   if (const Status status = engine.GetFleetState().StoreChanges(); !status.ok()) {
@@ -49,9 +38,12 @@ Status ImportDirectory(Engine& engine, const std::string& directory, bool should
         ImportDatabase(engine, path, name,
                        {.should_overwrite = should_overwrite,
                         .stores_size_class = false,
+                        .file_metadata_hash = HashFileMetadata(path),
                         .report_warning = std::bind_front(PrintWarning, file_name)});
-    if (status.code() == StatusCode::kAlreadyExists)
-      return SkipExistingDatabase(engine, name, path);
+    if (status.code() == StatusCode::kAlreadyExists) {
+      RETURN_IF_ERROR(CheckFileIsImported(engine, path, name));
+      return ItemOutcome::kSkipped;
+    }
     RETURN_IF_ERROR(status);
     if (++imported_count % kImportsPerSizeClassBatch == 0) StoreSizeClasses(engine);
     return ItemOutcome::kDone;

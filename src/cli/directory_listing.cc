@@ -35,6 +35,13 @@ bool HasDatabaseMagic(const fs::directory_entry& entry) {
   return bytes == kDatabaseMagic;
 }
 
+// Such as a lock file, which SQLite would read as an empty database.
+bool IsEmptyWithoutJournal(const fs::directory_entry& entry) {
+  if (!entry.is_regular_file() || entry.file_size() != 0) return false;
+  const std::string path = fs::canonical(entry);
+  return !fs::exists(path + "-wal") && !fs::exists(path + "-journal");
+}
+
 // Its methods throw fs::filesystem_error.
 class DirectoryLister {
  public:
@@ -70,9 +77,11 @@ class DirectoryLister {
       return {};
     }
     const std::string name = RemoveDatabaseSuffix(file_name);
-    // Such as a backup, or a lock file, which SQLite takes for an empty database.
-    if (name == file_name &&
-        (entry.path().has_extension() || (entry.is_regular_file() && entry.file_size() == 0))) {
+    if (name == file_name && IsEmptyWithoutJournal(entry)) {
+      ReportOmission(entry, "it is empty, and its name does not end in .db, .sqlite or .sqlite3");
+      return {};
+    }
+    if (name == file_name && entry.path().has_extension()) {  // Such as a backup.
       PrintWarning(fmt::format("{:?}", file_name),
                    "the name does not end in .db, .sqlite or .sqlite3; if the file is not a "
                    "tenant, delete the database of that name");

@@ -73,7 +73,8 @@ Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue) {
 }
 
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
-                                           Content content, std::shared_ptr<UploadBatch> uploads) {
+                                           Content content, std::shared_ptr<UploadBatch> uploads,
+                                           const std::optional<ImportSource>& import_source) {
   EngineContext& engine = database.GetEngine();
   const ManifestPointer base = queue.GetBase();
   std::optional<ArchiveUploads> archived;
@@ -87,10 +88,15 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
   return queue.Publish(
       {.state_id = engine.runtime.GenerateRandom(),
        .edit =
-           [&engine, base, archived, content = std::move(content)](Manifest& next) {
+           [&engine, base, archived, import_source, content = std::move(content)](Manifest& next) {
              next.set_state(Manifest::LIVE);
              next.set_lineage_id(next.epoch());
              *next.mutable_content() = content;
+             next.clear_import_source();
+             if (import_source) {
+               *next.mutable_import_source() = *import_source;
+               next.mutable_import_source()->set_lineage_id(next.lineage_id());
+             }
              if (!archived) return;
              RetainReplacedContent(base->manifest, *archived, engine.options, next);
            },
@@ -130,6 +136,7 @@ Status CheckIsNotLive(const Manifest& manifest) {
 void ConvertToTombstone(Manifest& manifest) {
   manifest.set_state(Manifest::DELETED);
   manifest.clear_content();
+  manifest.clear_import_source();
   manifest.clear_retained();
   manifest.clear_grace_periods();
   DropArchivePrefix(manifest, manifest.version());

@@ -29,7 +29,8 @@ Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue);
 // Replaces all pages by `content`, retains the pages that it replaces, and writes `owner = none`.
 // Requires exclusive access in a new epoch.
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
-                                           Content content, std::shared_ptr<UploadBatch> uploads);
+                                           Content content, std::shared_ptr<UploadBatch> uploads,
+                                           const std::optional<ImportSource>& import_source = {});
 
 // Takes the database over if necessary, and compacts it. Commits continue meanwhile.
 Status RunCompaction(DatabaseHandle& database, const ManifestCheck& check_manifest = CheckIsLive);

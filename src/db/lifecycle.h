@@ -23,6 +23,8 @@ struct TransferOptions {
   std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
   // False if the caller runs FleetState::StoreChanges after a batch of imports or forks.
   bool stores_size_class = true;
+  // Import: the result of HashFileMetadata before the call, or zero.
+  uint64_t file_metadata_hash = 0;
   ProgressCallback report_progress;  // Optional. Counts bytes.
   // Optional. An import passes it each result of ListSchemaProblems.
   std::function<void(const std::string&)> report_warning;

@@ -22,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kWalHeaderSize = 32;
+constexpr size_t kJournalPageCountOffset = 16;
 constexpr std::chrono::milliseconds kLockTimeout(10'000);
 constexpr std::chrono::milliseconds kLockRetryInterval(1);
 
@@ -232,9 +233,25 @@ Result<FileDescriptor> CreateRecoveredCopy(const FileDescriptor& file, const std
   return OpenRegularFile(copy_path);
 }
 
+// SQLite discards the WAL and the journal of an empty file, although they prove that it had pages.
+Status CheckEmptyFileIsComplete(const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string wal_start, ReadFilePrefix(path + "-wal", 1));
+  ASSIGN_OR_RETURN(const std::string journal_start,
+                   ReadFilePrefix(path + "-journal", kJournalPageCountOffset + 4));
+  // The journal of a database's first transaction states an original size of zero pages.
+  const bool had_pages =
+      journal_start.find_first_not_of('\0', kJournalPageCountOffset) != std::string::npos;
+  if (wal_start.empty() && !had_pages) return {};
+  return MakeInputError("truncated: the file is empty, but its {} file is not",
+                        wal_start.empty() ? "-journal" : "-wal");
+}
+
 Result<bool> NeedsRecovery(const FileDescriptor& file, const std::string& path) {
   ASSIGN_OR_RETURN(const std::string start, ReadAt(file, 0, kDatabaseHeaderSize));
-  if (start.empty()) return false;
+  if (start.empty()) {
+    RETURN_IF_ERROR(CheckEmptyFileIsComplete(path));
+    return false;
+  }
   ASSIGN_OR_RETURN(const std::string journal_start, ReadFilePrefix(path + "-journal", 1));
   ASSIGN_OR_RETURN(const bool has_writer, HasReservedLock(file));
   if (!journal_start.empty() && journal_start.front() != 0 && !has_writer) return true;
