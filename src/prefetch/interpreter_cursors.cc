@@ -84,7 +84,7 @@ void Interpreter::ExecuteCursor(const Instruction& instruction) {
       if (cursor.is_null_row) GetMutableRegister(p3) = Value::CreateNull();
       return JumpIf(ToTruth(cursor.is_null_row), p2);
     case kNullRow:
-      cursor.is_null_row = true;
+      cursor.is_null_row = p2 == 0;  // Since SQLite 3.54, P2 can clear the flag.
       break;
     case kRowData:
     case kSorterData:

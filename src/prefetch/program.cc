@@ -67,6 +67,13 @@ SqlValue ParseConstant(const ExplainRow& row, const BlobLiterals& blobs) {
     return Blob{literal == blobs.end() ? text.substr(0, row.p1) : literal->second};
   }
   if (row.opcode_name.starts_with("String")) return text;
+  if (!row.p4 && (row.opcode_name == "Int64" || row.opcode_name == "Real")) {
+    // Since SQLite 3.54, P1 has the low 32 bits and P3 the high ones.
+    const uint64_t bits =
+        uint64_t{static_cast<uint32_t>(row.p3)} << 32 | static_cast<uint32_t>(row.p1);
+    if (row.opcode_name == "Real") return std::bit_cast<double>(bits);
+    return std::bit_cast<int64_t>(bits);
+  }
   if (!row.p4 || text == "NULL") return {};
   if (const auto integer = ParseNumber<int64_t>(text); integer && row.opcode_name != "Real") {
     return *integer;
