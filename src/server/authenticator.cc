@@ -6,6 +6,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -28,6 +29,12 @@ const unsigned char* GetKeyBytes(const std::string& key) {
 }
 
 Status CheckJwtKey(const std::string& key) {
+  // An environment file can leave these in the value, which then differs from the issuer's key.
+  if (key != boost::trim_copy(key) || key.find(" #") != std::string::npos ||
+      key.find("\t#") != std::string::npos) {
+    return {StatusCode::kInvalidArgument,
+            "COLDPAGE_JWT_KEY has a # comment, or starts or ends with white space or a line end"};
+  }
   if (key.size() >= kMinJwtKeyBytes) return {};
   return MakeError(StatusCode::kInvalidArgument, "COLDPAGE_JWT_KEY has {} bytes, and needs {}",
                    key.size(), kMinJwtKeyBytes);

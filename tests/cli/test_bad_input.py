@@ -78,3 +78,11 @@ def test_stray_text_after_store_url_is_refused(programs: Programs, suffix: str) 
 def test_empty_store_variable_is_refused(programs: Programs) -> None:
     programs.environment["COLDPAGE_STORE"] = ""
     assert "is empty" in programs.run_command("list", exit_code=1).stderr
+
+
+@pytest.mark.parametrize("suffix", [" ", "\r", "\n", " # production", "\t# production"])
+def test_stray_text_after_jwt_key_is_refused(programs: Programs, tmp_path: Path,
+                                             suffix: str) -> None:
+    programs.environment |= {"COLDPAGE_TOKEN": "admin", "COLDPAGE_JWT_KEY": "k" * 32 + suffix}
+    for arguments in (["token", "tenant"], [*SERVE_ARGUMENTS, "--cache-dir", str(tmp_path)]):
+        assert "COLDPAGE_JWT_KEY has" in programs.run_command(*arguments, exit_code=1).stderr
