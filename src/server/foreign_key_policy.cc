@@ -139,8 +139,11 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
   } else if (keyword.Matches("RELEASE")) {
     RunRelease(statement, callbacks);
   } else if (callbacks.step_statement(statement) && !orphan_checks_.empty()) {
-    may_have_new_orphans_ |= keyword.Matches("ROLLBACK");
-    if (const auto rename = ParseTableRename(tokenizer)) {
+    if (keyword.Matches("ROLLBACK")) {
+      ClearEndedTransaction();
+      std::erase_if(orphan_checks_, [](const auto& entry) { return entry.second.IsRolledBack(); });
+      may_have_new_orphans_ = !orphan_checks_.empty();
+    } else if (const auto rename = ParseTableRename(tokenizer)) {
       for (auto& [schema_name, check] : orphan_checks_) {
         check.RecordRename(rename->old_name, rename->new_name);
       }

@@ -56,10 +56,10 @@ class ForeignKeyReader {
   ForeignKeyReader(sqlite3* connection, std::string_view schema_name)
       : connection_(connection), quoted_schema_name_(QuoteIdentifier(schema_name)) {}
 
-  Result<std::string> ReadSchemaVersion() const {
+  Result<int64_t> ReadSchemaVersion() const {
     const std::string sql = fmt::format("PRAGMA {}.schema_version", quoted_schema_name_);
     ASSIGN_OR_RETURN(const auto values, QueryFirstColumn(connection_, sql));
-    return values.at(0);
+    return ParseNumber<int64_t>(values.at(0)).value_or(0);
   }
 
   Result<std::vector<ForeignKeyDefinition>> ListKeys() const {
@@ -228,10 +228,13 @@ void OrphanCheck::RecordRename(const std::string& old_name, const std::string& n
     initial_orphans_[new_name].merge(OrphanCounts(entry->second));
 }
 
+bool OrphanCheck::IsRolledBack() const {
+  const auto schema_version = ForeignKeyReader(connection_, schema_name_).ReadSchemaVersion();
+  return schema_version.ok() && *schema_version <= initial_schema_version_;
+}
+
 Status OrphanCheck::VerifyNoNewOrphans() const {
   const ForeignKeyReader reader(connection_, schema_name_);
-  ASSIGN_OR_RETURN(const std::string schema_version, reader.ReadSchemaVersion());
-  if (schema_version == initial_schema_version_) return {};  // Every DROP TABLE was rolled back.
   ASSIGN_OR_RETURN(const auto keys, reader.ListKeys());
   auto allowed_orphans = initial_orphans_;
   for (const ForeignKeyDefinition& key : keys) {

@@ -43,6 +43,9 @@ class OrphanCheck {
   bool HasAllParents() const { return has_all_parents_; }
   // The old name stays included, because ROLLBACK TO can restore it.
   void RecordRename(const std::string& old_name, const std::string& new_name);
+  // Returns whether every schema change since the first AddParent is undone. It is valid only
+  // directly after ROLLBACK TO, because later changes reuse the schema versions.
+  bool IsRolledBack() const;
 
   // Returns kPreconditionFailed, with the tables' names, if an included parent has a new orphan.
   Status VerifyNoNewOrphans() const;
@@ -56,7 +59,7 @@ class OrphanCheck {
   sqlite3* const connection_;
   const std::string schema_name_;
   std::map<std::string, OrphanCounts> initial_orphans_;  // By the parent's name.
-  std::string initial_schema_version_;                   // At the first AddParent.
+  int64_t initial_schema_version_ = 0;                   // At the first AddParent.
   bool has_all_parents_ = false;
 };
 

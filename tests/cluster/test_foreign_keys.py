@@ -200,6 +200,7 @@ def test_temporary_table_hides_parent(client: HranaClient) -> None:
     [*REBUILD[:2], "DELETE FROM new_parent WHERE id = 1", *REBUILD[2:]],
     [*COPY_BACK[:3], "ALTER TABLE parent RENAME TO renamed"],
     ["DROP TABLE parent", "ALTER TABLE child RENAME TO renamed"],
+    ["SAVEPOINT t", "DROP TABLE parent", "ROLLBACK TO t", "DROP TABLE parent"],
     [*REBUILD[:3], "SAVEPOINT t", REBUILD[3], "DELETE FROM items", "ROLLBACK TO t"]])
 def test_commit_refuses_orphans_of_dropped_table(client: HranaClient, begin: str, commit: str,
                                                  statements: list[str]) -> None:
