@@ -12,23 +12,12 @@ struct ChangeCounts {
   int64_t total_change_count = 0;
 };
 
-// Makes those functions follow a stream instead of a connection. SQLite has no setter for the last
-// two, so they are replaced. It must outlive the connection's statements. Not thread-safe.
-class ChangeCounters {
- public:
-  ChangeCounters() = default;
-  ChangeCounters(const ChangeCounters&) = delete;
-  ChangeCounters& operator=(const ChangeCounters&) = delete;
+// Returns an error if SetChangeCounts does not work with the linked SQLite.
+Status CheckChangeCountsAreSettable();
 
-  Status Install(sqlite3* connection);
-  ChangeCounts GetCounts(sqlite3* connection) const;
-  void SetCounts(sqlite3* connection, const ChangeCounts& counts);
-  // Call it after each INSERT, UPDATE and DELETE. One that changes no row leaves no other trace.
-  void RecordWriteStatement() { initial_counts_.change_count = 0; }
-
- private:
-  ChangeCounts initial_counts_;
-  int64_t earlier_change_count_ = 0;  // SQLite's total at the time of SetCounts.
-};
+ChangeCounts GetChangeCounts(sqlite3* connection);
+// Sets SQLite's own counters, so that they follow a stream instead of a connection. Requires that
+// CheckChangeCountsAreSettable has succeeded, and that no statement of `connection` is running.
+void SetChangeCounts(sqlite3* connection, const ChangeCounts& counts);
 
 }  // namespace coldpage

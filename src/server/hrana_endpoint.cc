@@ -127,6 +127,7 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   std::optional<HeartbeatSender::Registration> heartbeat;
   if (is_forwarded) query.heartbeat = &heartbeat.emplace(heartbeats_, exchange.GetConnection());
   ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor, *query.account));
+  query.pipeline.client_detects_rollback = !exchange.GetPath().ends_with("/v2/pipeline");
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
 
   bool has_moved_stream = false;

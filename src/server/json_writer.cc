@@ -51,14 +51,10 @@ void AppendJsonString(std::string& output, std::string_view text) {
   output += FormatJson(nlohmann::json(text));
 }
 
-size_t GetMaxJsonStringSize(std::string_view text) {
-  // An invalid byte becomes U+FFFD, which has three bytes.
-  const size_t non_ascii_size = simdjson::validate_utf8(text.data(), text.size()) ? 1 : 3;
+size_t GetJsonStringSize(std::string_view text) {
   size_t size = 2;
   for (const unsigned char character : text) {
-    if (character >= 0x80) {
-      size += non_ascii_size;
-    } else if (character == '"' || character == '\\' || character == '\n') {
+    if (character == '"' || character == '\\' || character == '\n') {
       size += 2;
     } else {
       size += character < ' ' ? 6 : 1;

@@ -15,8 +15,8 @@ std::string FormatJson(const Json& document, int indent = -1) {
 
 // Appends `text` in quotes. Bytes that are not valid UTF-8 become U+FFFD.
 void AppendJsonString(std::string& output, std::string_view text);
-// Returns an upper bound on what AppendJsonString appends, which is exact for valid UTF-8.
-size_t GetMaxJsonStringSize(std::string_view text);
+// Returns the size that AppendJsonString appends for `text`, which is valid UTF-8.
+size_t GetJsonStringSize(std::string_view text);
 // As AppendJsonString, or `null` for a null pointer.
 void AppendNullableJsonString(std::string& output, const char* text);
 // Appends the shortest digits that parse back to `value`, with a fraction or an exponent. An

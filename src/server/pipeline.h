@@ -57,6 +57,8 @@ struct StreamRequest {
 struct Pipeline {
   std::optional<std::string> baton;
   bool is_cursor = false;  // If so, the only request is a batch.
+  // False for Hrana 2, which cannot report that an error has rolled the transaction back.
+  bool client_detects_rollback = true;
   std::vector<StreamRequest> requests;
   std::vector<StreamRequest> moved_sql;  // Stored before `requests` run. See moved_stream.h.
   std::vector<BoundStatement> statements;

@@ -108,7 +108,9 @@ class PipelineRun {
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.is_skipped = false;
     const TimePoint start_time = GetSystemRuntime().GetTime();
-    StatementCall call{.index = index, .precedes_write = precedes_write_[index]};
+    StatementCall call{.index = index,
+                       .precedes_write = precedes_write_[index],
+                       .client_detects_rollback = pipeline_.client_detects_rollback};
     const auto record_result = [&](StatementResult result) {
       RecordResult(std::move(result), index, index - request.first_statement_index + 1,
                    outcome.was_autocommit);
@@ -194,19 +196,16 @@ class PipelineRun {
   Status AddRow(sqlite3_stmt* row, StatementOutcome& outcome) {
     std::string& json = outcome.json;
     const size_t earlier_size = json.size();
-    Status reservation_status;
     const auto reserve_size = [&](size_t size) {
-      reservation_status = ReserveResultBytes(result_bytes_ + size - earlier_size);
-      return reservation_status.ok();
+      return ReserveResultBytes(result_bytes_ + size - earlier_size);
     };
     if (pipeline_.is_cursor) json += R"({"type":"row","row":)";
     if (!pipeline_.is_cursor && outcome.row_count != 0) json += ',';
-    const bool is_complete = AppendRow(json, row, std::cref(reserve_size));
+    Status status = AppendRow(json, row, std::cref(reserve_size));
     if (pipeline_.is_cursor) json += "}\n";
     ++outcome.row_count;
     RETURN_IF_ERROR(ChargeResultBytes(json.size() - earlier_size));
-    RETURN_IF_ERROR(reservation_status);
-    return is_complete ? Status() : MakeResultTooLargeError();
+    return status;
   }
 
   Status ChargeResultBytes(uint64_t byte_count) {
@@ -215,17 +214,15 @@ class PipelineRun {
   }
 
   Status ReserveResultBytes(uint64_t total_bytes) {
-    if (total_bytes > kMaxResultBytes) return MakeResultTooLargeError();
+    if (total_bytes > kMaxResultBytes) {
+      return MakeError(StatusCode::kLimitExceeded, "the results exceed {} bytes of JSON",
+                       kMaxResultBytes);
+    }
     if (total_bytes <= charged_bytes_) return {};
     RETURN_IF_ERROR(
         options_.result_account->Add(kResultCopyCount * (total_bytes - charged_bytes_)));
     charged_bytes_ = total_bytes;
     return {};
-  }
-
-  static Status MakeResultTooLargeError() {
-    return MakeError(StatusCode::kLimitExceeded, "the results exceed {} bytes of JSON",
-                     kMaxResultBytes);
   }
 
   // A saved commit proves that everything before it was published. Later results, errors included,

@@ -113,6 +113,10 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
       return Deny("ATTACH and VACUUM INTO are not allowed on a node");
     case SQLITE_PRAGMA:
       has_session_state_ |= IsTemporarySchema(schema_name);  // Such as temp.user_version.
+      // Two values of data_version are comparable only on one connection. FTS5 reads it while
+      // stepping too, but names the schema, which the table pragma_data_version does not.
+      has_session_state_ |=
+          ContainsName({"data_version"}, first) && (!is_stepping_ || schema_name == nullptr);
       return AuthorizePragma(first, second);
     case SQLITE_FUNCTION:
       if (!ContainsName(kDeniedFunctions, second)) return SQLITE_OK;
@@ -129,8 +133,6 @@ int Sandbox::AuthorizePragma(const char* name, const char* argument) {
   // The value of foreign_keys is part of PortableStreamState.
   if (ContainsName(kStatelessPragmas, name) || ContainsName({"foreign_keys"}, name))
     return SQLITE_OK;
-  // Two values of data_version are comparable only on one connection. FTS5 reads it while stepping.
-  has_session_state_ |= !is_stepping_ && ContainsName({"data_version"}, name);
   if (ContainsName(kSessionPragmas, name)) {
     has_session_state_ |= argument != nullptr;
     return SQLITE_OK;

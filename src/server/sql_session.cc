@@ -1,18 +1,16 @@
 #include "server/sql_session.h"
 
-#include <algorithm>
-
 #include "server/statement_codec.h"
 #include "sql/prepare.h"
+#include "sql/tokenizer.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/text.h"
+#include "vfs/database_file.h"
 #include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
 
-constexpr size_t kMaxCachedStatementCount = 64;
-constexpr size_t kMaxCachedSqlBytes = 16 * kKiB;
 constexpr int kProgressInstructionCount = 500;
 // An idle SQLite connection above this size is not kept for later requests.
 constexpr int64_t kMaxReusedSessionBytes = 4 * kMiB;
@@ -34,6 +32,12 @@ bool HasReadOnlyToken(sqlite3* connection, std::string_view begin_sql) {
   return result != SQLITE_OK;
 }
 
+SqlToken ReadFirstKeyword(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (tokenizer.SkipToken(";")) continue;
+  return tokenizer.ReadToken();
+}
+
 }  // namespace
 
 SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
@@ -48,6 +52,7 @@ Result<std::unique_ptr<SqlSession>> SqlSession::Open(Engine& engine,
                                                      const std::string& database_name,
                                                      const SessionOptions& options,
                                                      MemoryBudget& budget) {
+  RETURN_IF_ERROR(CheckChangeCountsAreSettable());
   std::unique_ptr<SqlSession> session(new SqlSession(engine, database_name, options, budget));
   const ScopedSqliteAccount account_scope(session->account_);
   RETURN_IF_ERROR(session->OpenConnection());
@@ -58,13 +63,13 @@ Status SqlSession::OpenConnection() {
   ASSIGN_OR_RETURN(auto connection, Connection::Open(engine_, database_name_, connection_options_));
   sqlite3* const handle = connection->GetHandle();
   RETURN_IF_ERROR(sandbox_.Install(handle));
-  RETURN_IF_ERROR(change_counters_.Install(handle));
   sqlite3_progress_handler(
       handle, kProgressInstructionCount,
       [](void* self) { return static_cast<SqlSession*>(self)->HandleProgress() ? 1 : 0; }, this);
-  cached_statements_.clear();
+  statement_cache_ = {};
   connection_ = std::move(connection);
   handle_ = handle;
+  vfs_session_ = &FindDatabaseFile(handle, "main")->GetSession();
   return {};
 }
 
@@ -75,18 +80,26 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   has_stepped_ = false;
   write_refusal_ = {};
   check_progress_ = &check_progress;
+  // The connection refreshes its schema only outside a transaction, so an empty one begins again.
+  const bool has_empty_transaction = HasEmptyTransaction() && IsStreamPortable();
+  if (has_empty_transaction) RETURN_IF_ERROR(RunInternalSql("ROLLBACK"));
   RETURN_IF_ERROR(connection_->BeginRequest(options));
-  if (!connection_->IsDatabaseReplaced() || !IsStreamPortable()) return {};
-  const PortableStreamState state = GetPortableState();
-  RETURN_IF_ERROR(OpenConnection());
-  RETURN_IF_ERROR(SetPortableState(state));
-  return connection_->BeginRequest(options);
+  if (connection_->IsDatabaseReplaced() && IsStreamPortable()) {
+    const PortableStreamState state = GetPortableState();
+    RETURN_IF_ERROR(OpenConnection());
+    RETURN_IF_ERROR(SetPortableState(state));
+    RETURN_IF_ERROR(connection_->BeginRequest(options));
+  }
+  was_last_statement_begin_ |= has_empty_transaction;
+  return has_empty_transaction ? RunInternalSql("BEGIN") : Status();
 }
 
 Status SqlSession::EndRequest() {
   check_progress_ = nullptr;
   request_ = nullptr;
+  ValidateStatementCache();  // A request that continues this transaction selects no version.
   Status status = connection_->EndRequest();
+  has_had_io_error_ |= !status.ok();
   is_read_only_transaction_ &= !IsAutocommit();
   account_scope_.reset();
   return status;
@@ -105,10 +118,20 @@ bool SqlSession::HandleProgress() {
   return !interruption_.ok();
 }
 
+Status SqlSession::RunInternalSql(const char* sql) {
+  const int result_code = sqlite3_exec(handle_, sql, nullptr, nullptr, nullptr);
+  return result_code == SQLITE_OK ? Status() : MakeSqliteError(result_code).ToStatus();
+}
+
 ApiError SqlSession::MakeSqliteError(int result_code) {
   const int primary_code = result_code & 0xff;
   const std::string_view code_name = GetSqliteCodeName(primary_code);
   const Status vfs_error = connection_->TakeVfsError();
+  std::string denial_reason = sandbox_.TakeDenialReason();
+  if (primary_code == SQLITE_IOERR || primary_code == SQLITE_FULL) {
+    has_had_io_error_ = true;
+    statement_cache_.InvalidateStatements();
+  }
   // HandleProgress records why a statement was stopped. Any other abandonment also ends the stream.
   if (Status status = CheckNotAbandoned(handle_); !status.ok() && !HandleProgress()) {
     interruption_ = primary_code == SQLITE_NOMEM ? account_.GetLastError() : std::move(status);
@@ -123,9 +146,7 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
   if (primary_code == SQLITE_BUSY) {
     return ToStatementError({StatusCode::kBusy, sqlite3_errmsg(handle_)});
   }
-  if (std::string reason = sandbox_.TakeDenialReason(); !reason.empty()) {
-    return {"SQLITE_AUTH", std::move(reason)};
-  }
+  if (!denial_reason.empty()) return {"SQLITE_AUTH", std::move(denial_reason)};
   return {code_name, sqlite3_errmsg(handle_)};
 }
 
@@ -139,10 +160,17 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   if (result.result_code != SQLITE_OK) return MakeSqliteError(result.result_code);
   prepared.handle = std::move(result.statement);
   prepared.actions = sandbox_.TakeActions();
+  const std::string_view text(text_start, sql.data());
   prepared.begins_read_only_transaction =
-      prepared.actions.begins_transaction && HasReadOnlyToken(handle_, {text_start, sql.data()});
-  // Many pragmas take effect while they are prepared.
-  prepared.is_cacheable = !prepared.actions.is_pragma && !result.is_rewritten;
+      prepared.actions.begins_transaction && HasReadOnlyToken(handle_, text);
+  const SqlToken keyword = ReadFirstKeyword(text);
+  prepared.is_dml = !sqlite3_stmt_readonly(prepared.handle.get()) &&
+                    keyword.MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"});
+  // Many pragmas take effect while they are prepared, and the actions of DDL depend on the schema.
+  prepared.is_cacheable =
+      !result.is_rewritten &&
+      (prepared.is_dml || keyword.MatchesAny({"SELECT", "VALUES", "WITH", "BEGIN", "COMMIT", "END",
+                                              "ROLLBACK", "SAVEPOINT", "RELEASE"}));
   return std::nullopt;
 }
 
@@ -158,39 +186,30 @@ std::optional<ApiError> SqlSession::PrepareSingle(size_t statement_index,
   return std::nullopt;
 }
 
-void SqlSession::CacheStatement(const std::string& sql, PreparedStatement prepared) {
-  if (!prepared.is_cacheable || sql.size() > kMaxCachedSqlBytes ||
-      sqlite3_stmt_isexplain(prepared.handle.get()) != 0) {
-    return;
-  }
-  if (cached_statements_.size() >= kMaxCachedStatementCount) {
-    cached_statements_.erase(std::min_element(
-        cached_statements_.begin(), cached_statements_.end(), [](const auto& a, const auto& b) {
-          return a.second.last_use_number < b.second.last_use_number;
-        }));
-  }
-  cached_statements_.emplace(sql, std::move(prepared));
+void SqlSession::ValidateStatementCache() {
+  const auto& version = vfs_session_->GetRequestVersion();
+  if (version) statement_cache_.SelectVersion(*version);
 }
 
 StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary& summary) {
   const BoundStatement& source = request_->statements[call.index];
-  const auto cached = cached_statements_.find(source.sql);
-  const bool is_cached = cached != cached_statements_.end();
+  ValidateStatementCache();
+  PreparedStatement* const cached = statement_cache_.FindStatement(source.sql);
+  const bool is_cached = cached != nullptr;
   PreparedStatement uncached;
   if (!is_cached) {
     if (auto error = PrepareSingle(call.index, uncached)) return {std::move(error)};
   } else if (HandleProgress()) {
     return {ToApiError(interruption_)};
   }
-  PreparedStatement& prepared = is_cached ? cached->second : uncached;
-  prepared.last_use_number = ++use_count_;
+  PreparedStatement& prepared = is_cached ? *cached : uncached;
 
   const Status bound = BindArguments(prepared.handle.get(), source);
   std::string_view remaining_sql;
   StatementResult result = bound.ok() ? RunStatement(call, prepared, &summary, remaining_sql)
                                       : StatementResult{ApiError{"ARGS_INVALID", bound.message()}};
   sqlite3_clear_bindings(prepared.handle.get());
-  if (!is_cached) CacheStatement(source.sql, std::move(uncached));
+  if (!is_cached) statement_cache_.AddStatement(source.sql, std::move(uncached));
   return result;
 }
 
@@ -207,11 +226,6 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
 
 std::optional<ApiError> SqlSession::Describe(size_t statement_index,
                                              std::string& description_json) {
-  // Preparing alone does not notice that the connection's copy of the schema is outdated.
-  connection_->SetCurrentStatement(statement_index, false);
-  const int result =
-      sqlite3_exec(handle_, "SELECT 1 FROM main.sqlite_schema LIMIT 0", nullptr, nullptr, nullptr);
-  if (result != SQLITE_OK) return MakeSqliteError(result);
   PreparedStatement prepared;
   // SQLite applies PRAGMA foreign_keys when it prepares it.
   const ForeignKeySetting setting = foreign_keys_.GetStreamSetting();
@@ -230,13 +244,18 @@ std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
     return ApiError{"SQLITE_READONLY", "attempt to write with a read-only token"};
   }
   if (!write_refusal_.ok()) return ToStatementError(write_refusal_);
+  if (has_undetected_rollback_) {
+    return ApiError{"TRANSACTION_CLOSED",
+                    "an earlier error rolled the transaction back; send ROLLBACK or BEGIN before "
+                    "the next write"};
+  }
   return std::nullopt;
 }
 
 StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
-  const ChangeCounts counts = change_counters_.GetCounts(handle_);
+  const ChangeCounts counts = GetChangeCounts(handle_);
   const int result_code = ProtectMigrationIds(statement);
-  change_counters_.SetCounts(handle_, counts);
+  SetChangeCounts(handle_, counts);
   // That commit is harmless to repeat, so it does not count as one of the request.
   const bool is_unknown = connection_->TakeCommitOutcome() == CommitOutcome::kUnknown;
   if (result_code == SQLITE_OK) return {};
@@ -250,6 +269,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   sqlite3_stmt* const statement = prepared.handle.get();
   const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
   const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain;
+  const bool was_autocommit = IsAutocommit();
+  if (!is_explain && (prepared.actions.begins_transaction || prepared.actions.ends_transaction)) {
+    has_undetected_rollback_ = false;
+  }
   bool takes_writer_lock = is_write || (call.precedes_write && !IsAutocommit());
   if (takes_writer_lock) {
     std::optional<ApiError> refusal = CheckWriteIsAllowed();
@@ -262,10 +285,12 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
     if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;
   }
 
-  const int64_t earlier_change_count = sqlite3_total_changes64(handle_);
   StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
-  if (is_write && prepared.actions.SetsChangeCount()) change_counters_.RecordWriteStatement();
+  const bool may_change_schema = is_write && !prepared.is_dml && !prepared.is_cacheable;
+  if (may_change_schema) statement_cache_.InvalidateStatements();
   result.ends_transaction = prepared.actions.ends_transaction && !is_explain;
+  has_undetected_rollback_ |= !call.client_detects_rollback && result.error &&
+                              !result.ends_transaction && !was_autocommit && IsAutocommit();
   is_read_only_transaction_ |=
       prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();
@@ -279,9 +304,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   summary->columns_json = prepared.columns_json;
   if (is_write) summary->last_insert_rowid = sqlite3_last_insert_rowid(handle_);
-  if (sqlite3_total_changes64(handle_) != earlier_change_count) {
-    summary->affected_row_count = sqlite3_changes64(handle_);
-  }
+  if (prepared.is_dml) summary->affected_row_count = sqlite3_changes64(handle_);
   return result;
 }
 
@@ -307,6 +330,8 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
 StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row) {
   // An earlier error that SQLite ignored must not become the cause of this statement's error.
   std::ignore = connection_->TakeVfsError();
+  std::ignore = sandbox_.TakeDenialReason();
+  const bool was_in_write_transaction = IsInWriteTransaction();
   sandbox_.SetStepping(true);
   running_statement_ = statement;
   has_stepped_ = true;
@@ -329,6 +354,7 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer
   sqlite3_reset(statement);
   running_statement_ = nullptr;
   sandbox_.SetStepping(false);
+  if (error) CompleteRollback(was_in_write_transaction);
 
   const CommitOutcome commit = connection_->TakeCommitOutcome();
   // OR FAIL and RAISE(FAIL) report a constraint error and keep earlier changes by definition.
@@ -342,34 +368,41 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer
   return {std::move(error), commit};
 }
 
+// SQLite leaves two rollbacks incomplete. If an R-tree had a blob open, the read transaction stays
+// open in autocommit mode. If the commit of a RELEASE failed, autocommit mode stays off.
+void SqlSession::CompleteRollback(bool was_in_write_transaction) {
+  const bool is_incomplete = IsAutocommit() ? sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_NONE
+                                            : was_in_write_transaction && !IsInWriteTransaction();
+  if (!is_incomplete || IsInterrupted()) return;
+  interruption_ = RunInternalSql(IsAutocommit() ? "BEGIN; ROLLBACK" : "ROLLBACK");
+}
+
 bool SqlSession::HasEmptyTransaction() const {
   return was_last_statement_begin_ && !IsAutocommit() && !is_read_only_transaction_ &&
          sqlite3_txn_state(handle_, nullptr) == SQLITE_TXN_NONE;
 }
 
 PortableStreamState SqlSession::GetPortableState() const {
-  return {change_counters_.GetCounts(handle_), foreign_keys_.GetStreamSetting(),
-          HasEmptyTransaction()};
+  return {GetChangeCounts(handle_), foreign_keys_.GetStreamSetting(), HasEmptyTransaction()};
 }
 
 Status SqlSession::SetPortableState(const PortableStreamState& state) {
-  change_counters_.SetCounts(handle_, state.counts);
+  SetChangeCounts(handle_, state.counts);
   foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
   was_last_statement_begin_ = state.has_empty_transaction;
   if (!state.has_empty_transaction) return {};
   const ScopedSqliteAccount account_scope(account_);
-  const int result_code = sqlite3_exec(handle_, "BEGIN", nullptr, nullptr, nullptr);
-  return result_code == SQLITE_OK ? Status() : MakeSqliteError(result_code).ToStatus();
+  return RunInternalSql("BEGIN");
 }
 
 bool SqlSession::ResetForNextStream() {
   if (!CheckNotAbandoned(handle_).ok()) return false;
-  if (IsInterrupted() || !IsStreamPortable()) return false;
+  if (IsInterrupted() || has_had_io_error_ || !IsStreamPortable()) return false;
+  // Once SQLite has opened the temporary database, PRAGMA database_list shows it.
+  if (sqlite3_db_readonly(handle_, "temp") != -1) return false;
   const ScopedSqliteAccount account_scope(account_);
-  if (!IsAutocommit() &&
-      sqlite3_exec(handle_, "ROLLBACK", nullptr, nullptr, nullptr) != SQLITE_OK) {
-    return false;
-  }
+  if (!IsAutocommit() && !RunInternalSql("ROLLBACK").ok()) return false;
+  if (sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_NONE) return false;
   if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
   sqlite3_db_release_memory(handle_);
   return account_.GetUsedBytes() <= kMaxReusedSessionBytes;

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <optional>
-#include <unordered_map>
 
 #include "server/baton.h"
 #include "server/foreign_key_policy.h"
@@ -10,10 +9,13 @@
 #include "server/pipeline.h"
 #include "server/sandbox.h"
 #include "server/sqlite_account.h"
+#include "server/statement_cache.h"
 #include "sql/analysis.h"
 #include "vfs/connection.h"
 
 namespace coldpage {
+
+class Session;
 
 struct SessionOptions {
   ConnectionOptions connection;
@@ -28,9 +30,10 @@ using RowConsumer = std::function<Status(sqlite3_stmt*)>;
 using ProgressCheck = std::function<Status(bool is_stepping)>;
 
 struct StatementCall {
-  size_t index = 0;             // In RequestOptions::statements.
-  bool precedes_write = false;  // A later statement of the same transaction writes.
-  RowConsumer consume_row;      // Optional.
+  size_t index = 0;                     // In RequestOptions::statements.
+  bool precedes_write = false;          // A later statement of the same transaction writes.
+  bool client_detects_rollback = true;  // See Pipeline.
+  RowConsumer consume_row;              // Optional.
 };
 
 struct StatementSummary {
@@ -81,7 +84,8 @@ class SqlSession {
 
   // Returns whether the stream has no state other than GetPortableState.
   bool IsStreamPortable() const {
-    return (IsAutocommit() || HasEmptyTransaction()) && !sandbox_.HasSessionState();
+    return (IsAutocommit() || HasEmptyTransaction()) && !sandbox_.HasSessionState() &&
+           !has_undetected_rollback_;
   }
   PortableStreamState GetPortableState() const;
   // Each stream starts with this call.
@@ -90,16 +94,6 @@ class SqlSession {
   bool ResetForNextStream();
 
  private:
-  struct PreparedStatement {
-    StatementHandle handle;  // Null if the text holds no statement.
-    StatementActions actions;
-    bool begins_read_only_transaction = false;
-    bool is_cacheable = false;
-    std::string columns_json;
-    int columns_prepare_count = -1;  // SQLITE_STMTSTATUS_REPREPARE when the columns were encoded.
-    uint64_t last_use_number = 0;
-  };
-
   SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
              MemoryBudget& budget);
 
@@ -109,7 +103,7 @@ class SqlSession {
   // Prepares the first statement of `sql`, which must end in a NUL byte, and removes it from `sql`.
   std::optional<ApiError> PrepareFirst(std::string_view& sql, PreparedStatement& prepared);
   std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
-  void CacheStatement(const std::string& sql, PreparedStatement prepared);
+  void ValidateStatementCache();
   std::optional<ApiError> CheckWriteIsAllowed() const;
   // Calls ProtectMigrationIds, and hides its writes from the stream.
   StatementResult PreserveMigrationIds(sqlite3_stmt* statement);
@@ -119,6 +113,10 @@ class SqlSession {
                                            const PreparedStatement& prepared,
                                            std::string_view& remaining_sql);
   StatementResult StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);
+  // Call it after a statement has failed.
+  void CompleteRollback(bool was_in_write_transaction);
+  // Runs SQL that is not the client's.
+  Status RunInternalSql(const char* sql);
   ApiError MakeSqliteError(int result_code);
   // Returns whether SQLite should interrupt the running statement.
   bool HandleProgress();
@@ -128,14 +126,17 @@ class SqlSession {
   const ConnectionOptions connection_options_;
   MemoryAccount account_;
   Sandbox sandbox_;
-  ChangeCounters change_counters_;
   ForeignKeyPolicy foreign_keys_;
   std::unique_ptr<Connection> connection_;
   sqlite3* handle_ = nullptr;
-  std::unordered_map<std::string, PreparedStatement> cached_statements_;
-  uint64_t use_count_ = 0;
+  const Session* vfs_session_ = nullptr;  // Owned by `connection_`.
+  StatementCache statement_cache_;
   bool is_read_only_transaction_ = false;
   bool was_last_statement_begin_ = false;
+  // SQLite has rolled back a transaction that the client still considers open.
+  bool has_undetected_rollback_ = false;
+  // After a failed commit, the VFS changes the schema cookie that this connection sees.
+  bool has_had_io_error_ = false;
 
   // The state of the current request.
   std::optional<ScopedSqliteAccount> account_scope_;

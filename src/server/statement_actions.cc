@@ -10,7 +10,6 @@ namespace coldpage {
 void StatementActions::RecordAction(int action, const char* first, const char* second) {
   switch (action) {
     case SQLITE_PRAGMA:
-      is_pragma = true;
       if (second != nullptr && sqlite3_stricmp(first, "foreign_keys") == 0) {
         foreign_keys_value = ParsePragmaBoolean(second);
       }
@@ -18,11 +17,6 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
     case SQLITE_TRANSACTION:
       begins_transaction = std::string_view(first) == "BEGIN";
       ends_transaction = !begins_transaction;
-      break;
-    case SQLITE_INSERT:
-    case SQLITE_UPDATE:
-    case SQLITE_DELETE:
-      changes_rows |= !std::string_view(first).starts_with("sqlite_");
       break;
     case SQLITE_DROP_TABLE:
     case SQLITE_DROP_TEMP_TABLE:

@@ -9,13 +9,9 @@ namespace coldpage {
 struct StatementActions {
   // Takes the arguments of one call of the authorizer.
   void RecordAction(int action, const char* first, const char* second);
-  // Returns whether the statement is an INSERT, UPDATE or DELETE, which sets changes().
-  bool SetsChangeCount() const { return changes_rows && !drops_table; }
 
-  bool is_pragma = false;
   bool begins_transaction = false;
   bool ends_transaction = false;  // COMMIT, END, or ROLLBACK without TO.
-  bool changes_rows = false;      // Of a table that is not one of SQLite's own.
   bool drops_table = false;       // Also a view or a virtual table.
   bool alters_table = false;
   std::optional<bool> foreign_keys_value;  // The argument of PRAGMA foreign_keys.

@@ -1,5 +1,7 @@
 #include "server/statement_codec.h"
 
+#include <simdjson.h>
+
 #include <array>
 
 #include "server/json_writer.h"
@@ -28,18 +30,24 @@ Status AssignNamedArguments(sqlite3_stmt* statement, const BoundStatement& sourc
   return {};
 }
 
-bool AppendBytesValue(std::string& output, sqlite3_stmt* statement, int column, bool is_text,
-                      const SizeReserver& reserve_size) {
+Status AppendBytesValue(std::string& output, sqlite3_stmt* statement, int column, bool is_text,
+                        const SizeReserver& reserve_size) {
   const void* data =
       is_text ? sqlite3_column_text(statement, column) : sqlite3_column_blob(statement, column);
-  if (data == nullptr && sqlite3_errcode(sqlite3_db_handle(statement)) == SQLITE_NOMEM)
-    return false;
+  if (data == nullptr && sqlite3_errcode(sqlite3_db_handle(statement)) == SQLITE_NOMEM) {
+    return MakeError(StatusCode::kLimitExceeded, "result column {} exceeds the memory limit",
+                     column + 1);
+  }
   const std::string_view bytes(static_cast<const char*>(data),
                                sqlite3_column_bytes(statement, column));
-  if (bytes.size() > kMaxUnreservedValueBytes &&
-      !reserve_size(output.size() +
-                    (is_text ? GetMaxJsonStringSize(bytes) : bytes.size() / 3 * 4))) {
-    return false;
+  if (is_text && !simdjson::validate_utf8(bytes.data(), bytes.size())) {
+    return MakeError(StatusCode::kUnsupported,
+                     "result column {} has text that is not valid UTF-8; select CAST(... AS BLOB)",
+                     column + 1);
+  }
+  if (bytes.size() > kMaxUnreservedValueBytes) {
+    RETURN_IF_ERROR(
+        reserve_size(output.size() + (is_text ? GetJsonStringSize(bytes) : bytes.size() / 3 * 4)));
   }
   if (is_text) {
     output += R"({"type":"text","value":)";
@@ -50,7 +58,7 @@ bool AppendBytesValue(std::string& output, sqlite3_stmt* statement, int column, 
     AppendBase64(output, bytes);
     output += R"("})";
   }
-  return true;
+  return {};
 }
 
 }  // namespace
@@ -106,7 +114,7 @@ void AppendDescription(std::string& output, sqlite3_stmt* statement) {
                   sqlite3_stmt_readonly(statement) != 0);
 }
 
-bool AppendRow(std::string& output, sqlite3_stmt* statement, const SizeReserver& reserve_size) {
+Status AppendRow(std::string& output, sqlite3_stmt* statement, const SizeReserver& reserve_size) {
   output += '[';
   const int column_count = sqlite3_column_count(statement);
   for (int column = 0; column < column_count; ++column) {
@@ -122,12 +130,13 @@ bool AppendRow(std::string& output, sqlite3_stmt* statement, const SizeReserver&
       output += '}';
     } else if (type == SQLITE_NULL) {
       output += R"({"type":"null"})";
-    } else if (!AppendBytesValue(output, statement, column, type == SQLITE_TEXT, reserve_size)) {
-      return false;
+    } else {
+      RETURN_IF_ERROR(
+          AppendBytesValue(output, statement, column, type == SQLITE_TEXT, reserve_size));
     }
   }
   output += ']';
-  return true;
+  return {};
 }
 
 std::string_view GetSqliteCodeName(int result_code) {

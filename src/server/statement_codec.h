@@ -14,11 +14,11 @@ Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source);
 void AppendColumns(std::string& output, sqlite3_stmt* statement);
 // Appends Hrana's DescribeResult.
 void AppendDescription(std::string& output, sqlite3_stmt* statement);
-// Returns whether the output may grow to the given size.
-using SizeReserver = std::function<bool(size_t)>;
+// Returns an error unless the output may grow to the given size.
+using SizeReserver = std::function<Status(size_t)>;
 // Appends the current row as a JSON array of values, and calls `reserve_size` before each long one.
-// Returns false, with part of the row appended, if that refuses or SQLite is out of memory.
-bool AppendRow(std::string& output, sqlite3_stmt* statement, const SizeReserver& reserve_size);
+// After an error, part of the row is appended. A text that is not valid UTF-8 gives kUnsupported.
+Status AppendRow(std::string& output, sqlite3_stmt* statement, const SizeReserver& reserve_size);
 
 // Returns the name of the primary result code, such as "SQLITE_CONSTRAINT".
 std::string_view GetSqliteCodeName(int result_code);

@@ -18,7 +18,9 @@ def test_value_survives_a_round_trip(client: HranaClient, value: SqlValue) -> No
 
 
 def test_values_without_a_json_form(client: HranaClient) -> None:
-    assert client.execute("SELECT 1e999, CAST(x'61ff' AS TEXT)") == [(math.inf, "a\ufffd")]
+    assert client.execute("SELECT 1e999") == [(math.inf,)]
+    with expect_error("UNSUPPORTED"):
+        client.execute("SELECT CAST(x'61ff' AS TEXT)")
 
 
 def test_result_describes_columns_and_changes(client: HranaClient) -> None:

@@ -116,7 +116,8 @@ def test_read_only_token_cannot_commit_another_tokens_transaction(nodes: list[No
 
 def test_invalid_utf8_never_reaches_a_reply_or_log(nodes: list[Node]) -> None:
     client = nodes[0].connect("alpha")
-    assert client.execute("SELECT CAST(x'ff22' AS TEXT)") == [('\ufffd"',)]
+    with expect_error("UNSUPPORTED"):
+        client.execute("SELECT CAST(x'ff22' AS TEXT)")
     with expect_error("SQLITE_ERROR"):
         client.execute("SELECT json_extract('{}', CAST(x'ff0a' AS TEXT))")
     for path, body in (("/admin/databases/alpha/restore?version=%ff%0a%22", b""),

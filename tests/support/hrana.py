@@ -109,6 +109,7 @@ class HranaClient:
         self.database_name = database_name
         self.token = token
         self.ca_file = ca_file
+        self.protocol_version = 3
         self.baton: str | None = None
         self.last_headers = http.client.HTTPMessage()
 
@@ -117,8 +118,9 @@ class HranaClient:
         closing_requests = [] if keeps_open else [{"type": "close"}]
         body = {"baton": self.baton, "requests": [*requests, *closing_requests]}
         self.baton = None
-        response = send_request("POST", f"{self.node_url}/db/{self.database_name}/v3/pipeline",
-                                json.dumps(body).encode(), self.token, ca_file=self.ca_file)
+        url = f"{self.node_url}/db/{self.database_name}/v{self.protocol_version}/pipeline"
+        response = send_request("POST", url, json.dumps(body).encode(), self.token,
+                                ca_file=self.ca_file)
         self.last_headers = response.headers
         reply = response.parse_json()
         if response.status != 200:
