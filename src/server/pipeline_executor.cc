@@ -11,13 +11,14 @@ namespace {
 // A result is in memory twice: in its outcome, and in the response.
 constexpr uint64_t kResultCopyCount = 2;
 
-// Returns, for each statement, whether a later one writes before the transaction ends.
+// Returns, for each statement and for the end of the pipeline, whether that statement or a later
+// one writes before the transaction ends.
 std::vector<bool> FindStatementsThatPrecedeWrites(const Pipeline& pipeline) {
-  std::vector<bool> precedes_write(pipeline.statements.size());
-  for (size_t index = precedes_write.size(); index-- > 1;) {
+  std::vector<bool> precedes_write(pipeline.statements.size() + 1);
+  for (size_t index = pipeline.statements.size(); index-- > 0;) {
     const SqlAnalysis& analysis = pipeline.settings[index].analysis;
-    precedes_write[index - 1] = analysis.writes_before_transaction_end ||
-                                (!analysis.ends_transaction && precedes_write[index]);
+    precedes_write[index] = analysis.writes_before_transaction_end ||
+                            (!analysis.ends_transaction && precedes_write[index + 1]);
   }
   return precedes_write;
 }
@@ -153,7 +154,7 @@ class PipelineRun {
       if (was_autocommit && !session_.IsAutocommit()) {
         const SqlAnalysis rest = AnalyzeSql(sql, /*stops_at_transaction_end=*/true);
         call.precedes_write = rest.writes_before_transaction_end ||
-                              (!rest.ends_transaction && precedes_write_[call.index]);
+                              (!rest.ends_transaction && precedes_write_[call.index + 1]);
       }
     }
     if (outcome.commit == CommitOutcome::kSaved) AddSavedPosition(*outcome.error);

@@ -176,7 +176,6 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
 
 std::optional<ApiError> SqlSession::PrepareSingle(size_t statement_index,
                                                   PreparedStatement& prepared) {
-  connection_->SetCurrentStatement(statement_index, false);
   std::string_view sql = request_->statements[statement_index].sql;
   if (auto error = PrepareFirst(sql, prepared)) return error;
   if (!prepared.handle) return ApiError{"SQL_NO_STATEMENT", "the SQL text holds no statement"};
@@ -198,6 +197,7 @@ StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary&
   const bool is_cached = cached != nullptr;
   PreparedStatement uncached;
   if (!is_cached) {
+    SelectStatement(call, /*is_write=*/false);
     if (auto error = PrepareSingle(call.index, uncached)) return {std::move(error)};
   } else if (HandleProgress()) {
     return {ToApiError(interruption_)};
@@ -215,7 +215,7 @@ StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary&
 
 std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call,
                                                        std::string_view& sql) {
-  connection_->SetCurrentStatement(call.index, false);
+  SelectStatement(call, /*is_write=*/false);
   while (!sql.empty()) {
     PreparedStatement prepared;
     if (auto error = PrepareFirst(sql, prepared)) return StatementResult{std::move(error)};
@@ -263,6 +263,13 @@ StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
           is_unknown ? CommitOutcome::kUnknown : CommitOutcome::kNotSaved};
 }
 
+// Also called before a statement is prepared: a virtual table reads the database when it connects,
+// which starts a deferred transaction.
+void SqlSession::SelectStatement(const StatementCall& call, bool is_write) {
+  connection_->SetCurrentStatement(
+      call.index, is_write || (call.precedes_write && !IsAutocommit() && !CheckWriteIsAllowed()));
+}
+
 StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStatement& prepared,
                                          StatementSummary* summary,
                                          std::string_view& remaining_sql) {
@@ -273,13 +280,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   if (!is_explain && (prepared.actions.begins_transaction || prepared.actions.ends_transaction)) {
     has_undetected_rollback_ = false;
   }
-  bool takes_writer_lock = is_write || (call.precedes_write && !IsAutocommit());
-  if (takes_writer_lock) {
-    std::optional<ApiError> refusal = CheckWriteIsAllowed();
-    if (refusal && is_write) return {std::move(refusal)};
-    takes_writer_lock = !refusal;
+  if (is_write) {
+    if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
   }
-  connection_->SetCurrentStatement(call.index, takes_writer_lock);
+  SelectStatement(call, is_write);
   connection_->SetReadOnly(is_read_only_transaction_);
   if (is_write) {
     if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;

@@ -31,7 +31,7 @@ using ProgressCheck = std::function<Status(bool is_stepping)>;
 
 struct StatementCall {
   size_t index = 0;                     // In RequestOptions::statements.
-  bool precedes_write = false;          // A later statement of the same transaction writes.
+  bool precedes_write = false;          // This or a later statement of the transaction writes.
   bool client_detects_rollback = true;  // See Pipeline.
   RowConsumer consume_row;              // Optional.
 };
@@ -105,6 +105,7 @@ class SqlSession {
   std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
   void ValidateStatementCache();
   std::optional<ApiError> CheckWriteIsAllowed() const;
+  void SelectStatement(const StatementCall& call, bool is_write);
   // Calls ProtectMigrationIds, and hides its writes from the stream.
   StatementResult PreserveMigrationIds(sqlite3_stmt* statement);
   StatementResult RunStatement(const StatementCall& call, PreparedStatement& prepared,
