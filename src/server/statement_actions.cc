@@ -25,9 +25,6 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
     case SQLITE_DROP_VTABLE:
       drops_table = true;
       break;
-    case SQLITE_ALTER_TABLE:
-      alters_table = true;
-      break;
     default:
       break;
   }

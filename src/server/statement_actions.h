@@ -11,9 +11,8 @@ struct StatementActions {
   void RecordAction(int action, const char* first, const char* second);
 
   bool begins_transaction = false;
-  bool ends_transaction = false;  // COMMIT, END, or ROLLBACK without TO.
-  bool drops_table = false;       // Also a view or a virtual table.
-  bool alters_table = false;
+  bool ends_transaction = false;           // COMMIT, END, or ROLLBACK without TO.
+  bool drops_table = false;                // Also a view or a virtual table.
   std::optional<bool> foreign_keys_value;  // The argument of PRAGMA foreign_keys.
 };
 
