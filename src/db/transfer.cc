@@ -9,6 +9,7 @@
 
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
+#include "db/import_source.h"
 #include "db/lifecycle.h"
 #include "db/references.h"
 #include "db/replay_memory.h"
@@ -32,17 +33,26 @@ Status PrepareDestination(DatabaseHandle& database) {
   return database.GetReader().GetTracker().Refresh().status();
 }
 
+// A failed copy or download leaves an empty file, which SQLite reads as an empty database.
+Status CheckHasNoPages(const Manifest& manifest) {
+  if (manifest.content().page_count() == 0) return {};
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the file is empty, and database {:?} is not; to empty the database, delete and create it",
+      manifest.database_name());
+}
+
 // Publishes the Content that `upload_content` stores. Requires PrepareDestination.
 Status ReplaceDatabase(
-    DatabaseHandle& database, bool should_overwrite,
+    DatabaseHandle& database, const ManifestCheck& check_manifest,
+    const std::optional<ImportSource>& import_source,
     const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
   EngineContext& engine = database.GetEngine();
   WriteAccess access;
   std::string marker_key;
   bool follows_unfinished_attempt = false;
   RETURN_IF_ERROR(RunValidatedExclusiveWrite(
-      database, true, should_overwrite ? ManifestCheck() : CheckIsNotLive,
-      [&](WriteAccess& granted) -> Status {
+      database, true, check_manifest, [&](WriteAccess& granted) -> Status {
         follows_unfinished_attempt |=
             granted.queue->GetBase()->manifest.state() == Manifest::CREATING;
         RETURN_IF_ERROR(RunInParallel(engine.runtime, 2, 2, [&](size_t index) -> Status {
@@ -56,7 +66,8 @@ Status ReplaceDatabase(
       }));
   const std::shared_ptr<UploadBatch> uploads = access.queue->StartUploads(GetTransferContext());
   ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
-  RETURN_IF_ERROR(PublishReplacement(database, *access.queue, std::move(content), uploads));
+  RETURN_IF_ERROR(
+      PublishReplacement(database, *access.queue, std::move(content), uploads, import_source));
   if (follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
   StartMarkerDeletion(engine, std::move(marker_key));
   return {};
@@ -133,9 +144,22 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
 Status ImportDatabase(Engine& engine, const std::string& file_path,
                       const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  ASSIGN_OR_RETURN(const std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
   RETURN_IF_ERROR(PrepareDestination(*database));
+  ManifestCheck check_manifest;
+  if (!options.should_overwrite) {
+    check_manifest = CheckIsNotLive;
+    // Opening the file can copy all of it.
+    RETURN_IF_ERROR(check_manifest(database->GetReader().GetTracker().GetLatest()->manifest));
+  }
+  ASSIGN_OR_RETURN(const std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
+  if (options.should_overwrite && pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
   EngineContext& context = database->GetEngine();
+  ASSIGN_OR_RETURN(
+      const uint64_t page_checksum,
+      ComputePageChecksum(context.runtime, *pages, context.options.transfer_concurrency));
+  ImportSource import_source;
+  import_source.set_page_checksum(page_checksum);
+  import_source.set_metadata_hash(options.file_metadata_hash);
   ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
                    context.bulk_memory.ReserveWithLowPriority(
                        uint64_t{pages->GetPageCount()} * pages->GetPageSize(),
@@ -143,7 +167,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
   SnapshotLoader& loader = database->GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
   RETURN_IF_ERROR(ReplaceDatabase(
-      *database, options.should_overwrite,
+      *database, check_manifest, import_source,
       [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
         ASSIGN_OR_RETURN(Content content,
                          PackDatabase(*pages, {context.runtime, uploads, loader, memory.concurrency,
@@ -158,6 +182,8 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
                       : loader.UpdateSectionBundle(*snapshot, !context.IsNode());
   }));
   if (options.report_warning) {
+    if (pages->GetPageCount() == 0)
+      options.report_warning("the file is empty, so the database is too");
     std::ranges::for_each(ListSchemaProblems(*pages), options.report_warning);
   }
   RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
@@ -179,14 +205,14 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
     ASSIGN_OR_RETURN(snapshot, ReadSource(*source, options.version_selector, replay_memory));
     return {};
   }));
-  RETURN_IF_ERROR(ReplaceDatabase(*database, options.should_overwrite,
-                                  [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
-                                    Content content = RenameObjects(snapshot->GetContent(), queue);
-                                    RETURN_IF_ERROR(CopyContent(*source, *snapshot, *database,
-                                                                content, uploads,
-                                                                options.report_progress));
-                                    return content;
-                                  }));
+  RETURN_IF_ERROR(ReplaceDatabase(
+      *database, options.should_overwrite ? ManifestCheck() : CheckIsNotLive, std::nullopt,
+      [&](CommitQueue& queue, UploadBatch& uploads) -> Result<Content> {
+        Content content = RenameObjects(snapshot->GetContent(), queue);
+        RETURN_IF_ERROR(
+            CopyContent(*source, *snapshot, *database, content, uploads, options.report_progress));
+        return content;
+      }));
   RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
   if (!options.version_selector.empty()) CompactReplayedLog(*database);
   return {};
