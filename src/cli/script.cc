@@ -1,6 +1,7 @@
 #include "cli/script.h"
 
 #include "server/foreign_key_policy.h"
+#include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "vfs/migration_log.h"
 
@@ -27,14 +28,22 @@ class ScriptRunner {
   Status RunSql(const std::string& sql, const RowVisitor& visit_row) {
     const StatementCallbacks callbacks = MakeCallbacks(visit_row);
     bool has_statement = false;
+    bool is_in_write_transaction = false;
     for (std::string_view remaining_sql = sql; !remaining_sql.empty();) {
-      connection_.SetCurrentStatement(0, options_.takes_writer_lock);
+      const bool is_autocommit = sqlite3_get_autocommit(handle_) != 0;
+      is_in_write_transaction &= !is_autocommit;
+      // A transaction that reads first, as a virtual table does, could not wait for another writer.
+      connection_.SetCurrentStatement(0, options_.takes_writer_lock || is_in_write_transaction);
       actions_ = {};
       const PrepareResult result = PrepareFirstStatement(handle_, remaining_sql);
       if (result.result_code != SQLITE_OK) return GetConnectionError(connection_);
       if (!result.statement) continue;
       has_statement = true;
       RETURN_IF_ERROR(RunStatement(result.statement.get(), actions_, remaining_sql, callbacks));
+      if (is_autocommit && sqlite3_get_autocommit(handle_) == 0) {
+        is_in_write_transaction = AnalyzeSql(remaining_sql, /*stops_at_transaction_end=*/true)
+                                      .writes_before_transaction_end;
+      }
     }
     if (options_.is_transaction_implicit && !foreign_keys_.CheckCommit(callbacks)) return error_;
     if (has_statement) return {};

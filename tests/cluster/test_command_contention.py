@@ -23,15 +23,20 @@ def insert_until(stop_event: threading.Event, client: HranaClient) -> int:
     return row_count
 
 
-@pytest.mark.parametrize("target", ["tenant", "--all"])
-def test_long_transaction_is_saved(cluster: Cluster, build_directory: Path, target: str) -> None:
+@pytest.mark.parametrize("target, template", [
+    ("tenant", "INSERT INTO totals {query}"), ("--all", "INSERT INTO totals {query}"),
+    ("tenant", "BEGIN; SELECT * FROM totals; {query} HAVING count(*) = 0;"
+               "INSERT INTO totals VALUES (12000000); COMMIT")])
+def test_long_transaction_is_saved(cluster: Cluster, build_directory: Path, target: str,
+                                   template: str) -> None:
     node = cluster.start_node()
     node.create_database("tenant")
     client = node.connect("tenant")
     client.execute_script("CREATE TABLE events(value); CREATE TABLE totals(value)")
     # The transaction outlasts the 1.5 s that the node yields.
-    sql = ("INSERT INTO totals WITH RECURSIVE numbers(value) AS (SELECT 1 UNION ALL "
-           "SELECT value + 1 FROM numbers LIMIT 12000000) SELECT count(*) FROM numbers")
+    sql = template.format(query=(
+        "WITH RECURSIVE numbers(value) AS (SELECT 1 UNION ALL "
+        "SELECT value + 1 FROM numbers LIMIT 12000000) SELECT count(*) FROM numbers"))
 
     stop_event = threading.Event()
     with ThreadPoolExecutor(1) as executor:
