@@ -226,8 +226,6 @@ bool PlannerConnection::OpenConnection() {
   sqlite3* handle = connection_.get();
   sqlite3_limit(handle, SQLITE_LIMIT_LENGTH, kMaxValueBytes);
   sqlite3_limit(handle, SQLITE_LIMIT_VDBE_OP, kMaxProgramLength);
-  // The application's setting is not known, and this one reads the larger set of pages.
-  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, 1, nullptr);
   sqlite3_set_authorizer(
       handle,
       [](void* self, int action, const char* name, const char*, const char*, const char*) {
@@ -274,6 +272,12 @@ const SchemaEntry* PlannerConnection::FindSchemaEntry(const std::string& name) c
 StatementHandle PlannerConnection::Prepare(const std::string& sql) {
   remaining_progress_count_ = kMaxProgressCallCount;
   sqlite3* const handle = connection_.get();
+  // The application's setting is not known, and enforcement reads the larger set of pages. But the
+  // DROP TABLE of a rebuild does not cascade, and a plan for that would fetch whole child tables.
+  SqlTokenizer tokenizer(sql);
+  tokenizer.SkipToken("EXPLAIN");
+  const bool is_drop = tokenizer.SkipToken("DROP");
+  sqlite3_db_config(handle, SQLITE_DBCONFIG_ENABLE_FKEY, is_drop ? 0 : 1, nullptr);
   StatementHandle statement = PrepareWithPlaceholderFunctions(handle, sql);
   if (statement || !std::string_view(sqlite3_errmsg(handle)).starts_with("foreign key mismatch")) {
     return statement;

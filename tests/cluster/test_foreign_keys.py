@@ -315,3 +315,20 @@ def test_cold_write_prefetches_parent_rows(cluster: Cluster,
     client.execute(f"INSERT INTO child VALUES ({', '.join(['1000'] * len(table_names))})")
     round_count = int(re.findall(r"rounds;desc=(\d+)", client.last_headers["Server-Timing"])[0])
     assert 2 <= round_count < len(table_names)
+
+
+def test_cold_rebuild_fetches_only_child_keys(cluster: Cluster) -> None:
+    database = sqlite3.connect(":memory:")
+    database.executescript(f"{SCHEMA.format(action='CASCADE')}; ALTER TABLE child ADD body;"
+                           "CREATE INDEX child_parent ON child(parent_id)")
+    database.executemany("INSERT INTO child VALUES (1, randomblob(900))", [()] * 10_000)
+    database.commit()
+    file_bytes = database.serialize()
+    importing_node = cluster.start_node()
+    importing_node.call_admin("PUT", "tenant/file", file_bytes)
+    importing_node.kill()
+
+    client = cluster.start_node().connect("tenant")
+    send_as_transaction(client, MIGRATIONS["drizzle"])
+    byte_count = int(re.findall(r"bytes;desc=(\d+)", client.last_headers["Server-Timing"])[0])
+    assert byte_count < len(file_bytes) / 10
