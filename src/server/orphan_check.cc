@@ -176,7 +176,8 @@ Result<std::optional<ChildTable>> FindChildTable(sqlite3* connection,
                                                  const QualifiedTableName& parent) {
   const ForeignKeyReader reader(connection, parent.schema_name);
   ASSIGN_OR_RETURN(auto keys, reader.ListKeys());
-  std::ranges::partition(keys, [](const auto& key) { return key.child.has_delete_action; });
+  std::partition(keys.begin(), keys.end(),
+                 [](const auto& key) { return key.child.has_delete_action; });
   for (const ForeignKeyDefinition& key : keys) {
     const bool is_self_reference = ConvertToLowerCase(key.child.name) == key.parent_name;
     if (key.parent_name != parent.table_name || is_self_reference) continue;
