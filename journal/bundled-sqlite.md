@@ -2,7 +2,7 @@
 
 ## Decision
 
-The executables load SQLite 3.53.4 from `lib/coldpage/` through `DT_RPATH`, and check its version at
+The executables load SQLite 3.54.1 from `lib/coldpage/` through `DT_RPATH`, and check its version at
 start. Coldpage restores three things that Debian's build had: `LIMIT` in `UPDATE` and `DELETE`,
 `secure_delete`, and no lookaside buffer. An import warns of what nodes cannot run, and refuses nothing
 for its schema.
@@ -50,6 +50,17 @@ with 3.40.1, with 3.53.4, and with 3.53.4 after its `ANALYZE`. Planning times ar
 | campus | 2.00 in all | 22 in all | 66 in all | 1.5, 1.2, 2.2 | 61 |
 
 STAT4 stays on. It costs up to 1 ms and no round, because the planner binds the same values.
+
+## From 3.53.4 to 3.54.1
+
+3.53.4 returned no rows for two queries of SQLite's own regression tests. conda-forge's 3.54.1 has the
+same functions, modules and pragmas. It no longer sets `SQLITE_DQS=3`, which is the default, so the
+amalgamation's options follow. Its archive's checksum again comes from the recipe, and that path was not
+run.
+
+The change failed 18 of 201 prefetch tests: `Int64` and `Real` now have their value in P1 and P3, so the
+interpreter read such literals as NULL. The diff of `vdbe.c` showed one more change that no test had
+noticed: `NullRow` with a P2 clears the flag.
 
 ## The schema check
 

@@ -19,12 +19,21 @@ inline constexpr size_t kChangeCounterOffset = 24;
 inline constexpr size_t kPageCountOffset = 28;
 inline constexpr size_t kSchemaCookieOffset = 40;
 inline constexpr size_t kVersionValidForOffset = 92;
+inline constexpr size_t kWriterVersionOffset = 96;
 
-// Coldpage's own field in the header's reserved bytes: this tag and a big-endian count of
-// migrations. SQLite ignores those bytes, but its file format requires zeros, so export clears it.
+// Coldpage's own fields are in the header's reserved bytes. SQLite ignores those bytes, but its
+// file format requires zeros, so export clears them.
+inline constexpr size_t kReservedFieldsOffset = 72;
+inline constexpr size_t kReservedFieldsSize = 20;
+// This tag and a big-endian count of migrations.
 inline constexpr size_t kMigrationFieldOffset = 72;
 inline constexpr size_t kMigrationFieldSize = 8;
 inline constexpr std::string_view kMigrationFieldTag = "CPmg";
+// See pack/index_check.h.
+inline constexpr size_t kIndexVersionFieldOffset = 80;
+inline constexpr size_t kIndexVersionFieldSize = 8;
+// 4 bytes. See vfs/fts5_guard.h.
+inline constexpr size_t kFts5HashFieldOffset = 88;
 
 // The first 100 bytes of page 1.
 struct DatabaseHeader {

@@ -15,6 +15,7 @@
 #include "db/replay_memory.h"
 #include "format/keys.h"
 #include "pack/export_file.h"
+#include "pack/index_import.h"
 #include "pack/schema_check.h"
 #include "pack/sqlite_file.h"
 
@@ -151,7 +152,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
     // Opening the file can copy all of it.
     RETURN_IF_ERROR(check_manifest(database->GetReader().GetTracker().GetLatest()->manifest));
   }
-  ASSIGN_OR_RETURN(const std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
+  ASSIGN_OR_RETURN(std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
   if (options.should_overwrite && pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
   EngineContext& context = database->GetEngine();
   ASSIGN_OR_RETURN(
@@ -164,6 +165,8 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
                    context.bulk_memory.ReserveWithLowPriority(
                        uint64_t{pages->GetPageCount()} * pages->GetPageSize(),
                        context.options.transfer_concurrency));
+  std::vector<std::string> index_warnings;
+  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), index_warnings));
   SnapshotLoader& loader = database->GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
   RETURN_IF_ERROR(ReplaceDatabase(
@@ -184,6 +187,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
   if (options.report_warning) {
     if (pages->GetPageCount() == 0)
       options.report_warning("the file is empty, so the database is too");
+    std::ranges::for_each(index_warnings, options.report_warning);
     std::ranges::for_each(ListSchemaProblems(*pages), options.report_warning);
   }
   RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);

@@ -63,10 +63,10 @@ class PageWriter {
 
   Status WritePage(PageNumber page_number, std::string_view page) const {
     std::string first_page;
-    if (page_number == 1 && page.substr(kMigrationFieldOffset).starts_with(kMigrationFieldTag)) {
+    if (page_number == 1 && page.starts_with(kDatabaseMagic)) {
       first_page = page;
       page =
-          first_page.replace(kMigrationFieldOffset, kMigrationFieldSize, kMigrationFieldSize, '\0');
+          first_page.replace(kReservedFieldsOffset, kReservedFieldsSize, kReservedFieldsSize, '\0');
     }
     const uint64_t offset = (page_number - 1) * page_size_;
     if (options_.observe_write) RETURN_IF_ERROR(options_.observe_write(offset, page));

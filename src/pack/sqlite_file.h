@@ -1,9 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
 #include "btree/page_source.h"
+
+struct sqlite3;
 
 namespace coldpage {
 
@@ -18,5 +21,10 @@ namespace coldpage {
 // Returns kNotFound, or kInvalidArgument with the cause for a file that is not SQLite, encrypted or
 // truncated, or kBusy if a writer holds an exclusive lock for too long. Blocks.
 Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path);
+
+// Copies `pages` to TMPDIR, calls `modify` inside a write transaction on the copy, and returns the
+// committed result. Blocks.
+Result<std::unique_ptr<PageSource>> CreateModifiedCopy(
+    PageSource& pages, const std::function<Status(sqlite3*)>& modify);
 
 }  // namespace coldpage

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "btree/database_header.h"
+#include "util/log.h"
 #include "vfs/last_error.h"
 #include "vfs/sql_functions.h"
 #include "vfs/vfs.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr const char* kVfsName = "coldpage-connection";
 // Between requests, SQLite's page cache holds at most this much. The shared cache has the rest.
 constexpr uint64_t kMaxIdlePageCacheBytes = 96 * kKiB;
+constexpr Duration kMinWriterIdleTime = std::chrono::minutes(10);
 
 // xOpen receives no context, so these carry it from the calling Connection.
 thread_local std::unique_ptr<DatabaseFile>* file_to_open = nullptr;
@@ -32,8 +34,11 @@ std::shared_ptr<TemporarySpace> GetTemporarySpace() {
 
 class SqliteConnection final : public Connection {
  public:
-  SqliteConnection(SqliteHandle handle, DatabaseFile& file)
-      : handle_(std::move(handle)), file_(file), session_(file.GetSession()) {}
+  SqliteConnection(SqliteHandle handle, DatabaseFile& file, ConnectionOptions options)
+      : options_(std::move(options)),
+        handle_(std::move(handle)),
+        file_(file),
+        session_(file.GetSession()) {}
 
   ~SqliteConnection() override {
     if (file_in_request == &file_) file_in_request = nullptr;
@@ -48,6 +53,7 @@ class SqliteConnection final : public Connection {
     file_in_request = &file_;
     GetLastError() = {};
     RETURN_IF_ERROR(session_.BeginRequest(options));
+    RETURN_IF_ERROR(PrepareIndexes(options));
     const std::optional<DatabaseVersion>& version = session_.GetRequestVersion();
     if (version && version->snapshot && sqlite3_get_autocommit(handle_.get()) != 0) {
       RefreshSchemaIfChanged(*version);
@@ -96,6 +102,58 @@ class SqliteConnection final : public Connection {
     TextEncoding encoding = TextEncoding::kUtf8;
   };
 
+  // A failed check or repair fails only the statements that IndexGuard refuses.
+  Status PrepareIndexes(const RequestOptions& request) {
+    if (!session_.GetRequestVersion() || !options_.version_selector.empty()) return {};
+    RETURN_IF_ERROR(session_.BeginRead());
+    const Result<bool> needs_repair = NeedsIndexRepair(request);
+    session_.EndTransaction();
+    if (!needs_repair.ok() || !*needs_repair) return {};
+    file_.GetIndexGuard().SetRepairError(RepairIndexes(request));
+    return session_.BeginRequest(request);
+  }
+
+  // Returns whether the request can use unverified computed indexes, and a commit should first
+  // rebuild them or record that they are correct. Requires a transaction in `session_`.
+  Result<bool> NeedsIndexRepair(const RequestOptions& request) {
+    const DatabaseVersion& version = session_.GetVersion();
+    IndexGuard& guard = file_.GetIndexGuard();
+    ASSIGN_OR_RETURN(const auto* indexes, guard.FindUnverifiedIndexes(session_));
+    if (indexes == nullptr ||
+        (sqlite3_get_autocommit(handle_.get()) != 0 &&
+         !CanUseIndexes(*CreatePageSource(version.snapshot, {}), request.statements, *indexes))) {
+      return false;
+    }
+    ASSIGN_OR_RETURN(const auto mismatches,
+                     guard.ListMismatches(session_, request.check_index_progress));
+    if (!mismatches.empty()) return true;
+    // Such a commit only saves later checks, so it must not fence an active writer.
+    Engine& engine = session_.GetEngine();
+    return engine.GetStats().has_valid_lease &&
+           (!guard.HasIndexVersion() ||
+            engine.GetRuntime().GetWallTime() - version.time > kMinWriterIdleTime);
+  }
+
+  // Uses a connection of its own, which the request's permissions and counters do not apply to.
+  Status RepairIndexes(const RequestOptions& request) {
+    ASSIGN_OR_RETURN(const auto connection,
+                     Open(session_.GetEngine(), GetDatabase().GetName(), options_));
+    sqlite3* handle = connection->GetHandle();
+    DatabaseFile& file = *FindDatabaseFile(handle, "main");
+    file.GetIndexGuard() = file_.GetIndexGuard();
+    file.SetTakesWriterLock(true);
+    Status status = sqlite3_exec(handle, "BEGIN IMMEDIATE", nullptr, nullptr, nullptr) == SQLITE_OK
+                        ? file.GetIndexGuard().RepairIndexes(file.GetSession(), handle,
+                                                             request.check_index_progress)
+                        : MakeError(StatusCode::kUnavailable, "{} ({})", sqlite3_errmsg(handle),
+                                    GetLastError().ToString());
+    GetLastError() = {};
+    if (!status.ok()) {
+      GetLogger().warn("repair the indexes of {}: {}", GetDatabase().GetName(), status.ToString());
+    }
+    return status;
+  }
+
   // SQLite verifies its schema when a statement runs. It rejects some statements before that, such
   // as an INSERT with a value for a column that another connection added.
   void RefreshSchemaIfChanged(const DatabaseVersion& version) {
@@ -123,6 +181,7 @@ class SqliteConnection final : public Connection {
     sqlite3_exec(handle, "ROLLBACK", nullptr, nullptr, nullptr);
   }
 
+  const ConnectionOptions options_;
   SqliteHandle handle_;
   DatabaseFile& file_;  // Owned by `handle_`.
   Session& session_;
@@ -158,7 +217,7 @@ Result<std::unique_ptr<Connection>> Connection::Open(Engine& engine,
                      sqlite3_errstr(result_code));
   }
   RegisterVersionFunction(handle.get());
-  return std::make_unique<SqliteConnection>(std::move(handle), opened_file);
+  return std::make_unique<SqliteConnection>(std::move(handle), opened_file, options);
 }
 
 }  // namespace coldpage

@@ -44,6 +44,8 @@ struct RequestOptions {
   // Whether the caller runs the request again, on any node, if it is fenced before it has saved
   // anything.
   bool is_restartable = false;
+  // Optional. Called often while BeginRequest checks or rebuilds indexes. An error stops that work.
+  std::function<Status()> check_index_progress;
 };
 
 }  // namespace coldpage

@@ -202,6 +202,7 @@ Status DatabaseFile::BeginWrite() {
 
 int DatabaseFile::Unlock(int level) {
   write_buffer_.reset();
+  if (index_guard_.TakeUncheckedPageFlag()) invalidator_.InvalidateAll();
   if (level == SQLITE_LOCK_NONE) {
     session_.EndTransaction();
   } else {
@@ -284,6 +285,9 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
   if (EmulatesFirstPage()) return ReadEmulatedPage(offset, output);
   const std::span<char> part = ClipToFileSize(offset, output, GetSize());
   Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
+  if (status.ok() && offset >= kDatabaseHeaderSize && !part.empty()) {
+    status = index_guard_.CheckRead(session_, host_.GetHandle(), offset);
+  }
   if (!status.ok()) {
     // Never SQLITE_BUSY: a caller that steps again would receive the earlier rows twice.
     const bool is_corrupt = status.code() == StatusCode::kCorrupt;
@@ -356,10 +360,17 @@ int DatabaseFile::Commit() {
     return SQLITE_OK;
   }
   session_.EndWrite();
-  invalidator_.InvalidateAll();
-  migration_counter_ = {};  // Another schema can reuse the cookie of the one that it cached.
+  DiscardCachedState();
   const int result_code = GetCommitResultCode(status.code());
   return ReportError(result_code, std::move(status));
+}
+
+void DatabaseFile::DiscardCachedState() {
+  invalidator_.InvalidateAll();
+  // Another schema can reuse the cookie of the one that these have cached.
+  migration_counter_ = {};
+  index_guard_ = {};
+  fts5_guard_ = {};
 }
 
 Status DatabaseFile::PublishWriteBuffer() {
@@ -370,6 +381,8 @@ Status DatabaseFile::PublishWriteBuffer() {
   if (host_.HasOtherFile(has_changes)) return MakeMultipleFileError();
   RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
   RETURN_IF_ERROR(migration_counter_.UpdateHeader(session_.GetVersion(), *write_buffer_));
+  RETURN_IF_ERROR(index_guard_.UpdateHeader(session_, host_.GetHandle(), *write_buffer_));
+  RETURN_IF_ERROR(fts5_guard_.CheckCommit(session_.GetVersion(), *write_buffer_));
   return session_.Commit(*write_buffer_);
 }
 
@@ -402,7 +415,7 @@ int DatabaseFile::Control(int opcode, void* argument) {
 
 Status DatabaseFile::EndRequest() {
   Status status = session_.EndRequest();
-  if (!status.ok()) invalidator_.InvalidateAll();
+  if (!status.ok()) DiscardCachedState();
   return status;
 }
 

@@ -3,7 +3,9 @@
 #include <optional>
 
 #include "vfs/cache_invalidator.h"
+#include "vfs/fts5_guard.h"
 #include "vfs/host_connection.h"
+#include "vfs/index_guard.h"
 #include "vfs/migration_counter.h"
 #include "vfs/pragma_filter.h"
 #include "vfs/session.h"
@@ -44,6 +46,7 @@ class DatabaseFile : public File {
   std::unique_ptr<File> CreateJournal();
 
   Session& GetSession() { return session_; }
+  IndexGuard& GetIndexGuard() { return index_guard_; }
   const std::shared_ptr<TemporarySpace>& GetTemporarySpace() const { return temporary_space_; }
   // Whether the next transaction that a statement starts takes the writer lock before it reads.
   void SetTakesWriterLock(bool takes_writer_lock) { takes_writer_lock_ = takes_writer_lock; }
@@ -74,6 +77,8 @@ class DatabaseFile : public File {
   int PrepareWriteBuffer(uint32_t write_length);
   int Commit();
   Status PublishWriteBuffer();
+  // Called when the connection has read or written a state that will never be published.
+  void DiscardCachedState();
   std::optional<BoundStatement> FindBoundStatement() const;
 
   const Duration writer_lock_timeout_;
@@ -82,6 +87,8 @@ class DatabaseFile : public File {
   Session session_;
   CacheInvalidator invalidator_;
   MigrationCounter migration_counter_;
+  IndexGuard index_guard_;
+  Fts5Guard fts5_guard_;
   PragmaFilter pragma_filter_;
   std::optional<WriteBuffer> write_buffer_;
   int lock_level_ = SQLITE_LOCK_NONE;

@@ -1,0 +1,237 @@
+#include "btree/computed_index.h"
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "sql/tokenizer.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxListItemCount = 65'536;  // Twice SQLite's highest column limit.
+
+// Returns the text from the start of `span` to the end of `token`.
+std::string_view ExtendSpan(std::string_view span, const SqlToken& token) {
+  return {span.empty() ? token.text.begin() : span.begin(), token.text.end()};
+}
+
+// Reads up to the end of the next list in parentheses, and returns the text of its items.
+std::vector<std::string_view> ReadListItems(SqlTokenizer& tokenizer) {
+  std::vector<std::string_view> items;
+  size_t depth = 0;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (items.size() > kMaxListItemCount || (depth == 1 && token.Matches(")"))) break;
+    if (token.Matches(depth == 0 ? "(" : ",") && depth <= 1) {
+      items.emplace_back();
+    } else if (depth > 0) {
+      items.back() = ExtendSpan(items.back(), token);
+    }
+    if (token.Matches("(")) ++depth;
+    if (token.Matches(")") && depth > 0) --depth;
+  }
+  return items;
+}
+
+// Reads a column's type, and applies SQLite's rules for its affinity.
+void ReadColumnType(SqlTokenizer& tokenizer, DeclaredColumn& column) {
+  std::string type;
+  while (
+      tokenizer.PeekToken().IsName() &&
+      !tokenizer.PeekToken().MatchesAny({"CONSTRAINT", "PRIMARY", "NOT", "NULL", "UNIQUE", "CHECK",
+                                         "DEFAULT", "COLLATE", "REFERENCES", "GENERATED", "AS"})) {
+    type += ConvertToLowerCase(tokenizer.ReadToken().text) + ' ';
+  }
+  const auto contains = [&](const char* part) { return type.find(part) != std::string::npos; };
+  column.has_text_affinity =
+      !contains("int") && (contains("char") || contains("clob") || contains("text"));
+  column.has_numeric_affinity =
+      !column.has_text_affinity && !type.empty() && !contains("blob") && !contains("any");
+}
+
+bool IsRealLiteral(const SqlToken& token) {
+  constexpr size_t kMaxIntegerDigitCount = 18;
+  return token.kind == SqlTokenKind::kNumber &&
+         (token.text.find_first_of(".eE") != std::string_view::npos ||
+          token.text.size() > kMaxIntegerDigitCount);
+}
+
+// Finds the expressions over one table's columns whose value can depend on the SQLite version.
+class ExpressionClassifier {
+ public:
+  explicit ExpressionClassifier(std::string_view table_sql) {
+    const std::vector<DeclaredColumn> declared_columns = ParseDeclaredColumns(table_sql);
+    // A generated column counts as dependent until it is classified, which avoids recursion.
+    for (const DeclaredColumn& column : declared_columns) {
+      columns_[ConvertToLowerCase(column.name)] = {
+          column.has_text_affinity, column.has_numeric_affinity, !column.expression.empty()};
+    }
+    for (const DeclaredColumn& column : declared_columns) {
+      if (column.expression.empty()) continue;
+      Uses uses = FindUses(column.expression);
+      uses.converts_to_text |= column.has_text_affinity;
+      uses.converts_to_number |= column.has_numeric_affinity;
+      columns_[ConvertToLowerCase(column.name)].is_dependent = uses.IsDependent();
+      has_dependent_stored_column_ |= uses.IsDependent() && column.is_stored;
+      has_dependent_unique_column_ |= uses.IsDependent() && column.is_in_unique_constraint;
+    }
+  }
+
+  // Sets the properties of `index`, and returns whether it is a computed index.
+  bool ClassifyIndex(std::string_view index_sql, ComputedIndex& index) const {
+    IndexExpressions expressions = ParseIndexExpressions(index_sql);
+    expressions.keys.push_back(expressions.condition);
+    // The index of a constraint has no SQL.
+    bool reads_dependent_column = index_sql.empty() && has_dependent_unique_column_;
+    bool is_dependent = reads_dependent_column;
+    for (const std::string_view expression : expressions.keys) {
+      const Uses uses = FindUses(expression);
+      is_dependent |= uses.IsDependent();
+      reads_dependent_column |= uses.reads_dependent_column;
+    }
+    index.is_partial = !expressions.condition.empty();
+    index.uses_stored_column = reads_dependent_column && has_dependent_stored_column_;
+    return is_dependent;
+  }
+
+ private:
+  struct Column {
+    bool is_text = false;
+    bool is_number = false;
+    bool is_dependent = false;
+  };
+
+  struct Uses {
+    bool has_unstable_operation = false;
+    bool reads_dependent_column = false;
+    bool converts_to_text = false;
+    bool converts_to_number = false;
+    bool can_read_text = false;
+    bool can_read_real = false;
+
+    bool IsDependent() const {
+      return has_unstable_operation || reads_dependent_column ||
+             (converts_to_text && (can_read_real || converts_to_number)) ||
+             (converts_to_number && can_read_text);
+    }
+  };
+
+  Uses FindUses(std::string_view expression) const {
+    Uses uses;
+    SqlTokenizer tokenizer(expression);
+    for (SqlToken previous, token = tokenizer.ReadToken(); token;
+         previous = std::exchange(token, tokenizer.ReadToken())) {
+      const bool is_call = token.IsName() && tokenizer.PeekToken().Matches("(");
+      if (token.MatchesAny({"||", "LIKE", "GLOB"}) ||
+          (is_call && token.MatchesAny({"lower", "upper", "length", "substr", "substring", "trim",
+                                        "ltrim", "rtrim", "replace", "instr", "hex"}))) {
+        uses.converts_to_text = true;
+      } else if (token.MatchesAny({"+", "-", "*", "/", "%"}) || (is_call && token.Matches("abs"))) {
+        const bool is_sign =
+            previous.MatchesAny({"(", ","}) && tokenizer.PeekToken().kind == SqlTokenKind::kNumber;
+        uses.converts_to_number |= !is_sign;
+      } else if (is_call) {
+        uses.has_unstable_operation |=
+            !token.MatchesAny({"AND", "OR", "NOT", "IS", "IN", "BETWEEN", "CASE", "WHEN", "THEN",
+                               "ELSE", "coalesce", "ifnull", "nullif", "iif", "typeof"});
+      } else if (token.MatchesAny({"->", "->>"}) || IsRealLiteral(token)) {
+        uses.has_unstable_operation = true;
+      } else if (token.IsName()) {
+        const auto column = columns_.find(ConvertToLowerCase(token.GetUnquotedText()));
+        if (column == columns_.end()) continue;
+        uses.reads_dependent_column |= column->second.is_dependent;
+        uses.can_read_text |= !column->second.is_number;
+        uses.can_read_real |= !column->second.is_text;
+      }
+    }
+    return uses;
+  }
+
+  std::map<std::string, Column> columns_;  // By name in lower case.
+  bool has_dependent_stored_column_ = false;
+  bool has_dependent_unique_column_ = false;
+};
+
+}  // namespace
+
+IndexExpressions ParseIndexExpressions(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  IndexExpressions expressions{.keys = ReadListItems(tokenizer)};
+  for (std::string_view& key : expressions.keys) {
+    SqlTokenizer key_tokenizer(std::exchange(key, {}));
+    while (const SqlToken token = key_tokenizer.ReadToken()) {
+      if (!key.empty() && token.MatchesAny({"ASC", "DESC"}) && !key_tokenizer.PeekToken()) break;
+      key = ExtendSpan(key, token);
+    }
+  }
+  if (!tokenizer.SkipToken("WHERE")) return expressions;
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    expressions.condition = ExtendSpan(expressions.condition, token);
+  }
+  return expressions;
+}
+
+std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
+  std::vector<DeclaredColumn> columns;
+  std::set<std::string> unique_names;
+  SqlTokenizer table_tokenizer(sql);
+  for (const std::string_view item : ReadListItems(table_tokenizer)) {
+    SqlTokenizer tokenizer(item);
+    if (tokenizer.PeekToken().MatchesAny({"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"})) {
+      while (const SqlToken token = tokenizer.ReadToken()) {
+        if (!token.Matches("UNIQUE")) continue;
+        for (const std::string_view key : ReadListItems(tokenizer)) {
+          unique_names.insert(ConvertToLowerCase(SqlTokenizer(key).ReadToken().GetUnquotedText()));
+        }
+      }
+      continue;
+    }
+    DeclaredColumn& column = columns.emplace_back();
+    column.name = tokenizer.ReadToken().GetUnquotedText();
+    ReadColumnType(tokenizer, column);
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      column.is_in_unique_constraint |= token.Matches("UNIQUE");
+      if (!token.Matches("AS") || !tokenizer.PeekToken().Matches("(")) continue;
+      column.expression = ReadListItems(tokenizer).front();
+      column.is_stored = tokenizer.SkipToken("STORED");
+    }
+  }
+  for (DeclaredColumn& column : columns) {
+    column.is_in_unique_constraint |= unique_names.contains(ConvertToLowerCase(column.name));
+  }
+  return columns;
+}
+
+std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema) {
+  std::map<std::string, std::vector<size_t>> entries_by_table;
+  for (size_t index = 0; index < schema.size(); ++index) {
+    if (schema[index].type != "index") continue;
+    entries_by_table[ConvertToLowerCase(schema[index].table_name)].push_back(index);
+  }
+  std::vector<ComputedIndex> indexes;
+  for (size_t table_index = 0; table_index < schema.size(); ++table_index) {
+    if (schema[table_index].type != "table") continue;
+    const auto entries = entries_by_table.extract(ConvertToLowerCase(schema[table_index].name));
+    if (entries.empty()) continue;
+    const ExpressionClassifier classifier(schema[table_index].sql);
+    for (const size_t entry_index : entries.mapped()) {
+      const SchemaEntry& entry = schema[entry_index];
+      ComputedIndex index{entry.name, entry.root_page, entry_index, table_index};
+      if (classifier.ClassifyIndex(entry.sql, index)) indexes.push_back(std::move(index));
+    }
+  }
+  return indexes;
+}
+
+Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages) {
+  if (pages.GetPageCount() == 0) return std::vector<ComputedIndex>();
+  ASSIGN_OR_RETURN(const Bytes first_page, pages.ReadPage(1));
+  const Result<DatabaseHeader> header = ParseDatabaseHeader(first_page.view());
+  if (!header.ok() || header->page_size != pages.GetPageSize()) return std::vector<ComputedIndex>();
+  const Result<std::vector<SchemaEntry>> schema = ReadSchema(pages, *header);
+  if (schema.status().code() == StatusCode::kCorrupt) return std::vector<ComputedIndex>();
+  RETURN_IF_ERROR(schema);
+  return ListComputedIndexes(*schema);
+}
+
+}  // namespace coldpage

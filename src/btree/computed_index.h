@@ -1,0 +1,49 @@
+#pragma once
+
+// A computed index is one whose entries can depend on the version of SQLite that wrote them: its
+// keys, its WHERE clause or its generated columns convert between text and real numbers, or call a
+// function that is not known to be stable. See journal/sqlite-versions.md.
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "btree/tree.h"
+
+namespace coldpage {
+
+struct ComputedIndex {
+  std::string name;
+  PageNumber root_page = 0;
+  // The positions of the index and its table in the result of ReadSchema.
+  size_t entry_index = 0;
+  size_t table_entry_index = 0;
+  bool is_partial = false;
+  // Each UPDATE recomputes a STORED column, but updates its index only if its inputs were assigned.
+  bool uses_stored_column = false;
+};
+
+// The analysis is lexical, and can list an index that is stable. It takes linear time.
+std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> schema);
+// The result is empty if the database is empty or ReadSchema finds it malformed.
+Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages);
+
+// The parts of a CREATE INDEX statement. They refer to its text.
+struct IndexExpressions {
+  std::vector<std::string_view> keys;  // Without ASC and DESC.
+  std::string_view condition;          // Empty unless the index is partial.
+};
+IndexExpressions ParseIndexExpressions(std::string_view sql);
+
+// A column of a CREATE TABLE statement. It refers to that text.
+struct DeclaredColumn {
+  std::string name;
+  bool has_text_affinity = false;
+  bool has_numeric_affinity = false;
+  bool is_in_unique_constraint = false;
+  std::string_view expression;  // Empty unless the column is generated.
+  bool is_stored = false;
+};
+std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql);
+
+}  // namespace coldpage

@@ -1,0 +1,60 @@
+#include "btree/computed_index.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace coldpage {
+namespace {
+
+std::vector<ComputedIndex> ClassifyIndexSql(const std::string& more_columns,
+                                            const std::string& index_sql) {
+  const std::vector<SchemaEntry> schema = {
+      {"table", "t", "t", 2,
+       "CREATE TABLE t(id INTEGER PRIMARY KEY, name VARCHAR(9), price DECIMAL(9, 2), untyped" +
+           more_columns + ")"},
+      {"index", "i", "T", 3, index_sql}};
+  return ListComputedIndexes(schema);
+}
+
+TEST(ComputedIndexTest, OmitsStableExpressions) {
+  for (const std::string keys :
+       {"(price DESC, name COLLATE NOCASE, untyped)", "(lower(\"name\"), price)",
+        "(price * id + 1)", "(substr(name, -3) || 'x')",
+        "(price) WHERE name IN ('round(', '1.5') AND (id IS NOT NULL)", "(coalesce(untyped, 0))",
+        "(folded)"}) {
+    EXPECT_THAT(ClassifyIndexSql(", folded TEXT AS (lower(name)), rounded AS (round(price))",
+                                 "CREATE INDEX i ON t" + keys),
+                testing::IsEmpty())
+        << keys;
+  }
+}
+
+TEST(ComputedIndexTest, ListsVersionDependentExpressions) {
+  for (const std::string keys :
+       {"(id, ROUND(price, 2))", "(\"round\"(price))", "(price || '')", "(length(untyped))",
+        "(name + 0)", "(CAST(price AS TEXT))", "(name ->> 'a')", "(date(name))", "(price * 1.1)",
+        "(id) WHERE price > 1e-7", "(id) WHERE price LIKE '%5'", "([Label])", "(forward)"}) {
+    EXPECT_THAT(ClassifyIndexSql(", forward AS (label), label TEXT AS (price)",
+                                 "CREATE INDEX i ON t" + keys),
+                testing::SizeIs(1))
+        << keys;
+  }
+}
+
+TEST(ComputedIndexTest, ListsConstraintIndexOnlyForUniqueGeneratedColumn) {
+  EXPECT_THAT(ClassifyIndexSql(", g AS (round(price)), UNIQUE(name)", ""), testing::IsEmpty());
+  EXPECT_THAT(ClassifyIndexSql(", g AS (round(price)), CONSTRAINT c UNIQUE(name, g)", ""),
+              testing::ElementsAre(testing::Field(&ComputedIndex::uses_stored_column, false)));
+  EXPECT_THAT(ClassifyIndexSql(", g GENERATED ALWAYS AS (round(price)) STORED UNIQUE", ""),
+              testing::ElementsAre(testing::Field(&ComputedIndex::uses_stored_column, true)));
+}
+
+TEST(ComputedIndexTest, ParsesExpressionsWithoutOrderAndComments) {
+  const IndexExpressions expressions = ParseIndexExpressions(
+      "CREATE INDEX \"(\" ON t(max(a, ',') DESC, desc -- x\n) WHERE (b) -- y");
+  EXPECT_THAT(expressions.keys, testing::ElementsAre("max(a, ',')", "desc"));
+  EXPECT_EQ(expressions.condition, "(b)");
+}
+
+}  // namespace
+}  // namespace coldpage

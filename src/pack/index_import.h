@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "btree/page_source.h"
+
+namespace coldpage {
+
+// Returns the pages to store for the file `pages`: its computed indexes agree with this process's
+// SQLite, and page 1 says so. Indexes are rebuilt in a copy of the file in TMPDIR, and each adds a
+// message to `warnings`. Returns kInvalidArgument if one cannot be rebuilt. Blocks.
+Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
+                                                            std::vector<std::string>& warnings);
+
+}  // namespace coldpage

@@ -1,0 +1,246 @@
+#include "vfs/index_guard.h"
+
+#include "btree/page_source_connection.h"
+#include "btree/sqlite_coding.h"
+#include "pack/index_check.h"
+#include "sql/tokenizer.h"
+#include "vfs/last_error.h"
+#include "vfs/running_statement.h"
+#include "vfs/sql_functions.h"
+
+namespace coldpage {
+namespace {
+
+// The version of a session's transaction, with the read-ahead of its prefetcher. Not thread-safe.
+class SessionPageSource final : public PageSource {
+ public:
+  SessionPageSource(Session& session, IndexGuard::ProgressCheck check_progress)
+      : session_(session),
+        check_progress_(std::move(check_progress)),
+        pages_(CreatePageSource(session.GetVersion().snapshot, {})) {}
+
+  uint32_t GetPageSize() const override { return pages_->GetPageSize(); }
+  uint32_t GetPageCount() const override { return pages_->GetPageCount(); }
+  void PrefetchPages(std::span<const PageNumber> numbers) override {
+    pages_->PrefetchPages(numbers);
+  }
+  Result<Bytes> ReadPage(PageNumber page_number) override {
+    if (check_progress_) RETURN_IF_ERROR(check_progress_());
+    std::string page(GetPageSize(), '\0');
+    RETURN_IF_ERROR(session_.Read(uint64_t{page_number - 1} * page.size(), page));
+    return Bytes(std::move(page));
+  }
+
+ private:
+  Session& session_;
+  const IndexGuard::ProgressCheck check_progress_;
+  const std::unique_ptr<PageSource> pages_;
+};
+
+uint32_t GetOwnSqliteVersion() { return sqlite3_libversion_number(); }
+
+// Returns an empty token during a backup.
+SqlToken GetRunningKeyword(sqlite3* connection) {
+  sqlite3_stmt* statement = FindRunningStatement(connection);
+  return statement == nullptr ? SqlToken() : SqlTokenizer(sqlite3_sql(statement)).ReadToken();
+}
+
+bool CanProgramUseIndexes(sqlite3_stmt* explain, const IndexGuard::IndexesByRootPage& indexes) {
+  constexpr int kOpcodeColumn = 1;
+  constexpr int kP2Column = 3;
+  while (sqlite3_step(explain) == SQLITE_ROW) {
+    const auto* name = reinterpret_cast<const char*>(sqlite3_column_text(explain, kOpcodeColumn));
+    if (name == nullptr) return true;
+    const std::string_view opcode = name;
+    const int p2 = sqlite3_column_int(explain, kP2Column);
+    if (opcode == "AutoCommit" || opcode == "Savepoint" || opcode == "SqlExec" ||
+        ((opcode == "OpenRead" || opcode == "ReopenIdx") && indexes.contains(p2))) {
+      return true;
+    }
+  }
+  return sqlite3_reset(explain) != SQLITE_OK;
+}
+
+}  // namespace
+
+bool CanUseIndexes(PageSource& pages, std::span<const BoundStatement> statements,
+                   const IndexGuard::IndexesByRootPage& indexes) {
+  const Result<SqliteHandle> connection = OpenPageSourceConnection(pages);
+  if (statements.empty() || !connection.ok()) return true;
+  RegisterVersionFunction(connection->get());
+  const bool has_partial_index =
+      std::ranges::any_of(indexes, [](const auto& entry) { return entry.second.is_partial; });
+  return std::ranges::any_of(statements, [&](const BoundStatement& statement) {
+    const std::string sql = "EXPLAIN " + statement.sql;
+    sqlite3_stmt* explain = nullptr;
+    const char* tail = nullptr;
+    sqlite3_prepare_v2(connection->get(), sql.c_str(), -1, &explain, &tail);
+    const StatementHandle handle(explain);
+    // Bound values can make a partial index usable.
+    return explain == nullptr || SqlTokenizer(tail).ReadToken() ||
+           sqlite3_stmt_readonly(explain) == 0 ||
+           (has_partial_index && sqlite3_bind_parameter_count(explain) > 0) ||
+           CanProgramUseIndexes(explain, indexes);
+  });
+}
+
+Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
+  if (state_id_ == version.state_id && lineage_id_ == version.lineage_id) return {};
+  state_id_.reset();
+  mismatches_.reset();
+  index_version_ = 0;
+  if (std::exchange(lineage_id_, version.lineage_id) != version.lineage_id) schema_cookie_.reset();
+  if (!version.snapshot || version.snapshot->GetPageCount() == 0) {
+    schema_cookie_.reset();
+    indexes_.clear();
+    return {};
+  }
+  const std::unique_ptr<PageSource> pages = CreatePageSource(version.snapshot, {});
+  ASSIGN_OR_RETURN(const Bytes first_page, pages->ReadPage(1));
+  index_version_ = ParseIndexVersion(first_page.view());
+  const uint32_t schema_cookie = LoadBigEndian32(&first_page.view()[kSchemaCookieOffset]);
+  if (schema_cookie_ != schema_cookie) {
+    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
+    indexes_.clear();
+    for (const ComputedIndex& index : indexes) indexes_[index.root_page] = index;
+    schema_cookie_ = schema_cookie;
+  }
+  state_id_ = version.state_id;
+  return {};
+}
+
+bool IndexGuard::IsVerified() const {
+  return indexes_.empty() || index_version_ == GetOwnSqliteVersion() ||
+         (mismatches_ && mismatches_->empty());
+}
+
+Result<const IndexGuard::IndexesByRootPage*> IndexGuard::FindUnverifiedIndexes(Session& session) {
+  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  return IsVerified() ? nullptr : &std::as_const(indexes_);
+}
+
+Result<std::vector<ComputedIndex>> IndexGuard::ListMismatches(Session& session,
+                                                              const ProgressCheck& check_progress) {
+  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  if (IsVerified()) return std::vector<ComputedIndex>();
+  if (!mismatches_) {
+    std::vector<ComputedIndex> indexes;
+    for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
+    SessionPageSource pages(session, check_progress);
+    ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, indexes));
+  }
+  return *mismatches_;
+}
+
+Status IndexGuard::MakeMismatchError(const ComputedIndex& index) const {
+  const std::string cause =
+      fmt::format("index {:?} has other entries than SQLite {} computes from its table", index.name,
+                  sqlite3_libversion());
+  if (repair_error_.ok()) {
+    return MakeError(
+        StatusCode::kUnsupported,
+        "{}; use the SQLite version that wrote it, or read the table with NOT INDEXED{}", cause,
+        index.uses_stored_column ? "" : ", or run REINDEX outside a transaction");
+  }
+  if (repair_error_.code() == StatusCode::kInvalidArgument) {
+    return MakeError(StatusCode::kUnsupported, "{}, and {}; drop it outside a transaction", cause,
+                     repair_error_.message());
+  }
+  const bool exceeds_limit = repair_error_.code() == StatusCode::kLimitExceeded;
+  return MakeError(exceeds_limit ? StatusCode::kLimitExceeded : StatusCode::kUnavailable,
+                   "{}, and its rebuild failed: {}", cause, repair_error_.message());
+}
+
+Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t offset) {
+  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  if (IsVerified()) return {};
+  const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
+  if (!indexes_.contains(page_number)) return {};
+  has_opened_index_ = true;
+  // These use no entry. Inside a transaction, a rollback would leave the old root page cached.
+  if (sqlite3_get_autocommit(connection) != 0 &&
+      GetRunningKeyword(connection).MatchesAny({"DROP", "REINDEX"})) {
+    has_unchecked_page_ = true;
+    return {};
+  }
+  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> mismatches, ListMismatches(session));
+  const auto index = std::ranges::find(mismatches, page_number, &ComputedIndex::root_page);
+  return index == mismatches.end() ? Status() : MakeMismatchError(*index);
+}
+
+Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, bool has_schema_changed) {
+  if (IsVerified()) return GetOwnSqliteVersion();
+  const auto has_index = [&](bool ComputedIndex::*property) {
+    return std::ranges::any_of(indexes_, [&](const auto& entry) { return entry.second.*property; });
+  };
+  // A write can recompute a STORED column, or omit a row from a partial index, without opening the
+  // index.
+  if (has_index(&ComputedIndex::uses_stored_column) && !has_unchecked_page_) {
+    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> mismatches, ListMismatches(session));
+    if (mismatches.empty()) return GetOwnSqliteVersion();
+    const auto index = std::ranges::find_if(mismatches, &ComputedIndex::uses_stored_column);
+    if (index != mismatches.end() && HasIndexVersion()) return MakeMismatchError(*index);
+  }
+  const bool is_unaffected =
+      !has_schema_changed && !has_opened_index_ && !has_index(&ComputedIndex::is_partial);
+  return is_unaffected ? index_version_ : 0;
+}
+
+Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes) {
+  if (changes.GetPageCount() == 0) return {};
+  RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
+  std::string header(kDatabaseHeaderSize, '\0');
+  RETURN_IF_ERROR(changes.Read(0, header));
+  const bool has_schema_changed = schema_cookie_ != LoadBigEndian32(&header[kSchemaCookieOffset]);
+  bool needs_version = !indexes_.empty();
+  if (has_schema_changed) {
+    // A backup and VACUUM INTO copy the index entries of another file.
+    const SqlToken keyword = GetRunningKeyword(connection);
+    const bool is_copy = !keyword || (keyword.Matches("VACUUM") && session.GetFileSize() == 0);
+    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(changes));
+    needs_version = !is_copy && !indexes.empty();
+  }
+  uint32_t version_number = 0;
+  if (needs_version) {
+    ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, has_schema_changed));
+  }
+  const std::string field = FormatIndexVersionField(header, version_number);
+  if (header.compare(kIndexVersionFieldOffset, field.size(), field) == 0) return {};
+  return changes.Write(kIndexVersionFieldOffset, field);
+}
+
+Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection,
+                                 ProgressCheck check_progress) {
+  constexpr int kProgressInstructionCount = 10'000;
+  constexpr size_t kUserVersionOffset = 60;
+  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> mismatches, ListMismatches(session));
+  if (indexes_.empty() || index_version_ == GetOwnSqliteVersion()) return {};
+  SessionPageSource pages(session, check_progress);
+  const auto should_stop = [](void* check) {
+    return (*static_cast<ProgressCheck*>(check))().ok() ? 0 : 1;
+  };
+  if (check_progress) {
+    sqlite3_progress_handler(connection, kProgressInstructionCount, should_stop, &check_progress);
+  }
+  mismatches_.emplace();
+  const Result<IndexRebuildResult> result = RebuildIndexes(connection, pages, mismatches);
+  if (check_progress) sqlite3_progress_handler(connection, 0, nullptr, nullptr);
+  RETURN_IF_ERROR(result);
+  if (!result->error.ok()) {
+    if (result->rebuilt_count == 0) return result->error;
+    mismatches_ = mismatches;
+    index_version_ = 0;
+  }
+  // The pragma changes nothing, but makes SQLite write page 1.
+  ASSIGN_OR_RETURN(const Bytes first_page, pages.ReadPage(1));
+  const std::string sql =
+      fmt::format("PRAGMA user_version={}; COMMIT",
+                  static_cast<int32_t>(LoadBigEndian32(&first_page.view()[kUserVersionOffset])));
+  if (sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr) == SQLITE_OK) {
+    return result->error;
+  }
+  RETURN_IF_ERROR(GetLastError());
+  return {StatusCode::kIoError, sqlite3_errmsg(connection)};
+}
+
+}  // namespace coldpage

@@ -1,0 +1,239 @@
+"""Programs with different versions of SQLite share a database without missing rows."""
+
+import json
+import random
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+from support.hrana import HranaError, make_execute_request
+from support.programs import Programs, create_sqlite_file
+
+TABLE_SQL = "CREATE TABLE t(id INTEGER PRIMARY KEY, price REAL, note TEXT"
+ROWS_SQL = """;
+    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+    INSERT INTO t(id, price) SELECT i, iif(i % 2, i + 1.675, i + 1.0 / 3) FROM n;
+    CREATE TABLE log(id);
+    CREATE TRIGGER log_update AFTER UPDATE ON t BEGIN INSERT INTO log VALUES (new.id); END;"""
+# Gives the effect of another SQLite version with any host.
+CHANGE_ROUNDING_SQL = """PRAGMA writable_schema = ON;
+    UPDATE sqlite_schema SET sql = replace(sql, 'round(price, 2)', 'round(price, 1)');"""
+EXPRESSION_SCHEMA = f"{TABLE_SQL}); CREATE INDEX i ON t(round(price, 2) DESC, note)"
+
+# Each value is a schema, and a condition that selects row 1 after CHANGE_ROUNDING_SQL.
+CASES = {
+    "expression": (EXPRESSION_SCHEMA, "round(price, 1) = 2.7"),
+    "partial": (f"{TABLE_SQL}); CREATE INDEX i ON t(note) WHERE round(price, 2) = 2.7",
+                "note IS NULL AND round(price, 1) = 2.7"),
+    "virtual": (f"{TABLE_SQL}, g REAL AS (round(price, 2))); CREATE INDEX i ON t(g)", "g = 2.7"),
+    "stored": (f"{TABLE_SQL}, g TEXT AS (round(price, 2)) STORED UNIQUE)", "g = '2.7'"),
+    "without_rowid_utf16": (
+        f"PRAGMA encoding = 'UTF-16be'; {TABLE_SQL}) WITHOUT ROWID;"
+        "CREATE INDEX i ON t('é' || round(price, 2), price)", "'é' || round(price, 1) = 'é2.7'"),
+}
+for_each_case = pytest.mark.parametrize("schema, condition", CASES.values(), ids=CASES)
+DUPLICATE_KEY_SQL = f"""{TABLE_SQL}); CREATE UNIQUE INDEX i ON t(round(price, 2));
+    CREATE INDEX other ON t(-round(price, 2));
+    INSERT INTO t(price) VALUES (1.11), (1.12); {CHANGE_ROUNDING_SQL}"""
+needs_old_host = pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 43),
+                                    reason="the host's SQLite agrees with the bundled one")
+
+
+@pytest.fixture
+def programs(build_directory: Path, cluster: Cluster) -> Programs:
+    return Programs(build_directory, cluster.environment)
+
+
+def store_unchecked_database(programs: Programs, directory: Path, script: str) -> None:
+    """Stores `tenant` with no index version in its header, as earlier releases did."""
+    path = create_sqlite_file(directory / "source.db", script)
+    programs.run_python(f"sqlite3.connect('{path}').backup(connect('tenant'))")
+
+
+def run_in_host(programs: Programs, *statements: str) -> list[str]:
+    """Returns the rows or the error's cause for each statement, on one connection."""
+    return programs.run_python(f"""
+        connection = connect('tenant')
+        for sql in {statements!r}:
+            try:
+                print(connection.execute(sql).fetchall())
+            except sqlite3.Error as error:
+                print(get_last_error() or error)""").stdout.splitlines()
+
+
+@for_each_case
+def test_import_rebuilds_index(programs: Programs, tmp_path: Path, schema: str,
+                               condition: str) -> None:
+    path = create_sqlite_file(tmp_path / "source.db", schema + ROWS_SQL + CHANGE_ROUNDING_SQL)
+    source_bytes = path.read_bytes()
+    assert "rebuilt index" in programs.run_command("import", path, "tenant").stderr
+    assert path.read_bytes() == source_bytes
+    assert programs.run_sql("tenant", f"""SELECT id FROM t WHERE {condition};
+        SELECT count(*) FROM log; UPDATE t SET note = 'x'; PRAGMA integrity_check""") == "1\n0\nok"
+
+
+@for_each_case
+def test_import_keeps_matching_file(programs: Programs, tmp_path: Path, schema: str,
+                                    condition: str) -> None:
+    path = create_sqlite_file(tmp_path / "source.db",
+                              schema + ROWS_SQL + "UPDATE t SET price = id / 4.0")
+    assert programs.run_command("import", path, "tenant").stderr == ""
+    programs.run_command("export", "tenant", tmp_path / "exported.db")
+    assert (tmp_path / "exported.db").read_bytes() == path.read_bytes()
+    assert run_in_host(programs, "PRAGMA integrity_check", "DELETE FROM t WHERE id > 9",
+                       "INSERT INTO t(id, price) VALUES (0, -1)") == ["[('ok',)]", "[]", "[]"]
+    assert programs.run_sql(
+        "tenant", f"SELECT count(*) FROM t WHERE {condition}; PRAGMA integrity_check") == "0\nok"
+
+
+@needs_old_host
+@pytest.mark.parametrize("key", ["round(price, 2)", "price || ','", "printf('%.2f', price)",
+                                 "json_array(price)", "strftime('%F', id, 'unixepoch')"])
+def test_upload_of_older_file(cluster: Cluster, tmp_path: Path, key: str) -> None:
+    path = create_sqlite_file(tmp_path / "source.db",
+                              f"{TABLE_SQL}); CREATE INDEX i ON t({key}) {ROWS_SQL}")
+    node = cluster.start_node()
+    assert "rebuilt index" in json.dumps(node.call_admin("PUT", "tenant/file", path.read_bytes()))
+    assert node.connect("tenant").execute("PRAGMA integrity_check") == [("ok",)]
+
+
+def test_import_refuses_duplicate_keys(programs: Programs, tmp_path: Path) -> None:
+    path = create_sqlite_file(tmp_path / "source.db", DUPLICATE_KEY_SQL)
+    error = programs.run_command("import", path, "tenant", exit_code=1).stderr
+    assert 'cannot rebuild index "i"' in error and "UNIQUE constraint failed" in error
+    assert "tenant" not in programs.run_command("list").stdout
+
+
+@for_each_case
+def test_node_repairs_stored_database_once(cluster: Cluster, programs: Programs, tmp_path: Path,
+                                           schema: str, condition: str) -> None:
+    store_unchecked_database(programs, tmp_path, schema + ROWS_SQL + CHANGE_ROUNDING_SQL)
+    client = cluster.start_node().connect("tenant")
+    version_sql = "SELECT coldpage_version(), count(*) FROM log"
+    first_version = client.execute(version_sql)
+    assert client.execute(f"SELECT id, total_changes() FROM t WHERE {condition}") == [(1, 0)]
+    repaired_version = client.execute(version_sql)
+    assert repaired_version != first_version and repaired_version[0][1] == 0
+    assert client.execute("PRAGMA integrity_check") == [("ok",)]
+    assert client.execute(version_sql) == repaired_version
+
+
+def test_repair_precedes_interactive_transaction(cluster: Cluster, programs: Programs,
+                                                 tmp_path: Path) -> None:
+    store_unchecked_database(programs, tmp_path, EXPRESSION_SCHEMA + ROWS_SQL + CHANGE_ROUNDING_SQL)
+    client = cluster.start_node().connect("tenant")
+    client.send_pipeline([make_execute_request("BEGIN"), make_execute_request("SELECT * FROM log")],
+                         keeps_open=True)
+    assert client.execute("SELECT id FROM t WHERE round(price, 1) = ?", [2.7]) == [(1,)]
+
+
+def test_past_version_is_refused_and_current_one_repaired(programs: Programs,
+                                                          tmp_path: Path) -> None:
+    store_unchecked_database(programs, tmp_path, EXPRESSION_SCHEMA + ROWS_SQL + CHANGE_ROUNDING_SQL)
+    programs.run_command("snapshot", "tenant", "before")
+    sql = "SELECT id FROM t {} WHERE round(price, 1) = 2.7"
+    assert programs.run_sql("tenant", sql.format("")) == "1"
+    arguments = ("sql", "tenant", "--at", "before")
+    assert 'index "i"' in programs.run_command(*arguments, sql.format(""), exit_code=1).stderr
+    assert programs.run_command(*arguments, sql.format("NOT INDEXED")).stdout == "1\n"
+
+
+def test_node_refuses_only_index_with_duplicate_keys(cluster: Cluster, programs: Programs,
+                                                     tmp_path: Path) -> None:
+    store_unchecked_database(programs, tmp_path, DUPLICATE_KEY_SQL)
+    client = cluster.start_node().connect("tenant")
+    for sql in ["SELECT id FROM t WHERE round(price, 1) = 1.1", "INSERT INTO t(price) VALUES (1)"]:
+        with pytest.raises(HranaError, match="UNIQUE constraint failed"):
+            client.execute(sql)
+    assert client.execute("SELECT id FROM t WHERE -round(price, 1) = -1.1") == [(1,), (2,)]
+    client.execute("DROP INDEX i")
+    assert client.execute("PRAGMA integrity_check") == [("ok",)]
+
+
+def test_host_refuses_mismatched_index_until_reindex(programs: Programs, tmp_path: Path) -> None:
+    store_unchecked_database(programs, tmp_path, DUPLICATE_KEY_SQL)
+    lookup_sql = "SELECT id FROM t WHERE round(price, 1) = 1.1"
+    results = run_in_host(programs, lookup_sql, "INSERT INTO t(price) VALUES (5)", "REINDEX i",
+                          lookup_sql, "REINDEX other",
+                          "SELECT id FROM t WHERE -round(price, 1) < 0")
+    assert all('index "i" has other entries' in results[index] for index in (0, 1, 3))
+    assert results[4:] == ["[]", "[(1,), (2,)]"]
+
+
+@needs_old_host
+@pytest.mark.parametrize("case_name, key", [("expression", "round(price, 2)"), ("stored", "g")])
+def test_node_finds_row_of_older_host(cluster: Cluster, programs: Programs, case_name: str,
+                                      key: str) -> None:
+    node = cluster.start_node()
+    node.create_database("tenant")
+    client = node.connect("tenant")
+    client.execute_script(CASES[case_name][0])
+    lookup_sql = f"SELECT id FROM t WHERE {key} = round(2.675, 2)"
+    assert run_in_host(programs, "INSERT INTO t(price) VALUES (2.675)", lookup_sql)[1] == "[(1,)]"
+    assert client.execute(lookup_sql) == [(1,)]
+    for result in run_in_host(programs, lookup_sql, "UPDATE t SET note = 'x'"):
+        assert "has other entries" in result
+    assert client.execute("PRAGMA integrity_check") == [("ok",)]
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_cold_query_does_not_scan(cluster: Cluster, programs: Programs, tmp_path: Path,
+                                  is_imported: bool) -> None:
+    script = (EXPRESSION_SCHEMA.replace(", note)", ")") + ROWS_SQL
+              + "UPDATE t SET price = id, note = hex(randomblob(1000))")
+
+    def get_received_bytes(sql: str) -> float:
+        node = cluster.start_node("--no-learning")
+        assert node.connect("tenant").execute(sql) == [(7,)]
+        received_bytes = node.read_metric("coldpage_store_received_bytes_total")
+        node.terminate()
+        return received_bytes
+
+    lookup_sql = "SELECT id FROM t WHERE round(price, 2) = 7"
+    if is_imported:
+        programs.run_command("import", create_sqlite_file(tmp_path / "source.db", script), "tenant")
+    else:
+        store_unchecked_database(programs, tmp_path, script)
+        assert get_received_bytes("SELECT id FROM t WHERE id = 7") < 500_000
+        assert get_received_bytes(lookup_sql) > 2_000_000
+    assert get_received_bytes(lookup_sql) < 500_000
+
+
+def make_replacements(generator: random.Random) -> list[str]:
+    return [f"REPLACE INTO notes(rowid, body) VALUES ({generator.randrange(100)}, "
+            f"'{generator.choice(['red', 'blue'])} {generator.getrandbits(48)}')"
+            for _ in range(23)]
+
+
+def test_fts5_write_after_node(cluster: Cluster, programs: Programs) -> None:
+    client = cluster.start_node().create_items_database("tenant")
+    client.execute_script("CREATE VIRTUAL TABLE notes USING fts5(body); CREATE TABLE other(a)")
+    generator = random.Random(1)
+    # Writes of a node to other tables do not restrict the host.
+    for _ in range(2):
+        assert set(run_in_host(programs, *make_replacements(generator))) == {"[]"}
+        client.execute("INSERT INTO other VALUES (1)")
+
+    client.execute_script(";".join(make_replacements(generator)))
+    insert_sql = "INSERT INTO notes VALUES ('green')"
+    results = run_in_host(programs, "INSERT INTO other VALUES (2)", "VACUUM", insert_sql,
+                          "SELECT count(*) FROM notes('green')")
+    if sqlite3.sqlite_version_info < (3, 44):
+        assert 'can corrupt FTS5 table "notes"' in results.pop(2)
+        assert results == ["[]", "[]", "[(0,)]"]
+    else:
+        assert results == ["[]", "[]", "[]", "[(1,)]"]
+
+    client.execute("INSERT INTO notes(notes) VALUES ('optimize')")
+    assert set(run_in_host(programs, *make_replacements(generator))) == {"[]"}
+    assert client.execute("PRAGMA integrity_check") == [("ok",)]
+
+
+def test_host_writes_fts5_table_of_its_own_file(programs: Programs, tmp_path: Path) -> None:
+    statements = make_replacements(random.Random(2))
+    path = create_sqlite_file(tmp_path / "source.db", ";".join(
+        ["CREATE VIRTUAL TABLE notes USING fts5(body)", *statements]))
+    programs.run_command("import", path, "tenant")
+    assert set(run_in_host(programs, *statements)) == {"[]"}
