@@ -1,6 +1,7 @@
 #include "db/ownership.h"
 
 #include "db/release_requests.h"
+#include "util/stop_flag.h"
 
 namespace coldpage {
 namespace {
@@ -14,6 +15,12 @@ constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
 constexpr Duration kPinTimeout = std::chrono::seconds(3);
 // An owner that wrote this recently may have written again before it ended.
 constexpr Duration kRecentWriteAge = std::chrono::seconds(10);
+
+// Extends `should_stop`, which can be null, by the StopFlag of the calling thread.
+std::function<bool()> AddStopFlagCheck(const std::function<bool()>& should_stop) {
+  if (StopFlag::FindCurrent() == nullptr) return should_stop;
+  return [&should_stop] { return StopFlag::IsCurrentSet() || (should_stop && should_stop()); };
+}
 
 }  // namespace
 
@@ -70,7 +77,7 @@ Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background,
   if (is_background) {
     lock.head = head_lock_.Acquire(timeout);
   } else {
-    lock.transaction = transaction_lock_.Acquire(timeout, should_stop);
+    lock.transaction = transaction_lock_.Acquire(timeout, AddStopFlagCheck(should_stop));
     if (lock.transaction)
       lock.head = head_lock_.Acquire(engine_.options.limits.commit_timeout, should_stop);
   }
@@ -111,9 +118,9 @@ Result<WriteAccess> Ownership::AcquireUnlessStopped(const AccessRequest& request
     writer_lock.Release();
     if (const TimePoint now = engine_.runtime.GetTime();
         !contender_permit && !request.is_background && now < deadline) {
-      contender_permit = contender_lock_.Acquire(deadline - now, should_stop);
-      if (should_stop && should_stop())
-        return Status(StatusCode::kCancelled, "the wait was stopped");
+      const std::function<bool()> is_stopped = AddStopFlagCheck(should_stop);
+      contender_permit = contender_lock_.Acquire(deadline - now, is_stopped);
+      if (is_stopped && is_stopped()) return Status(StatusCode::kCancelled, "the wait was stopped");
       if (finished_contention_count_ != contention_count) contender_permit.reset();
       continue;
     }
@@ -163,7 +170,8 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
                      cause.message());
   };
   const auto has_wait_ended = [&] {
-    return engine_.runtime.GetTime() >= deadline || (should_stop && should_stop());
+    return engine_.runtime.GetTime() >= deadline || StopFlag::IsCurrentSet() ||
+           (should_stop && should_stop());
   };
   if (has_wait_ended()) return make_busy_error({});
   engine_.probe.Start();

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxTermCount = 256;
 // The porter tokenizer recurses for each argument, outside any call that bounds the stack.
 constexpr size_t kMaxTokenizerArgumentCount = 32;
+// unicode61 takes quadratic time for a list of characters, also outside any call that can stop.
+constexpr size_t kMaxTokenizerArgumentBytes = 4096;
 
 // The binary interface of FTS3 tokenizers, whose header SQLite does not install. The first member
 // of a tokenizer points to its methods and that of a cursor to its tokenizer. The caller sets both.
@@ -59,8 +61,13 @@ fts5_api* FindFts5Api(sqlite3* connection) {
 
 std::vector<const char*> ListTokenizerArguments(const FullTextSchema& schema) {
   std::vector<const char*> arguments;
+  size_t byte_count = 0;
   for (const std::string& argument : std::span(schema.tokenizer).subspan(1)) {
-    if (arguments.size() < kMaxTokenizerArgumentCount) arguments.push_back(argument.c_str());
+    byte_count += argument.size();
+    if (arguments.size() == kMaxTokenizerArgumentCount || byte_count > kMaxTokenizerArgumentBytes) {
+      break;
+    }
+    arguments.push_back(argument.c_str());
   }
   return arguments;
 }

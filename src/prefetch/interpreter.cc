@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "prefetch/bytecode_patterns.h"
+#include "util/stop_flag.h"
 
 namespace coldpage {
 namespace {
@@ -41,6 +42,7 @@ Interpreter::Interpreter(const Program& program, PassContext& pass)
 
 bool Interpreter::Run(uint64_t max_step_count, size_t max_new_page_count) {
   last_run_ = {view_.GetStepCount(), view_.GetAbsentPages().size()};
+  const StopFlag* const stop_flag = StopFlag::FindCurrent();
   while (frame_ != nullptr && view_.GetStepCount() < max_step_count &&
          view_.GetNewPageCount() < max_new_page_count && !view_.IsFull()) {
     const uint64_t first_step = view_.GetStepCount();
@@ -48,6 +50,7 @@ bool Interpreter::Run(uint64_t max_step_count, size_t max_new_page_count) {
     ExecuteStep();
     last_run_.probable_step_count +=
         probability * static_cast<double>(view_.GetStepCount() - first_step);
+    if (stop_flag != nullptr && stop_flag->IsSet()) frame_ = nullptr;
   }
   view_.SetReadProbability(1);
   return frame_ == nullptr;

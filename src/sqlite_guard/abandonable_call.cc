@@ -138,7 +138,7 @@ void TryAbandonCall(const void* hook_return_address) {
 bool StopTarget::IsStopRequested() {
   for (const StopTarget* target = innermost_target; target != nullptr;
        target = target->outer_target_) {
-    if (target->is_stop_requested_ && target->enclosing_call_ != AbandonableCall::innermost_call) {
+    if (target->stop_flag_.IsSet() && target->enclosing_call_ != AbandonableCall::innermost_call) {
       return true;
     }
   }
@@ -146,7 +146,7 @@ bool StopTarget::IsStopRequested() {
 }
 
 void StopTarget::RequestStop() {
-  is_stop_requested_ = true;
+  SetStopFlag();
   pthread_kill(thread_, kStopSignal);
 }
 

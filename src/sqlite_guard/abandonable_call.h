@@ -6,6 +6,8 @@
 #include <csetjmp>
 #include <csignal>
 
+#include "util/stop_flag.h"
+
 namespace coldpage {
 
 enum class AbandonReason {
@@ -67,6 +69,8 @@ class StopTarget {
   // Returns whether a target has asked to stop this thread's innermost call. Async-signal-safe.
   static bool IsStopRequested();
 
+  // Sets the thread's StopFlag. Its calls are then abandoned after their next file read or lock.
+  void SetStopFlag() { stop_flag_.Set(); }
   // Affects only the call that is running when the signal arrives, so the caller repeats it.
   void RequestStop();
   pthread_t GetThread() const { return thread_; }
@@ -77,7 +81,15 @@ class StopTarget {
   StopTarget* const outer_target_ = innermost_target;
   const AbandonableCall* const enclosing_call_ = AbandonableCall::innermost_call;
   const pthread_t thread_ = pthread_self();
-  std::atomic<bool> is_stop_requested_ = false;
+  StopFlag stop_flag_;
 };
+
+// As PollSafePoint, for the end of a hook that can block. A blocked thread receives no signal.
+[[gnu::always_inline]] inline void PollStopFlag() {
+  if (StopTarget::IsStopRequested()) [[unlikely]] {
+    AbandonableCall::innermost_call->reason = AbandonReason::kStopRequested;
+  }
+  PollSafePoint();
+}
 
 }  // namespace coldpage

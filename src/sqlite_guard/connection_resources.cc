@@ -85,11 +85,13 @@ int CloseFile(sqlite3_file* file) {
   return file->pMethods->xClose(file);
 }
 
-// One instruction can read or write a whole table, and then a signal rarely arrives in SQLite.
-template <auto Method, typename Buffer>
-int TransferBytes(sqlite3_file* file, Buffer buffer, int length, sqlite3_int64 offset) {
-  PollSafePoint();
-  return (GetTrackedFile(file).original_methods->*Method)(file, buffer, length, offset);
+// One instruction can read or write a whole table, and then a signal rarely arrives in SQLite. A
+// read or a lock can also block, for the store or for another transaction.
+template <auto Method, typename... Arguments>
+int CallFileMethod(sqlite3_file* file, Arguments... arguments) {
+  const int result_code = (GetTrackedFile(file).original_methods->*Method)(file, arguments...);
+  PollStopFlag();
+  return result_code;
 }
 
 int OpenFile(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, int* output_flags) {
@@ -103,8 +105,9 @@ int OpenFile(sqlite3_vfs* vfs, const char* name, sqlite3_file* file, int flags, 
   if (owner == nullptr || file->pMethods == nullptr) return result_code;
   auto* const tracked_file = new TrackedFile{*file->pMethods, {}, file->pMethods, file};
   tracked_file->xClose = CloseFile;
-  tracked_file->xRead = TransferBytes<&sqlite3_io_methods::xRead>;
-  tracked_file->xWrite = TransferBytes<&sqlite3_io_methods::xWrite>;
+  tracked_file->xRead = CallFileMethod<&sqlite3_io_methods::xRead>;
+  tracked_file->xWrite = CallFileMethod<&sqlite3_io_methods::xWrite>;
+  tracked_file->xLock = CallFileMethod<&sqlite3_io_methods::xLock>;
   owner->files.push_back(*tracked_file);
   file->pMethods = tracked_file;
   return result_code;

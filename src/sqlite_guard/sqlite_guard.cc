@@ -111,7 +111,10 @@ int PrepareStatement(sqlite3* connection, Arguments... arguments) {
   sqlite3_stmt*& statement = *std::get<sqlite3_stmt**>(std::tuple(arguments...));
   ConnectionResources* const resources = FindResources(connection);
   if (IsAbandoned(resources)) statement = nullptr;
-  if (resources != nullptr && statement != nullptr) ++resources->handle_count;
+  if (resources == nullptr) return result_code;
+  if (statement != nullptr) ++resources->handle_count;
+  // This reverts PRAGMA threads. A sorter's threads would free the connection's blocks concurrently.
+  original_routines.limit(connection, SQLITE_LIMIT_WORKER_THREADS, 0);
   return result_code;
 }
 

@@ -124,6 +124,39 @@ TEST_F(SqliteGuardTest, OverflowAbandonsOnlyTheInnermostConnection) {
   EXPECT_EQ(inner_result_code, SQLITE_TOOBIG);
 }
 
+TEST_F(SqliteGuardTest, GuardsThreadThatBlocksAllSignals) {
+  const std::jthread thread([] {
+    sigset_t signals;
+    sigfillset(&signals);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    EXPECT_EQ(ExecuteSql(OpenDatabase(":memory:"), MakeDeepScript()), SQLITE_TOOBIG);
+    StopTarget target;
+    const std::jthread stopper = RequestStops(target, std::chrono::milliseconds(1));
+    EXPECT_EQ(ExecuteSql(OpenDatabase(":memory:"),
+                         "WITH RECURSIVE r(x) AS (SELECT 1 UNION ALL SELECT randomblob(9000) "
+                         "FROM r) SELECT count(*) FROM r"),
+              SQLITE_INTERRUPT);
+  });
+}
+
+TEST_F(SqliteGuardTest, StopFlagEndsFileAccessWithoutSignal) {
+  const TemporaryDirectory directory;
+  const SqliteHandle connection = OpenDatabase(directory.GetPath("test.db"));
+  ASSERT_EQ(ExecuteSql(connection,
+                       "PRAGMA cache_size = 5; CREATE TABLE t AS SELECT zeroblob(1000000) AS x;"
+                       "BEGIN; SELECT count(*) FROM t"),
+            SQLITE_OK);
+  StopTarget target;
+  target.SetStopFlag();
+  EXPECT_EQ(ExecuteSql(connection, "SELECT x FROM t"), SQLITE_INTERRUPT);
+}
+
+TEST_F(SqliteGuardTest, SorterUsesNoThreads) {
+  const SqliteHandle connection = OpenDatabase(":memory:");
+  EXPECT_EQ(ExecuteSql(connection, "PRAGMA threads = 4"), SQLITE_OK);
+  EXPECT_EQ(QueryText(connection, "PRAGMA threads"), "0");
+}
+
 TEST_F(SqliteGuardTest, StackCountsAsMemory) {
   // LIKE recurses once for each "%", and allocates nothing.
   const char* const sql = "SELECT hex(zeroblob(8000)) LIKE replace(hex(zeroblob(8000)), '0', '%0')";

@@ -72,6 +72,7 @@ void StatementWatch::CheckThread() {
   // Most requests end before their second check, and so cost no system call.
   if (!std::exchange(has_been_checked_, true)) return;
   if (!cpu_time_at_stop_ && !should_stop_()) return;
+  target_.SetStopFlag();
   const Duration cpu_time = GetCpuTime(target_.GetThread());
   if (!cpu_time_at_stop_) cpu_time_at_stop_ = cpu_time;
   if (cpu_time - *cpu_time_at_stop_ >= kGraceCpuTime) target_.RequestStop();

@@ -10,9 +10,9 @@
 namespace coldpage {
 
 // Stops the SQLite calls of the creating thread where a progress handler cannot, such as inside one
-// LIKE. Once `should_stop` has returned true and the thread continues to use CPU time, its running
-// call and later ones are abandoned (see sqlite_guard.h), within about 0.2 s. Does nothing unless
-// the guard is installed.
+// LIKE. Once `should_stop` has returned true, the thread's StopFlag is set. If the thread continues
+// to use CPU time or to read pages, its running call and later ones are abandoned (see
+// sqlite_guard.h), within about 0.2 s. Does nothing unless the guard is installed.
 class StatementWatch : public boost::intrusive::list_base_hook<> {
  public:
   // `should_stop` is called on the timer thread, and must not block.
