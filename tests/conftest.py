@@ -5,6 +5,7 @@ URL, below which each test uses a unique prefix; without it the tests start thei
 """
 
 import os
+import shutil
 import uuid
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,11 +14,22 @@ from typing import Iterator
 import pytest
 
 from support.cluster import Cluster, Node
+from support.cold_scans import ScannedCluster
 from support.hrana import HranaClient
 from support.processes import ServerProcess
 from support.programs import Programs
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line(
+        "markers", "after_cold_scans: nodes and programs use a coldpage-store with delays, and "
+        "each node runs a cold scan when it starts")
+
+
+def needs_cold_scans(request: pytest.FixtureRequest) -> bool:
+    return request.node.get_closest_marker("after_cold_scans") is not None
 
 
 def make_unique_url(base_url: str) -> str:
@@ -56,6 +68,16 @@ def rig_environment(build_directory: Path,
         yield environment
 
 
+@pytest.fixture(scope="module")
+def delayed_rig_environment(build_directory: Path,
+                            tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
+    """A coldpage-store with delays, shared by the tests of one file."""
+    directory = tmp_path_factory.mktemp("rig")
+    with run_rig(build_directory, directory, "reference") as environment:
+        yield environment
+    shutil.rmtree(directory / "data")
+
+
 @pytest.fixture
 def delayed_store_environment(build_directory: Path,
                               tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
@@ -71,8 +93,12 @@ def delayed_store_environment(build_directory: Path,
 def make_store_environment(request: pytest.FixtureRequest) -> dict[str, str]:
     if base_url := os.environ.get("COLDPAGE_TEST_STORE"):
         return {"COLDPAGE_STORE": make_unique_url(base_url)}
-    return {**request.getfixturevalue("rig_environment"),
-            "COLDPAGE_STORE": make_unique_url("s3://tests")}
+    rig_name = "delayed_rig_environment" if needs_cold_scans(request) else "rig_environment"
+    return {**request.getfixturevalue(rig_name), "COLDPAGE_STORE": make_unique_url("s3://tests")}
+
+
+def get_cluster_type(request: pytest.FixtureRequest) -> type[Cluster]:
+    return ScannedCluster if needs_cold_scans(request) else Cluster
 
 
 @pytest.fixture
@@ -82,10 +108,10 @@ def store_environment(request: pytest.FixtureRequest) -> dict[str, str]:
 
 
 @pytest.fixture
-def cluster(build_directory: Path, store_environment: dict[str, str],
-            tmp_path: Path) -> Iterator[Cluster]:
+def cluster(request: pytest.FixtureRequest, build_directory: Path,
+            store_environment: dict[str, str], tmp_path: Path) -> Iterator[Cluster]:
     """A cluster with no nodes yet, on `store_environment`."""
-    created_cluster = Cluster(build_directory, store_environment, tmp_path)
+    created_cluster = get_cluster_type(request)(build_directory, store_environment, tmp_path)
     yield created_cluster
     created_cluster.kill_nodes()
 
@@ -94,15 +120,17 @@ def cluster(build_directory: Path, store_environment: dict[str, str],
 def module_cluster(request: pytest.FixtureRequest, build_directory: Path,
                    tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """As `cluster`, shared by the tests of one file."""
-    created_cluster = Cluster(build_directory, make_store_environment(request),
-                              tmp_path_factory.mktemp("cluster"))
+    created_cluster = get_cluster_type(request)(build_directory, make_store_environment(request),
+                                                tmp_path_factory.mktemp("cluster"))
     yield created_cluster
     created_cluster.kill_nodes()
 
 
 @pytest.fixture
-def programs(build_directory: Path, store_url: str) -> Programs:
-    """The CLI and the extension, on `store_url`."""
+def programs(request: pytest.FixtureRequest, build_directory: Path, store_url: str) -> Programs:
+    """The CLI and the extension: by default, on `store_url`."""
+    if needs_cold_scans(request):
+        return Programs(build_directory, request.getfixturevalue("store_environment"))
     return Programs(build_directory, {"COLDPAGE_STORE": store_url})
 
 

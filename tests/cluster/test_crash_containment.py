@@ -15,6 +15,8 @@ from support.node_limits import make_series
 from support.processes import wait_until
 from support.tcp_proxy import TcpProxy
 
+pytestmark = pytest.mark.after_cold_scans
+
 READ_SQL = "SELECT acosh(?) FROM items"
 WRITE_SQL = "UPDATE items SET name = acosh(?)"
 

@@ -8,6 +8,8 @@ from support.expensive_sql import COUNTER
 from support.hrana import expect_error, send_request
 from support.processes import wait_until
 
+pytestmark = pytest.mark.after_cold_scans
+
 SCAN = "SELECT count(*) FROM items WHERE instr(body, x'00') >= 0"
 ROW_BYTES = 1000
 

@@ -11,6 +11,8 @@ from support.expensive_sql import COUNTER, repeat_template
 from support.hrana import HranaError, send_request
 from support.programs import create_sqlite_file
 
+pytestmark = pytest.mark.after_cold_scans
+
 PAGE_SIZE = 512
 TABLE_INTERIOR_TYPE, TABLE_LEAF_TYPE = 5, 13
 ROOT_PAGE = 2

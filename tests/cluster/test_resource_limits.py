@@ -13,6 +13,8 @@ from support.node_limits import (MIB, check_other_tenant, create_tenants, make_s
                                  read_process_status, run_concurrently)
 from support.processes import wait_until
 
+pytestmark = pytest.mark.after_cold_scans
+
 MEMORY_LIMIT_BYTES = 512 * MIB
 DISK_BYTES = 64 * MIB
 NEW_MOUNT_NAMESPACE = ["unshare", "--map-root-user", "--mount"]

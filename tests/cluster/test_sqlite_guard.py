@@ -1,44 +1,23 @@
 """No statement overflows a node's stack, or continues after its timeout or its client."""
 
-import http.client
-import json
 import os
 import re
-import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Callable
 
 import pytest
 
 from support.cluster import Cluster, Node
 from support.expensive_sql import (
-    COUNTER, CTE_CHAIN, DEEP_STATEMENTS, SLOW_LIKE,
+    COUNTER, CTE_CHAIN, DEEP_STATEMENTS, SLOW_LIKE, STACK_ERROR_PATTERN,
     UNINTERRUPTIBLE_STATEMENTS, VIEW_CHAIN_SCHEMA, repeat_template)
 from support.hrana import HranaClient, HranaError, make_execute_request, send_request
+from support.node_limits import count_running_requests, send_statement, start_statement
 from support.processes import wait_until
 from support.programs import Programs, create_sqlite_file
 
-STACK_ERROR_PATTERN = "LIMIT_EXCEEDED: .*nested too deeply"
-
-
-def read_cpu_seconds(node: Node) -> float:
-    fields = Path(f"/proc/{node.process.pid}/stat").read_text().split()
-    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
-
-
-def start_statement(entry_node: Node, executing_node: Node, database_name: str,
-                    sql: str) -> http.client.HTTPConnection:
-    """Returns the client's connection once `sql` has used some CPU time."""
-    earlier_cpu_seconds = read_cpu_seconds(executing_node)
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(entry_node.url).netloc)
-    connection.request("POST", f"/db/{database_name}/v3/pipeline",
-                       json.dumps({"requests": [make_execute_request(sql)]}))
-    wait_until(lambda: read_cpu_seconds(executing_node) > earlier_cpu_seconds + 0.5
-               and count_running_requests(executing_node) == 1)
-    return connection
-
-
-def count_running_requests(node: Node) -> float:
-    return node.read_metric("coldpage_running_requests")
+pytestmark = pytest.mark.after_cold_scans
 
 
 @pytest.mark.parametrize("schema, sql", DEEP_STATEMENTS.values(), ids=DEEP_STATEMENTS)
@@ -69,10 +48,16 @@ def test_imported_deep_schema_crashes_no_node(node: Node, tmp_path: Path) -> Non
     assert node.connect("deep").execute("SELECT count(*) FROM base") == [(0,)]
 
 
-def test_command_refuses_deep_statement(programs: Programs) -> None:
-    programs.run_command("create", "tenant")
-    completed = programs.run_command("sql", "tenant", "-", input_text=CTE_CHAIN, exit_code=1)
+@pytest.mark.parametrize("schema, sql", DEEP_STATEMENTS.values(), ids=DEEP_STATEMENTS)
+def test_command_refuses_deep_statement(programs: Programs, tmp_path: Path, schema: str,
+                                        sql: str) -> None:
+    path = create_sqlite_file(tmp_path / "deep.db", f"BEGIN; CREATE TABLE u(x); {schema} COMMIT")
+    programs.run_command("import", path, "tenant")
+    completed = programs.run_command("sql", "tenant", "-", input_text=sql, exit_code=1)
     assert re.search(STACK_ERROR_PATTERN, completed.stderr)
+    if schema:  # The other statements exceed the size of a command-line argument.
+        completed = programs.run_command("explain", "tenant", sql, exit_code=1)
+        assert re.search(STACK_ERROR_PATTERN, completed.stderr)
 
 
 def test_abandoned_connection_releases_its_resources(cluster: Cluster) -> None:
@@ -119,6 +104,44 @@ def test_timeout_stops_statement_and_rolls_back(cluster: Cluster) -> None:
         client.execute(f"SELECT {SLOW_LIKE}", keeps_open=True)
     assert client.baton is None
     assert client.execute("UPDATE items SET id = 2 RETURNING name") == [("first",)]
+
+
+def test_statement_stops_while_it_waits_for_writer_lock(cluster: Cluster) -> None:
+    node = cluster.start_node("--query-timeout", "5s")
+    holder = node.create_items_database("tenant")
+    holder.execute("BEGIN IMMEDIATE", keeps_open=True)
+
+    def hold_lock_until(is_satisfied: Callable[[], bool]) -> None:
+        # The lock of an idle transaction would pass to the waiter, whose own timeout is 20 s.
+        wait_until(lambda: holder.execute("SELECT 1", keeps_open=True) == [(1,)]
+                   and is_satisfied(), 15)
+
+    connection = send_statement(node, "tenant", "DELETE FROM items")
+    hold_lock_until(lambda: count_running_requests(node) == 1)
+    connection.close()
+    hold_lock_until(lambda: count_running_requests(node) == 0)
+    with ThreadPoolExecutor() as executor:
+        rows = executor.submit(node.connect("tenant").execute, "DELETE FROM items")
+        hold_lock_until(rows.done)
+    with pytest.raises(HranaError, match="LIMIT_EXCEEDED: the request ran for more than 5000 ms"):
+        rows.result()
+    holder.execute("COMMIT")
+    assert holder.execute("SELECT name FROM items") == [("first",)]
+
+
+@pytest.mark.parametrize("definition", ["fts4(body, tokenize=unicode61 'separators={}')",
+                                        "fts5(body, tokenize='unicode61 separators {}')"])
+def test_disconnect_stops_planning_with_large_tokenizer(node: Node, client: HranaClient,
+                                                        definition: str) -> None:
+    separators = "".join(map(chr, range(0xf0010, 0xf0010 + 15_000)))
+    client.execute_script(
+        f"CREATE VIRTUAL TABLE search USING {definition.format(separators)};"
+        f"{COUNTER} INSERT INTO search SELECT hex(randomblob(100)) FROM counter LIMIT 8000")
+    assert send_request("POST", f"{node.url}/admin/caches/drop").status == 200
+    start_statement(node, node, client.database_name,
+                    f"{COUNTER} SELECT count(*) FROM counter CROSS JOIN search "
+                    "WHERE search MATCH 'a' || n || '*'").close()
+    wait_until(lambda: count_running_requests(node) == 0, 15)
 
 
 def test_shutdown_stops_statement(cluster: Cluster) -> None:

@@ -8,6 +8,8 @@ from support.cluster import Cluster, Node
 from support.hrana import HranaError
 from support.node_limits import MIB, check_other_tenant, create_tenants, run_concurrently
 
+pytestmark = pytest.mark.after_cold_scans
+
 # LIKE recurses once for each "%", and allocates nothing.
 DEEP_PATTERN = "replace(hex(zeroblob(8000)), '0', '%0')"
 

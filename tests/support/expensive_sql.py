@@ -12,6 +12,8 @@ def make_repeated_text(text: str, count: int) -> str:
     return f"replace(hex(zeroblob({count})), '00', '{text}')"
 
 
+STACK_ERROR_PATTERN = "LIMIT_EXCEEDED: .*nested too deeply"
+
 DEEP_SUM = "+1" * 900
 CTE_CHAIN = ("WITH c0(x) AS (SELECT 1)"
              + repeat_template(", c{index} AS (SELECT x FROM (SELECT x FROM (SELECT x FROM "

@@ -1,11 +1,16 @@
 """Helpers for tests in which the tenant "heavy" reaches a limit beside the tenant "other"."""
 
+import http.client
+import json
+import os
+import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, TypeVar
 
 from support.cluster import Node
-from support.hrana import HranaClient, send_request
+from support.hrana import HranaClient, make_execute_request, send_request
+from support.processes import wait_until
 
 MIB = 2**20
 Value = TypeVar("Value")
@@ -38,3 +43,30 @@ def check_other_tenant(node: Node, ca_file: str | None = None) -> None:
     client = HranaClient(node.url, "other", node.token, ca_file)
     assert client.execute("INSERT INTO items VALUES (7) RETURNING body") == [(7,)]
     assert client.execute("SELECT zeroblob(1000000)") == [(bytes(1_000_000),)]
+
+
+def read_cpu_seconds(node: Node) -> float:
+    fields = Path(f"/proc/{node.process.pid}/stat").read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def send_statement(node: Node, database_name: str, sql: str) -> http.client.HTTPConnection:
+    """Returns the client's connection without reading the reply."""
+    connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.url).netloc)
+    connection.request("POST", f"/db/{database_name}/v3/pipeline",
+                       json.dumps({"requests": [make_execute_request(sql)]}))
+    return connection
+
+
+def start_statement(entry_node: Node, executing_node: Node, database_name: str,
+                    sql: str) -> http.client.HTTPConnection:
+    """Returns the client's connection once `sql` has used some CPU time."""
+    earlier_cpu_seconds = read_cpu_seconds(executing_node)
+    connection = send_statement(entry_node, database_name, sql)
+    wait_until(lambda: read_cpu_seconds(executing_node) > earlier_cpu_seconds + 0.5
+               and count_running_requests(executing_node) == 1)
+    return connection
+
+
+def count_running_requests(node: Node) -> float:
+    return node.read_metric("coldpage_running_requests")
