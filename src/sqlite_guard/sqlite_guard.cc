@@ -113,7 +113,8 @@ int PrepareStatement(sqlite3* connection, Arguments... arguments) {
   if (IsAbandoned(resources)) statement = nullptr;
   if (resources == nullptr) return result_code;
   if (statement != nullptr) ++resources->handle_count;
-  // This reverts PRAGMA threads. A sorter's threads would free the connection's blocks concurrently.
+  // This reverts PRAGMA threads. A sorter's threads would free the connection's blocks
+  // concurrently.
   original_routines.limit(connection, SQLITE_LIMIT_WORKER_THREADS, 0);
   return result_code;
 }

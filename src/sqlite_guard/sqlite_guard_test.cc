@@ -153,7 +153,7 @@ TEST_F(SqliteGuardTest, StopFlagEndsFileAccessWithoutSignal) {
 
 TEST_F(SqliteGuardTest, SorterUsesNoThreads) {
   const SqliteHandle connection = OpenDatabase(":memory:");
-  EXPECT_EQ(ExecuteSql(connection, "PRAGMA threads = 4"), SQLITE_OK);
+  EXPECT_EQ(QueryText(connection, "PRAGMA threads = 4"), "4");
   EXPECT_EQ(QueryText(connection, "PRAGMA threads"), "0");
 }
 

@@ -96,7 +96,7 @@ void InitializeFileHandle(sqlite3_file* handle, std::unique_ptr<File> file) {
 File* GetFile(sqlite3_file* handle) {
   // The SQLite guard replaces pMethods with a modified copy.
   const bool is_own_file =
-      handle != nullptr && handle->pMethods != nullptr && handle->pMethods->xLock == LockFile;
+      handle != nullptr && handle->pMethods != nullptr && handle->pMethods->xUnlock == UnlockFile;
   return is_own_file ? GetFilePointer(handle) : nullptr;
 }
 

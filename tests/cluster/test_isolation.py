@@ -3,6 +3,8 @@
 import sqlite3
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster, Node
 from support.expensive_sql import COUNTER
 from support.hrana import expect_error, send_request

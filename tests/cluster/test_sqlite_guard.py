@@ -53,7 +53,7 @@ def test_command_refuses_deep_statement(programs: Programs, tmp_path: Path, sche
                                         sql: str) -> None:
     path = create_sqlite_file(tmp_path / "deep.db", f"BEGIN; CREATE TABLE u(x); {schema} COMMIT")
     programs.run_command("import", path, "tenant")
-    completed = programs.run_command("sql", "tenant", "-", input_text=sql, exit_code=1)
+    completed = programs.run_command("sql", "tenant", "-", input_text=f"BEGIN; {sql}", exit_code=1)
     assert re.search(STACK_ERROR_PATTERN, completed.stderr)
     if schema:  # The other statements exceed the size of a command-line argument.
         completed = programs.run_command("explain", "tenant", sql, exit_code=1)

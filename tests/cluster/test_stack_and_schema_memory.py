@@ -4,6 +4,8 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster, Node
 from support.hrana import HranaError
 from support.node_limits import MIB, check_other_tenant, create_tenants, run_concurrently

@@ -16,9 +16,9 @@ STACK_ERROR_PATTERN = "LIMIT_EXCEEDED: .*nested too deeply"
 
 DEEP_SUM = "+1" * 900
 CTE_CHAIN = ("WITH c0(x) AS (SELECT 1)"
-             + repeat_template(", c{index} AS (SELECT x FROM (SELECT x FROM (SELECT x FROM "
-                               "(SELECT x FROM c{previous}))))", 5000)
-             + " SELECT x FROM c5000")
+             + repeat_template(", c{index}(x) AS (SELECT (SELECT x FROM c{previous})"
+                               + DEEP_SUM + ")", 200)
+             + " SELECT x FROM c200")
 VIEW_CHAIN_SCHEMA = "CREATE TABLE base(x); CREATE VIEW v0 AS SELECT x FROM base;" + repeat_template(
     "CREATE VIEW v{index} AS SELECT (SELECT x FROM v{previous})" + DEEP_SUM + " AS x;", 300)
 GENERATED_COLUMN_CHAIN = (
