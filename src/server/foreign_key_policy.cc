@@ -84,6 +84,7 @@ void ForeignKeyPolicy::SetStreamSetting(sqlite3* connection, ForeignKeySetting s
 }
 
 ForeignKeySetting ForeignKeyPolicy::GetStreamSetting() const {
+  if (connection_ == nullptr) return ForeignKeySetting::kDefault;
   return is_suspended_ || IsEnforced() ? ForeignKeySetting::kOn : ForeignKeySetting::kOff;
 }
 
@@ -115,6 +116,9 @@ void ForeignKeyPolicy::ClearEndedTransaction() {
 void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActions& actions,
                                     std::string_view& remaining_sql,
                                     const StatementCallbacks& callbacks) {
+  if (connection_ == nullptr) {
+    SetStreamSetting(sqlite3_db_handle(statement), ForeignKeySetting::kDefault);
+  }
   ClearEndedTransaction();  // The connection can roll back between statements.
   const bool is_autocommit = sqlite3_get_autocommit(connection_) != 0;
   const SqlTokenizer tokenizer = TokenizeFirstStatement(sqlite3_sql(statement));

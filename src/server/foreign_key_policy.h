@@ -37,7 +37,7 @@ class ForeignKeyPolicy {
   explicit ForeignKeyPolicy(bool is_on_by_default, bool is_transaction_implicit = false)
       : is_on_by_default_(is_on_by_default), is_transaction_implicit_(is_transaction_implicit) {}
 
-  // Each stream starts with this call. The other functions use `connection`.
+  // Starts a stream on `connection`. Without it, the first statement starts one with kDefault.
   void SetStreamSetting(sqlite3* connection, ForeignKeySetting setting);
   // Returns the setting that applies outside a transaction.
   ForeignKeySetting GetStreamSetting() const;
