@@ -1,6 +1,7 @@
 #include "btree/tree.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
@@ -65,6 +66,74 @@ SchemaEntry ParseSchemaRow(std::string_view record, TextEncoding encoding) {
           .sql = ConvertToUtf8(columns[4].bytes, encoding)};
 }
 
+// Each overflow page names the next, so following a chain would take a round for each page. A
+// layout stores the pages of a chain together, so each round also reads the links of adjacent
+// pages.
+class OverflowChainWalker {
+ public:
+  OverflowChainWalker(PageSource& pages, std::span<const Cell> cells)
+      : pages_(pages), cells_(cells), chains_(cells.size()) {}
+
+  Result<std::vector<std::vector<PageNumber>>> ListChains() && {
+    std::vector<size_t> open_indexes;
+    for (size_t index = 0; index < cells_.size(); ++index) {
+      if (cells_[index].overflow_page_count == 0) continue;
+      chains_[index].push_back(cells_[index].first_overflow_page);
+      open_indexes.push_back(index);
+    }
+    while (!open_indexes.empty()) {
+      for (const size_t index : open_indexes) RETURN_IF_ERROR(FollowKnownLinks(index));
+      std::erase_if(open_indexes, [this](size_t index) { return CountMissingLinks(index) == 0; });
+      RETURN_IF_ERROR(ReadLinks(open_indexes));
+    }
+    return std::move(chains_);
+  }
+
+ private:
+  size_t CountMissingLinks(size_t index) const {
+    return cells_[index].overflow_page_count - chains_[index].size();
+  }
+
+  Status FollowKnownLinks(size_t index) {
+    for (std::vector<PageNumber>& chain = chains_[index];;) {
+      RETURN_IF_ERROR(CheckPageNumber(pages_, chain.back()));
+      const auto link = next_pages_.find(chain.back());
+      if (link == next_pages_.end() || CountMissingLinks(index) == 0) return {};
+      // A cycle, or a second chain through the page, then reaches the invalid page 0.
+      chain.push_back(std::exchange(link->second, 0));
+    }
+  }
+
+  Status ReadLinks(std::span<const size_t> open_indexes) {
+    std::vector<PageNumber> batch;
+    const auto add_page = [&](PageNumber page_number) {
+      if (next_pages_.try_emplace(page_number).second) batch.push_back(page_number);
+    };
+    for (const size_t index : open_indexes) {
+      const std::vector<PageNumber>& chain = chains_[index];
+      add_page(chain.back());
+      if (CountMissingLinks(index) == 1) continue;
+      const size_t following_count =
+          std::min(CountMissingLinks(index), kPageBatchBytes / pages_.GetPageSize() - 1);
+      // A chain that needs a second round can be stored in page number order.
+      const size_t preceding_count = chain.size() > 1 ? following_count : 0;
+      std::ranges::for_each(
+          pages_.ListAdjacentPages(chain.back(), preceding_count, following_count), add_page);
+    }
+    if (batch.empty()) return {};
+    return pages_.ReadPages(batch, [this](PageNumber page_number, const Bytes& image) {
+      if (image.size() < sizeof(PageNumber)) return MakePageError(page_number);
+      next_pages_[page_number] = LoadBigEndian32(image.data());
+      return Status();
+    });
+  }
+
+  PageSource& pages_;
+  std::span<const Cell> cells_;
+  std::vector<std::vector<PageNumber>> chains_;  // Corresponds to `cells_`.
+  std::unordered_map<PageNumber, PageNumber> next_pages_;
+};
+
 }  // namespace
 
 Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNumber root_page) {
@@ -81,16 +150,18 @@ Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNum
 
     const size_t level_start = tree.interior_pages.size();
     for (const TreeLeaf& parent : tree.leaves) tree.interior_pages.push_back(parent.page_number);
-    pages.PrefetchPages(std::span(tree.interior_pages).subspan(level_start));
     std::vector<TreeLeaf> children;
-    for (const TreeLeaf& parent : tree.leaves) {
-      ASSIGN_OR_RETURN(const BtreePage page,
-                       ReadBtreePage(pages, usable_size, parent.page_number, image));
-      if (page.GetType() != first_page.GetType() || children.size() > pages.GetPageCount()) {
-        return MakePageError(parent.page_number);
+    auto parent = tree.leaves.begin();
+    const auto add_children = [&, type = first_page.GetType()](PageNumber page_number,
+                                                               const Bytes& bytes) {
+      const auto page = BtreePage::Parse(bytes.view(), page_number, usable_size);
+      if (!page || page->GetType() != type || children.size() > pages.GetPageCount()) {
+        return MakePageError(page_number);
       }
-      RETURN_IF_ERROR(AppendChildren(pages, page, parent, children));
-    }
+      return AppendChildren(pages, *page, *parent++, children);
+    };
+    RETURN_IF_ERROR(
+        pages.ReadPages(std::span(tree.interior_pages).subspan(level_start), add_children));
     tree.leaves = std::move(children);
     if (HasDuplicatePages(tree)) {
       return MakeError(StatusCode::kCorrupt, "B-tree with root_page={} references a page twice",
@@ -102,31 +173,25 @@ Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNum
 }
 
 Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell) {
-  if (cell.overflow_page_count > pages.GetPageCount()) {
-    return MakeError(StatusCode::kCorrupt, "cell has overflow_page_count={} with page_count={}",
-                     cell.overflow_page_count, pages.GetPageCount());
-  }
-  std::vector<PageNumber> chain;
-  for (PageNumber page_number = cell.first_overflow_page; cell.overflow_page_count != 0;) {
-    RETURN_IF_ERROR(CheckPageNumber(pages, page_number));
-    chain.push_back(page_number);
-    if (chain.size() == cell.overflow_page_count) break;
-    ASSIGN_OR_RETURN(const Bytes image, pages.ReadPage(page_number));
-    if (image.size() < 4) return MakePageError(page_number);
-    page_number = LoadBigEndian32(image.data());
-  }
-  return chain;
+  ASSIGN_OR_RETURN(auto chains, ListOverflowChains(pages, {&cell, 1}));
+  return std::move(chains.front());
+}
+
+Result<std::vector<std::vector<PageNumber>>> ListOverflowChains(PageSource& pages,
+                                                                std::span<const Cell> cells) {
+  return OverflowChainWalker(pages, cells).ListChains();
 }
 
 Result<std::string> ReadPayload(PageSource& pages, uint32_t usable_size, const Cell& cell) {
-  ASSIGN_OR_RETURN(const std::vector<PageNumber> chain, ListOverflowPages(pages, cell));
   std::string payload(cell.local_payload);
-  for (const PageNumber page_number : chain) {
-    ASSIGN_OR_RETURN(const Bytes image, pages.ReadPage(page_number));
+  if (cell.overflow_page_count == 0) return payload;
+  ASSIGN_OR_RETURN(const std::vector<PageNumber> chain, ListOverflowPages(pages, cell));
+  RETURN_IF_ERROR(pages.ReadPages(chain, [&](PageNumber page_number, const Bytes& image) {
     if (image.size() < usable_size) return MakePageError(page_number);
     payload.append(
         image.view().substr(4, usable_size - 4).substr(0, cell.payload_size - payload.size()));
-  }
+    return Status();
+  }));
   return payload;
 }
 
@@ -134,14 +199,12 @@ Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHea
   ASSIGN_OR_RETURN(const TreePages tree, ListTreePages(pages, header.usable_size, 1));
   std::vector<SchemaEntry> entries;
   uint64_t schema_bytes = 0;
-  Bytes image;
-  for (const TreeLeaf& leaf : tree.leaves) {
-    ASSIGN_OR_RETURN(const BtreePage page,
-                     ReadBtreePage(pages, header.usable_size, leaf.page_number, image));
-    if (page.GetType() != PageType::kTableLeaf) return MakePageError(leaf.page_number);
-    for (size_t index = 0; index < page.GetCellCount(); ++index) {
-      const std::optional<Cell> cell = page.GetCell(index);
-      if (!cell) return MakePageError(leaf.page_number);
+  const auto add_entries = [&](PageNumber page_number, const Bytes& image) -> Status {
+    const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
+    if (!page || page->GetType() != PageType::kTableLeaf) return MakePageError(page_number);
+    for (size_t index = 0; index < page->GetCellCount(); ++index) {
+      const std::optional<Cell> cell = page->GetCell(index);
+      if (!cell) return MakePageError(page_number);
       schema_bytes += sizeof(SchemaEntry) + cell->payload_size;
       if (schema_bytes > kMaxSchemaBytes) {
         return MakeError(StatusCode::kCorrupt, "the schema exceeds {} bytes", kMaxSchemaBytes);
@@ -149,7 +212,11 @@ Result<std::vector<SchemaEntry>> ReadSchema(PageSource& pages, const DatabaseHea
       ASSIGN_OR_RETURN(const std::string record, ReadPayload(pages, header.usable_size, *cell));
       entries.push_back(ParseSchemaRow(record, header.encoding));
     }
-  }
+    return {};
+  };
+  std::vector<PageNumber> leaves(tree.leaves.size());
+  std::ranges::transform(tree.leaves, leaves.begin(), &TreeLeaf::page_number);
+  RETURN_IF_ERROR(pages.ReadPages(leaves, add_entries));
   return entries;
 }
 

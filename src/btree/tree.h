@@ -33,6 +33,9 @@ Result<TreePages> ListTreePages(PageSource& pages, uint32_t usable_size, PageNum
 
 // Returns the overflow pages of `cell` in chain order. Reads all but the last one.
 Result<std::vector<PageNumber>> ListOverflowPages(PageSource& pages, const Cell& cell);
+// The same for many cells, whose chains share their rounds of reads.
+Result<std::vector<std::vector<PageNumber>>> ListOverflowChains(PageSource& pages,
+                                                                std::span<const Cell> cells);
 
 // Returns the whole payload of `cell`.
 Result<std::string> ReadPayload(PageSource& pages, uint32_t usable_size, const Cell& cell);

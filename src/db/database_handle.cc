@@ -243,9 +243,11 @@ void DatabaseHandle::RecordWrite() {
 }
 
 void DatabaseHandle::StartRewriteIfDue(bool is_idle) {
-  if (engine_.shutdown.IsSet() || !maintenance_.TryStartBackgroundRun(is_idle)) return;
-  SpawnTask([this, is_idle] {
-    maintenance_.RunInBackground(is_idle);
+  if (engine_.shutdown.IsSet()) return;
+  const RewriteKind kind = maintenance_.TryStartBackgroundRun(is_idle);
+  if (kind == RewriteKind::kNone) return;
+  SpawnTask([this, kind, is_idle] {
+    maintenance_.RunInBackground(kind, is_idle);
     StartRewriteIfDue(false);
   });
 }

@@ -72,9 +72,10 @@ struct EngineContext {
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.
   FifoSemaphore flush_permits{runtime, kMaxConcurrentFlushCount};
   FifoSemaphore compaction_permits{runtime, kMaxConcurrentCompactionCount};
-  // Lock order: history memory, bulk memory, a writer lock, commit memory.
+  // Lock order: history memory, bulk or flush memory, a rewrite lock, a writer lock, commit memory.
   MemoryPool history_memory{runtime, options.history_memory_bytes};
   MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};
+  MemoryPool flush_memory{runtime, options.commit_memory_bytes / 2};
   MemoryPool commit_memory{runtime, options.commit_memory_bytes};
   EngineCounters counters;
 };

@@ -1,6 +1,7 @@
 #include "db/maintenance.h"
 
 #include "db/cleanup_markers.h"
+#include "pack/rewrite_policy.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -22,18 +23,18 @@ Status CheckIsOpen(const CommitQueue& queue) {
   return {StatusCode::kFenced, "another writer took the database over"};
 }
 
-Result<MemoryPool::Grant> ReserveRewriteMemory(EngineContext& engine, const Content& content,
-                                               RewriteKind kind) {
+Result<MemoryPool::Grant> ReserveRewriteMemory(const EngineContext& engine, MemoryPool& pool,
+                                               const Content& content, RewriteKind kind) {
   const size_t concurrency =
       engine.options.is_short_lived ? engine.options.transfer_concurrency : kBackgroundConcurrency;
   const uint64_t database_bytes = uint64_t{content.page_count()} * content.page_size();
-  if (kind == RewriteKind::kCompaction)
-    return engine.bulk_memory.Reserve(database_bytes, concurrency);
+  if (kind == RewriteKind::kCompaction || NeedsNewBootSegment(content))
+    return pool.Reserve(database_bytes, concurrency);
   uint64_t flushed_bytes = content.overlay().length();
   for (const CommitRecord& record : content.log()) {
     flushed_bytes += uint64_t{record.inline_page_count()} * record.page_size();
   }
-  return engine.commit_memory.Reserve(std::min(flushed_bytes, database_bytes), concurrency);
+  return pool.Reserve(std::min(flushed_bytes, database_bytes), concurrency);
 }
 
 }  // namespace
@@ -48,6 +49,7 @@ Maintenance::Maintenance(EngineContext& engine, std::string database_name,
       marker_lock_(engine.runtime, 1) {}
 
 RewriteKind Maintenance::GetDueKind(const Content& content, bool is_idle) const {
+  if (is_compaction_postponed_) return RewriteKind::kCompaction;
   // Looking for damaged sections is too slow to follow every commit.
   if (is_idle &&
       (IsIdleCompactionDue(content) || (engine_.runtime.GetTime() >= next_repair_time_.load() &&
@@ -62,33 +64,62 @@ std::shared_ptr<CommitQueue> Maintenance::GetOwnedQueue() const {
   return queue && queue->IsOpen() && queue->IsOwner() ? queue : nullptr;
 }
 
-bool Maintenance::TryStartBackgroundRun(bool is_idle) {
-  if (is_running_in_background_ || engine_.runtime.GetTime() < next_attempt_time_.load()) {
-    return false;
-  }
-  const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
-  return queue && GetDueKind(queue->GetBase()->manifest.content(), is_idle) != RewriteKind::kNone &&
-         !is_running_in_background_.exchange(true);
+bool Maintenance::IsDue(RewriteKind kind, const Content& content, bool is_idle) const {
+  if (GetDueKind(content, is_idle) == kind) return true;
+  // Every commit uploads the log, so flushes continue while a compaction waits for admission.
+  LogSize log;
+  for (const CommitRecord& record : content.log()) log.AddRecord(record);
+  return kind == RewriteKind::kFlush &&
+         log.byte_count > engine_.options.pack_limits.flush_log_bytes;
 }
 
-void Maintenance::RunInBackground(bool is_idle) {
+std::atomic<bool>& Maintenance::GetBackgroundFlag(RewriteKind kind) {
+  return kind == RewriteKind::kFlush ? has_background_flush_ : has_background_compaction_;
+}
+
+RewriteKind Maintenance::TryStartBackgroundRun(bool is_idle) {
+  if (has_background_flush_ || (has_background_compaction_ && rewrite_lock_.IsExhausted()) ||
+      engine_.runtime.GetTime() < next_attempt_time_.load()) {
+    return RewriteKind::kNone;
+  }
+  const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
+  if (!queue) return RewriteKind::kNone;
+  const ManifestPointer base = queue->GetBase();
+  RewriteKind kind = GetDueKind(base->manifest.content(), is_idle);
+  if (has_background_compaction_ && IsDue(RewriteKind::kFlush, base->manifest.content(), is_idle)) {
+    kind = RewriteKind::kFlush;
+  }
+  return kind == RewriteKind::kNone || GetBackgroundFlag(kind).exchange(true) ? RewriteKind::kNone
+                                                                              : kind;
+}
+
+void Maintenance::RunInBackground(RewriteKind kind, bool is_idle) {
   if (const std::shared_ptr<CommitQueue> queue = GetOwnedQueue()) {
+    const auto is_due = [&](const Content& content) { return IsDue(kind, content, is_idle); };
+    Result<Admission> admission = WaitForAdmission(*queue, kind);
     const Status status =
-        RunRewrite(*queue, [&](const Content& content) { return GetDueKind(content, is_idle); });
+        admission.ok() ? RunRewrite(*queue, *std::move(admission), is_due) : admission.status();
     if (!status.ok() && queue->IsOpen() && !engine_.shutdown.IsSet()) {
       GetLogger().warn("flush or compaction of database {} failed: {}", database_name_,
                        status.ToString());
       next_attempt_time_ = engine_.runtime.GetTime() + kMaintenanceRetryDelay;
     }
   }
-  is_running_in_background_ = false;
+  GetBackgroundFlag(kind) = false;
 }
 
 Status Maintenance::RunDueRewrite() {
   const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
   if (!queue) return {};
-  const Status status =
-      RunUrgently(queue, [&](const Content& content) { return GetDueKind(content, true); });
+  // The first call only publishes a running rewrite, which can change what is due.
+  Status status = RunUrgently(*queue, {}, [](const Content&) { return false; });
+  const RewriteKind kind = GetDueKind(queue->GetBase()->manifest.content(), true);
+  if (status.ok() && kind != RewriteKind::kNone) {
+    const auto is_due = [&](const Content& content) { return IsDue(kind, content, true); };
+    Result<Admission> admission = WaitForAdmission(*queue, kind);
+    status =
+        admission.ok() ? RunUrgently(*queue, *std::move(admission), is_due) : admission.status();
+  }
   // The next writer finds the same work due.
   return queue->IsOpen() && status.code() != StatusCode::kCancelled ? status : Status();
 }
@@ -96,36 +127,51 @@ Status Maintenance::RunDueRewrite() {
 Status Maintenance::FlushFullLog(const std::shared_ptr<CommitQueue>& queue, const QueueHead& head) {
   // Draining the queue would not end once a flush has let other writers continue.
   if (head.outcome) RETURN_IF_ERROR(queue->WaitForOutcome(*head.outcome));
-  return RunUrgently(queue, [&](const Content& content) {
-    if (!IsLogFull(content, engine_.options.pack_limits)) return RewriteKind::kNone;
-    return std::max(GetDueKind(content, false), RewriteKind::kFlush);
+  return RunUrgently(*queue, {.blocks_commit = true}, [&](const Content& content) {
+    return IsLogFull(content, engine_.options.pack_limits);
   });
 }
 
 Status Maintenance::Compact(const std::shared_ptr<CommitQueue>& queue) {
-  return RunUrgently(queue, [](const Content&) { return RewriteKind::kCompaction; });
+  ASSIGN_OR_RETURN(Admission admission, WaitForAdmission(*queue, RewriteKind::kCompaction));
+  return RunUrgently(*queue, std::move(admission), [](const Content&) { return true; });
 }
 
-Status Maintenance::RunUrgently(const std::shared_ptr<CommitQueue>& queue,
-                                const KindSelector& select_kind) {
+Result<Maintenance::Admission> Maintenance::WaitForAdmission(const CommitQueue& queue,
+                                                             RewriteKind kind) {
+  const bool is_flush = kind == RewriteKind::kFlush;
+  FifoSemaphore& permits = is_flush ? engine_.flush_permits : engine_.compaction_permits;
+  MemoryPool& pool = is_flush ? engine_.flush_memory : engine_.bulk_memory;
+  Admission admission{.kind = kind};
+  ASSIGN_OR_RETURN(admission.permit, permits.AcquireUnlessCancelled(kRewriteName));
+  ASSIGN_OR_RETURN(admission.memory,
+                   ReserveRewriteMemory(engine_, pool, queue.GetBase()->manifest.content(), kind));
+  return admission;
+}
+
+Status Maintenance::RunUrgently(CommitQueue& queue, Admission admission,
+                                const ContentPredicate& is_needed) {
   ++urgent_caller_count_;
-  queue->RequestPublish();
-  Status status = RunRewrite(*queue, select_kind);
+  queue.RequestPublish();
+  Status status = RunRewrite(queue, std::move(admission), is_needed);
   --urgent_caller_count_;
   return status;
 }
 
-Status Maintenance::RunRewrite(CommitQueue& queue, const KindSelector& select_kind) {
+Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
+                               const ContentPredicate& is_needed) {
   ASSIGN_OR_RETURN(const auto rewrite_lock, rewrite_lock_.AcquireUnlessCancelled(kRewriteName));
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
   if (last_outcome_ && !last_outcome_->WaitUntil(deadline)) {
     return MakeError(StatusCode::kOverloaded, "timeout while waiting for {}", kRewriteName);
   }
   const ManifestPointer source = queue.GetBase();
-  const RewriteKind kind = select_kind(source->manifest.content());
-  if (kind == RewriteKind::kNone) return {};
+  const Content& content = source->manifest.content();
+  if (!is_needed(content)) return {};
+  const RewriteKind kind = content.has_boot() ? admission.kind : RewriteKind::kCompaction;
   RETURN_IF_ERROR(CheckIsOpen(queue));
-  ASSIGN_OR_RETURN(const PublishOutcome outcome, EnqueueRewrite(queue, source, kind));
+  ASSIGN_OR_RETURN(const PublishOutcome outcome,
+                   EnqueueRewrite(queue, source, std::move(admission)));
   last_outcome_ = outcome;
   if (urgent_caller_count_ == 0) {
     outcome.WaitUntil(engine_.runtime.GetTime() + engine_.options.limits.rewrite_publish_delay);
@@ -133,6 +179,8 @@ Status Maintenance::RunRewrite(CommitQueue& queue, const KindSelector& select_ki
   queue.RequestPublish();
   RETURN_IF_ERROR(queue.WaitForOutcome(outcome));
   last_outcome_.reset();
+  is_compaction_postponed_ =
+      kind == RewriteKind::kFlush && (is_compaction_postponed_ || NeedsNewBootSegment(content));
   if (kind == RewriteKind::kCompaction) {
     next_repair_time_ = engine_.runtime.GetTime() + kRepairInterval;
   }
@@ -150,30 +198,33 @@ Status Maintenance::RunRewrite(CommitQueue& queue, const KindSelector& select_ki
 
 Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
                                                    const ManifestPointer& source,
-                                                   RewriteKind kind) {
-  const FetchContext context{.priority = Priority::kBackground, .reason = "rewrite"};
-  FifoSemaphore& permits =
-      kind == RewriteKind::kFlush ? engine_.flush_permits : engine_.compaction_permits;
-  ASSIGN_OR_RETURN(auto permit, permits.AcquireUnlessCancelled(kRewriteName));
-  ASSIGN_OR_RETURN(MemoryPool::Grant memory,
-                   ReserveRewriteMemory(engine_, source->manifest.content(), kind));
+                                                   Admission admission) {
+  const FetchContext context{
+      .priority = admission.blocks_commit ? Priority::kLarge : Priority::kBackground,
+      .reason = "rewrite"};
+  if (admission.blocks_commit) {
+    ASSIGN_OR_RETURN(admission.memory,
+                     ReserveRewriteMemory(engine_, engine_.commit_memory,
+                                          source->manifest.content(), admission.kind));
+  }
   ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
   std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context, [this] { ScheduleCleanup(); });
   Content rewritten;
   ArchiveUploads archived;
   RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
     if (index == 0) {
-      ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, kind,
-                                                 {engine_.runtime, *uploads, reader_->GetLoader(),
-                                                  memory.concurrency,
-                                                  engine_.fleet_state->GetObservedJoinColumns()}));
+      PackContext pack_context{engine_.runtime, *uploads, reader_->GetLoader(),
+                               admission.memory.concurrency,
+                               engine_.fleet_state->GetObservedJoinColumns()};
+      pack_context.priority = context.priority;
+      ASSIGN_OR_RETURN(rewritten, RewriteContent(snapshot, admission.kind, pack_context));
     } else {
       ASSIGN_OR_RETURN(archived, uploads->UploadArchiveNodes(source->manifest));
     }
     return {};
   }));
-  memory.reservation.reset();
-  permit.reset();
+  admission.memory.reservation.reset();
+  admission.permit.reset();
 
   ASSIGN_OR_RETURN(const auto writer_lock, LockWriter());
   // An import or fork replaces all pages through this queue, and closes it.

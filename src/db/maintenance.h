@@ -7,6 +7,9 @@
 //     rewrite. The head then differs from its source by appended commits only.
 //  2. Its result enters the queue that it started in, so a new epoch discards it.
 //  3. The write that publishes it also archives a copy of its source.
+//  4. A rewrite waits for its permit and memory before it takes the rewrite lock, and the flush of
+//  a
+//     full log needs neither. A commit therefore never waits for a rewrite of another database.
 
 #include "db/ownership.h"
 
@@ -18,9 +21,9 @@ class Maintenance {
   Maintenance(EngineContext& engine, std::string database_name,
               std::shared_ptr<VersionReader> reader, Ownership& ownership);
 
-  // Returns true if a rewrite is due and the caller has to call RunInBackground on another task.
-  bool TryStartBackgroundRun(bool is_idle);
-  void RunInBackground(bool is_idle);
+  // Unless the result is kNone, the caller has to pass it to RunInBackground on another task.
+  RewriteKind TryStartBackgroundRun(bool is_idle);
+  void RunInBackground(RewriteKind kind, bool is_idle);
 
   // These block, and publish their result at once.
   Status RunDueRewrite();
@@ -35,13 +38,24 @@ class Maintenance {
   std::shared_ptr<CommitQueue> GetOwnedQueue() const;
 
  private:
-  using KindSelector = std::function<RewriteKind(const Content&)>;
+  using ContentPredicate = std::function<bool(const Content&)>;
+  // A rewrite's share of the engine's resources.
+  struct Admission {
+    RewriteKind kind = RewriteKind::kFlush;
+    // The flush of a full log has no permit, and uses the memory pool and priority of a commit.
+    bool blocks_commit = false;
+    FifoSemaphore::Permit permit;
+    MemoryPool::Grant memory;
+  };
 
   RewriteKind GetDueKind(const Content& content, bool is_idle) const;
-  Status RunUrgently(const std::shared_ptr<CommitQueue>& queue, const KindSelector& select_kind);
-  Status RunRewrite(CommitQueue& queue, const KindSelector& select_kind);
+  bool IsDue(RewriteKind kind, const Content& content, bool is_idle) const;
+  std::atomic<bool>& GetBackgroundFlag(RewriteKind kind);
+  Result<Admission> WaitForAdmission(const CommitQueue& queue, RewriteKind kind);
+  Status RunUrgently(CommitQueue& queue, Admission admission, const ContentPredicate& is_needed);
+  Status RunRewrite(CommitQueue& queue, Admission admission, const ContentPredicate& is_needed);
   Result<PublishOutcome> EnqueueRewrite(CommitQueue& queue, const ManifestPointer& source,
-                                        RewriteKind kind);
+                                        Admission admission);
 
   Result<WriterLock> LockWriter();
   void UpdateSectionBundle();
@@ -52,7 +66,10 @@ class Maintenance {
   Ownership& ownership_;
   FifoSemaphore rewrite_lock_;
   std::optional<PublishOutcome> last_outcome_;  // Guarded by `rewrite_lock_`.
-  std::atomic<bool> is_running_in_background_ = false;
+  std::atomic<bool> has_background_flush_ = false;
+  std::atomic<bool> has_background_compaction_ = false;
+  // A flush has removed the log record that made a compaction due.
+  std::atomic<bool> is_compaction_postponed_ = false;
   std::atomic<int> urgent_caller_count_ = 0;
   std::atomic<TimePoint> next_attempt_time_ = TimePoint::min();
   std::atomic<TimePoint> next_repair_time_ = TimePoint::min();

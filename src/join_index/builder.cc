@@ -35,15 +35,27 @@ class ErrorRecordingSource : public PageSource {
     pages_.PrefetchPages(page_numbers);
   }
   Result<Bytes> ReadPage(PageNumber page_number) override {
-    if (++read_count_ > kMaxReadsPerPage * GetPageCount()) {
-      return Status(StatusCode::kCorrupt, "pages belong to several B-trees or overflow chains");
-    }
+    RETURN_IF_ERROR(CountReads(1));
     Result<Bytes> page = pages_.ReadPage(page_number);
-    if (!page.ok()) {
-      const MutexLock lock(mutex_);
-      if (read_status_.ok()) read_status_ = page.status();
-    }
+    RecordStatus(page.status());
     return page;
+  }
+  Status ReadPages(std::span<const PageNumber> page_numbers,
+                   const PageConsumer& consume_page) override {
+    RETURN_IF_ERROR(CountReads(page_numbers.size()));
+    Status consumer_status;
+    Status status = pages_.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& page) {
+      return consumer_status = consume_page(page_number, page);
+    });
+    if (consumer_status.ok()) RecordStatus(status);
+    return status;
+  }
+  std::span<const PageNumber> ListAdjacentPages(PageNumber page_number, size_t preceding_count,
+                                                size_t following_count) override {
+    const auto page_numbers =
+        pages_.ListAdjacentPages(page_number, preceding_count, following_count);
+    speculative_count_ += page_numbers.size();
+    return page_numbers;
   }
 
   Status GetReadStatus() {
@@ -52,9 +64,24 @@ class ErrorRecordingSource : public PageSource {
   }
 
  private:
+  // Speculative reads can double the limit.
+  Status CountReads(size_t page_count) {
+    const uint64_t max_count = kMaxReadsPerPage * GetPageCount();
+    if ((read_count_ += page_count) <= max_count + std::min(max_count, speculative_count_.load()))
+      return {};
+    return {StatusCode::kCorrupt, "pages belong to several B-trees or overflow chains"};
+  }
+
+  void RecordStatus(const Status& status) {
+    if (status.ok()) return;
+    const MutexLock lock(mutex_);
+    if (read_status_.ok()) read_status_ = status;
+  }
+
   PageSource& pages_;
   Mutex mutex_;
   std::atomic<uint64_t> read_count_ = 0;
+  std::atomic<uint64_t> speculative_count_ = 0;
   Status read_status_ GUARDED_BY(mutex_);
 };
 

@@ -42,13 +42,11 @@ std::vector<size_t> FindExistingKeys(PageSource& pages, const DatabaseHeader& he
     std::vector<PageNumber> page_numbers;
     page_numbers.reserve(key_indexes_by_page.size());
     for (const auto& entry : key_indexes_by_page) page_numbers.push_back(entry.first);
-    pages.PrefetchPages(page_numbers);
-    for (const auto& [page_number, key_indexes] : std::exchange(key_indexes_by_page, {})) {
-      const Result<Bytes> image = pages.ReadPage(page_number);
-      if (!image.ok()) continue;
-      const auto page = BtreePage::Parse(image->view(), page_number, header.usable_size);
-      if (!page) continue;
-      for (const size_t index : key_indexes) {
+    const auto level = std::exchange(key_indexes_by_page, {});
+    const auto search_page = [&](PageNumber page_number, const Bytes& image) {
+      const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
+      if (!page) return Status();
+      for (const size_t index : level.at(page_number)) {
         const auto child_index = SearchPage(*page, keys[index], tree, header.encoding);
         if (!child_index) {
           found_indexes.push_back(index);
@@ -57,7 +55,9 @@ std::vector<size_t> FindExistingKeys(PageSource& pages, const DatabaseHeader& he
           key_indexes_by_page[child].push_back(index);
         }
       }
-    }
+      return Status();
+    };
+    if (!pages.ReadPages(page_numbers, search_page).ok()) break;
   }
   return found_indexes;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "btree/record.h"
+#include "join_index/leaf_batch.h"
 
 namespace coldpage {
 namespace {
@@ -24,37 +25,32 @@ class LeafEncoder {
     if (previous->overflow) overflow_cursor_.emplace(previous->overflow);
   }
 
-  Status ReadLeaf(PageSource& pages, uint32_t usable_size, PageNumber page_number) {
-    ASSIGN_OR_RETURN(LeafCells leaf,
-                     ReadLeafCells(pages, usable_size, page_number, tree_.is_table));
+  void AddLeaf(PageNumber page_number, LeafCells leaf) {
     for (size_t index = 0; index < leaf.cells.size(); ++index) {
       const Cell& cell = leaf.cells[index];
       if (tree_.is_table) pending_rowids_.push_back(cell.rowid);
       if (cell.overflow_page_count == 0) continue;
-      overflow_page_count_ += cell.overflow_page_count;
-      if (overflow_page_count_ > pages.GetPageCount()) {
-        return MakeError(StatusCode::kCorrupt,
-                         "the overflow chains up to page {} exceed page_count={}", page_number,
-                         pages.GetPageCount());
-      }
       OverflowRow row{page_number, tree_.is_table ? cell.rowid : static_cast<int64_t>(index)};
       row.chain.first_column = static_cast<int>(CountLocalColumns(cell.local_payload));
-      ASSIGN_OR_RETURN(row.chain.pages, ListOverflowPages(pages, cell));
+      row.chain.pages = std::move(leaf.overflow_chains[index]);
       result_.overflow_rows.push_back(std::move(row));
     }
-    RETURN_IF_ERROR(ReadOverflowColumns(pages, usable_size, max_join_position_, leaf));
     AppendValues(leaf);
     FinishLeaf(page_number, leaf.cells.size());
-    return {};
   }
 
-  // Returns false if the previous sections do not have the leaf.
-  bool CopyLeaf(const TreeLeaf& leaf) {
-    const std::optional<RowRange> rows =
-        tree_.is_table ? cursors_[0].FindRowidRange(leaf.min_rowid, leaf.max_rowid)
-                       : cursors_[0].FindLeafRows(leaf.page_number);
-    if (!rows || rows->size() == 0 || rows->size() > kMaxLeafCellCount) return false;
-    for (uint64_t row = rows->begin; row < rows->end; ++row) {
+  int GetMaxJoinPosition() const { return max_join_position_; }
+
+  // Returns an empty range if the previous sections do not have the leaf.
+  RowRange FindPreviousRows(const TreeLeaf& leaf) {
+    const RowRange rows = tree_.is_table
+                              ? cursors_[0].FindRowidRange(leaf.min_rowid, leaf.max_rowid)
+                              : cursors_[0].FindLeafRows(leaf.page_number).value_or(RowRange{});
+    return rows.size() <= kMaxLeafCellCount ? rows : RowRange{};
+  }
+
+  void CopyLeaf(const TreeLeaf& leaf, RowRange rows) {
+    for (uint64_t row = rows.begin; row < rows.end; ++row) {
       if (tree_.is_table) pending_rowids_.push_back(cursors_[0].GetRowid(row).integer);
       for (size_t index = 0; index < cursors_.size(); ++index) {
         for (size_t slot = 0; slot < pending_values_[index].size(); ++slot) {
@@ -67,8 +63,7 @@ class LeafEncoder {
                                          leaf.min_rowid, leaf.max_rowid),
                         std::back_inserter(result_.overflow_rows));
     }
-    FinishLeaf(leaf.page_number, rows->size());
-    return true;
+    FinishLeaf(leaf.page_number, rows.size());
   }
 
   EncodedLeaves TakeResult() {
@@ -119,7 +114,6 @@ class LeafEncoder {
   std::vector<std::vector<std::vector<Value>>> pending_values_;  // By section, slot and row.
   std::vector<int64_t> pending_rowids_;
   size_t pending_row_count_ = 0;
-  uint64_t overflow_page_count_ = 0;
   EncodedLeaves result_;
 };
 
@@ -128,18 +122,24 @@ class LeafEncoder {
 Result<EncodedLeaves> EncodeLeaves(PageSource& pages, uint32_t usable_size, const TreeEntry& tree,
                                    std::span<const TreeLeaf> leaves,
                                    const PreviousSections* previous) {
-  const auto needs_read = [previous](const TreeLeaf& leaf) {
-    return previous == nullptr || previous->patches->IsChanged(leaf.page_number);
-  };
+  LeafEncoder encoder(tree, previous);
+  std::vector<RowRange> previous_rows;  // Corresponds to `leaves`.
   std::vector<PageNumber> page_numbers;
   for (const TreeLeaf& leaf : leaves) {
-    if (needs_read(leaf)) page_numbers.push_back(leaf.page_number);
+    const bool is_changed = previous == nullptr || previous->patches->IsChanged(leaf.page_number);
+    previous_rows.push_back(is_changed ? RowRange{} : encoder.FindPreviousRows(leaf));
+    if (previous_rows.back().size() == 0) page_numbers.push_back(leaf.page_number);
   }
-  pages.PrefetchPages(page_numbers);
-  LeafEncoder encoder(tree, previous);
-  for (const TreeLeaf& leaf : leaves) {
-    if (needs_read(leaf) || !encoder.CopyLeaf(leaf))
-      RETURN_IF_ERROR(encoder.ReadLeaf(pages, usable_size, leaf.page_number));
+  LeafBatch batch(pages, usable_size, tree.is_table);
+  RETURN_IF_ERROR(batch.ReadLeaves(page_numbers));
+  RETURN_IF_ERROR(batch.ReadOverflow(encoder.GetMaxJoinPosition()));
+  for (size_t index = 0; index < leaves.size(); ++index) {
+    if (previous_rows[index].size() != 0) {
+      encoder.CopyLeaf(leaves[index], previous_rows[index]);
+      continue;
+    }
+    ASSIGN_OR_RETURN(LeafCells leaf, batch.TakeNextLeaf());
+    encoder.AddLeaf(leaves[index].page_number, std::move(leaf));
   }
   return encoder.TakeResult();
 }

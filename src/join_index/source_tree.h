@@ -19,22 +19,15 @@ struct SourceTree {
 struct LeafCells {
   Bytes image;
   std::vector<Cell> cells;
-  // By cell index: all columns of the cells that ReadOverflowColumns completed, with strings cut.
+  // By cell index: all columns of the cells for which HasOverflowColumns holds, with strings cut.
   std::map<size_t, std::vector<Value>> overflow_values;
+  std::map<size_t, std::vector<PageNumber>> overflow_chains;  // By cell index.
   std::vector<Bytes> strings;  // What those values and JSON projections point into.
 };
-
-// Returns kCorrupt if the page is not a valid leaf of a table or index, as `is_table` says.
-Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size, PageNumber page_number,
-                                bool is_table);
 
 // Returns whether an overflow page has bytes that a summary can hold, of a column up to
 // `max_position`.
 bool HasOverflowColumns(const Cell& cell, int max_position);
-
-// Reads the overflow pages of the cells for which HasOverflowColumns holds.
-Status ReadOverflowColumns(PageSource& pages, uint32_t usable_size, int max_position,
-                           LeafCells& leaf);
 
 // Appends the values of `column` for all cells of one leaf, cut as a section stores them. Without
 // `uses_overflow_values`, a value on an overflow page is unknown.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "join_index/column_chunk.h"
+#include "join_index/leaf_batch.h"
 #include "join_index/value_heuristics.h"
 #include "util/text.h"
 
@@ -41,31 +42,23 @@ uint64_t TreeSample::EstimateSize(std::span<const Value> values) const {
 
 TreeSample ReadTreeSample(PageSource& pages, uint32_t usable_size, const SourceTree& tree) {
   if (tree.leaves.empty()) return {};
-  uint64_t overflow_bytes = 0;
-  const auto read_leaf = [&](PageNumber page_number) -> Result<LeafCells> {
-    ASSIGN_OR_RETURN(LeafCells leaf,
-                     ReadLeafCells(pages, usable_size, page_number, tree.schema.is_table));
-    if (overflow_bytes > kMaxSampleOverflowBytes) return leaf;
-    RETURN_IF_ERROR(ReadOverflowColumns(pages, usable_size, kMaxProfiledColumnCount, leaf));
-    for (const auto& [cell_index, values] : leaf.overflow_values)
-      overflow_bytes += leaf.cells[cell_index].payload_size;
-    return leaf;
-  };
-  const Result<LeafCells> first_leaf = read_leaf(tree.leaves[0].page_number);
-  if (!first_leaf.ok()) return {};
-  const size_t leaf_count = std::min(
-      tree.leaves.size(), std::clamp(kTargetSampleRowCount / (first_leaf->cells.size() + 1),
-                                     kMinSampleLeafCount, kMaxSampleLeafCount));
+  LeafBatch batch(pages, usable_size, tree.schema.is_table);
+  if (!batch.ReadLeaves({&tree.leaves[0].page_number, 1}).ok()) return {};
+  const size_t leaf_count =
+      std::min(tree.leaves.size(), std::clamp(kTargetSampleRowCount / (batch.GetCellCount() + 1),
+                                              kMinSampleLeafCount, kMaxSampleLeafCount));
   std::vector<PageNumber> page_numbers;
   for (size_t index = 1; index < leaf_count; ++index) {
     page_numbers.push_back(
         tree.leaves[index * (tree.leaves.size() - 1) / (leaf_count - 1)].page_number);
   }
-  pages.PrefetchPages(page_numbers);
-  TreeSample sample{{*first_leaf},
-                    static_cast<double>(tree.leaves.size()) / static_cast<double>(leaf_count)};
-  for (const PageNumber page_number : page_numbers) {
-    Result<LeafCells> leaf = read_leaf(page_number);
+  if (!batch.ReadLeaves(page_numbers).ok()) return {};
+  batch.SkipChainsWithoutColumns(kMaxProfiledColumnCount);
+  if (!batch.ReadOverflow(kMaxProfiledColumnCount, kMaxSampleOverflowBytes).ok()) return {};
+  TreeSample sample{.scale =
+                        static_cast<double>(tree.leaves.size()) / static_cast<double>(leaf_count)};
+  while (sample.leaves.size() < leaf_count) {
+    Result<LeafCells> leaf = batch.TakeNextLeaf();
     if (!leaf.ok()) return {};
     sample.leaves.push_back(*std::move(leaf));
   }

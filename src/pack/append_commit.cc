@@ -31,13 +31,26 @@ class CommittedPageSource final : public PageSource {
     if (std::ranges::binary_search(changed_pages_, page_number)) {
       return changes_.ReadPage(page_number);
     }
-    if (page_number > base_.GetPageCount() || base_.GetPageSize() != GetPageSize()) {
+    if (!IsInBase(page_number)) {
       return Bytes(std::string(GetPageSize(), '\0'));
     }
-    return base_.ReadPage(page_number, {.priority = Priority::kLarge, .reason = "commit"});
+    return base_.ReadPage(page_number, context_);
+  }
+
+  void PrefetchPages(std::span<const PageNumber> page_numbers) override {
+    std::vector<PageNumber> base_pages;
+    std::ranges::copy_if(page_numbers, std::back_inserter(base_pages), [&](PageNumber page_number) {
+      return !std::ranges::binary_search(changed_pages_, page_number) && IsInBase(page_number);
+    });
+    if (!base_pages.empty()) base_.FetchPages(base_pages, context_);
   }
 
  private:
+  bool IsInBase(PageNumber page_number) const {
+    return page_number <= base_.GetPageCount() && base_.GetPageSize() == GetPageSize();
+  }
+
+  const FetchContext context_{.priority = Priority::kLarge, .reason = "commit"};
   Snapshot& base_;
   PageChanges& changes_;
   const std::vector<PageNumber>& changed_pages_;

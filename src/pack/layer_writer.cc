@@ -93,26 +93,29 @@ class LayerWriter {
   }
 
  private:
-  Result<std::string> EncodeEmbeddedPage(PageNumber page_number) const {
-    ASSIGN_OR_RETURN(const Bytes page, source_.ReadPage(page_number));
-    std::string encoded = EncodePage(page.view());
+  Result<std::string> EncodeEmbeddedPage(PageNumber page_number, std::string_view page) const {
+    std::string encoded = EncodePage(page);
     if (options_.diff_base == nullptr) return encoded;
     ASSIGN_OR_RETURN(const Bytes base_page, options_.diff_base->ReadBootPage(page_number));
     if (base_page.empty()) return encoded;
-    std::string diff = EncodePageDiff(page.view(), base_page.view());
+    std::string diff = EncodePageDiff(page, base_page.view());
     return diff.size() < encoded.size() ? diff : encoded;
   }
 
-  Status AddEmbeddedPages(const std::vector<PageNumber>& page_numbers) {
-    source_.PrefetchPages(page_numbers);
+  Status AddEmbeddedPages(std::span<const PageNumber> page_numbers) {
     Mutex mutex;
-    const auto add_page = [&](size_t index) -> Status {
-      ASSIGN_OR_RETURN(std::string encoded, EncodeEmbeddedPage(page_numbers[index]));
+    const auto add_page = [&](PageNumber page_number, std::string_view page) -> Status {
+      ASSIGN_OR_RETURN(std::string encoded, EncodeEmbeddedPage(page_number, page));
       const MutexLock lock(mutex);
-      segment_.AddEmbeddedPage(page_numbers[index], std::move(encoded));
+      segment_.AddEmbeddedPage(page_number, std::move(encoded));
       return {};
     };
-    return RunInParallel(context_.runtime, page_numbers.size(), context_.concurrency, add_page);
+    const size_t task_count = std::min(context_.concurrency, page_numbers.size());
+    return RunInParallel(context_.runtime, task_count, task_count, [&](size_t index) {
+      const size_t begin = page_numbers.size() * index / task_count;
+      const size_t end = page_numbers.size() * (index + 1) / task_count;
+      return VisitPages(source_, page_numbers.subspan(begin, end - begin), add_page);
+    });
   }
 
   // Passes the payloads of a range of frames to `consume_payload`, in order.

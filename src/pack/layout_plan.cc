@@ -179,15 +179,33 @@ class LayoutPlanner {
     for (const SchemaEntry& entry : schema) {
       if (IsVirtualTable(entry)) virtual_table_names.insert(entry.name);
     }
+    ASSIGN_OR_RETURN(const std::set<PageNumber> index_roots, FindIndexRoots(schema));
     std::vector<TreeStructure> trees;
     for (const SchemaEntry& entry : schema) {
       ASSIGN_OR_RETURN(trees.emplace_back(), WalkTree(entry.root_page));
       const bool is_shadow_table =
           virtual_table_names.contains(entry.name.substr(0, entry.name.rfind('_')));
+      trees.back().is_table = !index_roots.contains(entry.root_page);
       trees.back().table_name = entry.table_name;
       trees.back().is_overflow_optional = entry.type == "table" && !is_shadow_table;
     }
     return trees;
+  }
+
+  // Returns the listed root pages of index B-trees.
+  Result<std::set<PageNumber>> FindIndexRoots(const std::vector<SchemaEntry>& schema) const {
+    std::vector<PageNumber> roots;
+    for (const SchemaEntry& entry : schema) {
+      if (inventory_.GetKind(entry.root_page) != PageKind::kNotListed)
+        roots.push_back(entry.root_page);
+    }
+    std::set<PageNumber> index_roots;
+    RETURN_IF_ERROR(VisitPages(source_, roots, [&](PageNumber root, std::string_view image) {
+      const auto page = BtreePage::Parse(image, root, inventory_.GetHeader().usable_size);
+      if (page && !page->IsTable()) index_roots.insert(root);
+      return Status();
+    }));
+    return index_roots;
   }
 
   // Appends `page` to `level`, unless it is invalid or has been visited.
@@ -203,24 +221,19 @@ class LayoutPlanner {
     std::vector<PageNumber> level;
     VisitPage(root_page, 0, level);
     for (size_t depth = 0; !level.empty() && depth <= kMaxTreeDepth; ++depth) {
-      std::vector<PageNumber> pages_to_read;
       std::vector<PageNumber> interior_pages;
       for (const PageNumber page : std::exchange(level, {})) {
         const PageKind kind = inventory_.GetKind(page);
         (kind == PageKind::kInterior ? interior_pages : tree.leaves).push_back(page);
-        if (kind == PageKind::kInterior || (depth == 0 && kind == PageKind::kLeaf)) {
-          pages_to_read.push_back(page);
-        }
       }
       const auto add_children = [&](PageNumber page_number, std::string_view image) {
         const auto page = BtreePage::Parse(image, page_number, inventory_.GetHeader().usable_size);
-        if (page && depth == 0) tree.is_table = page->IsTable();
         for (size_t index = 0; page && !page->IsLeaf() && index <= page->GetCellCount(); ++index) {
           VisitPage(page->GetChild(index), page_number, level);
         }
         return Status();
       };
-      RETURN_IF_ERROR(VisitPages(source_, pages_to_read, add_children));
+      RETURN_IF_ERROR(VisitPages(source_, interior_pages, add_children));
       if (!interior_pages.empty()) tree.interior_levels.push_back(std::move(interior_pages));
     }
     return tree;
@@ -282,18 +295,23 @@ class LayoutPlanner {
   Status EmbedTinyTrees(const std::vector<TreeStructure>& trees) {
     // The estimated bytes of each candidate, and its index.
     std::vector<std::pair<uint64_t, size_t>> candidates;
+    std::vector<PageNumber> candidate_leaves;
+    std::vector<size_t> candidate_indexes;  // Corresponds to `candidate_leaves`.
     for (size_t index = 0; index < trees.size(); ++index) {
       const std::vector<PageNumber>& leaves = trees[index].leaves;
       const auto is_available = [&](PageNumber leaf) { return inventory_.IsAvailable(leaf); };
       if (!IsTiny(leaves) || !std::ranges::all_of(leaves, is_available)) continue;
-      uint64_t byte_count =
+      const uint64_t overflow_bytes =
           (inventory_.CountWithOverflow(leaves) - leaves.size()) * source_.GetPageSize();
-      RETURN_IF_ERROR(VisitPages(source_, leaves, [&](PageNumber, std::string_view page) {
-        byte_count += EncodePage(page).size();
-        return Status();
-      }));
-      candidates.emplace_back(byte_count, index);
+      candidate_leaves.insert(candidate_leaves.end(), leaves.begin(), leaves.end());
+      candidate_indexes.resize(candidate_leaves.size(), candidates.size());
+      candidates.emplace_back(overflow_bytes, index);
     }
+    auto candidate_index = candidate_indexes.begin();
+    RETURN_IF_ERROR(VisitPages(source_, candidate_leaves, [&](PageNumber, std::string_view page) {
+      candidates[*candidate_index++].first += EncodePage(page).size();
+      return Status();
+    }));
     std::ranges::sort(candidates);
     uint64_t total_bytes = 0;
     for (const auto& [byte_count, index] : candidates) {

@@ -38,6 +38,7 @@ struct PackContext {
   std::vector<JoinColumn> observed_join_columns;
   std::function<void(uint64_t finished_bytes, uint64_t total_bytes)> report_progress;  // Optional.
   LayoutOptions layout;
+  Priority priority = Priority::kBackground;  // Of the reads of a rewrite.
 };
 
 // When the log and the overlay are folded. The simulator lowers these.
@@ -73,7 +74,7 @@ bool IsLogFull(const Content& content, const PackLimits& limits);
 bool IsIdleCompactionDue(const Content& content);
 
 // Returns a Content with the same pages and commit number as `snapshot`, and an empty log. A flush
-// becomes a compaction if no boot page is left, or if a commit invalidated the join index.
+// becomes a compaction if no boot page is left.
 Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, RewriteKind kind,
                                const PackContext& context);
 

@@ -206,7 +206,10 @@ TEST_F(PackTest, VeryLargeCommitIsFollowedByACompaction) {
   EXPECT_LT(database_.GetContent().log(0).ByteSizeLong(), kKiB);
   EXPECT_EQ(GetDueRewrite(database_.GetContent(), {}), RewriteKind::kCompaction);
   ExpectColdVersionIsComplete();
-  database_.Rewrite(RewriteKind::kFlush);
+  database_.Rewrite(RewriteKind::kFlush);  // A full log cannot wait for the compaction.
+  EXPECT_TRUE(database_.GetContent().has_overlay());
+  ExpectColdVersionIsComplete();
+  database_.Rewrite(RewriteKind::kCompaction);
   EXPECT_FALSE(database_.GetContent().has_overlay());
   EXPECT_EQ(GetDueRewrite(database_.GetContent(), {}), RewriteKind::kNone);
 }

@@ -8,19 +8,16 @@
 namespace coldpage {
 namespace {
 
-// Large enough that one round trip for each batch does not limit a task's throughput.
-constexpr uint64_t kBatchBytes = 8 * kMiB;
-
 std::span<const PageNumber> GetBatch(std::span<const PageNumber> page_numbers, size_t batch_index,
                                      uint32_t page_size) {
-  const size_t batch_page_count = kBatchBytes / page_size;
+  const size_t batch_page_count = kPageBatchBytes / page_size;
   page_numbers =
       page_numbers.subspan(std::min(page_numbers.size(), batch_index * batch_page_count));
   return page_numbers.first(std::min(page_numbers.size(), batch_page_count));
 }
 
 size_t CountBatches(size_t page_count, uint32_t page_size) {
-  return (page_count * page_size + kBatchBytes - 1) / kBatchBytes;
+  return (page_count * page_size + kPageBatchBytes - 1) / kPageBatchBytes;
 }
 
 }  // namespace
@@ -28,20 +25,11 @@ size_t CountBatches(size_t page_count, uint32_t page_size) {
 Status VisitPages(PageSource& source, std::span<const PageNumber> page_numbers,
                   const PageVisitor& visit_page) {
   const uint32_t page_size = source.GetPageSize();
-  const size_t batch_count = CountBatches(page_numbers.size(), page_size);
-  for (size_t index = 0; index < batch_count; ++index) {
-    if (index == 0) source.PrefetchPages(GetBatch(page_numbers, 0, page_size));
-    if (index + 1 < batch_count) source.PrefetchPages(GetBatch(page_numbers, index + 1, page_size));
-    for (const PageNumber page_number : GetBatch(page_numbers, index, page_size)) {
-      ASSIGN_OR_RETURN(const Bytes page, source.ReadPage(page_number));
-      if (page.size() != page_size) {
-        return MakeError(StatusCode::kInternal, "page {} has {} bytes, expected page_size={}",
-                         page_number, page.size(), page_size);
-      }
-      RETURN_IF_ERROR(visit_page(page_number, page.view()));
-    }
-  }
-  return {};
+  return source.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& page) {
+    if (page.size() == page_size) return visit_page(page_number, page.view());
+    return MakeError(StatusCode::kInternal, "page {} has {} bytes, expected page_size={}",
+                     page_number, page.size(), page_size);
+  });
 }
 
 Status ProcessPageBatches(Runtime& runtime, std::span<const PageNumber> page_numbers,

@@ -11,7 +11,7 @@ namespace coldpage {
 
 using PageVisitor = std::function<Status(PageNumber page_number, std::string_view page)>;
 
-// Reads `page_numbers` in order, and prefetches one batch ahead.
+// As PageSource::ReadPages, and checks the size of each page.
 Status VisitPages(PageSource& source, std::span<const PageNumber> page_numbers,
                   const PageVisitor& visit_page);
 

@@ -12,8 +12,8 @@
 namespace coldpage {
 namespace {
 
-FetchContext CreateFetchContext(std::string reason) {
-  return {.priority = Priority::kBackground, .reason = std::move(reason)};
+FetchContext CreateFetchContext(const PackContext& context, std::string reason) {
+  return {.priority = context.priority, .reason = std::move(reason)};
 }
 
 // Returns a Content with the dimensions of `content`, and no pages.
@@ -114,12 +114,12 @@ Status WriteBaseLayer(PageSource& source, BaseLayerInput input, const PackContex
 }
 
 // Returns null if the join index has to be rebuilt from the pages.
-std::unique_ptr<JoinIndexReader> LoadJoinIndex(Snapshot& snapshot, const SnapshotLoader& loader) {
+std::unique_ptr<JoinIndexReader> LoadJoinIndex(Snapshot& snapshot, const PackContext& context) {
   if (snapshot.GetView().GetValidBootPageCount() == 0) return nullptr;
   const std::vector<SectionInfo> sections = snapshot.OpenJoinIndex()->ListSections();
   const Future<Status> fetched =
-      snapshot.FetchSections(sections, CreateFetchContext("compaction: join index"));
-  if (!fetched.WaitForValue().ok() || loader.HasDamagedSections()) return nullptr;
+      snapshot.FetchSections(sections, CreateFetchContext(context, "compaction: join index"));
+  if (!fetched.WaitForValue().ok() || context.loader.HasDamagedSections()) return nullptr;
   return snapshot.OpenJoinIndex();
 }
 
@@ -150,9 +150,9 @@ Result<Content> CompactContent(const std::shared_ptr<Snapshot>& snapshot,
                                const PackContext& context) {
   Content result = CreateEmptyContent(snapshot->GetContent());
   ASSIGN_OR_RETURN(BaseLayerInput input, KeepGroups(snapshot->GetView(), context.layout, result));
-  const std::unique_ptr<JoinIndexReader> join_index = LoadJoinIndex(*snapshot, context.loader);
+  const std::unique_ptr<JoinIndexReader> join_index = LoadJoinIndex(*snapshot, context);
   input.previous_join_index = join_index.get();
-  const auto source = CreatePageSource(snapshot, CreateFetchContext("compaction"));
+  const auto source = CreatePageSource(snapshot, CreateFetchContext(context, "compaction"));
   RETURN_IF_ERROR(WriteBaseLayer(*source, std::move(input), context, result));
   return result;
 }
@@ -192,7 +192,7 @@ Result<Content> FlushContent(const std::shared_ptr<Snapshot>& snapshot,
   *result.mutable_boot() = view.GetContent().boot();
   SegmentBuilder segment(result.page_size(), view.GetValidBootPageCount());
   ASSIGN_OR_RETURN(std::vector<PageNumber> logged_pages, KeepFlushedPages(view, segment, result));
-  const auto source = CreatePageSource(snapshot, CreateFetchContext("flush"));
+  const auto source = CreatePageSource(snapshot, CreateFetchContext(context, "flush"));
   ASSIGN_OR_RETURN(
       PageInventory inventory,
       PageInventory::Scan(context.runtime, *source, std::move(logged_pages), context.concurrency));
@@ -232,7 +232,7 @@ Result<Content> RewriteContent(const std::shared_ptr<Snapshot>& snapshot, Rewrit
   const Content& content = snapshot->GetContent();
   if (content.page_count() == 0) return CreateEmptyContent(content);
   if (kind != RewriteKind::kCompaction && content.log().empty()) return content;
-  if (kind == RewriteKind::kCompaction || NeedsNewBootSegment(content) ||
+  if (kind == RewriteKind::kCompaction || !content.has_boot() ||
       snapshot->GetView().GetValidBootPageCount() == 0) {
     return CompactContent(snapshot, context);
   }

@@ -21,11 +21,48 @@ constexpr size_t kMaxSegmentDirectoryLeafCount = 256;
 // children of a root, which has at most 51, and the next level only in a small tree.
 constexpr size_t kMaxRtreeLevelNodeCount = 64;
 
-// Reads rows by rowid. A malformed tree has fewer rows. The first failed read is kept in `status`.
+// Collects the reads of many independent lookups into batches. A page reads as kCorrupt until
+// LoadMissingPages has loaded it, and the caller then repeats its lookups.
+class DeferredPageSource final : public PageSource {
+ public:
+  explicit DeferredPageSource(PageSource& source) : source_(source) {}
+
+  uint32_t GetPageSize() const override { return source_.GetPageSize(); }
+  uint32_t GetPageCount() const override { return source_.GetPageCount(); }
+  Result<Bytes> ReadPage(PageNumber page_number) override {
+    if (const auto page = pages_.find(page_number); page != pages_.end()) return page->second;
+    missing_pages_.insert(page_number);
+    return Status(StatusCode::kCorrupt, "the page is not loaded");
+  }
+  void PrefetchPages(std::span<const PageNumber> page_numbers) override {
+    for (const PageNumber page_number : page_numbers) std::ignore = ReadPage(page_number);
+  }
+
+  bool HasMissingPages() const { return !missing_pages_.empty(); }
+  Status LoadMissingPages() {
+    const std::vector<PageNumber> page_numbers(missing_pages_.begin(), missing_pages_.end());
+    missing_pages_.clear();
+    for (const PageNumber page_number : page_numbers) pages_.try_emplace(page_number);
+    const Status status =
+        source_.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& page) {
+          pages_[page_number] = page;
+          return Status();
+        });
+    // A damaged page stays empty, like one of a malformed tree.
+    return status.code() == StatusCode::kCorrupt ? Status() : status;
+  }
+
+ private:
+  PageSource& source_;
+  std::map<PageNumber, Bytes> pages_;
+  std::set<PageNumber> missing_pages_;
+};
+
+// Reads rows by rowid. A malformed tree has fewer rows.
 class RowReader {
  public:
-  RowReader(PageSource& source, uint32_t usable_size, PageNumber root_page, Status& status)
-      : source_(source), usable_size_(usable_size), root_page_(root_page), status_(status) {}
+  RowReader(PageSource& source, uint32_t usable_size, PageNumber root_page)
+      : source_(source), usable_size_(usable_size), root_page_(root_page) {}
 
   // Only the first call reads a leaf, which can be a store request.
   TreeLeaf FindLeaf(int64_t rowid) {
@@ -71,15 +108,13 @@ class RowReader {
 
  private:
   template <typename T>
-  T GetValue(Result<T> result) {
-    if (result.ok()) return *std::move(result);
-    if (status_.ok() && result.status().code() != StatusCode::kCorrupt) status_ = result.status();
-    return T();
+  static T GetValue(Result<T> result) {
+    return result.ok() ? *std::move(result) : T();
   }
 
   // The result is valid until the next call.
   std::optional<BtreePage> ReadPage(PageNumber page_number) {
-    if (!status_.ok() || page_number == 0 || page_number > source_.GetPageCount()) return {};
+    if (page_number == 0 || page_number > source_.GetPageCount()) return {};
     image_ = GetValue(source_.ReadPage(page_number));
     const auto page = BtreePage::Parse(image_.view(), page_number, usable_size_);
     return page && page->IsTable() ? page : std::nullopt;
@@ -88,7 +123,6 @@ class RowReader {
   PageSource& source_;
   uint32_t usable_size_;
   PageNumber root_page_;
-  Status& status_;
   size_t height_ = kMaxTreeDepth;
   Bytes image_;
 };
@@ -98,8 +132,7 @@ class ShadowPageLister {
   ShadowPageLister(PageSource& source, const DatabaseHeader& header)
       : source_(source), header_(header) {}
 
-  Result<std::vector<std::vector<PageNumber>>> ListPages(
-      const std::vector<SchemaEntry>& schema) && {
+  std::vector<std::vector<PageNumber>> ListPages(const std::vector<SchemaEntry>& schema) && {
     if (std::ranges::none_of(schema, IsVirtualTable)) return groups_;
     for (const SchemaEntry& entry : schema) root_pages_[entry.name] = entry.root_page;
     for (const SchemaEntry& entry : schema) {
@@ -112,7 +145,6 @@ class ShadowPageLister {
             {OpenTree(table.name + "_data").FindLeaf(kFts5StructureRowid).page_number});
       }
     }
-    RETURN_IF_ERROR(status_);
     return std::move(groups_);
   }
 
@@ -121,7 +153,7 @@ class ShadowPageLister {
   RowReader OpenTree(const std::string& name) {
     const PageNumber root_page = root_pages_[name];
     const bool is_new = opened_root_pages_.insert(root_page).second;
-    return {source_, header_.usable_size, is_new ? root_page : 0, status_};
+    return {source_, header_.usable_size, is_new ? root_page : 0};
   }
 
   // The end block is an integer, or a text with that integer and a size.
@@ -184,14 +216,18 @@ class ShadowPageLister {
   std::map<std::string, PageNumber> root_pages_;
   std::set<PageNumber> opened_root_pages_;
   std::vector<std::vector<PageNumber>> groups_;
-  Status status_;
 };
 
 }  // namespace
 
 Result<std::vector<std::vector<PageNumber>>> ListShadowTableInteriorPages(
     PageSource& source, const DatabaseHeader& header, const std::vector<SchemaEntry>& schema) {
-  return ShadowPageLister(source, header).ListPages(schema);
+  DeferredPageSource deferred_source(source);
+  for (;;) {
+    auto groups = ShadowPageLister(deferred_source, header).ListPages(schema);
+    if (!deferred_source.HasMissingPages()) return groups;
+    RETURN_IF_ERROR(deferred_source.LoadMissingPages());
+  }
 }
 
 }  // namespace coldpage

@@ -94,12 +94,17 @@ Result<Bytes> ContentVerifier::ReadRange(const Content& content, uint64_t object
 }
 
 Status ContentVerifier::VerifyPages(const Content& content) {
-  std::vector<std::shared_ptr<const Segment>> segments;
-  for (const SegmentRef& reference : ListSegments(content)) {
+  const std::vector<SegmentRef> references = ListSegments(content);
+  std::vector<std::shared_ptr<const Segment>> segments(references.size());
+  const auto read_segment = [&](size_t index) -> Status {
+    const SegmentRef& reference = references[index];
     ASSIGN_OR_RETURN(Bytes bytes, ReadRange(content, reference.object_identity(),
                                             {reference.offset(), reference.length()}));
-    ASSIGN_OR_RETURN(segments.emplace_back(), DecodeSegment(reference, std::move(bytes)));
-  }
+    ASSIGN_OR_RETURN(segments[index], DecodeSegment(reference, std::move(bytes)));
+    return {};
+  };
+  RETURN_IF_ERROR(RunInParallel(scheduler_.GetRuntime(), segments.size(), kMaxConcurrentFrameCount,
+                                read_segment));
   ASSIGN_OR_RETURN(const auto view, ContentView::Create(content, std::move(segments), nullptr));
   ASSIGN_OR_RETURN(const StoredPages stored, LocateAllPages(*view));
   const auto verify_page = [&](size_t index) -> Status {

@@ -1,6 +1,7 @@
 #include "snapshot/cached_snapshot.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace coldpage {
 namespace {
@@ -19,9 +20,58 @@ class SnapshotPageSource final : public PageSource {
     snapshot_->FetchPages(page_numbers, context_);
   }
 
+  Status ReadPages(std::span<const PageNumber> page_numbers,
+                   const PageConsumer& consume_page) override {
+    auto* const cached_snapshot = dynamic_cast<CachedSnapshot*>(snapshot_.get());
+    if (cached_snapshot == nullptr) return PageSource::ReadPages(page_numbers, consume_page);
+    const auto get_next_batch = [&] {
+      return page_numbers.first(std::min(page_numbers.size(), kPageBatchBytes / GetPageSize()));
+    };
+    while (!page_numbers.empty()) {
+      const std::span<const PageNumber> batch = get_next_batch();
+      page_numbers = page_numbers.subspan(batch.size());
+      if (!page_numbers.empty()) PrefetchPages(get_next_batch());
+      RETURN_IF_ERROR(cached_snapshot->ReadPages(batch, context_, consume_page));
+    }
+    return {};
+  }
+
+  std::span<const PageNumber> ListAdjacentPages(PageNumber page_number, size_t preceding_count,
+                                                size_t following_count) override {
+    const MutexLock lock(mutex_);
+    if (storage_indexes_.empty()) ComputeStorageOrder();
+    if (page_number >= storage_indexes_.size()) return {};
+    const size_t index = storage_indexes_[page_number];
+    if (index >= storage_order_.size()) return {};
+    return std::span(storage_order_)
+        .first(std::min(storage_order_.size(), index + 1 + following_count))
+        .subspan(index - std::min(index, preceding_count));
+  }
+
  private:
+  void ComputeStorageOrder() REQUIRES(mutex_) {
+    std::vector<std::tuple<uint64_t, uint32_t, PageNumber>> positions;
+    for (PageNumber page_number = GetPageCount(); page_number > 0; --page_number) {
+      const Result<PagePlacement> placement = snapshot_->GetView().GetPlacement(page_number);
+      if (!placement.ok() || placement->is_in_log) continue;
+      if (const std::optional<FrameLocation> frame = placement->frame) {
+        positions.emplace_back(frame->object_identity, frame->offset, page_number);
+      }
+    }
+    std::ranges::sort(positions);
+    storage_indexes_.assign(size_t{GetPageCount()} + 1, UINT32_MAX);
+    for (const auto& [object_identity, offset, page_number] : positions) {
+      storage_indexes_[page_number] = storage_order_.size();
+      storage_order_.push_back(page_number);
+    }
+  }
+
   const std::shared_ptr<Snapshot> snapshot_;
   const FetchContext context_;
+  Mutex mutex_;
+  // The pages that are in frames, and by page number their indexes. Constant once computed.
+  std::vector<PageNumber> storage_order_ GUARDED_BY(mutex_);
+  std::vector<uint32_t> storage_indexes_ GUARDED_BY(mutex_);
 };
 
 }  // namespace
@@ -74,6 +124,27 @@ Result<Bytes> CachedSnapshot::ReadPage(PageNumber page_number, const FetchContex
     if (context.priority != Priority::kBackground) stores_.hot_pages->RecordRead(page_number);
   }
   return view_->ReadPage(page_number, frame.get());
+}
+
+Status CachedSnapshot::ReadPages(std::span<const PageNumber> page_numbers,
+                                 const FetchContext& context, const PageConsumer& consume_page) {
+  ASSIGN_OR_RETURN(auto stored_frames, stores_.frames->ReadStoredFrames(
+                                           GetContent(), ListFrames(page_numbers), context));
+  const auto read_page = [&](PageNumber page_number) -> Result<Bytes> {
+    if (const std::optional<FrameLocation> location = FindFrameLocation(page_number)) {
+      if (const auto cached_frame = stores_.frames->FindFrame(*location)) {
+        return view_->ReadPage(page_number, cached_frame.get());
+      }
+      const Result<Frame> frame = DecodeFrame(stored_frames[*location].view(), *location);
+      if (frame.ok()) return view_->ReadPage(page_number, &*frame);
+    }
+    return ReadPage(page_number, context);  // It fetches a damaged frame again.
+  };
+  for (const PageNumber page_number : page_numbers) {
+    ASSIGN_OR_RETURN(const Bytes page, read_page(page_number));
+    RETURN_IF_ERROR(consume_page(page_number, page));
+  }
+  return {};
 }
 
 Future<Status> CachedSnapshot::FetchPages(std::span<const PageNumber> page_numbers,

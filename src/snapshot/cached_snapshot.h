@@ -33,6 +33,9 @@ class CachedSnapshot final : public Snapshot {
   Bytes FindResidentPage(PageNumber page_number) override;
   bool IsPageRequested(PageNumber page_number) override;
   Result<Bytes> ReadPage(PageNumber page_number, const FetchContext& context) override;
+  // Reads the pages in one round, and holds their stored frames until it returns.
+  Status ReadPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
+                   const PageConsumer& consume_page);
   Future<Status> FetchPages(std::span<const PageNumber> page_numbers, const FetchContext& context,
                             bool is_last_round) override;
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;

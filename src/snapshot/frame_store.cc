@@ -91,6 +91,37 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
   return access_->ExplainFailedRead(object_name, error);
 }
 
+Result<std::map<FrameLocation, Bytes>> FrameStore::ReadStoredFrames(
+    const Content& content, std::vector<OrderedFrame> frames, const FetchContext& context) {
+  std::map<FrameLocation, Bytes> stored_frames;
+  const auto is_available = [&](const OrderedFrame& frame) {
+    Bytes& bytes = stored_frames[frame.location];
+    if (bytes.empty()) bytes = cache_.FindStoredBytes(frame.location);
+    return !bytes.empty();
+  };
+  for (int attempt_count = 0; attempt_count < kMaxFetchAttemptCount; ++attempt_count) {
+    std::erase_if(frames, is_available);
+    if (frames.empty()) break;
+    FrameRequests requests;
+    RequestFrames(content, frames, context, true, &requests);
+    for (auto& [location, request] : requests) {
+      WorkUntilArrival(location, *request);
+      const Result<Bytes>& body = request->WaitForResult();
+      if (body.ok()) {
+        Bytes& bytes = stored_frames[location] = cache_.FindStoredBytes(location);
+        if (bytes.empty()) {
+          bytes = Bytes(std::string(GetFrameBytes(*body, request->GetOffset(), location)));
+        }
+      } else if (attempt_count > 0) {  // The first request can be that of another reader.
+        ASSIGN_OR_RETURN(const ObjectName name, FindObjectName(content, location.object_identity));
+        return access_->ExplainFailedRead(name, body.status());
+      }
+      request.reset();  // A reply, with its gaps, is freed after its last frame.
+    }
+  }
+  return stored_frames;
+}
+
 Future<Status> FrameStore::FetchFrames(const Content& content, std::span<const OrderedFrame> frames,
                                        const FetchContext& context, bool is_last_round) {
   return SharedRequest::JoinAll(runtime_,
@@ -99,7 +130,8 @@ Future<Status> FrameStore::FetchFrames(const Content& content, std::span<const O
 
 FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
                                                  std::span<const OrderedFrame> frames,
-                                                 const FetchContext& context, bool is_last_round) {
+                                                 const FetchContext& context, bool is_last_round,
+                                                 FrameRequests* frame_requests) {
   RequestSet requests;
   std::vector<OrderedFrame> missing_frames;
   MutexLock lock(mutex_);
@@ -107,7 +139,10 @@ FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
     const auto found = in_flight_.find(access_->MakeKey(frame.location));
     if (found == in_flight_.end()) {
       if (!cache_.Contains(frame.location)) missing_frames.push_back(frame);
-    } else if (requests.all.empty() || requests.all.back() != found->second) {
+      continue;
+    }
+    if (frame_requests != nullptr) frame_requests->emplace_back(frame.location, found->second);
+    if (requests.all.empty() || requests.all.back() != found->second) {
       requests.all.push_back(found->second);
     }
   }
@@ -121,6 +156,10 @@ FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
   for (const RangeFetch& fetch : fetches) {
     byte_count += fetch.range.range.length;
     requests.all.push_back(fetch.request);
+    if (frame_requests == nullptr) continue;
+    for (const OrderedFrame& frame : fetch.frames) {
+      frame_requests->emplace_back(frame.location, fetch.request);
+    }
   }
   requests.started_count = fetches.size();
   FetchOptions options =

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "snapshot/frame_cache.h"
 #include "snapshot/shared_request.h"
@@ -32,6 +33,11 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Result<std::shared_ptr<const Frame>> ReadFrame(const Content& content,
                                                  const FrameLocation& location,
                                                  const FetchContext& context);
+  // Returns the unverified bytes of the sorted `frames`, also if the cache has no space for them.
+  // Blocks for one round.
+  Result<std::map<FrameLocation, Bytes>> ReadStoredFrames(const Content& content,
+                                                          std::vector<OrderedFrame> frames,
+                                                          const FetchContext& context);
   // `frames` is sorted by location and has no duplicates.
   Future<Status> FetchFrames(const Content& content, std::span<const OrderedFrame> frames,
                              const FetchContext& context, bool is_last_round);
@@ -46,6 +52,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   }
 
  private:
+  using FrameRequests = std::vector<std::pair<FrameLocation, std::shared_ptr<SharedRequest>>>;
   struct RangeFetch {
     ObjectRange range;
     std::vector<OrderedFrame> frames;  // In read order.
@@ -61,7 +68,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
 
   // Returns the requests that deliver the uncached ones of `frames`, new or in flight.
   RequestSet RequestFrames(const Content& content, std::span<const OrderedFrame> frames,
-                           const FetchContext& context, bool is_last_round);
+                           const FetchContext& context, bool is_last_round,
+                           FrameRequests* frame_requests = nullptr);
   // Divides `frames` among requests, and marks them as in flight.
   std::vector<RangeFetch> PlanRanges(std::span<const OrderedFrame> frames, Priority priority)
       REQUIRES(mutex_);

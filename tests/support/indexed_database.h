@@ -10,8 +10,8 @@
 
 #include "btree/record.h"
 #include "join_index/builder.h"
+#include "join_index/leaf_batch.h"
 #include "join_index/patch.h"
-#include "join_index/source_tree.h"
 #include "tests/support/assertions.h"
 #include "tests/support/memory_page_source.h"
 #include "tests/support/test_files.h"
@@ -19,6 +19,13 @@
 #include "util/sqlite_api.h"
 
 namespace coldpage {
+
+inline Result<LeafCells> ReadLeafCells(PageSource& pages, uint32_t usable_size,
+                                       PageNumber page_number, bool is_table) {
+  LeafBatch batch(pages, usable_size, is_table);
+  RETURN_IF_ERROR(batch.ReadLeaves({&page_number, 1}));
+  return batch.TakeNextLeaf();
+}
 
 class MemorySectionStore : public SectionSource {
  public:
