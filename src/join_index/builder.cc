@@ -16,6 +16,9 @@ namespace coldpage {
 namespace {
 
 constexpr uint64_t kTaskLeafBytes = 4 * kMiB;
+// A lookup or sample mostly waits for the store, and holds one batch of pages, which is a quarter
+// of the group that callers budget for each task.
+constexpr size_t kLookupsPerTask = 4;
 // The sections of one batch of trees are in memory together. A larger tree is a batch by itself.
 constexpr uint64_t kMaxBatchSectionBytes = 64 * kMiB;
 // The sections of a tree are chosen again when its leaf count has changed by this factor.
@@ -138,11 +141,17 @@ class JoinIndexBuilder {
 
  private:
   // Stops at the first failed read.
-  Status RunTasks(size_t task_count, const std::function<void(size_t)>& run_task) {
-    return RunInParallel(runtime_, task_count, options_.concurrency, [&](size_t index) {
-      run_task(index);
-      return pages_.GetReadStatus();
-    });
+  Status RunTasks(size_t task_count, const std::function<void(size_t)>& run_task,
+                  size_t concurrency_factor = 1) {
+    return RunInParallel(runtime_, task_count, options_.concurrency * concurrency_factor,
+                         [&](size_t index) {
+                           run_task(index);
+                           return pages_.GetReadStatus();
+                         });
+  }
+
+  Status RunLookups(size_t lookup_count, const std::function<void(size_t)>& run_lookup) {
+    return RunTasks(lookup_count, run_lookup, kLookupsPerTask);
   }
 
   // A batch ends between two tables, unless one table and its indexes fill it.
@@ -160,7 +169,7 @@ class JoinIndexBuilder {
 
   Status ListLeaves() {
     std::atomic<uint64_t> leaf_count = 0;
-    return RunTasks(sources_.size(), [&](size_t index) {
+    return RunLookups(sources_.size(), [&](size_t index) {
       // Only trees that share pages, in a malformed file, reach this limit.
       if (leaf_count > pages_.GetPageCount()) return;
       SourceTree& source = sources_[index];
@@ -201,8 +210,8 @@ class JoinIndexBuilder {
       table_roots.insert(sources_[index].schema.table_root_page);
     ASSIGN_OR_RETURN(const InferredKeys keys,
                      InferKeys(pages_, header_, sources_, table_roots,
-                               std::bind_front(&JoinIndexBuilder::RunTasks, this)));
-    return RunTasks(tree_indexes.size(), [&](size_t index) {
+                               std::bind_front(&JoinIndexBuilder::RunLookups, this)));
+    return RunLookups(tree_indexes.size(), [&](size_t index) {
       trees_[tree_indexes[index]].sections =
           PlanSections(pages_, header_.usable_size, sources_[tree_indexes[index]], keys);
     });
