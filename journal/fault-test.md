@@ -360,7 +360,8 @@ time to a version number (`src/db/history.cc`), and looks that number up again f
 first read a manifest in which 5271 was still current. The delayed commits were then saved with their
 times from before the outage. Expiry counts from those times, so 5271 expired at about 5.0, well under
 a second after it was replaced in the store. Without the expiry, the same time would have selected
-different versions before and after the delayed write.
+different versions before and after the delayed write. Both are fixed: see
+[retention.md](retention.md#settled-times-and-delayed-writes).
 
 ### Fault 20: an entry node suspects the placement node, and the next node is killed
 
@@ -481,7 +482,7 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
-- Faults 19 and 20 are not fixed.
+- Fault 20 is not fixed.
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
 - A request is returned to its entry node only once. If that node's placement is still outdated, the peer

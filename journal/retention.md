@@ -76,6 +76,43 @@ with the rounding, such as boto3's issue 2550, with 11:58:53 received at 11:58:5
 | Lease renewals | Exactly a second apart, they all had one phase. They are now 2% early, and cover the second in 50 renewals, for 2% more lease writes. |
 | Polling until `Date` changes in every command | Not built: it would add half a second on average to each command that writes. |
 
+### One wrong clock
+
+Trusting `Date` alone was wrong: one write through a proxy that was 8 days ahead expired all history.
+
+| Option | Result |
+|---|---|
+| Expire by the earlier of the two clocks | Chosen, but not enough: a commit that was dated 8 days back expires its predecessor as soon as the clock is right again. The writer therefore records the later clock as a save time. |
+| `Last-Modified` as a third clock | Chosen for differences above 2 s, at 3 requests for each calibration. Without it, commits behind the proxy keep their history but get wrong times. |
+| Never lower a stored time | A delete that was dated ahead refused new tokens until then. A time that is ahead of both clocks is now replaced. |
+
+A token's future `iat` outlived a delete. A leeway would let a token that worked before the delete work
+after it, and none would refuse fresh tokens of an issuer that rounds up. So the request waits, for up
+to 5 s. A token that is dated after the delete never works on the old database, and from its `iat` on
+cannot be told from one that was issued then.
+
+## Settled times and delayed writes
+
+A commit is dated before its manifest write, which can apply at any later time. One time selected two
+versions, and a version expired at the moment when it was replaced (fault 19 of fault-test.md). Only
+the chosen options were built.
+
+| Option for selection | Result |
+|---|---|
+| Wait until the time is a few seconds old | No duration bounds a write that applies late. |
+| Date each attempt again | The first attempt can still apply. |
+| Date a late write by `Last-Modified` | Needs no write permission. But each recent time waits about 3 s, and stability depends on the store's clock. |
+| The reader takes the database over | A read would fence an extension's connection until it is reopened, and stop a node's writes for 1.5 s. |
+| A barrier that keeps the version number | Released builds ignore a manifest whose version is not higher, so their writer would keep a stale ETag. |
+| A barrier with the next version number | Chosen. One PUT for an unsettled time, and none on a database that commits at least once a second. A writer that has not seen it needs a GET and a second PUT. |
+
+| Option for expiry | Result |
+|---|---|
+| Count from the next write | Doubles the retention of a tenant that goes idle. |
+| A save time in each version | A leaf is stored before the save time of its last write is known, and grace periods need it too. |
+| The largest delay so far | One outage would extend every later grace period. |
+| A list of delays above 2 s, and a margin of 3 s | Chosen. It is empty without faults. |
+
 ## Upgrade
 
 Four nodes of format 1 were replaced one at a time while 32 tenants wrote and read through all of

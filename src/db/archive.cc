@@ -93,7 +93,7 @@ void ArchiveLog(const Manifest& source, uint64_t end_version, const ArchiveUploa
                 retained.replaced_time());
   }
   if (source.state_version() < end_version) {
-    AddVersions(leaf, source.state_version(), source.version(), 1, source.state_time(),
+    AddVersions(leaf, source.state_version(), end_version - 1, 1, source.state_time(),
                 next.state_time());
   }
   if (leaf.version_count() == 0) return;

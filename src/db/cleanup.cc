@@ -6,6 +6,7 @@
 #include "db/catalog.h"
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
+#include "db/manifest_times.h"
 #include "db/references.h"
 #include "db/version_history.h"
 #include "format/keys.h"
@@ -52,7 +53,7 @@ class CleanupRun {
  private:
   bool IsOlderThanGracePeriod(uint64_t time) const {
     return time + ToWholeMilliseconds(engine_.options.retention.reader_grace_period) <=
-           engine_.GetUnixMilliseconds();
+           ReadClocks(engine_.scheduler).GetEarliest();
   }
 
   Status RefreshManifest();
@@ -75,13 +76,14 @@ class CleanupRun {
   ArchiveReader archive_{engine_.scheduler, context_, /*caches_nodes=*/true};
   std::vector<ListedObject> objects_;  // Includes every hint and every unsealed object.
   uint64_t object_count_ = 0;
-  Manifest manifest_;  // Published, except in a dry run.
+  Manifest manifest_;  // Published, except for corrected times and in a dry run.
   CleanupReport report_;
 };
 
 Status CleanupRun::RefreshManifest() {
   ASSIGN_OR_RETURN(const ManifestPointer latest, database_.GetReader().GetTracker().Refresh());
   manifest_ = latest->manifest;
+  CorrectTimes(manifest_, latest->save_time, ReadClocks(engine_.scheduler));
   return {};
 }
 
@@ -113,6 +115,8 @@ Status CleanupRun::ReadState() {
 }
 
 Result<CleanupResult> CleanupRun::Run() {
+  // The embedded store reports its time only for a write, such as the probe's.
+  if (!is_dry_run_) RETURN_IF_ERROR(engine_.probe.WaitForResult());
   RETURN_IF_ERROR(ReadState());
   // The last writer ended before it could compact the garbage inside the current version.
   const bool is_compaction_due = IsIdleCompactionDue(manifest_.content());
@@ -179,7 +183,8 @@ Result<uint64_t> CleanupRun::FindArchiveStart(const Manifest& expired) {
 
 Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
   Manifest expired = manifest_;
-  ExpireRetainedVersions(expired, engine_.options.retention, engine_.GetUnixMilliseconds());
+  ExpireRetainedVersions(expired, engine_.options.retention,
+                         ReadClocks(engine_.scheduler).GetEarliest());
   ASSIGN_OR_RETURN(const uint64_t archive_start, FindArchiveStart(expired));
   // A takeover fences the owner, so an expiry that frees nothing, or that would end an import in
   // progress, waits for the owner's next write.

@@ -12,7 +12,8 @@ class ClockCalibrator {
       : scheduler_(scheduler), calibration_lock_(scheduler.GetRuntime(), 1) {}
 
   // Returns at once if recent replies confirm the local clock. Otherwise sends requests until the
-  // time in their replies changes, which takes up to a second.
+  // time in their replies changes, which takes up to a second. A large difference is then checked
+  // against the modification time of a new object.
   Status CalibrateIfNeeded();
 
  private:

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "db/manifest_times.h"
 #include "db/manifest_writer.h"
 #include "util/exceptions.h"
 
@@ -10,8 +11,6 @@ namespace {
 
 // Reads on a node leave a long-lived unleased writer alone for this long after each of its writes.
 constexpr Duration kReadTakeoverDelay = std::chrono::minutes(1);
-// Two StoreClocks differ by less. A version that is further ahead was dated by a wrong clock.
-constexpr Duration kMaxClockDifference = 2 * StoreClock::kMaxError;
 
 Status MakeReplacedError(const std::string& database_name) {
   return MakeError(StatusCode::kFenced,
@@ -24,6 +23,11 @@ void StartEpoch(const Manifest& base, int history_epoch_count, Manifest& next) {
   if (base.state() != Manifest::ABSENT) next.add_history(base.commit_id());
   next.mutable_history()->MergeFrom(base.history());
   next.mutable_history()->Truncate(std::min(next.history_size(), history_epoch_count));
+}
+
+void RecordDeletionTime(Manifest& manifest) {
+  if (manifest.state() != Manifest::DELETED) return;
+  manifest.set_deletion_time(std::max(manifest.deletion_time(), manifest.state_time()));
 }
 
 }  // namespace
@@ -52,6 +56,7 @@ bool CommitQueue::IsOpen() const {
   const ManifestPointer latest = reader_->GetTracker().GetLatest();
   const MutexLock lock(mutex_);
   return close_reason_.ok() && (latest->manifest.version() <= base_->manifest.version() ||
+                                latest->manifest.commit_id() == base_->manifest.commit_id() ||
                                 latest->manifest.commit_id() == in_flight_commit_id_);
 }
 
@@ -174,7 +179,11 @@ void CommitQueue::RunPublisher() {
     in_flight_commit_id_ = commit_id;
     write_start_time_ = engine_.runtime.GetTime();
     lock.unlock();
+    AdoptBarrier();
     Result<ManifestPointer> result = PublishGroup(group, commit_id);
+    while (result.status().code() == StatusCode::kFenced && AdoptBarrier()) {
+      result = PublishGroup(group, commit_id);
+    }
     lock.lock();
     if (result.ok() && !(*result)->etag.empty()) {
       base_ = *result;
@@ -190,13 +199,22 @@ void CommitQueue::RunPublisher() {
   publisher_finished_->NotifyAll();
 }
 
+bool CommitQueue::AdoptBarrier() {
+  ManifestPointer latest = reader_->GetTracker().GetLatest();
+  const MutexLock lock(mutex_);
+  const bool is_barrier = latest->manifest.commit_id() == base_->manifest.commit_id() &&
+                          latest->manifest.version() > base_->manifest.version();
+  if (is_barrier) base_.swap(latest);
+  return is_barrier;
+}
+
 Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t commit_id) {
   const ManifestPointer base = GetBase();
   Manifest next;
   RETURN_IF_ERROR(CatchExceptions([&]() -> Status {
     RETURN_IF_ERROR(engine_.clock_calibrator.CalibrateIfNeeded());
     for (const auto& uploads : group.uploads) uploads->Close();
-    next = BuildManifest(base->manifest, group, commit_id);
+    next = BuildManifest(*base, group, commit_id);
     return {};
   }));
   try {
@@ -224,39 +242,44 @@ Result<ManifestPointer> CommitQueue::WriteAndInstallManifest(const StoredManifes
   return std::move(outcome.saved);
 }
 
-std::vector<RetainedVersion> CommitQueue::AssignTimes(
-    const Manifest& base, const std::vector<PageChange>& page_changes) const {
-  constexpr std::chrono::milliseconds kResolution(1);
-  const StoreClock& clock = engine_.scheduler.GetClock();
-  WallTime previous_time = ToWallTime(base.state_time());
-  const Duration lead = previous_time - clock.GetTime();
-  if (lead > kMaxClockDifference) {
-    previous_time = {};
-  } else if (lead > -kResolution) {
-    engine_.runtime.SleepFor(lead + kResolution);
+std::vector<RetainedVersion> CommitQueue::AssignTimes(const std::vector<PageChange>& page_changes,
+                                                      uint64_t base_save_time,
+                                                      Manifest& next) const {
+  const ClockReadings clocks = ReadClocks(engine_.scheduler);
+  CorrectTimes(next, base_save_time, clocks);
+  uint64_t previous_time = GetSettledTime(next);
+  const uint64_t min_time = previous_time + (page_changes.empty() ? 0 : 1);
+  if (const uint64_t time = clocks.ChooseTime(previous_time);
+      time < min_time && !page_changes.empty()) {
+    engine_.runtime.SleepFor(std::chrono::milliseconds(min_time - time));
   }
   // In this order, a pause between the two clocks cannot date a commit before its Enqueue.
   const TimePoint monotonic_now = engine_.runtime.GetTime();
-  const WallTime now = std::max(clock.GetTime(), previous_time + kResolution);
+  const uint64_t now = std::max(ReadClocks(engine_.scheduler).ChooseTime(previous_time), min_time);
+  next.set_write_time(now);
   std::vector<RetainedVersion> changes;
   for (const PageChange& change : page_changes) {
-    const WallTime enqueue_time = now - (monotonic_now - change.enqueue_time);
-    previous_time = std::min(std::max(enqueue_time, previous_time + kResolution), now);
-    changes.emplace_back(change.dimensions)
-        .set_time(ToWholeMilliseconds(previous_time.time_since_epoch()));
+    const uint64_t age =
+        std::min(ToWholeMilliseconds(monotonic_now - change.enqueue_time), kMaxBackdating);
+    previous_time = std::min(std::max(now - age, previous_time + 1), now);
+    changes.emplace_back(change.dimensions).set_time(previous_time);
   }
   return changes;
 }
 
-Manifest CommitQueue::BuildManifest(const Manifest& base, const Group& group,
+Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& group,
                                     uint64_t commit_id) const {
+  const Manifest& base = stored.manifest;
   Manifest next = base;
+  // A tombstone of format 1 has the time of its deletion in `state_time` only.
+  RecordDeletionTime(next);
+  const std::vector<RetainedVersion> changes =
+      AssignTimes(group.page_changes, stored.save_time, next);
   next.set_version(base.version() + 1);
-  if (!group.page_changes.empty()) RecordChanges(base, AssignTimes(base, group.page_changes), next);
+  if (!changes.empty()) RecordChanges(base, changes, next);
   next.set_state_id(group.state_id);
-  const uint64_t now = engine_.GetUnixMilliseconds();
+  const uint64_t now = next.write_time();
   next.set_commit_id(commit_id);
-  next.set_write_time(now);
   next.set_epoch(epoch_);
   if (base.epoch() != epoch_) StartEpoch(base, engine_.options.limits.history_epoch_count, next);
   next.set_sealed_sequence(sequencer_->GetSealedSequence());
@@ -265,12 +288,11 @@ Manifest CommitQueue::BuildManifest(const Manifest& base, const Group& group,
   next.set_read_takeover_time(delays_takeover ? now + ToWholeMilliseconds(kReadTakeoverDelay) : 0);
   if (group.snapshot) *next.mutable_content() = group.snapshot->GetContent();
   for (const auto& edit : group.edits) edit(next);
-  // A tombstone of format 1 has the time of its deletion in `state_time` only.
-  for (const Manifest* manifest : {&base, &std::as_const(next)}) {
-    if (manifest->state() != Manifest::DELETED) continue;
-    next.set_deletion_time(std::max(next.deletion_time(), manifest->state_time()));
-  }
-  ExpireRetainedVersions(next, engine_.options.retention, now);
+  RecordDeletionTime(next);
+  // Either clock can be wrong, so retention starts by the later one and ends by the earlier one.
+  const ClockReadings clocks = ReadClocks(engine_.scheduler);
+  RecordSaveTime(next, clocks.GetLatest());
+  ExpireRetainedVersions(next, engine_.options.retention, std::min(now, clocks.GetEarliest()));
   return next;
 }
 

@@ -5,7 +5,8 @@
 // Invariants:
 //  1. At most one manifest write is unresolved. It carries every change queued before it started.
 //  2. Each write is conditional on the manifest that its changes were built on: the first on the
-//     manifest that the takeover replaces, each later one on this queue's previous write.
+//     manifest that the takeover replaces, each later one on this queue's previous write. A barrier
+//     (db/time_barrier.h) stands for the manifest that it replaced.
 //  3. A write that is not saved closes the queue, and fails every change queued after it.
 //  4. A saved manifest is installed in the reader before its outcome is reported.
 //  5. Changes are queued only under the database's writer lock.
@@ -96,10 +97,14 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   Result<ManifestPointer> PublishGroup(const Group& group, uint64_t commit_id);
   Result<ManifestPointer> WriteAndInstallManifest(const StoredManifest& base, Manifest next,
                                                   const Group& group);
-  // Returns the dimensions and the time of each. Blocks until the clock is past the time of `base`.
-  std::vector<RetainedVersion> AssignTimes(const Manifest& base,
-                                           const std::vector<PageChange>& page_changes) const;
-  Manifest BuildManifest(const Manifest& base, const Group& group, uint64_t commit_id) const;
+  // Replaces the base by a barrier that has followed it. Returns false if none is known.
+  bool AdoptBarrier();
+  // Returns the dimensions and the time of each, and updates the times of `next`. Blocks until
+  // the clock is past the settled time of `next`, unless there is no change.
+  std::vector<RetainedVersion> AssignTimes(const std::vector<PageChange>& page_changes,
+                                           uint64_t base_save_time, Manifest& next) const;
+  Manifest BuildManifest(const StoredManifest& stored, const Group& group,
+                         uint64_t commit_id) const;
   void CloseLocked(const Status& reason) REQUIRES(mutex_);
 
   EngineContext& engine_;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "db/queued_transaction.h"
+#include "db/time_barrier.h"
 #include "db/version_history.h"
 #include "util/log.h"
 
@@ -78,11 +79,11 @@ Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& op
 Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
                                                     const FetchContext& context) {
   RecordUse();
-  ASSIGN_OR_RETURN(const ManifestPointer stored, reader_->GetTracker().Refresh(context));
+  ASSIGN_OR_RETURN(const ManifestPointer stored,
+                   ReadSettledManifest(engine_, reader_->GetTracker(), selector, context));
   const Manifest& manifest = stored->manifest;
   ArchiveReader archive(engine_.scheduler, context, /*caches_nodes=*/true);
-  ASSIGN_OR_RETURN(const FoundVersion found,
-                   FindVersion(archive, manifest, selector, engine_.GetUnixMilliseconds()));
+  ASSIGN_OR_RETURN(const FoundVersion found, FindVersion(archive, manifest, selector));
   ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive, manifest, found));
   DatabaseVersion version{.version = found.retained.version(),
                           .state_id = manifest.state_id(),

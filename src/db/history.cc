@@ -6,6 +6,7 @@
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
 #include "db/replay_memory.h"
+#include "db/time_barrier.h"
 #include "db/version_history.h"
 #include "db/version_selector.h"
 #include "pack/restore.h"
@@ -42,9 +43,7 @@ Result<Content> PrepareRestore(DatabaseHandle& database, ArchiveReader& archive,
                                const ManifestPointer& base, const std::string& selector,
                                VersionInfo& source) {
   VersionReader& reader = database.GetReader();
-  ASSIGN_OR_RETURN(
-      const FoundVersion found,
-      FindVersion(archive, base->manifest, selector, database.GetEngine().GetUnixMilliseconds()));
+  ASSIGN_OR_RETURN(const FoundVersion found, FindVersion(archive, base->manifest, selector));
   source = DescribeVersion(base->manifest, found.retained);
   ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive, base->manifest, found));
   ASSIGN_OR_RETURN(const auto restored,
@@ -73,11 +72,11 @@ Status ListVersions(Engine& engine, const std::string& database_name, const Vers
 Result<VersionInfo> ResolveSelector(Engine& engine, const std::string& database_name,
                                     std::string& selector) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
+  ASSIGN_OR_RETURN(
+      const ManifestPointer stored,
+      ReadSettledManifest(database->GetEngine(), database->GetReader().GetTracker(), selector));
   ArchiveReader archive(engine.GetScheduler(), GetHistoryContext());
-  ASSIGN_OR_RETURN(const FoundVersion found,
-                   FindVersion(archive, stored->manifest, selector,
-                               database->GetEngine().GetUnixMilliseconds()));
+  ASSIGN_OR_RETURN(const FoundVersion found, FindVersion(archive, stored->manifest, selector));
   selector = std::to_string(found.retained.version());
   return DescribeVersion(stored->manifest, found.retained);
 }
@@ -133,7 +132,9 @@ Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& databas
   RestoreReport report;
   // A busy owner takes the database back soon after it has released it, so the archive and the
   // segments are read first, and the attempts under the writer lock find them in memory.
-  ASSIGN_OR_RETURN(const ManifestPointer latest, reader.GetTracker().Refresh());
+  ASSIGN_OR_RETURN(
+      const ManifestPointer latest,
+      ReadSettledManifest(database->GetEngine(), reader.GetTracker(), version_selector));
   ASSIGN_OR_RETURN(Content content,
                    PrepareRestore(*database, archive, latest, version_selector, report.source));
   ShrinkReplayMemory(replay_memory, content);

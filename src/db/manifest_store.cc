@@ -35,6 +35,10 @@ Result<ManifestPointer> DecodeResponse(const ManifestFetch& fetch,
   stored->etag = response->etag;
   stored->size = response->body.size();
   stored->format_version = GetManifestFormatVersion(response->body.view());
+  if (response->last_modified) {
+    const auto second = std::chrono::floor<std::chrono::seconds>(*response->last_modified);
+    stored->save_time = ToWholeMilliseconds(second.time_since_epoch()) + 999;
+  }
   return stored;
 }
 

@@ -17,6 +17,7 @@ struct StoredManifest {
   std::string etag;
   uint64_t size = 0;
   uint32_t format_version = kManifestFormatVersion;
+  uint64_t save_time = 0;  // An upper bound in Unix milliseconds, or zero if it is unknown.
 };
 
 using ManifestPointer = std::shared_ptr<const StoredManifest>;

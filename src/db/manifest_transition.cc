@@ -53,7 +53,8 @@ bool AreWatermarksValid(const Manifest& previous, const Manifest& next) {
   return (next.epoch() != previous.epoch() ||
           next.sealed_sequence() >= previous.sealed_sequence()) &&
          next.archive_start_version() >= previous.archive_start_version() &&
-         next.deletion_time() >= previous.deletion_time();
+         (next.deletion_time() >= previous.deletion_time() ||
+          previous.deletion_time() > next.write_time());
 }
 
 bool IsContentComplete(const Manifest& /*previous*/, const Manifest& next) {
@@ -122,7 +123,8 @@ constexpr TransitionRule kRules[] = {
     {IsStateValid, "only a live database has pages, and a replacement starts a lineage"},
     {IsWriterValid, "an epoch has one writer, and a takeover records the last commit_id"},
     {IsVersionValid, "each commit, and each write without one, takes one version"},
-    {AreWatermarksValid, "sealed_sequence, archive_start_version and deletion_time never decrease"},
+    {AreWatermarksValid,
+     "sealed_sequence, archive_start_version and a past deletion_time never decrease"},
     {IsContentComplete, "the log has consecutive commits, and every segment has its object"},
     {IsHistoryValid, "retained versions are ordered, and each has its log or its copy"},
     {AreReferencesValid, "a new reference is to an unsealed upload of the writer's epoch"},

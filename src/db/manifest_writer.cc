@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "db/manifest_times.h"
 #include "db/manifest_transition.h"
 #include "format/keys.h"
 #include "util/log.h"
@@ -70,19 +71,32 @@ Status ResolveOutcome(const Manifest& sent, const Manifest& current) {
                    sent.database_name(), current.epoch());
 }
 
+Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Manifest& next) {
+  ASSIGN_OR_RETURN(std::string bytes, EncodeManifest(next));
+  return StoreRequest{.method = StoreMethod::kPut,
+                      .key = GetManifestKey(next.database_name()),
+                      .if_match = base.etag,
+                      .if_none_match = base.etag.empty() ? "*" : "",
+                      .body = Bytes(std::move(bytes))};
+}
+
+ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest saved,
+                                      const StoreRequest& request, const StoreResponse& response) {
+  return std::make_shared<StoredManifest>(
+      StoredManifest{.manifest = std::move(saved),
+                     .etag = response.etag,
+                     .size = request.body.size(),
+                     .save_time = ReadClocks(engine.scheduler).store_time});
+}
+
 WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,
                            const std::shared_ptr<QueryTrace>& trace) {
   if (Status status = ValidateTransition(base.manifest, next); !status.ok()) {
     GetLogger().error("{}", status.message());
     return {std::move(status)};
   }
-  Result<std::string> bytes = EncodeManifest(next);
-  if (!bytes.ok()) return {bytes.status()};
-  const StoreRequest request{.method = StoreMethod::kPut,
-                             .key = GetManifestKey(next.database_name()),
-                             .if_match = base.etag,
-                             .if_none_match = base.etag.empty() ? "*" : "",
-                             .body = Bytes(*std::move(bytes))};
+  const Result<StoreRequest> request = CreateManifestRequest(base, next);
+  if (!request.ok()) return {request.status()};
   const Duration first_timeout = engine.options.limits.write_attempt_timeout;
   FetchOptions options{.context = {Priority::kControl, trace, "commit"},
                        .tenant = next.database_name(),
@@ -90,11 +104,8 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
                        .timeout = first_timeout};
   bool may_have_applied = false;
   for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
-    const Result<StoreResponse> response = engine.scheduler.Execute(request, options);
-    if (response.ok()) {
-      return {std::make_shared<StoredManifest>(
-          StoredManifest{std::move(next), response->etag, request.body.size()})};
-    }
+    const Result<StoreResponse> response = engine.scheduler.Execute(*request, options);
+    if (response.ok()) return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
     if (response.status().code() == StatusCode::kPreconditionFailed) {
       if (auto outcome = ResolveRefusal(engine, base, next, may_have_applied)) return *outcome;
       may_have_applied = true;

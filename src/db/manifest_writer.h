@@ -7,7 +7,7 @@
 //  2. After an attempt without a definite reply, only a 200 or a 412 ends the attempts.
 //  3. Every 412, also a first one, is resolved from the history of a manifest read after it.
 //  4. The caller starts no other write of this manifest before WriteManifest returns, so a saved
-//     write is the last one of its epoch until then.
+//     write has the last `commit_id` of its epoch until then.
 
 #include "db/engine_context.h"
 #include "db/manifest_store.h"
@@ -23,6 +23,12 @@ struct WriteOutcome {
 
 // Returns the outcome of the write `sent`, given a manifest that replaced the one it was based on.
 Status ResolveOutcome(const Manifest& sent, const Manifest& current);
+
+// Returns the conditional write that replaces `base` with `next`.
+Result<StoreRequest> CreateManifestRequest(const StoredManifest& base, const Manifest& next);
+// Requires that `response` to that request has just arrived.
+ManifestPointer DescribeSavedManifest(const EngineContext& engine, Manifest saved,
+                                      const StoreRequest& request, const StoreResponse& response);
 
 // Replaces `base` with `next`. Blocks until the outcome is known or the engine is destroyed.
 WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Manifest next,

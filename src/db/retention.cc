@@ -2,16 +2,18 @@
 
 #include <algorithm>
 
+#include "db/manifest_times.h"
+
 namespace coldpage {
 namespace {
 
-uint64_t GetElapsedTime(uint64_t start_time, uint64_t end_time) {
-  return end_time > start_time ? end_time - start_time : 0;
+// The extra half lets the rewrites that follow the first share its entry.
+uint64_t GetGraceDuration(const RetentionOptions& options) {
+  return ToWholeMilliseconds(options.reader_grace_period) * 3 / 2;
 }
 
-// The extra half lets the rewrites that follow the first share its entry.
 uint64_t GetEndTime(const GracePeriod& period, const RetentionOptions& options) {
-  return period.start_time() + ToWholeMilliseconds(options.reader_grace_period) * 3 / 2;
+  return period.start_time() + GetGraceDuration(options);
 }
 
 void AttachCopyToLabels(Manifest& manifest, const ObjectName& copy,
@@ -67,7 +69,7 @@ RetainedVersion FindCommit(const Manifest& manifest, uint64_t commit_number) {
 
 void RecordChanges(const Manifest& previous, std::span<const RetainedVersion> changes,
                    Manifest& next) {
-  if (previous.state() == Manifest::LIVE) *next.add_retained() = DescribeCurrentVersion(previous);
+  if (previous.state() == Manifest::LIVE) *next.add_retained() = DescribeCurrentVersion(next);
   for (RetainedVersion& retained : *next.mutable_retained()) {
     if (retained.last_version() != 0) continue;
     retained.set_last_version(previous.version());
@@ -108,33 +110,36 @@ void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options,
   const uint64_t window = GetRestoreWindow(manifest, options);
   const bool is_extended = window > ToWholeMilliseconds(RetentionOptions().restore_window);
   manifest.set_extended_restore_window(is_extended ? window : 0);
+  const uint64_t grace_duration = GetGraceDuration(options);
+  const uint64_t grace_cutoff = GetExpiryCutoff(manifest, grace_duration, now);
+  const uint64_t version_cutoff = GetExpiryCutoff(manifest, window, now);
   EraseIf(*manifest.mutable_grace_periods(),
-          [&](const GracePeriod& period) { return GetEndTime(period, options) <= now; });
+          [&](const GracePeriod& period) { return period.start_time() <= grace_cutoff; });
   EraseIf(*manifest.mutable_retained(), [&](const RetainedVersion& retained) {
-    return retained.label().empty() && GetElapsedTime(retained.replaced_time(), now) >= window;
+    return retained.label().empty() && (window == 0 || retained.replaced_time() <= version_cutoff);
   });
-  // A time in the future was set while the store's clock was wrong, and would hide new versions.
-  const uint64_t previous_time = manifest.expired_through_time();
-  manifest.set_expired_through_time(
-      std::max(GetElapsedTime(window, now), previous_time <= now ? previous_time : 0));
+  manifest.set_expired_through_time(std::max(manifest.expired_through_time(), version_cutoff));
+  EraseIf(*manifest.mutable_delayed_writes(), [&](const DelayedWrite& entry) {
+    return entry.save_time() + std::max(window, grace_duration) <= now;
+  });
 }
 
 std::optional<uint64_t> GetNextExpiryTime(const Manifest& manifest,
                                           const RetentionOptions& options) {
   if (!manifest.grace_periods().empty()) {
-    return GetEndTime(*manifest.grace_periods().rbegin(), options);
+    return GetExpiryTime(manifest, GetGraceDuration(options),
+                         manifest.grace_periods().rbegin()->start_time());
   }
   // All past versions of an idle database expire in one write, after the newest has.
-  if (!manifest.archive().empty()) {
-    return manifest.archive().rbegin()->replaced_time() + GetRestoreWindow(manifest, options);
-  }
-  std::optional<uint64_t> expiry_time;
+  std::optional<uint64_t> replaced_time;
   for (const RetainedVersion& retained : manifest.retained()) {
     if (retained.has_manifest_copy() && retained.label().empty()) {
-      expiry_time = retained.replaced_time() + GetRestoreWindow(manifest, options);
+      replaced_time = retained.replaced_time();
     }
   }
-  return expiry_time;
+  if (!manifest.archive().empty()) replaced_time = manifest.archive().rbegin()->replaced_time();
+  if (!replaced_time) return std::nullopt;
+  return GetExpiryTime(manifest, GetRestoreWindow(manifest, options), *replaced_time);
 }
 
 }  // namespace coldpage

@@ -9,7 +9,8 @@
 //     others to the archive.
 //  2. A write that drops objects leaves a grace period that covers them for at least the reader
 //     grace period.
-//  3. Time decides only when an entry leaves the lists.
+//  3. Time decides only when an entry leaves the lists. It counts from the save of the write that
+//     replaced the entry.
 
 #include <algorithm>
 #include <span>
@@ -46,7 +47,8 @@ RetainedVersion DescribeCurrentVersion(const Manifest& manifest);
 RetainedVersion FindCommit(const Manifest& manifest, uint64_t commit_number);
 
 // Numbers the changes of the pages that `next` publishes, and retains every version that they
-// replace. `changes` has the time of each, and the dimensions of all but the last.
+// replace. `changes` has the time of each, and the dimensions of all but the last. Requires that
+// `next` still has the pages of `previous`.
 void RecordChanges(const Manifest& previous, std::span<const RetainedVersion> changes,
                    Manifest& next);
 

@@ -10,9 +10,6 @@ namespace {
 
 using Action = ArchiveReader::Action;
 
-// A client's clock can be slightly ahead. Any later time does not select a version yet.
-constexpr int64_t kMaxFutureMilliseconds = 1000;
-
 // Returns the newest retained version that starts at or before `position`.
 Result<std::optional<FoundVersion>> FindPrecedingVersion(ArchiveReader& reader,
                                                          const Manifest& manifest,
@@ -67,18 +64,13 @@ bool IsReplacedAt(const Manifest& manifest, const RetainedVersion& retained,
 }  // namespace
 
 Result<FoundVersion> FindVersion(ArchiveReader& reader, const Manifest& manifest,
-                                 const std::string& selector, uint64_t now) {
+                                 const std::string& selector) {
   RETURN_IF_ERROR(CheckIsLive(manifest));
   if (ValidateLabel(selector).ok()) {
     ASSIGN_OR_RETURN(RetainedVersion labelled, FindLabel(manifest, selector));
     return FoundVersion{std::move(labelled)};
   }
   ASSIGN_OR_RETURN(const HistoryPosition position, ParseHistoryPosition(selector, true));
-  if (position.time && *position.time - kMaxFutureMilliseconds >
-                           static_cast<int64_t>(std::max(now, manifest.state_time()))) {
-    return MakeError(StatusCode::kNotFound, "{:?} is in the future; the time is {}", selector,
-                     FormatWallTime(ToWallTime(now)));
-  }
   ASSIGN_OR_RETURN(const auto found, FindPrecedingVersion(reader, manifest, position));
   if (found && !IsReplacedAt(manifest, found->retained, position)) return *found;
   return MakeGapError(reader, manifest, selector, found);

@@ -13,10 +13,10 @@ struct FoundVersion {
 };
 
 // Returns the version that `selector` names: for a time, the one that was current then. If that one
-// is not retained, the result is kNotFound and names the nearest ones that are. `now` is in Unix
-// milliseconds.
+// is not retained, the result is kNotFound and names the nearest ones that are. Requires a
+// manifest from ReadSettledManifest, or a later one.
 Result<FoundVersion> FindVersion(ArchiveReader& reader, const Manifest& manifest,
-                                 const std::string& selector, uint64_t now);
+                                 const std::string& selector);
 
 // Returns the pages of `found`, which is a version of `manifest`.
 Result<Content> ReadVersionContent(ArchiveReader& reader, const Manifest& manifest,

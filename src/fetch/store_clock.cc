@@ -45,6 +45,7 @@ void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
   // Disjoint bounds mean that the store's clock was set.
   if (known.is_stale || known.earliest > reply.latest || known.latest < reply.earliest) {
     calibrated_width_ = Duration::zero();
+    is_local_clock_confirmed_ = false;
   } else {
     reply.earliest = std::max(reply.earliest, known.earliest);
     reply.latest = std::min(reply.latest, known.latest);
@@ -55,7 +56,8 @@ void StoreClock::RecordReply(const StoreTime& store_time, TimePoint send_time) {
 
 WallTime StoreClock::GetTime() const {
   const MutexLock lock(mutex_);
-  return last_reply_ ? ReadClocks().ChooseTime() : runtime_.GetWallTime();
+  return last_reply_ && !is_local_clock_confirmed_ ? ReadClocks().ChooseTime()
+                                                   : runtime_.GetWallTime();
 }
 
 bool StoreClock::NeedsCalibration() const {
@@ -63,9 +65,15 @@ bool StoreClock::NeedsCalibration() const {
   if (!last_reply_) return false;
   const Reading now = ReadClocks();
   if (now.is_stale) return true;
+  if (is_local_clock_confirmed_) return false;
   const Duration width = now.latest - now.earliest;
   if (now.ChooseTime() == now.wall_time && width <= resolution_ + kMaxRoundTrip) return false;
   return width > calibrated_width_;
+}
+
+void StoreClock::ConfirmLocalClock() {
+  const MutexLock lock(mutex_);
+  is_local_clock_confirmed_ = true;
 }
 
 void StoreClock::FinishCalibration() {

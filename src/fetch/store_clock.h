@@ -34,6 +34,8 @@ class StoreClock {
   bool NeedsCalibration() const;
   // Accepts the present bounds as the narrowest that the store's latency allows.
   void FinishCalibration();
+  // Uses the local clock in spite of the replies, until either of the two is set.
+  void ConfirmLocalClock();
 
  private:
   // The local clocks and the bounds of the store's clock at one moment.
@@ -52,6 +54,7 @@ class StoreClock {
   Runtime& runtime_;
   mutable Mutex mutex_;
   std::optional<Reading> last_reply_ GUARDED_BY(mutex_);
+  bool is_local_clock_confirmed_ GUARDED_BY(mutex_) = false;
   Duration resolution_ GUARDED_BY(mutex_){0};
   Duration calibrated_width_ GUARDED_BY(mutex_){0};
 };

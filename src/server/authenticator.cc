@@ -19,6 +19,7 @@ constexpr size_t kMaxCachedTokenBytes = 1024;
 constexpr std::string_view kBearerPrefix = "Bearer ";
 constexpr const char* kAudience = "coldpage";
 constexpr double kMaxClaimSeconds = 1e15;
+constexpr std::chrono::milliseconds kMaxIssuerClockLead = std::chrono::seconds(5);
 
 using JwtHandle = std::unique_ptr<jwt_t, void (*)(jwt_t*)>;
 
@@ -136,6 +137,17 @@ Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const Databa
                                                     [](char* encoded) { free(encoded); });
   if (!text) return Status(StatusCode::kInternal, "the token could not be encoded");
   return std::string(text.get());
+}
+
+Result<Duration> GetDelayUntilIssueTime(const DatabaseGrant& grant, WallTime now) {
+  using std::chrono::milliseconds;
+  const milliseconds delay = milliseconds(grant.issue_milliseconds) -
+                             std::chrono::floor<milliseconds>(now.time_since_epoch());
+  if (delay <= kMaxIssuerClockLead) return Duration(std::max(delay, milliseconds::zero()));
+  return MakeError(StatusCode::kPermissionDenied,
+                   R"(the token's "iat" of {} is in the future; it counts seconds since 1970, )"
+                   "and the time is {}",
+                   grant.issue_milliseconds / 1000, std::chrono::system_clock::to_time_t(now));
 }
 
 Result<DatabaseGrant> Authenticator::VerifyToken(std::string_view token) {

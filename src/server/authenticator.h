@@ -32,6 +32,11 @@ struct DatabaseGrant {
 
 Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant);
 
+// A delete revokes only the tokens whose "iat" precedes it, so no token may be used before its
+// "iat". Returns the time until then, or kPermissionDenied if that is more than clock skew
+// explains.
+Result<Duration> GetDelayUntilIssueTime(const DatabaseGrant& grant, WallTime now);
+
 // What a caller may do.
 struct Access {
   bool is_admin = false;

@@ -39,7 +39,7 @@ class Node {
 
   // Defined in node_routes.cc.
   HttpRouteOrResponse RouteRequest(const HttpExchange& exchange);
-  HttpRoute RouteDatabaseRequest(std::string_view path, Access access);
+  HttpRouteOrResponse RouteDatabaseRequest(std::string_view path, Access access);
   HttpResponse HandleAdminRequest(HttpExchange& exchange);
   Status HandlePeerRequest(HttpExchange& exchange);
   Status DropCaches(const HttpExchange& exchange);

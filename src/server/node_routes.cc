@@ -63,14 +63,21 @@ HttpRouteOrResponse Node::RouteRequest(const HttpExchange& exchange) {
                    .handle = std::bind_front(&Node::HandleAdminRequest, this)};
 }
 
-HttpRoute Node::RouteDatabaseRequest(std::string_view path, Access access) {
+HttpRouteOrResponse Node::RouteDatabaseRequest(std::string_view path, Access access) {
   // The holder of a database token cannot spend another database's share by naming it in the path.
   std::string tenant(access.is_admin ? HranaEndpoint::GetDatabaseName(path)
                                      : access.grant.database_name);
-  return {.tenant = std::move(tenant),
-          .handle = [this, access = std::move(access)](HttpExchange& exchange) {
-            return hrana_endpoint_.HandleRequest(exchange, access);
-          }};
+  // One clock that is behind must not refuse new tokens.
+  const Result<Duration> delay = GetDelayUntilIssueTime(
+      access.grant,
+      std::max(GetSystemRuntime().GetWallTime(), engine_->GetScheduler().GetClock().GetTime()));
+  if (!delay.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", delay.status().message()});
+  return HttpRoute{
+      .tenant = std::move(tenant),
+      .handle = [this, access = std::move(access), delay = *delay](HttpExchange& exchange) {
+        if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
+        return hrana_endpoint_.HandleRequest(exchange, access);
+      }};
 }
 
 HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {

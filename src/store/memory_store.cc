@@ -72,7 +72,8 @@ class MemoryStore::Bucket {
     ASSIGN_OR_RETURN(const ByteRange range, ResolveRange(request, object.body.size()));
     return StoreResponse{.body = object.body.Slice(range.offset, range.length),
                          .etag = object.etag,
-                         .object_size = object.body.size()};
+                         .object_size = object.body.size(),
+                         .last_modified = object.last_modified};
   }
 
   Result<StoreResponse> PutObject(const StoreRequest& request, const Bytes& body, WallTime now)

@@ -202,7 +202,10 @@ Result<StoreResponse> ObjectDirectory::ReadObject(const StoreRequest& request) c
   if (!TransferAll(file, pread, body.data(), body.size(), sizeof(FileHeader) + range.offset)) {
     return MakeFileError("read", path);
   }
-  return StoreResponse{Bytes(std::move(body)), object.etag, object.size};
+  return StoreResponse{.body = Bytes(std::move(body)),
+                       .etag = object.etag,
+                       .object_size = object.size,
+                       .last_modified = object.last_modified};
 }
 
 Result<StoreResponse> ObjectDirectory::WriteObject(const StoreRequest& request) const {

@@ -66,6 +66,7 @@ struct StoreResponse {
   std::vector<std::string> common_prefixes;
   std::string continuation_token;  // Empty on the last page of a listing.
   std::optional<StoreTime> store_time;
+  std::optional<WallTime> last_modified;  // kGet without a range. Can be truncated to seconds.
 };
 
 using StoreCallback = std::function<void(Result<StoreResponse>)>;

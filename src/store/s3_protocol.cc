@@ -233,7 +233,12 @@ Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest
   std::string etag = NormalizeEtag(config, response.GetHeader("etag"));
   if (etag.empty()) return MakeProtocolError("the ETag header is missing");
   if (method == StoreMethod::kPut) return StoreResponse{.etag = std::move(etag)};
-  return ParseGetResponse(request, std::move(response), std::move(etag));
+  const std::optional<WallTime> last_modified =
+      request.range ? std::nullopt
+                    : ParseHttpDate(std::string(response.GetHeader("last-modified")));
+  Result<StoreResponse> result = ParseGetResponse(request, std::move(response), std::move(etag));
+  if (result.ok()) result->last_modified = last_modified;
+  return result;
 }
 
 bool IsExpiredTokenResponse(const HttpClientResponse& response) {

@@ -113,3 +113,25 @@ def test_token_from_before_delete_is_refused(cluster: Cluster) -> None:
         for token in new_tokens:
             assert HranaClient(node.url, "tenant", token).execute(
                 "UPDATE items SET name = 'new' RETURNING id") == [(1,)]
+
+
+def test_token_is_not_used_before_its_issue_time(cluster: Cluster) -> None:
+    def connect(issue_time: float) -> HranaClient:
+        return HranaClient(node.url, "tenant", sign_token(
+            {"db": "tenant", "access": "rw", "exp": time.time() + 7200, "iat": issue_time}))
+
+    cluster.environment |= TOKEN_ENVIRONMENT
+    node = cluster.start_node()
+    node.create_items_database("tenant")
+    clients = [connect(value) for value in (time.time() + 3600, time.time() * 1000, 1e300)]
+    for client in clients:
+        with expect_error("UNAUTHORIZED"):
+            client.execute("SELECT count(*) FROM items")
+    clients.append(connect(time.time() + 2))  # The issuer's clock is slightly ahead.
+    assert clients[-1].execute("SELECT count(*) FROM items") == [(1,)]
+
+    node.call_admin("DELETE", "tenant")
+    node.create_items_database("tenant")
+    for client in clients:
+        with expect_error("UNAUTHORIZED"):
+            client.execute("SELECT count(*) FROM items")

@@ -42,6 +42,8 @@ class Client {
   // Defined in client_history.cc. Compares the listed versions with the model, and reads some of
   // them by number and by time. Requires that no process writes.
   Status CheckHistory();
+  // Selects the present time. CheckHistory requires the same result.
+  Status SelectByTime();
 
  private:
   Engine& GetEngine() { return process_.GetEngine(); }
@@ -63,6 +65,7 @@ class Client {
                         const std::function<Status()>& replace);
   // `start_time` is on the store's clock.
   void CheckCommitTime(WallTime start_time, WallTime commit_time) const;
+  Status CheckTimeSelection(const std::string& time);
   void FinishChange(Change& change, const Status& status);
   // A stale lease read has a window of milliseconds, which random reads would rarely hit.
   void StartLeaseReads();

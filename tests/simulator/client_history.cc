@@ -22,7 +22,28 @@ void Client::CheckCommitTime(WallTime start_time, WallTime commit_time) const {
   }
 }
 
+Status Client::CheckTimeSelection(const std::string& time) {
+  std::string selector = time;
+  const Result<VersionInfo> selected = ResolveSelector(GetEngine(), model_.GetName(), selector);
+  if (selected.status().code() == StatusCode::kNotFound) return {};
+  RETURN_IF_ERROR(selected);
+  const uint64_t first_version =
+      model_.GetTimeSelections().try_emplace(time, selected->version).first->second;
+  if (selected->version != first_version) {
+    world_.recorder.ReportViolation("history", "{} selects version {}, and later version {}", time,
+                                    first_version, selected->version);
+  }
+  return {};
+}
+
+Status Client::SelectByTime() {
+  return CheckTimeSelection(FormatWallTime(world_.runtime.GetWallTime()));
+}
+
 Status Client::CheckHistory() {
+  for (const auto& selection : model_.GetTimeSelections()) {
+    RETURN_IF_ERROR(CheckTimeSelection(selection.first));
+  }
   std::vector<VersionInfo> versions;
   RETURN_IF_ERROR(ListVersions(GetEngine(), model_.GetName(), {}, [&](const VersionInfo& info) {
     versions.push_back(info);

@@ -37,9 +37,10 @@ std::vector<uint64_t> DatabaseModel::ListChangedVersions() const {
 }
 
 void DatabaseModel::RecordPublication(uint64_t version, ProcessId writer,
-                                      std::optional<StateId> state, bool is_new_lineage) {
+                                      std::optional<StateId> state, bool is_new_lineage,
+                                      bool is_barrier) {
   const Publication previous = publications_.back();
-  Publication publication{writer, state, previous.change_count, is_new_lineage};
+  Publication publication{writer, state, previous.change_count, is_new_lineage, is_barrier};
   if (state.has_value() != previous.state.has_value() || (state && is_new_lineage)) {
     PublishReplacement(publication);
   } else if (state && previous.state) {
@@ -106,7 +107,8 @@ bool DatabaseModel::IsReplacedSince(uint64_t version, ProcessId process) const {
   return version > GetVersion() ||
          std::any_of(publications_.begin() + version + 1, publications_.end(),
                      [&](const Publication& publication) {
-                       return publication.writer != process || publication.is_new_lineage;
+                       return (publication.writer != process && !publication.is_barrier) ||
+                              publication.is_new_lineage;
                      });
 }
 

@@ -40,6 +40,8 @@ class DatabaseModel {
 
   const std::string& GetName() const { return name_; }
   uint64_t GetVersion() const { return publications_.size() - 1; }
+  // The version that each time has selected.
+  std::map<std::string, uint64_t>& GetTimeSelections() { return time_selections_; }
   ProcessId GetLastWriter() const { return publications_.back().writer; }
   ChangeCount GetAcknowledgedCount() const { return acknowledged_count_; }
   // `selector` is a version number or a label. Returns nullopt if it has never named a state.
@@ -53,7 +55,7 @@ class DatabaseModel {
 
   // Called for each manifest that the store applies.
   void RecordPublication(uint64_t version, ProcessId writer, std::optional<StateId> state,
-                         bool is_new_lineage);
+                         bool is_new_lineage, bool is_barrier);
   // Called after RecordPublication. A new label names the current state.
   void RecordLabels(const std::set<std::string>& labels);
   void StartLabelDeletion(const std::string& label) { required_labels_.erase(label); }
@@ -78,6 +80,7 @@ class DatabaseModel {
     std::optional<StateId> state;
     ChangeCount change_count = 0;
     bool is_new_lineage = false;
+    bool is_barrier = false;  // It replaces no writer.
   };
 
   void PublishCommits(Publication& publication, StateId state, StateId previous_state);
@@ -89,6 +92,7 @@ class DatabaseModel {
 
   const std::string name_;
   Recorder& recorder_;
+  std::map<std::string, uint64_t> time_selections_;
   std::vector<Publication> publications_{1};  // By version.
   std::map<StateId, Change> commits_;
   std::deque<Change> replacements_;

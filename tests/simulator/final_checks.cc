@@ -92,6 +92,7 @@ void CheckStoredDatabases(World& world, Cluster& cluster) {
       {.retention = {.restore_window = 0s, .reader_grace_period = 0s}, .is_short_lived = true});
   // Retention has then ended even for the writers whose wall clocks were ahead.
   world.runtime.StepWallClock(1000h);
+  tool.GetRuntime().StepWallClock(1000h);
   world.checker.SetReaderGracePeriod(std::nullopt);
   for (DatabaseModel& model : world.databases) {
     // An operation that outlasted the progress check can have deleted it.

@@ -49,7 +49,7 @@ void StoreChecker::CheckWrite(ProcessId writer, const StoreRequest& request, Wal
   if (request.method == StoreMethod::kDelete) {
     CheckDelete(database, writer, request.key, now);
   } else if (request.key == GetManifestKey(*prefix)) {
-    CheckManifest(database, writer, request.body);
+    CheckManifest(database, writer, request.body, now);
   } else if (ParseObjectKey(*prefix, request.key)) {
     const Bytes body = bucket_.GetObject(request.key).value_or(Bytes());
     if (object_bodies_.try_emplace(request.key, body).first->second.view() != body.view()) {
@@ -73,7 +73,8 @@ void StoreChecker::CheckDelete(const StoredDatabase& database, ProcessId writer,
   }
 }
 
-void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body) {
+void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body,
+                                 WallTime now) {
   const std::string& name = database.model->GetName();
   Result<Manifest> next = DecodeManifest(body.view(), name);
   if (!next.ok()) recorder_.ReportViolation("P2", "{}", next.status().ToString());
@@ -93,18 +94,42 @@ void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, con
       database.state ? std::to_string(*database.state) : Manifest::State_Name(next->state()),
       next->content().log_size(), keys.size());
   recorder_.AddToHash(std::hash<std::string_view>()(body.view()));
+  const bool is_barrier = next->commit_id() == database.manifest.commit_id();
+  if (is_barrier) writer = database.model->GetLastWriter();
   const bool has_same_writer = writer == database.model->GetLastWriter();
   database.model->RecordPublication(next->version(), writer, database.state,
-                                    next->lineage_id() != database.manifest.lineage_id());
-  CheckSuccession(database.manifest, *next, has_same_writer);
+                                    next->lineage_id() != database.manifest.lineage_id(),
+                                    is_barrier);
+  if (is_barrier) {
+    CheckBarrier(database.manifest, *next);
+  } else {
+    CheckSuccession(database.manifest, *next, has_same_writer);
+  }
   database.model->RecordLabels(ListLabels(*next));
   for (std::string& key : ListContentKeys(database.manifest)) {
-    database.drop_times[std::move(key)] = WallTime(std::chrono::milliseconds(next->write_time()));
+    database.drop_times[std::move(key)] = now;
   }
   if (next->state() != Manifest::LIVE) database.drop_times.clear();
   database.manifest = *std::move(next);
   database.content_bytes = std::move(content_bytes);
   database.referenced_keys = std::move(keys);
+}
+
+void StoreChecker::CheckBarrier(const Manifest& previous, const Manifest& next) const {
+  recorder_.CountEvent("path: barrier");
+  const auto serialize_without_times = [](Manifest manifest) {
+    manifest.clear_version();
+    manifest.clear_write_time();
+    manifest.clear_deletion_time();
+    manifest.clear_delayed_writes();
+    manifest.clear_expired_through_time();
+    return manifest.SerializeAsString();
+  };
+  if (next.version() != previous.version() + 1 || next.write_time() < previous.write_time() ||
+      serialize_without_times(next) != serialize_without_times(previous)) {
+    recorder_.ReportViolation("P3", "version {} repeats a commit_id, but is not a barrier",
+                              next.version());
+  }
 }
 
 void StoreChecker::CheckSuccession(const Manifest& previous, const Manifest& next,

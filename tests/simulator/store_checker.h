@@ -43,12 +43,13 @@ class StoreChecker {
     std::string content_bytes;
     std::optional<StateId> state;
     std::set<std::string> referenced_keys;
-    std::map<std::string, WallTime> drop_times;  // By key, on the clock of the writer.
+    std::map<std::string, WallTime> drop_times;  // By key, on the store's clock.
   };
 
   void CheckDelete(const StoredDatabase& database, ProcessId writer, const std::string& key,
                    WallTime now) const;
-  void CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body);
+  void CheckManifest(StoredDatabase& database, ProcessId writer, const Bytes& body, WallTime now);
+  void CheckBarrier(const Manifest& previous, const Manifest& next) const;
   void CheckSuccession(const Manifest& previous, const Manifest& next, bool has_same_writer) const;
   // Adds the key of the copy `name` to `keys`, and returns the copy.
   const Manifest& AddCopyKey(const Manifest& manifest, const ObjectName& name,

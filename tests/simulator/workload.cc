@@ -23,6 +23,7 @@ constexpr OperationType kOptionalTypes[] = {
     kFork,
     {"read", &Client::ReadCurrentVersion, 30},
     {"read past version", &Client::ReadPastVersion, 4},
+    {"select by time", &Client::SelectByTime, 6},
     {"read in write transaction", &Client::ReadInWriteTransaction, 10},
     {"upgrade and commit", &Client::UpgradeAndCommit, 10},
     {"delete", &Client::DeleteDatabase, 2},
