@@ -57,7 +57,8 @@ class PipelineRun {
                                  .allows_writes = options_.allows_writes,
                                  .allows_commit = options_.allows_commit,
                                  .token_issue_time = options_.token_issue_time,
-                                 .is_restartable = !pipeline_.baton};
+                                 .is_restartable = !pipeline_.baton,
+                                 .check_index_progress = options_.check_index_progress};
     const Status begun = session_.BeginRequest(request, options_.check_progress);
     if (begun.ok()) RunRequests();
     const Status ended = session_.EndRequest();

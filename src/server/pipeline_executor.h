@@ -31,7 +31,8 @@ struct ExecutionOptions {
   bool allows_commit = true;                 // See RequestOptions.
   std::optional<uint64_t> token_issue_time;  // See RequestOptions.
   std::shared_ptr<QueryTrace> trace;
-  ProgressCheck check_progress;  // See SqlSession::BeginRequest.
+  ProgressCheck check_progress;                  // See SqlSession::BeginRequest.
+  std::function<Status()> check_index_progress;  // See RequestOptions.
   MemoryAccount* result_account = nullptr;
 };
 

@@ -188,9 +188,12 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   const TimePoint deadline = query.start_time + options_.query_timeout;
   TimePoint next_check_time = query.start_time + kYieldInterval;
   std::optional<Duration> first_cpu_time;
+  // An index repair continues without its client, or else every retry would start it again.
+  std::atomic<bool> is_checking_indexes = false;
+  const auto is_cancelled = [&] { return !is_checking_indexes && query.is_client_disconnected(); };
   const auto check_progress = [&](bool is_stepping) -> Status {
     if (runtime.GetTime() < next_check_time) return {};
-    if (query.is_client_disconnected()) return {StatusCode::kCancelled, "the client disconnected"};
+    if (is_cancelled()) return {StatusCode::kCancelled, "the client disconnected"};
     if (runtime.GetTime() > deadline) {
       return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
                        ToMilliseconds(options_.query_timeout));
@@ -203,15 +206,24 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     return {};
   };
   RETURN_IF_ERROR(check_progress(false));  // The client may have given up while the request waited.
-  const StatementWatch watch([&query, deadline] {
-    return GetSystemRuntime().GetTime() > deadline || query.is_client_disconnected();
+  const auto check_index_progress = [&] {
+    is_checking_indexes.store(true, std::memory_order_relaxed);
+    return check_progress(true);
+  };
+  const auto check_statement_progress = [&](bool is_stepping) {
+    is_checking_indexes.store(false, std::memory_order_relaxed);
+    return check_progress(is_stepping);
+  };
+  const StatementWatch watch([&is_cancelled, deadline] {
+    return GetSystemRuntime().GetTime() > deadline || is_cancelled();
   });
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,
                           .allows_commit = query.allows_commit,
                           .token_issue_time = query.token_issue_time,
                           .trace = trace,
-                          .check_progress = std::cref(check_progress),
+                          .check_progress = std::cref(check_statement_progress),
+                          .check_index_progress = std::cref(check_index_progress),
                           .result_account = query.account});
 }
 

@@ -1,14 +1,17 @@
 """Programs with different versions of SQLite share a database without missing rows."""
 
+import http.client
 import json
 import random
 import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
 from support.hrana import HranaError, make_execute_request
+from support.processes import wait_until
 from support.programs import Programs, create_sqlite_file
 
 TABLE_SQL = "CREATE TABLE t(id INTEGER PRIMARY KEY, price REAL, note TEXT"
@@ -127,6 +130,18 @@ def test_repair_precedes_interactive_transaction(cluster: Cluster, programs: Pro
     client.send_pipeline([make_execute_request("BEGIN"), make_execute_request("SELECT * FROM log")],
                          keeps_open=True)
     assert client.execute("SELECT id FROM t WHERE round(price, 1) = ?", [2.7]) == [(1,)]
+
+
+def test_repair_continues_after_disconnect(cluster: Cluster, programs: Programs,
+                                           tmp_path: Path) -> None:
+    slow_schema = EXPRESSION_SCHEMA.replace(", note)", ", length(hex(zeroblob(200000 + id))))")
+    store_unchecked_database(programs, tmp_path, slow_schema + ROWS_SQL + CHANGE_ROUNDING_SQL)
+    node = cluster.start_node()
+    body = json.dumps({"requests": [make_execute_request("PRAGMA integrity_check")]})
+    with closing(http.client.HTTPConnection(node.url.removeprefix("http://"))) as connection:
+        connection.request("POST", "/db/tenant/v3/pipeline", body)
+        wait_until(lambda: node.read_metric("coldpage_cold_loads_total") > 0)
+    wait_until(lambda: node.read_metric("coldpage_saved_commits_total") == 1)
 
 
 def test_past_version_is_refused_and_current_one_repaired(programs: Programs,
