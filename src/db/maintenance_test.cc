@@ -30,9 +30,9 @@ std::vector<RewriteScenario> ListRewriteScenarios() {
   std::string virtual_tables_sql;
   for (int index = 0; index < 150; ++index) {
     virtual_tables_sql += fmt::format(
-        "CREATE VIRTUAL TABLE box{0} USING rtree(id, low, high);"
-        "INSERT INTO box{0} VALUES (1, 2, 3);",
-        index);
+        "CREATE VIRTUAL TABLE box{0} USING rtree(id, low, high); {1}"
+        "INSERT INTO box{0} SELECT random(), -abs(random()), abs(random()) FROM s;",
+        index, MakeSeriesSql(100));
   }
   return {
       {"ShortChains", table_sql + make_insert_sql(400, 12'000), alter_sql},
