@@ -72,7 +72,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   // commits, history, HTTP connections and threads. They are rarely full together, so the page
   // cache gets a quarter too, and is cleared if the node nears its limit. Idle SQLite connections
   // count as requests. Each keeps its database open, so a larger share for them would exceed that
-  // of the databases.
+  // of the databases. The engine adds 1/32 for background flushes.
   options.engine.cache.memory_bytes = memory_bytes / 4;
   options.engine.fetch.first_reply_timeout = kFirstReplyTimeout;
   options.engine.cache.disk_bytes =
