@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(coldpage VERSION 0.1.0 LANGUAGES C CXX)
+project(coldpage VERSION 0.2.0 LANGUAGES C CXX)
 
 option(COLDPAGE_BUILD_TESTS "Build the test programs" ON)
 set(COLDPAGE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
@@ -11,9 +11,9 @@ include(cmake/targets.cmake)
 
 # Each directory depends only on those before it.
 foreach(directory
-    src/util src/sql src/store src/btree src/format src/join_index src/cache src/fetch src/snapshot
-    src/fleet src/pack src/db src/prefetch src/vfs src/sqlite_guard src/cluster src/server
-    src/explain src/cli tools/store tools/bench tools/vfs_bench)
+    src/version src/util src/sql src/store src/btree src/format src/join_index src/cache src/fetch
+    src/snapshot src/fleet src/pack src/db src/prefetch src/vfs src/sqlite_guard src/cluster
+    src/server src/explain src/cli tools/store tools/bench tools/vfs_bench)
   add_subdirectory(${directory})
 endforeach()
 

@@ -14,7 +14,7 @@ install(TARGETS coldpage_library EXPORT coldpage-targets INCLUDES
 install(DIRECTORY include/coldpage TYPE INCLUDE)
 
 install(EXPORT coldpage-targets NAMESPACE coldpage:: DESTINATION ${package_directory})
-write_basic_package_version_file(coldpage-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(coldpage-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES packaging/coldpage-config.cmake ${PROJECT_BINARY_DIR}/coldpage-config-version.cmake
         DESTINATION ${package_directory})
 

@@ -3,5 +3,4 @@ coldpage_add_module(cli DEPENDENCIES coldpage_explain coldpage_vfs CLI11::CLI11
 
 add_executable(coldpage main.cc)
 target_link_libraries(coldpage PRIVATE coldpage_cli coldpage_linked_sqlite)
-target_compile_definitions(coldpage_cli PRIVATE COLDPAGE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(coldpage_cli PUBLIC coldpage_server)

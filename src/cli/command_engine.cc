@@ -5,6 +5,7 @@
 #include "db/lifecycle.h"
 #include "db/version_selector.h"
 #include "util/log.h"
+#include "version/build_version.h"
 #include "vfs/http_peer_client.h"
 
 namespace coldpage {
@@ -27,6 +28,7 @@ Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
   mallopt(M_MMAP_THRESHOLD, 5 * kMiB);
   mallopt(M_TOP_PAD, 4 * kMiB);
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
+  options.build_version = GetBuildVersion();
   options.is_short_lived = true;
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine, Engine::Create(options));
   LeasedEngine leased_engine(*engine, std::move(options));

@@ -4,6 +4,7 @@
 
 #include "server/api_error.h"
 #include "util/exceptions.h"
+#include "version/build_version.h"
 
 namespace coldpage {
 namespace {
@@ -41,7 +42,7 @@ std::string RefuseEmptyValue(const std::string& value) {
 }
 
 CommandLine::CommandLine() : application_("SQLite databases in object storage.", "coldpage") {
-  application_.set_version_flag("--version", "coldpage " COLDPAGE_VERSION);
+  application_.set_version_flag("--version", fmt::format("coldpage {}", GetBuildVersion()));
   application_.add_option("--store", store_url_, kStoreHelp)
       ->type_name("URL")
       ->check(RefuseEmptyValue);

@@ -21,6 +21,7 @@ constexpr Duration kJoinGracePeriod = std::chrono::seconds(6);
 constexpr size_t kMaxCheckedSuspectCount = 32;
 // Nodes that start together learn the other URLs from the directory, and not each from the leases.
 constexpr size_t kMaxStartLeaseReadCount = 32;
+constexpr size_t kMaxIdentifiedMemberCount = 8;  // In one round of probes.
 constexpr int kMaxLoadAttemptCount = 8;
 // The members that an announcement has not reached by then learn of the change from a listing.
 constexpr Duration kMaxAnnouncementTime = std::chrono::seconds(2);
@@ -33,6 +34,15 @@ size_t CountNodes(const HolderUrls& holders) {
 
 bool IsServing(const PeerReply& reply) {
   return reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200;
+}
+
+// `reply` answers a probe or an announcement. Returns nullopt if it does not identify the build.
+std::optional<BuildInfo> IdentifyBuild(const PeerReply& reply) {
+  if (reply.build) return reply.build;
+  // Builds of store formats 1 and 2 announce nothing, and only the latter report their uptime.
+  if (reply.uptime) return BuildInfo();
+  if (IsServing(reply)) return BuildInfo{.max_format = 1};
+  return std::nullopt;
 }
 
 }  // namespace
@@ -77,13 +87,8 @@ Status MemberDiscovery::Refresh(bool lists_leases) {
 
 Result<std::vector<std::string>> MemberDiscovery::ListRenewingNodes() {
   const TimePoint start_time = scheduler_.GetRuntime().GetTime();
-  std::vector<ListedObject> leases;
-  RETURN_IF_ERROR(scheduler_.ListAll({.key = std::string(kLeasePrefix)},
-                                     MakeMembershipFetchOptions(), [&](const StoreResponse& page) {
-                                       leases.insert(leases.end(), page.objects.begin(),
-                                                     page.objects.end());
-                                       return Status();
-                                     }));
+  ASSIGN_OR_RETURN(const std::vector<ListedObject> leases,
+                   ListLeases(scheduler_, MakeMembershipFetchOptions()));
   WallTime newest_time;  // This node's own lease makes it the current time on the store's clock.
   for (const ListedObject& lease : leases) newest_time = std::max(newest_time, lease.last_modified);
   // The first page is older than the last.
@@ -172,13 +177,14 @@ void MemberDiscovery::RemoveAbsentHolders() {
   });
 }
 
-void MemberDiscovery::HandleJoin(const Member& member) {
+void MemberDiscovery::HandleJoin(const Member& member, const std::optional<BuildInfo>& build) {
   if (member.node_id == membership_.GetLocalMember().node_id) return;
   const MutexLock lock(mutex_);
   HolderState& state = holders_[member.node_id];
   state.url = member.url;
   state.grace_end_time = scheduler_.GetRuntime().GetTime() + kJoinGracePeriod;
   membership_.AddMember(member);
+  membership_.SetBuild(member.node_id, build);
   membership_.SetSuspected(member.node_id, false);
 }
 
@@ -189,17 +195,20 @@ std::vector<Member> MemberDiscovery::SampleMembers(std::vector<Member> members, 
 }
 
 void MemberDiscovery::SendToMembers(
-    const std::vector<Member>& members, std::string_view path,
+    const std::vector<Member>& members, PeerRequest request,
     const std::function<void(const Member&, const PeerReply&)>& handle_reply) {
   Runtime& runtime = scheduler_.GetRuntime();
   const TimePoint deadline = runtime.GetTime() + kMaxAnnouncementTime;
   const Member& local_member = membership_.GetLocalMember();
-  PeerRequest request{.target = path, .keeps_connection = false};
+  request.keeps_connection = false;
+  AddBuildFields(membership_.GetLocalBuild(), request.fields);
   request.fields.Add(kNodeIdField, local_member.node_id);
   request.fields.Add(kNodeUrlField, local_member.url);
   const auto send_request = [&](size_t index) {
     if (members[index].node_id != local_member.node_id && runtime.GetTime() < deadline) {
-      handle_reply(members[index], transport_.Send(members[index], request));
+      const PeerReply reply = transport_.Send(members[index], request);
+      membership_.SetBuild(members[index].node_id, IdentifyBuild(reply));
+      if (handle_reply) handle_reply(members[index], reply);
     }
     return Status();
   };
@@ -208,9 +217,16 @@ void MemberDiscovery::SendToMembers(
 
 void MemberDiscovery::ProbeSuspectedMembers() {
   SendToMembers(SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount),
-                kProbePath, [this](const Member& member, const PeerReply& reply) {
+                {.target = kProbePath}, [this](const Member& member, const PeerReply& reply) {
                   if (IsServing(reply)) membership_.SetSuspected(member.node_id, false);
                 });
+}
+
+void MemberDiscovery::IdentifyMembers() {
+  SendToMembers(SampleMembers(membership_.GetMembersToIdentify(), kMaxIdentifiedMemberCount),
+                {.target = kProbePath,
+                 .connect_timeout = kReadSilenceTimeout,
+                 .silence_timeout = kReadSilenceTimeout});
 }
 
 void MemberDiscovery::PostponeAnnouncements(size_t member_count) {
@@ -222,16 +238,17 @@ void MemberDiscovery::AnnounceJoin() {
   if (scheduler_.GetRuntime().GetTime() < next_announcement_time_) return;
   const std::vector<Member> members = SampleMembers(membership_.GetActiveMembers(), SIZE_MAX);
   PostponeAnnouncements(members.size() + membership_.GetSuspectedMembers().size());
-  SendToMembers(members, kJoinPath, [this](const Member& member, const PeerReply& reply) {
-    // A timeout can be the result of many announcements at once.
-    const bool has_timed_out = reply.error.code() == StatusCode::kUnavailable;
-    if (!IsServing(reply) && !has_timed_out) membership_.SetSuspected(member.node_id, true);
-  });
+  SendToMembers(members, {.target = kJoinPath},
+                [this](const Member& member, const PeerReply& reply) {
+                  // A timeout can be the result of many announcements at once.
+                  const bool has_timed_out = reply.error.code() == StatusCode::kUnavailable;
+                  if (!IsServing(reply) && !has_timed_out)
+                    membership_.SetSuspected(member.node_id, true);
+                });
 }
 
 void MemberDiscovery::AnnounceLeave() {
-  SendToMembers(SampleMembers(membership_.GetActiveMembers(), SIZE_MAX), kLeavePath,
-                [](const Member&, const PeerReply&) {});
+  SendToMembers(SampleMembers(membership_.GetActiveMembers(), SIZE_MAX), {.target = kLeavePath});
 }
 
 }  // namespace coldpage

@@ -37,13 +37,15 @@ class MemberDiscovery {
 
   // Probes a sample of the suspected members, and ends the suspicion of each that serves. Blocks.
   void ProbeSuspectedMembers();
+  // Probes a sample of Membership::GetMembersToIdentify for their builds. Blocks.
+  void IdentifyMembers();
 
   // Each tells the other members, and blocks for a bounded time. AnnounceJoin does nothing soon
   // after an earlier call, which must have returned, or after LoadMembers saw many new nodes.
   void AnnounceJoin();
   void AnnounceLeave();
   // Handles another node's AnnounceJoin.
-  void HandleJoin(const Member& member);
+  void HandleJoin(const Member& member, const std::optional<BuildInfo>& build = std::nullopt);
 
  private:
   struct HolderState {
@@ -62,9 +64,10 @@ class MemberDiscovery {
   void ApplyHolders(const HolderUrls& holders, bool is_directory);
   void RemoveAbsentHolders();
   void PostponeAnnouncements(size_t member_count);
-  // Sends a request without a body to each other member of `members`, until a time limit.
-  void SendToMembers(const std::vector<Member>& members, std::string_view path,
-                     const std::function<void(const Member&, const PeerReply&)>& handle_reply);
+  // Sends `request` to each other member of `members`, until a time limit, and records the builds.
+  void SendToMembers(
+      const std::vector<Member>& members, PeerRequest request,
+      const std::function<void(const Member&, const PeerReply&)>& handle_reply = nullptr);
   // Returns at most `count` of `members`, in random order.
   std::vector<Member> SampleMembers(std::vector<Member> members, size_t count);
 

@@ -29,14 +29,17 @@ auto FindEntry(Entries& entries, std::string_view node_id) {
 
 }  // namespace
 
-Membership::Membership(Member local_member) : local_member_(std::move(local_member)) {
+Membership::Membership(Member local_member, std::string build_version)
+    : local_member_(std::move(local_member)),
+      local_build_{std::move(build_version), kNewestStoreFormat} {
   AddMember(local_member_);
+  SetBuild(local_member_.node_id, local_build_);
 }
 
 void Membership::AddMember(const Member& member) {
   const MutexLock lock(mutex_);
   if (const auto entry = FindEntry(entries_, member.node_id); entry != entries_.end()) {
-    entry->member.url = member.url;
+    if (std::exchange(entry->member.url, member.url) != member.url) entry->is_identified = false;
     return;
   }
   entries_.insert(FindPosition(entries_, member.node_id),
@@ -58,6 +61,48 @@ bool Membership::SetSuspected(std::string_view node_id, bool is_suspected) {
          std::exchange(entry->is_suspected, is_suspected) != is_suspected;
 }
 
+void Membership::SetStoreFormat(StoreFormat format) { store_format_ = format; }
+
+void Membership::SetBuild(std::string_view node_id, const std::optional<BuildInfo>& build) {
+  const MutexLock lock(mutex_);
+  const auto entry = FindEntry(entries_, node_id);
+  if (entry == entries_.end()) return;
+  entry->is_identified = build.has_value();
+  if (build) entry->build = build;
+}
+
+std::optional<BuildInfo> Membership::FindBuild(std::string_view node_id) const {
+  const MutexLock lock(mutex_);
+  const auto entry = FindEntry(entries_, node_id);
+  return entry == entries_.end() ? std::nullopt : entry->build;
+}
+
+std::vector<Member> Membership::GetMembersToIdentify() const {
+  return SelectMembers([this](const Entry& entry) {
+    return !entry.is_suspected && (!entry.is_identified || entry.IsOlderThan(store_format_));
+  });
+}
+
+Status Membership::CheckMemberFormats() const {
+  if (store_format_ == kNewestStoreFormat) return {};
+  const std::vector<Member> members =
+      SelectMembers([](const Entry& entry) { return entry.IsOlderThan(kPreviousStoreFormat); });
+  return members.empty() ? Status() : MakeObsoleteNodeError(members.front().node_id);
+}
+
+bool Membership::IsActive(const Entry& entry) const {
+  return !entry.is_suspected &&
+         !(entry.IsOlderThan(kNewestStoreFormat) && store_format_ == kNewestStoreFormat);
+}
+
+std::vector<Member> Membership::GetActiveMembers() const {
+  return SelectMembers([this](const Entry& entry) { return IsActive(entry); });
+}
+
+std::vector<Member> Membership::GetSuspectedMembers() const {
+  return SelectMembers(&Entry::is_suspected);
+}
+
 std::optional<Member> Membership::FindMember(std::string_view node_id) const {
   const MutexLock lock(mutex_);
   const auto entry = FindEntry(entries_, node_id);
@@ -66,11 +111,12 @@ std::optional<Member> Membership::FindMember(std::string_view node_id) const {
   return removed == removed_members_.end() ? std::nullopt : std::optional(removed->second);
 }
 
-std::vector<Member> Membership::GetMembers(bool is_suspected) const {
+std::vector<Member> Membership::SelectMembers(
+    const std::function<bool(const Entry&)>& is_selected) const {
   const MutexLock lock(mutex_);
   std::vector<Member> members;
   for (const Entry& entry : entries_) {
-    if (entry.is_suspected == is_suspected) members.push_back(entry.member);
+    if (is_selected(entry)) members.push_back(entry.member);
   }
   return members;
 }
@@ -81,7 +127,7 @@ const Member* Membership::FindPlacement(std::string_view database_name) const {
   uint64_t best_score = 0;
   for (const Entry& entry : entries_) {
     const uint64_t score = ComputeScore(entry.node_hash, database_hash);
-    if (entry.is_suspected || score < best_score) continue;
+    if (score < best_score || !IsActive(entry)) continue;
     best_member = &entry.member;
     best_score = score;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -12,12 +14,13 @@ namespace coldpage {
 // This node's view of the cluster, and the placement of databases on it. Thread-safe.
 //
 // A suspected member stays known, and placement skips it. This node suspects itself while it does
-// not serve.
+// not serve. Placement also skips a member that cannot read a store of kNewestStoreFormat.
 class Membership {
  public:
-  explicit Membership(Member local_member);
+  explicit Membership(Member local_member, std::string build_version = "");
 
   const Member& GetLocalMember() const { return local_member_; }
+  const BuildInfo& GetLocalBuild() const { return local_build_; }
 
   // Adds `member` or updates its URL. Does not change whether it is suspected.
   void AddMember(const Member& member);
@@ -25,11 +28,21 @@ class Membership {
   // Returns whether that changed the member's state.
   bool SetSuspected(std::string_view node_id, bool is_suspected);
 
+  void SetStoreFormat(StoreFormat format);
+  // Records a member's build. With nullopt, keeps the last one and marks the member unidentified.
+  void SetBuild(std::string_view node_id, const std::optional<BuildInfo>& build);
+  std::optional<BuildInfo> FindBuild(std::string_view node_id) const;
+  // Returns the unsuspected members whose build is unknown, may have changed, or is too old.
+  std::vector<Member> GetMembersToIdentify() const;
+  // Returns an error if this node must not serve, because a member that placement can use reads no
+  // format that this build writes.
+  Status CheckMemberFormats() const;
+
   // Also finds a removed member, which can hold streams before this node sees it return.
   std::optional<Member> FindMember(std::string_view node_id) const;
   // Each is sorted by node id.
-  std::vector<Member> GetActiveMembers() const { return GetMembers(false); }
-  std::vector<Member> GetSuspectedMembers() const { return GetMembers(true); }
+  std::vector<Member> GetActiveMembers() const;
+  std::vector<Member> GetSuspectedMembers() const;
 
   // Returns the active member with the highest rendezvous score for the database. Returns nullopt
   // if that is this node, or if no member is active.
@@ -47,13 +60,20 @@ class Membership {
     uint64_t node_hash = 0;
     bool is_suspected = false;
     Member member;
+    std::optional<BuildInfo> build;
+    bool is_identified = false;  // False if the member may have restarted since `build` was set.
+
+    bool IsOlderThan(StoreFormat format) const { return build && build->max_format < format; }
   };
 
+  bool IsActive(const Entry& entry) const;
   // Returns null if no member is active.
   const Member* FindPlacement(std::string_view database_name) const REQUIRES(mutex_);
-  std::vector<Member> GetMembers(bool is_suspected) const;
+  std::vector<Member> SelectMembers(const std::function<bool(const Entry&)>& is_selected) const;
 
   const Member local_member_;
+  const BuildInfo local_build_;
+  std::atomic<StoreFormat> store_format_ = kPreviousStoreFormat;
   mutable Mutex mutex_;
   std::vector<Entry> entries_ GUARDED_BY(mutex_);  // Sorted by node id.
   // At most one for each lease.

@@ -28,6 +28,9 @@ inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 inline constexpr std::string_view kCrashCountField = "Coldpage-Crash-Count";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
+// In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.
+inline constexpr std::string_view kVersionField = "Coldpage-Version";
+inline constexpr std::string_view kMaxFormatField = "Coldpage-Max-Format";
 // The sender of an announcement.
 inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";
 inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";

@@ -60,6 +60,7 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
   if (const auto uptime = ParseUnsigned(head->FindField(kUptimeField))) {
     reply.uptime = std::chrono::milliseconds(*uptime);
   }
+  reply.build = ParseBuildFields(*head);
   HttpResponse& response = reply.response;
   response.status_code = head->status_code;
   response.content_type = head->FindField("Content-Type");

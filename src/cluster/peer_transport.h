@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/http_connection.h"
+#include "cluster/member_build.h"
 #include "util/idle_pool.h"
 
 namespace coldpage {
@@ -44,6 +45,7 @@ struct PeerReply {
   HttpResponse response;           // If kReplied.
   uint8_t crash_count = 0;         // The last value of kCrashCountField in a heartbeat.
   std::optional<Duration> uptime;  // From kUptimeField, also if the peer is not serving.
+  std::optional<BuildInfo> build;  // If the reply announces it.
 };
 
 // Sends requests to other nodes over pooled keep-alive connections. Repeats a request only if its

@@ -7,6 +7,7 @@
 
 #include "db/database.h"
 #include "db/peer_client.h"
+#include "db/store_format.h"
 #include "fleet/fleet_state.h"
 #include "pack/pack.h"
 
@@ -21,6 +22,7 @@ struct LeaseRecord {
   uint64_t incarnation = 0;
   Duration duration{0};
   bool is_revoked = false;
+  BuildInfo build;
 };
 
 Result<LeaseRecord> DecodeLeaseRecord(std::string_view bytes);
@@ -36,6 +38,8 @@ struct LeaseOptions {
   // Returns whether this node would forward a new request. Both functions are false while no node
   // is serving. Must not block. Default: never.
   std::function<bool(const std::string& database_name)> is_placed_remotely;
+  // An error refuses every manifest write by this node. Must not block. Optional.
+  std::function<Status()> check_member_formats;
 };
 
 struct RetentionOptions {
@@ -87,6 +91,9 @@ struct EngineOptions {
   // Whether to load fleet-wide state at start-up and keep it current. Size classes are stored
   // either way.
   bool loads_fleet_state = false;
+  // For tests: the format to write, whatever the store's object `format` says.
+  std::optional<StoreFormat> store_format;
+  std::string build_version;  // Announced in the lease.
 };
 
 struct EngineStats {
@@ -138,6 +145,10 @@ class Engine {
   // Finishes queued commits. A node revokes its lease, and an unleased process runs due flushes.
   // Afterwards validated reads still work, and writes are refused with kOverloaded.
   virtual Status Shutdown() = 0;
+
+  // Returns the format that this process may write. It never decreases, and is the store's before
+  // the first lease or manifest is written. Takes no lock and makes no request.
+  virtual StoreFormat GetWritableFormat() const = 0;
 
   virtual Runtime& GetRuntime() = 0;
   virtual FetchScheduler& GetScheduler() = 0;

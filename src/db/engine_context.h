@@ -33,7 +33,8 @@ struct EngineContext {
   EngineContext(EngineOptions engine_options, std::shared_ptr<SharedCache> shared_cache)
       : options(std::move(engine_options)), cache(std::move(shared_cache)) {
     if (options.lease) {
-      lease = std::make_unique<NodeLease>(*options.lease, scheduler, revoker, shutdown);
+      lease = std::make_unique<NodeLease>(*options.lease, options.build_version, scheduler, revoker,
+                                          shutdown);
     }
   }
 
@@ -66,7 +67,8 @@ struct EngineContext {
   TaskGroup marker_deletions{runtime};
   StopSignal shutdown{runtime};     // Ends periodic work and refuses new writers.
   StopSignal destruction{runtime};  // Also ends the resolution of manifest writes.
-  StoreProbe probe{scheduler, tasks};
+  StoreFormatTracker store_format{options, scheduler};
+  StoreProbe probe{scheduler, store_format, tasks};
   ClockCalibrator clock_calibrator{scheduler};
   LeaseRevoker revoker{scheduler, tasks, shutdown};
   std::unique_ptr<NodeLease> lease;  // Null in an unleased process.

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
+constexpr Duration kStoreFormatInterval = std::chrono::seconds(5);
 constexpr size_t kShutdownConcurrency = 32;
 // Of the databases that a program does not own, it waits for the cleanup of at most this many.
 constexpr size_t kMaxOtherCleanupCount = 16;
@@ -82,7 +83,7 @@ Status EngineImplementation::Start() {
       return CleanMarkedDatabases(
           {[this](const std::string& name, Duration) { return context_.IsPlacementNode(name); }});
     RunDueCleanups(/*is_background=*/true);
-    return Status();
+    return context_.store_format.RefreshFormat();
   });
   const ProtocolLimits& limits = context_.options.limits;
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
@@ -99,6 +100,10 @@ Status EngineImplementation::Start() {
 }
 
 void EngineImplementation::StartNodeTasks(const LeaseOptions& lease) {
+  if (GetWritableFormat() < kNewestStoreFormat) {
+    StartPeriodicTask("store format", kStoreFormatInterval,
+                      [this] { return context_.store_format.RefreshFormat(); });
+  }
   if (lease.url.empty()) {
     context_.tasks.Spawn([this, &lease] {
       PollReleaseRequests(context_, lease,

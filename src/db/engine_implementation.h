@@ -13,6 +13,7 @@ class EngineImplementation final : public Engine {
   ~EngineImplementation() override;
 
   Status Start();
+  EngineContext& GetContext() { return context_; }
   Result<std::shared_ptr<DatabaseHandle>> OpenHandle(const std::string& database_name) {
     return registry_.Open(database_name);
   }
@@ -28,6 +29,9 @@ class EngineImplementation final : public Engine {
   void RunDueCleanups(bool is_background) override;
   Status Shutdown() override;
 
+  StoreFormat GetWritableFormat() const override {
+    return context_.store_format.GetWritableFormat();
+  }
   Runtime& GetRuntime() override { return context_.runtime; }
   FetchScheduler& GetScheduler() override { return context_.scheduler; }
   SharedCache& GetCache() override { return *context_.cache; }
@@ -51,5 +55,9 @@ class EngineImplementation final : public Engine {
   std::atomic<bool> has_shutdown_started_ = false;
   Future<Status> shutdown_result_{context_.runtime};
 };
+
+inline EngineContext& GetEngineContext(Engine& engine) {
+  return static_cast<EngineImplementation&>(engine).GetContext();
+}
 
 }  // namespace coldpage

@@ -24,6 +24,9 @@ Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce) {
   AppendFixed<uint8_t>(payload, record.is_revoked ? 1 : 0);
   AppendLengthPrefixed(payload, record.node_id);
   AppendLengthPrefixed(payload, record.url);
+  // Builds of store formats 1 and 2 neither write nor read the remaining fields.
+  AppendFixed(payload, record.build.max_format);
+  AppendLengthPrefixed(payload, record.build.version);
   std::string bytes;
   AppendFixed(bytes, ComputeChecksum(payload));
   return Bytes(bytes + payload);
@@ -47,10 +50,25 @@ Result<LeaseRecord> DecodeLeaseRecord(std::string_view bytes) {
   record.is_revoked = reader.ReadFixed<uint8_t>() != 0;
   record.node_id = reader.ReadLengthPrefixed();
   record.url = reader.ReadLengthPrefixed();
+  if (!reader.IsAtEnd()) {
+    record.build.max_format = reader.ReadFixed<StoreFormat>();
+    record.build.version = reader.ReadLengthPrefixed();
+  }
   if (!reader.ok() || record.duration <= Duration::zero() || record.duration > kMaxLeaseDuration) {
     return Status(StatusCode::kCorrupt, "lease has invalid fields");
   }
   return record;
+}
+
+Result<std::vector<ListedObject>> ListLeases(FetchScheduler& scheduler,
+                                             const FetchOptions& options) {
+  std::vector<ListedObject> leases;
+  RETURN_IF_ERROR(scheduler.ListAll(
+      {.key = std::string(kLeasePrefix)}, options, [&](const StoreResponse& page) {
+        leases.insert(leases.end(), page.objects.begin(), page.objects.end());
+        return Status();
+      }));
+  return leases;
 }
 
 Result<ObservedLease> ReadLease(FetchScheduler& scheduler, const std::string& node_id) {

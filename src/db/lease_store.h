@@ -18,6 +18,8 @@ struct ObservedLease {
 
 Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce);
 
+Result<std::vector<ListedObject>> ListLeases(FetchScheduler& scheduler,
+                                             const FetchOptions& options);
 Result<ObservedLease> ReadLease(FetchScheduler& scheduler, const std::string& node_id);
 
 // Makes one attempt to replace the lease with ETag `etag`, or to create it if `etag` is empty.

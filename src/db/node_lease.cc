@@ -15,9 +15,10 @@ constexpr int kMaxSelfRevocationCount = 3;
 
 }  // namespace
 
-NodeLease::NodeLease(const LeaseOptions& options, FetchScheduler& scheduler, LeaseRevoker& revoker,
-                     const StopSignal& shutdown)
+NodeLease::NodeLease(const LeaseOptions& options, std::string build_version,
+                     FetchScheduler& scheduler, LeaseRevoker& revoker, const StopSignal& shutdown)
     : options_(options),
+      build_{std::move(build_version), kNewestStoreFormat},
       scheduler_(scheduler),
       runtime_(scheduler.GetRuntime()),
       revoker_(revoker),
@@ -139,7 +140,7 @@ Status NodeLease::RevokeOwnLease() {
 Bytes NodeLease::EncodeRecord(uint64_t incarnation, bool is_revoked) const {
   // Another node's revocation keeps the URL, so an empty one shows a graceful exit.
   return EncodeLeaseRecord({options_.node_id, is_revoked ? "" : options_.url, incarnation,
-                            options_.duration, is_revoked},
+                            options_.duration, is_revoked, build_},
                            runtime_.GenerateRandom());
 }
 

@@ -18,8 +18,8 @@ namespace coldpage {
 // Thread-safe.
 class NodeLease {
  public:
-  NodeLease(const LeaseOptions& options, FetchScheduler& scheduler, LeaseRevoker& revoker,
-            const StopSignal& shutdown);
+  NodeLease(const LeaseOptions& options, std::string build_version, FetchScheduler& scheduler,
+            LeaseRevoker& revoker, const StopSignal& shutdown);
 
   // Starts the renewal task, which ends with `shutdown`. Blocks until the lease is held or an
   // earlier incarnation is found that has to be revoked.
@@ -45,6 +45,7 @@ class NodeLease {
   void SetIncarnation(uint64_t incarnation);
 
   const LeaseOptions& options_;
+  const BuildInfo build_;
   FetchScheduler& scheduler_;
   Runtime& runtime_;
   LeaseRevoker& revoker_;

@@ -16,6 +16,11 @@ class PeerClient {
   // reply proves nothing: the caller reads the manifest again.
   virtual Status RequestRelease(const std::string& node_url, const std::string& database_name,
                                 Duration timeout) = 0;
+  // Returns true if the node at `node_url` replies within `timeout` as one that reads only store
+  // format 1.
+  virtual bool IsObsoleteNode(const std::string& /*node_url*/, Duration /*timeout*/) {
+    return false;
+  }
 };
 
 }  // namespace coldpage

@@ -2,15 +2,18 @@
 
 #include <optional>
 
+#include "db/store_format_tracker.h"
 #include "db/task_group.h"
 #include "fetch/fetch_scheduler.h"
 
 namespace coldpage {
 
-// Runs ProbeConditionalWrites once for a process, or again after a failure. Thread-safe.
+// Runs ProbeConditionalWrites and StoreFormatTracker::PrepareForWrites concurrently: once for a
+// process, or again after a failure. Thread-safe.
 class StoreProbe {
  public:
-  StoreProbe(FetchScheduler& scheduler, TaskGroup& tasks) : scheduler_(scheduler), tasks_(tasks) {}
+  StoreProbe(FetchScheduler& scheduler, StoreFormatTracker& store_format, TaskGroup& tasks)
+      : scheduler_(scheduler), store_format_(store_format), tasks_(tasks) {}
 
   // Does not block. No manifest or lease is written before the future reports success.
   Future<Status> Start() {
@@ -18,16 +21,30 @@ class StoreProbe {
     if (!result_ || (result_->IsReady() && !result_->WaitForValue().ok())) {
       result_.emplace(scheduler_.GetRuntime());
       tasks_.Spawn([this, result = *result_] {
-        result.SetValue(CatchExceptions([&] { return ProbeConditionalWrites(scheduler_); }));
+        result.SetValue(CatchExceptions([&] { return RunChecks(); }));
       });
     }
     return *result_;
   }
 
-  Status WaitForResult() { return Start().WaitForValue(); }
+  Status WaitForResult() {
+    RETURN_IF_ERROR(Status(Start().WaitForValue()));
+    return store_format_.CheckMemberFormats();
+  }
 
  private:
+  Status RunChecks() {
+    Status format_status;
+    RETURN_IF_ERROR(RunInParallel(scheduler_.GetRuntime(), 2, 2, [&](size_t index) {
+      if (index == 0) return ProbeConditionalWrites(scheduler_);
+      format_status = store_format_.PrepareForWrites();
+      return Status();  // If both fail, the probe's error names the cause.
+    }));
+    return format_status;
+  }
+
   FetchScheduler& scheduler_;
+  StoreFormatTracker& store_format_;
   TaskGroup& tasks_;
   Mutex mutex_;
   std::optional<Future<Status>> result_ GUARDED_BY(mutex_);

@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include "version/build_version.h"
+
 namespace coldpage {
 namespace {
 
@@ -29,6 +31,7 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
   const FetchStats fetch = engine.GetScheduler().GetStats();
   const CacheStats cache = engine.GetCache().GetStats();
   return {
+      {"store_format", "The store format that the node writes", engine.GetWritableFormat()},
       {"members", "Nodes that placement uses", node.member_count},
       {"suspected_members", "Nodes that placement skips", node.suspected_member_count},
       {"http_connections", "Open client and peer connections", node.connection_count},
@@ -113,6 +116,9 @@ std::string Metrics::Serialize(Engine& engine, const NodeGauges& gauges) const {
   std::vector<prometheus::MetricFamily> families = registry_.Collect();
   for (const Sample& sample : CollectSamples(engine, gauges))
     families.push_back(MakeFamily(sample));
+  families.push_back(MakeFamily({"build_info", "The node's build, in labels", 1}));
+  families.back().metric.front().label = {{"max_format", std::to_string(kNewestStoreFormat)},
+                                          {"version", GetBuildVersion()}};
   return prometheus::TextSerializer().Serialize(families);
 }
 

@@ -6,6 +6,7 @@
 
 #include "server/slot_releasing_runtime.h"
 #include "util/log.h"
+#include "version/build_version.h"
 #include "vfs/http_peer_client.h"
 
 // Only the sanitizers define this.
@@ -102,7 +103,8 @@ Status Node::BindServer(const NodeOptions& options, Resources& resources) {
   if (url.empty()) url = resources.listen_url;
   if (url.ends_with('/')) url.pop_back();
   RETURN_IF_ERROR(ParseNodeUrl(url));
-  resources.membership = std::make_unique<Membership>(Member{options.node_id, url});
+  resources.membership =
+      std::make_unique<Membership>(Member{options.node_id, url}, GetBuildVersion());
   return {};
 }
 
@@ -117,12 +119,14 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
                                         options.thread_count - 1, 1, kMaxTransferThreadCount)}));
   engine_options.peer_client =
       CreateHttpPeerClient({options.credentials.admin_token, options.tls_ca_file});
+  engine_options.build_version = GetBuildVersion();
   const Membership* membership = resources.membership.get();
   engine_options.lease = {
       .node_id = options.node_id,
       .url = membership->GetLocalMember().url,
       .is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership),
-      .is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership)};
+      .is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership),
+      .check_member_formats = std::bind_front(&Membership::CheckMemberFormats, membership)};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
   return {};
 }
@@ -141,12 +145,19 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   if (const Status status = self->quarantine_.LoadRecords(); !status.ok()) {
     GetLogger().warn("cannot list the quarantined requests: {}", status.ToString());
   }
+  self->discovery_.IdentifyMembers();
+  self->UpdateServingState();
   RETURN_IF_ERROR(self->StartServer());
-  self->discovery_.AnnounceJoin();
+  if (self->is_serving_) {
+    self->needs_announcement_ = false;
+    self->discovery_.AnnounceJoin();
+  }
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
                                      [self] { self->RefreshMembers(); });
-  self->periodic_tasks_.emplace_back(kProbeInterval,
-                                     [self] { self->discovery_.ProbeSuspectedMembers(); });
+  self->periodic_tasks_.emplace_back(kProbeInterval, [self] {
+    self->discovery_.ProbeSuspectedMembers();
+    self->discovery_.IdentifyMembers();
+  });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->AnnounceIfNeeded(); });
   self->periodic_tasks_.emplace_back(kPurgeInterval, [self] { self->PurgeDeletedDatabases(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
@@ -254,15 +265,21 @@ void Node::UpdateTemporaryLimit() {
 void Node::UpdateServingState() {
   const bool can_own_databases = engine_->GetStats().has_valid_lease ||
                                  GetSystemRuntime().GetTime() < start_time_ + kLeaseAcquisitionTime;
+  membership_->SetStoreFormat(engine_->GetWritableFormat());
+  const Status format_status = membership_->CheckMemberFormats();
   const MutexLock lock(state_mutex_);
-  is_serving_ = can_own_databases && !is_draining_;
+  is_serving_ = can_own_databases && format_status.ok() && !is_draining_;
   // After a pause the lease can have been revoked and acquired again between two calls.
   const TimePoint now = GetSystemRuntime().GetTime();
   if (now - std::exchange(state_update_time_, now) > kMinPauseTime || !is_serving_) {
     needs_announcement_ = true;
   }
   if (membership_->SetSuspected(options_.node_id, !is_serving_) && !is_draining_) {
-    GetLogger().warn(is_serving_ ? "the lease is valid again" : "the lease has expired");
+    if (format_status.ok()) {
+      GetLogger().warn(is_serving_ ? "the node serves again" : "the lease has expired");
+    } else {
+      GetLogger().error("the node does not serve: {}", format_status.message());
+    }
   }
 }
 

@@ -5,6 +5,7 @@
 #include "cluster/peer_protocol.h"
 #include "format/keys.h"
 #include "server/node.h"
+#include "version/build_version.h"
 
 namespace coldpage {
 namespace {
@@ -15,10 +16,32 @@ HttpResponse MakeStatusResponse(const Status& status) {
   return status.ok() ? HttpResponse{.body = "{}"} : MakeErrorResponse(status);
 }
 
+nlohmann::json ConvertBuildToJson(const std::optional<BuildInfo>& build) {
+  if (!build) return {{"version", nullptr}, {"max_format", nullptr}};
+  return {{"version", build->version}, {"max_format", build->max_format}};
+}
+
+HttpResponse MakeHealthResponse(const Membership& membership, const Engine& engine,
+                                bool is_serving) {
+  nlohmann::json body = ConvertBuildToJson(membership.GetLocalBuild());
+  body["store_format"] = engine.GetWritableFormat();
+  HttpResponse response;
+  if (!is_serving) {
+    const Status status = membership.CheckMemberFormats();
+    response = MakeErrorResponse(
+        503, {"NOT_SERVING",
+              status.ok() ? "the node is draining, or has lost its lease" : status.message()});
+    body.update(nlohmann::json::parse(response.body));
+  }
+  response.body = body.dump();
+  return response;
+}
+
 HttpResponse MakeMembersResponse(const Membership& membership) {
   auto members = nlohmann::json::array();
   for (const Member& member : membership.GetActiveMembers()) {
     members.push_back({{"node_id", member.node_id}, {"url", member.url}});
+    members.back().update(ConvertBuildToJson(membership.FindBuild(member.node_id)));
   }
   return {.body = nlohmann::json({{"members", members}}).dump()};
 }
@@ -34,10 +57,7 @@ const char* GetAdminTenant(std::string_view path) {
 HttpRouteOrResponse Node::RouteRequest(const HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
-  if (path == "/health") {
-    if (is_serving_) return HttpResponse{.body = "{}"};
-    return MakeErrorResponse(503, {"NOT_SERVING", "the node is draining, or has lost its lease"});
-  }
+  if (path == "/health") return MakeHealthResponse(*membership_, *engine_, is_serving_);
   // Any web page can make a browser on this machine send requests to a loopback address.
   if (!authenticator_.IsEnabled() &&
       (!head.FindField("Origin").empty() || !IsLocalHostField(head.FindField("Host"), own_urls_))) {
@@ -95,6 +115,7 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
         reports_state && !is_serving_ ? MakeNotServingResponse() : MakeStatusResponse(status);
     const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
     response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
+    AddBuildFields(membership_->GetLocalBuild(), response.fields);
     return response;
   }
   return MakeErrorResponse(404, {"NOT_FOUND", "no such endpoint; a database's URL is /db/NAME/"});
@@ -125,7 +146,7 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
   RETURN_IF_ERROR(ValidateDatabaseName(sender.node_id).AddContext(kNodeIdField));
   RETURN_IF_ERROR(ParseNodeUrl(sender.url));
   if (path == kJoinPath) {
-    discovery_.HandleJoin(sender);
+    discovery_.HandleJoin(sender, ParseBuildFields(exchange.GetHead()));
   } else {
     membership_->SetSuspected(sender.node_id, true);
   }

@@ -31,21 +31,35 @@ class HttpPeerClient final : public PeerClient {
   Status RequestRelease(const std::string& node_url, const std::string& database_name,
                         Duration timeout) override {
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-    const std::string url =
-        fmt::format("{}/internal/release/{}",
-                    node_url.substr(0, node_url.find_last_not_of('/') + 1), database_name);
-    const std::unique_ptr<CURL, void (*)(CURL*)> handle(curl_easy_init(), curl_easy_cleanup);
-    if (!handle) return {StatusCode::kInternal, "curl_easy_init failed"};
+    return SendPost(node_url, "/internal/release/" + database_name, timeout).status();
+  }
+
+  bool IsObsoleteNode(const std::string& node_url, Duration timeout) override {
+    const Result<CurlHandle> handle = SendPost(node_url, "/internal/probe", timeout);
+    curl_header* header = nullptr;
+    return handle.ok() && curl_easy_header(handle->get(), "Coldpage-Uptime", 0, CURLH_HEADER, -1,
+                                           &header) == CURLHE_MISSING;
+  }
+
+ private:
+  using CurlHandle = std::unique_ptr<CURL, void (*)(CURL*)>;
+
+  // Returns the handle that holds the header fields of a 2xx reply.
+  Result<CurlHandle> SendPost(const std::string& node_url, const std::string& path,
+                              Duration timeout) const {
+    const std::string url = node_url.substr(0, node_url.find_last_not_of('/') + 1) + path;
+    CurlHandle handle(curl_easy_init(), curl_easy_cleanup);
+    if (!handle) return Status(StatusCode::kInternal, "curl_easy_init failed");
     SetOptions(handle.get(), url, timeout);
     if (const CURLcode code = curl_easy_perform(handle.get()); code != CURLE_OK) {
       return MakeError(StatusCode::kUnavailable, "POST {}: {}", url, curl_easy_strerror(code));
     }
     long http_status = 0;
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &http_status);
-    return CheckHttpStatus(url, http_status);
+    RETURN_IF_ERROR(CheckHttpStatus(url, http_status));
+    return handle;
   }
 
- private:
   void SetOptions(CURL* handle, const std::string& url, Duration timeout) const {
     curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
     curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");

@@ -108,6 +108,8 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
                         help="pairs of one kill and one pause; 0 also omits the rolling restarts")
     parser.add_argument("--faults", type=int, default=280, help="overlapping faults")
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
+    parser.add_argument("--previous-build-directory", type=Path,
+                        help="start on this release; upgrade, roll back, upgrade and finalize")
     add_check_options(parser, 100_000,
                       checker.CheckOptions(0, READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS))
 

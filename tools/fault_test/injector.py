@@ -6,6 +6,7 @@ import subprocess
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import Callable, ContextManager, Iterator, TypeVar
 
 from fault_test.faults import (NODE_FAULTS, STORE_FAULTS, kill_all_nodes, pause_process,
@@ -109,6 +110,15 @@ class Injector:
         self.run_fault(self.make_fault(kind, node, True),
                        terminate_node(self.testbed, node, probe_after_exit), 0,
                        settle_seconds=SETTLE_SECONDS)
+
+    def replace_nodes(self, executable: Path) -> None:
+        """Restarts each node with `executable`, after SIGTERM or SIGKILL."""
+        for node in self.testbed.nodes:
+            node.executable = executable
+            kind = self.random.choice(["kill", "terminate"])
+            self.run_fault(self.make_fault(kind, node, False),
+                           NODE_FAULTS[kind].apply(self.testbed, node), 0,
+                           settle_seconds=SETTLE_SECONDS)
 
     def restart_behind_proxies(self) -> None:
         self.run_fault(Fault("kill_all_nodes"), kill_all_nodes(self.testbed), 0)

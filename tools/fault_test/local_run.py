@@ -58,6 +58,15 @@ class LocalRun:
             if (exit_code := load.process.wait(LOAD_STOP_TIMEOUT_SECONDS)) != 0:
                 raise RuntimeError(f"a load process exited with code {exit_code}: see load.log")
 
+    def run_upgrade(self, injector: Injector) -> None:
+        for phase, directory in [("upgrade", self.arguments.build_directory),
+                                 ("rollback", self.arguments.previous_build_directory),
+                                 ("second upgrade", self.arguments.build_directory)]:
+            self.print_phase(phase)
+            injector.replace_nodes(directory / "bin" / "coldpage")
+        self.cli.run_command("upgrade", "--finalize")
+        self.print_phase("finalized")
+
     def inject_faults(self) -> None:
         arguments = self.arguments
         for first in range(0, arguments.clients, CLIENT_COUNT_PER_PROCESS):
@@ -77,6 +86,8 @@ class LocalRun:
                       self.start_load("--role", "local", "--lease-node-id", "embedded")]
         with run_migrations(self.testbed, arguments.build_directory, self.recorder,
                             self.tenants.get_migrated()):
+            if arguments.previous_build_directory:
+                self.run_upgrade(injector)
             injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
@@ -84,9 +95,12 @@ class LocalRun:
     def run_phases(self) -> list[Violation]:
         """Returns the violations that the record does not show."""
         self.print_phase("setup")
+        setup_cli = CliClient(self.arguments.previous_build_directory
+                              or self.arguments.build_directory)
         for node in self.testbed.nodes:
+            node.executable = setup_cli.executable
             self.testbed.start_node(node)
-        audit.create_tenants(self.cli, self.recorder, self.tenants.get_all())
+        audit.create_tenants(setup_cli, self.recorder, self.tenants.get_all())
         self.inject_faults()
         self.print_phase("cleanup")
         try:

@@ -1,8 +1,7 @@
 # libcoldpage.so. It is not linked to SQLite: every call goes to the host program's copy.
 add_library(coldpage_library SHARED
   engine_registry.cc entry_point.cc open_parameters.cc public_api.cc)
-target_link_libraries(coldpage_library PRIVATE coldpage_vfs)
-target_compile_definitions(coldpage_library PRIVATE COLDPAGE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(coldpage_library PRIVATE coldpage_vfs coldpage_version)
 # SQLite unloads an extension with the connection that loaded it, but the VFS must stay.
 target_link_options(coldpage_library PRIVATE
   -Wl,-z,nodelete -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

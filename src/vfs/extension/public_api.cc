@@ -3,6 +3,7 @@
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "util/sqlite_api.h"
+#include "version/build_version.h"
 #include "vfs/extension/engine_registry.h"
 #include "vfs/last_error.h"
 // After sqlite3ext.h, which turns the inline function of this header off.
@@ -129,7 +130,7 @@ COLDPAGE_API const char* coldpage_get_last_error() {
   return text.c_str();
 }
 
-COLDPAGE_API const char* coldpage_get_library_version() { return COLDPAGE_VERSION; }
+COLDPAGE_API const char* coldpage_get_library_version() { return coldpage::GetBuildVersion(); }
 
 }  // extern "C"
 }  // namespace coldpage

@@ -1,0 +1,39 @@
+#include <algorithm>
+
+#include "cli/command_engine.h"
+#include "cli/commands.h"
+#include "cli/terminal.h"
+#include "db/upgrade.h"
+
+namespace coldpage {
+namespace {
+
+Status PrintUpgradeStatus(Engine& engine) {
+  ASSIGN_OR_RETURN(UpgradeStatus status, ReadUpgradeStatus(engine));
+  PrintLine("store format {}", status.store_format);
+  std::ranges::sort(status.leases, {}, &LeaseRecord::node_id);
+  for (const LeaseRecord& lease : status.leases) {
+    PrintLine("{}: version {}, reads up to format {}", lease.node_id, lease.build.version,
+              lease.build.max_format);
+  }
+  if (status.store_format < kNewestStoreFormat) {
+    PrintLine("not finalized: `coldpage upgrade --finalize` changes to format {}, irreversibly",
+              kNewestStoreFormat);
+  }
+  return {};
+}
+
+}  // namespace
+
+void AddUpgradeCommand(CommandLine& command_line) {
+  const auto should_finalize = std::make_shared<bool>(false);
+  AddEngineCommand(command_line, "upgrade", "Show the store's format and the nodes' versions",
+                   [should_finalize](Engine& engine) -> Status {
+                     if (*should_finalize) RETURN_IF_ERROR(FinalizeUpgrade(engine));
+                     return PrintUpgradeStatus(engine);
+                   })
+      .add_flag("--finalize", *should_finalize,
+                "Change the store to this build's format. No rollback is possible afterwards");
+}
+
+}  // namespace coldpage

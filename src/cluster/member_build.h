@@ -1,0 +1,14 @@
+#pragma once
+
+// The header fields in which nodes announce their builds to each other.
+
+#include "cluster/http_connection.h"
+#include "db/store_format.h"
+
+namespace coldpage {
+
+void AddBuildFields(const BuildInfo& build, HttpFields& fields);
+// Returns nullopt if a field is missing or malformed.
+std::optional<BuildInfo> ParseBuildFields(const HttpHead& head);
+
+}  // namespace coldpage

@@ -1,0 +1,49 @@
+#pragma once
+
+// The object `format`, which names the newest format that processes may write to the store.
+//
+// Invariants:
+//  1. The stored format never decreases, so a process that has read an older value, or none, writes
+//     only what every member reads.
+//  2. The object is created before a process of this build writes its first lease or manifest.
+
+#include <atomic>
+
+#include "db/engine.h"
+
+namespace coldpage {
+
+// Thread-safe.
+class StoreFormatTracker {
+ public:
+  StoreFormatTracker(const EngineOptions& options, FetchScheduler& scheduler)
+      : options_(options),
+        scheduler_(scheduler),
+        format_(options.store_format.value_or(kPreviousStoreFormat)) {}
+
+  // Returns the format that this process may write. Takes no lock and makes no request.
+  StoreFormat GetWritableFormat() const { return format_; }
+
+  // Reads the object, or creates it: with kNewestStoreFormat if the store is unused. Returns an
+  // error if this process must not write to the store. Blocks.
+  Status PrepareForWrites();
+  // Returns the result of LeaseOptions::check_member_formats.
+  Status CheckMemberFormats() const;
+  // Reads the object, if PrepareForWrites has found a format that can still increase. Blocks.
+  Status RefreshFormat();
+  // Returns the store's format, and writes nothing. Blocks.
+  Result<StoreFormat> ReadStoreFormat();
+  // Stores kNewestStoreFormat. Requires that every live member reads it. Blocks.
+  Status StoreNewestFormat();
+
+ private:
+  Result<StoreFormat> ReadOrCreateObject();
+  Status AdoptFormat(StoreFormat format);
+
+  const EngineOptions& options_;
+  FetchScheduler& scheduler_;
+  std::atomic<StoreFormat> format_;
+  std::atomic<bool> is_prepared_ = false;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,92 @@
+#include "db/upgrade.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "db/engine_implementation.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kUpgradeCheckConcurrency = 32;
+// Bounds the requests before the first write of a command, whatever the cluster's size.
+constexpr size_t kMaxProbedNodeCount = 16;
+constexpr Duration kNodeProbeTimeout = std::chrono::milliseconds(500);
+
+// Returns the unrevoked ones among the `max_count` most recently written leases, in that order.
+Result<std::vector<LeaseRecord>> ReadUnrevokedLeases(FetchScheduler& scheduler, size_t max_count) {
+  ASSIGN_OR_RETURN(
+      std::vector<ListedObject> objects,
+      ListLeases(scheduler, {.context = {.priority = Priority::kControl, .reason = "lease"}}));
+  std::ranges::sort(objects, std::greater(), &ListedObject::last_modified);
+  std::vector<ObservedLease> leases(std::min(objects.size(), max_count));
+  RETURN_IF_ERROR(RunInParallel(
+      scheduler.GetRuntime(), leases.size(), kUpgradeCheckConcurrency, [&](size_t index) -> Status {
+        ASSIGN_OR_RETURN(leases[index],
+                         ReadLease(scheduler, objects[index].key.substr(kLeasePrefix.size())));
+        return {};
+      }));
+  std::vector<LeaseRecord> records;
+  for (ObservedLease& lease : leases) {
+    if (lease.record && !lease.record->is_revoked) records.push_back(*std::move(lease.record));
+  }
+  return records;
+}
+
+}  // namespace
+
+Status MakeObsoleteNodeError(const std::string& node_id) {
+  return MakeError(
+      StatusCode::kUnavailable,
+      "node {:?} reads only store format {}, which this build cannot write. Stop every "
+      "node of that format, or first upgrade them to a release of format {}. See "
+      "docs/upgrades.md",
+      node_id, kPreviousStoreFormat - 1, kPreviousStoreFormat);
+}
+
+Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine) {
+  UpgradeStatus status;
+  ASSIGN_OR_RETURN(status.store_format, GetEngineContext(engine).store_format.ReadStoreFormat());
+  ASSIGN_OR_RETURN(status.leases, ReadUnrevokedLeases(engine.GetScheduler(), SIZE_MAX));
+  return status;
+}
+
+Status FinalizeUpgrade(Engine& engine) {
+  EngineContext& context = GetEngineContext(engine);
+  RETURN_IF_ERROR(context.probe.WaitForResult());
+  ASSIGN_OR_RETURN(const UpgradeStatus upgrade, ReadUpgradeStatus(engine));
+  std::vector<std::pair<const LeaseRecord*, Future<Status>>> revocations;
+  for (const LeaseRecord& lease : upgrade.leases) {
+    if (std::max(lease.build.max_format, upgrade.store_format) >= kNewestStoreFormat) continue;
+    revocations.emplace_back(&lease, context.revoker.StartWatch(lease.node_id).result);
+  }
+  std::vector<std::string> live_holders;
+  for (const auto& [lease, revocation] : revocations) {
+    const Status& status = revocation.WaitForValue();
+    if (status.ok()) continue;
+    if (status.code() != StatusCode::kBusy) return status;
+    live_holders.push_back(fmt::format("{} ({})", lease->node_id, lease->build.version));
+  }
+  if (live_holders.empty()) return context.store_format.StoreNewestFormat();
+  std::ranges::sort(live_holders);
+  return MakeError(StatusCode::kBusy,
+                   "these running processes cannot read store format {}: {}. Upgrade or stop them, "
+                   "and finalize again",
+                   kNewestStoreFormat, fmt::join(live_holders, ", "));
+}
+
+Status CheckForObsoleteNodes(FetchScheduler& scheduler, PeerClient& peer_client) {
+  ASSIGN_OR_RETURN(const std::vector<LeaseRecord> leases,
+                   ReadUnrevokedLeases(scheduler, kMaxProbedNodeCount));
+  return RunInParallel(
+      scheduler.GetRuntime(), leases.size(), kUpgradeCheckConcurrency, [&](size_t index) {
+        const LeaseRecord& lease = leases[index];
+        // The leases of store formats 1 and 2 are identical.
+        const bool is_obsolete = lease.build == BuildInfo() && !lease.url.empty() &&
+                                 peer_client.IsObsoleteNode(lease.url, kNodeProbeTimeout);
+        return is_obsolete ? MakeObsoleteNodeError(lease.node_id) : Status();
+      });
+}
+
+}  // namespace coldpage

@@ -1,0 +1,26 @@
+#pragma once
+
+// The checks of an upgrade between releases. See docs/upgrades.md. Every function blocks.
+
+#include "db/engine.h"
+
+namespace coldpage {
+
+struct UpgradeStatus {
+  StoreFormat store_format = 0;
+  // The unrevoked leases, most recently renewed first. A killed process can have one.
+  std::vector<LeaseRecord> leases;
+};
+
+// Writes nothing.
+Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine);
+
+// Gives the store kNewestStoreFormat, irreversibly. Refuses while a process that cannot read it
+// renews a lease, and revokes the leases of such processes that have stopped.
+Status FinalizeUpgrade(Engine& engine);
+
+// Returns MakeObsoleteNodeError if one of the most recently renewed leases belongs to a node that
+// replies, and cannot read kPreviousStoreFormat.
+Status CheckForObsoleteNodes(FetchScheduler& scheduler, PeerClient& peer_client);
+
+}  // namespace coldpage
