@@ -86,7 +86,7 @@ struct EngineOptions {
   size_t transfer_concurrency = 12;  // Tasks of one import, export or large commit.
   // The memory for which operations wait in a MemoryPool. Zero for no limit.
   uint64_t bulk_memory_bytes = 0;     // Imports, exports, forks, verification and compactions.
-  uint64_t commit_memory_bytes = 0;   // Commits and flushes.
+  uint64_t commit_memory_bytes = 0;   // Commits. Background flushes get half as much again.
   uint64_t history_memory_bytes = 0;  // Replayed logs, and the object ids of a cleanup.
   // Whether to load fleet-wide state at start-up and keep it current. Size classes are stored
   // either way.
