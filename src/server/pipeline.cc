@@ -69,8 +69,12 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount
       settings.is_resolved = true;
     }
   }
-  for (size_t index = 0; index < pipeline.statements.size(); ++index) {
-    pipeline.settings[index].analysis = AnalyzeSql(pipeline.statements[index].sql);
+  for (const StreamRequest& request : pipeline.requests) {
+    if (request.type == RequestType::kDescribe) continue;  // Its statement does not run.
+    for (size_t step = 0; step < request.statement_count; ++step) {
+      const size_t index = request.first_statement_index + step;
+      pipeline.settings[index].analysis = AnalyzeSql(pipeline.statements[index].sql);
+    }
   }
   return {};
 }

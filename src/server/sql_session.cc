@@ -226,6 +226,7 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
 
 std::optional<ApiError> SqlSession::Describe(size_t statement_index,
                                              std::string& description_json) {
+  SelectStatement({.index = statement_index}, /*is_write=*/false);
   PreparedStatement prepared;
   // SQLite applies PRAGMA foreign_keys when it prepares it.
   const ForeignKeySetting setting = foreign_keys_.GetStreamSetting();
@@ -290,8 +291,12 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
 
   StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
-  const bool may_change_schema = is_write && !prepared.is_dml && !prepared.is_cacheable;
-  if (may_change_schema) statement_cache_.InvalidateStatements();
+  has_uncommitted_ddl_ |= is_write && !prepared.is_dml && !prepared.is_cacheable;
+  // The schema changes again if a ROLLBACK or an error undoes the DDL.
+  if (has_uncommitted_ddl_ && (result.error || !prepared.is_dml)) {
+    statement_cache_.InvalidateStatements();
+  }
+  has_uncommitted_ddl_ &= !IsAutocommit();
   result.ends_transaction = prepared.actions.ends_transaction && !is_explain;
   has_undetected_rollback_ |= !call.client_detects_rollback && result.error &&
                               !result.ends_transaction && !was_autocommit && IsAutocommit();

@@ -132,6 +132,7 @@ class SqlSession {
   sqlite3* handle_ = nullptr;
   const Session* vfs_session_ = nullptr;  // Owned by `connection_`.
   StatementCache statement_cache_;
+  bool has_uncommitted_ddl_ = false;
   bool is_read_only_transaction_ = false;
   bool was_last_statement_begin_ = false;
   // SQLite has rolled back a transaction that the client still considers open.

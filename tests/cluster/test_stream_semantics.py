@@ -88,6 +88,23 @@ def test_describe_starts_no_read_transaction(node: Node, client: HranaClient) ->
     assert client.execute("SELECT name FROM items") == [("new",)]
 
 
+def test_describe_takes_no_writer_lock(node: Node, client: HranaClient) -> None:
+    writer = node.connect(client.database_name)
+    execute_each(writer, "PRAGMA cache_size = 50", "CREATE VIRTUAL TABLE r USING rtree(id, a, b)")
+    client.execute("DELETE FROM items")
+    execute_each(writer, "BEGIN IMMEDIATE")
+    client.send({"type": "describe", "sql": "DELETE FROM r"})
+    assert get_result_codes(writer, "COMMIT") == ["OK"]
+
+
+def test_cached_query_does_not_outlive_rolled_back_table(client: HranaClient) -> None:
+    client.protocol_version = 2
+    insert_sql = "INSERT INTO t VALUES (1)"
+    execute_each(client, "BEGIN", "CREATE TEMP TABLE t(x)", insert_sql)
+    assert get_result_codes(client, ROLLBACK_CONFLICT_SQL, insert_sql) == [
+        "SQLITE_CONSTRAINT", "SQLITE_ERROR"]
+
+
 def test_data_version_table_shows_commit_of_another_stream(node: Node,
                                                            client: HranaClient) -> None:
     select_sql = "SELECT data_version FROM pragma_data_version"
