@@ -13,6 +13,11 @@ host's SQLite alone.
 - **CPU time.** A timer checks each request every 50 ms. If the request should have stopped and its
   thread has used 5 ms more, the thread gets `SIGURG`. Ordinary statements still end through the
   progress handler.
+- **Waits.** The same timer sets the thread's `StopFlag`. That ends a wait for the writer lock, the
+  planner's interpreter and loops over named parameters, and the next file read or lock jumps.
+- **Signal masks.** Workers block every signal except those of faults, from their first instruction.
+  The guard unblocks `SIGSEGV` and `SIGURG` on any thread that calls SQLite, and the executable clears
+  the mask that it inherits.
 
 ### Why the jump is safe
 
@@ -24,7 +29,7 @@ host's SQLite alone.
 | The transaction | A commit is saved inside one VFS call, which is never left. Closing the files discards everything else. |
 
 Where the jump is not safe, the handler records the request, and the next allocation, authorizer call,
-file read or file write jumps. After a fault it also unprotects one more page, so that a callback at the
+file read, write or lock jumps. After a fault it also unprotects one more page, so that a callback at the
 limit runs to its end.
 
 `sqlite_guard_test` abandons 1,000 transactions at arbitrary instructions on two threads, also under
@@ -74,8 +79,31 @@ instead of 430, `malloc` included. Charging each connection in steps of 4 KiB th
 
 Each memory block has a header of 32 bytes, which counts against the memory limits.
 
+### Statements that outlived their timeout
+
+94 deep, wide or slow requests ran cold on a node with `--query-timeout 2s`, with SQLite 3.53.4 and
+3.54.1. Their schemas also went through import and upload, and the short statements through the CLI.
+None crashed a process. Each figure is from one run on a busy machine.
+
+| Statement | Timeout | Answered before `StopFlag` | With it |
+|---|---|---|---|
+| FTS4 with 30,000 separators, searched for each row of a join | 2 s | Not within 10 s | Within 3 s |
+| `describe` with 12,000 named parameters and `?250000` | 2 s | 7.0 s | 2.02 s |
+| Five scans that wait for each page (`--prefetch off`, reference store) | 0.5 s | 1.3 to 1.6 s | 0.5 to 0.6 s |
+
+A pipeline that repeats one stored text 60,000 times (48 MB of SQL) is answered 0.6 to 1.0 s late.
+
+Signalling blocked threads too would need no flag, but it would not end a wait for a lock, and it would
+abandon statements just after their commit. It was not built.
+
 ## What failed
 
+- Threads inherited their signal masks. The transfer threads blocked all signals, and start pool threads
+  during a cold scan. On those, any statement with over 128 KiB of stack killed the node, and no long
+  instruction could be stopped. No test saw it, since none had scanned first. The tests of the guard and
+  the limits now have the marker `after_cold_scans`.
+- In the extension, pool threads inherited the host's mask, and so took signals that the host blocked
+  later for `sigwait`.
 - The handler first restored the signal mask and then jumped. Under ASan a jump takes longer than the
   test's interval between signals, and nested handlers crashed it. The target now restores the mask.
 - The authorizer was assumed to see every function call. It does not see expressions that SQLite reads

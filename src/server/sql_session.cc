@@ -133,7 +133,8 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
     statement_cache_.InvalidateStatements();
   }
   // HandleProgress records why a statement was stopped. Any other abandonment also ends the stream.
-  if (Status status = CheckNotAbandoned(handle_); !status.ok() && !HandleProgress()) {
+  if (Status status = CheckNotAbandoned(handle_);
+      !status.ok() && !HandleProgress() && !IsInterrupted()) {
     interruption_ = primary_code == SQLITE_NOMEM ? account_.GetLastError() : std::move(status);
   }
   // The outcome of a commit takes precedence over everything that happened after it.
@@ -208,6 +209,9 @@ StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary&
   std::string_view remaining_sql;
   StatementResult result = bound.ok() ? RunStatement(call, prepared, &summary, remaining_sql)
                                       : StatementResult{ApiError{"ARGS_INVALID", bound.message()}};
+  if (bound.code() == StatusCode::kLimitExceeded) {
+    result.error = ToApiError(HandleProgress() ? interruption_ : bound);
+  }
   sqlite3_clear_bindings(prepared.handle.get());
   if (!is_cached) statement_cache_.AddStatement(source.sql, std::move(uncached));
   return result;
@@ -233,8 +237,9 @@ std::optional<ApiError> SqlSession::Describe(size_t statement_index,
   std::optional<ApiError> error = PrepareSingle(statement_index, prepared);
   if (IsAutocommit()) foreign_keys_.SetStreamSetting(handle_, setting);
   if (error) return error;
-  AppendDescription(description_json, prepared.handle.get());
-  return std::nullopt;
+  const Status described = AppendDescription(description_json, prepared.handle.get());
+  if (described.ok()) return std::nullopt;
+  return ToApiError(HandleProgress() ? interruption_ : described);
 }
 
 std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {

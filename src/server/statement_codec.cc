@@ -5,6 +5,7 @@
 #include <array>
 
 #include "server/json_writer.h"
+#include "util/stop_flag.h"
 
 namespace coldpage {
 namespace {
@@ -12,10 +13,17 @@ namespace {
 // A shorter value is counted after it is encoded, which saves a pass over its bytes.
 constexpr size_t kMaxUnreservedValueBytes = kKiB;
 
+// SQLite searches all named parameters in each lookup, so a loop of lookups takes quadratic time.
+Status CheckNotStopped() {
+  if (!StopFlag::IsCurrentSet()) return {};
+  return {StatusCode::kLimitExceeded, "the statement was stopped"};
+}
+
 // Sets the values of the parameters that `source` names, with or without their prefix.
 Status AssignNamedArguments(sqlite3_stmt* statement, const BoundStatement& source,
                             std::vector<const SqlValue*>& values) {
   for (const NamedArgument& argument : source.named_arguments) {
+    RETURN_IF_ERROR(CheckNotStopped());
     bool is_used = false;
     for (const char* prefix : {"", ":", "@", "$", "?"}) {
       const int index = sqlite3_bind_parameter_index(statement, (prefix + argument.name).c_str());
@@ -100,9 +108,10 @@ void AppendColumns(std::string& output, sqlite3_stmt* statement) {
   output += ']';
 }
 
-void AppendDescription(std::string& output, sqlite3_stmt* statement) {
+Status AppendDescription(std::string& output, sqlite3_stmt* statement) {
   output += R"({"params":[)";
   for (int number = 1; number <= sqlite3_bind_parameter_count(statement); ++number) {
+    RETURN_IF_ERROR(CheckNotStopped());
     output += number == 1 ? R"({"name":)" : R"(,{"name":)";
     AppendNullableJsonString(output, sqlite3_bind_parameter_name(statement, number));
     output += '}';
@@ -112,6 +121,7 @@ void AppendDescription(std::string& output, sqlite3_stmt* statement) {
   output +=
       fmt::format(R"(,"is_explain":{},"is_readonly":{}}})", sqlite3_stmt_isexplain(statement) != 0,
                   sqlite3_stmt_readonly(statement) != 0);
+  return {};
 }
 
 Status AppendRow(std::string& output, sqlite3_stmt* statement, const SizeReserver& reserve_size) {

@@ -13,7 +13,7 @@ Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source);
 // Appends a JSON array of Hrana's Col structures.
 void AppendColumns(std::string& output, sqlite3_stmt* statement);
 // Appends Hrana's DescribeResult.
-void AppendDescription(std::string& output, sqlite3_stmt* statement);
+Status AppendDescription(std::string& output, sqlite3_stmt* statement);
 // Returns an error unless the output may grow to the given size.
 using SizeReserver = std::function<Status(size_t)>;
 // Appends the current row as a JSON array of values, and calls `reserve_size` before each long one.

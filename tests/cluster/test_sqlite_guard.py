@@ -144,6 +144,16 @@ def test_disconnect_stops_planning_with_large_tokenizer(node: Node, client: Hran
     wait_until(lambda: count_running_requests(node) == 0, 15)
 
 
+def test_timeout_stops_lookups_of_named_parameters(cluster: Cluster) -> None:
+    client = cluster.start_node("--query-timeout", "2s").create_items_database("tenant")
+    sql = "SELECT 1 IN (" + repeat_template(":p{index}, ", 15_000) + "?250000)"
+    arguments = [{"name": "p15000", "value": {"type": "null"}}] * 50_000
+    for request in ({"type": "describe", "sql": sql},
+                    {"type": "execute", "stmt": {"sql": sql, "named_args": arguments}}):
+        with pytest.raises(HranaError, match="LIMIT_EXCEEDED: the request ran for more than"):
+            client.send(request)
+
+
 def test_shutdown_stops_statement(cluster: Cluster) -> None:
     node = cluster.start_node("--drain-time", "0s", "--drain-timeout", "100ms")
     node.create_database("tenant")
