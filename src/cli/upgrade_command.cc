@@ -13,6 +13,10 @@ Status PrintUpgradeStatus(Engine& engine) {
   PrintLine("store format {}", status.store_format);
   std::ranges::sort(status.leases, {}, &LeaseRecord::node_id);
   for (const LeaseRecord& lease : status.leases) {
+    if (lease.build == BuildInfo()) {
+      PrintLine("{}: version {}, announces no format", lease.node_id, lease.build.version);
+      continue;
+    }
     PrintLine("{}: version {}, reads up to format {}", lease.node_id, lease.build.version,
               lease.build.max_format);
   }
