@@ -1,1 +1,1 @@
-coldpage_add_module(cluster DEPENDENCIES coldpage_db Boost::headers OpenSSL::SSL)
+coldpage_add_module(cluster DEPENDENCIES coldpage_db coldpage_net)

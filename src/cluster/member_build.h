@@ -2,8 +2,8 @@
 
 // The header fields in which nodes announce their builds to each other.
 
-#include "cluster/http_connection.h"
 #include "db/store_format.h"
+#include "net/http_connection.h"
 
 namespace coldpage {
 

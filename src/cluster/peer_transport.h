@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/http_connection.h"
 #include "cluster/member_build.h"
+#include "net/http_connection.h"
 #include "util/idle_pool.h"
 
 namespace coldpage {

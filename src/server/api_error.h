@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/http_connection.h"
+#include "net/http_connection.h"
 
 namespace coldpage {
 

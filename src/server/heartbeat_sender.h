@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "cluster/http_connection.h"
+#include "net/http_connection.h"
 #include "util/future.h"
 
 namespace coldpage {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/address.h"
+#include "net/address.h"
 #include "tests/simulator/cluster.h"
 #include "tests/simulator/sql/network.h"
 

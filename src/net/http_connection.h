@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/socket.h"
+#include "net/socket.h"
 #include "util/bytes.h"
 
 namespace coldpage {

@@ -1,4 +1,4 @@
-#include "cluster/tls_context.h"
+#include "net/tls_context.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>

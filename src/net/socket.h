@@ -2,8 +2,8 @@
 
 #include <span>
 
-#include "cluster/address.h"
-#include "cluster/tls_context.h"
+#include "net/address.h"
+#include "net/tls_context.h"
 #include "util/runtime.h"
 
 namespace coldpage {

@@ -1,4 +1,4 @@
-#include "cluster/http_connection.h"
+#include "net/http_connection.h"
 
 #include <fmt/compile.h>
 

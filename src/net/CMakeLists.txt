@@ -1,0 +1,1 @@
+coldpage_add_module(net DEPENDENCIES coldpage_util Boost::headers OpenSSL::SSL)
