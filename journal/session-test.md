@@ -1,0 +1,68 @@
+# The session test
+
+## Problem
+
+a23bdae passed its tests, and saved wrong rows with default settings. Each fault was in code between
+Hrana and SQLite: replaced functions, cached statements, pooled connections and moved streams.
+`tests/compatibility` compares one connection of the VFS with SQLite, so it never reaches that code. The
+fault test reaches it, but with a few fixed statements.
+
+## Design
+
+`tools/session_test` runs each session on three nodes and on the bundled library through ctypes.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| The reference is a local file in WAL mode | A rollback journal | Its readers block writers, so streams could not interleave. |
+| One thread interleaves streams, and only one of them may write | Concurrent clients | The order is known, so each reply has one expected value. One kind of event sends a writer that must wait. |
+| Each session disables about half of the grammar's rules | One distribution | Some faults need three or four rare statements together. Not measured. |
+| Error messages are compared | Only codes | Most errors are `SQLITE_ERROR` or `SQLITE_CONSTRAINT`. |
+| Any subsequence of a session is valid | Reporting only the seed | Sessions of 500 statements shrink to 5 to 20, unless each attempt waits for a lock timeout. |
+
+The rules for dropping a parent table are not SQLite's, so the reference implements them again in SQL.
+It was written from their description, and then corrected against the product in cases that the
+description left open. That part is a weaker check than the rest.
+
+## What it finds in a23bdae
+
+Unchanged, it fails 20 of 20 sessions within 694 statements, on the row count of `CREATE VIRTUAL TABLE`.
+A temporary copy ignored `affected_row_count` and sent no invalid UTF-8. It failed 200 of 236 sessions
+in 50,055 statements:
+
+| Difference | Sessions |
+|---|---|
+| `DROP TABLE`, a later `COMMIT`, or `foreign_keys = OFF` ignores foreign keys, or follows older rules | 112 |
+| `changes()`, other counters, or rows and rowids after them. Not all were minimized. | 29 |
+| `data_version` misses a commit | 18 |
+| A Hrana 2 write runs after an automatic rollback | 16 |
+| A write is acknowledged after a failed `RELEASE` | 11 |
+| `SQLITE_BUSY` at once beside another writer | 8 |
+| A writer waits 20 s for the lock, as after a moved read transaction | 4 |
+| `SQLITE_BUSY` for an outdated snapshot | 2 |
+
+With the causes of the first seven rows removed from the grammar too, 4 of 228 sessions failed in 101,084
+statements, all as in the last row. One was fully minimized: a failed write to an R-tree leaves its
+snapshot open. The cascade of a cached `DROP TABLE IF EXISTS` was not seen by itself, because the
+uncached statement already differs.
+
+## What it found in the fixes
+
+- `describe` inherited the request for the writer lock from its pooled connection's last write. It
+  waited 20 s, or ended another stream's transaction after 2 s: 8 of 2,037 sessions.
+- A statement that was cached after DDL outlived the rollback of that DDL, and gave another error code.
+
+## Differences that were errors of the test
+
+- `ANALYZE` writes `sqlite_stat1` in the order of a hash table of its connection.
+- Whether `DROP ... IF EXISTS` counts as a write depends on the schema at its first compilation. The test
+  compares `last_insert_rowid` only for DML, and the SQL function everywhere.
+- Outside a transaction, any read resets `defer_foreign_keys`, also SQLite's own loading of the schema.
+  The grammar sets it only next to `BEGIN`.
+- `/admin/caches/drop` took over 60 s beside an open write transaction. The test skips it then.
+
+## Seen and left unchanged
+
+- `PRAGMA defer_foreign_keys = OFF` clears SQLite's count of deferred violations, so an orphan commits.
+  Nodes do the same.
+- While a draining node and its successor both have streams that write one database, several writes took
+  1.5 to 1.8 s on a store without delays.

@@ -1,0 +1,190 @@
+"""Every deviation of the reference from stock SQLite.
+
+A comment that starts with "Difference:" names its entry in docs/sqlite.md. Add no deviation without
+such an entry.
+"""
+
+import re
+from collections import Counter
+from typing import Sequence
+
+from session_test.events import Outcome, Statement
+from session_test.sqlite_connection import DML_PATTERN, SqlError, SqliteConnection
+from support.hrana import Row, SqlValue
+
+DROP_PATTERN = re.compile(r"DROP TABLE (?:IF EXISTS )?(\w+)$")
+RENAME_PATTERN = re.compile(r"ALTER TABLE (\w+) RENAME TO (\w+)$")
+FOREIGN_KEYS_PATTERN = re.compile("PRAGMA foreign_keys = (ON|OFF)$")
+TRANSACTION_PATTERN = re.compile("BEGIN|COMMIT|END|ROLLBACK$")
+PARENT_NAMES_SQL = """
+    SELECT key."table" FROM sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key"""
+REFERENCES_SQL = """
+    SELECT child.name, key."from", key.on_delete,
+      (SELECT name FROM pragma_table_info(?1, 'main') WHERE ifnull(name = key."to", pk))
+    FROM sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key
+    WHERE child.type = 'table' AND key."table" = ?1 AND child.name IS NOT ?2"""
+
+
+class AllowedDifferences:
+    """Runs the statements of one stream."""
+
+    def __init__(self, connection: SqliteConnection, protocol_version: int) -> None:
+        self.connection = connection
+        self.protocol_version = protocol_version
+        self.counts: Counter[str] = Counter()
+        self.is_transaction_closed = False
+        self.are_foreign_keys_suspended = False
+        self.orphans_before_drop: dict[str, Counter[SqlValue]] = {}  # By parent table and key.
+        self.has_restored_parents = False
+        self.checks_all_tables = False
+        connection.configure_foreign_keys(True)  # Difference: defaults.
+
+    def begin_request(self) -> None:
+        # Difference: current schema.
+        if self.connection.is_autocommit():
+            self.connection.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")
+
+    def execute_sequence(self, statements: Sequence[Statement]) -> Outcome:
+        pending = [Statement(statement.sql, returns_rows=False) for statement in statements]
+        while pending:
+            statement = pending.pop(0)
+            drop = DROP_PATTERN.match(statement.sql)
+            rename = RENAME_PATTERN.match(pending[0].sql) if pending else None
+            if (drop and rename and drop[1] == rename[2] and self.connection.is_autocommit()
+                    and self.list_delete_actions(drop[1])):
+                self.replace_parent_table(statement, pending.pop(0))
+            else:
+                self.execute_statement(statement)
+        return {"completed": True}
+
+    def execute_statement(self, statement: Statement) -> Outcome:
+        self.counts["statements"] += 1
+        continues_transaction = not (self.connection.is_autocommit()
+                                     or TRANSACTION_PATTERN.match(statement.sql))
+        try:
+            self.check_transaction_is_open(statement.sql)
+            return self.execute_with_foreign_keys(statement)
+        except UnicodeDecodeError:
+            raise SqlError("UNSUPPORTED") from None  # Difference: invalid UTF-8.
+        except SqlError as error:
+            if error.outcome["error"] == "SQLITE_BUSY":
+                del error.outcome["message"]  # Difference: locks.
+            self.counts["failed_statements"] += 1
+            self.is_transaction_closed |= continues_transaction and self.connection.is_autocommit()
+            raise
+        finally:
+            if self.connection.is_autocommit():
+                self.end_transaction()
+
+    def end_transaction(self) -> None:
+        self.orphans_before_drop.clear()
+        self.checks_all_tables = False
+        self.suspend_foreign_keys(False)
+
+    def check_transaction_is_open(self, sql: str) -> None:
+        # Difference: automatic rollback.
+        self.is_transaction_closed &= not TRANSACTION_PATTERN.match(sql)
+        if (self.is_transaction_closed and self.protocol_version == 2
+                and not self.connection.describe_statement(sql)["is_readonly"]):
+            raise SqlError("TRANSACTION_CLOSED")
+
+    def execute_with_foreign_keys(self, statement: Statement) -> Outcome:
+        sql = statement.sql
+        if (drop := DROP_PATTERN.match(sql)) and (actions := self.list_delete_actions(drop[1])):
+            return self.drop_parent_table(statement, drop[1], actions)
+        if (pragma := FOREIGN_KEYS_PATTERN.match(sql)) and not self.connection.is_autocommit():
+            self.suspend_foreign_keys(pragma[1] == "OFF")
+        if self.orphans_before_drop:
+            return self.execute_after_drop(statement)
+        return self.connection.execute_statement(statement)
+
+    def suspend_foreign_keys(self, is_suspended: bool) -> None:
+        # Difference: foreign keys in a transaction.
+        if is_suspended and self.connection.configure_foreign_keys():
+            if self.connection.has_deferred_violations():
+                raise SqlError("SQLITE_CONSTRAINT")
+            self.are_foreign_keys_suspended = True
+        if self.are_foreign_keys_suspended:
+            self.connection.configure_foreign_keys(not is_suspended)
+            self.are_foreign_keys_suspended = is_suspended
+
+    # Difference: dropping a parent table. It covers the rest of this class.
+
+    def list_child_rows(self, parent_name: str, has_parent: bool) -> list[Row]:
+        """Returns the key and ON DELETE action of the child rows with, or without, a parent row."""
+        excluded_name = parent_name if has_parent else None  # Its rows are dropped with it.
+        rows = []
+        for table_name, column_name, action, parent_column_name in self.connection.query_rows(
+                REFERENCES_SQL, parent_name, excluded_name):
+            keys = f"SELECT {parent_column_name!s} FROM {parent_name}" if parent_column_name else ""
+            rows += self.connection.query_rows(
+                f"SELECT {column_name!s} AS key, ? FROM main.{table_name!s}"
+                f" WHERE key NOT NULL AND (key IN ({keys})) = ?", action, has_parent)
+        return rows
+
+    def list_delete_actions(self, name: str) -> set[str]:
+        """Returns the actions that SQLite would apply to rows of other tables on DROP TABLE."""
+        is_enforced = self.are_foreign_keys_suspended or self.connection.configure_foreign_keys()
+        temporary_names = self.connection.query_rows("SELECT name FROM sqlite_temp_schema")
+        if not is_enforced or (name,) in temporary_names:
+            return set()
+        return {str(action) for _, action in self.list_child_rows(name, has_parent=True)}
+
+    def count_orphans(self, parent_name: str) -> Counter[SqlValue]:
+        return Counter(key for key, _ in self.list_child_rows(parent_name, has_parent=False))
+
+    def has_new_orphans(self) -> bool:
+        return not self.has_restored_parents and any(
+            self.count_orphans(name) - orphans
+            for name, orphans in self.orphans_before_drop.items())
+
+    def drop_parent_table(self, statement: Statement, name: str, actions: set[str]) -> Outcome:
+        self.connection.describe_statement(statement.sql)  # It compiles the children's triggers.
+        has_violations = self.connection.has_deferred_violations()
+        if has_violations and actions <= {"NO ACTION", "RESTRICT"}:
+            return self.connection.execute_statement(statement)
+        [(is_query_only,)] = self.connection.query_rows("PRAGMA query_only")
+        if has_violations or (self.connection.is_autocommit() and not is_query_only):
+            raise SqlError("SQLITE_CONSTRAINT")
+        self.orphans_before_drop.setdefault(name, self.count_orphans(name))
+        self.has_restored_parents = False
+        self.connection.configure_foreign_keys(False)
+        try:
+            return self.connection.execute_statement(statement)
+        finally:
+            self.connection.configure_foreign_keys(not self.are_foreign_keys_suspended)
+
+    def update_checked_tables(self) -> None:
+        """A write before the parent rows are restored extends the check to all foreign keys."""
+        if self.checks_all_tables:
+            return
+        self.checks_all_tables = self.has_new_orphans()
+        self.has_restored_parents = not self.checks_all_tables
+        if self.checks_all_tables:
+            for name, in self.connection.query_rows(PARENT_NAMES_SQL):
+                self.orphans_before_drop.setdefault(str(name), self.count_orphans(str(name)))
+
+    def execute_after_drop(self, statement: Statement) -> Outcome:
+        sql = statement.sql
+        if sql in ("COMMIT", "END") and (self.has_new_orphans()
+                                         or self.connection.has_deferred_violations()):
+            raise SqlError("SQLITE_CONSTRAINT")
+        if sql.startswith("RELEASE") and self.has_new_orphans():
+            with self.connection.refuse_commit():
+                return self.connection.execute_statement(statement)
+        if DML_PATTERN.match(sql) and self.connection.configure_foreign_keys():
+            self.update_checked_tables()
+        outcome = self.connection.execute_statement(statement)
+        self.has_restored_parents &= not sql.startswith("ROLLBACK")
+        if (rename := RENAME_PATTERN.match(sql)) and rename[1] in self.orphans_before_drop:
+            self.orphans_before_drop.setdefault(rename[2], self.orphans_before_drop[rename[1]])
+        return outcome
+
+    def replace_parent_table(self, drop: Statement, rename: Statement) -> None:
+        self.check_transaction_is_open(drop.sql)
+        try:
+            for statement in (Statement("BEGIN"), drop, rename, Statement("COMMIT")):
+                self.execute_statement(statement)
+        finally:
+            if not self.connection.is_autocommit():
+                self.execute_statement(Statement("ROLLBACK"))
