@@ -102,18 +102,19 @@ A write that waits for a lock during two kills then succeeds; the first version 
 A reduced black-box run (4 nodes, 94 faults, seed 7) had 3,207 refusals with the first version, and has
 none now. 20,000 simulated SQL schedules have none; the simulator does not model announcements.
 
+## Peers no longer report deaths
+
+Everything above that attributes a SIGKILL is deleted: announcements of direct requests, crash counts in
+heartbeats, the wait observer, the death verifier and holds. It had 11 timers, and was still wrong. With
+150 tenants on three nodes that were killed at their memory limit, nine tenants' ordinary reads were
+refused for an hour: each was using a CPU at two kills. A peer cannot know why a process was killed.
+
+Now only the crashing process reports, and a forwarder gives up after two nodes have closed a request's
+connection. The cost is that a request which does cause a SIGKILL kills two nodes for each client retry.
+
+The fingerprint was computed before stored SQL was resolved, so a crash refused every stored statement
+with the same arguments. The executing node now computes it from the resolved pipeline.
+
 ## What remains
 
-- A SIGKILL in the first 200 to 300 ms of a direct request has no observer. Announcing every request
-  first would add a round trip to each.
-- A harmless request is refused for an hour if it is in flight at one kill and uses a CPU at the next,
-  with no completion in between. That is likely only for a long computation.
-- A live node counts as dead if, for 3.5 s, all connections from one verifier fail without a timeout and
-  the node does not renew its lease.
-- If the accused node's host stays unreachable, its held requests get `UNAVAILABLE` for up to an hour.
-- If no verifier can delete a stored hold, a restart of the accused node within 30 s counts as its death.
-- Memory that background tasks exhaust while the request waits gives it no second death.
-- A killed process frees its memory before it closes its sockets. If that takes over 240 ms, the
-  forwarder of a read sees a paused node, and counts no death. This follows from the code; no test covers it.
 - A client that varies its SQL or arguments sends a new request each time.
-- A statement that an earlier request stored is identified by its arguments only.

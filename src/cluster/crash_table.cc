@@ -19,7 +19,7 @@ std::string EncodeCrashRecords(const std::vector<CrashRecord>& records) {
   for (const CrashRecord& record : records) {
     AppendFixed(bytes, record.fingerprint);
     AppendFixed(bytes, record.crash_count);
-    AppendLengthPrefixed(bytes, record.accused_node_id);
+    AppendLengthPrefixed(bytes, "");  // Builds of store format 2 expect a node id.
   }
   return bytes;
 }
@@ -28,8 +28,8 @@ Result<std::vector<CrashRecord>> DecodeCrashRecords(std::string_view bytes) {
   std::vector<CrashRecord> records;
   ByteReader reader(bytes);
   while (!reader.IsAtEnd()) {
-    records.push_back({reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint8_t>(),
-                       std::string(reader.ReadLengthPrefixed())});
+    records.push_back({reader.ReadFixed<uint64_t>(), reader.ReadFixed<uint8_t>()});
+    reader.ReadLengthPrefixed();
   }
   if (!reader.ok()) return Status(StatusCode::kInvalidArgument, "a crash record is truncated");
   return records;

@@ -9,15 +9,13 @@
 
 namespace coldpage {
 
-// The number of nodes that have died under a request since it last completed.
+// The number of nodes that have crashed under a request since it last completed.
 struct CrashRecord {
   // A fatal signal in the request's own thread sets this count at once.
   static constexpr uint8_t kRefusedCount = 2;
 
   uint64_t fingerprint = 0;
   uint8_t crash_count = 0;
-  // If not empty, the request is held until the death or survival of this node is verified.
-  std::string accused_node_id;
 };
 
 std::string EncodeCrashRecords(const std::vector<CrashRecord>& records);

@@ -24,12 +24,6 @@ TEST(CrashTableTest, ReportsOfOneDeathDoNotAccumulate) {
   EXPECT_LT(table.FindEntry(7, kCrashTime).GetRefusalEndTime(), kCrashTime);
 }
 
-TEST(CrashTableTest, ReportNamesAccusedNode) {
-  const auto records = DecodeCrashRecords(EncodeCrashRecords({{7, 1, "node-3"}, {8, 1}}));
-  EXPECT_EQ(records->front().accused_node_id, "node-3");
-  EXPECT_EQ(records->back().accused_node_id, "");
-}
-
 TEST(CrashTableTest, RecordExpires) {
   CrashTable table;
   table.MergeRecord({7, CrashRecord::kRefusedCount}, kCrashTime);

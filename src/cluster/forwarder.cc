@@ -57,33 +57,23 @@ PeerReply Forwarder::Send(const Member& peer, const ForwardedRequest& request,
     GetLogger().warn("suspecting node {}: {}", peer.node_id, reply.error.message());
     report_suspicion_(peer.node_id);
   }
-  if (reply.outcome == PeerOutcome::kNoReply && reply.error.code() == StatusCode::kIoError) {
-    quarantine_.ReportLostRequest(peer, request.database_name,
-                                  {request.fingerprint, reply.crash_count});
-  }
-  if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {
-    quarantine_.ReportCompletedRequest(request.database_name, request.fingerprint);
-  }
   return reply;
 }
 
-Result<std::optional<Member>> Forwarder::ChoosePeer(const ForwardedRequest& request) const {
-  ASSIGN_OR_RETURN(const CrashRecord record, quarantine_.CheckRequest(request.fingerprint));
-  std::optional<Member> placement = membership_.FindRemotePlacement(request.database_name);
-  if (placement || record.crash_count == 0 || NeedsOwnership(request)) return placement;
-  // A node cannot report its own SIGKILL, so this one watches another node run the request.
-  const std::vector<Member> peers = membership_.RankPeers(request.database_name, 1);
-  return peers.empty() ? std::nullopt : std::optional(peers.front());
-}
-
 Result<std::optional<HttpResponse>> Forwarder::ForwardToPlacement(const ForwardedRequest& request) {
+  int lost_connection_count = 0;
   for (size_t attempt = 0; attempt < kMaxForwardingAttemptCount; ++attempt) {
-    ASSIGN_OR_RETURN(const std::optional<Member> peer, ChoosePeer(request));
+    const std::optional<Member> peer = membership_.FindRemotePlacement(request.database_name);
     if (!peer) break;
     PeerReply reply = Send(*peer, request, kReadSilenceTimeout, kContinueTimeout);
     if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
     if (MayHaveCommitted(request, reply)) return MakeUnknownOutcomeError(*peer, reply);
     if (reply.outcome == PeerOutcome::kAbandoned) return reply.error;
+    if (reply.outcome == PeerOutcome::kNoReply && reply.error.code() == StatusCode::kIoError &&
+        ++lost_connection_count == kMaxLostConnectionCount) {
+      return MakeError(StatusCode::kUnavailable, "{} nodes failed while they ran the request",
+                       lost_connection_count);
+    }
     // A read needs no ownership, so it does not risk a second timeout at the next choice.
     if (!NeedsOwnership(request) && reply.error.code() == StatusCode::kUnavailable) break;
   }

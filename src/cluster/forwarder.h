@@ -1,12 +1,11 @@
 #pragma once
 
-#include "cluster/request_quarantine.h"
+#include "cluster/membership.h"
 
 namespace coldpage {
 
 struct ForwardedRequest {
   std::string_view database_name;
-  uint64_t fingerprint = 0;                  // See RequestQuarantine.
   std::optional<uint64_t> token_issue_time;  // See kTokenIssueTimeField.
   std::string_view target;
   std::function<std::string_view()> get_body;  // Called only if the request is sent.
@@ -23,11 +22,10 @@ class Forwarder {
  public:
   // `report_suspicion` is called with the id of a member that is stalled, or has just become
   // suspected.
-  Forwarder(PeerTransport& transport, Membership& membership, RequestQuarantine& quarantine,
+  Forwarder(PeerTransport& transport, Membership& membership,
             std::function<void(const std::string&)> report_suspicion)
       : transport_(transport),
         membership_(membership),
-        quarantine_(quarantine),
         report_suspicion_(std::move(report_suspicion)) {}
 
   // Returns the placement node's response, or nullopt if this node should run the request.
@@ -36,14 +34,11 @@ class Forwarder {
   Result<HttpResponse> ForwardToNode(std::string_view node_id, const ForwardedRequest& request);
 
  private:
-  // Returns nullopt if this node should run the request.
-  Result<std::optional<Member>> ChoosePeer(const ForwardedRequest& request) const;
   PeerReply Send(const Member& peer, const ForwardedRequest& request, Duration connect_timeout,
                  Duration continue_timeout);
 
   PeerTransport& transport_;
   Membership& membership_;
-  RequestQuarantine& quarantine_;
   const std::function<void(const std::string&)> report_suspicion_;
 };
 

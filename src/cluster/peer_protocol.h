@@ -23,9 +23,6 @@ inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
 inline constexpr std::string_view kCanReturnField = "Coldpage-Can-Return";
 // Present in a heartbeat if its sender does not serve, or gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
-// In a heartbeat of a request under which a node has died: its CrashRecord::crash_count when it
-// becomes active, and zero when it waits or ends.
-inline constexpr std::string_view kCrashCountField = "Coldpage-Crash-Count";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.
@@ -39,10 +36,12 @@ inline constexpr std::string_view kJoinPath = "/internal/join";
 inline constexpr std::string_view kLeavePath = "/internal/leave";
 inline constexpr std::string_view kProbePath = "/internal/probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
-inline constexpr std::string_view kRunningRequestsPath = "/internal/running";
 
 // The nodes to which one client request can be forwarded, one after another.
 inline constexpr size_t kMaxForwardingAttemptCount = 8;
+// A request may be what kills nodes, so it is not resent after this many have closed its
+// connection.
+inline constexpr int kMaxLostConnectionCount = 2;
 // The requests in flight while a node sends one message to many peers.
 inline constexpr size_t kBroadcastConcurrency = 32;
 

@@ -2,8 +2,6 @@
 
 #include <poll.h>
 
-#include <charconv>
-
 #include "cluster/peer_protocol.h"
 #include "util/text.h"
 
@@ -49,8 +47,6 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
                                        request.check_progress(head->content_length.value_or(0))));
     }
     if (head->status_code >= 200) break;
-    const std::string_view crash_count = head->FindField(kCrashCountField);
-    std::from_chars(crash_count.begin(), crash_count.end(), reply.crash_count);
     if (request.handle_stall && !head->FindField(kStalledField).empty()) {
       RETURN_IF_ERROR(abandon_on_error(PeerOutcome::kStalled, request.handle_stall()));
     }
@@ -116,7 +112,7 @@ PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connec
                                           const Member& peer, const PeerRequest& request) {
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
-  if (!is_reusable.ok()) return {reply.outcome, is_reusable.status(), {}, reply.crash_count};
+  if (!is_reusable.ok()) return {reply.outcome, is_reusable.status()};
   if (reply.response.status_code == kNotServingStatusCode) {
     return {.outcome = PeerOutcome::kNotRun,
             .error = {StatusCode::kCancelled, "the node is not serving"},

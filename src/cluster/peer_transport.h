@@ -43,7 +43,6 @@ struct PeerReply {
   PeerOutcome outcome = PeerOutcome::kReplied;
   Status error;                    // Unless kReplied.
   HttpResponse response;           // If kReplied.
-  uint8_t crash_count = 0;         // The last value of kCrashCountField in a heartbeat.
   std::optional<Duration> uptime;  // From kUptimeField, also if the peer is not serving.
   std::optional<BuildInfo> build;  // If the reply announces it.
 };

@@ -32,13 +32,6 @@ HeartbeatSender::Registration::~Registration() {
   sender_.entries_.erase(entry_);
 }
 
-void HeartbeatSender::Registration::SendCrashCount(uint8_t crash_count) {
-  HttpFields fields;
-  fields.Add(kCrashCountField, std::to_string(crash_count));
-  const MutexLock lock(sender_.mutex_);
-  entry_->SendHeartbeat(fields, sender_.runtime_.GetTime());
-}
-
 HeartbeatSender::HeartbeatSender(std::function<bool()> is_stalled)
     : is_stalled_(std::move(is_stalled)) {
   runtime_.Spawn([this, has_stopped = has_stopped_] {
@@ -65,11 +58,7 @@ void HeartbeatSender::SendHeartbeats() {
     state_changed_->WaitUntil(lock, runtime_.GetTime() + kScanInterval,
                               [this]() REQUIRES(mutex_) { return is_stopping_; });
     HttpFields fields;
-    {
-      // SendCrashCount is called under other mutexes, so `mutex_` must be last in the lock order.
-      const ScopedUnlock unlock(mutex_);
-      if (is_stalled_()) fields.Add(kStalledField, "true");
-    }
+    if (is_stalled_()) fields.Add(kStalledField, "true");
     const TimePoint now = runtime_.GetTime();
     for (Entry& entry : entries_) {
       if (now - entry.last_time < kMinHeartbeatGap) continue;

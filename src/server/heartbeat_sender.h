@@ -28,9 +28,6 @@ class HeartbeatSender {
     Registration& operator=(const Registration&) = delete;
     ~Registration();
 
-    // Sends one heartbeat with kCrashCountField at once. Does not block.
-    void SendCrashCount(uint8_t crash_count);
-
    private:
     HeartbeatSender& sender_;
     std::list<Entry>::iterator entry_;

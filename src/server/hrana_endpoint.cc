@@ -8,9 +8,7 @@
 #include "server/moved_stream.h"
 #include "server/pipeline_encoder.h"
 #include "server/pipeline_parser.h"
-#include "server/request_fingerprint.h"
 #include "util/exceptions.h"
-#include "util/wait_observer.h"
 
 namespace coldpage {
 namespace {
@@ -125,10 +123,9 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
   RETURN_IF_ERROR(ValidateDatabaseName(query.database_name));
   std::string& body = exchange.GetBody();
   std::optional<HeartbeatSender::Registration> heartbeat;
-  if (is_forwarded) query.heartbeat = &heartbeat.emplace(heartbeats_, exchange.GetConnection());
+  if (is_forwarded) heartbeat.emplace(heartbeats_, exchange.GetConnection());
   ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor, *query.account));
   query.pipeline.client_detects_rollback = !exchange.GetPath().ends_with("/v2/pipeline");
-  query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
 
   bool has_moved_stream = false;
   const auto get_body = [&]() -> std::string_view {
@@ -140,7 +137,6 @@ Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& q
     return body;
   };
   ForwardedRequest request{.database_name = query.database_name,
-                           .fingerprint = query.fingerprint,
                            .token_issue_time = query.token_issue_time,
                            .target = exchange.GetPath(),
                            .get_body = std::cref(get_body),
@@ -184,7 +180,7 @@ Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::stri
   if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
   const bool is_local = is_forwarded || *node_id == node_.membership.GetLocalMember().node_id;
   Result<HttpResponse> response =
-      is_local ? RunLocally(query, is_forwarded) : node_.forwarder.ForwardToNode(*node_id, request);
+      is_local ? node_.runner.RunQuery(query) : node_.forwarder.ForwardToNode(*node_id, request);
   if (!is_local) RecordForwarding(query);
   if (response.status().code() != StatusCode::kNotFound) return response;
   return MakeStreamExpiredResponse(response.status().message());
@@ -214,40 +210,11 @@ Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedReq
         return *std::move(forwarded_response);
       }
     }
-    Result<HttpResponse> response = RunLocally(query, is_forwarded);
+    Result<HttpResponse> response = node_.runner.RunQuery(query);
     if (response.status().code() != StatusCode::kFenced || attempt == kMaxFencedAttemptCount) {
       return response;
     }
   }
-}
-
-Result<HttpResponse> HranaEndpoint::RunLocally(Query& query, bool is_forwarded) {
-  ASSIGN_OR_RETURN(const CrashRecord record,
-                   node_.quarantine.AdmitRequest(query.database_name, query.fingerprint));
-  const RequestQuarantine::Execution execution(node_.quarantine, record);
-  std::optional<DirectRequests::Registration> registration;
-  if (!is_forwarded) {
-    registration.emplace(node_.quarantine.GetDirectRequests(), query.database_name,
-                         query.fingerprint);
-  }
-  const auto report_state = [&](bool is_waiting) {
-    const uint8_t crash_count = is_waiting ? 0 : record.crash_count;
-    if (registration) {
-      registration->AnnounceCrashCount(crash_count);
-    } else {
-      query.heartbeat->SendCrashCount(crash_count);
-    }
-  };
-  std::optional<WaitObserver> wait_observer;
-  if (record.crash_count != 0) {
-    report_state(/*is_waiting=*/false);
-    wait_observer.emplace(report_state);
-  }
-  Result<HttpResponse> response = node_.runner.RunQuery(query);
-  if (wait_observer) report_state(/*is_waiting=*/true);
-  if (response.ok())
-    node_.quarantine.ReportCompletedRequest(query.database_name, query.fingerprint);
-  return response;
 }
 
 void HranaEndpoint::RecordForwarding(const Query& query) {

@@ -15,7 +15,6 @@ class HranaEndpoint {
   struct Dependencies {
     Membership& membership;
     Forwarder& forwarder;
-    RequestQuarantine& quarantine;
     QueryRunner& runner;
     MemoryBudget& budget;
     Metrics& metrics;
@@ -36,7 +35,6 @@ class HranaEndpoint {
                                       const ForwardedRequest& request, bool is_forwarded);
   Result<HttpResponse> StartStream(Query& query, const ForwardedRequest& request,
                                    bool is_forwarded);
-  Result<HttpResponse> RunLocally(Query& query, bool is_forwarded);
   void RecordForwarding(const Query& query);
 
   const Dependencies node_;

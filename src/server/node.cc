@@ -162,9 +162,6 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->periodic_tasks_.emplace_back(kPurgeInterval, [self] { self->PurgeDeletedDatabases(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
-  self->periodic_tasks_.emplace_back(DirectRequests::kAnnouncementInterval, [self] {
-    self->quarantine_.GetDirectRequests().AnnounceRequests();
-  });
   return node;
 }
 
@@ -182,12 +179,12 @@ Node::Node(NodeOptions options, Resources resources)
       transport_(options_.credentials.admin_token, std::move(resources.client_tls_context)),
       discovery_(engine_->GetScheduler(), transport_, *membership_),
       quarantine_(engine_->GetScheduler(), transport_, *membership_),
-      forwarder_(transport_, *membership_, quarantine_,
+      forwarder_(transport_, *membership_,
                  [this](const std::string& node_id) { engine_->SuspectNode(node_id); }),
       runner_(*engine_, options_.node_id,
               AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()),
-              memory_budget_, metrics_),
-      hrana_endpoint_({*membership_, forwarder_, quarantine_, runner_, memory_budget_, metrics_,
+              memory_budget_, metrics_, quarantine_),
+      hrana_endpoint_({*membership_, forwarder_, runner_, memory_budget_, metrics_,
                        engine_->GetScheduler(), [this] { return is_serving_.load(); }}),
       admin_endpoint_(*engine_, *membership_, temporary_directory_),
       server_(std::move(resources.server)) {}

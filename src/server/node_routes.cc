@@ -124,15 +124,13 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
 Status Node::HandlePeerRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
   if (path == kProbePath) return {};
-  if (path == kCrashesPath || path == kRunningRequestsPath) {
+  if (path == kCrashesPath) {
     std::string body;
     RETURN_IF_ERROR(exchange.ReadBody(kMiB, [&body](std::string_view bytes) {
       body.append(bytes);
       return Status();
     }));
-    if (path == kCrashesPath) return quarantine_.HandleReport(body);
-    return quarantine_.GetDirectRequests().HandleAnnouncement(
-        std::string(exchange.GetHead().FindField(kNodeIdField)), body);
+    return quarantine_.HandleReport(body);
   }
   if (path.starts_with(kReleasePathPrefix)) {
     const std::string database_name(path.substr(kReleasePathPrefix.size()));

@@ -7,6 +7,7 @@
 
 #include "server/moved_stream.h"
 #include "server/pipeline_encoder.h"
+#include "server/request_fingerprint.h"
 #include "server/structured_log.h"
 #include "sqlite_guard/statement_watch.h"
 
@@ -43,12 +44,13 @@ Duration GetThreadCpuTime() {
 }
 
 QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
-                         MemoryBudget& budget, Metrics& metrics)
+                         MemoryBudget& budget, Metrics& metrics, RequestQuarantine& quarantine)
     : engine_(engine),
       node_id_(node_id),
       options_(options),
       budget_(budget),
       metrics_(metrics),
+      quarantine_(quarantine),
       cpu_scheduler_(GetSystemRuntime(), options.cpu),
       wake_limiter_(GetSystemRuntime(), options.max_wake_count),
       wake_pacer_(options.wake_interval),
@@ -67,6 +69,9 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   RETURN_IF_ERROR(
       ticket.Admit(query.database_name, /*can_be_refused=*/is_new_stream && !wake_permit));
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
+  query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
+  ASSIGN_OR_RETURN(const CrashRecord crash_record, quarantine_.CheckRequest(query.fingerprint));
+  const RequestQuarantine::Execution execution(quarantine_, crash_record);
 
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
@@ -81,6 +86,7 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
   ticket.SetCpuTime(cpu_time);
   RecordTiming(query, *trace, cpu_time, response);
+  quarantine_.ReportCompletedRequest(query.fingerprint);
   return response;
 }
 

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
+#include "cluster/request_quarantine.h"
 #include "server/cpu_scheduler.h"
-#include "server/heartbeat_sender.h"
 #include "server/metrics.h"
 #include "server/pipeline_executor.h"
 #include "server/session_pool.h"
@@ -44,7 +44,6 @@ struct Query {
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
-  HeartbeatSender::Registration* heartbeat = nullptr;  // Null unless the query is forwarded.
   std::function<bool()> is_client_disconnected;
 };
 
@@ -55,7 +54,7 @@ Duration GetThreadCpuTime();
 class QueryRunner {
  public:
   QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
-              MemoryBudget& budget, Metrics& metrics);
+              MemoryBudget& budget, Metrics& metrics, RequestQuarantine& quarantine);
 
   // An error means that the query's stream, if any, is closed, and, except for kCommitUnknown, that
   // the query changed nothing. An unknown baton is kNotFound. After kFenced or kCommitNotAllowed, a
@@ -91,6 +90,7 @@ class QueryRunner {
   const QueryOptions options_;
   MemoryBudget& budget_;
   Metrics& metrics_;
+  RequestQuarantine& quarantine_;
   CpuScheduler cpu_scheduler_;
   WakeLimiter wake_limiter_;
   WakePacer wake_pacer_;

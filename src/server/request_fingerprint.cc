@@ -39,9 +39,6 @@ uint64_t ComputeRequestFingerprint(std::string_view database_name, const Pipelin
   if (pipeline.baton && std::ranges::all_of(pipeline.statements, EndsTransaction)) {
     hash += GetTransactionFingerprint(*pipeline.baton);
   }
-  for (const StreamRequest& request : pipeline.requests) {
-    if (request.type == RequestType::kStoreSql) hash = ComputeChecksum(request.sql, hash);
-  }
   for (const BoundStatement& statement : pipeline.statements) {
     hash = ComputeChecksum(statement.sql, hash);
     for (const SqlValue& argument : statement.arguments) hash = HashSqlValue(argument, hash);

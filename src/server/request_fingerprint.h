@@ -4,7 +4,7 @@
 
 namespace coldpage {
 
-// Returns a hash of the database name, the SQL texts and the arguments of an unresolved pipeline.
+// Returns a hash of the database name, the SQL texts and the arguments of a resolved pipeline.
 // A retry has the same fingerprint, whatever its baton, endpoint and JSON formatting.
 //
 // A pipeline that only ends a transaction has the same text for every transaction. So its hash

@@ -4,15 +4,11 @@
 
 #include "util/cancellation.h"
 #include "util/exceptions.h"
-#include "util/wait_observer.h"
 
 namespace coldpage {
 
 bool Condition::WaitOnce(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
-  WaitObserver::ReportWaitStart();
-  const bool is_before_deadline = WaitUntil(lock, deadline);
-  WaitObserver::ReportWaitEnd(lock);
-  return is_before_deadline;
+  return WaitUntil(lock, deadline);
 }
 
 void Runtime::SleepFor(Duration duration) {

@@ -44,7 +44,7 @@ class Condition {
   virtual bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline) = 0;
   virtual void NotifyAll() = 0;
 
-  // As WaitUntil, and reports the wait to the thread's WaitObserver.
+  // As WaitUntil, by default without a deadline.
   bool WaitOnce(std::unique_lock<std::mutex>& lock, TimePoint deadline = kNoDeadline);
 
   // Waits until `is_ready()` is true or `deadline` passes, and returns `is_ready()`.

@@ -32,7 +32,8 @@ class NodeServer {
   NodeServer(Process& process, Membership& membership, const QueryOptions& options)
       : process_(process),
         membership_(membership),
-        runner_(engine_, membership.GetLocalMember().node_id, options, budget_, metrics_) {}
+        runner_(engine_, membership.GetLocalMember().node_id, options, budget_, metrics_,
+                quarantine_) {}
 
   void ServeUntilStopped(Network& network, uint16_t port) {
     network.Listen(port, process_, [this](int descriptor) {
@@ -104,10 +105,10 @@ class NodeServer {
   PeerTransport transport_{"", nullptr};
   MemberDiscovery discovery_{engine_.GetScheduler(), transport_, membership_};
   RequestQuarantine quarantine_{engine_.GetScheduler(), transport_, membership_};
-  Forwarder forwarder_{transport_, membership_, quarantine_,
+  Forwarder forwarder_{transport_, membership_,
                        [this](const std::string& node_id) { engine_.SuspectNode(node_id); }};
   QueryRunner runner_;
-  HranaEndpoint endpoint_{{membership_, forwarder_, quarantine_, runner_, budget_, metrics_,
+  HranaEndpoint endpoint_{{membership_, forwarder_, runner_, budget_, metrics_,
                            engine_.GetScheduler(), [this] { return is_serving_; }}};
 };
 
