@@ -36,6 +36,8 @@ FetchSchedulerOptions ClampCopyCount(FetchSchedulerOptions options) {
   return options;
 }
 
+Status MakeLoadError() { return {StatusCode::kCancelled, "optional work is dropped under load"}; }
+
 Status MakeShutdownError() { return {StatusCode::kCancelled, "the fetch scheduler is shut down"}; }
 
 }  // namespace
@@ -52,7 +54,8 @@ FetchDispatcher::FetchDispatcher(Runtime& runtime, ObjectStore& store,
   }
 }
 
-void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCallback callback) {
+FetchId FetchDispatcher::Submit(StoreRequest request, FetchOptions options,
+                                StoreCallback callback) {
   const auto fetch =
       std::make_shared<Fetch>(Fetch{std::move(request), std::move(options), std::move(callback)});
   const FetchContext& context = fetch->options.context;
@@ -69,25 +72,58 @@ void FetchDispatcher::Submit(StoreRequest request, FetchOptions options, StoreCa
   }
   const MutexLock lock(mutex_);
   ++pending_callback_count_;
-  const Status refusal = is_shut_down_ ? MakeShutdownError()
-                                       : GetClass(*fetch).CheckQueueLimits(
-                                             fetch->options.tenant, fetch->request.body.size());
+  fetch->id = next_fetch_id_++;
+  Status refusal = is_shut_down_ ? MakeShutdownError()
+                                 : GetClass(*fetch).CheckQueueLimits(fetch->options.tenant,
+                                                                     fetch->request.body.size());
+  if (context.priority == Priority::kOptional && !AllowsOptionalWork()) refusal = MakeLoadError();
   if (!refusal.ok()) {
-    stats_.refusal_count += !is_shut_down_;
-    runtime_.StartTimer({}, [self = shared_from_this(), fetch, refusal] {
-      MutexLock timer_lock(self->mutex_);
-      self->RunCallback(*fetch, refusal);
-    });
-    return;
+    stats_.refusal_count += refusal.code() == StatusCode::kOverloaded;
+    CancelFetch(fetch, std::move(refusal));
+    return fetch->id;
   }
   if (context.trace && fetch->trace_event_index == 0) hedging_policy_.RecordQuery();
   // While the node has spare capacity, scans share the threads and connections of urgent requests.
   fetch->request.is_bulk =
-      context.priority == Priority::kBackground ||
+      context.priority >= Priority::kBackground ||
       (context.priority == Priority::kSpeculative && GetCapacityFactor() < kMinSpareCapacityFactor);
-  fetch->id = next_fetch_id_++;
   fetches_.emplace(fetch->id, fetch);
   EnqueueFetch(fetch);
+  return fetch->id;
+}
+
+void FetchDispatcher::Cancel(FetchId fetch_id) {
+  const MutexLock lock(mutex_);
+  const auto entry = fetches_.find(fetch_id);
+  if (entry == fetches_.end() || entry->second->state == Fetch::State::kFinished) return;
+  CancelFetch(FetchPointer(entry->second), {StatusCode::kCancelled, "the fetch was cancelled"});
+  DispatchQueuedFetches();
+}
+
+bool FetchDispatcher::AllowsOptionalWork() const {
+  return runtime_.GetTime() >= load_end_time_.load(std::memory_order_relaxed);
+}
+
+void FetchDispatcher::CancelFetch(const FetchPointer& fetch, Status error) {
+  CancelAttempts(*fetch);
+  LeaveState(*fetch);
+  fetch->state = Fetch::State::kFinished;
+  fetch->deadline = kNoDeadline;
+  fetches_.erase(fetch->id);
+  ScheduleTimer(fetch);
+  runtime_.StartTimer({}, [self = shared_from_this(), fetch, error = std::move(error)] {
+    MutexLock lock(self->mutex_);
+    self->RunCallback(*fetch, error);
+  });
+}
+
+void FetchDispatcher::DropOptionalWork() {
+  const TimePoint now = runtime_.GetTime();
+  if (load_end_time_.exchange(now + kBurstHoldTime) > now) return;
+  for (auto entry = fetches_.begin(); entry != fetches_.end();) {
+    const FetchPointer fetch = (entry++)->second;
+    if (fetch->options.context.priority == Priority::kOptional) CancelFetch(fetch, MakeLoadError());
+  }
 }
 
 int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
@@ -137,6 +173,8 @@ void FetchDispatcher::RecordCpuTime(Duration nominal_time, Duration elapsed_time
 void FetchDispatcher::ReportBurst() {
   const TimePoint now = runtime_.GetTime();
   if (burst_end_time_.exchange(now + kBurstHoldTime) <= now) burst_start_time_ = now;
+  const MutexLock lock(mutex_);
+  DropOptionalWork();
 }
 
 bool FetchDispatcher::IsInBurst() const { return runtime_.GetTime() < burst_end_time_.load(); }
@@ -237,6 +275,7 @@ void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_inde
                        result.status().message());
   }
   FinishFetch(fetch, std::move(result));
+  if (GetCapacityFactor() < kMinSpareCapacityFactor) DropOptionalWork();
 }
 
 PriorityClass& FetchDispatcher::GetClass(const Fetch& fetch) {
@@ -299,9 +338,10 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
   stats_.retry_count += is_retry;
   SendAttempt(fetch);
   if (!is_retry) {
-    const int copy_count = fetch->request.method == StoreMethod::kGet
-                               ? std::min(fetch->options.copy_count, options_.max_copy_count)
-                               : 1;
+    const int copy_count =
+        fetch->request.method == StoreMethod::kGet && priority_class.priority != Priority::kOptional
+            ? std::min(fetch->options.copy_count, options_.max_copy_count)
+            : 1;
     while (std::ssize(fetch->attempts) < copy_count) SendAttempt(fetch);
     fetch->initial_copy_count = fetch->attempts.size();
   }

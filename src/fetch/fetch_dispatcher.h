@@ -21,7 +21,9 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   FetchDispatcher(Runtime& runtime, ObjectStore& store, const FetchSchedulerOptions& options);
 
   // See FetchScheduler.
-  void Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
+  FetchId Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
+  void Cancel(FetchId fetch_id);
+  bool AllowsOptionalWork() const;
   int ChooseCopyCount(const RoundDescription& round);
   CostModel GetCostModel();
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
@@ -60,6 +62,8 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void StartBackoff(const FetchPointer& fetch, Status error) REQUIRES(mutex_);
   void LeaveState(Fetch& fetch) REQUIRES(mutex_);
   void ScheduleTimer(const FetchPointer& fetch) REQUIRES(mutex_);
+  void CancelFetch(const FetchPointer& fetch, Status error) REQUIRES(mutex_);
+  void DropOptionalWork() REQUIRES(mutex_);
   // These release `mutex_` while the callback runs.
   void FinishFetch(const FetchPointer& fetch, Result<StoreResponse> result) REQUIRES(mutex_);
   void RunCallback(Fetch& fetch, Result<StoreResponse> result) REQUIRES(mutex_);
@@ -69,6 +73,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   const FetchSchedulerOptions options_;
   StoreClock clock_{runtime_};
 
+  std::atomic<TimePoint> load_end_time_ = TimePoint::min();
   std::atomic<TimePoint> burst_start_time_ = TimePoint::min();
   std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
 

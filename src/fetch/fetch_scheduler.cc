@@ -24,9 +24,13 @@ FetchScheduler::FetchScheduler(Runtime& runtime, std::shared_ptr<ObjectStore> st
 
 FetchScheduler::~FetchScheduler() { Shutdown(); }
 
-void FetchScheduler::Submit(StoreRequest request, FetchOptions options, StoreCallback callback) {
-  dispatcher_->Submit(std::move(request), std::move(options), std::move(callback));
+FetchId FetchScheduler::Submit(StoreRequest request, FetchOptions options, StoreCallback callback) {
+  return dispatcher_->Submit(std::move(request), std::move(options), std::move(callback));
 }
+
+void FetchScheduler::Cancel(FetchId fetch_id) { dispatcher_->Cancel(fetch_id); }
+
+bool FetchScheduler::AllowsOptionalWork() const { return dispatcher_->AllowsOptionalWork(); }
 
 Result<StoreResponse> FetchScheduler::Execute(StoreRequest request, FetchOptions options) {
   const Future<Result<StoreResponse>> future(GetRuntime());

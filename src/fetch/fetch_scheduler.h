@@ -19,7 +19,12 @@ enum class Priority {
   kLarge,        // Large exact fetches, and the uploads of a commit.
   kSpeculative,  // Whole trees, read-ahead and scans.
   kBackground,   // Flush, compaction, cleanup, hints, import and export.
+  // Work that may be dropped, such as hydration. It is never hedged. Unless AllowsOptionalWork, it
+  // ends with kCancelled, whether it is new, queued or in flight.
+  kOptional,
 };
+
+using FetchId = uint64_t;
 
 // The caller on whose behalf requests are sent.
 struct FetchContext {
@@ -95,7 +100,10 @@ class FetchScheduler {
 
   // `callback` runs exactly once, never inside Submit, and must not block. Past the queue limits
   // the result is kOverloaded, and the request was not sent.
-  void Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
+  FetchId Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
+  // Ends a fetch with kCancelled, unless it has ended. Its callback never runs inside Cancel. A
+  // cancelled write may still apply.
+  void Cancel(FetchId fetch_id);
   // Submits `request` and blocks until its result.
   Result<StoreResponse> Execute(StoreRequest request, FetchOptions options);
   // Calls `visit_page` with each page of the listing `request`, until it returns an error.
@@ -117,6 +125,9 @@ class FetchScheduler {
   // Reports that queries arrive faster than they can be served. For the next second, the scheduler
   // minimizes duplicates, gap bytes and speculation, without waiting for slow replies.
   void ReportBurst();
+  // Returns whether the process and the store have capacity for work that may be dropped: learning,
+  // disk writes, hydration, preload and early ownership. Takes no lock.
+  bool AllowsOptionalWork() const;
   // Returns whether a burst was reported in the last second.
   bool IsInBurst() const;
   // Returns whether new cold queries should be refused.

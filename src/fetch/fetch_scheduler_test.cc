@@ -64,6 +64,39 @@ TEST_F(FetchSchedulerTest, RetriesOnlyTransientErrors) {
   EXPECT_EQ(CountRequests(), 5);
 }
 
+TEST_F(FetchSchedulerTest, CancelEndsFetchOnceAndNeverInsideTheCall) {
+  std::vector<StatusCode> codes;
+  const FetchId fetch_id = scheduler_.Submit(
+      {.key = "large"}, {.copy_count = 2},
+      [&](const Result<StoreResponse>& result) { codes.push_back(result.status().code()); });
+  scheduler_.Cancel(fetch_id);
+  scheduler_.Cancel(fetch_id);
+  EXPECT_THAT(codes, testing::IsEmpty());
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 0);
+  runtime_.SleepFor(1s);
+  EXPECT_THAT(codes, testing::ElementsAre(StatusCode::kCancelled));
+  EXPECT_EQ(scheduler_.GetStats().received_bytes, 0);
+}
+
+TEST_F(FetchSchedulerTest, LoadDropsOptionalFetchesInEveryState) {
+  SubmitReads(200, Priority::kOptional, "optional");
+  SubmitReads(1, Priority::kBackground, "required");
+  EXPECT_GT(scheduler_.GetStats().queued_count, 0);
+  scheduler_.ReportBurst();
+  EXPECT_FALSE(scheduler_.AllowsOptionalWork());
+  SubmitReads(1, Priority::kOptional, "optional");
+  runtime_.SleepFor(1ms);
+  EXPECT_EQ(CountResults("optional", StatusCode::kCancelled), 201);
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 1);
+
+  runtime_.SleepFor(10s);
+  EXPECT_EQ(CountResults("required"), 1);
+  const uint64_t request_count = CountRequests();
+  EXPECT_OK(
+      scheduler_.Execute({.key = "small"}, {.context = {Priority::kOptional}, .copy_count = 3}));
+  EXPECT_EQ(CountRequests(), request_count + 1);
+}
+
 TEST_F(FetchSchedulerTest, BacksOffUntilTimeoutAndNamesLastError) {
   store_->SetFaultHook([](const StoreRequest&) { return StoreFault::Fail(); });
   const Result<StoreResponse> result = scheduler_.Execute({.key = "small"}, {.timeout = 10s});

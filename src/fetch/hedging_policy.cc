@@ -41,7 +41,7 @@ constexpr double kMaxLateHedgeBurstCount = 16;
 
 int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
                                    double capacity_factor) {
-  if (options_.max_copy_count == 1 || round.priority == Priority::kBackground ||
+  if (options_.max_copy_count == 1 || round.priority >= Priority::kBackground ||
       round.request_count == 0 || capacity_factor < kMinSpareCapacityFactor) {
     return 1;
   }

@@ -5,7 +5,7 @@
 
 namespace coldpage {
 
-inline constexpr size_t kPriorityCount = static_cast<size_t>(Priority::kBackground) + 1;
+inline constexpr size_t kPriorityCount = static_cast<size_t>(Priority::kOptional) + 1;
 
 // The queue and the in-flight limits of one priority. Classes share no limit, so a lower class
 // never takes a slot that a higher one needs. Not thread-safe.

@@ -56,7 +56,7 @@ std::vector<ObjectRange> MergeRangesByCost(std::vector<ObjectRange> ranges,
   // Nothing waits for a single round of background work.
   const auto get_cost = [&](const std::vector<ObjectRange>& requests) {
     const FetchSize size = GetFetchSize(requests);
-    return priority == Priority::kBackground ? cost_model.GetPrice(size)
+    return priority >= Priority::kBackground ? cost_model.GetPrice(size)
                                              : cost_model.EstimateFetchCost(size);
   };
   std::vector<ObjectRange> best_requests = ranges;
