@@ -24,12 +24,6 @@ bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks
   return status.ok();
 }
 
-SqlTokenizer TokenizeFirstStatement(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  while (tokenizer.SkipToken(";")) continue;
-  return tokenizer;
-}
-
 // The schema's name is empty if the text has none.
 QualifiedTableName ReadQualifiedTableName(SqlTokenizer& tokenizer) {
   std::string name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());

@@ -32,12 +32,6 @@ bool HasReadOnlyToken(sqlite3* connection, std::string_view begin_sql) {
   return result != SQLITE_OK;
 }
 
-SqlToken ReadFirstKeyword(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  while (tokenizer.SkipToken(";")) continue;
-  return tokenizer.ReadToken();
-}
-
 }  // namespace
 
 SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
@@ -164,7 +158,7 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   const std::string_view text(text_start, sql.data());
   prepared.begins_read_only_transaction =
       prepared.actions.begins_transaction && HasReadOnlyToken(handle_, text);
-  const SqlToken keyword = ReadFirstKeyword(text);
+  const SqlToken keyword = TokenizeFirstStatement(text).ReadToken();
   prepared.is_dml = !sqlite3_stmt_readonly(prepared.handle.get()) &&
                     keyword.MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"});
   // Many pragmas take effect while they are prepared, and the actions of DDL depend on the schema.

@@ -203,6 +203,12 @@ SqlToken SqlTokenizer::ReadToken() {
   return token;
 }
 
+SqlTokenizer TokenizeFirstStatement(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (tokenizer.SkipToken(";")) continue;
+  return tokenizer;
+}
+
 std::string ReadModuleName(SqlTokenizer& tokenizer) {
   while (!tokenizer.SkipToken("USING") && tokenizer.ReadToken()) {
   }

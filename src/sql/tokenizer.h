@@ -71,6 +71,9 @@ class SqlTokenizer {
   std::string_view remaining_text_;
 };
 
+// Returns a tokenizer at the first keyword of `sql`, after any empty statements.
+SqlTokenizer TokenizeFirstStatement(std::string_view sql);
+
 // Reads a CREATE VIRTUAL TABLE statement up to its arguments. Returns the module's name in lower
 // case, or an empty text.
 std::string ReadModuleName(SqlTokenizer& tokenizer);

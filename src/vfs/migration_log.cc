@@ -114,8 +114,7 @@ int RecordMigration(sqlite3* connection, const std::string& id, const std::strin
 }
 
 int ProtectMigrationIds(sqlite3_stmt* statement) {
-  SqlTokenizer tokenizer(sqlite3_sql(statement));
-  while (tokenizer.SkipToken(";")) continue;
+  SqlTokenizer tokenizer = TokenizeFirstStatement(sqlite3_sql(statement));
   if (tokenizer.SkipToken("VACUUM")) return RestoreMigrationTable(sqlite3_db_handle(statement));
   if (!tokenizer.ReadToken().MatchesAny({"DROP", "ALTER", "DELETE"})) return SQLITE_OK;
   for (int index = 0; index < kMaxTargetTokenCount; ++index) {
