@@ -56,6 +56,17 @@ The first probe failed that check, because its last rowid equalled its row count
 without rowids. Removing the `SELECT` before `describe` first also removed the call that clears the
 connection's lock request; generated sessions found that.
 
+## Cost
+
+`coldpage-bench warm-reads --node-cpus 2 --class point_id,point_email --duration-s 3` on 5 MB tenants, in
+thousands of reads a second per core. The runs alternated on a busy machine, whose noise exceeds any
+difference. The new build also has SQLite 3.54.1 and other fixes. Commits were not timed.
+
+| Build | Runs |
+|---|---|
+| a23bdae | 17.9, 18.9, 18.2, 19.8, 26.4, 23.6 |
+| With these changes | 12.8, 17.8, 21.8, 26.2, 27.1, 22.5 |
+
 ## What remains
 
 - In the extension, the one statement after a failed R-tree write reads the failed write's version. A
