@@ -31,7 +31,7 @@ void AddTestbedOptions(CLI::App& command, TestbedOptions& options) {
   const std::vector<CLI::Option*> rig_options = {
       local.add_option("--data", options.data_directory, "Keep the imported templates here"),
       local.add_option("--profile", options.profile,
-                       "reference, correlated, heavy-tail or instant"),
+                       "reference, realistic, correlated, heavy-tail or instant"),
       local.add_option("--shared-mb-per-s", options.shared_mb_per_s, "Bandwidth of the store"),
       local.add_option("--delay-ms", options.delay_range_ms, "MIN MAX delay")->expected(2),
       local.add_flag("--tls", options.uses_tls, "Use TLS between the nodes and the store")};

@@ -25,7 +25,6 @@ constexpr uint64_t kUnpacedSliceBytes = 256 * kKiB;
 constexpr uint64_t kMaxCoalescedBytes = 16 * kKiB;
 // A transfer that a late timer or a slow reader delayed catches up by at most this much.
 constexpr std::chrono::milliseconds kMaxPacingLag(5);
-constexpr std::chrono::milliseconds kBlackholePollInterval(50);
 
 class Exchange : public std::enable_shared_from_this<Exchange> {
  public:
@@ -76,12 +75,13 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     RunAt(GetSteadyTime() + kBlackholePollInterval, &Exchange::WaitInBlackhole);
   }
 
-  // Advances `schedule_time_` by the transfer time of `byte_count` bytes.
-  void ScheduleTransfer(uint64_t byte_count) {
+  // Advances `schedule_time_` by the transfer time of `byte_count` bytes, or by `min_time`.
+  void ScheduleTransfer(uint64_t byte_count, Duration min_time = {}) {
     if (!profile_.IsRateLimited() || byte_count == 0) return;
     if (!transfer_) transfer_.emplace(state_.bandwidth, request_.GetHeader("user-agent"));
-    schedule_time_ = std::max(schedule_time_, GetSteadyTime() - kMaxPacingLag) +
-                     FromMilliseconds(byte_count / transfer_->GetRate(profile_) / 1000);
+    schedule_time_ =
+        std::max(schedule_time_, GetSteadyTime() - kMaxPacingLag) +
+        std::max(FromMilliseconds(byte_count / transfer_->GetRate(profile_) / 1000), min_time);
   }
 
   void PaceUpload() {
@@ -183,7 +183,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void ScheduleSlice() {
     slice_bytes_ = std::min(remaining_bytes_,
                             profile_.IsRateLimited() ? kPacedSliceBytes : kUnpacedSliceBytes);
-    ScheduleTransfer(slice_bytes_);
+    const uint64_t written_bytes = connection_->GetWrittenBytes();
+    ScheduleTransfer(slice_bytes_, ComputeSlowStartTime(profile_, written_bytes + slice_bytes_) -
+                                       ComputeSlowStartTime(profile_, written_bytes));
     RunAt(schedule_time_, &Exchange::WriteSlice);
   }
 

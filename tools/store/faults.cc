@@ -25,6 +25,7 @@ enum class Action {
   kDamagedBody,
   kDelay,
   kBlackhole,
+  kHang,
   kSlowDown,
   kKeyWriteLimit,
   kListPageLimit,
@@ -40,6 +41,7 @@ const std::map<std::string, Action> kActions = {{"error", Action::kError},
                                                 {"damaged_body", Action::kDamagedBody},
                                                 {"delay", Action::kDelay},
                                                 {"blackhole", Action::kBlackhole},
+                                                {"hang", Action::kHang},
                                                 {"slow_down", Action::kSlowDown},
                                                 {"key_write_limit", Action::kKeyWriteLimit},
                                                 {"list_page_limit", Action::kListPageLimit},
@@ -50,6 +52,7 @@ struct RuleSettings {
   std::string method = "*";
   std::string key = "*";
   std::string user_agent = "*";
+  std::string address = "*";
   double probability = 1;
   uint64_t count = 0;  // Zero for no limit.
   int status = 0;      // Zero for the action's default.
@@ -59,9 +62,9 @@ struct RuleSettings {
   uint64_t max_keys = 1;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuleSettings, action, method, key, user_agent, probability,
-                                   count, status, delay_ms, requests_per_second, prefix_length,
-                                   max_keys)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuleSettings, action, method, key, user_agent, address,
+                                   probability, count, status, delay_ms, requests_per_second,
+                                   prefix_length, max_keys)
 
 Result<RuleSettings> ParseSettings(const nlohmann::json& input) {
   if (!input.is_object()) return Status(StatusCode::kInvalidArgument, "a rule is a JSON object");
@@ -77,6 +80,10 @@ Result<RuleSettings> ParseSettings(const nlohmann::json& input) {
   auto settings = merged.get<RuleSettings>();
   if (!kActions.contains(settings.action)) {
     return MakeError(StatusCode::kInvalidArgument, "unknown action {:?}", settings.action);
+  }
+  if (settings.action == "hang" && settings.address == "*") {
+    return Status(StatusCode::kInvalidArgument,
+                  "hang requires an address, because it also stops the control API there");
   }
   if (settings.probability > 1 || settings.delay_ms > kMaxDelayMs || settings.max_keys == 0 ||
       settings.requests_per_second < 0.001 ||
@@ -124,6 +131,7 @@ struct FaultInjector::Rule {
     if ((settings.count != 0 && hit_count >= settings.count) || !matches_method ||
         !MatchesGlob(settings.key, key) ||
         !MatchesGlob(settings.user_agent, request.GetHeader("user-agent")) ||
+        !MatchesGlob(settings.address, request.local_address) ||
         SampleUniform() >= settings.probability) {
       return false;
     }
@@ -180,6 +188,7 @@ struct FaultInjector::Rule {
         plan.extra_delay += FromMilliseconds(settings.delay_ms);
         break;
       case Action::kBlackhole:
+      case Action::kHang:
         plan.blackhole_rule_id = rule_id;
         break;
       case Action::kListPageLimit:
@@ -237,6 +246,14 @@ void FaultInjector::RemoveAllRules() {
 bool FaultInjector::HasRule(uint64_t rule_id) const {
   const std::lock_guard lock(mutex_);
   return rules_.contains(rule_id);
+}
+
+bool FaultInjector::IsAddressHung(std::string_view local_address) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(rules_, [&](const auto& entry) {
+    const Rule& rule = *entry.second;
+    return rule.action == Action::kHang && MatchesGlob(rule.settings.address, local_address);
+  });
 }
 
 nlohmann::json FaultInjector::ListRules() const {

@@ -37,6 +37,8 @@ class FaultInjector {
   bool RemoveRule(uint64_t rule_id);
   void RemoveAllRules();
   bool HasRule(uint64_t rule_id) const;
+  // Returns whether new connections to the IP address `local_address` get no handshake.
+  bool IsAddressHung(std::string_view local_address) const;
   // Returns each rule's settings, `id` and `hit_count`.
   nlohmann::json ListRules() const;
 

@@ -37,6 +37,8 @@ class SocketConnection final : public HttpConnection,
   void Start(asio::ssl::context* tls_context) {
     ErrorCode ignored_error;
     socket_.set_option(asio::ip::tcp::no_delay(true), ignored_error);
+    local_address_ = socket_.local_endpoint(ignored_error).address().to_string();
+    if (state_.faults.IsAddressHung(local_address_)) return CloseAfterHang();
     ResetParser();
     CheckIdleTimeout();
     if (tls_context == nullptr) return ReadMore();
@@ -49,7 +51,10 @@ class SocketConnection final : public HttpConnection,
   asio::any_io_executor GetExecutor() override { return socket_.get_executor(); }
   bool IsOpen() const override { return socket_.is_open(); }
 
+  uint64_t GetWrittenBytes() const override { return written_bytes_; }
+
   void WriteBytes(std::string_view bytes, Task on_written) override {
+    written_bytes_ += bytes.size();
     auto handler = [self = shared_from_this(), on_written = std::move(on_written)](
                        ErrorCode error, size_t) { error ? self->Close() : on_written(); };
     tls_stream_ ? asio::async_write(*tls_stream_, asio::buffer(bytes), std::move(handler))
@@ -72,6 +77,12 @@ class SocketConnection final : public HttpConnection,
 
  private:
   using TlsStream = asio::ssl::stream<asio::ip::tcp::socket&>;
+
+  void CloseAfterHang() {
+    if (!state_.faults.IsAddressHung(local_address_)) return Close();
+    idle_timer_.expires_after(kBlackholePollInterval);
+    idle_timer_.async_wait([self = shared_from_this()](ErrorCode) { self->CloseAfterHang(); });
+  }
 
   void ResetParser() {
     parser_.emplace();
@@ -115,13 +126,17 @@ class SocketConnection final : public HttpConnection,
   void AcceptHeaders() {
     const auto& message = parser_->get();
     Request& request = received_.request;
+    request.local_address = local_address_;
     request.method = message.method_string();
     for (const auto& field : message) {
       request.headers[boost::to_lower_copy(std::string(field.name_string()))] = field.value();
     }
     request.ParseTarget(message.target());
     received_.arrival_time = GetSteadyTime();
-    received_.keeps_alive = parser_->keep_alive();
+    const double request_limit = state_.GetProfile().requests_per_connection;
+    ++request_count_;
+    received_.keeps_alive =
+        parser_->keep_alive() && (request_limit == 0 || request_count_ < request_limit);
     if (!IsControlRequest(request)) received_.account = state_.counters.CountRequest(request);
     if (!parser_->is_done() && request.GetHeader("expect") == "100-continue") {
       is_busy_ = true;
@@ -173,6 +188,9 @@ class SocketConnection final : public HttpConnection,
 
   const TimePoint accept_time_ = GetSteadyTime();
   TimePoint last_activity_time_ = accept_time_;
+  std::string local_address_;
+  uint64_t request_count_ = 0;
+  uint64_t written_bytes_ = 0;
   bool is_busy_ = false;  // Whether a reply is due or is being written.
   std::vector<char> read_buffer_;
   std::string input_;  // Received and not yet parsed.

@@ -11,6 +11,8 @@ namespace coldpage::rig {
 // The rig's timers use the steady clock.
 inline TimePoint GetSteadyTime() { return std::chrono::steady_clock::now(); }
 
+inline constexpr std::chrono::milliseconds kBlackholePollInterval(50);
+
 // One HTTP/1.1 connection. Used only on the thread of its executor.
 class HttpConnection {
  public:
@@ -22,6 +24,8 @@ class HttpConnection {
   // Calls `on_written` after `bytes` were written, and never if the connection fails. `bytes` must
   // stay valid while `on_written` exists.
   virtual void WriteBytes(std::string_view bytes, Task on_written) = 0;
+  // Returns the number of bytes that WriteBytes has been given.
+  virtual uint64_t GetWrittenBytes() const = 0;
   // Ends the current request, and reads the next.
   virtual void FinishRequest() = 0;
   virtual void Close() = 0;

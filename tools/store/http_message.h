@@ -29,6 +29,7 @@ struct Request {
   // Returns the "BUCKET/KEY" that a copy reads.
   std::string GetCopySource() const;
 
+  std::string local_address;  // The IP address that the client connected to.
   std::string method;
   StringMap headers;  // Names are in lower case.
   std::string body;

@@ -14,13 +14,16 @@ constexpr unsigned kMaxDefaultThreadCount = 16;
 void AddOptions(CLI::App& app, RigOptions& options, nlohmann::json& profile) {
   app.add_option("--listen", options.listen_address, "HOST:PORT; port 0 selects a free port")
       ->capture_default_str();
+  app.add_option("--addresses", options.address_count,
+                 "Listen on this many consecutive IPv4 addresses, from that of --listen")
+      ->check(CLI::Range(1, 64));
   CLI::App& location = *app.add_option_group("Location of the objects")->require_option(1);
   location.add_option("--data", options.data_directory, "Directory of the stored objects");
   location.add_option("--shards", options.shard_urls, "Be a gateway to the rigs at these URLs")
       ->delimiter(',');
   app.add_option_function<std::string>(
       "--profile", [&](const std::string& name) { profile["name"] = name; },
-      "reference (default), correlated, heavy-tail or instant");
+      "reference (default), realistic, correlated, heavy-tail or instant");
   app.add_option_function<double>(
       "--shared-mb-per-s", [&](double rate) { profile["shared_mb_per_s"] = rate; },
       "Bandwidth of the whole store; 0 is unlimited");

@@ -18,6 +18,9 @@ const std::map<std::string, double Profile::*> kNumericFields = {
     {"tail_delay_ms", &Profile::tail_delay_ms},
     {"handshake_ms", &Profile::handshake_ms},
     {"idle_timeout_ms", &Profile::idle_timeout_ms},
+    {"requests_per_connection", &Profile::requests_per_connection},
+    {"initial_window_kb", &Profile::initial_window_kb},
+    {"round_trip_ms", &Profile::round_trip_ms},
     {"connection_mb_per_s", &Profile::connection_mb_per_s},
     {"node_mb_per_s", &Profile::node_mb_per_s},
     {"shared_mb_per_s", &Profile::shared_mb_per_s}};
@@ -28,11 +31,18 @@ Result<Profile> FindProfile(const std::string& name) {
     profile.is_correlated = true;
   } else if (name == "heavy-tail") {
     profile.tail_probability = 0.01;
+  } else if (name == "realistic") {
+    profile.handshake_ms = 30;
+    profile.idle_timeout_ms = 6000;
+    profile.requests_per_connection = 100;
+    profile.initial_window_kb = 14;
+    profile.round_trip_ms = 2;
   } else if (name == "instant") {
     for (const auto& [field_name, field] : kNumericFields) profile.*field = 0;
   } else if (name != "reference") {
     return MakeError(StatusCode::kInvalidArgument,
-                     "profile {:?} is not reference, correlated, heavy-tail or instant", name);
+                     "profile {:?} is not reference, realistic, correlated, heavy-tail or instant",
+                     name);
   }
   return profile;
 }
@@ -78,6 +88,15 @@ Duration SampleDelay(const Profile& profile, std::string_view resource, WallTime
   return FromMilliseconds(SampleUniform() < profile.tail_probability
                               ? std::lerp(profile.max_delay_ms, profile.tail_delay_ms, fraction)
                               : std::lerp(profile.min_delay_ms, profile.max_delay_ms, fraction));
+}
+
+Duration ComputeSlowStartTime(const Profile& profile, uint64_t byte_count) {
+  if (profile.initial_window_kb == 0) return {};
+  // After n round trips, 2^n - 1 initial windows have been sent.
+  const double window_count = 1 + byte_count / (profile.initial_window_kb * 1000);
+  const double round_trip_count = std::floor(std::log2(window_count));
+  return FromMilliseconds(profile.round_trip_ms *
+                          (round_trip_count + window_count / std::exp2(round_trip_count) - 1));
 }
 
 double SampleUniform() {

@@ -20,7 +20,12 @@ struct Profile {
   double tail_probability = 0;  // Of a delay between `max_delay_ms` and `tail_delay_ms`.
   double tail_delay_ms = 1000;
   double handshake_ms = 10;
-  double idle_timeout_ms = 20'000;  // Zero for none.
+  double idle_timeout_ms = 20'000;     // Zero for none.
+  double requests_per_connection = 0;  // Zero for no limit.
+  // Slow start: a connection sends this much in its first round trip, and twice as much in each
+  // further one. Zero for none.
+  double initial_window_kb = 0;
+  double round_trip_ms = 0;
   double connection_mb_per_s = 90;
   double node_mb_per_s = 1250;
   double shared_mb_per_s = 5000;
@@ -32,6 +37,8 @@ nlohmann::json FormatProfile(const Profile& profile);
 
 // Returns the delay before the first byte of a reply to a request for `resource`.
 Duration SampleDelay(const Profile& profile, std::string_view resource, WallTime arrival_time);
+// Returns the least time in which slow start lets a connection send its first `byte_count` bytes.
+Duration ComputeSlowStartTime(const Profile& profile, uint64_t byte_count);
 // Returns a uniform random number in [0, 1).
 double SampleUniform();
 

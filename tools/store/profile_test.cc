@@ -77,5 +77,14 @@ TEST(BandwidthTest, AppliesConnectionNodeAndSharedLimits) {
   EXPECT_NEAR(total_rate, 5000, 0.01);
 }
 
+TEST(ProfileTest, RealisticProfileDoublesWindowEachRoundTrip) {
+  const Profile profile = *ParseProfile({{"name", "realistic"}});
+  for (const auto& [byte_count, expected_ms] :
+       {std::pair(0, 0), {7'000, 1}, {14'000, 2}, {28'000, 3}, {42'000, 4}, {210'000, 8}}) {
+    EXPECT_NEAR(ToMilliseconds(ComputeSlowStartTime(profile, byte_count)), expected_ms, 0.001);
+  }
+  EXPECT_EQ(ComputeSlowStartTime(Profile(), 210'000), Duration::zero());
+}
+
 }  // namespace
 }  // namespace coldpage::rig

@@ -35,7 +35,7 @@ class AsioRigServer final : public RigServer {
     workers_.join();
   }
 
-  // Throws boost::system::system_error.
+  // Throws if an address or a TLS file cannot be used.
   void Listen(const RigOptions& options, const std::string& host, const std::string& port) {
     if (!options.tls_certificate_path.empty()) {
       tls_context_ = std::make_unique<asio::ssl::context>(asio::ssl::context::tls_server);
@@ -43,10 +43,14 @@ class AsioRigServer final : public RigServer {
       tls_context_->use_private_key_file(options.tls_key_path, asio::ssl::context::pem);
     }
     const std::string address = host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
-    acceptor_ = tcp::acceptor(accept_loop_, *tcp::resolver(accept_loop_).resolve(address, port));
-    url_ = fmt::format("{}://{}:{}", tls_context_ ? "https" : "http", host,
-                       acceptor_.local_endpoint().port());
-    AcceptConnection();
+    tcp::endpoint endpoint = *tcp::resolver(accept_loop_).resolve(address, port);
+    for (size_t index = 0; index < options.address_count; ++index) {
+      if (index > 0)
+        endpoint.address(asio::ip::address_v4(endpoint.address().to_v4().to_uint() + 1));
+      endpoint = acceptors_.emplace_back(accept_loop_, endpoint).local_endpoint();
+      AcceptConnection(acceptors_.back());
+    }
+    url_ = fmt::format("{}://{}:{}", tls_context_ ? "https" : "http", host, endpoint.port());
     threads_.emplace_back([this] { accept_loop_.run(); });
     for (asio::io_context& loop : loops_) {
       threads_.emplace_back([&loop] {
@@ -59,17 +63,18 @@ class AsioRigServer final : public RigServer {
   std::string GetUrl() const override { return url_; }
 
  private:
-  void AcceptConnection() {
+  void AcceptConnection(tcp::acceptor& acceptor) {
     asio::io_context& loop = loops_[accepted_count_++ % loops_.size()];
-    acceptor_.async_accept(loop, [this](boost::system::error_code error, tcp::socket socket) {
-      if (!error) {
-        ServeConnection(std::move(socket), tls_context_.get(), state_, handle_request_);
-        return AcceptConnection();
-      }
-      // Without a free descriptor, connections wait in the listen backlog.
-      retry_timer_.expires_after(kAcceptRetryDelay);
-      retry_timer_.async_wait([this](const auto&) { AcceptConnection(); });
-    });
+    acceptor.async_accept(
+        loop, [this, &acceptor](boost::system::error_code error, tcp::socket socket) {
+          if (!error) {
+            ServeConnection(std::move(socket), tls_context_.get(), state_, handle_request_);
+            return AcceptConnection(acceptor);
+          }
+          // Without a free descriptor, connections wait in the listen backlog.
+          const auto timer = std::make_shared<asio::steady_timer>(accept_loop_, kAcceptRetryDelay);
+          timer->async_wait([this, &acceptor, timer](const auto&) { AcceptConnection(acceptor); });
+        });
   }
 
   RigState state_;
@@ -80,8 +85,7 @@ class AsioRigServer final : public RigServer {
   asio::thread_pool workers_;
   std::deque<asio::io_context> loops_;
   asio::io_context accept_loop_{1};
-  tcp::acceptor acceptor_{accept_loop_};
-  asio::steady_timer retry_timer_{accept_loop_};
+  std::deque<tcp::acceptor> acceptors_;
   size_t accepted_count_ = 0;
   std::string url_;
   std::vector<std::jthread> threads_;
@@ -105,7 +109,7 @@ Result<std::unique_ptr<RigServer>> RigServer::Start(const RigOptions& options) {
     auto server = std::make_unique<AsioRigServer>(options, std::move(storage));
     server->Listen(options, address.substr(0, colon_index), port);
     return server;
-  } catch (const boost::system::system_error& error) {
+  } catch (const std::exception& error) {
     return MakeError(StatusCode::kIoError, "cannot listen on {}: {}", address, error.what());
   }
 }

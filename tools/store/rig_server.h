@@ -17,6 +17,7 @@ struct RigOptions {
   std::string tls_certificate_path;  // Empty for plain HTTP.
   std::string tls_key_path;
   size_t thread_count = 2;
+  size_t address_count = 1;  // Consecutive IPv4 addresses from `listen_address`, with one port.
 };
 
 // An S3-compatible service with simulated latency, bandwidth and faults. The destructor stops it.

@@ -65,7 +65,7 @@ class RigServerTest : public testing::TestWithParam<int> {
   }
 
   void SetUp() override {
-    RigOptions options{.data_directory = directory_.GetPath()};
+    RigOptions options{.data_directory = directory_.GetPath(), .address_count = 2};
     for (int index = 0; index < GetParam(); ++index) {
       shards_.push_back(
           StartRig({.data_directory = fmt::format("{}/{}", directory_.GetPath(), index)}));
@@ -80,6 +80,15 @@ class RigServerTest : public testing::TestWithParam<int> {
 };
 
 INSTANTIATE_TEST_SUITE_P(ShardCount, RigServerTest, testing::Values(0, 3));
+
+TEST_P(RigServerTest, SelectsFaultsByAddress) {
+  std::string second_url = server_->GetUrl() + "/b/key";
+  second_url.replace(second_url.find(".1:"), 3, ".2:");
+  AddFault(R"({"action": "error", "address": "127.0.0.2"})");
+  EXPECT_EQ(GetValueOrThrow(SendHttpRequest({"GET", second_url})).status, 503);
+  EXPECT_EQ(Send("GET", "/b/key").status, 404);
+  EXPECT_EQ(Send("POST", "/_rig/faults", R"({"action": "hang"})").status, 400);
+}
 
 TEST_P(RigServerTest, ServesRanges) {
   EXPECT_EQ(Send("PUT", "/b").status, 200);
