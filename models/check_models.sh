@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage: check_models.sh [MODEL...]   (default: commit lease cleanup archive)
-# Verifies each model exhaustively, then each of its MUTATE_* macros.
+# Usage: check_models.sh [MODEL...]   (default: commit request lease cleanup archive)
+# Verifies each model exhaustively, also with each of its VARIANT_* macros, then each MUTATE_* macro.
 # Exits with 1 if a model has an error, a search is incomplete, or a mutation violates no assertion.
 set -euo pipefail
 
@@ -17,19 +17,27 @@ run_verifier() {
   ./pan -E -m1000000 -w26 || true
 }
 
+# Prints the macros of model $1 that have the prefix $2.
+list_macros() {
+  grep -oE "$2_[A-Z0-9_]+" "$model_directory/$1.pml" | sort -u
+}
+
 exit_status=0
 models=("$@")
-[[ $# -gt 0 ]] || models=(commit lease cleanup archive)
+[[ $# -gt 0 ]] || models=(commit request lease cleanup archive)
 for model in "${models[@]}"; do
-  output=$(run_verifier "$model" NO_MUTATION)
-  if grep -q 'errors: 0' <<<"$output" &&
-     ! grep -qE 'not completed|depth too small|MEMLIM bound' <<<"$output"; then
-    echo "$model: verified, $(awk '/states, stored/ {print $1}' <<<"$output") states"
-  else
-    echo "$model: FAILED"$'\n'"$output"
-    exit_status=1
-  fi
-  mapfile -t mutations < <(grep -oE 'MUTATE_[A-Z0-9_]+' "$model_directory/$model.pml" | sort -u)
+  mapfile -t variants < <(list_macros "$model" VARIANT)
+  for variant in DEFAULT "${variants[@]}"; do
+    output=$(run_verifier "$model" "$variant")
+    if grep -q 'errors: 0' <<<"$output" &&
+       ! grep -qE 'not completed|depth too small|MEMLIM bound' <<<"$output"; then
+      echo "$model ($variant): verified, $(awk '/states, stored/ {print $1}' <<<"$output") states"
+    else
+      echo "$model ($variant): FAILED"$'\n'"$output"
+      exit_status=1
+    fi
+  done
+  mapfile -t mutations < <(list_macros "$model" MUTATE)
   for mutation in "${mutations[@]}"; do
     output=$(run_verifier "$model" "$mutation")
     if grep -m1 -oE '^pan:1: assertion violated.*' <<<"$output" >violation.txt; then

@@ -6,7 +6,16 @@
  * Time is discrete, and any process may pause for any duration. The manifest's ETag is its version.
  * The node may release at any moment, which covers requests from peers and through the store.
  * Each MUTATE_* macro removes one rule.
+ *
+ * By default the node polls its lease, and LEASE_TICKS is the revocation delay. With
+ * VARIANT_PREVIOUS_RELEASE it is the lease duration: only renewals bound the node's lease reads,
+ * and the contender can also wait first and then write the lease as ended.
  */
+#if defined(MUTATE_COUNT_FROM_RESEND) || defined(MUTATE_REPEATED_LEASE_ETAG) || \
+    defined(MUTATE_POLL_REPLACES_RENEWAL) || defined(MUTATE_IGNORE_DECLARED_DELAY)
+#define VARIANT_PREVIOUS_RELEASE
+#endif
+
 #define LEASE_TICKS 3
 #define DRIFT_TICKS 1           /* ticks that the node's clock may lose in total */
 #define LEASE_WRITE_COUNT 3     /* run_store has one option for each lease and node write */
@@ -24,7 +33,9 @@
 #define CONTENDER 3
 #define ABSENT_ETAG 0
 #define get_revoked_etag(revoked_incarnation) (10 + (revoked_incarnation))
-#define is_revoked_etag(etag) ((etag) > 10)
+#define get_ended_etag(ended_incarnation) (20 + (ended_incarnation))
+#define is_live_etag(etag) ((etag) < 10)
+#define is_ended_etag(etag) ((etag) >= 20)
 
 #ifdef MUTATE_REPEATED_LEASE_ETAG
 #define get_lease_etag(index) lease_request_incarnation[index]
@@ -46,7 +57,7 @@ byte write_if_match[NODE_WRITE_COUNT + 1], write_owner[NODE_WRITE_COUNT + 1];
 byte incarnation = 1, known_lease_etag;
 bool is_registered;  /* A lease write of this incarnation has succeeded. */
 bool is_stopped;     /* This incarnation is shutting down. */
-bool is_renewal_pending, is_renewal_applied;
+bool is_renewal_pending, is_renewal_applied, is_poll_pending;
 byte lease_ticks_left, renewal_ticks_left, lost_tick_count;
 
 /* Database state of the node. */
@@ -110,7 +121,7 @@ active proctype run_store() {
   :: d_step { matches_manifest(2) -> apply_manifest_write(2) }
   :: d_step { matches_manifest(3) -> apply_manifest_write(3) }
 #ifdef MUTATE_DELETE_REVOKED_LEASE
-  :: d_step { is_revoked_etag(lease_etag) -> lease_etag = ABSENT_ETAG; lease_incarnation = 0 }
+  :: d_step { is_ended_etag(lease_etag) -> lease_etag = ABSENT_ETAG; lease_incarnation = 0 }
 #endif
   od
 }
@@ -126,9 +137,15 @@ active proctype advance_clocks() {
   od
 }
 
-active proctype renew_lease() {
+#ifdef MUTATE_POLL_IGNORES_STATE
+#define confirms_lease (lease_incarnation == incarnation)
+#else
+#define confirms_lease (lease_incarnation == incarnation && is_live_etag(lease_etag))
+#endif
+
+active proctype hold_lease() {
   do
-  :: d_step { !is_renewal_pending && lease_sent_count < LEASE_WRITE_COUNT ->
+  :: d_step { !is_renewal_pending && !is_poll_pending && lease_sent_count < LEASE_WRITE_COUNT ->
        lease_sent_count++;
        lease_if_match[lease_sent_count] = known_lease_etag;
        lease_request_incarnation[lease_sent_count] = incarnation;
@@ -150,8 +167,25 @@ active proctype renew_lease() {
        renewal_ticks_left = 0;
        is_renewal_pending = false;
        is_renewal_applied = false }
-  :: d_step { lease_etag == get_revoked_etag(1) && known_lease_etag != lease_etag &&
-              incarnation == 1 ->
+#if !defined(VARIANT_PREVIOUS_RELEASE) || defined(MUTATE_POLL_REPLACES_RENEWAL)
+  /* The store evaluates the read at its send. A later evaluation only shortens the lease. */
+  :: d_step { is_registered && !is_renewal_pending && !is_poll_pending && confirms_lease ->
+       renewal_ticks_left = VALID_TICKS;
+       is_poll_pending = true }
+  :: d_step { is_poll_pending ->
+#ifdef MUTATE_POLL_FROM_REPLY
+       lease_ticks_left = VALID_TICKS;
+#else
+       lease_ticks_left = renewal_ticks_left;
+#endif
+       renewal_ticks_left = 0;
+       is_poll_pending = false }
+#endif
+#ifdef MUTATE_RENEW_REVOKED_LEASE
+  :: d_step { !is_renewal_pending -> known_lease_etag = lease_etag }
+#endif
+  :: d_step { !is_live_etag(lease_etag) && known_lease_etag != lease_etag && incarnation == 1 ->
+       is_poll_pending = false;
 #ifndef MUTATE_REUSE_INCARNATION
        incarnation = 2;
 #endif
@@ -165,11 +199,10 @@ active proctype renew_lease() {
   od
 }
 
-/* The revocation is conditional on a lease of this incarnation, and may apply at any later time. */
+/* The write is conditional on a lease of this incarnation, and may apply at any later time. */
 active proctype shut_down() {
   d_step { is_registered && incarnation == 1 -> is_stopped = true };
-  d_step { lease_incarnation == 1 && !is_revoked_etag(lease_etag) ->
-           lease_etag = get_revoked_etag(1) }
+  d_step { lease_incarnation == 1 && is_live_etag(lease_etag) -> lease_etag = get_ended_etag(1) }
 }
 
 #ifdef MUTATE_READ_DURING_SHUTDOWN
@@ -281,15 +314,41 @@ restart:
   d_step { observed_etag = lease_etag; observed_incarnation = lease_incarnation };
 #endif
   if
-  :: is_revoked_etag(observed_etag) || observed_incarnation != owner -> goto take_over
+  :: is_ended_etag(observed_etag) ||
+     (is_live_etag(observed_etag) && observed_incarnation != owner) -> goto take_over
+#ifdef MUTATE_REVOKED_IS_ENDED
+  :: !is_live_etag(observed_etag) -> goto take_over
+#endif
   :: else -> skip
   fi;
-#ifndef MUTATE_WAIT_FROM_REQUEST
-  revocation_ticks_left = LEASE_TICKS;
+  atomic {
+    if
+    :: !is_live_etag(observed_etag) -> skip
+#if defined(VARIANT_PREVIOUS_RELEASE) || defined(MUTATE_WAIT_BEFORE_REVOCATION)
+    :: skip
 #endif
+    :: is_live_etag(observed_etag) && lease_etag == observed_etag ->
+#ifdef MUTATE_END_BEFORE_WAIT
+       lease_etag = get_ended_etag(observed_incarnation);
+#else
+       lease_etag = get_revoked_etag(observed_incarnation);
+#endif
+       if
+       :: observed_etag = lease_etag
+       :: goto restart  /* The contender fails, and another one finds its write. */
+       fi
+    :: is_live_etag(observed_etag) && lease_etag != observed_etag -> goto restart
+    fi;
+#if defined(MUTATE_IGNORE_DECLARED_DELAY)
+    revocation_ticks_left = (is_live_etag(observed_etag) -> LEASE_TICKS : 1)
+#elif !defined(MUTATE_WAIT_FROM_REQUEST)
+    revocation_ticks_left = LEASE_TICKS
+#endif
+  };
   atomic { revocation_ticks_left == 0 ->
     if
-    :: lease_etag == observed_etag -> lease_etag = get_revoked_etag(observed_incarnation)
+    :: lease_etag == observed_etag -> lease_etag = get_ended_etag(observed_incarnation)
+    :: !is_live_etag(observed_etag) -> skip  /* The takeover does not wait for that write. */
     :: else -> goto restart
     fi };
 take_over:
