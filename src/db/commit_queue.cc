@@ -45,7 +45,8 @@ CommitQueue::CommitQueue(EngineContext& engine, std::shared_ptr<VersionReader> r
       base_(std::move(base)),
       head_{.version = {.state_id = base_->manifest.state_id(),
                         .lineage_id = base_->manifest.lineage_id(),
-                        .deletion_time = base_->manifest.deletion_time()}} {}
+                        .deletion_time = base_->manifest.deletion_time()}},
+      request_records_(base_->manifest) {}
 
 ManifestPointer CommitQueue::GetBase() const {
   const MutexLock lock(mutex_);
@@ -91,12 +92,44 @@ std::shared_ptr<UploadBatch> CommitQueue::StartUploads(FetchContext context, Tas
                                        std::move(before_upload));
 }
 
+void CommitQueue::AdmitRequest(TrackedRequest& request) {
+  const MutexLock lock(mutex_);
+  AdmitRequestLocked(request);
+}
+
+void CommitQueue::AdmitRequestLocked(TrackedRequest& request) {
+  const bool is_admitted = request.queue.lock().get() == this;
+  request.lookup = request_records_.LookUpRequest(request.identity, is_admitted);
+  if (request.lookup.kind == RequestLookup::Kind::kAbsent) request.queue = weak_from_this();
+}
+
+Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
+  if (!request.may_have_committed) {
+    AdmitRequestLocked(request);
+  } else if (request.queue.lock().get() != this) {
+    return MakeReplacedError(database_name_);
+  }
+  const bool is_absent = request.lookup.kind == RequestLookup::Kind::kAbsent;
+  if (!is_commit) {
+    if (is_absent) request_records_.RecordAbort(request.identity.id);
+    return {};
+  }
+  if (!is_absent) return {StatusCode::kOverloaded, "another copy of the request may have run"};
+  const ClockReadings clocks = ReadClocks(engine_.scheduler);
+  request_records_.RemoveExpiredRecords(clocks.GetEarliest());
+  return request_records_.RecordCommit(request.identity, request.position, clocks.GetLatest());
+}
+
 PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
   if (change.is_final) reader_->StopLeaseReads(epoch_);
   const MutexLock lock(mutex_);
-  if (!close_reason_.ok()) {
+  Status refusal = close_reason_;
+  if (refusal.ok() && change.request != nullptr) {
+    refusal = RecordRequest(*change.request, change.state_id.has_value());
+  }
+  if (!refusal.ok()) {
     PublishOutcome outcome(engine_.runtime);
-    outcome.SetValue(close_reason_);
+    outcome.SetValue(std::move(refusal));
     return outcome;
   }
   if (!next_group_) next_group_ = Group{PublishOutcome(engine_.runtime)};
@@ -173,6 +206,15 @@ void CommitQueue::RunPublisher() {
   MutexLock lock(mutex_);
   if (!probe_status.ok()) CloseLocked(probe_status);
   while (next_group_ && next_group_->is_requested) {
+    const Status status = CatchExceptions([&]() REQUIRES(mutex_) {
+      request_records_.RemoveExpiredRecords(ReadClocks(engine_.scheduler).GetEarliest());
+      next_group_->request_log = request_records_.EncodeLog();
+      return Status();
+    });
+    if (!status.ok()) {
+      CloseLocked(status);
+      break;
+    }
     const Group group = std::move(*next_group_);
     next_group_.reset();
     const uint64_t commit_id = engine_.runtime.GenerateRandom() | 1;
@@ -280,6 +322,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   next.set_state_id(group.state_id);
   const uint64_t now = next.write_time();
   next.set_commit_id(commit_id);
+  if (group.request_log.ByteSizeLong() != 0) *next.mutable_request_log() = group.request_log;
   next.set_epoch(epoch_);
   if (base.epoch() != epoch_) StartEpoch(base, engine_.options.limits.history_epoch_count, next);
   next.set_sealed_sequence(sequencer_->GetSealedSequence());

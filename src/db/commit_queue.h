@@ -13,6 +13,7 @@
 //  6. Each commit has its own version, and a time between its Enqueue and the start of its write.
 //     Only commits of one write can have the same time.
 
+#include "db/request_records.h"
 #include "db/upload_batch.h"
 #include "db/version_reader.h"
 
@@ -29,6 +30,9 @@ struct ManifestChange {
   std::shared_ptr<QueryTrace> trace;     // Optional.
   bool is_deferred = false;              // Waits for another change or for RequestPublish.
   bool is_final = false;                 // Writes `owner = none` and closes the queue.
+  // Optional. A commit carries its record, or is refused because of another one. Any other change
+  // carries an empty record, unless one exists.
+  TrackedRequest* request = nullptr;
 };
 
 // The newest state, published or not.
@@ -61,6 +65,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   Result<QueueHead> LoadHead(const FetchContext& context);
   std::shared_ptr<UploadBatch> StartUploads(FetchContext context, Task before_upload = nullptr);
 
+  // See db/request_tracking.h.
+  void AdmitRequest(TrackedRequest& request);
   // Does not block.
   PublishOutcome Enqueue(ManifestChange change);
   void RequestPublish();
@@ -89,8 +95,11 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     uint64_t state_id = 0;
     bool is_requested = false;
     bool is_final = false;
+    RequestLog request_log;  // Set when the write starts.
   };
 
+  void AdmitRequestLocked(TrackedRequest& request) REQUIRES(mutex_);
+  Status RecordRequest(TrackedRequest& request, bool is_commit) REQUIRES(mutex_);
   void StartPublisherLocked() REQUIRES(mutex_);
   void RunPublisher();
   // Returns an exception as kInternal before the write starts, and as kCommitUnknown afterwards.
@@ -118,6 +127,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   const std::unique_ptr<Condition> publisher_finished_;
   ManifestPointer base_ GUARDED_BY(mutex_);
   QueueHead head_ GUARDED_BY(mutex_);
+  RequestRecords request_records_ GUARDED_BY(mutex_);  // Of the head.
   std::optional<Group> next_group_ GUARDED_BY(mutex_);
   bool is_publishing_ GUARDED_BY(mutex_) = false;
   uint64_t in_flight_commit_id_ GUARDED_BY(mutex_) = 0;

@@ -9,6 +9,8 @@
 
 namespace coldpage {
 
+struct TrackedRequest;
+
 // The state that a transaction reads.
 struct DatabaseVersion {
   std::shared_ptr<Snapshot> snapshot;
@@ -51,6 +53,7 @@ struct ReadOptions {
 struct WriterSession {
   uint64_t owned_epoch = 0;  // The epoch of this connection's last write, or zero.
   bool is_fenced = false;
+  TrackedRequest* request = nullptr;  // Optional. The request whose record its commits carry.
 };
 
 // Holds the writer lock of a database until Commit or destruction. Not thread-safe.

@@ -95,6 +95,7 @@ Status CheckIsLive(const Manifest& manifest) {
 
 Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name) {
   manifest.clear_history();
+  manifest.clear_request_log();
   EraseIf(*manifest.mutable_retained(), std::not_fn(IsLoggedVersion));
   manifest.clear_grace_periods();
   manifest.set_commit_id(name.nonce());

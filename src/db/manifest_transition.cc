@@ -53,6 +53,7 @@ bool AreWatermarksValid(const Manifest& previous, const Manifest& next) {
   return (next.epoch() != previous.epoch() ||
           next.sealed_sequence() >= previous.sealed_sequence()) &&
          next.archive_start_version() >= previous.archive_start_version() &&
+         next.request_log().min_request_time() >= previous.request_log().min_request_time() &&
          (next.deletion_time() >= previous.deletion_time() ||
           previous.deletion_time() > next.write_time());
 }
@@ -124,7 +125,8 @@ constexpr TransitionRule kRules[] = {
     {IsWriterValid, "an epoch has one writer, and a takeover records the last commit_id"},
     {IsVersionValid, "each commit, and each write without one, takes one version"},
     {AreWatermarksValid,
-     "sealed_sequence, archive_start_version and a past deletion_time never decrease"},
+     "sealed_sequence, archive_start_version, min_request_time and a past deletion_time never "
+     "decrease"},
     {IsContentComplete, "the log has consecutive commits, and every segment has its object"},
     {IsHistoryValid, "retained versions are ordered, and each has its log or its copy"},
     {AreReferencesValid, "a new reference is to an unsealed upload of the writer's epoch"},

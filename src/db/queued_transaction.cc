@@ -84,13 +84,22 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
   ASSIGN_OR_RETURN(version.snapshot, loader.ExtendSnapshot(*base_.version.snapshot,
                                                            std::move(commit), changes, context_));
   memory.reservation.reset();
+  TrackedRequest* request = session_.request;
+  if (request != nullptr && request->position.statement_count == 0) request = nullptr;
   const PublishOutcome outcome =
       access_.queue->Enqueue({.snapshot = version.snapshot,
                               .state_id = version.state_id,
                               .uploads = uploads->HasUploads() ? uploads : nullptr,
-                              .trace = context_.trace});
+                              .trace = context_.trace,
+                              .request = request});
   ReleaseLock();
-  ASSIGN_OR_RETURN(const ManifestPointer saved, access_.queue->WaitForOutcome(outcome));
+  Result<ManifestPointer> result = access_.queue->WaitForOutcome(outcome);
+  if (request != nullptr) {
+    request->is_last_commit_saved = result.ok();
+    request->may_have_committed |=
+        result.ok() || result.status().code() == StatusCode::kCommitUnknown;
+  }
+  ASSIGN_OR_RETURN(const ManifestPointer saved, std::move(result));
   const RetainedVersion published =
       FindCommit(saved->manifest, version.snapshot->GetContent().commit_number());
   version.version = published.version();

@@ -1,14 +1,9 @@
 #pragma once
 
+#include "db/request_records.h"
 #include "net/http_connection.h"
 
 namespace coldpage {
-
-// The position of the last saved commit in a pipeline.
-struct SavedPosition {
-  size_t request_index = 0;
-  size_t statement_count = 0;  // Of that batch or sequence, through the one that committed.
-};
 
 // Hrana's Error structure, which every endpoint uses. docs/http-api.md lists the codes.
 struct ApiError {

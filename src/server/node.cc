@@ -225,6 +225,7 @@ void Node::RunMaintenance() {
   UpdateTemporaryLimit();
   runner_.GetStreams().CloseExpiredStreams();
   runner_.GetSessions().CloseExpiredSessions();
+  runner_.GetReplies().RemoveExpiredReplies();
 }
 
 void Node::ReclaimMemory() {

@@ -58,7 +58,8 @@ class PipelineRun {
                                  .allows_commit = options_.allows_commit,
                                  .token_issue_time = options_.token_issue_time,
                                  .is_restartable = !pipeline_.baton,
-                                 .check_index_progress = options_.check_index_progress};
+                                 .check_index_progress = options_.check_index_progress,
+                                 .tracked_request = options_.tracked_request};
     const Status begun = session_.BeginRequest(request, options_.check_progress);
     if (begun.ok()) RunRequests();
     const Status ended = session_.EndRequest();
@@ -117,6 +118,7 @@ class PipelineRun {
       RecordResult(std::move(result), index, index - request.first_statement_index + 1,
                    outcome.was_autocommit);
     };
+    SetCommitPosition(index - request.first_statement_index + 1);
     if (!settings.is_resolved) {
       record_result({ToApiError(MakeError(StatusCode::kInvalidArgument, "sql_id {} is not stored",
                                           settings.sql_id.value_or(0)))});
@@ -147,6 +149,7 @@ class PipelineRun {
     StatementOutcome& outcome = outcome_.statements[call.index];
     for (size_t number = 1; !outcome.error; ++number) {
       const bool was_autocommit = session_.IsAutocommit();
+      SetCommitPosition(number);
       std::optional<StatementResult> result = session_.ExecuteNext(call, sql);
       if (!result) return;
       if (result->includes_next_statement) ++number;
@@ -159,6 +162,11 @@ class PipelineRun {
       }
     }
     if (outcome.commit == CommitOutcome::kSaved) AddSavedPosition(*outcome.error);
+  }
+
+  void SetCommitPosition(size_t number) const {
+    if (options_.tracked_request == nullptr) return;
+    options_.tracked_request->position = {outcome_.executed_request_count, number};
   }
 
   // Records one SQL statement of `pipeline_.statements[index]`. `number` counts from 1 within its

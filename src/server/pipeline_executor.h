@@ -34,6 +34,7 @@ struct ExecutionOptions {
   ProgressCheck check_progress;                  // See SqlSession::BeginRequest.
   std::function<Status()> check_index_progress;  // See RequestOptions.
   MemoryAccount* result_account = nullptr;
+  TrackedRequest* tracked_request = nullptr;  // Optional.
 };
 
 // Runs the requests of a resolved pipeline. See journal/statement-outcomes.md.

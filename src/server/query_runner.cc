@@ -59,6 +59,12 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       streams_(node_id, options.transaction_idle_timeout, budget.GetLimit() / 4 * 3) {}
 
 Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
+  if (!query.identity) return RunPipeline(query, nullptr);
+  RequestCopy copy(engine_, query, options_.session.connection.writer_lock_timeout);
+  return copy.RunOnce(replies_, [&] { return RunPipeline(query, &copy); });
+}
+
+Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   const bool is_new_stream = !query.pipeline.baton && !query.is_detached_stream;
   FifoSemaphore::Permit wake_permit;
   if (is_new_stream) {
@@ -76,7 +82,9 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
   const auto trace = std::make_shared<QueryTrace>(query.start_time);
-  ASSIGN_OR_RETURN(const PipelineOutcome outcome, Execute(query, *stream.session, ticket, trace));
+  ASSIGN_OR_RETURN(const PipelineOutcome outcome,
+                   Execute(query, *stream.session, ticket, trace, copy));
+  if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(stream.session->HoldsWriterLock()));
   for (const StatementOutcome& statement : outcome.statements) {
     if (statement.error) metrics_.RecordStatementError(statement.error->code);
   }
@@ -189,7 +197,8 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
 
 Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& session,
                                              CpuScheduler::Ticket& ticket,
-                                             const std::shared_ptr<QueryTrace>& trace) {
+                                             const std::shared_ptr<QueryTrace>& trace,
+                                             RequestCopy* copy) {
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = query.start_time + options_.query_timeout;
   TimePoint next_check_time = query.start_time + kYieldInterval;
@@ -230,7 +239,8 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                           .trace = trace,
                           .check_progress = std::cref(check_statement_progress),
                           .check_index_progress = std::cref(check_index_progress),
-                          .result_account = query.account});
+                          .result_account = query.account,
+                          .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr});
 }
 
 void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,

@@ -6,6 +6,7 @@
 #include "server/cpu_scheduler.h"
 #include "server/metrics.h"
 #include "server/pipeline_executor.h"
+#include "server/request_copy.h"
 #include "server/session_pool.h"
 #include "server/stream_registry.h"
 #include "server/wake_limiter.h"
@@ -45,6 +46,8 @@ struct Query {
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
   std::function<bool()> is_client_disconnected;
+  // If set, at most one copy of the query commits. See server/request_copy.h.
+  std::optional<RequestIdentity> identity;
 };
 
 // Returns the CPU time that the calling thread has used.
@@ -69,9 +72,12 @@ class QueryRunner {
   void SetMemoryPressure(bool has_pressure) { has_memory_pressure_ = has_pressure; }
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
+  ReplyCache& GetReplies() { return replies_; }
   CpuSchedulerStats GetCpuStats() const { return cpu_scheduler_.GetStats(); }
 
  private:
+  // `copy` is null for a query without an identity.
+  Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
   // Returns an empty permit for a database that is in use. May block.
   Result<FifoSemaphore::Permit> AdmitNewStream(const Query& query);
   void PaceWake(const Query& query);
@@ -80,7 +86,7 @@ class QueryRunner {
   Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome);
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
                                   CpuScheduler::Ticket& ticket,
-                                  const std::shared_ptr<QueryTrace>& trace);
+                                  const std::shared_ptr<QueryTrace>& trace, RequestCopy* copy);
   // Adds the Server-Timing field, and updates the metrics and the slow-query log.
   void RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
                     HttpResponse& response);
@@ -96,6 +102,7 @@ class QueryRunner {
   WakePacer wake_pacer_;
   SessionPool sessions_;
   StreamRegistry streams_;
+  ReplyCache replies_{GetSystemRuntime()};
   std::atomic<bool> has_memory_pressure_ = false;
 };
 

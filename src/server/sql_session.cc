@@ -254,7 +254,10 @@ std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
 
 StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
   const ChangeCounts counts = GetChangeCounts(handle_);
+  TrackedRequest* const tracked = request_->tracked_request;
+  const SavedPosition position = tracked ? std::exchange(tracked->position, {}) : SavedPosition();
   const int result_code = ProtectMigrationIds(statement);
+  if (tracked) tracked->position = position;
   SetChangeCounts(handle_, counts);
   // That commit is harmless to repeat, so it does not count as one of the request.
   const bool is_unknown = connection_->TakeCommitOutcome() == CommitOutcome::kUnknown;
@@ -320,8 +323,14 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
                                                      const PreparedStatement& prepared,
                                                      std::string_view& remaining_sql) {
   StatementResult result;
+  const size_t remaining_size = remaining_sql.size();
+  TrackedRequest* const tracked = request_->tracked_request;
+  const size_t next_number = tracked ? tracked->position.statement_count + 1 : 0;
   const StatementCallbacks callbacks{
       [&](sqlite3_stmt* statement) {
+        if (tracked && remaining_sql.size() != remaining_size) {
+          tracked->position.statement_count = next_number;
+        }
         result = StepToEnd(statement, call.consume_row);
         return !result.error;
       },
@@ -329,7 +338,6 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
       [&](std::string message) {
         result.error = ApiError{"SQLITE_CONSTRAINT", std::move(message)};
       }};
-  const size_t remaining_size = remaining_sql.size();
   foreign_keys_.RunStatement(prepared.handle.get(), prepared.actions, remaining_sql, callbacks);
   result.includes_next_statement = remaining_sql.size() != remaining_size;
   return result;
@@ -384,6 +392,8 @@ void SqlSession::CompleteRollback(bool was_in_write_transaction) {
   if (!is_incomplete || IsInterrupted()) return;
   interruption_ = RunInternalSql(IsAutocommit() ? "BEGIN; ROLLBACK" : "ROLLBACK");
 }
+
+bool SqlSession::HoldsWriterLock() const { return vfs_session_->HoldsWriterLock(); }
 
 bool SqlSession::HasEmptyTransaction() const {
   return was_last_statement_begin_ && !IsAutocommit() && !is_read_only_transaction_ &&

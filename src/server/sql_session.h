@@ -78,6 +78,7 @@ class SqlSession {
   bool IsInWriteTransaction() const {
     return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
   }
+  bool HoldsWriterLock() const;
   bool IsInterrupted() const { return !interruption_.ok(); }
   const std::string& GetDatabaseName() const { return database_name_; }
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }

@@ -10,6 +10,8 @@
 
 namespace coldpage {
 
+struct TrackedRequest;
+
 struct ConnectionOptions {
   PrefetchOptions prefetch;
   std::string version_selector;     // If set, the connection is read-only, on that past version.
@@ -46,6 +48,7 @@ struct RequestOptions {
   bool is_restartable = false;
   // Optional. Called often while BeginRequest checks or rebuilds indexes. An error stops that work.
   std::function<Status()> check_index_progress;
+  TrackedRequest* tracked_request = nullptr;  // See WriterSession.
 };
 
 }  // namespace coldpage

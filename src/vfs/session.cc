@@ -40,6 +40,7 @@ Session::Session(Engine& engine, std::shared_ptr<Database> database, ConnectionO
 
 Status Session::BeginRequest(const RequestOptions& options) {
   request_ = options;
+  writer_session_.request = options.tracked_request;
   restartable_start_time_.reset();
   if (options.is_restartable) restartable_start_time_ = engine_.GetRuntime().GetTime();
   context_.trace = options.trace;
@@ -65,6 +66,7 @@ Status Session::EndRequest() {
     is_base_confirmed_ = confirmation_status_.ok();
   }
   request_.reset();
+  writer_session_.request = nullptr;
   commit_refusal_ = {};
   request_version_.reset();
   context_.trace.reset();

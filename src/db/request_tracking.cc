@@ -1,0 +1,33 @@
+#include "db/request_tracking.h"
+
+#include "db/exclusive_write.h"
+
+namespace coldpage {
+
+Status AdmitRequest(Engine& engine, const std::string& database_name, TrackedRequest& request) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
+  if (queue && queue->IsOpen()) {
+    queue->AdmitRequest(request);
+  } else if (const ManifestPointer latest = database->GetReader().GetTracker().GetLatest()) {
+    request.lookup =
+        RequestRecords(latest->manifest).LookUpRequest(request.identity, /*is_admitted=*/false);
+  }
+  return {};
+}
+
+Status FenceRequest(Engine& engine, const std::string& database_name, TrackedRequest& request,
+                    bool holds_writer_lock, Duration lock_timeout) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  WriterSession session;
+  std::unique_ptr<WriteTransaction> transaction;
+  if (!holds_writer_lock) {
+    ASSIGN_OR_RETURN(transaction, database->BeginWrite({}, session, lock_timeout));
+  }
+  const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
+  const PublishOutcome outcome = queue->Enqueue({.request = &request});
+  transaction.reset();
+  return queue->WaitForOutcome(outcome).status();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,110 @@
+#include "server/request_copy.h"
+
+#include "db/request_tracking.h"
+#include "server/query_runner.h"
+#include "server/request_identity.h"
+
+namespace coldpage {
+
+RequestCopy::RequestCopy(Engine& engine, const Query& query, Duration lock_timeout)
+    : engine_(engine), query_(query), lock_timeout_(lock_timeout), request_{*query.identity} {}
+
+Result<HttpResponse> RequestCopy::RunOnce(ReplyCache& replies,
+                                          const std::function<Result<HttpResponse>()>& run_query) {
+  const std::optional<IdempotencyKey>& key = request_.identity.key;
+  const ReplyCache::Key id_key{request_.identity.id.nonce, query_.database_name};
+  const ReplyCache::Key shared_key{key ? key->key_hash : id_key.first, query_.database_name};
+  const uint32_t body_hash = key ? key->body_hash : 0;
+  const uint64_t issue_time = query_.token_issue_time.value_or(UINT64_MAX);
+  const Result<ReplyCache::KeyLock> lock =
+      replies.LockKey(shared_key, query_.is_client_disconnected);
+  if (!lock.ok()) return Status(StatusCode::kCommitUnknown, lock.status().message());
+
+  std::optional<ReplyCache::Reply> reply = replies.FindReply(id_key);
+  if (!reply && key) reply = replies.FindReply(shared_key);
+  // An older token can be for a deleted database of the same name.
+  if (reply && reply->body_hash == body_hash && reply->token_issue_time <= issue_time) {
+    return std::move(reply->response);
+  }
+  Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();
+  if (response.ok() && response->status_code == 200 &&
+      response->body.size() <= ReplyCache::kMaxReplyBytes) {
+    // A key that has saved nothing can run again.
+    replies.AddReply(request_.is_last_commit_saved ? shared_key : id_key,
+                     {*response, body_hash, issue_time});
+  }
+  return response;
+}
+
+Result<HttpResponse> RequestCopy::RunUnlessRecorded(
+    const std::function<Result<HttpResponse>()>& run_query) {
+  const Status admission = AdmitRequest(engine_, query_.database_name, request_);
+  Result<HttpResponse> response =
+      Status(StatusCode::kUnavailable, "an earlier copy of the request saved nothing");
+  if (!admission.ok()) {
+    settlement_ = admission;
+  } else if (IsAbsent()) {
+    response = run_query();
+  }
+  const StatusCode code = response.status().code();
+  const bool is_routed_again = code == StatusCode::kFenced && !query_.pipeline.baton;
+  if (request_.may_have_committed || is_routed_again) return response;
+
+  if (!settlement_) settlement_ = SettleRecord(false, code == StatusCode::kNotFound);
+  if (settlement_->ok()) return IsAbsent() ? std::move(response) : MakeLookupResponse();
+  if (!request_.identity.is_resent || settlement_->code() == StatusCode::kFenced) {
+    return *settlement_;
+  }
+  return MakeError(StatusCode::kCommitUnknown,
+                   "an earlier copy of the request may or may not be saved: {}",
+                   settlement_->ToString());
+}
+
+Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
+  if (request_.may_have_committed || !query_.allows_writes) return {};
+  settlement_ = SettleRecord(holds_writer_lock, /*is_stream_lost=*/false);
+  RETURN_IF_ERROR(*settlement_);
+  return IsAbsent() ? Status() : Status(StatusCode::kAlreadyExists, "the request has a record");
+}
+
+Status RequestCopy::SettleRecord(bool holds_writer_lock, bool is_stream_lost) {
+  using Kind = RequestLookup::Kind;
+  if (!request_.identity.is_resent) {
+    if (!request_.identity.key) return {};
+    if (IsAbsent()) {
+      // The statements can have failed because they read the commit of the same key.
+      RETURN_IF_ERROR(AdmitRequest(engine_, query_.database_name, request_));
+    }
+    if (request_.lookup.kind != Kind::kCommitted && !is_stream_lost) return {};
+  }
+  return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
+}
+
+Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
+  using Kind = RequestLookup::Kind;
+  const RequestLookup& lookup = request_.lookup;
+  if (lookup.kind == Kind::kAborted) {
+    return Status(StatusCode::kUnavailable, "the request saved nothing, and its reply was lost");
+  }
+  if (lookup.kind == Kind::kKeyReused) {
+    return MakeErrorResponse(422,
+                             {"IDEMPOTENCY_KEY_REUSED",
+                              "a request with this Idempotency-Key and another body was saved"});
+  }
+  if (lookup.kind == Kind::kExpired) {
+    if (!request_.identity.is_resent) return MakeExpiredIdResponse(lookup.retry_time);
+    return Status(StatusCode::kCommitUnknown,
+                  "an earlier copy of the request may or may not be saved: its id has expired");
+  }
+  // A client without a key relies on every other HTTP error having saved nothing.
+  const bool has_key = request_.identity.key.has_value();
+  ApiError error = ToApiError(MakeError(
+      has_key ? StatusCode::kPartiallySaved : StatusCode::kCommitUnknown,
+      "the request has run, and its reply was lost; its last saved commit is statement {} of "
+      "requests[{}]",
+      lookup.position.statement_count, lookup.position.request_index));
+  error.saved_position = lookup.position;
+  return MakeErrorResponse(has_key ? 409 : 500, error);
+}
+
+}  // namespace coldpage
