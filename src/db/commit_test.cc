@@ -212,7 +212,7 @@ TEST_F(CommitTest, QueuedWritersOfAColdDatabaseDoNotFetchOneByOne) {
 
 TEST_F(CommitTest, RefusedManifestFailsEverythingBuiltOnIt) {
   TestProcess& node = StartNode("a");
-  ASSERT_OK(node.Read());
+  ASSERT_OK(node.Open()->BeginRead({.expects_commit = true}));
   ASSERT_OK(tool_->Increment());
   node.FailManifestWrites({.apply_delay = 1s});
   const auto first = StartTask([&] { return node.Increment(); });

@@ -35,6 +35,8 @@ struct ReadOptions {
   // Whether the caller's first statements each wait for a manifest read of their own. In the first
   // second of a wake, those reads are then hedged like any other round.
   bool hedges_manifest_reads = false;
+  // Whether the caller is about to commit. That commit then carries the takeover.
+  bool expects_commit = false;
   // BeginWrite only: called like `prefetch` before the writer lock is taken, if other writers are
   // active and the pages may not be resident. It should return once the pages of the transaction
   // are resident.

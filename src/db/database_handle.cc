@@ -57,19 +57,24 @@ DatabaseHandle::DatabaseHandle(EngineContext& engine, std::string database_name)
       last_use_time_(engine.runtime.GetTime()) {}
 
 Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
-  const bool is_repeated_read = has_been_read_;
-  Result<DatabaseVersion> version = ReadCurrentVersion(options);
-  if (is_repeated_read && version.ok()) StartTakeoverIfDue();
-  return version;
+  return ReadCurrentVersion(options, engine_.lease && !options.expects_commit);
 }
 
-Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options) {
+Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options,
+                                                           bool starts_takeover) {
   RecordUse();
   if (std::optional<DatabaseVersion> version = reader_->ReadUnderLease()) {
     ++engine_.counters.lease_read_count;
     return *std::move(version);
   }
-  Result<DatabaseVersion> version = reader_->ReadValidated(options);
+  Task on_manifest;
+  // A single read gains nothing from a takeover, so under load only a second one starts it.
+  if (starts_takeover && (has_been_read_ || engine_.scheduler.AllowsOptionalWork())) {
+    on_manifest = [database = weak_from_this()] {
+      if (const auto self = database.lock()) self->StartTakeoverIfDue();
+    };
+  }
+  Result<DatabaseVersion> version = reader_->ReadValidated(options, std::move(on_manifest));
   if (version.ok() && !has_been_read_.exchange(true) && engine_.IsPlacementNode(name_)) {
     has_idle_work_ = true;
   }
@@ -108,7 +113,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
       !engine_.lease && queue && queue->GetEpoch() == session.owned_epoch && queue->IsOpen();
   bool is_validated = options.is_already_validated && reader_->GetTracker().GetLatest();
   if (!is_validated && !is_unleased_owner) {
-    RETURN_IF_ERROR(ReadCurrentVersion(options));
+    RETURN_IF_ERROR(ReadCurrentVersion(options, /*starts_takeover=*/false));
     is_validated = true;
   }
   // A miss under the writer lock delays every queued writer by one round trip. Planning
@@ -276,7 +281,7 @@ void DatabaseHandle::StartTakeoverIfDue() {
   if (!engine_.lease) return;
   const ManifestPointer latest = reader_->GetTracker().GetLatest();
   const Manifest& manifest = latest->manifest;
-  if (ownership_.IsOwner(manifest)) return;
+  if (ownership_.IsOwner(manifest) || manifest.state() != Manifest::LIVE) return;
   TimePoint due_time = next_takeover_time_;
   if (engine_.runtime.GetTime() < due_time ||
       engine_.GetUnixMilliseconds() < manifest.read_takeover_time() ||
@@ -286,7 +291,7 @@ void DatabaseHandle::StartTakeoverIfDue() {
     return;
   }
   SpawnTask([this] {
-    const Status status = TakeOver();
+    const Status status = CatchExceptions([this] { return TakeOver(); });
     if (!status.ok()) GetLogger().debug("no takeover of {}: {}", name_, status.ToString());
     next_takeover_time_ =
         engine_.runtime.GetTime() + (status.ok() ? Duration::zero() : kTakeoverRetryDelay);
@@ -302,11 +307,11 @@ Status DatabaseHandle::TakeOver() {
   ASSIGN_OR_RETURN(WriteAccess access,
                    ownership_.Acquire({.is_background = true, .check_manifest = check_manifest}));
   if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
-  // With a loaded head, the saved manifest is installed together with its snapshot.
-  RETURN_IF_ERROR(access.queue->LoadHead({.priority = Priority::kBackground}));
   const PublishOutcome outcome = access.queue->Enqueue({});
   access.writer_lock.Release();
-  RETURN_IF_ERROR(access.queue->WaitForOutcome(outcome));
+  ASSIGN_OR_RETURN(const ManifestPointer saved, access.queue->WaitForOutcome(outcome));
+  RETURN_IF_ERROR(reader_->LoadSnapshot(saved, {.priority = Priority::kBackground}));
+  reader_->CompleteReadsUnderLease();
   StartRewriteIfDue(true);
   return {};
 }

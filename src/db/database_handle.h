@@ -51,7 +51,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   uint64_t GetMemoryBytes() const;
 
  private:
-  Result<DatabaseVersion> ReadCurrentVersion(const ReadOptions& options);
+  Result<DatabaseVersion> ReadCurrentVersion(const ReadOptions& options, bool starts_takeover);
   // `expected_state_id` is that of a transaction that already reads.
   Result<std::unique_ptr<WriteTransaction>> StartTransaction(
       std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,

@@ -203,26 +203,6 @@ TEST_F(LeaseTest, RestartableWriterDoesNotTakeAMovedDatabaseBack) {
   EXPECT_EQ(ReadCold(), 4);
 }
 
-TEST_F(LeaseTest, SecondReadTakesOverOnThePlacementNodeOnly) {
-  TestProcess& other = StartProcess(LeaseOptions{
-      .node_id = "other", .is_placement_node = [](const std::string&) { return false; }});
-  for (TestProcess* reader : {&other, &other, &other, &contender_}) ASSERT_OK(reader->Read());
-  runtime_.SleepFor(2s);
-  EXPECT_EQ(GetManifest().owner().node_id(), "owner");
-  ASSERT_OK(contender_.Read());
-  runtime_.SleepFor(2s);
-  EXPECT_TRUE(contender_.Open()->CanReadUnderLease());
-}
-
-TEST_F(LeaseTest, TwoReadingLeaseHoldersDoNotAlternate) {
-  const uint64_t epoch = GetManifest().epoch();
-  for (int index = 0; index < 20; ++index) {
-    for (TestProcess* reader : {&contender_, &owner_}) ASSERT_OK(reader->Read());
-    runtime_.SleepFor(1s);
-  }
-  EXPECT_EQ(GetManifest().epoch(), epoch + 1);
-}
-
 TEST_F(LeaseTest, ReadsDoNotFenceAnActiveUnleasedWriter) {
   is_short_lived_ = false;
   TestProcess& extension = StartProcess();

@@ -124,6 +124,11 @@ Result<WriteAccess> Ownership::AcquireUnlessStopped(const AccessRequest& request
       if (finished_contention_count_ != contention_count) contender_permit.reset();
       continue;
     }
+    if (const Owner& owner = latest->manifest.owner();
+        request.is_background && !request.is_exclusive && !owner.node_id().empty()) {
+      ASSIGN_OR_RETURN(const auto watch, engine_.revoker.WatchOwner(owner));
+      if (watch) return MakeError(StatusCode::kBusy, "node {:?} is the owner", owner.node_id());
+    }
     RETURN_IF_ERROR(WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(),
                                  deadline, should_stop));
     awaited_epoch = latest->manifest.epoch();

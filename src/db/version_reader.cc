@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "db/references.h"
+#include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
@@ -58,37 +59,73 @@ int VersionReader::ChooseManifestCopyCount(const ReadOptions& options, bool is_c
   return is_critical ? copy_count : std::min(kMaxColdManifestCopyCount, copy_count);
 }
 
-Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options) {
+void VersionReader::PendingRead::SetManifest(Result<ManifestPointer> stored) const {
+  manifest.SetValue(std::move(stored));
+  hint.SetValue(std::nullopt);
+}
+
+Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options, Task on_manifest) {
   ++engine_.counters.validated_read_count;
-  std::shared_ptr<Snapshot> candidate = GetLoadedSnapshot();
+  const PendingRead read{Future<Result<ManifestPointer>>(engine_.runtime),
+                         Future<std::optional<Content>>(engine_.runtime)};
+  MutexLock lock(mutex_);
+  std::shared_ptr<Snapshot> candidate = loaded_.snapshot;
+  if (hint_content_) read.hint.SetValue(hint_content_);
+  const auto position = pending_reads_.insert(pending_reads_.end(), read);
+  lock.unlock();
   const bool is_cold_load = !candidate && !is_cold_load_running_.exchange(true);
-  const Future<Result<ManifestPointer>> reply(engine_.runtime);
-  // Receives the hint's Content, or nullopt if the manifest arrives first.
-  const Future<std::optional<Content>> first_reply(engine_.runtime);
+  const auto end_read = [&](VersionReader* self) {
+    const MutexLock end_lock(self->mutex_);
+    self->pending_reads_.erase(position);
+    if (self->pending_reads_.empty()) self->hint_content_.reset();
+    if (is_cold_load) self->is_cold_load_running_ = false;
+  };
+  const std::unique_ptr<VersionReader, decltype(end_read)> read_scope(this, end_read);
+
   if (is_cold_load) wake_end_time_ = engine_.runtime.GetTime() + kHedgedWakeDuration;
   const int copy_count = ChooseManifestCopyCount(options, is_cold_load);
   tracker_->StartRead({.context = options.context, .copy_count = copy_count},
-                      [reply, first_reply](Result<ManifestPointer> stored) {
-                        reply.SetValue(std::move(stored));
-                        first_reply.SetValue(std::nullopt);
+                      [read, on_manifest = std::move(on_manifest)](Result<ManifestPointer> stored) {
+                        if (stored.ok() && on_manifest) LogExceptions(on_manifest);
+                        read.SetManifest(std::move(stored));
                       });
-  if (is_cold_load) candidate = LoadHintSnapshot(options, first_reply);
-  if (candidate && options.prefetch && !reply.IsReady()) options.prefetch(candidate);
-  Result<DatabaseVersion> version =
-      LoadVersion(reply.WaitForValue(), std::move(candidate), options.context);
-  if (is_cold_load) is_cold_load_running_ = false;
-  return version;
+  if (!candidate) candidate = LoadHintSnapshot(options, read, is_cold_load);
+  if (candidate && options.prefetch && !read.manifest.IsReady()) options.prefetch(candidate);
+  return LoadVersion(read.manifest.WaitForValue(), std::move(candidate), options.context);
 }
 
-std::shared_ptr<Snapshot> VersionReader::LoadHintSnapshot(
-    const ReadOptions& options, const Future<std::optional<Content>>& first_reply) {
-  ++engine_.counters.cold_load_count;
-  loader_->StartColdLoad(
-      options.get_cold_start_hint ? options.get_cold_start_hint() : ColdStartHint(),
-      options.context,
-      [first_reply](std::optional<Content> content) { first_reply.SetValue(std::move(content)); });
+void VersionReader::CompleteReadsUnderLease() {
+  MutexLock lock(mutex_);
+  // The lease must be valid after these reads began.
+  const std::list<PendingRead> reads = pending_reads_;
+  lock.unlock();
+  if (!ReadUnderLease()) return;
+  for (const PendingRead& read : reads) read.SetManifest(tracker_->GetLatest());
+}
+
+void VersionReader::SetHintContent(std::optional<Content> content) {
+  const MutexLock lock(mutex_);
+  for (const PendingRead& read : pending_reads_) read.hint.SetValue(content);
+  if (!pending_reads_.empty()) hint_content_ = std::move(content);
+}
+
+std::shared_ptr<Snapshot> VersionReader::LoadHintSnapshot(const ReadOptions& options,
+                                                          const PendingRead& read,
+                                                          bool starts_cold_load) {
+  const ColdStartHint hint =
+      options.get_cold_start_hint ? options.get_cold_start_hint() : ColdStartHint();
+  if (starts_cold_load) {
+    ++engine_.counters.cold_load_count;
+    loader_->StartColdLoad(hint, options.context,
+                           [reader = weak_from_this()](std::optional<Content> content) {
+                             if (const auto self = reader.lock())
+                               self->SetHintContent(std::move(content));
+                           });
+  } else if (!read.hint.IsReady()) {
+    loader_->ExtendColdLoad(hint, options.context);
+  }
   if (!options.prefetch) return nullptr;
-  const std::optional<Content>& content = first_reply.WaitForValue();
+  const std::optional<Content>& content = read.hint.WaitForValue();
   if (!content) return nullptr;
   Result<std::shared_ptr<Snapshot>> snapshot = loader_->LoadSnapshot(*content, options.context);
   return snapshot.ok() ? *std::move(snapshot) : nullptr;

@@ -9,13 +9,15 @@
 //  3. Every manifest that this process saves is installed here before it is acknowledged, and the
 //     visible version never decreases.
 
+#include <list>
+
 #include "db/engine_context.h"
 #include "db/manifest_tracker.h"
 
 namespace coldpage {
 
 // Thread-safe.
-class VersionReader {
+class VersionReader : public std::enable_shared_from_this<VersionReader> {
  public:
   VersionReader(EngineContext& engine, const std::string& database_name);
 
@@ -24,7 +26,11 @@ class VersionReader {
 
   // Returns nullopt if a validated read is needed. Does not block.
   std::optional<DatabaseVersion> ReadUnderLease() const;
-  Result<DatabaseVersion> ReadValidated(const ReadOptions& options);
+  // `on_manifest` is called when the manifest has arrived, possibly after this call has returned.
+  // It must not block.
+  Result<DatabaseVersion> ReadValidated(const ReadOptions& options, Task on_manifest = nullptr);
+  // Ends the waits of validated reads for the manifest, if a lease read is now possible.
+  void CompleteReadsUnderLease();
 
   // Returns the snapshot of exactly `stored`. `candidate` is reused if its Content is equal.
   Result<std::shared_ptr<Snapshot>> LoadSnapshot(const ManifestPointer& stored,
@@ -44,9 +50,20 @@ class VersionReader {
     std::shared_ptr<Snapshot> snapshot;
   };
 
-  // Starts the cold load. Returns the hint's snapshot if it arrives before the manifest.
-  std::shared_ptr<Snapshot> LoadHintSnapshot(const ReadOptions& options,
-                                             const Future<std::optional<Content>>& first_reply);
+  // A validated read that waits for the manifest.
+  struct PendingRead {
+    void SetManifest(Result<ManifestPointer> stored) const;
+
+    Future<Result<ManifestPointer>> manifest;
+    // Receives the hint's Content, or nullopt if the manifest arrives first.
+    Future<std::optional<Content>> hint;
+  };
+
+  // Starts the cold load, or joins the one in flight. Returns the hint's snapshot if it arrives
+  // before the manifest.
+  std::shared_ptr<Snapshot> LoadHintSnapshot(const ReadOptions& options, const PendingRead& read,
+                                             bool starts_cold_load);
+  void SetHintContent(std::optional<Content> content);
   Result<DatabaseVersion> LoadVersion(Result<ManifestPointer> stored,
                                       std::shared_ptr<Snapshot> candidate,
                                       const FetchContext& context);
@@ -59,6 +76,8 @@ class VersionReader {
   std::atomic<bool> is_cold_load_running_ = false;
   mutable Mutex mutex_;
   LoadedVersion loaded_ GUARDED_BY(mutex_);
+  std::list<PendingRead> pending_reads_ GUARDED_BY(mutex_);
+  std::optional<Content> hint_content_ GUARDED_BY(mutex_);  // Only while a read is pending.
   uint64_t released_epoch_ GUARDED_BY(mutex_) = 0;
 };
 

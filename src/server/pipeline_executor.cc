@@ -58,6 +58,7 @@ class PipelineRun {
                                  .allows_commit = options_.allows_commit,
                                  .token_issue_time = options_.token_issue_time,
                                  .is_restartable = !pipeline_.baton,
+                                 .expects_commit = ExpectsCommit(),
                                  .check_index_progress = options_.check_index_progress,
                                  .tracked_request = options_.tracked_request};
     const Status begun = session_.BeginRequest(request, options_.check_progress);
@@ -80,6 +81,11 @@ class PipelineRun {
   }
 
  private:
+  bool ExpectsCommit() const {
+    return options_.allows_writes && ClassifyPipeline(pipeline_) == PipelineEffect::kCanCommit &&
+           !MayLeaveTransactionOpen(pipeline_);
+  }
+
   // Returns whether the entry node or the client should send this new stream again as a whole.
   bool ShouldRestart() const {
     return !pipeline_.baton &&

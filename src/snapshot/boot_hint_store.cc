@@ -53,6 +53,18 @@ Bytes DetachSlice(const Bytes& slice, const Bytes& buffer) {
   return slice.size() > buffer.size() * 7 / 8 ? slice : Bytes(std::string(slice.view()));
 }
 
+FetchOptions MakeFirstRoundOptions(const DatabaseAccess& access,
+                                   const std::vector<SectionEstimate>& sections,
+                                   const FetchContext& context) {
+  size_t request_count = 1;
+  uint64_t byte_count = kExpectedHintBytes;
+  for (const SectionEstimate& section : sections) {
+    request_count += GetStripeCount(section.size);
+    byte_count += section.size;
+  }
+  return access.MakeRoundOptions(context, request_count, byte_count, false);
+}
+
 }  // namespace
 
 SectionInfo GetBootSection(const SegmentRef& reference) {
@@ -79,14 +91,7 @@ bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
     sections.push_back({std::string(kBootSectionName), hint.boot_segment_bytes});
   }
   if (!cached_content) sections.insert(sections.end(), hint.sections.begin(), hint.sections.end());
-  size_t request_count = 1;
-  uint64_t byte_count = kExpectedHintBytes;
-  for (const SectionEstimate& section : sections) {
-    request_count += GetStripeCount(section.size);
-    byte_count += section.size;
-  }
-  const FetchOptions round_options =
-      access.MakeRoundOptions(context, request_count, byte_count, false);
+  const FetchOptions round_options = MakeFirstRoundOptions(access, sections, context);
   FetchOptions options = round_options;
   options.context.reason = "boot hint";
   options.expected_bytes = kExpectedHintBytes;
@@ -110,6 +115,12 @@ bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext&
   if (!cached_content) return false;
   on_content(std::move(cached_content));
   return true;
+}
+
+void BootHintStore::ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context) {
+  if (hint.sections.empty()) return;
+  stores_.sections->FetchSections(hint.sections,
+                                  MakeFirstRoundOptions(*stores_.access, hint.sections, context));
 }
 
 void BootHintStore::WaitForColdLoad() {

@@ -21,6 +21,7 @@ class BootHintStore : public std::enable_shared_from_this<BootHintStore> {
   // Returns whether the disk cache has a boot hint.
   bool StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                      std::function<void(std::optional<Content>)> on_content);
+  void ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context);
   // Blocks while the request of StartColdLoad is in flight.
   void WaitForColdLoad();
   Status StoreBootHint(const CachedSnapshot& snapshot);

@@ -34,6 +34,10 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     bundle_read_ = std::move(bundle_read);
   }
 
+  void ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context) override {
+    hints_->ExtendColdLoad(hint, context);
+  }
+
   Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
                                                  const FetchContext& context) override {
     const std::shared_ptr<CachedSnapshot> previous = GetLastSnapshot();

@@ -93,6 +93,8 @@ class SnapshotLoader {
   // it may be used to prefetch, never to answer.
   virtual void StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                              std::function<void(std::optional<Content>)> on_content) = 0;
+  // Adds the sections of `hint` to a cold load in flight. Does not block.
+  virtual void ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context) = 0;
   // Returns a snapshot of `content`. Blocks for segments that are not resident: it joins a cold
   // load in flight, and reads the immutable objects if the hints do not match.
   virtual Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,

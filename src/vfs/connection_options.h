@@ -46,6 +46,7 @@ struct RequestOptions {
   // Whether the caller runs the request again, on any node, if it is fenced before it has saved
   // anything.
   bool is_restartable = false;
+  bool expects_commit = false;  // See ReadOptions.
   // Optional. Called often while BeginRequest checks or rebuilds indexes. An error stops that work.
   std::function<Status()> check_index_progress;
   TrackedRequest* tracked_request = nullptr;  // See WriterSession.

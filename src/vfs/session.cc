@@ -75,7 +75,9 @@ Status Session::EndRequest() {
 }
 
 ReadOptions Session::MakeReadOptions() {
-  ReadOptions options{.context = context_, .hedges_manifest_reads = !request_};
+  ReadOptions options{.context = context_,
+                      .hedges_manifest_reads = !request_,
+                      .expects_commit = request_ && request_->expects_commit};
   options.get_cold_start_hint = [this] {
     if (options_.prefetch.mode == PrefetchMode::kOff) return ColdStartHint();
     std::vector<StatementKeys> statements;
