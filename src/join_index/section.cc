@@ -10,6 +10,8 @@ namespace {
 // A header of a few bytes can declare these counts, so they bound its decoded size.
 constexpr uint64_t kMaxChunkCount = 1 << 20;
 constexpr uint64_t kMaxLeafCount = 1 << 22;
+// Building a hash table of the leaves takes about as long as this many linear searches of them all.
+constexpr size_t kMaxLinearPassCount = 32;
 
 // Reads `count` sizes and returns their prefix sums, from zero to the total.
 std::vector<int64_t> ReadOffsets(ByteReader& reader, size_t count, int64_t min_size,
@@ -202,15 +204,32 @@ Value SectionCursor::GetRowid(uint64_t row) {
   return HasValues(row) ? Value::CreateInteger(LoadChunk(chunk_index_).rowids[offset]) : Value{};
 }
 
-std::optional<RowRange> SectionCursor::FindLeafRows(PageNumber leaf_page) {
+std::optional<size_t> SectionCursor::FindLeafIndex(PageNumber leaf_page) {
   const std::vector<PageNumber>& pages = section_->leaf_pages;
-  const auto start = pages.begin() + static_cast<ptrdiff_t>(leaf_index_ - (leaf_index_ != 0));
-  auto position = std::find(start, pages.end(), leaf_page);
-  if (position == pages.end()) {
-    position = std::find(pages.begin(), start, leaf_page);
-    if (position == start) return std::nullopt;
+  if (compared_leaf_count_ > kMaxLinearPassCount * pages.size()) {
+    if (leaf_indexes_.empty()) {
+      leaf_indexes_.reserve(pages.size());
+      for (uint32_t index = 0; index < pages.size(); ++index)
+        leaf_indexes_.emplace(pages[index], index);
+      if (decoded_bytes_ != nullptr)
+        *decoded_bytes_ += leaf_indexes_.bucket_count() * sizeof(uint64_t);
+    }
+    const auto entry = leaf_indexes_.find(leaf_page);
+    return entry == leaf_indexes_.end() ? std::nullopt : std::optional<size_t>(entry->second);
   }
-  leaf_index_ = position - pages.begin();
+  const auto start = pages.begin() + static_cast<ptrdiff_t>(leaf_index_ - (leaf_index_ != 0));
+  for (const auto& [begin, end] : {std::pair(start, pages.end()), {pages.begin(), start}}) {
+    const auto position = std::find(begin, end, leaf_page);
+    compared_leaf_count_ += position - begin;
+    if (position != end) return position - pages.begin();
+  }
+  return std::nullopt;
+}
+
+std::optional<RowRange> SectionCursor::FindLeafRows(PageNumber leaf_page) {
+  const std::optional<size_t> leaf_index = FindLeafIndex(leaf_page);
+  if (!leaf_index) return std::nullopt;
+  leaf_index_ = *leaf_index;
   return RowRange{static_cast<uint64_t>(section_->leaf_first_rows[leaf_index_]),
                   static_cast<uint64_t>(section_->leaf_first_rows[leaf_index_ + 1])};
 }

@@ -3,6 +3,7 @@
 // A section holds some columns of the cells of one tree, as rows in key order. It is
 // self-contained: a table section finds rows by rowid, and an index section by leaf page.
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <optional>
 #include <span>
@@ -103,6 +104,7 @@ class SectionCursor {
     std::vector<std::unique_ptr<ColumnChunk>> columns;
   };
 
+  std::optional<size_t> FindLeafIndex(PageNumber leaf_page);
   Chunk& LoadChunk(size_t chunk_index);
   // Returns the column of the chunk that has `row` and sets `chunk_index_`, or returns null.
   const ColumnChunk* LoadColumn(uint64_t row, size_t slot);
@@ -116,6 +118,8 @@ class SectionCursor {
   size_t* decoded_bytes_;
   size_t released_chunk_count_ = 0;
   size_t chunk_index_ = 0;
+  size_t compared_leaf_count_ = 0;                                // By linear searches.
+  boost::unordered_flat_map<PageNumber, uint32_t> leaf_indexes_;  // Built on demand.
   size_t leaf_index_ = 0;  // The last result of FindLeafRows, since scans visit its neighbors.
 };
 

@@ -39,6 +39,8 @@ class Cursor {
   virtual Register ReadRow() { return Register::CreateUnknown(1); }
   // Predicts the pages that reading `column` needs besides the leaf.
   virtual void PredictColumn(int /*column*/) {}
+  // Returns `row_count`, or the exact count if that is an estimate and the join index has it.
+  virtual double CountRows() { return row_count; }
   // Returns about how often Advance will find a row up to `end_key`, which can be empty.
   virtual double EstimateRemainingRowCount(bool /*is_backward*/, Key /*end_key*/) {
     return static_cast<double>(loop_iteration_count - 1);

@@ -28,7 +28,7 @@ FullTextCursor::FullTextCursor(FullTextTable& table, PageView& view, const Progr
 Truth FullTextCursor::Filter(int plan_flags, std::string_view plan, Key arguments) {
   query_ = table_.GetIndex().DecodePlan(plan_flags, plan, arguments);
   matches_ = nullptr;
-  rank_order_.clear();
+  ranked_rows_ = nullptr;
   next_position_ = 0;
   match_index_.reset();
   is_scan_ = is_content_predicted_ = false;
@@ -93,22 +93,19 @@ Truth FullTextCursor::FindMatch(const Register& rowid) {
 
 // A rank needs the size of its row. The order of the rows matters only under a LIMIT.
 void FullTextCursor::RankMatches() {
-  if (matches_ == nullptr || !matches_->ListRows(FullTextMatches::kMaxRowCount)) {
-    matches_ = nullptr;
-    return table_.PredictDocumentSize(Register::CreateUnknown(search_->round_count));
+  if (matches_ != nullptr && has_limit_ && query_.orders_by_rank) {
+    ranked_rows_ = matches_->RankRows(query_.is_backward);
+    if (ranked_rows_ != nullptr) return;
   }
-  const std::vector<int64_t>& rowids = matches_->GetRowids();
-  const std::vector<double>* ranks =
-      has_limit_ && query_.orders_by_rank ? matches_->ComputeScores("rank", {}) : nullptr;
-  if (ranks != nullptr) {
-    view_.AddSteps(rowids.size());
-    rank_order_.resize(rowids.size());
-    std::iota(rank_order_.begin(), rank_order_.end(), 0);
-    std::ranges::stable_sort(rank_order_, {}, [&](size_t index) {
-      return query_.is_backward ? -(*ranks)[index] : (*ranks)[index];
-    });
+  const bool is_listed = matches_ != nullptr && matches_->ListRows(FullTextMatches::kMaxRowCount);
+  if (!is_listed || matches_->GetRowids().size() == FullTextMatches::kMaxRowCount) {
+    table_.PredictDocumentSize(Register::CreateUnknown(search_->round_count));
+  }
+  if (!is_listed) {
+    matches_ = nullptr;
     return;
   }
+  const std::vector<int64_t>& rowids = matches_->GetRowids();
   if (table_.PredictDocumentSizes(rowids) || !has_limit_) return;
   // The sizes take a round. Fetching the content of every match with them saves another.
   const CostModel& model = view_.GetCostModel();
@@ -121,12 +118,18 @@ Truth FullTextCursor::EnterMatch() {
   is_content_predicted_ = false;
   match_index_.reset();
   const size_t position = next_position_++;
+  if (ranked_rows_ != nullptr) {
+    if (position >= ranked_rows_->size()) return Truth::kFalse;
+    match_index_ = position;
+    rowid_ = Value::CreateInteger((*ranked_rows_)[position].rowid);
+    return Truth::kTrue;
+  }
   const bool is_complete =
       matches_ != nullptr &&
       matches_->ListRows(has_limit_ && position < kFirstMatchCount ? kFirstMatchCount
                                                                    : FullTextMatches::kMaxRowCount);
   if (matches_ != nullptr && position < matches_->GetRowids().size()) {
-    match_index_ = position < rank_order_.size() ? rank_order_[position] : position;
+    match_index_ = position;
     rowid_ = Value::CreateInteger(matches_->GetRowids()[*match_index_]);
     if (search_->lists_candidates) PredictContent();
     return Truth::kTrue;
@@ -160,6 +163,10 @@ Register FullTextCursor::ReadColumn(int column) {
 Register FullTextCursor::ReadScore(const std::string& expression, Key parameters) {
   if (query_.rowid) table_.PredictDocumentSize(rowid_);
   if (!has_limit_ || !match_index_ || !IsExactKey(parameters)) return Register::CreateUnknown(1);
+  if (ranked_rows_ != nullptr) {
+    if (expression != "rank") return Register::CreateUnknown(1);
+    return Value::CreateReal((*ranked_rows_)[*match_index_].rank);
+  }
   const std::vector<double>* scores = matches_->ComputeScores(expression, parameters);
   if (scores == nullptr || *match_index_ >= scores->size()) return Register::CreateUnknown(1);
   return Value::CreateReal((*scores)[*match_index_]);

@@ -37,9 +37,9 @@ class FullTextCursor final : public Cursor {
   FullTextQuery query_;
   std::shared_ptr<FullTextSearch> search_;
   FullTextMatches* matches_ = nullptr;  // Of `search_`. Null if they are not followed.
-  std::vector<size_t> rank_order_;      // Indexes of matches. Empty for rowid order.
+  const std::vector<RankedRow>* ranked_rows_ = nullptr;  // Of `matches_`. Null for rowid order.
   size_t next_position_ = 0;
-  std::optional<size_t> match_index_;  // Of the current row.
+  std::optional<size_t> match_index_;  // Of the current row, in `ranked_rows_` or `matches_`.
   Register rowid_;
   bool is_scan_ = false;
   TreeCursor content_;

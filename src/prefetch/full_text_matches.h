@@ -4,6 +4,11 @@
 
 namespace coldpage {
 
+struct RankedRow {
+  double rank = 0;
+  int64_t rowid = 0;
+};
+
 // The rows that match a full-text query. The module itself computes them, on the planner's
 // connection and over resident pages, so phrases, NEAR and ranking are not implemented twice.
 class FullTextMatches {
@@ -23,9 +28,13 @@ class FullTextMatches {
   // `parameters` are exact.
   const std::vector<double>* ComputeScores(const std::string& expression, Key parameters);
 
+  // Ranks every match in one run of the query. Returns the first ones in rank order, or null if a
+  // page is absent.
+  const std::vector<RankedRow>* RankRows(bool is_descending);
+
  private:
-  bool VisitValues(const std::string& expression, Key parameters, size_t max_row_count,
-                   const std::function<void(const Register&)>& visit);
+  bool VisitRows(const std::string& columns, Key parameters, size_t max_row_count,
+                 const std::function<void(Key)>& visit);
 
   PageView& view_;
   PlannerConnection& connection_;
@@ -35,6 +44,7 @@ class FullTextMatches {
   bool has_failed_ = false;
   bool has_ended_ = false;
   std::map<std::string, std::vector<double>> scores_;
+  std::map<bool, std::optional<std::vector<RankedRow>>> ranked_rows_;  // By `is_descending`.
   MemoryCharge memory_charge_;
 };
 

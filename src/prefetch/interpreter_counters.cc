@@ -34,8 +34,8 @@ void LimitProgress::AddUncertainRows(double row_count, double probability) {
 double Interpreter::GetLoopRowCount(const Instruction& instruction) {
   double row_count = 1;
   for (const int cursor_number : instruction.loop_cursors) {
-    const Cursor* cursor = frame_->cursors[cursor_number].get();
-    if (cursor != nullptr && !cursor->is_null_row) row_count *= cursor->row_count;
+    Cursor* cursor = frame_->cursors[cursor_number].get();
+    if (cursor != nullptr && !cursor->is_null_row) row_count *= cursor->CountRows();
   }
   return row_count;
 }
@@ -99,9 +99,9 @@ void Interpreter::ExecuteLimit(const Instruction& instruction, Register& counter
     // A GROUP BY outputs its rows in a subroutine. Each row of an absent leaf can start a group.
     double candidate_count = row_count;
     for (size_t index = 0; is_grouped && index < frame_->cursors.size(); ++index) {
-      const Cursor* cursor = frame_->cursors[index].get();
+      Cursor* cursor = frame_->cursors[index].get();
       view_.AddSteps(1);
-      if (cursor != nullptr) candidate_count = std::max(candidate_count, cursor->row_count);
+      if (cursor != nullptr) candidate_count = std::max(candidate_count, cursor->CountRows());
     }
     limit.AddUncertainRows(candidate_count, GetPath().probability);
   }

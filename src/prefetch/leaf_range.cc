@@ -11,6 +11,8 @@ constexpr size_t kSampleRunCount = 8;
 constexpr size_t kSampleRunLeafCount = 8;
 constexpr double kMaxSampleErrorFactor = 2;
 constexpr double kMaxSampleErrorPageCount = 1024;
+constexpr double kMaxSampleErrorStepCount = 100'000;
+constexpr double kStepsPerPage = 8;
 constexpr double kContiguousRequestBytes = kMiB;
 
 void AddPageSize(PageView& view, PageNumber page_number, RangeSize& size) {
@@ -28,6 +30,7 @@ void AddLeafSize(PageView& view, const LeafAddress& leaf, int max_column, RangeS
   for (const OverflowChain& chain : view.GetJoinIndex().FindOverflowChains(leaf, std::nullopt)) {
     view.AddSteps(1 + chain.pages.size() / PageView::kDecodedPagesPerStep);
     if (chain.first_column > max_column || chain.pages.empty()) continue;
+    size.step_count += kStepsPerPage * static_cast<double>(chain.pages.size());
     RangeSize first_page;
     AddPageSize(view, chain.pages.front(), first_page);
     size.page_count += first_page.page_count * static_cast<double>(chain.pages.size());
@@ -75,7 +78,9 @@ RangeSize EstimateRangeSize(PageView& view, const LeafRange& range, int max_colu
     }
   }
   const double scale = is_sampled ? leaf_count / sampled_count : 1;
-  return {size.page_count * scale, size.byte_count * scale};
+  return {size.page_count * scale, size.byte_count * scale,
+          size.step_count * scale +
+              leaf_count * (kStepsPerPage + range.first->EstimateAdvanceStepCount())};
 }
 
 bool PredictLeafRange(PageView& view, const LeafRange& range, int max_column,
@@ -83,9 +88,15 @@ bool PredictLeafRange(PageView& view, const LeafRange& range, int max_column,
   const double max_page_count = static_cast<double>(view.GetNewPageCount()) +
                                 estimated_size.page_count * kMaxSampleErrorFactor +
                                 kMaxSampleErrorPageCount;
+  const double max_step_count = static_cast<double>(view.GetStepCount()) +
+                                estimated_size.step_count * kMaxSampleErrorFactor +
+                                kMaxSampleErrorStepCount;
   TreePath path = *range.first;
   do {
-    if (static_cast<double>(view.GetNewPageCount()) > max_page_count) return false;
+    if (static_cast<double>(view.GetNewPageCount()) > max_page_count ||
+        static_cast<double>(view.GetStepCount()) > max_step_count) {
+      return false;
+    }
     view.PredictPage(path.GetLeaf().root_page, path.GetLeaf().leaf_page);
     if (max_column >= 0) view.PredictOverflow(path.GetLeaf(), std::nullopt, max_column);
   } while (AdvanceInRange(path, range));

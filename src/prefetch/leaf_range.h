@@ -10,6 +10,7 @@ namespace coldpage {
 struct RangeSize {
   double page_count = 0;
   double byte_count = 0;  // Stored bytes.
+  double step_count = 0;  // Of PredictLeafRange, which also visits the resident pages.
 
   FetchSize GetFetchSize() const;
 };
@@ -22,8 +23,8 @@ LeafRange GetWholeTreeRange(PageView& view, PageNumber root_page);
 // Extrapolates from a sample of the leaves, so its time does not depend on the size of `range`.
 RangeSize EstimateRangeSize(PageView& view, const LeafRange& range, int max_column);
 
-// Predicts the pages of `range`. Stops and returns false if they far exceed `estimated_size`, as
-// they do if its sample missed a few very long values.
+// Predicts the pages of `range`. Stops and returns false if they or its steps far exceed
+// `estimated_size`, as they do if its sample missed a few very long values.
 bool PredictLeafRange(PageView& view, const LeafRange& range, int max_column,
                       const RangeSize& estimated_size);
 

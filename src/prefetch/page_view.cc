@@ -9,7 +9,8 @@
 namespace coldpage {
 namespace {
 
-constexpr size_t kPageLoadStepCount = 20;
+constexpr size_t kLookupStepCount = 20;  // Of a page in the cache, or of a leaf in the join index.
+constexpr size_t kDecompressedBytesPerStep = 48;
 constexpr size_t kMaxEmbeddedLeafCount = 256;
 constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
@@ -30,11 +31,20 @@ uint64_t PageView::GetMaxRoundBytes() const {
                                std::max(GetCostModel().GetInputs().spare_fraction, kMinCacheShare));
 }
 
-ResidentPage PageView::LoadPage(PageNumber page_number) {
+size_t PageView::GetPageLoadStepCount() const {
+  return kLookupStepCount + header_.page_size / kDecompressedBytesPerStep;
+}
+
+Bytes PageView::LoadImage(PageNumber page_number) {
   if (page_number == 0 || page_number > snapshot_.GetPageCount()) return {};
-  ResidentPage resident{snapshot_.FindResidentPage(page_number)};
+  Bytes image = snapshot_.FindResidentPage(page_number);
+  AddSteps(image.empty() ? kLookupStepCount : GetPageLoadStepCount());
+  return image;
+}
+
+ResidentPage PageView::LoadPage(PageNumber page_number) {
+  ResidentPage resident{LoadImage(page_number)};
   if (resident.image.empty()) return {};
-  AddSteps(kPageLoadStepCount);
   resident.page = BtreePage::Parse(resident.image.view(), page_number, header_.usable_size);
   return resident;
 }
@@ -61,8 +71,7 @@ std::string_view PageView::FindPayload(const Cell& cell) {
   if (!is_new) return entry->second;
   std::string payload(cell.local_payload);
   for (PageNumber page_number = cell.first_overflow_page; payload.size() < cell.payload_size;) {
-    AddSteps(kPageLoadStepCount);
-    const Bytes page = snapshot_.FindResidentPage(page_number);
+    const Bytes page = LoadImage(page_number);
     if (page.empty()) return {};
     const size_t size = std::min<size_t>(header_.usable_size - sizeof(PageNumber),
                                          cell.payload_size - payload.size());
@@ -81,7 +90,7 @@ LeafSummary* PageView::FindLeafSummary(const LeafAddress& leaf) {
     // Columns are decoded on demand, so this counts the chunks of the previous leaves.
     const size_t previous_bytes = std::exchange(
         join_index_bytes_, std::max(join_index_bytes_, join_index_->GetMemoryBytes()));
-    AddSteps(kPageLoadStepCount + (join_index_bytes_ - previous_bytes) / kBytesPerStep);
+    AddSteps(kLookupStepCount + (join_index_bytes_ - previous_bytes) / kBytesPerStep);
   }
   return entry->second;
 }
@@ -158,9 +167,9 @@ void PageView::PredictCellOverflow(PageNumber root_page, const Cell& cell) {
   const uint32_t page_count = std::min(cell.overflow_page_count, kMaxGuessedOverflowPageCount);
   for (uint32_t index = 0; index < page_count && !IsExhausted(); ++index) {
     if (page_number == 0 || page_number > snapshot_.GetPageCount()) return;
-    AddSteps(kPageLoadStepCount);
+    AddSteps(1);
     PredictPage(root_page, page_number);
-    const Bytes page = index + 1 < page_count ? snapshot_.FindResidentPage(page_number) : Bytes();
+    const Bytes page = index + 1 < page_count ? LoadImage(page_number) : Bytes();
     page_number = page.empty() ? page_number + 1 : LoadBigEndian32(page.data());
   }
 }

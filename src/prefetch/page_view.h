@@ -78,6 +78,8 @@ class PageView {
   // early once the view is exhausted, which it then stays.
   bool IsExhausted() const { return GetStepCount() >= max_step_count_; }
 
+  // Returns the steps that reading a resident page is charged, with its decompression.
+  size_t GetPageLoadStepCount() const;
   // Returns null if the page is absent or malformed. The page lives as long as this view.
   const BtreePage* FindPage(PageNumber page_number);
   // As FindPage, but once an eighth of the view's memory is used, the page lives only in `buffer`.
@@ -133,6 +135,10 @@ class PageView {
   PlannedWrites& GetWrites() { return writes_; }
   // Charges work that takes about as long as `step_count` instructions.
   void AddSteps(size_t step_count) { step_count_ += step_count; }
+  // Charges a query of a virtual table. Its steps say nothing about the rest of the program, so
+  // only GetTotalStepCount includes them.
+  void AddQuerySteps(size_t step_count) { query_step_count_ += step_count; }
+  uint64_t GetTotalStepCount() const { return GetStepCount() + query_step_count_; }
   uint64_t GetStepCount() const {
     return step_count_ + values_.GetProcessedBytes() / kBytesPerStep;
   }
@@ -142,6 +148,7 @@ class PageView {
   static constexpr uint64_t kMaxStepsPerBatch = 5'000'000;  // About 0.15 s.
   static constexpr uint64_t kBytesPerStep = 64;
 
+  Bytes LoadImage(PageNumber page_number);
   ResidentPage LoadPage(PageNumber page_number);
 
   Snapshot& snapshot_;
@@ -164,6 +171,7 @@ class PageView {
   size_t memory_bytes_ = 0;
   size_t join_index_bytes_ = 0;
   uint64_t step_count_ = 0;
+  uint64_t query_step_count_ = 0;
   uint64_t max_step_count_ = kMaxStepsPerBatch;
   MemoryCharge value_charge_;  // The pages belong to the shared cache.
   float read_probability_ = 1;

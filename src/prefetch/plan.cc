@@ -42,7 +42,7 @@ PageBatch Plan::TakeBatch(std::string_view cause) {
 }
 
 bool Plan::CanContinue() {
-  return !view_.IsFull() &&
+  return program_index_ < programs_->size() && !view_.IsFull() &&
          view_.GetStepCount() <
              kMaxUnproductiveStepCount + kMaxStepsPerPage * view_.GetAbsentPages().size();
 }
@@ -64,23 +64,28 @@ bool Plan::RunInterval(size_t page_count) {
   return true;
 }
 
-PageBatch Plan::PredictBatch(size_t page_count) {
-  const CostModel& model = view_.GetCostModel();
-  const uint64_t first_step = view_.GetStepCount();
-  bool has_ended = RunInterval(page_count);
-  // A page that is not predicted costs a round and a pass that repeats the earlier steps, so
-  // looking for the next one must not cost more.
-  const Duration max_cost = model.EstimateRoundTime() * (view_.GetOptions().pass_count + 1) +
-                            EstimateStepCost(model, static_cast<double>(first_step));
-  while (!has_ended && view_.GetNewPageCount() == 0 && CanContinue() &&
-         EstimateStepCost(model, static_cast<double>(view_.GetStepCount() - first_step)) <
-             max_cost) {
-    has_ended = RunInterval(page_count);
-  }
+PageBatch Plan::PredictInterval(size_t page_count) {
+  const bool has_ended = RunInterval(page_count);
   PageBatch batch = TakeBatch(std::exchange(has_whole_ranges_, false) ? "all reachable leaves"
                               : has_ended                             ? "exact leaves"
                                                                       : "planned scan");
-  batch.is_last = has_ended || batch.pages.empty() || !CanContinue();
+  batch.is_last = !CanContinue();
+  return batch;
+}
+
+PageBatch Plan::PredictBatch(size_t page_count) {
+  const CostModel& model = view_.GetCostModel();
+  const uint64_t first_step = view_.GetStepCount();
+  PageBatch batch = PredictInterval(page_count);
+  // A page that is not predicted costs a round, so looking for the next one must not take longer
+  // than that round and those of the earlier passes.
+  while (!batch.is_last && batch.pages.empty() &&
+         model.EstimateCpuTime(GetNominalStepTime(
+             static_cast<double>(view_.GetStepCount() - first_step + kMaxIntervalStepCount))) <
+             model.EstimateRoundTime() * (view_.GetOptions().pass_count + 1)) {
+    batch = PredictInterval(page_count);
+  }
+  batch.is_last = batch.is_last || batch.pages.empty();
   return batch;
 }
 

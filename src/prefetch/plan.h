@@ -19,14 +19,19 @@ class Plan : public PageStream {
 
   // The batch is empty only if it is the last. It can far exceed `page_count`.
   PageBatch PredictBatch(size_t page_count) override;
+  // As PredictBatch, but returns after one interval of steps, even without a page.
+  PageBatch PredictInterval(size_t page_count);
   PageBatch PredictSpeculation(const Speculation& speculation);
 
   PageView& GetView() { return view_; }
   // Returns whether some seek has an unknown key and many leaves that it can reach.
   bool HasUnknownSeeks();
 
- private:
+  // Returns whether a program has not ended, and no limit forbids further steps. That can be so
+  // after the last batch.
   bool CanContinue();
+
+ private:
   // Runs the programs up to the next comparison of costs. Returns whether all have ended.
   bool RunInterval(size_t page_count);
   PageBatch TakeBatch(std::string_view cause);

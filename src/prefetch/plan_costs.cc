@@ -61,6 +61,7 @@ PlanCosts::PlanCosts(PageView& view, RemainingWork work, const PlanSample& sampl
 PlanCosts::Load& PlanCosts::Load::operator+=(const Load& other) {
   fetch += other.fetch;
   page_bytes += other.page_bytes;
+  step_count += other.step_count;
   return *this;
 }
 
@@ -69,12 +70,13 @@ PlanCosts::Load PlanCosts::Load::ScaleBy(double factor) const {
   load.fetch = {static_cast<size_t>(std::ceil(static_cast<double>(fetch.request_count) * factor)),
                 static_cast<uint64_t>(static_cast<double>(fetch.byte_count) * factor)};
   load.page_bytes = page_bytes * factor;
+  load.step_count = step_count * factor;
   return load;
 }
 
 // The requests join a round that is needed anyway.
 Duration PlanCosts::EstimateCost(const Load& load) const {
-  return model_.EstimateSpeculationCost(load.fetch) +
+  return model_.EstimateSpeculationCost(load.fetch) + EstimateStepCost(model_, load.step_count) +
          model_.EstimateCpuTime(
              std::chrono::nanoseconds(std::llround(load.page_bytes * kNanosecondsPerPageByte)));
 }
@@ -159,13 +161,17 @@ Duration PlanCosts::EstimateExactCost() const {
 
 // Speculative pages are not decompressed unless SQLite reads them.
 bool PlanCosts::SpeculateAllRanges(Duration max_cost) {
-  return model_.EstimateSpeculationCost(whole_load_.fetch) <= max_cost && PredictAllRanges();
+  return model_.EstimateSpeculationCost(whole_load_.fetch) +
+                 EstimateStepCost(model_, whole_load_.step_count) <=
+             max_cost &&
+         PredictAllRanges();
 }
 
 void PlanCosts::SpeculateTableScans(Duration max_cost) {
   for (const ReachableRange& range : work_.ranges) {
     const BtreePage* root = view_.FindPage(range.GetRootPage());
-    const Duration cost = model_.EstimateSpeculationCost(range.size.GetFetchSize());
+    const Duration cost = model_.EstimateSpeculationCost(range.size.GetFetchSize()) +
+                          EstimateStepCost(model_, range.size.step_count);
     if (range.scanned_share == 0 || root == nullptr || !root->IsTable() || cost > max_cost)
       continue;
     max_cost -= cost;

@@ -43,12 +43,13 @@ class PlanCosts {
   struct Load {
     Load() = default;
     explicit Load(const RangeSize& size)
-        : fetch(size.GetFetchSize()), page_bytes(size.byte_count) {}
+        : fetch(size.GetFetchSize()), page_bytes(size.byte_count), step_count(size.step_count) {}
     Load& operator+=(const Load& other);
     Load ScaleBy(double factor) const;
 
     FetchSize fetch;
     double page_bytes = 0;
+    double step_count = 0;  // Of listing the pages of a range.
   };
 
   Load EstimateExactLoad(const ReachableRange& range, std::span<const PageNumber> sample_pages,

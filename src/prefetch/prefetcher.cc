@@ -85,6 +85,15 @@ class PlanningPrefetcher final : public Prefetcher {
   }
 
  private:
+  struct Pass {
+    std::shared_ptr<Plan> plan;
+    size_t statement_count = 0;
+    PageBatch batch;
+    Speculation speculation;
+    // Speculation up to this size replaces a section.
+    uint64_t whole_tree_bytes = 0;
+  };
+
   // The state of the statements that were planned together.
   struct Request {
     std::vector<uint64_t> fingerprints;
@@ -94,15 +103,11 @@ class PlanningPrefetcher final : public Prefetcher {
     std::vector<Future<Status>> round;
     bool has_dependent_round = false;
     bool has_plan = false;  // The last pass has predicted some page.
+    // The last pass, if it has not ended and needs no dependent round.
+    std::optional<Pass> suspended_pass;
+    // The CPU time of the passes that did not predict their miss.
+    Duration failed_pass_time{0};
     MissHistory miss_history;
-  };
-
-  struct Pass {
-    std::shared_ptr<Plan> plan;
-    PageBatch batch;
-    Speculation speculation;
-    // Speculation up to this size replaces a section.
-    uint64_t whole_tree_bytes = 0;
   };
 
   // Returns false if nothing can be planned on `snapshot`.
@@ -114,7 +119,11 @@ class PlanningPrefetcher final : public Prefetcher {
   // Returns whether the last pass started a round.
   bool WaitForRound();
   // Waits for the join index sections if they are in flight, or if they are worth a round.
-  Pass PlanRound(std::span<const BoundStatement> statements, const FetchContext& context);
+  Pass PlanRound(std::span<const BoundStatement> statements, bool has_missed_page,
+                 const FetchContext& context);
+  // Continues the suspended pass if it is of `statements`, and otherwise plans a new one.
+  Pass ResumeOrPlanRound(std::span<const BoundStatement> statements, bool has_missed_page,
+                         const FetchContext& context);
   PageViewOptions GetViewOptions() const;
   size_t GetFirstBatchPageCount() const {
     return std::max<size_t>(
@@ -142,6 +151,7 @@ bool PlanningPrefetcher::SelectSnapshot(const std::shared_ptr<Snapshot>& snapsho
   if (options_.mode == PrefetchMode::kOff) return false;
   if (snapshot != snapshot_) {
     read_ahead_.Stop();
+    request_.suspended_pass.reset();
     request_.miss_history = {};
   }
   snapshot_ = snapshot;
@@ -187,9 +197,10 @@ PageViewOptions PlanningPrefetcher::GetViewOptions() const {
 }
 
 PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,
+                                                       bool has_missed_page,
                                                        const FetchContext& context) {
   const auto programs = std::make_shared<std::vector<Program>>();
-  Pass pass{std::make_shared<Plan>(connection_, programs, GetViewOptions())};
+  Pass pass{std::make_shared<Plan>(connection_, programs, GetViewOptions()), statements.size()};
   CompiledStatements compiled =
       CompileStatements(connection_, pass.plan->GetView(), statements,
                         request_.pass_count == 0 ? &fleet_state_ : nullptr);
@@ -208,14 +219,19 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     }
   }
   const FetchContext section_context{context.priority, context.trace, "join index"};
+  // The request for a missed page overlaps the rest of a long plan.
+  const auto predict_first_batch = [&] {
+    pass.batch = has_missed_page ? pass.plan->PredictInterval(GetFirstBatchPageCount())
+                                 : pass.plan->PredictBatch(GetFirstBatchPageCount());
+  };
   const auto run_again = [&] {
     pass.plan = std::make_shared<Plan>(connection_, programs, GetViewOptions());
-    pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount());
+    predict_first_batch();
   };
 
   const Future<Status> arrival = snapshot_->FetchSections(requested_sections, section_context);
   const bool has_arrived = arrival.IsReady();
-  pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount());
+  predict_first_batch();
   // Learned frames can have made the sections unnecessary.
   if (!has_arrived &&
       (!pass.batch.is_last || !pass.batch.pages.empty() || pass.plan->HasUnknownSeeks())) {
@@ -241,10 +257,27 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   return pass;
 }
 
+PlanningPrefetcher::Pass PlanningPrefetcher::ResumeOrPlanRound(
+    std::span<const BoundStatement> statements, bool has_missed_page, const FetchContext& context) {
+  if (std::optional<Pass> pass = std::exchange(request_.suspended_pass, {});
+      pass && pass->statement_count == statements.size() && pass->plan->CanContinue()) {
+    pass->batch = pass->plan->PredictInterval(GetFirstBatchPageCount());
+    return *std::move(pass);
+  }
+  return PlanRound(statements, has_missed_page, context);
+}
+
 bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
                                  const FetchContext& context) {
+  // A miss in spite of read-ahead, or on a predicted page, is not one that the plan has yet to
+  // reach.
+  if (request_.suspended_pass &&
+      (read_ahead_.IsRunning() ||
+       request_.suspended_pass->plan->GetView().GetPredictedPages().contains(missed_page))) {
+    request_.suspended_pass.reset();
+  }
   read_ahead_.Stop();
-  Pass pass = PlanRound(statements, context);
+  Pass pass = ResumeOrPlanRound(statements, missed_page != 0, context);
   ++request_.pass_count;
   const std::shared_ptr<Plan> plan = pass.plan;
   const auto& predicted_pages = plan->GetView().GetPredictedPages();
@@ -254,7 +287,12 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
   }
   FetchPass(std::move(pass), context);
   request_.has_plan = !predicted_pages.empty();
-  return predicted_pages.contains(missed_page);
+  if (missed_page == 0 || predicted_pages.contains(missed_page)) return true;
+  if (!request_.suspended_pass) {
+    request_.failed_pass_time +=
+        GetNominalStepTime(static_cast<double>(plan->GetView().GetTotalStepCount()));
+  }
+  return false;
 }
 
 void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
@@ -271,8 +309,8 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
   fetch(pass.batch, Priority::kLarge);
   fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
   const CostModel& model = view.GetCostModel();
-  const auto get_step_time = [&] {
-    return GetNominalStepTime(static_cast<double>(view.GetStepCount()));
+  const auto get_step_time = [&, first_step = view.GetStepCount()] {
+    return GetNominalStepTime(static_cast<double>(view.GetStepCount() - first_step));
   };
   while (!pass.batch.is_last && requested_bytes < view.GetMaxRoundBytes() / 2 &&
          model.EstimateCpuTime(get_step_time()) < model.EstimateRoundTime()) {
@@ -291,6 +329,9 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     read_ahead_.Start(snapshot_, pass.plan, requested_batch, requested_bytes, kPlannedWindowBytes,
                       context);
   }
+  if (pass.plan->CanContinue() && !request_.has_dependent_round) {
+    request_.suspended_pass = std::move(pass);
+  }
 }
 
 void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
@@ -304,9 +345,11 @@ void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
   if (is_planned && snapshot->IsPageRequested(page_number)) return;
   if (!SelectSnapshot(snapshot, context)) return;
   if (!is_planned) StartRequest(statements);
-  // A pass that keeps failing to predict the misses is repeated less and less often.
+  // A pass that keeps failing to predict the misses is repeated less and less often, and
+  // only after the misses have taken as long as those passes.
   const unsigned miss_count = request_.unpredicted_miss_count;
-  if (!statements.empty() && (miss_count == 0 || std::has_single_bit(miss_count))) {
+  if (!statements.empty() && (miss_count == 0 || std::has_single_bit(miss_count)) &&
+      request_.failed_pass_time <= scheduler_.GetCostModel().EstimateRoundTime() * miss_count) {
     // The next hop's keys can be in any page of the previous round.
     WaitForRound();
     if (RunPass(statements, page_number, context)) return;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "prefetch/plan_costs.h"
+
 namespace coldpage {
 namespace {
 
@@ -61,15 +63,20 @@ Speculation ChooseSpeculation(PageView& view, uint64_t prepaid_bytes) {
     std::erase_if(candidate.ranges,
                   [&](const auto& entry) { return chosen_keys.contains(entry.first); });
     FetchSize size;
+    double step_count = 0;
     const bool is_cheaper = std::ranges::all_of(candidate.ranges, [&](auto& entry) {
       ReachableRange& range = entry.second;
       range.size = EstimateRangeSize(view, range.leaves, range.max_column);
       size += range.size.GetFetchSize();
+      step_count += range.size.step_count;
       const uint64_t total_bytes = speculation.size.byte_count + size.byte_count;
-      return total_bytes <= prepaid_bytes ||
-             (total_bytes <= view.GetMaxRoundBytes() &&
-              model.EstimateSpeculationCost(size) <=
-                  model.EstimateRoundTime(kDependentRoundRequestCount) * saved_round_count);
+      const Duration max_cost =
+          std::chrono::duration_cast<Duration>(
+              model.EstimateRoundTime(kDependentRoundRequestCount) * saved_round_count) -
+          EstimateStepCost(model, step_count);
+      if (total_bytes <= prepaid_bytes) return max_cost > Duration::zero();
+      return total_bytes <= view.GetMaxRoundBytes() &&
+             model.EstimateSpeculationCost(size) <= max_cost;
     });
     if (!is_cheaper) {
       speculation.further_round_count += candidate.round_count;

@@ -19,7 +19,7 @@ constexpr double kMaxPrefixLeafCount = 256;
 constexpr int kMaxRoundCount = 12;
 constexpr size_t kMaxUnknownRangeCount = 1024;
 constexpr size_t kMaxSkippedRowCount = 4096;
-constexpr double kMinTableCellBytes = 32;
+constexpr size_t kParsedCellsPerStep = 4;
 
 // Returns the first index below `count` for which `is_before` is false, or `count`.
 template <typename Predicate>
@@ -100,35 +100,45 @@ void TreeCursor::DescendToKey(TreePath& path, Key key, bool is_after_equal, bool
   });
 }
 
-void TreeCursor::EnterLeaf(bool decodes_cells) {
+void TreeCursor::LoadLeaf(bool decodes_cells) {
   const LeafAddress& leaf = path_.GetLeaf();
   view_.PredictPage(root_page_, leaf.leaf_page);
-  ++entered_leaf_count_;
   page_ = decodes_cells ? view_.FindLeaf(leaf.leaf_page, leaf_buffer_) : nullptr;
   // A search and a range test read the overflow pages of the index entries that they compare. The
   // join index is slow for a leaf that many commits changed, so a resident leaf is checked first.
-  if (!IsTable() && !key_.empty() && (page_ == nullptr || HasOverflowCell(*page_))) {
-    view_.PredictOverflow(leaf, std::nullopt, INT_MAX);
+  if (!IsTable() && !key_.empty() && view_.GetJoinIndex().MayHaveOverflowChains(leaf)) {
+    if (page_ != nullptr) view_.AddSteps(page_->GetCellCount() / kParsedCellsPerStep);
+    if (page_ == nullptr || HasOverflowCell(*page_))
+      view_.PredictOverflow(leaf, std::nullopt, INT_MAX);
   }
   summary_ = decodes_cells && page_ == nullptr ? view_.FindLeafSummary(leaf) : nullptr;
   cell_count_ = page_ != nullptr      ? page_->GetCellCount()
                 : summary_ != nullptr ? summary_->GetCellCount()
                                       : 0;
+}
+
+void TreeCursor::EnterLeaf(bool decodes_cells) {
+  const LoadedLeaf leaf{path_.GetLeaf().leaf_page, decodes_cells, !key_.empty()};
+  if (std::exchange(loaded_leaf_, leaf) != leaf) LoadLeaf(decodes_cells);
+  ++entered_leaf_count_;
   position_ = page_ != nullptr || summary_ != nullptr ? Position::kCell : Position::kOpaqueLeaf;
   predicted_column_ = -1;
   row_round_count_ = 1;
 }
 
-// An underestimate, so that a LIMIT does not end the loop early.
+// An underestimate, so that a LIMIT does not end the loop early. The rowids of a table can have
+// gaps of any size, so its separators give none.
 double TreeCursor::EstimateLeafRowCount() const {
   const double half_page_bytes = view_.GetHeader().usable_size / 2.0;
-  const LeafAddress& leaf = path_.GetLeaf();
-  if (!IsTable()) {
-    const std::optional<Cell> cell = path_.GetSeparator(false);
-    return cell ? std::max(1.0, half_page_bytes / static_cast<double>(cell->bytes.size())) : 1;
-  }
-  const double span = static_cast<double>(leaf.max_rowid) - static_cast<double>(leaf.min_rowid);
-  return span * kMinTableCellBytes > 8 * half_page_bytes ? 1 : std::max(1.0, span * 0.75);
+  const std::optional<Cell> cell = IsTable() ? std::nullopt : path_.GetSeparator(false);
+  return cell ? std::max(1.0, half_page_bytes / static_cast<double>(cell->bytes.size())) : 1;
+}
+
+double TreeCursor::CountRows() {
+  if (position_ != Position::kOpaqueLeaf || !IsTable() || row_count < 1) return row_count;
+  const LeafSummary* summary = view_.FindLeafSummary(path_.GetLeaf());
+  return summary == nullptr ? row_count
+                            : std::max(static_cast<double>(summary->GetCellCount()), 1.0);
 }
 
 void TreeCursor::CheckRangeStart() {

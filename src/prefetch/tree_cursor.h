@@ -20,6 +20,7 @@ class TreeCursor : public Cursor {
   std::partial_ordering CompareRow(Key key) override;
   Register ReadColumn(int column) override;
   void PredictColumn(int column) override;
+  double CountRows() override;
   double EstimateRemainingRowCount(bool is_backward, Key end_key) override;
   void Insert(const Register* rowid, Key fields, bool is_uncertain) override;
   void Delete() override;
@@ -43,12 +44,22 @@ class TreeCursor : public Cursor {
     kWrittenRow,
   };
 
+  // The arguments of the last LoadLeaf. Consecutive seeks often enter the same leaf.
+  struct LoadedLeaf {
+    PageNumber page_number = 0;
+    bool decodes_cells = false;
+    bool has_key = false;
+
+    bool operator==(const LoadedLeaf&) const = default;
+  };
+
   bool IsTable() const { return key_info_.empty(); }
   // Requires that `payload` is an index entry.
   std::partial_ordering ComparePayload(std::string_view payload, Key key) const;
   // Moves `path` to the first leaf that can hold an entry at or after `key`, or strictly after it.
   // With `is_upper_bound`, it moves to the last leaf that can hold the first such entry.
   void DescendToKey(TreePath& path, Key key, bool is_after_equal, bool is_upper_bound);
+  void LoadLeaf(bool decodes_cells);
   void EnterLeaf(bool decodes_cells);
   Truth AdvanceOneRow(bool is_backward);
   Truth EnterAdjacentLeaf(bool is_backward);
@@ -95,6 +106,7 @@ class TreeCursor : public Cursor {
   TreePath path_;
   std::optional<TreePath> last_candidate_;  // The last leaf that a key that is not exact can reach.
   Position position_ = Position::kNoRow;
+  LoadedLeaf loaded_leaf_;
   const BtreePage* page_ = nullptr;
   ResidentPage leaf_buffer_;
   LeafSummary* summary_ = nullptr;

@@ -104,6 +104,14 @@ std::vector<PageNumber> TreePath::ListSiblings() const {
   return siblings;
 }
 
+double TreePath::EstimateAdvanceStepCount() const {
+  if (levels_.empty()) return 0;
+  // A tree has about one interior page for each `cell_count` leaves.
+  const size_t cell_count = std::max<size_t>(levels_.back().page->GetCellCount(), 1);
+  return static_cast<double>(2 * levels_.size() + 1) +
+         static_cast<double>(view_->GetPageLoadStepCount()) / static_cast<double>(cell_count);
+}
+
 double TreePath::EstimateDistance(const TreePath& last) const {
   double distance = 0;
   for (size_t depth = 0; depth < std::min(levels_.size(), last.levels_.size()); ++depth) {

@@ -31,6 +31,8 @@ class TreePath {
   std::vector<PageNumber> ListSiblings() const;
   // Returns about how many leaves follow this one up to `last`. Negative if `last` precedes it.
   double EstimateDistance(const TreePath& last) const;
+  // Returns the mean steps of Advance, with the interior pages that it loads.
+  double EstimateAdvanceStepCount() const;
 
  private:
   struct Level {

@@ -125,6 +125,42 @@ TEST(PlanCostTest, DistinctDoesNotCountARepeatedRowOfUnknownValues) {
   EXPECT_GE(result.GetPrecision(), 0.9) << result;
 }
 
+TEST(PlanCostTest, LimitCountsRowsWhoseRowidsHaveGaps) {
+  TestDatabase database(R"(
+    CREATE TABLE scans(id INTEGER PRIMARY KEY, image BLOB);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 400)
+    INSERT INTO scans SELECT iif(n < 12, n, n * 25), randomblob(3000) FROM series;)");
+  for (const char* clause : {"LIMIT 40", "LIMIT 10 OFFSET 90", "ORDER BY id DESC LIMIT 40"}) {
+    const ReplayResult result = database.Replay({{fmt::format("SELECT * FROM scans {}", clause)}});
+    EXPECT_EQ(result.round_count, 2) << clause << ": " << result;
+    EXPECT_GE(result.GetPrecision(), 0.9) << clause << ": " << result;
+  }
+}
+
+TEST(PlanCostTest, MissResumesALongLoopThatNamedNoPage) {
+  // A round is shorter than the loop, and the link is too slow for the whole table of readings.
+  const Duration latency = std::chrono::milliseconds(20);
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT data FROM sensors a CROSS JOIN sensors b CROSS JOIN readings r "
+        "WHERE a.id <= 280 AND b.id <= 280 AND a.id + b.id > 550 AND r.id = a.id * b.id * 97 % "
+        "60000"}},
+      {.costs = {latency, latency, latency, 1, 1e6, 1e6}});
+  EXPECT_EQ(result.round_count, 3) << result;
+  EXPECT_GE(result.GetPrecision(), 0.9) << result;
+}
+
+TEST(PlanCostTest, RanksMoreMatchesThanItLists) {
+  TestDatabase database(R"(
+    CREATE VIRTUAL TABLE logs USING fts5(line);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 210000)
+    INSERT INTO logs SELECT iif(n > 200000 AND n % 1000 = 0, 'a a', 'a b') FROM series;)");
+  const ReplayResult result =
+      database.Replay({{"SELECT line FROM logs WHERE logs MATCH 'a' ORDER BY rank LIMIT 10"}},
+                      {.costs = {.node_bytes_per_second = 5e6}});
+  EXPECT_LE(result.round_count, 4) << result;
+  EXPECT_THAT(result.reasons, testing::Each(testing::Not(testing::HasSubstr("not predicted"))));
+}
+
 TEST(PlanCostTest, DefersAnExpensiveJoinBehindAnUnknownFilterOrSortKey) {
   for (const char* source : {"WHERE serial = 'serial no 17777'", "ORDER BY memo DESC LIMIT 5"}) {
     const ReplayResult result =

@@ -76,6 +76,25 @@ TEST_F(WorkLimitTest, PlanThatNamesNoPageEndsWithinTheCostOfARound) {
   EXPECT_LT(step_time, model.EstimateRoundTime());
 }
 
+TEST_F(WorkLimitTest, DoesNotListAResidentTreeThatTakesLongerThanARound) {
+  // Each interior page has about five children.
+  static TestDatabase database(R"(
+    CREATE TABLE terms(code TEXT PRIMARY KEY, meaning TEXT) WITHOUT ROWID;
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 20000)
+    INSERT INTO terms SELECT printf('%06d', n), printf('%800d', n) FROM series;)");
+  plan_.reset();
+  const std::shared_ptr<Snapshot> snapshot = database.GetPacked().GetSnapshot();
+  for (PageNumber page_number = 1; page_number <= snapshot->GetPageCount(); ++page_number) {
+    ASSERT_TRUE(snapshot->ReadPage(page_number, {}).ok());
+  }
+  ASSERT_TRUE(connection_.Attach(snapshot, {}));
+  plan_.emplace(connection_, programs_,
+                PageViewOptions{.cost_model = CostModel({.cpu_slowdown = 20})});
+  ASSERT_EQ(CompileStatement({"SELECT 1 FROM terms WHERE app_identity(code) = 7 LIMIT 1"}), 1U);
+  EXPECT_TRUE(plan_->PredictBatch(1000).is_last);
+  EXPECT_LT(plan_->GetView().GetPredictedPages().size(), snapshot->GetPageCount() / 4);
+}
+
 TEST_F(WorkLimitTest, EndlessTreeWalkExhaustsTheView) {
   PageView& view = plan_->GetView();
   TreePath path(view, connection_.FindSchemaEntry("items")->root_page);
