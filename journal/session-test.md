@@ -45,11 +45,14 @@ statements, all as in the last row. One was fully minimized: a failed write to a
 snapshot open. The cascade of a cached `DROP TABLE IF EXISTS` was not seen by itself, because the
 uncached statement already differs.
 
-## What it found in the fixes
+## What it found later
 
 - `describe` inherited the request for the writer lock from its pooled connection's last write. It
   waited 20 s, or ended another stream's transaction after 2 s: 8 of 2,037 sessions.
 - A statement that was cached after DDL outlived the rollback of that DDL, and gave another error code.
+- While a draining node wrote its release of a database, the first write of a read transaction got
+  `SQLITE_BUSY` with no other writer: 1 of 1,968 sessions. The release held the permit of client
+  transactions, for which such a write does not wait.
 
 ## Differences that were errors of the test
 

@@ -35,12 +35,13 @@ class AllowedDifferences:
         self.is_transaction_closed = False
         self.are_foreign_keys_suspended = False
         self.orphans_before_drop: dict[str, Counter[SqlValue]] = {}  # By parent table and key.
+        self.schema_version_before_drop = 0
         self.has_restored_parents = False
         self.checks_all_tables = False
         connection.configure_foreign_keys(True)  # Difference: defaults.
 
     def begin_request(self) -> None:
-        # Difference: current schema.
+        # Difference: current version.
         if self.connection.is_autocommit():
             self.connection.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")
 
@@ -77,8 +78,10 @@ class AllowedDifferences:
                 self.end_transaction()
 
     def end_transaction(self) -> None:
+        if self.connection.is_in_read_transaction():  # Difference: current version.
+            self.connection.query_rows("BEGIN")
+            self.connection.query_rows("ROLLBACK")
         self.orphans_before_drop.clear()
-        self.checks_all_tables = False
         self.suspend_foreign_keys(False)
 
     def check_transaction_is_open(self, sql: str) -> None:
@@ -109,6 +112,9 @@ class AllowedDifferences:
             self.are_foreign_keys_suspended = is_suspended
 
     # Difference: dropping a parent table. It covers the rest of this class.
+
+    def read_schema_version(self) -> int:
+        return int(self.connection.query_rows("PRAGMA schema_version")[0][0] or 0)
 
     def list_child_rows(self, parent_name: str, has_parent: bool) -> list[Row]:
         """Returns the key and ON DELETE action of the child rows with, or without, a parent row."""
@@ -146,6 +152,9 @@ class AllowedDifferences:
         [(is_query_only,)] = self.connection.query_rows("PRAGMA query_only")
         if has_violations or (self.connection.is_autocommit() and not is_query_only):
             raise SqlError("SQLITE_CONSTRAINT")
+        if not self.orphans_before_drop:
+            self.schema_version_before_drop = self.read_schema_version()
+            self.checks_all_tables = False
         self.orphans_before_drop.setdefault(name, self.count_orphans(name))
         self.has_restored_parents = False
         self.connection.configure_foreign_keys(False)
@@ -175,7 +184,10 @@ class AllowedDifferences:
         if DML_PATTERN.match(sql) and self.connection.configure_foreign_keys():
             self.update_checked_tables()
         outcome = self.connection.execute_statement(statement)
-        self.has_restored_parents &= not sql.startswith("ROLLBACK")
+        if sql.startswith("ROLLBACK TO"):
+            self.has_restored_parents = False
+            if self.read_schema_version() <= self.schema_version_before_drop:
+                self.orphans_before_drop.clear()
         if (rename := RENAME_PATTERN.match(sql)) and rename[1] in self.orphans_before_drop:
             self.orphans_before_drop.setdefault(rename[2], self.orphans_before_drop[rename[1]])
         return outcome

@@ -85,7 +85,7 @@ class Testbed:
                                    f"{node.read_log()[-2000:]}")
             self.draining_nodes.remove(node)
             node.kill()
-            shutil.rmtree(self.work_directory / node.node_id)
+            shutil.rmtree(self.work_directory / node.node_id, ignore_errors=True)
 
     @contextlib.contextmanager
     def refuse_commits(self, database_name: str) -> Iterator[None]:
