@@ -52,6 +52,16 @@ TEST_F(LeaseTest, LeaseReadsStopBeforeTheReleaseIsWritten) {
   EXPECT_OK(release.WaitForValue());
 }
 
+TEST_F(LeaseTest, UpgradeWaitsForReleaseInProgress) {
+  const DatabaseVersion version = GetValueOrThrow(owner_.Open()->BeginRead({}));
+  const auto release = StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant); });
+  runtime_.SleepFor(kStoreDelay / 4);
+  ASSERT_FALSE(release.IsReady());
+  WriterSession session;
+  EXPECT_OK(owner_.Open()->UpgradeToWrite(version, {}, session, 0s));
+  EXPECT_OK(release.WaitForValue());
+}
+
 TEST_F(LeaseTest, FailoverTakesLessThanSixSecondsAtEveryRenewalPhase) {
   TestProcess* owner = &owner_;
   for (int phase = 0; phase < 10; ++phase) {

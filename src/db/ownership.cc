@@ -247,7 +247,11 @@ Result<WriteAccess> Ownership::AcquireForRelease() {
                                                   .is_exclusive = true,
                                                   .check_manifest = check_manifest}));
     MutexLock lock(mutex_);
-    if (pin_count_ == 0 || engine_.runtime.GetTime() >= deadline) return access;
+    if (pin_count_ == 0 || engine_.runtime.GetTime() >= deadline) {
+      // An upgrade of a read transaction fails at once on this permit, but waits for the head.
+      access.writer_lock.transaction.reset();
+      return access;
+    }
     access.writer_lock.Release();
     unpinned_->WaitUntil(lock, deadline, [&]() REQUIRES(mutex_) { return pin_count_ == 0; });
   }
