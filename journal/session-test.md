@@ -52,7 +52,10 @@ uncached statement already differs.
 - A statement that was cached after DDL outlived the rollback of that DDL, and gave another error code.
 - While a draining node wrote its release of a database, the first write of a read transaction got
   `SQLITE_BUSY` with no other writer: 1 of 1,968 sessions. The release held the permit of client
-  transactions, for which such a write does not wait.
+  transactions, for which such a write does not wait. It now gives that permit up first.
+
+On 6a82ce0, `--statements 1000000 --jobs 32` found no difference in 1,007,006 statements of 2,035
+sessions, with 640 replaced nodes. It took 143 s on 32 busy CPUs, with `TMPDIR` on a tmpfs.
 
 ## Differences that were errors of the test
 
