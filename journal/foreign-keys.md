@@ -47,7 +47,8 @@ The released option had these faults:
 | Writes while the children have no parent | Trusting SQLite's count: a restored parent row cancels a violation of any other key. | The check then covers every key. |
 | `ROLLBACK TO` before the drop | Comparing the schema version at the commit. Later DDL reuses versions: 2 of 1,500 random sessions committed orphans. | Comparing it directly after the rollback: 0 of 1,500, in 35,990 statements |
 
-SQLite's own limits remain. `PRAGMA defer_foreign_keys=OFF` discards its count, and resolving an old
+`PRAGMA defer_foreign_keys=OFF` discards SQLite's count of violations when it is prepared, so the
+authorizer ignores it while that count is not zero. One of SQLite's own limits remains: resolving an old
 orphan can cancel a new violation.
 
 ## Cost

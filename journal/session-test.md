@@ -68,7 +68,5 @@ sessions, with 640 replaced nodes. It took 143 s on 32 busy CPUs, with `TMPDIR` 
 
 ## Seen and left unchanged
 
-- `PRAGMA defer_foreign_keys = OFF` clears SQLite's count of deferred violations, so an orphan commits.
-  Nodes do the same.
 - While a draining node and its successor both have streams that write one database, several writes took
   1.5 to 1.8 s on a store without delays.

@@ -68,7 +68,21 @@ std::optional<QualifiedTableName> FindDroppedTable(sqlite3* connection, SqlToken
   return table;
 }
 
+bool HasDeferredViolations(sqlite3* connection) {
+  int has_violations = 0;
+  int maximum = 0;
+  sqlite3_db_status(connection, SQLITE_DBSTATUS_DEFERRED_FKS, &has_violations, &maximum, 0);
+  return has_violations != 0;
+}
+
 }  // namespace
+
+bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* first,
+                                const char* second) {
+  return action == SQLITE_PRAGMA && second != nullptr &&
+         sqlite3_stricmp(first, "defer_foreign_keys") == 0 && !ParsePragmaBoolean(second) &&
+         HasDeferredViolations(connection);
+}
 
 void ForeignKeyPolicy::SetStreamSetting(sqlite3* connection, ForeignKeySetting setting) {
   using enum ForeignKeySetting;
@@ -91,13 +105,6 @@ bool ForeignKeyPolicy::IsEnforced() const {
 // After a change, SQLite prepares every statement again at its next step.
 void ForeignKeyPolicy::SetEnforcement(bool is_enforced) {
   sqlite3_db_config(connection_, SQLITE_DBCONFIG_ENABLE_FKEY, is_enforced ? 1 : 0, nullptr);
-}
-
-bool ForeignKeyPolicy::HasDeferredViolations() const {
-  int has_violations = 0;
-  int maximum = 0;
-  sqlite3_db_status(connection_, SQLITE_DBSTATUS_DEFERRED_FKS, &has_violations, &maximum, 0);
-  return has_violations != 0;
 }
 
 void ForeignKeyPolicy::ClearEndedTransaction() {
@@ -153,7 +160,7 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
 Status ForeignKeyPolicy::ApplyPragmaInTransaction(bool value) {
   if (!is_transaction_implicit_ && GetStreamSetting() == ForeignKeySetting::kOff) return {};
   // Without enforcement, SQLite would not update its count of these violations.
-  if (!value && HasDeferredViolations()) {
+  if (!value && HasDeferredViolations(connection_)) {
     return {StatusCode::kPreconditionFailed,
             "foreign keys cannot be turned off while the transaction has deferred violations"};
   }
@@ -214,7 +221,7 @@ bool ForeignKeyPolicy::RunDropInTransaction(sqlite3_stmt* statement,
   const std::optional<ChildTable>& child = *search_result;
   if (!child) return callbacks.step_statement(statement);
   // Only an enforced DROP TABLE updates SQLite's count of these violations.
-  if (HasDeferredViolations()) {
+  if (HasDeferredViolations(connection_)) {
     if (!child->has_delete_action) return callbacks.step_statement(statement);
     const Status refusal = MakeError(StatusCode::kPreconditionFailed,
                                      "table {} has child rows in table {}, and cannot be dropped "

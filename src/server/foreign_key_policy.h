@@ -21,6 +21,11 @@ struct StatementCallbacks {
   std::function<void(std::string message)> record_violation;
 };
 
+// Returns whether an authorizer must ignore this action. PRAGMA defer_foreign_keys=OFF discards
+// SQLite's count of deferred violations while it is prepared, which would let them commit.
+bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* first,
+                                const char* second);
+
 // Runs the statements of a stream or a script so that, with foreign keys on, a table rebuild keeps
 // the child rows and commits no orphan. Not thread-safe.
 //
@@ -55,7 +60,6 @@ class ForeignKeyPolicy {
  private:
   bool IsEnforced() const;
   void SetEnforcement(bool is_enforced);
-  bool HasDeferredViolations() const;
   void ClearEndedTransaction();
   Status ApplyPragmaInTransaction(bool value);
   Status VerifyNoNewOrphans();

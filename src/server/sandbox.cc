@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include "server/foreign_key_policy.h"
 #include "server/limits.h"
 
 namespace coldpage {
@@ -68,6 +69,7 @@ bool IsTemporarySchema(const char* schema_name) {
 }  // namespace
 
 Status Sandbox::Install(sqlite3* connection) {
+  connection_ = connection;
   sqlite3_limit(connection, SQLITE_LIMIT_LENGTH, kMaxResultBytes);
   sqlite3_limit(connection, SQLITE_LIMIT_WORKER_THREADS, 0);
   sqlite3_db_config(connection, SQLITE_DBCONFIG_DEFENSIVE, 1, nullptr);
@@ -107,6 +109,7 @@ int Sandbox::Deny(std::string reason) {
 
 int Sandbox::Authorize(int action, const char* first, const char* second, const char* schema_name) {
   actions_.RecordAction(action, first, second);
+  if (DiscardsDeferredViolations(connection_, action, first, second)) return SQLITE_IGNORE;
   switch (action) {
     case SQLITE_ATTACH:
       if (is_stepping_ && first != nullptr && *first == '\0') return SQLITE_OK;

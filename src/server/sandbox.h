@@ -31,6 +31,7 @@ class Sandbox {
   int AuthorizePragma(const char* name, const char* argument);
   int Deny(std::string reason);
 
+  sqlite3* connection_ = nullptr;
   StatementActions actions_;
   bool is_stepping_ = false;
   bool has_session_state_ = false;

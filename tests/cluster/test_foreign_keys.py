@@ -118,6 +118,22 @@ def test_enabling_inside_transaction_undoes_disabling(client: HranaClient) -> No
     assert client.execute("SELECT * FROM child") == [(2,)]
 
 
+@pytest.mark.parametrize("action", ["CASCADE", f"NO ACTION {DEFERRED}"])
+def test_ending_deferral_keeps_violations(client: HranaClient, programs: Programs,
+                                          action: str) -> None:
+    statements = ["BEGIN", "PRAGMA defer_foreign_keys=ON", INSERT_ORPHAN,
+                  "PRAGMA defer_foreign_keys=OFF", "COMMIT"]
+    client.execute_script(SCHEMA.format(action=action))
+    assert list_failed_statements(client, statements) == ["COMMIT"]
+    assert client.execute("SELECT count(*) FROM child") == [(2,)]
+
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", SCHEMA.format(action=action))
+    completed = programs.run_command("sql", "tenant", ";".join(statements), exit_code=1)
+    assert "FOREIGN KEY" in completed.stderr
+    assert programs.run_sql("tenant", "SELECT count(*) FROM child") == "2"
+
+
 def test_each_stream_starts_with_enforcement(client: HranaClient) -> None:
     client.execute_script(SCHEMA.format(action="CASCADE"))
     send_as_pipeline(client, [DISABLE, INSERT_ORPHAN])

@@ -4,6 +4,7 @@ A comment that starts with "Difference:" names its entry in docs/sqlite.md. Add 
 such an entry.
 """
 
+import dataclasses
 import re
 from collections import Counter
 from typing import Sequence
@@ -97,6 +98,9 @@ class AllowedDifferences:
             return self.drop_parent_table(statement, drop[1], actions)
         if (pragma := FOREIGN_KEYS_PATTERN.match(sql)) and not self.connection.is_autocommit():
             self.suspend_foreign_keys(pragma[1] == "OFF")
+        if sql == "PRAGMA defer_foreign_keys = OFF" and self.connection.has_deferred_violations():
+            # Difference: foreign keys in a transaction. SQLite ignores an unknown pragma.
+            statement = dataclasses.replace(statement, sql="PRAGMA ignored")
         if self.orphans_before_drop:
             return self.execute_after_drop(statement)
         return self.connection.execute_statement(statement)
