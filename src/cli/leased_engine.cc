@@ -12,7 +12,8 @@ Result<std::string> FindUnusedNodeId(FetchScheduler& scheduler) {
   for (int index = 0;; ++index) {
     std::string node_id = fmt::format("coldpage-command-{}", index);
     ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(scheduler, node_id));
-    if (lease.etag.empty() || (lease.record && lease.record->is_revoked)) return node_id;
+    if (lease.etag.empty() || (lease.record && lease.record->state == LeaseState::kEnded))
+      return node_id;
   }
 }
 

@@ -9,7 +9,7 @@ namespace coldpage {
 // By node id. The URL of a lease holder that serves no requests is empty.
 using HolderUrls = std::map<std::string, std::string>;
 
-// The object `members`: the holders of the leases that were being renewed at a recent listing. It
+// The object `members`: the nodes that held their leases at a recent listing. It
 // is a hint, which any node rebuilds. Not thread-safe.
 class MemberDirectory {
  public:

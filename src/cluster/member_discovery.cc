@@ -78,34 +78,23 @@ Status MemberDiscovery::Refresh(bool lists_leases) {
   } else {
     RemoveAbsentHolders();
   }
-  // A slow read can end with an outage of the store, during which no lease was renewed.
-  if (!lists_leases || scheduler_.GetRuntime().GetTime() - start_time > kRefreshInterval) return {};
+  // A slow read can end with an outage of the store, during which no heartbeat was written.
+  if (lists_leases && scheduler_.GetRuntime().GetTime() - start_time > kRefreshInterval / 2)
+    return {};
+  const std::string& node_id = membership_.GetLocalMember().node_id;
+  RETURN_IF_ERROR(heartbeats_.WriteIfDue(
+      node_id, /*is_forced=*/has_changed && !directory_.GetHolders().contains(node_id)));
+  if (!lists_leases) return {};
   ASSIGN_OR_RETURN(const HolderUrls holders, ListHolders(SIZE_MAX));
   ApplyHolders(holders, false);
   return directory_.Publish(holders);
 }
 
-Result<std::vector<std::string>> MemberDiscovery::ListRenewingNodes() {
-  const TimePoint start_time = scheduler_.GetRuntime().GetTime();
-  ASSIGN_OR_RETURN(const std::vector<ListedObject> leases,
-                   ListLeases(scheduler_, MakeMembershipFetchOptions()));
-  WallTime newest_time;  // This node's own lease makes it the current time on the store's clock.
-  for (const ListedObject& lease : leases) newest_time = std::max(newest_time, lease.last_modified);
-  // The first page is older than the last.
-  const Duration max_age =
-      LeaseOptions().duration + (scheduler_.GetRuntime().GetTime() - start_time);
-  std::vector<std::string> node_ids;
-  for (const ListedObject& lease : leases) {
-    if (newest_time - lease.last_modified > max_age) continue;
-    node_ids.push_back(lease.key.substr(kLeasePrefix.size()));
-  }
-  return node_ids;
-}
-
 Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
   Runtime& runtime = scheduler_.GetRuntime();
   const TimePoint start_time = runtime.GetTime();
-  ASSIGN_OR_RETURN(const std::vector<std::string> node_ids, ListRenewingNodes());
+  ASSIGN_OR_RETURN(const std::vector<std::string> node_ids,
+                   heartbeats_.ListRecentNodes(membership_.GetStoreFormat()));
   std::set<std::string> suspected_ids;
   for (Member& member : SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount)) {
     suspected_ids.insert(std::move(member.node_id));
@@ -133,7 +122,7 @@ Result<HolderUrls> MemberDiscovery::ListHolders(size_t max_read_count) {
     if (!lease.ok()) return Status();  // The next listing reads it again.
     const std::optional<LeaseRecord>& record = lease->record;
     const MutexLock result_lock(mutex_);
-    if (record && !record->is_revoked) {
+    if (record && record->state == LeaseState::kLive) {
       holders[node_id] = record->url;
     } else {
       holders.erase(node_id);

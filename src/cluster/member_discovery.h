@@ -3,23 +3,24 @@
 #include <map>
 
 #include "cluster/member_directory.h"
+#include "cluster/member_heartbeats.h"
 #include "cluster/membership.h"
 #include "util/mutex.h"
 
 namespace coldpage {
 
-// Keeps a Membership equal to the set of nodes that renew their lease objects. Thread-safe.
+// Keeps a Membership equal to the set of nodes that hold their leases. Thread-safe.
 //
 // Every node polls the MemberDirectory. A few random nodes a second, whatever the cluster's size,
-// list the leases and update it. The listing tells which leases are being renewed, so a lease is
-// read only to learn its URL. Announcements only make changes known sooner.
+// list the MemberHeartbeats and update it. A lease is read only for a new or suspected node.
+// Announcements only make changes known sooner.
 //
 // An overloaded cluster loses leases and suspects members. The requests that this causes are
 // bounded for each node, or they would sustain the overload (journal/scale.md).
 class MemberDiscovery {
  public:
   // The time between two calls of Refresh.
-  static constexpr Duration kRefreshInterval = std::chrono::milliseconds(1500);
+  static constexpr Duration kRefreshInterval = std::chrono::seconds(3);
 
   MemberDiscovery(FetchScheduler& scheduler, PeerTransport& transport, Membership& membership)
       : scheduler_(scheduler),
@@ -57,10 +58,9 @@ class MemberDiscovery {
     bool is_absent = false;
   };
 
-  // Returns the holders of the leases that are being renewed. Omits those whose URLs it does not
+  // Returns the holders of live leases that have a heartbeat. Omits those whose URLs it does not
   // know after `max_read_count` lease reads.
   Result<HolderUrls> ListHolders(size_t max_read_count);
-  Result<std::vector<std::string>> ListRenewingNodes();
   void ApplyHolders(const HolderUrls& holders, bool is_directory);
   void RemoveAbsentHolders();
   void PostponeAnnouncements(size_t member_count);
@@ -75,6 +75,7 @@ class MemberDiscovery {
   PeerTransport& transport_;
   Membership& membership_;
   MemberDirectory directory_;
+  MemberHeartbeats heartbeats_{scheduler_};
   size_t node_count_ = 0;  // That share the listings, by the last listing or new directory.
   TimePoint next_announcement_time_{};
   Mutex mutex_;

@@ -35,8 +35,8 @@ struct Observer {
 class MemberDiscoveryTest : public testing::Test {
  protected:
   void RenewLease(const std::string& node_id, std::string_view url = kUrl,
-                  bool is_revoked = false) {
-    const LeaseRecord record{node_id, std::string(url), 1, std::chrono::seconds(3), is_revoked};
+                  LeaseState state = LeaseState::kLive) {
+    const LeaseRecord record{node_id, std::string(url), 1, std::chrono::seconds(3), state};
     store_.PutObject(std::string(kLeasePrefix) + node_id,
                      std::string(EncodeLeaseRecord(record, ++nonce_).view()));
   }
@@ -64,8 +64,8 @@ class MemberDiscoveryTest : public testing::Test {
 TEST_F(MemberDiscoveryTest, OnlyOneNodeReadsEachLease) {
   RenewLeases(998);
   EXPECT_EQ(PublishAndCountMembers(), 1000);
-  EXPECT_EQ(lister_.GetRequestCount(), 3 + 999);
-  EXPECT_EQ(reader_.GetRequestCount(), 1);
+  EXPECT_EQ(lister_.GetRequestCount(), 4 + 999);
+  EXPECT_EQ(reader_.GetRequestCount(), 2);  // With its first heartbeat.
   EXPECT_EQ(reader_.RefreshAndCountMembers(true), 1000);
   EXPECT_EQ(reader_.GetRequestCount(), 2);
   EXPECT_EQ(reader_.store->GetCounters().get_bytes, 0);
@@ -74,7 +74,7 @@ TEST_F(MemberDiscoveryTest, OnlyOneNodeReadsEachLease) {
 TEST_F(MemberDiscoveryTest, StartReadsABoundedNumberOfLeases) {
   RenewLeases(500);
   ASSERT_OK(reader_.discovery.LoadMembers());
-  EXPECT_EQ(reader_.GetRequestCount(), 2 + 32);
+  EXPECT_EQ(reader_.GetRequestCount(), 3 + 32);
   reader_.discovery.AnnounceJoin();  // Each announcement would be refused, and cause a suspicion.
   EXPECT_EQ(PublishAndCountMembers(), 502);
 }
@@ -121,7 +121,7 @@ TEST_F(MemberDiscoveryTest, SuspectedMembersCostABoundedNumberOfRequests) {
 
 TEST_F(MemberDiscoveryTest, SkipsRevokedDamagedAndEmbeddedLeases) {
   RenewLeases(0);
-  RenewLease("revoked", kUrl, true);
+  RenewLease("revoked", kUrl, LeaseState::kRevoked);
   RenewLease("embedded", "");
   store_.PutObject("nodes/damaged", "bytes");
   EXPECT_EQ(PublishAndCountMembers(), 2);
@@ -181,6 +181,54 @@ TEST_F(MemberDiscoveryTest, DamagedDirectoryKeepsTheMembersAndIsRebuilt) {
   EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
   RenewLeases(2);
   EXPECT_EQ(PublishAndCountMembers(), 4);
+}
+
+TEST_F(MemberDiscoveryTest, DepartedNodesStopCostingRequests) {
+  RenewLeases(2500);
+  for (int index = 0; index < 2500; ++index) {
+    store_.PutObject(fmt::format("heartbeats/node-{}", index), "");
+  }
+  for (Observer* observer : {&lister_, &reader_}) {
+    observer->membership.SetStoreFormat(kNewestStoreFormat);
+  }
+  runtime_.SleepFor(std::chrono::minutes(61));
+  for (int index = 0; index < 160; ++index) EXPECT_EQ(PublishAndCountMembers(), 2);
+  EXPECT_EQ(lister_.RefreshAndCountMembers(true), 2);
+  EXPECT_EQ(lister_.GetRequestCount(), 2);
+}
+
+TEST_F(MemberDiscoveryTest, LeasesAndMembershipOf200NodesCostAtMost1000DollarsAMonth) {
+  constexpr int kNodeCount = 200;
+  constexpr Duration kMeasuredTime = std::chrono::minutes(20);
+  const std::shared_ptr<MemoryStore> store = lister_.store;
+  store->SetDelay(std::chrono::milliseconds(150));
+  const auto engine = GetValueOrThrow(Engine::Create(
+      {.runtime = &runtime_, .store = store, .lease = LeaseOptions{"lister", std::string(kUrl)}}));
+  lister_.membership.SetStoreFormat(engine->GetWritableFormat());
+  for (int index = 1; index < kNodeCount; ++index) RenewLease(std::to_string(index));
+  const auto refresh_members = [&](bool lists_leases) {
+    for (int index = 1; lists_leases && index < kNodeCount; ++index) {
+      store_.PutObject(fmt::format("heartbeats/{}", index), "");
+    }
+    EXPECT_OK(lister_.discovery.Refresh(lists_leases));
+  };
+  refresh_members(true);
+  store->ResetCounters();
+  const TimePoint end_time = runtime_.GetTime() + kMeasuredTime;
+  for (TimePoint time = runtime_.GetTime(); time < end_time;) {
+    refresh_members(lister_.discovery.DrawListingTurn());
+    time += MemberDiscovery::kRefreshInterval;
+    runtime_.SleepFor(time - runtime_.GetTime());
+  }
+  EXPECT_EQ(lister_.membership.GetActiveMembers().size(), kNodeCount);
+  double dollars = 0;  // At the prices of S3 Standard.
+  for (const LoggedRequest& request : store->GetRequestLog()) {
+    if (request.key.starts_with("cleanup/")) continue;
+    dollars += (request.method == StoreMethod::kGet ? 0.0004 : 0.005) / 1000;
+  }
+  dollars *= kNodeCount * ToSeconds(std::chrono::hours(730)) / ToSeconds(kMeasuredTime);
+  RecordProperty("dollars", static_cast<int>(dollars));
+  EXPECT_LE(dollars, 1000);
 }
 
 TEST_F(MemberDiscoveryTest, FailedRefreshKeepsTheMembers) {

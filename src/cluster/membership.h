@@ -29,6 +29,7 @@ class Membership {
   bool SetSuspected(std::string_view node_id, bool is_suspected);
 
   void SetStoreFormat(StoreFormat format);
+  StoreFormat GetStoreFormat() const { return store_format_; }
   // Records a member's build. With nullopt, keeps the last one and marks the member unidentified.
   void SetBuild(std::string_view node_id, const std::optional<BuildInfo>& build);
   std::optional<BuildInfo> FindBuild(std::string_view node_id) const;

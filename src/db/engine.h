@@ -6,6 +6,7 @@
 #include <string>
 
 #include "db/database.h"
+#include "db/lease_record.h"
 #include "db/peer_client.h"
 #include "db/store_format.h"
 #include "fleet/fleet_state.h"
@@ -13,25 +14,12 @@
 
 namespace coldpage {
 
-// Lease objects are nodes/<node_id>.
-inline constexpr std::string_view kLeasePrefix = "nodes/";
-
-struct LeaseRecord {
-  std::string node_id;
-  std::string url;  // Empty for a program that holds a lease and serves no requests.
-  uint64_t incarnation = 0;
-  Duration duration{0};
-  bool is_revoked = false;
-  BuildInfo build;
-};
-
-Result<LeaseRecord> DecodeLeaseRecord(std::string_view bytes);
-
 struct LeaseOptions {
   std::string node_id;
   std::string url;
+  Duration revocation_delay = std::chrono::milliseconds(500);  // At most kMaxRevocationDelay.
+  // LeaseRecord::duration while the store has kPreviousStoreFormat.
   Duration duration = std::chrono::milliseconds(3500);
-  Duration renewal_interval = std::chrono::seconds(1);
   // Returns whether this node takes the database over for reads, stores its learned hints and
   // collects its garbage. Must not block. Default: always.
   std::function<bool(const std::string& database_name)> is_placement_node;
@@ -105,10 +93,11 @@ struct EngineStats {
   uint64_t refused_commit_count = 0;
   uint64_t unknown_commit_count = 0;
   uint64_t takeover_count = 0;
+  uint64_t lost_lease_count = 0;
   uint64_t flush_count = 0;
   uint64_t compaction_count = 0;
   uint64_t deleted_object_count = 0;
-  bool has_valid_lease = false;
+  bool has_valid_lease = false;  // See NodeLease::IsHeld.
 };
 
 // One process's access to one store: its scheduler, caches, lease, open databases and background
@@ -127,8 +116,11 @@ class Engine {
   // Stops lease reads of the database, finishes its queued commits, and writes `owner = none`.
   virtual Status ReleaseDatabase(const std::string& database_name) = 0;
   // Starts to revoke the lease of a node that does not reply, so that a later takeover waits less.
-  // Has no effect if the node still renews. Does not block.
+  // Has no effect if the node still runs. Does not block.
   virtual void SuspectNode(const std::string& node_id) = 0;
+  // Returns whether lease reads have stopped and the store sends no replies. A slow reply, or a
+  // slow store, does not cause that.
+  virtual bool IsCutOffFromStore() const = 0;
   // Finishes due background work, then evicts every unreferenced database and clears the caches.
   // With `keeps_disk_cache`, only memory is cleared.
   virtual Status DropCaches(bool keeps_disk_cache) = 0;

@@ -33,8 +33,7 @@ struct EngineContext {
   EngineContext(EngineOptions engine_options, std::shared_ptr<SharedCache> shared_cache)
       : options(std::move(engine_options)), cache(std::move(shared_cache)) {
     if (options.lease) {
-      lease = std::make_unique<NodeLease>(*options.lease, options.build_version, scheduler, revoker,
-                                          shutdown);
+      lease = std::make_unique<NodeLease>(options, scheduler, store_format, revoker, shutdown);
     }
   }
 

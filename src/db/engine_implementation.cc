@@ -32,13 +32,13 @@ Status ValidateOptions(const EngineOptions& options) {
                      "node id {:?} does not match [A-Za-z0-9][A-Za-z0-9._-]{{0,127}}",
                      lease.node_id);
   }
-  if (lease.renewal_interval <= Duration::zero() || lease.duration <= lease.renewal_interval ||
-      lease.duration > kMaxLeaseDuration) {
+  if (lease.revocation_delay <= Duration::zero() || lease.revocation_delay > kMaxRevocationDelay ||
+      lease.duration < lease.revocation_delay || lease.duration > kMaxLeaseDuration) {
     return MakeError(StatusCode::kInvalidArgument,
-                     "lease duration of {} ms must exceed the renewal interval of {} ms, and be at "
-                     "most {} ms",
-                     ToMilliseconds(lease.duration), ToMilliseconds(lease.renewal_interval),
-                     ToMilliseconds(kMaxLeaseDuration));
+                     "revocation_delay of {} ms must be positive and at most {} ms, and duration "
+                     "of {} ms between that and {} ms",
+                     ToMilliseconds(lease.revocation_delay), ToMilliseconds(kMaxRevocationDelay),
+                     ToMilliseconds(lease.duration), ToMilliseconds(kMaxLeaseDuration));
   }
   return {};
 }
@@ -75,7 +75,9 @@ Status EngineImplementation::Start() {
   }
   if (context_.options.lease) {
     RETURN_IF_ERROR(context_.probe.WaitForResult());
-    RETURN_IF_ERROR(context_.lease->Start(context_.tasks));
+    RETURN_IF_ERROR(context_.lease->Start(context_.tasks, [this](const std::string& name) {
+      context_.tasks.Spawn([this, name] { ReleaseOnRequest(name); });
+    }));
     StartNodeTasks(*context_.options.lease);
   }
   StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
@@ -105,11 +107,16 @@ void EngineImplementation::StartNodeTasks(const LeaseOptions& lease) {
                       [this] { return context_.store_format.RefreshFormat(); });
   }
   if (lease.url.empty()) {
-    context_.tasks.Spawn([this, &lease] {
-      PollReleaseRequests(context_, lease,
-                          [this](const std::string& name) { return ReleaseDatabase(name); });
+    context_.tasks.Spawn([this] {
+      PollPreviousReleaseRequests(context_,
+                                  std::bind_front(&EngineImplementation::ReleaseOnRequest, this));
     });
   }
+}
+
+void EngineImplementation::ReleaseOnRequest(const std::string& database_name) {
+  const Status status = ReleaseDatabase(database_name);
+  if (!status.ok()) GetLogger().warn("requested release failed: {}", status.ToString());
 }
 
 Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selection) {
@@ -171,7 +178,11 @@ Status EngineImplementation::ReleaseDatabase(const std::string& database_name) {
 
 void EngineImplementation::SuspectNode(const std::string& node_id) {
   if (context_.options.lease && context_.options.lease->node_id == node_id) return;
-  if (ValidateDatabaseName(node_id).ok()) context_.revoker.StartWatch(node_id);
+  if (!ValidateDatabaseName(node_id).ok()) return;
+  context_.tasks.Spawn([this, node_id] {
+    const Result<ObservedLease> lease = ReadLease(context_.scheduler, node_id);
+    if (lease.ok() && lease->record) context_.revoker.StartRequest(GetHolder(*lease->record), "");
+  });
 }
 
 Status EngineImplementation::VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit) {
@@ -217,7 +228,7 @@ Status EngineImplementation::Shutdown() {
     return context_.lease ? database.DrainQueue() : database.FinishBackgroundWork();
   });
   if (context_.lease) {
-    if (Status lease_status = context_.lease->RevokeOwnLease(); status.ok()) {
+    if (Status lease_status = context_.lease->EndOwnLease(); status.ok()) {
       status = std::move(lease_status);
     }
   }
@@ -236,11 +247,11 @@ EngineStats EngineImplementation::GetStats() const {
           .refused_commit_count = counters.refused_commit_count,
           .unknown_commit_count = counters.unknown_commit_count,
           .takeover_count = counters.takeover_count,
+          .lost_lease_count = context_.lease ? context_.lease->GetLossCount() : 0,
           .flush_count = counters.flush_count,
           .compaction_count = counters.compaction_count,
           .deleted_object_count = counters.deleted_object_count,
-          .has_valid_lease =
-              context_.lease && context_.lease->IsValid(context_.lease->GetIncarnation())};
+          .has_valid_lease = context_.lease && context_.lease->IsHeld()};
 }
 
 }  // namespace coldpage

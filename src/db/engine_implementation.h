@@ -21,6 +21,7 @@ class EngineImplementation final : public Engine {
   Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name) override;
   Status ReleaseDatabase(const std::string& database_name) override;
   void SuspectNode(const std::string& node_id) override;
+  bool IsCutOffFromStore() const override { return context_.lease && context_.lease->IsCutOff(); }
   Status DropCaches(bool keeps_disk_cache) override;
   Status PurgeDeletedDatabases(
       const std::function<void(const std::string&)>& close_connections) override {
@@ -42,6 +43,7 @@ class EngineImplementation final : public Engine {
   // Runs `task` every `interval` until shutdown.
   void StartPeriodicTask(std::string_view name, Duration interval, std::function<Status()> task);
   void StartNodeTasks(const LeaseOptions& lease);
+  void ReleaseOnRequest(const std::string& database_name);
   Status CleanMarkedDatabases(const MarkerSelection& selection);
   // Calls `visit` for every open database, and returns the first error.
   Status VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit);

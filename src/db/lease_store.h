@@ -7,20 +7,26 @@
 
 namespace coldpage {
 
-inline constexpr Duration kMaxLeaseDuration = std::chrono::hours(1);
-
 struct ObservedLease {
+  bool IsHeldBy(uint64_t incarnation) const {
+    return record && record->state == LeaseState::kLive && record->incarnation == incarnation;
+  }
+
   std::string etag;                   // Empty if the object does not exist.
   std::optional<LeaseRecord> record;  // Empty if the object is missing or damaged.
   Bytes body;
   TimePoint reply_time;
 };
 
-Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce);
-
-Result<std::vector<ListedObject>> ListLeases(FetchScheduler& scheduler,
-                                             const FetchOptions& options);
+// `prefix` is kLeasePrefix, or another one with an object for each node.
+Result<std::vector<ListedObject>> ListNodeObjects(FetchScheduler& scheduler,
+                                                  std::string_view prefix,
+                                                  const FetchOptions& options);
 Result<ObservedLease> ReadLease(FetchScheduler& scheduler, const std::string& node_id);
+// Reads `known`, which must have a record, again. Does not block, and neither may `callback`, which
+// is not called after an error.
+void PollLease(FetchScheduler& scheduler, const ObservedLease& known, int copy_count,
+               std::function<void(const ObservedLease&)> callback);
 
 // Makes one attempt to replace the lease with ETag `etag`, or to create it if `etag` is empty.
 // Returns the new ETag.

@@ -27,7 +27,7 @@ TEST_F(LeaseTest, OwnerReadsWithoutRequests) {
 
 TEST_F(LeaseTest, LiveOwnerIsAskedToRelease) {
   ASSERT_OK(contender_.Increment());
-  EXPECT_FALSE(GetLease("owner").is_revoked);
+  EXPECT_EQ(GetLease("owner").state, LeaseState::kLive);
   EXPECT_FALSE(owner_.Open()->CanReadUnderLease());
   EXPECT_VALUE(owner_.Read(), 2);
   ASSERT_OK(owner_.Increment());
@@ -35,11 +35,11 @@ TEST_F(LeaseTest, LiveOwnerIsAskedToRelease) {
   EXPECT_EQ(ReadCold(), 4);
 }
 
-TEST_F(LeaseTest, LiveOwnerThatCannotBeAskedKeepsTheDatabase) {
+TEST_F(LeaseTest, UnreachableOwnerReleasesThroughTheStore) {
   owner_.is_reachable = false;
-  EXPECT_STATUS(contender_.Increment(), kBusy);
-  EXPECT_STATUS(DeleteDatabase(*tool_->engine, kTenant), kBusy);
-  EXPECT_TRUE(owner_.Open()->CanReadUnderLease());
+  EXPECT_OK(tool_->Increment());
+  EXPECT_EQ(owner_.engine->GetStats().lost_lease_count, 0);
+  EXPECT_VALUE(owner_.Read(), 2);
 }
 
 TEST_F(LeaseTest, LeaseReadsStopBeforeTheReleaseIsWritten) {
@@ -102,7 +102,8 @@ TEST_F(LeaseTest, DatabasesOfADeadNodeShareOneRevocation) {
   ASSERT_OK(RunInParallel(runtime_, 10, 10, [&](size_t index) {
     return contender_.Increment(0, std::to_string(index)).status();
   }));
-  EXPECT_EQ(contender_.CountRequests(StoreMethod::kPut, "nodes/owner"), 1);
+  EXPECT_EQ(contender_.CountRequests(StoreMethod::kPut, "nodes/owner"),
+            3);  // Request, revoke, end.
   contender_.store->ResetCounters();
   ASSERT_OK(contender_.Increment(0, "10"));
   EXPECT_EQ(contender_.CountRequests(StoreMethod::kGet, "nodes/owner"), 0);
@@ -111,11 +112,11 @@ TEST_F(LeaseTest, DatabasesOfADeadNodeShareOneRevocation) {
 TEST_F(LeaseTest, SuspicionRevokesOnlyADeadNode) {
   contender_.engine->SuspectNode("owner");
   runtime_.SleepFor(6s);
-  EXPECT_FALSE(GetLease("owner").is_revoked);
+  EXPECT_EQ(GetLease("owner").state, LeaseState::kLive);
   owner_.Disconnect();
   contender_.engine->SuspectNode("owner");
   runtime_.SleepFor(6s);
-  EXPECT_TRUE(GetLease("owner").is_revoked);
+  EXPECT_EQ(GetLease("owner").state, LeaseState::kEnded);
 }
 
 TEST_F(LeaseTest, RevokedNodeIsFencedAndStartsANewIncarnation) {
@@ -131,24 +132,6 @@ TEST_F(LeaseTest, RevokedNodeIsFencedAndStartsANewIncarnation) {
   EXPECT_STATUS(CommitIncrement(*transaction), kFenced);
   ASSERT_OK(owner_.Increment());
   EXPECT_EQ(ReadCold(), 3);
-}
-
-TEST_F(LeaseTest, LeaseCountsFromTheFirstSend) {
-  // One renewal applies at once, the node learns that 2 s later, and every later renewal fails.
-  TimePoint send_time;
-  Bytes body;
-  owner_.store->SetFaultHook([&](const StoreRequest& request) {
-    if (request.key != "nodes/owner" || request.method != StoreMethod::kPut) return StoreFault();
-    if (body.empty()) std::tie(body, send_time) = std::pair(request.body, runtime_.GetTime());
-    if (request.body.view() != body.view()) return StoreFault::Fail();
-    return runtime_.GetTime() < send_time + 2s ? StoreFault::LoseReply() : StoreFault();
-  });
-  runtime_.SleepFor(1100ms);
-  runtime_.SleepFor(send_time + 3s - runtime_.GetTime());
-  EXPECT_TRUE(owner_.Open()->CanReadUnderLease());
-  runtime_.SleepFor(200ms);
-  EXPECT_FALSE(owner_.Open()->CanReadUnderLease());
-  owner_.Reconnect();
 }
 
 TEST_F(LeaseTest, RestartedNodeReadsAtOnceAndWritesAfterRevocation) {
@@ -228,7 +211,7 @@ TEST_F(LeaseTest, HolderWithoutUrlReleasesThroughTheStore) {
   ASSERT_OK(program.Increment());
   EXPECT_TRUE(program.Open()->CanReadUnderLease());
   ASSERT_OK(tool_->Increment());
-  EXPECT_FALSE(GetLease("program").is_revoked);
+  EXPECT_EQ(GetLease("program").state, LeaseState::kLive);
   EXPECT_VALUE(program.Read(), 3);
 }
 

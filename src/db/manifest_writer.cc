@@ -106,6 +106,9 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
   for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
     const Result<StoreResponse> response = engine.scheduler.Execute(*request, options);
     if (response.ok()) return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
+    if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {
+      engine.lease->ReportFailedWrite();
+    }
     if (response.status().code() == StatusCode::kPreconditionFailed) {
       if (auto outcome = ResolveRefusal(engine, base, next, may_have_applied)) return *outcome;
       may_have_applied = true;

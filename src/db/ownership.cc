@@ -126,8 +126,8 @@ Result<WriteAccess> Ownership::AcquireUnlessStopped(const AccessRequest& request
     }
     if (const Owner& owner = latest->manifest.owner();
         request.is_background && !request.is_exclusive && !owner.node_id().empty()) {
-      ASSIGN_OR_RETURN(const auto watch, engine_.revoker.WatchOwner(owner));
-      if (watch) return MakeError(StatusCode::kBusy, "node {:?} is the owner", owner.node_id());
+      ASSIGN_OR_RETURN(const auto holder, engine_.revoker.ReadOwnerLease(owner));
+      if (holder) return MakeError(StatusCode::kBusy, "node {:?} is the owner", owner.node_id());
     }
     RETURN_IF_ERROR(WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(),
                                  deadline, should_stop));
@@ -188,33 +188,25 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
     engine_.shutdown.SleepFor(kManifestPollInterval);
     return reader_->GetTracker().Refresh().status();
   }
-  ASSIGN_OR_RETURN(const auto watch, engine_.revoker.WatchOwner(owner));
-  if (!watch) {
+  ASSIGN_OR_RETURN(const auto holder, engine_.revoker.ReadOwnerLease(owner));
+  if (!holder) {
     const uint64_t age_limit = manifest.write_time() + ToWholeMilliseconds(kRecentWriteAge);
     if (!is_repeated && engine_.GetUnixMilliseconds() > age_limit) return {};
     return reader_->GetTracker().Refresh().status();
   }
   if (has_wait_ended()) return make_busy_error({});
-  const Status request_status =
-      watch->record ? RequestRelease(engine_, *watch->record, manifest.database_name())
-                    : Status(StatusCode::kCorrupt, "its lease is missing or damaged");
-  if (!request_status.ok()) {
-    while (!watch->result.WaitUntil(
-        std::min(deadline, engine_.runtime.GetTime() + kManifestPollInterval))) {
-      if (has_wait_ended()) return make_busy_error(request_status);
-    }
-    const Status& watch_status = watch->result.WaitForValue();
-    // Only a node that is unreachable or slow is worth another request.
-    const StatusCode code = request_status.code();
-    if (!watch_status.ok() && code == StatusCode::kUnsupported) {
-      return make_busy_error(request_status);
-    }
-    // Not kBusy, which callers retry.
-    if (!watch_status.ok() && code == StatusCode::kPermissionDenied) {
-      return {code, make_busy_error(request_status).message()};
-    }
-  } else if (is_repeated) {
-    watch->result.WaitUntil(engine_.runtime.GetTime() + 2 * kManifestPollInterval);
+  if (is_repeated) {
+    engine_.shutdown.SleepFor(kManifestPollInterval);
+    ASSIGN_OR_RETURN(const ManifestPointer latest, reader_->GetTracker().Refresh());
+    if (latest->manifest.owner().id() != owner.id()) return {};
+  }
+  const Status status = RequestRelease(engine_, *holder, manifest.database_name(), has_wait_ended);
+  // Not kBusy, which callers retry.
+  if (status.code() == StatusCode::kPermissionDenied) {
+    return {status.code(), make_busy_error(status).message()};
+  }
+  if (status.code() == StatusCode::kUnsupported || (!status.ok() && has_wait_ended())) {
+    return make_busy_error(status);
   }
   return reader_->GetTracker().Refresh().status();
 }

@@ -91,9 +91,9 @@ TEST_F(ReadTest, IdleDatabaseIsEvictedAndCostsNoRequests) {
   node.store->ResetCounters();
   runtime_.SleepFor(30s);
   EXPECT_EQ(node.engine->GetStats().open_database_count, 0);
-  // Only the lease renewals remain, one every 980 ms.
-  EXPECT_EQ(node.store->GetCounters().request_count, 31);
-  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "nodes/a"), 31);
+  // Only the lease polls remain, one every 255 ms.
+  EXPECT_EQ(node.store->GetCounters().request_count, 118);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "nodes/a"), 118);
 
   // Ownership outlasts idleness.
   EXPECT_VALUE(node.Read(), 1);

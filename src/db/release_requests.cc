@@ -1,11 +1,10 @@
 #include "db/release_requests.h"
 
-#include "util/log.h"
-
 namespace coldpage {
 namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+constexpr Duration kReleaseStopCheckInterval = std::chrono::milliseconds(100);
 
 std::string GetRequestKey(const std::string& node_id) { return "releases/" + node_id; }
 
@@ -14,10 +13,8 @@ FetchOptions GetFetchOptions() {
           .timeout = kRequestTimeout};
 }
 
-}  // namespace
-
-Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
-                      const std::string& database_name) {
+Status SendDirectRequest(EngineContext& engine, const LeaseRecord& holder,
+                         const std::string& database_name) {
   if (holder.url.empty()) {
     // The nonce gives a repeated request a new ETag.
     Bytes body(fmt::format("{}\n{:016x}", database_name, engine.runtime.GenerateRandom()));
@@ -34,17 +31,41 @@ Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
   return engine.options.peer_client->RequestRelease(holder.url, database_name, kRequestTimeout);
 }
 
-void PollReleaseRequests(EngineContext& engine, const LeaseOptions& lease,
-                         const std::function<Status(const std::string&)>& release_database) {
+}  // namespace
+
+Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
+                      const std::string& database_name, const std::function<bool()>& should_stop) {
+  std::optional<Future<Status>> request;
+  // Of a holder that does not poll, only a wait of the full lease duration can tell the death.
+  if (!holder.IsPolled()) request = engine.revoker.StartRequest(GetHolder(holder), "");
+  Status send_status;
+  if (!database_name.empty() && (!holder.IsPolled() || !holder.url.empty())) {
+    send_status = SendDirectRequest(engine, holder, database_name);
+    if (send_status.ok()) return {};
+  }
+  RETURN_IF_ERROR(engine.probe.WaitForResult());
+  const Future<Status> result =
+      request ? *request : engine.revoker.StartRequest(GetHolder(holder), database_name);
+  while (should_stop && !result.WaitUntil(engine.runtime.GetTime() + kReleaseStopCheckInterval)) {
+    if (should_stop()) return {StatusCode::kCancelled, "the wait was stopped"};
+  }
+  const Status& status = result.WaitForValue();
+  if (status.code() != StatusCode::kBusy) return status;
+  return holder.IsPolled() ? Status() : send_status;
+}
+
+void PollPreviousReleaseRequests(EngineContext& engine,
+                                 const std::function<void(const std::string&)>& release_database) {
+  const LeaseOptions& lease = *engine.options.lease;
   std::string etag;
-  while (engine.shutdown.SleepFor(lease.renewal_interval)) {
+  while (engine.store_format.GetWritableFormat() < kNewestStoreFormat &&
+         engine.shutdown.SleepFor(kRequestTimeout)) {
     const Result<StoreResponse> response = engine.scheduler.Execute(
         {.key = GetRequestKey(lease.node_id), .if_none_match = etag}, GetFetchOptions());
     if (!response.ok() || response->is_not_modified) continue;
     etag = response->etag;
     const std::string_view body = response->body.view();
-    const Status status = release_database(std::string(body.substr(0, body.find('\n'))));
-    if (!status.ok()) GetLogger().warn("requested release failed: {}", status.ToString());
+    release_database(std::string(body.substr(0, body.find('\n'))));
   }
 }
 

@@ -1,21 +1,24 @@
 #pragma once
 
-// Asks a live lease holder to release a database. A request is a hint: it can be lost or repeated,
-// and only the manifest shows whether the release happened.
+// Asks a lease holder to release a database. A request is a hint: it can be lost or repeated, and
+// only the manifest shows whether the release happened.
 //
-// A node is asked through PeerClient. A holder without a URL polls the key releases/<node_id>,
-// which contenders overwrite.
+// A node is first asked through PeerClient, which is faster. Otherwise the request travels in the
+// holder's lease, or for the previous release in the key releases/<node_id>.
 
 #include "db/engine_context.h"
 
 namespace coldpage {
 
-// Blocks for about a second at most.
+// Succeeds once the holder has the request, or has ended. Revokes a holder that is not running. An
+// empty `database_name` releases nothing. Blocks for a few seconds, or until `should_stop` is true.
 Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
-                      const std::string& database_name);
+                      const std::string& database_name,
+                      const std::function<bool()>& should_stop = nullptr);
 
-// Calls `release_database` for each new request to `lease`, until the engine shuts down.
-void PollReleaseRequests(EngineContext& engine, const LeaseOptions& lease,
-                         const std::function<Status(const std::string&)>& release_database);
+// Calls `release_database` for each request of the previous release to this process, which has no
+// URL. Returns at shutdown, or when the upgrade is finalized.
+void PollPreviousReleaseRequests(EngineContext& engine,
+                                 const std::function<void(const std::string&)>& release_database);
 
 }  // namespace coldpage

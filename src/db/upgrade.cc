@@ -18,7 +18,8 @@ constexpr Duration kNodeProbeTimeout = std::chrono::milliseconds(500);
 Result<std::vector<LeaseRecord>> ReadUnrevokedLeases(FetchScheduler& scheduler, size_t max_count) {
   ASSIGN_OR_RETURN(
       std::vector<ListedObject> objects,
-      ListLeases(scheduler, {.context = {.priority = Priority::kControl, .reason = "lease"}}));
+      ListNodeObjects(scheduler, kLeasePrefix,
+                      {.context = {.priority = Priority::kControl, .reason = "lease"}}));
   std::ranges::sort(objects, std::greater(), &ListedObject::last_modified);
   std::vector<ObservedLease> leases(std::min(objects.size(), max_count));
   RETURN_IF_ERROR(RunInParallel(
@@ -29,7 +30,8 @@ Result<std::vector<LeaseRecord>> ReadUnrevokedLeases(FetchScheduler& scheduler, 
       }));
   std::vector<LeaseRecord> records;
   for (ObservedLease& lease : leases) {
-    if (lease.record && !lease.record->is_revoked) records.push_back(*std::move(lease.record));
+    if (lease.record && lease.record->state == LeaseState::kLive)
+      records.push_back(*std::move(lease.record));
   }
   return records;
 }
@@ -59,7 +61,7 @@ Status FinalizeUpgrade(Engine& engine) {
   std::vector<std::pair<const LeaseRecord*, Future<Status>>> revocations;
   for (const LeaseRecord& lease : upgrade.leases) {
     if (std::max(lease.build.max_format, upgrade.store_format) >= kNewestStoreFormat) continue;
-    revocations.emplace_back(&lease, context.revoker.StartWatch(lease.node_id).result);
+    revocations.emplace_back(&lease, context.revoker.StartRequest(GetHolder(lease), ""));
   }
   std::vector<std::string> live_holders;
   for (const auto& [lease, revocation] : revocations) {

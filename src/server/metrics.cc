@@ -44,6 +44,7 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
       {"request_memory_bytes", "Memory of requests and streams", node.request_memory_bytes},
       {"temporary_file_bytes", "Temporary files on disk", node.temporary_file_bytes},
       {"has_valid_lease", "1 while the node's lease is valid", stats.has_valid_lease},
+      {"lost_leases_total", "Revocations of this node's lease", stats.lost_lease_count},
       {"open_databases", "Databases in memory", stats.open_database_count},
       {"cold_loads_total", "Wakes of a database", stats.cold_load_count},
       {"lease_reads_total", "Reads with no manifest request", stats.lease_read_count},

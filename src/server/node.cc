@@ -128,6 +128,7 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
       .is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership),
       .check_member_formats = std::bind_front(&Membership::CheckMemberFormats, membership)};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
+  resources.membership->SetStoreFormat(resources.engine->GetWritableFormat());
   return {};
 }
 

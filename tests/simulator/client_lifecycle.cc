@@ -1,3 +1,4 @@
+#include "db/engine_implementation.h"
 #include "db/lifecycle.h"
 #include "tests/simulator/client.h"
 
@@ -100,7 +101,25 @@ Status Client::ReleaseDatabase() { return GetEngine().ReleaseDatabase(model_.Get
 Status Client::DropCaches() { return GetEngine().DropCaches(world_.random.DrawChance(0.5)); }
 
 Status Client::SuspectNode() {
-  GetEngine().SuspectNode(fmt::format("host{}", world_.random.DrawIndex(cluster_.GetHostCount())));
+  const std::string node_id = GetHostNodeId(world_.random.DrawIndex(cluster_.GetHostCount()));
+  EngineContext& engine = GetEngineContext(GetEngine());
+  const Result<ObservedLease> lease = ReadLease(engine.scheduler, node_id);
+  if (!lease.ok() || !lease->record) return {};
+  if (world_.config.has_previous_format && world_.random.DrawChance(0.7)) {
+    // The previous release waits for the duration, and then ends the lease at once.
+    LeaseRecord record = *lease->record;
+    record.state = LeaseState::kEnded;
+    engine.runtime.SleepFor(record.duration);
+    std::ignore = WriteLease(engine.scheduler, node_id, lease->etag,
+                             EncodeLeaseRecord(record, engine.runtime.GenerateRandom()));
+    return {};
+  }
+  // A running holder is revoked too, as after a wrong suspicion.
+  if (world_.has_faults && world_.random.DrawChance(0.5)) {
+    engine.revoker.StartRevocation(GetHolder(*lease->record));
+  } else {
+    engine.revoker.StartRequest(GetHolder(*lease->record), "");
+  }
   return {};
 }
 

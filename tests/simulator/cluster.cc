@@ -68,9 +68,7 @@ Process& Cluster::StartProcess(EngineOptions options, const ProcessClock& clock,
 
 LeaseOptions Cluster::CreateLeaseOptions(size_t host_index) const {
   const ScheduleConfig& config = world_.config;
-  LeaseOptions lease{.node_id = GetHostNodeId(host_index),
-                     .duration = config.lease_duration,
-                     .renewal_interval = config.lease_duration * 2 / 7};
+  LeaseOptions lease{.node_id = GetHostNodeId(host_index), .duration = config.lease_duration};
   if (config.process_kinds[host_index] == ProcessKind::kNode) {
     lease.url = std::to_string(host_index);
   }

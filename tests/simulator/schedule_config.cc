@@ -38,6 +38,7 @@ ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload) {
 
   config.store_latency = random.DrawOneOf<Duration>({1ms, 10ms, 40ms, 100ms});
   config.lease_duration = random.DrawOneOf<Duration>({1000ms, 2000ms, 3500ms});
+  config.has_previous_format = random.DrawChance(0.3);
   config.max_fault_duration = random.DrawOneOf({1, 2, 4}) * config.lease_duration;
   config.workload_duration = random.DrawInteger(2, 6) * config.lease_duration;
   config.operation_count = random.DrawInteger(10, 50);
@@ -73,6 +74,7 @@ ProcessClock DrawProcessClock(Random& random, bool has_bounded_drift) {
 
 EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
   EngineOptions options;
+  if (config.has_previous_format) options.store_format = kPreviousStoreFormat;
   options.cache.memory_bytes = random.DrawOneOf({8 * kKiB, kMiB, kMiB});
   options.fetch.max_copy_count = random.DrawOneOf({1, 1, 3});
   options.pack_limits = {.max_inline_commit_bytes = random.DrawOneOf<uint64_t>({300, 1000, 8000}),

@@ -40,6 +40,7 @@ struct ScheduleConfig {
 
   Duration store_latency{0};
   Duration lease_duration{0};
+  bool has_previous_format = false;  // Then some contenders act as the previous release does.
   Duration max_fault_duration{0};
   StoreFaultRates store_faults;
   SchedulingFaults scheduling_faults;
