@@ -3,7 +3,7 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+constexpr Duration kRequestTimeout = std::chrono::milliseconds(800);
 constexpr Duration kReleaseStopCheckInterval = std::chrono::milliseconds(100);
 
 std::string GetRequestKey(const std::string& node_id) { return "releases/" + node_id; }
@@ -36,7 +36,8 @@ Status SendDirectRequest(EngineContext& engine, const LeaseRecord& holder,
 Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
                       const std::string& database_name, const std::function<bool()>& should_stop) {
   std::optional<Future<Status>> request;
-  // Of a holder that does not poll, only a wait of the full lease duration can tell the death.
+  // A holder that does not poll is revoked only after its lease duration, so that wait starts
+  // first.
   if (!holder.IsPolled()) request = engine.revoker.StartRequest(GetHolder(holder), "");
   Status send_status;
   if (!database_name.empty() && (!holder.IsPolled() || !holder.url.empty())) {
@@ -44,14 +45,17 @@ Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
     if (send_status.ok()) return {};
   }
   RETURN_IF_ERROR(engine.probe.WaitForResult());
+  // A process without the nodes' token takes no database from a running node.
+  const bool uses_lease = holder.IsPolled() && send_status.code() != StatusCode::kPermissionDenied;
   const Future<Status> result =
-      request ? *request : engine.revoker.StartRequest(GetHolder(holder), database_name);
+      request ? *request
+              : engine.revoker.StartRequest(GetHolder(holder), uses_lease ? database_name : "");
   while (should_stop && !result.WaitUntil(engine.runtime.GetTime() + kReleaseStopCheckInterval)) {
     if (should_stop()) return {StatusCode::kCancelled, "the wait was stopped"};
   }
   const Status& status = result.WaitForValue();
   if (status.code() != StatusCode::kBusy) return status;
-  return holder.IsPolled() ? Status() : send_status;
+  return uses_lease ? Status() : send_status;
 }
 
 void PollPreviousReleaseRequests(EngineContext& engine,

@@ -126,6 +126,7 @@ TEST_F(HandBackTest, QueuedRequestMovesWhenThePlacementNodeReturns) {
 TEST_F(HandBackTest, RequestsDoNotWaitForAReleaseByThePlacementNode) {
   ExpectSuccess(StartRequest(placement_node_, 1));
   runtime_.SleepFor(5s);
+  const auto lock_holder = GetValueOrThrow(placement_node_.BeginWrite());
   placement_node_.is_reachable = false;
   const std::array requests = {StartRequest(interim_node_, 1), StartRequest(interim_node_, 1)};
   runtime_.SleepFor(3s);
