@@ -52,7 +52,7 @@ TEST_F(EarlyOwnershipTest, ReadReplacesAnOwnerThatHasEnded) {
 
 TEST_F(EarlyOwnershipTest, BurstPostponesTheTakeoverToTheSecondRead) {
   for (const uint64_t expected_write_count : {0, 1}) {
-    node_.engine->GetScheduler().ReportBurst();
+    node_.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
     ASSERT_OK(node_.Read());
     runtime_.SleepFor(2s);
     EXPECT_EQ(CountManifestWrites(), expected_write_count);

@@ -91,9 +91,7 @@ Status EngineImplementation::Start() {
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
       const TimePoint now = context_.runtime.GetTime();
-      if (!context_.scheduler.IsInBurst()) {
-        registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);
-      }
+      registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);
       registry_.Evict(now - limits.idle_timeout);
     }
     return Status();

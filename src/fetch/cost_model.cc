@@ -25,6 +25,11 @@ Duration ToBoundedDuration(double seconds) {
 
 }  // namespace
 
+Duration EstimateFetchCpuTime(FetchSize size) {
+  return ToBoundedDuration(size.request_count * kCpuSecondsPerRequest +
+                           size.byte_count * kCpuSecondsPerByte);
+}
+
 Duration CostModel::EstimateRoundTime(size_t request_count) const {
   return EstimateFetchTime({.request_count = request_count});
 }
@@ -42,8 +47,7 @@ Duration CostModel::EstimateCpuTime(Duration nominal_time) const {
 }
 
 Duration CostModel::GetPrice(FetchSize size) const {
-  const double cpu_seconds =
-      size.request_count * kCpuSecondsPerRequest + size.byte_count * kCpuSecondsPerByte;
+  const double cpu_seconds = ToSeconds(EstimateFetchCpuTime(size));
   return ToBoundedDuration(cpu_seconds / std::pow(inputs_.spare_fraction, kLoadPriceExponent) +
                            size.request_count * kFeeSecondsPerRequest);
 }
@@ -53,8 +57,8 @@ Duration CostModel::EstimateFetchCost(FetchSize size) const {
 }
 
 Duration CostModel::EstimateSpeculationCost(FetchSize extra, FetchSize base) const {
-  const FetchSize sum{base.request_count + extra.request_count, base.byte_count + extra.byte_count,
-                      std::max(base.GetMaxRequestBytes(), extra.GetMaxRequestBytes())};
+  FetchSize sum = base;
+  sum += extra;
   return std::max(EstimateFetchCost(sum) - EstimateFetchCost(base), GetPrice(extra));
 }
 

@@ -19,8 +19,12 @@ struct FetchSize {
 };
 
 inline FetchSize& operator+=(FetchSize& sum, const FetchSize& size) {
-  return sum = {sum.request_count + size.request_count, sum.byte_count + size.byte_count};
+  return sum = {sum.request_count + size.request_count, sum.byte_count + size.byte_count,
+                std::max(sum.GetMaxRequestBytes(), size.GetMaxRequestBytes())};
 }
+
+// Returns the nominal CPU time to send the requests of `size`, and to receive their replies.
+Duration EstimateFetchCpuTime(FetchSize size);
 
 // What a process has measured. The defaults are its priors, which describe Amazon S3 as seen from a
 // small virtual machine. See journal/cost-model.md.

@@ -27,6 +27,12 @@ TEST(CostModelTest, FetchIsLimitedByConnectionOrNodeOrHandshakes) {
   EXPECT_EQ(CostModel(inputs).EstimateFetchTime({100, 100'000'000}), 1120ms + 80ms);
 }
 
+TEST(CostModelTest, SumKeepsItsLargestRequest) {
+  FetchSize sum{1, kMiB};
+  sum += {10, 100 * kKiB, 50 * kKiB};
+  EXPECT_EQ(sum.GetMaxRequestBytes(), kMiB);
+}
+
 TEST(CostModelTest, SpeculationShrinksUnderLoad) {
   const CostModel idle;
   const CostModel loaded({.spare_fraction = 1.0 / 32});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fetch/bandwidth_model.h"
 #include "fetch/retry_policy.h"
 
 namespace coldpage {
@@ -11,6 +12,7 @@ struct Attempt {
   StoreRequestId store_request_id = 0;
   TimePoint start_time;
   std::optional<TimePoint> first_byte_time;
+  std::optional<BandwidthModel::Transfer> transfer;
   bool is_in_flight = true;  // False once it has ended or was cancelled.
 };
 
@@ -22,6 +24,7 @@ struct Fetch {
   bool IsWrite() const {
     return request.method != StoreMethod::kGet && request.method != StoreMethod::kList;
   }
+  bool IsOptional() const { return options.context.priority == Priority::kOptional; }
   bool IsThrottled() const {
     return state == State::kBackoff && last_error.code() == StatusCode::kThrottled &&
            options.context.priority == Priority::kInteractive;
@@ -51,7 +54,8 @@ struct Fetch {
   Status last_error;
 
   TimePoint deadline = kNoDeadline;
-  TimePoint late_hedge_time = kNoDeadline;
+  // When a straggler gets another copy, or an optional transfer is next checked for congestion.
+  TimePoint check_time = kNoDeadline;
   TimePoint state_end_time = kNoDeadline;  // Of a backoff, or of attempts that stall.
   std::optional<TimerId> timer;
   uint64_t timer_generation = 0;

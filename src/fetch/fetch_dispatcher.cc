@@ -9,16 +9,9 @@ namespace {
 constexpr int kMaxCopyCount = 3;
 // The assumed size of a GET without an estimate, and the cost of a request in the fair queue.
 constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
-// Between these numbers of active interactive requests, other traffic decreases to its minimum.
-constexpr double kBusyInteractiveCount = 128;
-constexpr double kSaturatedInteractiveCount = 256;
-constexpr Duration kBurstHoldTime = std::chrono::seconds(1);
-// A longer burst is overload. Scans then need a share of the transfers, or they would accumulate.
-constexpr Duration kMaxTransientBurstTime = std::chrono::milliseconds(1500);
-constexpr double kOverloadDispatchFactor = 0.25;
-// In a burst, a last round of one request up to this size is still hedged.
-constexpr uint64_t kMaxBurstHedgeBytes = 32 * kKiB;
-// Throttling of fewer tenants concerns their keys rather than the store.
+// CostInputs::spare_fraction, indexed by LoadState.
+constexpr double kSpareFractions[] = {1, 2.0 / 3, 1.0 / 32, 1.0 / 32};
+// The retries of this many tenants use all requests that a throttling store accepts.
 constexpr size_t kMaxThrottledTenantCount = 32;
 // The CPU slowdown is a mean over about this much work. One preempted thread must not dominate it.
 constexpr Duration kCpuSlowdownWindow = std::chrono::milliseconds(20);
@@ -47,6 +40,12 @@ FetchDispatcher::FetchDispatcher(Runtime& runtime, ObjectStore& store,
     : runtime_(runtime),
       store_(store),
       options_(ClampCopyCount(options)),
+      load_monitor_(runtime,
+                    [this] {
+                      runtime_.StartTimer({}, [self = shared_from_this()] {
+                        self->CancelFetches(MakeLoadError(), &Fetch::IsOptional);
+                      });
+                    }),
       callbacks_finished_(runtime.CreateCondition()),
       hedging_policy_(latency_model_, options_) {
   for (size_t index = 0; index < kPriorityCount; ++index) {
@@ -76,7 +75,8 @@ FetchId FetchDispatcher::Submit(StoreRequest request, FetchOptions options,
   Status refusal = is_shut_down_ ? MakeShutdownError()
                                  : GetClass(*fetch).CheckQueueLimits(fetch->options.tenant,
                                                                      fetch->request.body.size());
-  if (context.priority == Priority::kOptional && !AllowsOptionalWork()) refusal = MakeLoadError();
+  if (fetch->IsOptional() && load_monitor_.GetState() != LoadState::kIdle)
+    refusal = MakeLoadError();
   if (!refusal.ok()) {
     stats_.refusal_count += refusal.code() == StatusCode::kOverloaded;
     CancelFetch(fetch, std::move(refusal));
@@ -84,9 +84,8 @@ FetchId FetchDispatcher::Submit(StoreRequest request, FetchOptions options,
   }
   if (context.trace && fetch->trace_event_index == 0) hedging_policy_.RecordQuery();
   // While the node has spare capacity, scans share the threads and connections of urgent requests.
-  fetch->request.is_bulk =
-      context.priority >= Priority::kBackground ||
-      (context.priority == Priority::kSpeculative && GetCapacityFactor() < kMinSpareCapacityFactor);
+  fetch->request.is_bulk = context.priority >= Priority::kBackground ||
+                           (context.priority == Priority::kSpeculative && IsSaturated());
   fetches_.emplace(fetch->id, fetch);
   EnqueueFetch(fetch);
   return fetch->id;
@@ -98,10 +97,6 @@ void FetchDispatcher::Cancel(FetchId fetch_id) {
   if (entry == fetches_.end() || entry->second->state == Fetch::State::kFinished) return;
   CancelFetch(FetchPointer(entry->second), {StatusCode::kCancelled, "the fetch was cancelled"});
   DispatchQueuedFetches();
-}
-
-bool FetchDispatcher::AllowsOptionalWork() const {
-  return runtime_.GetTime() >= load_end_time_.load(std::memory_order_relaxed);
 }
 
 void FetchDispatcher::CancelFetch(const FetchPointer& fetch, Status error) {
@@ -117,27 +112,22 @@ void FetchDispatcher::CancelFetch(const FetchPointer& fetch, Status error) {
   });
 }
 
-void FetchDispatcher::DropOptionalWork() {
-  const TimePoint now = runtime_.GetTime();
-  if (load_end_time_.exchange(now + kBurstHoldTime) > now) return;
+void FetchDispatcher::CancelFetches(const Status& error,
+                                    const std::function<bool(const Fetch&)>& is_selected) {
+  const MutexLock lock(mutex_);
   for (auto entry = fetches_.begin(); entry != fetches_.end();) {
     const FetchPointer fetch = (entry++)->second;
-    if (fetch->options.context.priority == Priority::kOptional) CancelFetch(fetch, MakeLoadError());
+    if (fetch->state != Fetch::State::kFinished && is_selected(*fetch)) CancelFetch(fetch, error);
   }
+  DispatchQueuedFetches();
 }
 
 int FetchDispatcher::ChooseCopyCount(const RoundDescription& round) {
   const MutexLock lock(mutex_);
   if (is_shut_down_) return 1;
   const StoreTraits traits = store_.GetTraits();
-  if (!traits.is_remote || round.request_count == 0) return 1;
-  const bool is_small_last_round = round.is_last_round && round.request_count == 1 &&
-                                   round.byte_count > 0 && round.byte_count <= kMaxBurstHedgeBytes;
-  const CostModel cost_model = MeasureCostModel();
-  const int copy_count =
-      IsInBurst() && is_small_last_round && throttled_fetch_counts_.empty()
-          ? std::min(hedging_policy_.ChooseCopyCount(round, CostModel(), 1), 2)
-          : hedging_policy_.ChooseCopyCount(round, cost_model, GetCapacityFactor());
+  if (!traits.is_remote || round.request_count == 0 || throttled_fetch_counts_.size() > 1) return 1;
+  const int copy_count = hedging_policy_.ChooseCopyCount(round, MeasureCostModel(), IsSaturated());
   return std::clamp<size_t>(traits.ready_connection_count / round.request_count, 1, copy_count);
 }
 
@@ -149,14 +139,14 @@ CostModel FetchDispatcher::GetCostModel() {
 CostModel FetchDispatcher::MeasureCostModel() {
   if (options_.fixed_cost_inputs) return CostModel(*options_.fixed_cost_inputs);
   const StoreTraits traits = is_shut_down_ ? StoreTraits() : store_.GetTraits();
-  const double capacity_factor = GetCapacityFactor();
-  CostInputs inputs{.copy_count = hedging_policy_.GetUsefulCopyCount(capacity_factor),
-                    .connection_bytes_per_second = congestion_controller_.GetBytesPerSecond(),
-                    .node_bytes_per_second = congestion_controller_.GetNodeBytesPerSecond(),
-                    .ready_connection_count = traits.ready_connection_count,
-                    .connection_setup_time = traits.connection_setup_time,
-                    .spare_fraction = capacity_factor,
-                    .cpu_slowdown = cpu_slowdown_};
+  CostInputs inputs{
+      .copy_count = IsSaturated() ? 1 : hedging_policy_.GetUsefulCopyCount(),
+      .connection_bytes_per_second = bandwidth_model_.GetConnectionBytesPerSecond(),
+      .node_bytes_per_second = bandwidth_model_.GetNodeBytesPerSecond(),
+      .ready_connection_count = traits.ready_connection_count,
+      .connection_setup_time = traits.connection_setup_time,
+      .spare_fraction = kSpareFractions[static_cast<size_t>(load_monitor_.GetState())],
+      .cpu_slowdown = cpu_slowdown_};
   latency_model_.UpdateCostInputs(inputs);
   return CostModel(inputs);
 }
@@ -168,21 +158,6 @@ void FetchDispatcher::RecordCpuTime(Duration nominal_time, Duration elapsed_time
   const double weight = ToSeconds(nominal_time) / ToSeconds(nominal_time + kCpuSlowdownWindow);
   const MutexLock lock(mutex_);
   cpu_slowdown_ = std::lerp(cpu_slowdown_, sample, weight);
-}
-
-void FetchDispatcher::ReportBurst() {
-  const TimePoint now = runtime_.GetTime();
-  if (burst_end_time_.exchange(now + kBurstHoldTime) <= now) burst_start_time_ = now;
-  const MutexLock lock(mutex_);
-  DropOptionalWork();
-}
-
-bool FetchDispatcher::IsInBurst() const { return runtime_.GetTime() < burst_end_time_.load(); }
-
-bool FetchDispatcher::IsOverloaded() {
-  const MutexLock lock(mutex_);
-  return classes_[static_cast<size_t>(Priority::kInteractive)].IsBacklogged() ||
-         throttled_fetch_counts_.size() > kMaxThrottledTenantCount;
 }
 
 Duration FetchDispatcher::GetSilenceDuration() {
@@ -232,13 +207,7 @@ void FetchDispatcher::HandleTimer(const FetchPointer& fetch, uint64_t timer_gene
     }
     return EnqueueFetch(fetch);
   }
-  if (now >= fetch->late_hedge_time) {
-    fetch->late_hedge_time = kNoDeadline;
-    if (CanHedge(*fetch) && hedging_policy_.AdmitLateHedge(GetCapacityFactor())) {
-      SendAttempt(fetch);
-      fetch->late_hedge_time = now + hedging_policy_.GetLateHedgeDelay();
-    }
-  }
+  if (now >= fetch->check_time) CheckProgress(fetch, now);
   ScheduleTimer(fetch);
 }
 
@@ -249,7 +218,7 @@ void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_in
   const bool is_first_reply = !fetch->has_first_byte;
   RecordFirstByte(*fetch, attempt_index, body_size);
   if (!is_first_reply || fetch->state != Fetch::State::kActive) return;
-  fetch->late_hedge_time = kNoDeadline;
+  fetch->check_time = kNoDeadline;
   if (body_size != UINT64_MAX && body_size > fetch->byte_count) {
     fetch->deadline +=
         ComputeTimeoutExtension(body_size) - ComputeTimeoutExtension(fetch->byte_count);
@@ -258,6 +227,9 @@ void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_in
   }
   // Both times only move later, and the pending timer schedules the next one.
   StartStallTimeout(*fetch, fetch->byte_count);
+  if (!fetch->IsOptional()) return;
+  fetch->check_time = runtime_.GetTime() + BandwidthModel::kMaxExcessTime;
+  ScheduleTimer(fetch);
 }
 
 void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_index,
@@ -275,33 +247,28 @@ void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_inde
                        result.status().message());
   }
   FinishFetch(fetch, std::move(result));
-  if (GetCapacityFactor() < kMinSpareCapacityFactor) DropOptionalWork();
 }
 
 PriorityClass& FetchDispatcher::GetClass(const Fetch& fetch) {
   return classes_[static_cast<size_t>(fetch.options.context.priority)];
 }
 
-// A burst of wakes needs the bandwidth and the CPU before any transfer is seen to be slow.
-double FetchDispatcher::GetCapacityFactor() {
-  if (IsInBurst()) return CongestionController::kMinCapacityFactor;
-  const double active_count = classes_[static_cast<size_t>(Priority::kInteractive)].active_count;
-  const double load_factor = (kSaturatedInteractiveCount - active_count) /
-                             (kSaturatedInteractiveCount - kBusyInteractiveCount);
-  return std::clamp(load_factor, CongestionController::kMinCapacityFactor,
-                    congestion_controller_.GetCapacityFactor(runtime_.GetTime()));
-}
-
-// The congestion controller is ignored under overload, because saturated CPUs slow every transfer.
-double FetchDispatcher::GetDispatchFactor() {
-  const bool is_overload =
-      IsInBurst() && runtime_.GetTime() >= burst_start_time_.load() + kMaxTransientBurstTime;
-  return is_overload ? kOverloadDispatchFactor : GetCapacityFactor();
-}
-
 bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
   return fetch.request.method == StoreMethod::kGet && !fetch.request.is_bulk &&
          fetch.CountAttemptsInFlight() < options_.max_copy_count && store_.GetTraits().is_remote;
+}
+
+void FetchDispatcher::CheckProgress(const FetchPointer& fetch, TimePoint now) {
+  fetch->check_time = kNoDeadline;
+  if (const auto& transfer = fetch->attempts.back().transfer; transfer && fetch->IsOptional()) {
+    if (bandwidth_model_.IsOverdue(*transfer, fetch->byte_count, now)) {
+      load_monitor_.ReportLoad(LoadState::kBusy);
+    }
+    fetch->check_time = now + BandwidthModel::kMaxExcessTime / 2;
+  } else if (CanHedge(*fetch) && hedging_policy_.AdmitLateHedge()) {
+    SendAttempt(fetch);
+    fetch->check_time = now + hedging_policy_.GetLateHedgeDelay();
+  }
 }
 
 void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
@@ -319,7 +286,7 @@ void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
 void FetchDispatcher::DispatchQueuedFetches() {
   for (PriorityClass& priority_class : classes_) {
     while (!is_shut_down_ && priority_class.queue.GetItemCount() > 0 &&
-           priority_class.HasFreeSlot(GetDispatchFactor())) {
+           priority_class.HasFreeSlot(load_monitor_.GetState())) {
       ActivateFetch(fetches_.at(priority_class.queue.PopItem()));
     }
   }
@@ -338,14 +305,13 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
   stats_.retry_count += is_retry;
   SendAttempt(fetch);
   if (!is_retry) {
-    const int copy_count =
-        fetch->request.method == StoreMethod::kGet && priority_class.priority != Priority::kOptional
-            ? std::min(fetch->options.copy_count, options_.max_copy_count)
-            : 1;
+    const int copy_count = fetch->request.method == StoreMethod::kGet && !fetch->IsOptional()
+                               ? std::min(fetch->options.copy_count, options_.max_copy_count)
+                               : 1;
     while (std::ssize(fetch->attempts) < copy_count) SendAttempt(fetch);
     fetch->initial_copy_count = fetch->attempts.size();
   }
-  if (CanHedge(*fetch)) fetch->late_hedge_time = now + hedging_policy_.GetLateHedgeDelay();
+  if (CanHedge(*fetch)) fetch->check_time = now + hedging_policy_.GetLateHedgeDelay();
   StartStallTimeout(*fetch, fetch->request.body.size());
   ScheduleTimer(fetch);
 }
@@ -383,7 +349,7 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   Attempt& attempt = fetch.attempts[attempt_index];
   const TimePoint now = runtime_.GetTime();
   attempt.first_byte_time = now;
-  receiving_count_ += attempt.is_in_flight;
+  if (attempt.is_in_flight) attempt.transfer = bandwidth_model_.StartTransfer(now);
   silence_detector_.RecordReply();
   const StoreTraits traits = store_.GetTraits();
   if (!std::exchange(fetch.has_first_byte, true) && body_size > traits.max_drain_bytes) {
@@ -402,30 +368,27 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   }
 }
 
-void FetchDispatcher::EndAttempt(const Fetch& fetch, Attempt& attempt) {
+void FetchDispatcher::EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t body_size) {
   attempt.is_in_flight = false;
   --GetClass(fetch).in_flight_count;
-  receiving_count_ -= attempt.first_byte_time.has_value();
+  if (!attempt.transfer) return;
+  load_monitor_.ReportLoad(
+      bandwidth_model_.EndTransfer(*attempt.transfer, body_size, runtime_.GetTime()));
 }
 
 void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
                                   const Result<StoreResponse>& result) {
   Attempt& attempt = fetch.attempts[attempt_index];
-  EndAttempt(fetch, attempt);
-  const TimePoint now = runtime_.GetTime();
   const StatusCode code = result.status().code();
   const uint64_t body_size = result.ok() ? result->body.size() : 0;
+  EndAttempt(fetch, attempt, body_size);
   stats_.received_bytes += body_size;
   if (result.ok() && result->store_time) {
     clock_.RecordReply(*result->store_time, attempt.start_time);
   }
   if (!IsTransientError(code)) silence_detector_.RecordReply();
-  congestion_controller_.RecordReply(code == StatusCode::kThrottled, now);
-  if (attempt.first_byte_time) {
-    congestion_controller_.RecordTransfer(body_size, now - *attempt.first_byte_time,
-                                          receiving_count_ + 1, now);
-  } else if (fetch.request.method == StoreMethod::kGet &&
-             (result.ok() || code == StatusCode::kNotFound)) {
+  if (!attempt.first_byte_time && fetch.request.method == StoreMethod::kGet &&
+      (result.ok() || code == StatusCode::kNotFound)) {
     RecordFirstByte(fetch, attempt_index, body_size);
   }
 }
@@ -457,7 +420,13 @@ void FetchDispatcher::StartBackoff(const FetchPointer& fetch, Status error) {
     fetch->deadline = std::min(fetch->deadline,
                                fetch->attempts.front().start_time + options_.first_reply_timeout);
   }
-  if (fetch->IsThrottled()) ++throttled_fetch_counts_[fetch->options.tenant];
+  if (fetch->IsThrottled()) {
+    ++throttled_fetch_counts_[fetch->options.tenant];
+    if (throttled_fetch_counts_.size() > 1) load_monitor_.ReportLoad(LoadState::kSaturated);
+    load_monitor_.SetThrottled(throttled_fetch_counts_.size() > kMaxThrottledTenantCount);
+  }
+  if (fetch->last_error.code() == StatusCode::kThrottled)
+    load_monitor_.ReportLoad(LoadState::kBusy);
   ScheduleTimer(fetch);
   DispatchQueuedFetches();
 }
@@ -472,15 +441,16 @@ void FetchDispatcher::LeaveState(Fetch& fetch) {
     priority_class.active_bytes -= fetch.byte_count;
   } else if (fetch.IsThrottled() && --throttled_fetch_counts_[fetch.options.tenant] == 0) {
     throttled_fetch_counts_.erase(fetch.options.tenant);
+    load_monitor_.SetThrottled(throttled_fetch_counts_.size() > kMaxThrottledTenantCount);
   }
-  fetch.late_hedge_time = fetch.state_end_time = kNoDeadline;
+  fetch.check_time = fetch.state_end_time = kNoDeadline;
 }
 
 void FetchDispatcher::ScheduleTimer(const FetchPointer& fetch) {
   if (fetch->timer) runtime_.CancelTimer(*fetch->timer);
   fetch->timer.reset();
   const uint64_t generation = ++fetch->timer_generation;
-  const TimePoint time = std::min({fetch->deadline, fetch->late_hedge_time, fetch->state_end_time});
+  const TimePoint time = std::min({fetch->deadline, fetch->check_time, fetch->state_end_time});
   if (time == kNoDeadline) return;
   fetch->timer = runtime_.StartTimer(
       std::max(time - runtime_.GetTime(), Duration::zero()),

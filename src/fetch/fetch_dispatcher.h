@@ -1,10 +1,8 @@
 #pragma once
 
 #include <array>
-#include <atomic>
 #include <map>
 
-#include "fetch/congestion_controller.h"
 #include "fetch/fetch.h"
 #include "fetch/hedging_policy.h"
 #include "fetch/priority_class.h"
@@ -23,17 +21,16 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   // See FetchScheduler.
   FetchId Submit(StoreRequest request, FetchOptions options, StoreCallback callback);
   void Cancel(FetchId fetch_id);
-  bool AllowsOptionalWork() const;
   int ChooseCopyCount(const RoundDescription& round);
   CostModel GetCostModel();
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
-  void ReportBurst();
-  bool IsInBurst() const;
-  bool IsOverloaded();
+  LoadMonitor& GetLoadMonitor() { return load_monitor_; }
   Duration GetSilenceDuration();
   void Shutdown();
   FetchStats GetStats();
   StoreClock& GetClock() { return clock_; }
+  // Ends with `error` each unfinished fetch for which `is_selected` is true.
+  void CancelFetches(const Status& error, const std::function<bool(const Fetch&)>& is_selected);
 
  private:
   using FetchPointer = std::shared_ptr<Fetch>;
@@ -44,16 +41,16 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void HandleReply(const FetchPointer& fetch, size_t attempt_index, Result<StoreResponse> result);
 
   PriorityClass& GetClass(const Fetch& fetch) REQUIRES(mutex_);
-  double GetCapacityFactor() REQUIRES(mutex_);
+  bool IsSaturated() const { return load_monitor_.GetState() >= LoadState::kSaturated; }
   CostModel MeasureCostModel() REQUIRES(mutex_);
-  double GetDispatchFactor() REQUIRES(mutex_);
   bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
+  void CheckProgress(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
   void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void DispatchQueuedFetches() REQUIRES(mutex_);
   void ActivateFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void SendAttempt(const FetchPointer& fetch) REQUIRES(mutex_);
   void RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size) REQUIRES(mutex_);
-  void EndAttempt(const Fetch& fetch, Attempt& attempt) REQUIRES(mutex_);
+  void EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t body_size = 0) REQUIRES(mutex_);
   void RecordReply(Fetch& fetch, size_t attempt_index, const Result<StoreResponse>& result)
       REQUIRES(mutex_);
   void CancelAttempts(Fetch& fetch, std::optional<size_t> kept_index = std::nullopt)
@@ -63,7 +60,6 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   void LeaveState(Fetch& fetch) REQUIRES(mutex_);
   void ScheduleTimer(const FetchPointer& fetch) REQUIRES(mutex_);
   void CancelFetch(const FetchPointer& fetch, Status error) REQUIRES(mutex_);
-  void DropOptionalWork() REQUIRES(mutex_);
   // These release `mutex_` while the callback runs.
   void FinishFetch(const FetchPointer& fetch, Result<StoreResponse> result) REQUIRES(mutex_);
   void RunCallback(Fetch& fetch, Result<StoreResponse> result) REQUIRES(mutex_);
@@ -72,10 +68,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   ObjectStore& store_;
   const FetchSchedulerOptions options_;
   StoreClock clock_{runtime_};
-
-  std::atomic<TimePoint> load_end_time_ = TimePoint::min();
-  std::atomic<TimePoint> burst_start_time_ = TimePoint::min();
-  std::atomic<TimePoint> burst_end_time_ = TimePoint::min();
+  LoadMonitor load_monitor_;
 
   Mutex mutex_;
   const std::unique_ptr<Condition> callbacks_finished_;
@@ -86,10 +79,9 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   std::map<std::string, size_t> throttled_fetch_counts_ GUARDED_BY(mutex_);
   LatencyModel latency_model_ GUARDED_BY(mutex_);
   HedgingPolicy hedging_policy_ GUARDED_BY(mutex_);
-  CongestionController congestion_controller_ GUARDED_BY(mutex_);
+  BandwidthModel bandwidth_model_ GUARDED_BY(mutex_);
   SilenceDetector silence_detector_ GUARDED_BY(mutex_);
   FetchStats stats_ GUARDED_BY(mutex_);
-  size_t receiving_count_ GUARDED_BY(mutex_) = 0;  // Attempts between their headers and their end.
   double cpu_slowdown_ GUARDED_BY(mutex_) = 1;
   uint64_t next_fetch_id_ GUARDED_BY(mutex_) = 1;
   size_t pending_callback_count_ GUARDED_BY(mutex_) = 0;

@@ -30,7 +30,13 @@ FetchId FetchScheduler::Submit(StoreRequest request, FetchOptions options, Store
 
 void FetchScheduler::Cancel(FetchId fetch_id) { dispatcher_->Cancel(fetch_id); }
 
-bool FetchScheduler::AllowsOptionalWork() const { return dispatcher_->AllowsOptionalWork(); }
+void FetchScheduler::FailQueryReads(const Status& error) {
+  dispatcher_->CancelFetches(error, [](const Fetch& fetch) {
+    const Priority priority = fetch.options.context.priority;
+    return fetch.request.method == StoreMethod::kGet && priority >= Priority::kInteractive &&
+           priority <= Priority::kSpeculative;
+  });
+}
 
 Result<StoreResponse> FetchScheduler::Execute(StoreRequest request, FetchOptions options) {
   const Future<Result<StoreResponse>> future(GetRuntime());
@@ -65,11 +71,7 @@ void FetchScheduler::RecordCpuTime(Duration nominal_time, Duration elapsed_time)
   dispatcher_->RecordCpuTime(nominal_time, elapsed_time);
 }
 
-void FetchScheduler::ReportBurst() { dispatcher_->ReportBurst(); }
-
-bool FetchScheduler::IsInBurst() const { return dispatcher_->IsInBurst(); }
-
-bool FetchScheduler::IsOverloaded() const { return dispatcher_->IsOverloaded(); }
+LoadMonitor& FetchScheduler::GetLoadMonitor() const { return dispatcher_->GetLoadMonitor(); }
 
 Duration FetchScheduler::GetSilenceDuration() const { return dispatcher_->GetSilenceDuration(); }
 

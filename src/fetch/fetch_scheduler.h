@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fetch/cost_model.h"
+#include "fetch/load_monitor.h"
 #include "fetch/query_trace.h"
 #include "fetch/store_clock.h"
 #include "store/object_store.h"
@@ -104,6 +105,8 @@ class FetchScheduler {
   // Ends a fetch with kCancelled, unless it has ended. Its callback never runs inside Cancel. A
   // cancelled write may still apply.
   void Cancel(FetchId fetch_id);
+  // Ends with `error` each unfinished GET from kInteractive to kSpeculative. See Cancel.
+  void FailQueryReads(const Status& error);
   // Submits `request` and blocks until its result.
   Result<StoreResponse> Execute(StoreRequest request, FetchOptions options);
   // Calls `visit_page` with each page of the listing `request`, until it returns an error.
@@ -122,16 +125,10 @@ class FetchScheduler {
   CostModel GetCostModel() const;
   // Reports that work of `nominal_time` took `elapsed_time`. See CostModel::EstimateCpuTime.
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
-  // Reports that queries arrive faster than they can be served. For the next second, the scheduler
-  // minimizes duplicates, gap bytes and speculation, without waiting for slow replies.
-  void ReportBurst();
+  LoadMonitor& GetLoadMonitor() const;
   // Returns whether the process and the store have capacity for work that may be dropped: learning,
   // disk writes, hydration, preload and early ownership. Takes no lock.
-  bool AllowsOptionalWork() const;
-  // Returns whether a burst was reported in the last second.
-  bool IsInBurst() const;
-  // Returns whether new cold queries should be refused.
-  bool IsOverloaded() const;
+  bool AllowsOptionalWork() const { return GetLoadMonitor().GetState() == LoadState::kIdle; }
   // Returns for how long several requests have had no reply except transient errors, or zero if the
   // observed latencies explain that time.
   Duration GetSilenceDuration() const;

@@ -82,7 +82,7 @@ TEST_F(FetchSchedulerTest, LoadDropsOptionalFetchesInEveryState) {
   SubmitReads(200, Priority::kOptional, "optional");
   SubmitReads(1, Priority::kBackground, "required");
   EXPECT_GT(scheduler_.GetStats().queued_count, 0);
-  scheduler_.ReportBurst();
+  scheduler_.GetLoadMonitor().ReportLoad(LoadState::kSaturated);
   EXPECT_FALSE(scheduler_.AllowsOptionalWork());
   SubmitReads(1, Priority::kOptional, "optional");
   runtime_.SleepFor(1ms);
@@ -185,16 +185,12 @@ TEST_F(FetchSchedulerTest, ServesTenantsFairly) {
 
 TEST_F(FetchSchedulerTest, RefusesPastQueueLimitsButNeverControlRequests) {
   SubmitReads(6000, Priority::kInteractive, "first");
-  EXPECT_FALSE(scheduler_.IsOverloaded());
   SubmitReads(10, Priority::kInteractive, "second");
-  EXPECT_TRUE(scheduler_.IsOverloaded());
-  EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
   EXPECT_OK(scheduler_.Execute({.key = "small"}, {.context = {Priority::kControl}}));
   EXPECT_EQ(GetElapsedTime(), 100ms);
   runtime_.SleepFor(1s);
   EXPECT_EQ(CountResults("first", StatusCode::kOverloaded), 6000 - 1024 - 4096);
   EXPECT_EQ(CountResults("second"), 10);
-  EXPECT_FALSE(scheduler_.IsOverloaded());
 }
 
 TEST_F(FetchSchedulerTest, YieldsWhileThrottledAndRecovers) {
@@ -206,17 +202,17 @@ TEST_F(FetchSchedulerTest, YieldsWhileThrottledAndRecovers) {
   runtime_.SleepFor(2s);
   EXPECT_LT(GetSpareFraction(), 0.2);
   EXPECT_EQ(scheduler_.ChooseCopyCount({}), 1);
-  EXPECT_TRUE(scheduler_.IsOverloaded());
+  EXPECT_EQ(scheduler_.GetLoadMonitor().GetState(), LoadState::kThrottled);
   store_->SetFaultHook(nullptr);
   runtime_.SleepFor(3s);
   EXPECT_EQ(GetSpareFraction(), 1);
-  EXPECT_FALSE(scheduler_.IsOverloaded());
+  EXPECT_TRUE(scheduler_.AllowsOptionalWork());
 }
 
-TEST_F(FetchSchedulerTest, ReportedBurstStopsDuplicatesGapsAndSpeculationForASecond) {
+TEST_F(FetchSchedulerTest, SaturationStopsDuplicatesGapsAndSpeculationForASecond) {
   const RoundDescription first_round{.byte_count = 256 * kKiB, .is_last_round = false};
   const std::vector<ObjectRange> ranges = {{1, {0, kKiB}}, {1, {200 * kKiB, kKiB}}};
-  scheduler_.ReportBurst();
+  scheduler_.GetLoadMonitor().ReportLoad(LoadState::kSaturated);
   EXPECT_EQ(scheduler_.ChooseCopyCount(first_round), 1);
   EXPECT_EQ(scheduler_.ChooseCopyCount({.byte_count = 16 * kKiB}), 2);
   EXPECT_EQ(scheduler_.MergeRanges(ranges, Priority::kInteractive).size(), 2);
@@ -227,13 +223,21 @@ TEST_F(FetchSchedulerTest, ReportedBurstStopsDuplicatesGapsAndSpeculationForASec
   EXPECT_EQ(GetSpareFraction(), 1);
 }
 
-TEST_F(FetchSchedulerTest, LastingBurstLeavesAShareToScans) {
-  for (int index = 0; index < 3; ++index) {
-    scheduler_.ReportBurst();
-    SubmitReads(100, Priority::kSpeculative, "a");
-    EXPECT_EQ(scheduler_.GetStats().in_flight_count, index < 2 ? 4 : 32);
-    runtime_.SleepFor(900ms);
-  }
+TEST_F(FetchSchedulerTest, SaturationLeavesAShareToScans) {
+  scheduler_.GetLoadMonitor().ReportLoad(LoadState::kSaturated);
+  SubmitReads(100, Priority::kSpeculative, "a");
+  EXPECT_EQ(scheduler_.GetStats().in_flight_count, 32);
+}
+
+TEST_F(FetchSchedulerTest, FailQueryReadsSparesWritesAndOtherPriorities) {
+  SubmitReads(600, Priority::kLarge, "query");
+  SubmitReads(1, Priority::kControl, "other");
+  SubmitReads(1, Priority::kBackground, "other");
+  SubmitReads(1, Priority::kLarge, "other", MakePutRequest("key", "1"));
+  scheduler_.FailQueryReads({StatusCode::kUnavailable, "the store is unreachable"});
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(CountResults("query", StatusCode::kUnavailable), 600);
+  EXPECT_EQ(CountResults("other"), 3);
 }
 
 TEST_F(FetchSchedulerTest, ShutdownCancelsActiveQueuedAndLaterRequests) {
@@ -262,7 +266,7 @@ TEST_F(FetchSchedulerTest, MeasurementsCorrectPriorsOfCostModel) {
 
 TEST_F(FetchSchedulerTest, FixedCostInputsIgnoreLoad) {
   FetchScheduler scheduler(runtime_, store_, {.fixed_cost_inputs = CostInputs()});
-  scheduler.ReportBurst();
+  scheduler.GetLoadMonitor().ReportLoad(LoadState::kSaturated);
   EXPECT_EQ(scheduler.GetCostModel().GetInputs().spare_fraction, 1);
 }
 

@@ -40,10 +40,14 @@ constexpr double kMaxLateHedgeBurstCount = 16;
 }  // namespace
 
 int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
-                                   double capacity_factor) {
+                                   bool is_saturated) {
   if (options_.max_copy_count == 1 || round.priority >= Priority::kBackground ||
-      round.request_count == 0 || capacity_factor < kMinSpareCapacityFactor) {
+      round.request_count == 0) {
     return 1;
+  }
+  if (is_saturated) {
+    return 1 + (round.is_last_round && round.request_count == 1 && round.byte_count > 0 &&
+                round.byte_count <= 32 * kKiB);
   }
   // The misses of awake databases are most of a fleet's reads, so they get few duplicates.
   const int max_copy_count = round.is_first_traffic && round.is_last_round
@@ -74,9 +78,8 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
   return best_copy_count;
 }
 
-int HedgingPolicy::GetUsefulCopyCount(double capacity_factor) const {
-  const bool can_hedge =
-      capacity_factor >= kMinSpareCapacityFactor && !latency_model_.AreCopiesCorrelated();
+int HedgingPolicy::GetUsefulCopyCount() const {
+  const bool can_hedge = !latency_model_.AreCopiesCorrelated();
   return can_hedge ? options_.max_copy_count : 1;
 }
 
@@ -132,8 +135,8 @@ Duration HedgingPolicy::GetLateHedgeDelay() const {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(delay_ms));
 }
 
-bool HedgingPolicy::AdmitLateHedge(double capacity_factor) {
-  if (capacity_factor < kMinSpareCapacityFactor || late_hedge_debt_ >= kMaxLateHedgeBurstCount) {
+bool HedgingPolicy::AdmitLateHedge() {
+  if (late_hedge_debt_ >= kMaxLateHedgeBurstCount) {
     return false;
   }
   ++late_hedge_debt_;

@@ -5,9 +5,6 @@
 
 namespace coldpage {
 
-// Below this capacity factor, a process sends no duplicates.
-inline constexpr double kMinSpareCapacityFactor = 0.6;
-
 // Decides when a GET is sent more than once. Not thread-safe.
 //
 // A round gets the copy count that minimizes the expected time by which its query exceeds a target,
@@ -20,16 +17,15 @@ class HedgingPolicy {
   HedgingPolicy(const LatencyModel& latency_model, const FetchSchedulerOptions& options)
       : latency_model_(latency_model), options_(options) {}
 
-  // `capacity_factor` is CongestionController's.
   int ChooseCopyCount(const RoundDescription& round, const CostModel& cost_model,
-                      double capacity_factor);
+                      bool is_saturated);
   // Returns the most copies that ChooseCopyCount gives a round in order to shorten it.
-  int GetUsefulCopyCount(double capacity_factor) const;
+  int GetUsefulCopyCount() const;
 
   // Returns the time without a reply after which a request is a straggler.
   Duration GetLateHedgeDelay() const;
   // Returns whether a straggler may get another copy now, and if so charges for it.
-  bool AdmitLateHedge(double capacity_factor);
+  bool AdmitLateHedge();
 
   // Reports the first store request of a query.
   void RecordQuery();

@@ -13,9 +13,7 @@ struct PriorityClass {
   // Returns kOverloaded if the queue cannot take another request of `tenant`.
   Status CheckQueueLimits(const std::string& tenant, uint64_t upload_bytes) const;
   // Returns whether another request can start. The last one to start may exceed the byte limit.
-  bool HasFreeSlot(double capacity_factor) const;
-  // Returns whether more requests are queued than any one tenant could queue.
-  bool IsBacklogged() const;
+  bool HasFreeSlot(LoadState load_state) const;
 
   Priority priority = Priority::kControl;
   FairQueue queue;

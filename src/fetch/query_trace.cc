@@ -28,6 +28,7 @@ void QueryTrace::FinishEvent(size_t event_index, TimePoint end_time, int request
   event.request_count = request_count;
   event.byte_count = byte_count;
   pending_bytes_ -= GetBoundedLength(event.range);
+  finished_bytes_ += byte_count;
   finished_round_ = std::max(finished_round_, event.round);
 }
 
@@ -39,6 +40,11 @@ bool QueryTrace::IsEmpty() const {
 uint64_t QueryTrace::GetPendingBytes() const {
   const MutexLock lock(mutex_);
   return pending_bytes_;
+}
+
+FetchSize QueryTrace::GetPlannedSize() const {
+  const MutexLock lock(mutex_);
+  return {events_.size(), finished_bytes_ + pending_bytes_};
 }
 
 std::vector<FetchEvent> QueryTrace::GetEvents() const {

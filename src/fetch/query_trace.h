@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "fetch/cost_model.h"
 #include "store/object_store.h"
 #include "util/mutex.h"
 
@@ -39,6 +40,8 @@ class QueryTrace {
   bool IsEmpty() const;
   // Returns the bytes of the bounded ranges that are in flight.
   uint64_t GetPendingBytes() const;
+  // Returns the requests that have ended or are in flight, without their duplicates.
+  FetchSize GetPlannedSize() const;
   std::vector<FetchEvent> GetEvents() const;
   TraceTotals GetTotals() const;
 
@@ -47,6 +50,7 @@ class QueryTrace {
   mutable Mutex mutex_;
   std::vector<FetchEvent> events_ GUARDED_BY(mutex_);
   uint64_t pending_bytes_ GUARDED_BY(mutex_) = 0;
+  uint64_t finished_bytes_ GUARDED_BY(mutex_) = 0;
   int finished_round_ GUARDED_BY(mutex_) = 0;
 };
 

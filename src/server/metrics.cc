@@ -38,6 +38,8 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
       {"http_workers", "Threads that serve connections", node.http_worker_count},
       {"running_requests", "Admitted requests", node.running_request_count},
       {"waiting_requests", "Admitted requests that wait for a CPU", node.waiting_request_count},
+      {"load_state", "0: idle, 1: busy, 2: saturated, 3: throttled",
+       static_cast<uint64_t>(engine.GetScheduler().GetLoadMonitor().GetState())},
       {"open_streams", "Streams that wait for their next request", node.open_stream_count},
       {"idle_sessions", "Pooled SQLite connections", node.idle_session_count},
       {"resident_bytes", "Anonymous resident memory", node.resident_bytes},

@@ -293,7 +293,7 @@ Status Node::Shutdown() {
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.
   WaitUntil(start_time + options_.drain_timeout, [this] {
-    const auto has_requests = [this] { return runner_.GetCpuStats().request_count != 0; };
+    const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };
     return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
   });
   runner_.GetStreams().CloseAllStreams();

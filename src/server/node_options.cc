@@ -15,9 +15,6 @@ constexpr uint64_t kMemoryBytesPerRequest = kMiB;
 // A node can start together with its network or its store.
 constexpr Duration kFirstReplyTimeout = std::chrono::seconds(10);
 constexpr uint64_t kMaxRequestCount = 8192;
-// A wake takes up to 300 ms, so this many keep a CPU busy at 4 ms of CPU time each.
-constexpr uint64_t kWakesPerCpu = 80;
-constexpr Duration kCpuTimePerWake = std::chrono::microseconds(7500);
 constexpr uint64_t kMemoryBytesPerWake = 4 * kMiB;
 
 // A cache that filled the disk would leave no space for the write buffers of large commits.
@@ -35,7 +32,7 @@ void DivideProcessLimits(NodeOptions& options) {
   const uint64_t descriptor_count = GetDescriptorLimit();
   const uint64_t thread_count = GetThreadLimit();
   options.max_request_count =
-      std::min({options.query.cpu.max_request_count, thread_count / 2, descriptor_count / 4});
+      std::min({options.max_request_count, thread_count / 2, descriptor_count / 4});
   options.max_temporary_file_count = descriptor_count / 8;
   options.http.max_connection_count = std::min(kMaxClientConnectionCount, descriptor_count / 2);
   options.http.max_keep_alive_worker_count =
@@ -87,13 +84,10 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.query.session.max_memory_bytes = GetSessionMemoryBytes(options);
   options.query.session.connection.temporary_directory = options.cache_directory + "/temporary";
   options.query.session.connection.writer_lock_timeout = kWriterLockTimeout;
-  // The extra slot keeps every CPU busy while a slot passes from one thread to the next.
-  options.query.cpu.slot_count = options.thread_count + 1;
-  options.query.cpu.max_request_count =
-      std::min(memory_bytes / kMemoryBytesPerRequest, kMaxRequestCount);
-  options.query.wake_interval = kCpuTimePerWake / options.thread_count;
-  options.query.max_wake_count =
-      std::min(options.thread_count * kWakesPerCpu, memory_bytes / kMemoryBytesPerWake);
+  options.query.admission.cpu_count = options.thread_count;
+  options.query.admission.max_wake_count = memory_bytes / kMemoryBytesPerWake;
+  options.max_request_count = std::min(memory_bytes / kMemoryBytesPerRequest, kMaxRequestCount);
+  options.query.admission.max_tenant_request_count = options.max_request_count / 2;
   DivideProcessLimits(options);
   return {};
 }

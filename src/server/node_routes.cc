@@ -161,13 +161,13 @@ Status Node::DropCaches(const HttpExchange& exchange) {
 }
 
 HttpResponse Node::MakeMetricsResponse() {
-  const CpuSchedulerStats cpu = runner_.GetCpuStats();
+  const AdmissionStats admission = runner_.GetAdmissionStats();
   const NodeGauges gauges{.member_count = membership_->GetActiveMembers().size(),
                           .suspected_member_count = membership_->GetSuspectedMembers().size(),
                           .connection_count = server_->GetConnectionCount(),
                           .http_worker_count = server_->GetWorkerCount(),
-                          .running_request_count = cpu.request_count,
-                          .waiting_request_count = cpu.waiting_count,
+                          .running_request_count = admission.request_count,
+                          .waiting_request_count = admission.waiting_count,
                           .open_stream_count = runner_.GetStreams().GetStreamCount(),
                           .idle_session_count = runner_.GetSessions().GetIdleCount(),
                           .resident_bytes = resident_bytes_,

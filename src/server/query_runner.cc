@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "fleet/statement_fingerprint.h"
 #include "server/moved_stream.h"
 #include "server/pipeline_encoder.h"
 #include "server/request_fingerprint.h"
@@ -15,12 +16,17 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
-// Of stepping. Opening a cold database and planning its prefetch do not make a request
-// long-running.
-constexpr Duration kLongRunningCpuTime = std::chrono::milliseconds(2);
 
 bool ClosesStream(const Pipeline& pipeline) {
   return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
+}
+
+uint64_t HashStatements(const Pipeline& pipeline) {
+  uint64_t hash = 0;
+  for (const BoundStatement& statement : pipeline.statements) {
+    hash = hash * 31 + ComputeStatementFingerprint(statement.sql);
+  }
+  return hash;
 }
 
 bool MayNeedWriterLock(const Query& query) {
@@ -51,9 +57,7 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
       budget_(budget),
       metrics_(metrics),
       quarantine_(quarantine),
-      cpu_scheduler_(GetSystemRuntime(), options.cpu),
-      wake_limiter_(GetSystemRuntime(), options.max_wake_count),
-      wake_pacer_(options.wake_interval),
+      admission_(GetSystemRuntime(), engine.GetScheduler().GetLoadMonitor(), options.admission),
       sessions_(engine, options.session, budget, options.max_idle_session_bytes),
       // One database cannot reach this size, and the rest is always left for running requests.
       streams_(node_id, options.transaction_idle_timeout, budget.GetLimit() / 4 * 3) {}
@@ -66,14 +70,24 @@ Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
 
 Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   const bool is_new_stream = !query.pipeline.baton && !query.is_detached_stream;
-  FifoSemaphore::Permit wake_permit;
-  if (is_new_stream) {
-    ASSIGN_OR_RETURN(wake_permit, AdmitNewStream(query));
+  if (is_new_stream && has_memory_pressure_ && budget_.IsMajorConsumer(query.database_name)) {
+    return Status(
+        StatusCode::kOverloaded,
+        "the node is near its memory limit, and the database holds much of its request memory");
   }
-  CpuScheduler::Ticket ticket(cpu_scheduler_);
-  // A stream that is under way may hold a writer lock, and a wake has already waited.
-  RETURN_IF_ERROR(
-      ticket.Admit(query.database_name, /*can_be_refused=*/is_new_stream && !wake_permit));
+  const auto trace = std::make_shared<QueryTrace>(query.start_time);
+  const bool is_cold = is_new_stream && !sessions_.HasIdleSession(query.database_name);
+  AdmissionController::Ticket ticket(
+      admission_,
+      {.tenant_name = query.database_name,
+       .can_be_refused = is_new_stream,  // A stream that is under way may hold a writer lock.
+       .cold_statement_hash =
+           is_cold ? std::optional(HashStatements(query.pipeline)) : std::nullopt,
+       .measure_cost = [&query, &trace] {
+         return GetThreadCpuTime() - query.start_cpu_time +
+                EstimateFetchCpuTime(trace->GetPlannedSize());
+       }});
+  RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
   ASSIGN_OR_RETURN(const CrashRecord crash_record, quarantine_.CheckRequest(query.fingerprint));
@@ -81,7 +95,6 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
 
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
-  const auto trace = std::make_shared<QueryTrace>(query.start_time);
   ASSIGN_OR_RETURN(const PipelineOutcome outcome,
                    Execute(query, *stream.session, ticket, trace, copy));
   if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(stream.session->HoldsWriterLock()));
@@ -92,7 +105,6 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome));
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
   const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
-  ticket.SetCpuTime(cpu_time);
   RecordTiming(query, *trace, cpu_time, response);
   quarantine_.ReportCompletedRequest(query.fingerprint);
   return response;
@@ -113,33 +125,9 @@ void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
   sessions_.ReleaseSession(std::move(stream->session));
 }
 
-Result<FifoSemaphore::Permit> QueryRunner::AdmitNewStream(const Query& query) {
-  if (has_memory_pressure_ && budget_.IsMajorConsumer(query.database_name)) {
-    return Status(
-        StatusCode::kOverloaded,
-        "the node is near its memory limit, and the database holds much of its request memory");
-  }
-  if (sessions_.HasIdleSession(query.database_name) ||
-      cpu_scheduler_.HasRequests(query.database_name)) {
-    return FifoSemaphore::Permit();
-  }
-  if (engine_.GetScheduler().IsOverloaded()) {
-    return Status(StatusCode::kOverloaded, "the node's queue of store requests is full");
-  }
-  return wake_limiter_.AcquirePermit([&] { PaceWake(query); });
-}
-
-void QueryRunner::PaceWake(const Query& query) {
-  CostClass cost_class = CostClass::kLookup;
-  for (const BoundStatement& statement : query.pipeline.statements) {
-    cost_class = std::max(cost_class, EstimateCostClass(statement.sql));
-  }
-  Runtime& runtime = GetSystemRuntime();
-  const WakePacer::Schedule schedule = wake_pacer_.ScheduleWake(cost_class, runtime.GetTime());
-  if (!schedule.is_in_burst) return;
-  engine_.GetScheduler().ReportBurst();
-  engine_.GetCache().PostponeDiskWrites();
-  if (schedule.delay > Duration::zero()) runtime.SleepFor(schedule.delay);
+void QueryRunner::SetMemoryPressure(bool has_pressure) {
+  has_memory_pressure_ = has_pressure;
+  if (has_pressure) engine_.GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
 }
 
 Result<Stream> QueryRunner::OpenStream(Query& query) {
@@ -196,13 +184,12 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
 }
 
 Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& session,
-                                             CpuScheduler::Ticket& ticket,
+                                             AdmissionController::Ticket& ticket,
                                              const std::shared_ptr<QueryTrace>& trace,
                                              RequestCopy* copy) {
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = query.start_time + options_.query_timeout;
   TimePoint next_check_time = query.start_time + kYieldInterval;
-  std::optional<Duration> first_cpu_time;
   // An index repair continues without its client, or else every retry would start it again.
   std::atomic<bool> is_checking_indexes = false;
   const auto is_cancelled = [&] { return !is_checking_indexes && query.is_client_disconnected(); };
@@ -214,9 +201,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                        ToMilliseconds(options_.query_timeout));
     }
     if (!is_stepping) return {};
-    const Duration cpu_time = GetThreadCpuTime();
-    if (!first_cpu_time) first_cpu_time = cpu_time;
-    if (cpu_time - *first_cpu_time >= kLongRunningCpuTime) ticket.Yield();
+    ticket.AcquireSlot();
     next_check_time = runtime.GetTime() + kYieldInterval;
     return {};
   };

@@ -3,22 +3,18 @@
 #include <atomic>
 
 #include "cluster/request_quarantine.h"
-#include "server/cpu_scheduler.h"
+#include "server/admission_controller.h"
 #include "server/metrics.h"
 #include "server/pipeline_executor.h"
 #include "server/request_copy.h"
 #include "server/session_pool.h"
 #include "server/stream_registry.h"
-#include "server/wake_limiter.h"
-#include "server/wake_pacer.h"
 
 namespace coldpage {
 
 struct QueryOptions {
   SessionOptions session;
-  CpuSchedulerOptions cpu;
-  size_t max_wake_count = 160;
-  Duration wake_interval = std::chrono::milliseconds(2);  // Between the wakes of a burst.
+  AdmissionOptions admission;
   uint64_t max_idle_session_bytes = 512 * kMiB;
   Duration query_timeout = std::chrono::minutes(10);
   Duration transaction_idle_timeout = std::chrono::seconds(10);
@@ -68,24 +64,21 @@ class QueryRunner {
   // node that has only portable state and stored SQL.
   void DetachStream(Query& query, size_t body_bytes);
 
-  // While true, new streams are refused for the databases that hold much memory.
-  void SetMemoryPressure(bool has_pressure) { has_memory_pressure_ = has_pressure; }
+  // While true, optional work is dropped, and databases that hold much memory get no new stream.
+  void SetMemoryPressure(bool has_pressure);
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
   ReplyCache& GetReplies() { return replies_; }
-  CpuSchedulerStats GetCpuStats() const { return cpu_scheduler_.GetStats(); }
+  AdmissionStats GetAdmissionStats() const { return admission_.GetStats(); }
 
  private:
   // `copy` is null for a query without an identity.
   Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
-  // Returns an empty permit for a database that is in use. May block.
-  Result<FifoSemaphore::Permit> AdmitNewStream(const Query& query);
-  void PaceWake(const Query& query);
   Result<Stream> OpenStream(Query& query);
   // Returns the next baton, which is empty if the stream is closed.
   Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome);
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
-                                  CpuScheduler::Ticket& ticket,
+                                  AdmissionController::Ticket& ticket,
                                   const std::shared_ptr<QueryTrace>& trace, RequestCopy* copy);
   // Adds the Server-Timing field, and updates the metrics and the slow-query log.
   void RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
@@ -97,9 +90,7 @@ class QueryRunner {
   MemoryBudget& budget_;
   Metrics& metrics_;
   RequestQuarantine& quarantine_;
-  CpuScheduler cpu_scheduler_;
-  WakeLimiter wake_limiter_;
-  WakePacer wake_pacer_;
+  AdmissionController admission_;
   SessionPool sessions_;
   StreamRegistry streams_;
   ReplyCache replies_{GetSystemRuntime()};

@@ -1,6 +1,6 @@
 #include "server/slot_releasing_runtime.h"
 
-#include "server/cpu_scheduler.h"
+#include "server/admission_controller.h"
 
 namespace coldpage {
 namespace {
@@ -8,10 +8,13 @@ namespace {
 class SlotReleasingCondition final : public Condition {
  public:
   bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline) override {
-    CpuScheduler::Ticket* const ticket = CpuScheduler::Ticket::FindCurrent();
-    if (ticket != nullptr) ticket->Suspend();
+    AdmissionController::Ticket* const ticket = AdmissionController::Ticket::FindCurrent();
+    if (ticket == nullptr) return condition_->WaitUntil(lock, deadline);
+    ticket->Suspend();
     const bool is_before_deadline = condition_->WaitUntil(lock, deadline);
-    if (ticket != nullptr) ticket->Resume();
+    lock.unlock();
+    ticket->AcquireSlot();
+    lock.lock();
     return is_before_deadline;
   }
 
@@ -32,7 +35,7 @@ class SlotReleasingRuntime final : public Runtime {
   void Spawn(Task task) override { system_.Spawn(std::move(task)); }
   bool TrySpawn(Task task) override { return system_.TrySpawn(std::move(task)); }
   size_t GetIdleCpuCount() override {
-    return std::min(system_.GetIdleCpuCount(), CpuScheduler::GetIdleCpuCount());
+    return std::min(system_.GetIdleCpuCount(), AdmissionController::GetIdleCpuCount());
   }
   TimerId StartTimer(Duration delay, Task task) override {
     return system_.StartTimer(delay, std::move(task));

@@ -4,8 +4,8 @@
 
 namespace coldpage {
 
-// Returns the system runtime, except that a thread with a CpuScheduler ticket gives up its slot
-// while it waits on a Condition. It is never destroyed.
+// Returns the system runtime, except that a thread with an AdmissionController ticket gives up its
+// slot while it waits on a Condition. It is never destroyed.
 Runtime& GetSlotReleasingRuntime();
 
 }  // namespace coldpage

@@ -5,7 +5,6 @@
 #include "prefetch/statement_keys.h"
 #include "server/pipeline_parser.h"
 #include "sql/analysis.h"
-#include "sql/cost_class.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
 #include "store/s3_protocol.h"
@@ -106,7 +105,6 @@ Inputs CreateSqlTexts() {
 bool FuzzSqlText(std::string_view input) {
   CompareAnalysisWithSqlite(std::string(input));
   std::ignore = AnalyzeSql(input);
-  std::ignore = EstimateCostClass(input);
   std::ignore = RedactLiterals(input, 100);
   std::ignore = ListStatementKeys({std::string(input)});
   std::ignore = FindColumnReferences(input);

@@ -19,8 +19,8 @@ Member GetHostMember(size_t host_index) {
 QueryOptions DrawQueryOptions(Random& random) {
   QueryOptions options;
   options.session.connection.writer_lock_timeout = random.DrawOneOf<Duration>({300ms, 5s, 5s});
-  options.cpu.slot_count = 1000;
-  options.cpu.max_request_count = random.DrawOneOf({6, 1024, 1024, 1024});
+  options.admission.cpu_count = 1000;
+  options.admission.max_tenant_request_count = random.DrawOneOf({3, 512, 512, 512});
   options.query_timeout = random.DrawOneOf<Duration>({500ms, 10min, 10min, 10min});
   options.transaction_idle_timeout = random.DrawOneOf<Duration>({500ms, 3s});
   return options;

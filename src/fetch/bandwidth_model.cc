@@ -1,0 +1,84 @@
+#include "fetch/bandwidth_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "util/bytes.h"
+
+namespace coldpage {
+namespace {
+
+// The time of a smaller transfer shows scheduling noise rather than bandwidth.
+constexpr uint64_t kMinSampleBytes = 128 * kKiB;
+// Rates within this factor of an estimate are ordinary variation.
+constexpr double kRateTolerance = 2;
+constexpr int kRateWindowCount = 32;
+
+}  // namespace
+
+// A geometric mean. A body that was read late, from a full socket buffer, shows any rate.
+void BandwidthModel::RateEstimate::AddSample(double sample_bytes_per_second) {
+  sample_count = std::min(sample_count + 1, kRateWindowCount);
+  bytes_per_second *= std::pow(
+      std::clamp(sample_bytes_per_second / bytes_per_second, 1 / kRateTolerance, kRateTolerance),
+      1.0 / sample_count);
+}
+
+BandwidthModel::Transfer BandwidthModel::StartTransfer(TimePoint now) {
+  SetTransferCount(transfer_count_ + 1, now);
+  return {now, connection_seconds_};
+}
+
+LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_count,
+                                      TimePoint now) {
+  SetTransferCount(transfer_count_ - 1, now);
+  if (byte_count < kMinSampleBytes || now == transfer.start_time) return LoadState::kIdle;
+  const double concurrency = GetMeanConcurrency(transfer, now);
+  // One stall of a transfer thread delays all of its transfers, and counts once.
+  const double excess_seconds = GetExcessSeconds(transfer, byte_count, now) / concurrency;
+
+  const double rate = byte_count / ToSeconds(now - transfer.start_time);
+  const bool is_link_full = concurrency * GetConnectionBytesPerSecond() > GetNodeBytesPerSecond();
+  const bool is_slow = rate * kRateTolerance < GetConnectionBytesPerSecond();
+  const bool is_limited_by_node = concurrency > kRateTolerance && (is_link_full || is_slow);
+  if (is_limited_by_node || concurrency * rate > GetNodeBytesPerSecond()) {
+    node_rate_.AddSample(concurrency * rate);
+  }
+  if (!is_limited_by_node) connection_rate_.AddSample(rate);
+
+  const double busy_seconds = ToSeconds(kMaxExcessTime);
+  const double saturated_seconds = 2 * busy_seconds;
+  excess_seconds_ = std::clamp(excess_seconds_ + excess_seconds, 0.0, saturated_seconds);
+  if (excess_seconds <= 0) excess_seconds_ /= 2;
+  if (excess_seconds_ == saturated_seconds) return LoadState::kSaturated;
+  return excess_seconds_ > busy_seconds ? LoadState::kBusy : LoadState::kIdle;
+}
+
+bool BandwidthModel::IsOverdue(const Transfer& transfer, uint64_t byte_count, TimePoint now) const {
+  return GetExcessSeconds(transfer, byte_count, now) > ToSeconds(kMaxExcessTime);
+}
+
+double BandwidthModel::GetConnectionSeconds(TimePoint now) const {
+  return connection_seconds_ + transfer_count_ * ToSeconds(now - update_time_);
+}
+
+double BandwidthModel::GetMeanConcurrency(const Transfer& transfer, TimePoint now) const {
+  if (now == transfer.start_time) return 1;
+  return std::max(1.0, (GetConnectionSeconds(now) - transfer.start_connection_seconds) /
+                           ToSeconds(now - transfer.start_time));
+}
+
+double BandwidthModel::GetExcessSeconds(const Transfer& transfer, uint64_t byte_count,
+                                        TimePoint now) const {
+  const double expected_rate = std::min(
+      GetConnectionBytesPerSecond(), GetNodeBytesPerSecond() / GetMeanConcurrency(transfer, now));
+  return ToSeconds(now - transfer.start_time) - kRateTolerance * byte_count / expected_rate;
+}
+
+void BandwidthModel::SetTransferCount(size_t transfer_count, TimePoint now) {
+  connection_seconds_ = GetConnectionSeconds(now);
+  update_time_ = now;
+  transfer_count_ = transfer_count;
+}
+
+}  // namespace coldpage

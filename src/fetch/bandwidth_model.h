@@ -1,0 +1,53 @@
+#pragma once
+
+#include "fetch/cost_model.h"
+#include "fetch/load_monitor.h"
+
+namespace coldpage {
+
+// Learns the transfer rates of one connection and of the whole process, and detects congestion as
+// transfers that are much slower. A wide round that fills the process's own link is not congestion.
+// Not thread-safe.
+class BandwidthModel {
+ public:
+  // Transfers that together are this late show congestion.
+  static constexpr Duration kMaxExcessTime = std::chrono::milliseconds(30);
+
+  // The body of a reply, from its headers onwards.
+  struct Transfer {
+    TimePoint start_time;
+    double start_connection_seconds = 0;
+  };
+
+  Transfer StartTransfer(TimePoint now);
+  // Returns the load that recent transfers show. `byte_count` is zero for a failed transfer.
+  LoadState EndTransfer(const Transfer& transfer, uint64_t byte_count, TimePoint now);
+  // Returns whether an unfinished transfer of `byte_count` shows congestion by itself.
+  bool IsOverdue(const Transfer& transfer, uint64_t byte_count, TimePoint now) const;
+
+  double GetConnectionBytesPerSecond() const { return connection_rate_.bytes_per_second; }
+  double GetNodeBytesPerSecond() const { return node_rate_.bytes_per_second; }
+
+ private:
+  struct RateEstimate {
+    void AddSample(double sample_bytes_per_second);
+
+    double bytes_per_second = 0;
+    int sample_count = 1;  // The prior counts as one.
+  };
+
+  // Returns the integral of `transfer_count_` over time.
+  double GetConnectionSeconds(TimePoint now) const;
+  double GetMeanConcurrency(const Transfer& transfer, TimePoint now) const;
+  double GetExcessSeconds(const Transfer& transfer, uint64_t byte_count, TimePoint now) const;
+  void SetTransferCount(size_t transfer_count, TimePoint now);
+
+  RateEstimate connection_rate_{CostInputs().connection_bytes_per_second};
+  RateEstimate node_rate_{CostInputs().node_bytes_per_second};
+  size_t transfer_count_ = 0;
+  TimePoint update_time_;
+  double connection_seconds_ = 0;  // At `update_time_`.
+  double excess_seconds_ = 0;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// Each state includes the restrictions of those before it.
+enum class LoadState {
+  kIdle,
+  kBusy,       // Optional work is dropped.
+  kSaturated,  // Duplicates, gap bytes, speculation and background transfers are minimal.
+  kThrottled,  // The store refuses the requests of many tenants, so no wake starts.
+};
+
+// The one load state of a process (journal/admission-control.md). FetchScheduler reports the
+// store's load, and AdmissionController that of the node. Thread-safe, and takes no lock.
+class LoadMonitor {
+ public:
+  // `on_load_start` runs inside each ReportLoad that ends kIdle, so it must not block.
+  explicit LoadMonitor(
+      Runtime& runtime, Task on_load_start = [] {})
+      : runtime_(runtime), on_load_start_(std::move(on_load_start)) {}
+
+  LoadState GetState() const;
+  // Keeps the state at or above `state`, which is at most kSaturated, for a second.
+  void ReportLoad(LoadState state);
+  void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
+
+ private:
+  Runtime& runtime_;
+  const Task on_load_start_;
+  std::atomic<TimePoint> busy_end_time_ = TimePoint::min();
+  std::atomic<TimePoint> saturated_end_time_ = TimePoint::min();
+  std::atomic<bool> is_throttled_ = false;
+};
+
+}  // namespace coldpage

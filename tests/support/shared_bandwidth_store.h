@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+
+#include "store/object_store.h"
+
+namespace coldpage {
+
+struct StoreBandwidth {
+  double connection_bytes_per_second = 90e6;
+  double shared_bytes_per_second = 5000e6;
+};
+
+// Answers each ranged GET with zeros, after 40 to 150 ms. Bodies share the bandwidth equally. It
+// needs a runtime on virtual time, which runs one task at a time.
+class SharedBandwidthStore final : public ObjectStore {
+ public:
+  SharedBandwidthStore(Runtime& runtime, StoreBandwidth bandwidth)
+      : runtime_(runtime), bandwidth_(bandwidth) {}
+  ~SharedBandwidthStore() override { runtime_.CancelTimer(transfer_timer_); }
+
+  StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
+    const StoreRequestId request_id = next_request_id_++;
+    const Duration delay = std::chrono::microseconds(40'000 + runtime_.GenerateRandom() % 110'000);
+    const uint64_t byte_count = request.range.value_or(ByteRange{0, 1}).length;
+    const TimerId timer = runtime_.StartTimer(delay, [=, this] {
+      transfers_.insert(delayed_replies_.extract(request_id));
+      if (transfer_timer_ == 0) StartTransferTimer();
+      request.on_headers(byte_count);
+    });
+    delayed_replies_[request_id] = {std::move(callback), byte_count, timer};
+    return request_id;
+  }
+
+  void Cancel(StoreRequestId request_id) override {
+    auto entry =
+        (transfers_.contains(request_id) ? transfers_ : delayed_replies_).extract(request_id);
+    if (!entry) return;
+    runtime_.CancelTimer(entry.mapped().timer);
+    runtime_.StartTimer({}, [callback = std::move(entry.mapped().callback)] {
+      callback(Status(StatusCode::kCancelled, "the request was cancelled"));
+    });
+  }
+
+  StoreTraits GetTraits() const override { return {.is_remote = true}; }
+  void SetBandwidth(StoreBandwidth bandwidth) { bandwidth_ = bandwidth; }
+  double GetSentBytes() const { return sent_bytes_; }
+
+ private:
+  static constexpr Duration kTransferInterval = std::chrono::milliseconds(1);
+
+  struct Reply {
+    StoreCallback callback;
+    uint64_t byte_count = 0;
+    TimerId timer = 0;
+    double sent_bytes = 0;
+  };
+
+  void StartTransferTimer() {
+    transfer_timer_ = runtime_.StartTimer(kTransferInterval, [this] { AdvanceTransfers(); });
+  }
+
+  void AdvanceTransfers() {
+    const double byte_count =
+        ToSeconds(kTransferInterval) *
+        std::min(bandwidth_.connection_bytes_per_second,
+                 bandwidth_.shared_bytes_per_second / std::max<size_t>(transfers_.size(), 1));
+    std::vector<Reply> finished_replies;
+    for (auto entry = transfers_.begin(); entry != transfers_.end();) {
+      auto& [request_id, reply] = *entry++;
+      sent_bytes_ += std::min(byte_count, reply.byte_count - reply.sent_bytes);
+      reply.sent_bytes += byte_count;
+      if (reply.sent_bytes < reply.byte_count) continue;
+      finished_replies.push_back(std::move(transfers_.extract(request_id).mapped()));
+    }
+    transfer_timer_ = 0;
+    if (!transfers_.empty()) StartTransferTimer();
+    for (const Reply& reply : finished_replies) {
+      reply.callback(StoreResponse{.body = zeros_.Slice(0, reply.byte_count)});
+    }
+  }
+
+  Runtime& runtime_;
+  StoreBandwidth bandwidth_;
+  const Bytes zeros_{std::string(4 * kMiB, 0)};
+  std::map<StoreRequestId, Reply> delayed_replies_;
+  std::map<StoreRequestId, Reply> transfers_;
+  StoreRequestId next_request_id_ = 1;
+  TimerId transfer_timer_ = 0;
+  double sent_bytes_ = 0;
+};
+
+}  // namespace coldpage
