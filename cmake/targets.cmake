@@ -15,11 +15,18 @@ function(coldpage_add_test name)
 endfunction()
 
 # Adds the static library coldpage_NAME from the *.cc and *.proto files of the current directory,
-# without main.cc and EXCLUDE, and the test program NAME_test from its *_test.cc files.
+# without main.cc and EXCLUDE, and the test program NAME_test from its *_test.cc files. Both
+# include the files of SUBDIRECTORIES.
 function(coldpage_add_module name)
-  cmake_parse_arguments(ARG "" "" "DEPENDENCIES;TEST_DEPENDENCIES;EXCLUDE" ${ARGN})
+  cmake_parse_arguments(ARG "" "" "DEPENDENCIES;TEST_DEPENDENCIES;EXCLUDE;SUBDIRECTORIES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc *.h)
-  file(GLOB test_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.cc)
+  foreach(directory ${ARG_SUBDIRECTORIES})
+    file(GLOB directory_sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}
+         ${directory}/*.cc ${directory}/*.h)
+    list(APPEND sources ${directory_sources})
+  endforeach()
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   list(REMOVE_ITEM sources main.cc ${test_sources} ${ARG_EXCLUDE})
   foreach(schema ${schemas})

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "fleet/statement_fingerprint.h"
-#include "join_index/part_layout.h"
+#include "join_index/format/part_layout.h"
 #include "util/checksum.h"
 
 namespace coldpage {

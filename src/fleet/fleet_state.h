@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "fleet/statement_fingerprint.h"
-#include "join_index/builder.h"
+#include "join_index/builder/builder.h"
 #include "snapshot/snapshot_loader.h"
 
 namespace coldpage {

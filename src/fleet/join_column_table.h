@@ -3,7 +3,7 @@
 #include <set>
 #include <string>
 
-#include "join_index/builder.h"
+#include "join_index/builder/builder.h"
 
 namespace coldpage {
 

@@ -6,7 +6,7 @@
 #include "format/commit_log.h"
 #include "format/page_codec.h"
 #include "format/shared_content.h"
-#include "join_index/patch.h"
+#include "join_index/patches/patch.h"
 #include "pack/layer_writer.h"
 
 namespace coldpage {

@@ -6,7 +6,7 @@
 #include <functional>
 #include <vector>
 
-#include "join_index/builder.h"
+#include "join_index/builder/builder.h"
 #include "pack/page_changes.h"
 #include "snapshot/snapshot_loader.h"
 

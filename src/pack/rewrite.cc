@@ -4,7 +4,7 @@
 #include <set>
 
 #include "format/shared_content.h"
-#include "join_index/patch.h"
+#include "join_index/patches/patch.h"
 #include "pack/layer_writer.h"
 #include "pack/page_reader.h"
 #include "pack/rewrite_policy.h"

@@ -1,1 +1,2 @@
-coldpage_add_module(prefetch DEPENDENCIES coldpage_snapshot coldpage_fleet)
+coldpage_add_module(prefetch DEPENDENCIES coldpage_snapshot coldpage_fleet
+  SUBDIRECTORIES bytecode pages policy analysis interpreter virtual_tables)

@@ -2,16 +2,14 @@
 
 #include <algorithm>
 
-#include "prefetch/tree_statistics.h"
-#include "prefetch/virtual_tables.h"
+#include "prefetch/pages/tree_statistics.h"
+#include "prefetch/virtual_tables/virtual_tables.h"
 
 namespace coldpage {
 namespace {
 
 // A section also makes the rest of a join exact, and a tree can be larger than its estimate.
 constexpr double kMinSavingFactor = 1.25;
-// What may be added to a round for a saving that is uncertain, or is one of bytes only.
-constexpr double kMaxRoundShare = 1.0 / 8;
 
 using ColumnUses = std::map<TreeColumn, ColumnUse>;
 
@@ -24,9 +22,8 @@ uint64_t SumBytes(const std::map<PageNumber, uint64_t>& bytes_by_root) {
 // The fleet repeats these choices in later wakes, so they use the priors of the cost model, and not
 // the current load.
 bool IsCheapToFetch(size_t request_count, uint64_t byte_count) {
-  const CostModel model;
-  return model.EstimateSpeculationCost({request_count, byte_count}) <
-         model.EstimateRoundTime() * kMaxRoundShare;
+  return FetchPolicy(CostModel())
+      .IsWorthwhile({{{request_count, byte_count}}, {kUnlikelyProbability}});
 }
 
 bool IsSectionNeeded(const SectionInfo& section, const ColumnUse& use,
@@ -39,17 +36,18 @@ bool IsSectionNeeded(const SectionInfo& section, const ColumnUse& use,
 
 // A foreign key of a large table can have a larger section than the whole table that it refers to.
 // Returns the stored bytes of such tables and their indexes, by root page.
-std::map<PageNumber, uint64_t> ChooseWholeTrees(const ColumnUses& uses, PageView& view) {
+std::map<PageNumber, uint64_t> ChooseWholeTrees(const ColumnUses& uses, PageReader& reader) {
   std::map<PageNumber, uint64_t> whole_trees;
   for (const auto& [tree_column, use] : uses) {
     if (use.has_other_effects || tree_column.second < 0) continue;
-    const auto section = view.GetJoinIndex().FindSectionInfo(tree_column.first, tree_column.second);
+    const auto section =
+        reader.GetJoinIndex().FindSectionInfo(tree_column.first, tree_column.second);
     if (!section) continue;
     std::map<PageNumber, uint64_t> trees = whole_trees;
     uint64_t added_bytes = 0;
     for (const PageNumber root_page : use.lookup_roots) {
       if (!trees.contains(root_page))
-        added_bytes += trees[root_page] = EstimateTreeBytes(view, root_page);
+        added_bytes += trees[root_page] = EstimateTreeBytes(reader, root_page);
     }
     // A statement often needs only one part of a section.
     const uint64_t part_bytes = section->size / std::max<size_t>(section->parts.size(), 1);
@@ -62,19 +60,19 @@ std::map<PageNumber, uint64_t> ChooseWholeTrees(const ColumnUses& uses, PageView
 
 std::vector<SectionUse> FindSections(const ColumnUses& uses,
                                      const std::map<PageNumber, uint64_t>& whole_trees,
-                                     PlannerConnection& connection, PageView& view,
+                                     PlannerConnection& connection, PageReader& reader,
                                      FleetState* fleet_state) {
   std::vector<SectionUse> sections;
   for (const auto& [tree_column, use] : uses) {
     const auto [root_page, column] = tree_column;
-    std::optional<SectionInfo> section = view.GetJoinIndex().FindSectionInfo(root_page, column);
+    std::optional<SectionInfo> section = reader.GetJoinIndex().FindSectionInfo(root_page, column);
     if (section) {
       auto entry = std::ranges::find_if(
           sections, [&](const SectionUse& other) { return other.section.name == section->name; });
       if (entry == sections.end()) entry = sections.insert(entry, {*std::move(section), false});
       entry->is_needed = entry->is_needed || IsSectionNeeded(entry->section, use, whole_trees);
     } else if (use.role >= ColumnRole::kFilter && column >= 0 && fleet_state != nullptr &&
-               !view.IsTreeEmbedded(root_page)) {
+               !reader.IsTreeEmbedded(root_page)) {
       const SchemaEntry* tree = connection.FindSchemaEntry(root_page);
       if (tree != nullptr && tree->type == "table")
         fleet_state->RecordJoinColumn({tree->name, column, use.role != ColumnRole::kSeekKey});
@@ -85,7 +83,7 @@ std::vector<SectionUse> FindSections(const ColumnUses& uses,
 
 }  // namespace
 
-CompiledStatements CompileStatements(PlannerConnection& connection, PageView& view,
+CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& reader,
                                      std::span<const BoundStatement> statements,
                                      FleetState* fleet_state) {
   CompiledStatements compiled;
@@ -99,16 +97,16 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageView& vi
     ColumnUses uses;
     const size_t first_program_index = programs.size();
     for (Program& program : connection.ExplainStatement(statement, budget)) {
-      AnalyzeDataFlow(program, view, uses);
-      AddVirtualTableUses(program, connection, view, uses);
+      AnalyzeDataFlow(program, reader, uses);
+      AddVirtualTableUses(program, connection, reader, uses);
       programs.push_back(std::move(program));
     }
-    const std::map<PageNumber, uint64_t> whole_trees = ChooseWholeTrees(uses, view);
+    const std::map<PageNumber, uint64_t> whole_trees = ChooseWholeTrees(uses, reader);
     all_whole_trees.insert(whole_trees.begin(), whole_trees.end());
     const std::vector<SectionUse> section_uses =
-        FindSections(uses, whole_trees, connection, view, fleet_state);
+        FindSections(uses, whole_trees, connection, reader, fleet_state);
     if (fleet_state != nullptr) {
-      compiled.recorders.emplace_back(connection, view.GetJoinIndex(), statement,
+      compiled.recorders.emplace_back(connection, reader.GetJoinIndex(), statement,
                                       std::span(programs).subspan(first_program_index), uses,
                                       section_uses);
       compiled.recorders.back().RecordSections(*fleet_state);

@@ -3,9 +3,9 @@
 #include <vector>
 
 #include "fleet/fleet_state.h"
-#include "prefetch/data_flow.h"
-#include "prefetch/planner_connection.h"
-#include "prefetch/section_recorder.h"
+#include "prefetch/analysis/data_flow.h"
+#include "prefetch/analysis/section_recorder.h"
+#include "prefetch/bytecode/planner_connection.h"
 
 namespace coldpage {
 
@@ -21,7 +21,7 @@ struct CompiledStatements {
 
 // With `fleet_state`, it records each statement's sections, and the seek key columns that have
 // none.
-CompiledStatements CompileStatements(PlannerConnection& connection, PageView& view,
+CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& reader,
                                      std::span<const BoundStatement> statements,
                                      FleetState* fleet_state);
 

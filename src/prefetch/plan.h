@@ -3,10 +3,10 @@
 #include <memory>
 #include <vector>
 
-#include "prefetch/interpreter.h"
-#include "prefetch/page_stream.h"
-#include "prefetch/speculation.h"
-#include "prefetch/virtual_tables.h"
+#include "prefetch/interpreter/interpreter.h"
+#include "prefetch/pages/page_stream.h"
+#include "prefetch/policy/speculation.h"
+#include "prefetch/virtual_tables/virtual_tables.h"
 
 namespace coldpage {
 
@@ -15,15 +15,18 @@ class Plan : public PageStream {
  public:
   // `connection` is attached, and stays attached to the same snapshot while the plan exists.
   Plan(PlannerConnection& connection, std::shared_ptr<std::vector<Program>> programs,
-       const PageViewOptions& options);
+       const PlanOptions& options);
 
   // The batch is empty only if it is the last. It can far exceed `page_count`.
-  PageBatch PredictBatch(size_t page_count) override;
-  // As PredictBatch, but returns after one interval of steps, even without a page.
-  PageBatch PredictInterval(size_t page_count);
+  PageBatch PredictBatch(size_t page_count) override { return PredictBatch(page_count, true); }
+  // Without `waits_for_page`, it returns after a few milliseconds even if the batch is empty.
+  PageBatch PredictBatch(size_t page_count, bool waits_for_page);
+  Speculation ChooseSpeculation(uint64_t whole_tree_bytes) {
+    return coldpage::ChooseSpeculation(state_.prediction, state_.policy, whole_tree_bytes);
+  }
   PageBatch PredictSpeculation(const Speculation& speculation);
 
-  PageView& GetView() { return view_; }
+  PlanState& GetState() { return state_; }
   // Returns whether some seek has an unknown key and many leaves that it can reach.
   bool HasUnknownSeeks();
 
@@ -37,7 +40,7 @@ class Plan : public PageStream {
   PageBatch TakeBatch(std::string_view cause);
 
   std::shared_ptr<std::vector<Program>> programs_;
-  PageView view_;
+  PlanState state_;
   VirtualTables virtual_tables_;
   PassContext pass_;
   size_t program_index_ = 0;

@@ -5,9 +5,9 @@
 #include <bit>
 
 #include "prefetch/compile_statements.h"
-#include "prefetch/miss_history.h"
 #include "prefetch/plan.h"
-#include "prefetch/read_ahead.h"
+#include "prefetch/policy/miss_history.h"
+#include "prefetch/policy/read_ahead.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -124,7 +124,7 @@ class PlanningPrefetcher final : public Prefetcher {
   // Continues the suspended pass if it is of `statements`, and otherwise plans a new one.
   Pass ResumeOrPlanRound(std::span<const BoundStatement> statements, bool has_missed_page,
                          const FetchContext& context);
-  PageViewOptions GetViewOptions() const;
+  PlanOptions GetPlanOptions() const;
   size_t GetFirstBatchPageCount() const {
     return std::max<size_t>(
         std::min(kFirstBatchPageBytes, snapshot_->GetMaxPrefetchBytes()) / snapshot_->GetPageSize(),
@@ -187,22 +187,24 @@ uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority large_p
   return byte_count;
 }
 
-PageViewOptions PlanningPrefetcher::GetViewOptions() const {
-  return {.uses_join_index = options_.uses_join_index,
-          .cost_model = scheduler_.GetCostModel(),
+PlanOptions PlanningPrefetcher::GetPlanOptions() const {
+  return {
+      .uses_join_index = options_.uses_join_index,
+      .cost_model = scheduler_.GetCostModel(),
+      .history = {
           .pass_count = request_.pass_count,
           .failed_pass_count = std::max(request_.pass_count - request_.dependent_round_count, 0),
           // A filter can stay unknown on resident pages, as with an application's function.
-          .may_defer_reads = request_.unpredicted_miss_count == 0};
+          .may_defer_reads = request_.unpredicted_miss_count == 0}};
 }
 
 PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,
                                                        bool has_missed_page,
                                                        const FetchContext& context) {
   const auto programs = std::make_shared<std::vector<Program>>();
-  Pass pass{std::make_shared<Plan>(connection_, programs, GetViewOptions()), statements.size()};
+  Pass pass{std::make_shared<Plan>(connection_, programs, GetPlanOptions()), statements.size()};
   CompiledStatements compiled =
-      CompileStatements(connection_, pass.plan->GetView(), statements,
+      CompileStatements(connection_, pass.plan->GetState().reader, statements,
                         request_.pass_count == 0 ? &fleet_state_ : nullptr);
   *programs = std::move(compiled.programs);
   std::vector<SectionInfo>& sections = compiled.sections;
@@ -221,11 +223,10 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   const FetchContext section_context{context.priority, context.trace, "join index"};
   // The request for a missed page overlaps the rest of a long plan.
   const auto predict_first_batch = [&] {
-    pass.batch = has_missed_page ? pass.plan->PredictInterval(GetFirstBatchPageCount())
-                                 : pass.plan->PredictBatch(GetFirstBatchPageCount());
+    pass.batch = pass.plan->PredictBatch(GetFirstBatchPageCount(), !has_missed_page);
   };
   const auto run_again = [&] {
-    pass.plan = std::make_shared<Plan>(connection_, programs, GetViewOptions());
+    pass.plan = std::make_shared<Plan>(connection_, programs, GetPlanOptions());
     predict_first_batch();
   };
 
@@ -239,9 +240,9 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     run_again();
   }
   for (const SectionRecorder& recorder : compiled.recorders) {
-    recorder.RecordOverruns(pass.plan->GetView(), fleet_state_);
+    recorder.RecordOverruns(pass.plan->GetState().reader, fleet_state_);
   }
-  pass.speculation = ChooseSpeculation(pass.plan->GetView(), pass.whole_tree_bytes);
+  pass.speculation = pass.plan->ChooseSpeculation(pass.whole_tree_bytes);
   // The other sections cost a round of their own, as one dependent hop does.
   const bool saves_rounds = pass.speculation.further_round_count >= 2;
   const bool saves_bytes = pass.speculation.further_round_count == 1 &&
@@ -252,7 +253,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kLarge, false, context);
     late_arrival.WaitUntil(kNoDeadline);
     run_again();
-    pass.speculation = ChooseSpeculation(pass.plan->GetView(), pass.whole_tree_bytes);
+    pass.speculation = pass.plan->ChooseSpeculation(pass.whole_tree_bytes);
   }
   return pass;
 }
@@ -261,7 +262,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::ResumeOrPlanRound(
     std::span<const BoundStatement> statements, bool has_missed_page, const FetchContext& context) {
   if (std::optional<Pass> pass = std::exchange(request_.suspended_pass, {});
       pass && pass->statement_count == statements.size() && pass->plan->CanContinue()) {
-    pass->batch = pass->plan->PredictInterval(GetFirstBatchPageCount());
+    pass->batch = pass->plan->PredictBatch(GetFirstBatchPageCount(), !has_missed_page);
     return *std::move(pass);
   }
   return PlanRound(statements, has_missed_page, context);
@@ -273,14 +274,15 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
   // reach.
   if (request_.suspended_pass &&
       (read_ahead_.IsRunning() ||
-       request_.suspended_pass->plan->GetView().GetPredictedPages().contains(missed_page))) {
+       request_.suspended_pass->plan->GetState().prediction.GetPredictedPages().contains(
+           missed_page))) {
     request_.suspended_pass.reset();
   }
   read_ahead_.Stop();
   Pass pass = ResumeOrPlanRound(statements, missed_page != 0, context);
   ++request_.pass_count;
   const std::shared_ptr<Plan> plan = pass.plan;
-  const auto& predicted_pages = plan->GetView().GetPredictedPages();
+  const auto& predicted_pages = plan->GetState().prediction.GetPredictedPages();
   if (missed_page != 0 && !predicted_pages.contains(missed_page)) {
     pass.batch.pages.push_back(missed_page);
     pass.batch.reason += fmt::format(", and page {} that was not predicted", missed_page);
@@ -290,16 +292,17 @@ bool PlanningPrefetcher::RunPass(std::span<const BoundStatement> statements, Pag
   if (missed_page == 0 || predicted_pages.contains(missed_page)) return true;
   if (!request_.suspended_pass) {
     request_.failed_pass_time +=
-        GetNominalStepTime(static_cast<double>(plan->GetView().GetTotalStepCount()));
+        GetNominalStepTime(static_cast<double>(plan->GetState().budget.GetTotalStepCount()));
   }
   return false;
 }
 
 void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
-  PageView& view = pass.plan->GetView();
+  PlanState& state = pass.plan->GetState();
   uint64_t requested_bytes = 0;
   const auto fetch = [&](const PageBatch& batch, Priority large_priority) {
-    const int round_count = pass.speculation.further_round_count + (view.DefersReads() ? 1 : 0);
+    const int round_count =
+        pass.speculation.further_round_count + (state.prediction.DefersReads() ? 1 : 0);
     if (request_.pass_count == 1) request_.dependent_round_count = round_count;
     const bool is_last_round = round_count == 0;
     request_.has_dependent_round = !is_last_round || pass.plan->HasUnknownSeeks();
@@ -308,11 +311,11 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
   PageBatch requested_batch = pass.batch;
   fetch(pass.batch, Priority::kLarge);
   fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
-  const CostModel& model = view.GetCostModel();
-  const auto get_step_time = [&, first_step = view.GetStepCount()] {
-    return GetNominalStepTime(static_cast<double>(view.GetStepCount() - first_step));
+  const CostModel& model = state.policy.GetCostModel();
+  const auto get_step_time = [&, first_step = state.budget.GetStepCount()] {
+    return GetNominalStepTime(static_cast<double>(state.budget.GetStepCount() - first_step));
   };
-  while (!pass.batch.is_last && requested_bytes < view.GetMaxRoundBytes() / 2 &&
+  while (!pass.batch.is_last && requested_bytes < state.policy.GetBudgetBytes() / 2 &&
          model.EstimateCpuTime(get_step_time()) < model.EstimateRoundTime()) {
     const TimePoint start_time = scheduler_.GetRuntime().GetTime();
     const Duration start_step_time = get_step_time();
@@ -322,7 +325,7 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     fetch(pass.batch, Priority::kLarge);
     std::ranges::copy(pass.batch.pages, std::back_inserter(requested_batch.pages));
     if (!pass.batch.is_last) continue;
-    pass.speculation = ChooseSpeculation(view, pass.whole_tree_bytes);
+    pass.speculation = pass.plan->ChooseSpeculation(pass.whole_tree_bytes);
     fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
   }
   if (!pass.batch.is_last) {

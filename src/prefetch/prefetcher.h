@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "fleet/fleet_state.h"
-#include "prefetch/bound_statement.h"
+#include "prefetch/bytecode/bound_statement.h"
 #include "snapshot/snapshot.h"
 
 namespace coldpage {

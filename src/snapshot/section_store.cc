@@ -1,6 +1,6 @@
 #include "snapshot/section_store.h"
 
-#include "join_index/directory.h"
+#include "join_index/format/directory.h"
 #include "snapshot/striped_read.h"
 
 namespace coldpage {

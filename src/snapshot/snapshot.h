@@ -5,7 +5,7 @@
 
 #include "fetch/fetch_scheduler.h"
 #include "format/content_view.h"
-#include "join_index/join_index.h"
+#include "join_index/reader/join_index.h"
 #include "util/future.h"
 
 namespace coldpage {

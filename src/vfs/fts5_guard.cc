@@ -5,7 +5,7 @@
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
 #include "btree/virtual_table_definition.h"
-#include "prefetch/fts5_structure.h"
+#include "prefetch/virtual_tables/fts5_structure.h"
 #include "util/checksum.h"
 #include "util/sqlite_api.h"
 

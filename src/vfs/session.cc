@@ -4,7 +4,7 @@
 #include <cstring>
 
 #include "db/lifecycle.h"
-#include "prefetch/statement_keys.h"
+#include "prefetch/analysis/statement_keys.h"
 
 namespace coldpage {
 namespace {

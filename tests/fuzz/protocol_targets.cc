@@ -2,7 +2,7 @@
 
 #include "db/lease_store.h"
 #include "fleet/column_references.h"
-#include "prefetch/statement_keys.h"
+#include "prefetch/analysis/statement_keys.h"
 #include "server/pipeline_parser.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"

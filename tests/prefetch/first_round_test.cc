@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "prefetch/analysis/statement_keys.h"
 #include "prefetch/prefetcher.h"
-#include "prefetch/statement_keys.h"
 #include "tests/prefetch/page_trace.h"
 #include "tests/support/assertions.h"
 #include "tests/support/packed_database.h"

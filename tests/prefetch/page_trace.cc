@@ -2,7 +2,7 @@
 
 #include <stdexcept>
 
-#include "prefetch/planner_connection.h"
+#include "prefetch/bytecode/planner_connection.h"
 
 namespace coldpage {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "btree/page_source_connection.h"
-#include "prefetch/planner_connection.h"
+#include "prefetch/bytecode/planner_connection.h"
 #include "sql/prepare.h"
 #include "tests/prefetch/shop_database.h"
 #include "tests/support/assertions.h"

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "prefetch/planner_connection.h"
+#include "prefetch/bytecode/planner_connection.h"
 #include "tests/prefetch/shop_database.h"
 #include "tests/support/memory_page_source.h"
 

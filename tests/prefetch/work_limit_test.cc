@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "prefetch/compile_statements.h"
+#include "prefetch/pages/tree_path.h"
 #include "prefetch/plan.h"
-#include "prefetch/tree_path.h"
 #include "tests/prefetch/shop_database.h"
 
 namespace coldpage {
@@ -20,13 +20,13 @@ class WorkLimitTest : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(connection_.Attach(GetShopDatabase().GetPacked().GetSnapshot(), {}));
-    plan_.emplace(connection_, programs_, PageViewOptions());
+    plan_.emplace(connection_, programs_, PlanOptions());
   }
 
   // Returns the number of programs.
   size_t CompileStatement(const BoundStatement& statement) {
     *programs_ =
-        CompileStatements(connection_, plan_->GetView(), {&statement, 1}, nullptr).programs;
+        CompileStatements(connection_, plan_->GetState().reader, {&statement, 1}, nullptr).programs;
     return programs_->size();
   }
 
@@ -52,7 +52,7 @@ TEST_F(WorkLimitTest, ConversionsOfLongValuesCountAsSteps) {
                               {digits}}),
             1U);
   plan_->PredictBatch(1000);
-  const uint64_t byte_count = plan_->GetView().GetValues().GetProcessedBytes();
+  const uint64_t byte_count = plan_->GetState().values.GetProcessedBytes();
   EXPECT_GT(byte_count, digits.size());
   EXPECT_LT(byte_count, 100 * digits.size());
 }
@@ -62,7 +62,7 @@ TEST_F(WorkLimitTest, PlanThatNamesNoPageEndsWithinTheCostOfARound) {
   const CostModel model(kSaturatedNodeCosts);
   plan_.reset();
   ASSERT_TRUE(connection_.Attach(GetShopDatabase().GetPacked().LoadColdSnapshot(), {}));
-  plan_.emplace(connection_, programs_, PageViewOptions{.cost_model = model});
+  plan_.emplace(connection_, programs_, PlanOptions{.cost_model = model});
   ASSERT_EQ(
       CompileStatement({"WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c) "
                         "SELECT memo FROM c CROSS JOIN items ON items.rowid = n WHERE n < 0"}),
@@ -71,7 +71,7 @@ TEST_F(WorkLimitTest, PlanThatNamesNoPageEndsWithinTheCostOfARound) {
   EXPECT_TRUE(batch.is_last);
   EXPECT_TRUE(batch.pages.empty());
   const Duration step_time =
-      GetNominalStepTime(static_cast<double>(plan_->GetView().GetStepCount()));
+      GetNominalStepTime(static_cast<double>(plan_->GetState().budget.GetStepCount()));
   EXPECT_GT(step_time, model.EstimateRoundTime() / 4);
   EXPECT_LT(step_time, model.EstimateRoundTime());
 }
@@ -88,20 +88,19 @@ TEST_F(WorkLimitTest, DoesNotListAResidentTreeThatTakesLongerThanARound) {
     ASSERT_TRUE(snapshot->ReadPage(page_number, {}).ok());
   }
   ASSERT_TRUE(connection_.Attach(snapshot, {}));
-  plan_.emplace(connection_, programs_,
-                PageViewOptions{.cost_model = CostModel({.cpu_slowdown = 20})});
+  plan_.emplace(connection_, programs_, PlanOptions{.cost_model = CostModel({.cpu_slowdown = 20})});
   ASSERT_EQ(CompileStatement({"SELECT 1 FROM terms WHERE app_identity(code) = 7 LIMIT 1"}), 1U);
   EXPECT_TRUE(plan_->PredictBatch(1000).is_last);
-  EXPECT_LT(plan_->GetView().GetPredictedPages().size(), snapshot->GetPageCount() / 4);
+  EXPECT_LT(plan_->GetState().prediction.GetPredictedPages().size(), snapshot->GetPageCount() / 4);
 }
 
-TEST_F(WorkLimitTest, EndlessTreeWalkExhaustsTheView) {
-  PageView& view = plan_->GetView();
-  TreePath path(view, connection_.FindSchemaEntry("items")->root_page);
+TEST_F(WorkLimitTest, EndlessTreeWalkExhaustsTheBudget) {
+  PlanState& state = plan_->GetState();
+  TreePath path(state.reader, connection_.FindSchemaEntry("items")->root_page);
   path.DescendToEnd(false);
   while (path.Advance(false) && path.Advance(true)) {
   }
-  EXPECT_TRUE(view.IsFull());
+  EXPECT_TRUE(state.budget.IsFull());
 }
 
 }  // namespace

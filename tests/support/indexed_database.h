@@ -9,9 +9,9 @@
 #include <random>
 
 #include "btree/record.h"
-#include "join_index/builder.h"
-#include "join_index/leaf_batch.h"
-#include "join_index/patch.h"
+#include "join_index/builder/builder.h"
+#include "join_index/builder/leaf_batch.h"
+#include "join_index/patches/patch.h"
 #include "tests/support/assertions.h"
 #include "tests/support/memory_page_source.h"
 #include "tests/support/test_files.h"

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "prefetch/bytecode/program.h"
+#include "prefetch/pages/page_reader.h"
+
+namespace coldpage {
+
+// How a column affects the pages that a program reads, from the weakest use to the strongest.
+enum class ColumnRole : uint8_t {
+  kEmbeddedSeek,  // It leads only to a seek into a tree that is embedded in this database.
+  kFilter,        // It decides for which rows of a long loop further pages are read.
+  kCondition,     // It bounds an index range, or filters or orders rows under a LIMIT.
+  kSeekKey,       // It is part of the key of a seek into a tree that has to be fetched.
+};
+
+struct ColumnUse {
+  ColumnRole role = ColumnRole::kEmbeddedSeek;
+  // The fetched trees in which it leads to lookups of one row.
+  std::set<PageNumber> lookup_roots;
+  bool has_other_effects = false;  // It also filters rows, or leads to a loop or a write.
+};
+
+using TreeColumn = std::pair<PageNumber, int>;  // The root page and the column.
+
+// Sets Instruction::is_relevant, and adds to `uses` the columns whose join index sections would
+// let the interpreter name more leaves.
+void AnalyzeDataFlow(Program& program, PageReader& reader, std::map<TreeColumn, ColumnUse>& uses);
+
+}  // namespace coldpage

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "fleet/fleet_state.h"
+#include "prefetch/analysis/data_flow.h"
+#include "prefetch/analysis/tree_access.h"
+#include "prefetch/bytecode/planner_connection.h"
+
+namespace coldpage {
+
+// Tells the fleet which sections one statement uses, and which of its values select their parts.
+class SectionRecorder {
+ public:
+  // `programs`, `columns` and `sections` are those of `statement`, which outlives the recorder.
+  SectionRecorder(const PlannerConnection& connection, JoinIndexReader& join_index,
+                  const BoundStatement& statement, std::span<const Program> programs,
+                  const std::map<TreeColumn, ColumnUse>& columns, std::vector<SectionUse> sections);
+
+  void RecordSections(FleetState& fleet_state) const;
+  // Records the sections of which the plan that ran on `reader` needed more than one part.
+  void RecordOverruns(PageReader& reader, FleetState& fleet_state) const;
+
+ private:
+  struct KeyedSection {
+    size_t use_index = 0;
+    PageNumber root_page = 0;
+    TreeAccess access;
+  };
+
+  bool IsOverrun(const KeyedSection& section, PageReader& reader) const;
+
+  std::string_view sql_text_;
+  uint64_t database_bytes_;
+  std::vector<SectionUse> uses_;
+  std::vector<KeyedSection> keyed_sections_;
+};
+
+}  // namespace coldpage

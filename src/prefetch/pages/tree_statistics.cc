@@ -1,0 +1,58 @@
+#include "prefetch/pages/tree_statistics.h"
+
+#include <algorithm>
+#include <climits>
+
+#include "btree/record.h"
+#include "prefetch/pages/tree_path.h"
+
+namespace coldpage {
+namespace {
+
+TreePath FindMiddleLeaf(PageReader& reader, PageNumber root_page) {
+  TreePath path(reader, root_page);
+  path.Descend([](const BtreePage& page) { return page.GetCellCount() / 2; });
+  return path;
+}
+
+}  // namespace
+
+uint64_t EstimateTreeBytes(PageReader& reader, PageNumber root_page) {
+  const auto [first, last] = GetWholeTreeRange(reader, root_page);
+  std::vector<PageNumber> sample = first->ListSiblings();
+  if (sample.empty()) sample.push_back(root_page);
+  const auto leaf_count =
+      static_cast<uint64_t>(std::clamp(first->EstimateDistance(*last), 0.0, 1e9)) + 1;
+  return leaf_count * reader.GetSnapshot().GetView().EstimateStoredBytes(sample) / sample.size();
+}
+
+bool HasLargeKeyGroups(PageReader& reader, PageNumber root_page) {
+  const TreePath path = FindMiddleLeaf(reader, root_page);
+  const std::optional<Cell> before = path.GetSeparator(true);
+  const std::optional<Cell> after = path.GetSeparator(false);
+  if (!before || !after) return false;
+  const std::optional<Value> key = ReadRecordColumn(before->local_payload, 0);
+  return key && key->IsExact() && key->type != ValueType::kNull &&
+         key == ReadRecordColumn(after->local_payload, 0);
+}
+
+int FindOverflowColumn(PageReader& reader, PageNumber root_page) {
+  constexpr size_t kOverflowSampleLeafCount = 8;
+  if (!reader.GetJoinIndex().FindSectionInfo(root_page, kOverflowColumn)) return INT_MAX;
+  TreePath path = FindMiddleLeaf(reader, root_page);
+  int first_column = INT_MAX;
+  size_t page_count = 0;
+  for (size_t index = 0; index < kOverflowSampleLeafCount && !reader.GetBudget().IsExhausted();
+       ++index) {
+    for (const OverflowChain& chain :
+         reader.GetJoinIndex().FindOverflowChains(path.GetLeaf(), std::nullopt)) {
+      first_column = std::min(first_column, chain.first_column);
+      page_count += chain.pages.size();
+      reader.GetBudget().AddSteps(chain.pages.size());
+    }
+    if (!path.Advance(false)) break;
+  }
+  return 2 * page_count >= kOverflowSampleLeafCount ? first_column : INT_MAX;
+}
+
+}  // namespace coldpage
