@@ -34,6 +34,7 @@ constexpr seconds kPoolShrinkDelay(30);
 constexpr milliseconds kBusyPoolCheckInterval(10);
 constexpr milliseconds kIdlePoolCheckInterval(250);
 constexpr seconds kFailedHandshakeBackoff(1);
+constexpr double kRequestsPerSpareConnection = 64;
 constexpr size_t kMaxStartsPerIteration = 32;
 
 Status MakeCancelledError() { return {StatusCode::kCancelled, "the request was cancelled"}; }
@@ -155,6 +156,8 @@ class CurlHttpClient final : public HttpClient {
                     HttpCallback callback) {
     --queued_request_count_;
     --idle_connection_count_;
+    handshake_budget_ = std::min<double>(handshake_budget_ + 1 / kRequestsPerSpareConnection,
+                                         options_.idle_connection_count);
     Result<HttpClientRequest> request = build_request();
     if (!request.ok()) return callback(request.status());
     if (std::exchange(is_pool_idle_, false)) {
@@ -234,6 +237,7 @@ class CurlHttpClient final : public HttpClient {
       pool_shrink_time_ = runtime_.GetTime() + kPoolShrinkDelay;
     }
     size_t missing_count = pool_target_count_ - std::min(ready_count, pool_target_count_);
+    missing_count = std::min<size_t>(missing_count, handshake_budget_);
     if (options_.pool_url.starts_with("https://")) {
       missing_count = std::min(missing_count, kMaxTlsHandshakesPerCheck);
     }
@@ -241,6 +245,7 @@ class CurlHttpClient final : public HttpClient {
     pool_check_time_ =
         runtime_.GetTime() + (is_pool_idle_ ? kIdlePoolCheckInterval : kBusyPoolCheckInterval);
     for (; missing_count > 0 && pool_handshake_count_ < kMaxPoolHandshakeCount; --missing_count) {
+      --handshake_budget_;
       StartHandshake();
     }
   }
@@ -254,6 +259,7 @@ class CurlHttpClient final : public HttpClient {
 
   // Used only by `thread_` while it runs.
   HttpClientOptions options_;
+  double handshake_budget_ = options_.idle_connection_count;
   SocketPoller poller_;
   CURLM* const multi_handle_ = curl_multi_init();
   CURLSH* const share_handle_ = curl_share_init();

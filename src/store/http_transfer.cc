@@ -15,6 +15,16 @@ constexpr long kNoProgressTimeoutSeconds = 20;
 constexpr long kReceiveBufferBytes = 96 * kKiB;
 constexpr size_t kMaxHeaderCount = 256;
 
+// The handles of this thread's finished transfers.
+thread_local std::vector<std::unique_ptr<CURL, void (*)(CURL*)>> free_handles;
+
+CURL* TakeHandle() {
+  if (free_handles.empty()) return curl_easy_init();
+  CURL* const handle = free_handles.back().release();
+  free_handles.pop_back();
+  return handle;
+}
+
 // An empty `path` selects the system's bundle.
 void SetCaBundle(CURL* handle, const std::string& path) {
   const char* bundle_path = path.c_str();
@@ -32,7 +42,7 @@ std::string_view HttpClientResponse::GetHeader(std::string_view name) const {
 }
 
 HttpTransfer::HttpTransfer(HttpClientRequest request, const HttpClientOptions& options)
-    : request_(std::move(request)) {
+    : request_(std::move(request)), handle_(TakeHandle()) {
   COLDPAGE_CHECK(handle_ != nullptr);
   // An empty value removes libcurl's header. "Expect: 100-continue" would cost a round trip.
   header_list_ = curl_slist_append(header_list_, "Expect:");
@@ -49,6 +59,7 @@ HttpTransfer::HttpTransfer(HttpClientRequest request, const HttpClientOptions& o
   }
   curl_easy_setopt(handle_, CURLOPT_USERAGENT, options.user_agent.c_str());
   curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  curl_easy_setopt(handle_, CURLOPT_DNS_SHUFFLE_ADDRESSES, 1L);
   curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle_, CURLOPT_BUFFERSIZE, kReceiveBufferBytes);
   curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
@@ -76,7 +87,8 @@ HttpTransfer::HttpTransfer(HttpClientRequest request, const HttpClientOptions& o
 }
 
 HttpTransfer::~HttpTransfer() {
-  curl_easy_cleanup(handle_);
+  curl_easy_reset(handle_);
+  free_handles.emplace_back(handle_, curl_easy_cleanup);
   curl_slist_free_all(header_list_);
 }
 

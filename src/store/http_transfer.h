@@ -36,7 +36,7 @@ class HttpTransfer {
   bool FinishHeaders();
 
   const HttpClientRequest request_;
-  CURL* const handle_ = curl_easy_init();
+  CURL* const handle_;
   curl_slist* header_list_ = nullptr;
   HttpClientResponse response_;
   int send_count_ = 0;

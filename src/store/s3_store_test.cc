@@ -153,14 +153,12 @@ TEST_F(S3StoreTest, SendsConfiguredHeaders) {
   EXPECT_THAT(head, Not(HasSubstr("authorization")));
 }
 
-TEST_F(S3StoreTest, ReplenishesPoolWithoutRequests) {
+TEST_F(S3StoreTest, OpensPoolWithoutRequestsAndDoesNotReplaceUnusedConnections) {
   OpenStore({}, {.idle_connection_count = 20});
   ASSERT_TRUE(WaitUntil([&] { return server_.GetAcceptedCount() >= 20; }));
   server_.CloseConnections();
-  ASSERT_TRUE(WaitUntil([&] { return server_.GetAcceptedCount() >= 40; }));
-  // Connections that libcurl did not keep would be opened again at each check of the pool.
-  GetSystemRuntime().SleepFor(300ms);
-  EXPECT_EQ(server_.GetAcceptedCount(), 40);
+  GetSystemRuntime().SleepFor(700ms);
+  EXPECT_EQ(server_.GetAcceptedCount(), 20);
   EXPECT_THAT(server_.GetRequests(), testing::IsEmpty());
   EXPECT_OK(ExecuteWithReply({.key = "key"}, 200, kEtagLine, ""));
 }
