@@ -1,5 +1,6 @@
 #include "net/address.h"
 
+#include <arpa/inet.h>
 #include <netinet/in.h>
 
 #include <charconv>
@@ -53,12 +54,30 @@ Result<NodeUrl> ParseNodeUrl(std::string_view text) {
 Result<ResolvedAddresses> ResolveAddress(const Address& address) {
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* addresses = nullptr;
-  const int error =
-      getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &addresses);
+  // Not every resolver follows RFC 6761 in this.
+  const char* const host =
+      address.host.ends_with(".localhost") ? "localhost" : address.host.c_str();
+  const int error = getaddrinfo(host, std::to_string(address.port).c_str(), &hints, &addresses);
   if (error != 0) {
     return MakeError(StatusCode::kIoError, "resolve {}: {}", address.host, gai_strerror(error));
   }
   return ResolvedAddresses(addresses, freeaddrinfo);
+}
+
+Result<std::vector<SocketAddress>> ResolveSocketAddresses(const Address& address) {
+  ASSIGN_OR_RETURN(const ResolvedAddresses entries, ResolveAddress(address));
+  std::vector<SocketAddress> socket_addresses;
+  for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
+    const auto* const bytes = reinterpret_cast<const char*>(entry->ai_addr);
+    socket_addresses.push_back({std::vector(bytes, bytes + entry->ai_addrlen)});
+  }
+  return socket_addresses;
+}
+
+std::string ParseIpAddress(const std::string& text) {
+  std::string bytes(sizeof(in6_addr), '\0');
+  if (inet_pton(AF_INET, text.c_str(), bytes.data()) == 1) return bytes.substr(0, sizeof(in_addr));
+  return inet_pton(AF_INET6, text.c_str(), bytes.data()) == 1 ? bytes : "";
 }
 
 bool IsLoopbackAddress(const sockaddr& address) {

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "util/status.h"
 
@@ -22,6 +23,13 @@ struct NodeUrl {
   bool uses_tls = false;
 };
 
+// An IP address and a port.
+struct SocketAddress {
+  std::vector<char> bytes;  // A sockaddr.
+
+  bool operator==(const SocketAddress&) const = default;
+};
+
 using ResolvedAddresses = std::unique_ptr<addrinfo, void (*)(addrinfo*)>;
 
 // Parses HOST:PORT or [IPV6]:PORT.
@@ -30,6 +38,9 @@ Result<Address> ParseAddress(std::string_view text);
 Result<NodeUrl> ParseNodeUrl(std::string_view text);
 // Returns a list of at least one TCP address. Can block.
 Result<ResolvedAddresses> ResolveAddress(const Address& address);
+Result<std::vector<SocketAddress>> ResolveSocketAddresses(const Address& address);
+// Returns the 4 or 16 bytes of an IP address, or none if `text` is not one.
+std::string ParseIpAddress(const std::string& text);
 
 bool IsLoopbackAddress(const sockaddr& address);
 bool IsWildcardAddress(const sockaddr& address);

@@ -62,6 +62,8 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
   MessageState& state_;
 };
 
+Status MakeClosedError() { return {StatusCode::kIoError, "connection closed"}; }
+
 std::string_view GetReasonPhrase(int status_code) {
   return http::obsolete_reason(http::int_to_status(status_code));
 }
@@ -91,6 +93,7 @@ class HttpConnection::Parser {
     return request_ ? request_->is_header_done() : response_->is_header_done();
   }
   bool IsDone() const { return request_ ? request_->is_done() : response_->is_done(); }
+  bool IsBodyEndedByClose() const { return response_ && response_->need_eof(); }
 
   MessageState state;
 
@@ -99,8 +102,8 @@ class HttpConnection::Parser {
   std::optional<MessageParser<false>> response_;
 };
 
-std::string_view HttpHead::FindField(std::string_view name) const {
-  for (const auto& [field_name, value] : fields) {
+std::string_view FindHeader(const HttpHeaders& headers, std::string_view name) {
+  for (const auto& [field_name, value] : headers) {
     if (boost::beast::iequals(field_name, name)) return value;
   }
   return {};
@@ -130,7 +133,8 @@ Status HttpConnection::ReceiveMore() {
   input_start_ = 0;
   input_end_ = pending_size;
   ASSIGN_OR_RETURN(const size_t size, socket_->Receive(std::span(input_).subspan(input_end_)));
-  if (size == 0) return {StatusCode::kIoError, "connection closed"};
+  has_input_ended_ = size == 0;
+  if (has_input_ended_) return MakeClosedError();
   input_end_ += size;
   return {};
 }
@@ -191,6 +195,18 @@ Result<const HttpHead*> HttpConnection::ReadResponseHead() { return ReadHead(fal
 
 bool HttpConnection::IsBodyRead() const { return parser_->IsDone(); }
 
+HttpHeaders HttpConnection::TakeFields() { return std::exchange(parser_->state.head.fields, {}); }
+
+Result<size_t> HttpConnection::ReceiveUnparsed(std::span<char> buffer) {
+  size_t size = std::min(buffer.size(), input_end_ - input_start_);
+  std::copy_n(input_.begin() + input_start_, size, buffer.begin());
+  input_start_ += size;
+  if (size > 0) return size;
+  ASSIGN_OR_RETURN(size, socket_->Receive(buffer));
+  if (size == 0) return MakeClosedError();
+  return size;
+}
+
 Status HttpConnection::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
   const auto check_size = [max_bytes](uint64_t size) -> Status {
     if (size <= max_bytes) return {};
@@ -205,7 +221,11 @@ Status HttpConnection::ReadBody(uint64_t max_bytes, const BodyConsumer& consume)
   };
   const BodyConsumer consumer = std::cref(consume_within_limit);
   parser_->state.consume_body = &consumer;
-  while (!parser_->IsDone()) RETURN_IF_ERROR(AdvanceParser());
+  while (!parser_->IsDone()) {
+    const Status status = AdvanceParser();
+    if (has_input_ended_ && parser_->IsBodyEndedByClose()) break;
+    RETURN_IF_ERROR(status);
+  }
   return {};
 }
 
@@ -227,14 +247,21 @@ Status HttpConnection::SendOutput(std::string_view body) {
 
 void HttpConnection::FormatRequestHead(std::string_view method, std::string_view target,
                                        const HttpFields& fields, size_t body_size) {
-  output_ = fmt::format(FMT_COMPILE("{} {} HTTP/1.1\r\n{}Content-Length: {}\r\n\r\n"), method,
-                        target, fields.GetText(), body_size);
+  output_ = fmt::format(FMT_COMPILE("{} {} HTTP/1.1\r\n{}"), method, target, fields.GetText());
+  if (body_size > 0 || method != "GET") output_ += fmt::format("Content-Length: {}\r\n", body_size);
+  output_ += "\r\n";
+}
+
+void HttpConnection::QueueRequest(std::string_view method, std::string_view target,
+                                  const HttpFields& fields, std::string_view body) {
+  FormatRequestHead(method, target, fields, body.size());
+  QueueOutput(body);
 }
 
 Status HttpConnection::WriteRequest(std::string_view method, std::string_view target,
                                     const HttpFields& fields, std::string_view body) {
-  FormatRequestHead(method, target, fields, body.size());
-  return SendOutput(body);
+  QueueRequest(method, target, fields, body);
+  return FlushOutput();
 }
 
 Status HttpConnection::WriteRequestHead(std::string_view method, std::string_view target,

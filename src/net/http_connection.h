@@ -12,6 +12,11 @@ namespace coldpage {
 inline constexpr uint32_t kMaxHttpHeadBytes = 16 * kKiB;
 inline constexpr Duration kHttpHeadTimeout = std::chrono::seconds(30);
 
+using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
+
+// Returns the first value of the header, or an empty string. Ignores the case of `name`.
+std::string_view FindHeader(const HttpHeaders& headers, std::string_view name);
+
 // The start line and the header fields of a received message.
 struct HttpHead {
   std::string method;   // Requests only.
@@ -19,10 +24,9 @@ struct HttpHead {
   int status_code = 0;  // Responses only.
   bool is_keep_alive = false;
   std::optional<uint64_t> content_length;
-  std::vector<std::pair<std::string, std::string>> fields;
+  HttpHeaders fields;
 
-  // Returns the first value of the field, or an empty string. Ignores the case of `name`.
-  std::string_view FindField(std::string_view name) const;
+  std::string_view FindField(std::string_view name) const { return FindHeader(fields, name); }
 };
 
 // Header fields to send, already serialized.
@@ -68,9 +72,16 @@ class HttpConnection {
   // Passes the body of the current message to `consume`, in pieces.
   Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
   bool IsBodyRead() const;
+  // Moves the fields out of the last head.
+  HttpHeaders TakeFields();
+  // Receives at least one byte without parsing it, for a caller that knows the size of the body.
+  Result<size_t> ReceiveUnparsed(std::span<char> buffer);
 
   Status WriteRequest(std::string_view method, std::string_view target, const HttpFields& fields,
                       std::string_view body);
+  // FlushOutput sends the request. `body` must stay unchanged until that has succeeded.
+  void QueueRequest(std::string_view method, std::string_view target, const HttpFields& fields,
+                    std::string_view body);
   // Writes the head of a request whose body the caller sends on the socket.
   Status WriteRequestHead(std::string_view method, std::string_view target,
                           const HttpFields& fields, size_t body_size);
@@ -107,6 +118,7 @@ class HttpConnection {
   std::string_view unsent_output_;
   std::string_view unsent_body_;
   bool is_reading_head_ = false;
+  bool has_input_ended_ = false;
 };
 
 }  // namespace coldpage

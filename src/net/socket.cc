@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
@@ -54,23 +55,85 @@ Result<std::unique_ptr<Socket>> Socket::Connect(const Address& address,
                                    : MakeErrnoError("connect");
       continue;
     }
-    if (tls_context) RETURN_IF_ERROR(socket->ConnectTls(tls_context, address.host));
+    if (!tls_context) return socket;
+    RETURN_IF_ERROR(socket->StartClientTls(tls_context, address));
+    error = socket->ContinueTlsHandshake();
+    if (error.code() == StatusCode::kPermissionDenied)
+      error = {StatusCode::kIoError, error.message()};
+    RETURN_IF_ERROR(error);
     return socket;
   }
   return error;
 }
 
-Status Socket::ConnectTls(const TlsContext& tls_context, const std::string& host) {
-  tls_ = SSL_new(tls_context.get());
-  // SSL_set1_host accepts both names and IP addresses.
-  if (tls_ == nullptr || SSL_set_fd(tls_, descriptor_) != 1 ||
-      SSL_set1_host(tls_, host.c_str()) != 1) {
+Result<std::unique_ptr<Socket>> Socket::StartConnect(const SocketAddress& address) {
+  const auto* const native_address = reinterpret_cast<const sockaddr*>(address.bytes.data());
+  const int descriptor =
+      ::socket(native_address->sa_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  if (descriptor < 0) return MakeErrnoError("create socket");
+  auto socket = std::make_unique<Socket>(descriptor);
+  socket->is_blocking_ = false;
+  const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof(reset_on_close));
+  if (connect(descriptor, native_address, address.bytes.size()) != 0 && errno != EINPROGRESS) {
+    return MakeErrnoError("connect");
+  }
+  return socket;
+}
+
+Status Socket::FinishConnect() const {
+  int error = 0;
+  socklen_t size = sizeof(error);
+  getsockopt(descriptor_, SOL_SOCKET, SO_ERROR, &error, &size);
+  errno = error;
+  return error == 0 ? Status() : MakeErrnoError("connect");
+}
+
+Status Socket::StartClientTls(const TlsContext& tls_context, const Address& server) {
+  SSL* const tls = SSL_new(tls_context.get());
+  BIO* const transport =
+      tls_ == nullptr ? BIO_new_socket(descriptor_, BIO_NOCLOSE) : BIO_new(BIO_f_ssl());
+  if (tls == nullptr || transport == nullptr) {
+    SSL_free(tls);
+    BIO_free(transport);
     return MakeTlsError("start TLS");
   }
-  for (int result = SSL_connect(tls_); result != 1; result = SSL_connect(tls_)) {
+  if (tls_ != nullptr) {
+    SSL_set_app_data(tls_, nullptr);  // Its tickets are not those of the new `session_key_`.
+    SSL_set_quiet_shutdown(tls_, 1);
+    BIO_set_ssl(transport, tls_, BIO_CLOSE);
+  }
+  SSL_set_bio(tls, transport, transport);
+  SSL_set_connect_state(tls);
+  tls_ = tls;
+  ++tls_layer_count_;
+  std::string host = server.host;
+  if (host.ends_with('.')) host.pop_back();
+  SSL_set_hostflags(tls_, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
+  // SSL_set1_host accepts both names and IP addresses, but SNI allows only names.
+  if (host.empty() || SSL_set1_host(tls_, host.c_str()) != 1 ||
+      (ParseIpAddress(host).empty() && SSL_set_tlsext_host_name(tls_, host.c_str()) != 1)) {
+    return MakeTlsError("start TLS");
+  }
+  client_context_ = tls_context;
+  session_key_ = server.ToString();
+  ResumeTlsSession(*tls_, session_key_);
+  return {};
+}
+
+Status Socket::ContinueTlsHandshake() {
+  for (;;) {
+    ERR_clear_error();
+    const int result = SSL_do_handshake(tls_);
+    if (result == 1) return {};
+    if (const long verify_result = SSL_get_verify_result(tls_); verify_result != X509_V_OK) {
+      ERR_clear_error();
+      return MakeError(StatusCode::kPermissionDenied,
+                       "TLS handshake: certificate verify failed: {}",
+                       X509_verify_cert_error_string(verify_result));
+    }
     RETURN_IF_ERROR(GetTransferError("TLS handshake", result));
   }
-  return {};
 }
 
 Status Socket::AcceptTls(const TlsContext& tls_context) {
@@ -94,6 +157,13 @@ void Socket::SetBlocking(bool is_blocking) {
   if (std::exchange(is_blocking_, is_blocking) == is_blocking) return;
   int is_non_blocking = is_blocking ? 0 : 1;
   ioctl(descriptor_, FIONBIO, &is_non_blocking);
+}
+
+void Socket::SetReceiveThreshold(int byte_count) {
+  // Each TLS layer can hold an incomplete record.
+  byte_count = std::max(byte_count - tls_layer_count_ * SSL3_RT_MAX_PACKET_SIZE, 1);
+  if (std::exchange(receive_threshold_, byte_count) == byte_count) return;
+  setsockopt(descriptor_, SOL_SOCKET, SO_RCVLOWAT, &byte_count, sizeof(byte_count));
 }
 
 Status Socket::GetTransferError(std::string_view operation, int result) const {

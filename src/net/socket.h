@@ -21,6 +21,14 @@ class Socket {
   // With `tls_context`, the handshake verifies `address.host`.
   static Result<std::unique_ptr<Socket>> Connect(const Address& address,
                                                  const TlsContext& tls_context, Duration timeout);
+  // Returns a non-blocking socket. Call FinishConnect once it is writable. Closing it resets the
+  // connection, so that its port is free at once.
+  static Result<std::unique_ptr<Socket>> StartConnect(const SocketAddress& address);
+  Status FinishConnect() const;
+  // Makes this the client side of a TLS connection to `server`, inside any that it already has.
+  Status StartClientTls(const TlsContext& tls_context, const Address& server);
+  // Returns kPermissionDenied if the server's certificate is not valid for its host.
+  Status ContinueTlsHandshake();
   // Makes this the server side of a TLS connection. The first Receive runs the handshake.
   Status AcceptTls(const TlsContext& tls_context);
 
@@ -29,6 +37,9 @@ class Socket {
   void SetSendTimeout(Duration timeout);
   // A non-blocking socket behaves as if both timeouts were zero.
   void SetBlocking(bool is_blocking);
+  // Lets poll(2) report no input until Receive can return about `byte_count` bytes. Requires that
+  // the last Receive found no input, unless `byte_count` is 1.
+  void SetReceiveThreshold(int byte_count);
 
   // Returns the number of bytes received, which is zero at the end of the stream.
   Result<size_t> Receive(std::span<char> buffer);
@@ -48,12 +59,16 @@ class Socket {
   int GetDescriptor() const { return descriptor_; }
 
  private:
-  Status ConnectTls(const TlsContext& tls_context, const std::string& host);
   // Classifies a failed transfer. Returns success if it was interrupted and can be repeated.
   Status GetTransferError(std::string_view operation, int result) const;
 
   const int descriptor_;
   SSL* tls_ = nullptr;
+  // The arguments of ResumeTlsSession, which must outlive `tls_`.
+  TlsContext client_context_;
+  std::string session_key_;
+  int tls_layer_count_ = 0;
+  int receive_threshold_ = 1;
   Duration receive_timeout_{0};
   Duration send_timeout_{0};
   bool is_blocking_ = true;

@@ -4,9 +4,44 @@
 #include <openssl/ssl.h>
 
 #include <array>
+#include <map>
+
+#include "util/mutex.h"
 
 namespace coldpage {
 namespace {
+
+constexpr size_t kMaxSavedSessionCount = 1024;
+
+using TlsSession = std::unique_ptr<SSL_SESSION, void (*)(SSL_SESSION*)>;
+
+// OpenSSL invalidates a session object after one use, or after a close without an alert, so each
+// connection gets a copy. A server that accepts a ticket only once does a full handshake instead.
+TlsSession CopySession(const SSL_SESSION* session) {
+  return {SSL_SESSION_dup(session), SSL_SESSION_free};
+}
+
+struct ClientContext {
+  TlsContext context;
+  Mutex mutex;
+  std::map<std::string, TlsSession> sessions GUARDED_BY(mutex);
+};
+
+ClientContext& GetClientContext(const SSL* tls) {
+  return *static_cast<ClientContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(tls)));
+}
+
+// Returns zero, because it keeps no reference to `session`.
+int SaveSession(SSL* tls, SSL_SESSION* session) {
+  const auto* const session_key = static_cast<const std::string*>(SSL_get_app_data(tls));
+  TlsSession copy = CopySession(session);
+  if (session_key == nullptr || !copy) return 0;
+  ClientContext& client = GetClientContext(tls);
+  const MutexLock lock(client.mutex);
+  if (client.sessions.size() >= kMaxSavedSessionCount) client.sessions.clear();
+  client.sessions.insert_or_assign(*session_key, std::move(copy));
+  return 0;
+}
 
 Result<TlsContext> CreateContext(const SSL_METHOD* method) {
   TlsContext context(SSL_CTX_new(method), SSL_CTX_free);
@@ -33,13 +68,35 @@ Result<TlsContext> CreateServerTlsContext(const std::string& certificate_file,
   return context;
 }
 
-Result<TlsContext> CreateClientTlsContext(const std::string& ca_file) {
-  ASSIGN_OR_RETURN(TlsContext context, CreateContext(TLS_client_method()));
-  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER, nullptr);
-  const int result = ca_file.empty() ? SSL_CTX_set_default_verify_dir(context.get())
-                                     : SSL_CTX_load_verify_file(context.get(), ca_file.c_str());
+Result<TlsContext> CreateClientTlsContext(const std::string& ca_file,
+                                          const std::string& ca_directory) {
+  const auto client = std::make_shared<ClientContext>();
+  ASSIGN_OR_RETURN(client->context, CreateContext(TLS_client_method()));
+  SSL_CTX* const context = client->context.get();
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  // A trusted certificate need not be a root.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
+  int result = 0;
+  if (!ca_file.empty()) {
+    result = SSL_CTX_load_verify_file(context, ca_file.c_str());
+  } else if (!ca_directory.empty()) {
+    result = SSL_CTX_load_verify_dir(context, ca_directory.c_str());
+  } else {
+    result = SSL_CTX_set_default_verify_dir(context);
+  }
   if (result != 1) return MakeTlsError(fmt::format("load certificate authorities {:?}", ca_file));
-  return context;
+  SSL_CTX_set_app_data(context, client.get());
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
+  SSL_CTX_sess_set_new_cb(context, SaveSession);
+  return TlsContext(client, context);
+}
+
+void ResumeTlsSession(SSL& tls, std::string& session_key) {
+  SSL_set_app_data(&tls, &session_key);
+  ClientContext& client = GetClientContext(&tls);
+  const MutexLock lock(client.mutex);
+  const auto entry = client.sessions.find(session_key);
+  if (entry != client.sessions.end()) SSL_set_session(&tls, CopySession(entry->second.get()).get());
 }
 
 Status MakeTlsError(std::string_view operation) {

@@ -38,9 +38,9 @@ Result<std::string> FetchText(const HttpExecutor& execute, HttpClientRequest req
   }
   Result<HttpClientResponse> response = execute(std::move(request));
   if (!response.ok()) return response.status().AddContext(url);
-  if (response->status_code == 200) return std::move(response->body);
+  if (response->status_code == 200) return std::string(response->body.view());
   pugi::xml_document document;
-  document.load_string(response->body.c_str());
+  document.load_buffer(response->body.data(), response->body.size());
   const std::string_view code = document.child("ErrorResponse").child("Error").child_value("Code");
   // STS reports throttling and an unreachable identity provider with status 400.
   const bool is_transient = response->status_code >= 500 || response->status_code == 429 ||

@@ -30,7 +30,7 @@ class AwsCredentialsTest : public testing::Test {
     return source([&](HttpClientRequest request) {
       requests_.push_back(std::move(request));
       return HttpClientResponse{.status_code = status_code_,
-                                .body = reply_bodies.at(requests_.size() - 1)};
+                                .body = Bytes(reply_bodies.at(requests_.size() - 1))};
     });
   }
   void SetFileVariable(const std::string& name, std::string_view content) {

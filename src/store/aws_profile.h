@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "store/environment.h"
+#include "util/environment.h"
 #include "util/status.h"
 
 namespace coldpage {

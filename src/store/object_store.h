@@ -35,6 +35,7 @@ struct StoreRequest {
   std::string continuation_token;  // kList.
   uint32_t max_key_count = 1000;   // kList.
   bool is_bulk = false;            // Kept apart from the transfers that queries wait for.
+  bool is_control = false;         // Waits for no other transfer or handshake.
   // kGet: called at most once, when the headers of a 2xx reply arrive, with the size of its body
   // (UINT64_MAX if it is not declared). Must not block. FetchScheduler replaces it with its own.
   std::function<void(uint64_t body_size)> on_headers;
@@ -103,17 +104,18 @@ class ObjectStore {
   // Starts the handshakes that a coming round of `request_count` requests would otherwise wait for.
   // Sends no request, and does not block.
   virtual void OpenConnections(size_t /*request_count*/) {}
-  // Ends those handshakes, so that the process can exit without destroying the store. Blocks.
-  virtual void CancelHandshakes() {}
+  // Ends all network activity, so that the process can exit without destroying the store. Later
+  // requests may be cancelled. Blocks.
+  virtual void CloseConnections() {}
 
   virtual StoreTraits GetTraits() const { return {}; }
 };
 
 struct StoreOptions {
   std::string user_agent = "coldpage";
-  // Idle connections that the pool keeps open, so that a cold query waits for no handshake.
+  // Idle connections that are opened beforehand, so that a cold query waits for no handshake.
   size_t idle_connection_count = 0;
-  // Threads for the transfers that queries wait for. One sends about 10 requests a millisecond.
+  // Threads for the transfers that queries wait for. As many run handshakes.
   size_t transfer_thread_count = 1;
 };
 

@@ -1,8 +1,8 @@
-#include "store/environment.h"
 #include "store/file_store.h"
 #include "store/object_store.h"
 #include "store/s3_store.h"
 #include "store/text_formats.h"
+#include "util/environment.h"
 #include "util/process_limits.h"
 
 namespace coldpage {

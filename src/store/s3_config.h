@@ -1,7 +1,8 @@
 #pragma once
 
+#include "net/http_client_message.h"
 #include "store/aws_profile.h"
-#include "store/http_client.h"
+#include "store/object_store.h"
 
 namespace coldpage {
 

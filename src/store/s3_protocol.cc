@@ -46,7 +46,7 @@ struct S3Error {
   std::string message;
 };
 
-S3Error ParseErrorBody(const std::string& body) {
+S3Error ParseErrorBody(const Bytes& body) {
   pugi::xml_document document;
   document.load_buffer(body.data(), body.size());
   const pugi::xml_node error = document.child("Error");
@@ -126,18 +126,18 @@ Result<StoreResponse> ParseGetResponse(const StoreRequest& request, HttpClientRe
                                        std::string etag) {
   if (response.status_code == 206) {
     ASSIGN_OR_RETURN(const uint64_t object_size, CheckContentRange(request, response));
-    return StoreResponse{Bytes(std::move(response.body)), std::move(etag), object_size};
+    return StoreResponse{std::move(response.body), std::move(etag), object_size};
   }
   // HTTP allows a server to ignore the range and send the whole object.
-  const Bytes object(std::move(response.body));
+  const Bytes& object = response.body;
   ASSIGN_OR_RETURN(const ByteRange range, ResolveRange(request, object.size()));
   return StoreResponse{object.Slice(range.offset, range.length), std::move(etag), object.size()};
 }
 
 Result<StoreResponse> ParseListResponse(const S3Config& config, const StoreRequest& request,
-                                        std::string& body) {
+                                        const Bytes& body) {
   pugi::xml_document document;
-  const bool is_parsed = document.load_buffer_inplace(body.data(), body.size());
+  const bool is_parsed = document.load_buffer(body.data(), body.size());
   const pugi::xml_node root = document.child("ListBucketResult");
   if (!is_parsed || !root) return MakeProtocolError("the listing is not a ListBucketResult");
   const std::string prefix = config.key_prefix + request.key;
@@ -169,7 +169,7 @@ Result<StoreResponse> ParseListResponse(const S3Config& config, const StoreReque
 Result<StoreResponse> ParseCopyResponse(const S3Config& config, const StoreRequest& request,
                                         const HttpClientResponse& response) {
   pugi::xml_document document;
-  const std::string_view body = TrimWhitespace(response.body);
+  const std::string_view body = TrimWhitespace(response.body.view());
   const bool is_parsed = document.load_buffer(body.data(), body.size());
   const pugi::xml_node root = document.child("CopyObjectResult");
   if (!is_parsed || !root) return ParseError(config, request, response);
@@ -188,6 +188,9 @@ HttpClientRequest BuildS3Request(const S3Config& config, const StoreRequest& req
   HttpClientRequest http{.url = fmt::format("{}/{}", config.bucket_url, encode_key(request.key))};
   if (request.method == StoreMethod::kGet) {
     if (request.range) http.headers.emplace_back("range", FormatRange(*request.range));
+    if (request.range && request.range->length != ByteRange::kToEnd) {
+      http.expected_body_bytes = request.range->length;
+    }
     http.on_headers = request.on_headers;
   } else if (request.method == StoreMethod::kDelete) {
     http.method = "DELETE";

@@ -1,8 +1,8 @@
 #include "store/s3_store.h"
 
 #include <atomic>
-#include <span>
 
+#include "net/http_client.h"
 #include "store/credential_cache.h"
 #include "store/s3_protocol.h"
 #include "store/sigv4.h"
@@ -16,58 +16,58 @@ namespace {
 constexpr uint64_t kMaxInteractiveUploadBytes = 256 * kKiB;
 // A new TLS connection costs more CPU than receiving this. See journal/connection-pool.md.
 constexpr uint64_t kMaxTlsDrainBytes = 2 * kMiB;
-// Handshakes run one after another on the client's thread, and delay all of its transfers.
+// A request is cancelled to free bandwidth, so less of its reply is received than of a duplicate.
+constexpr uint64_t kMaxCancelledTlsDrainBytes = 128 * kKiB;
+// The handshakes of one thread run one after another.
 constexpr size_t kMaxTlsHandshakesPerRound = 4;
 // The CPU time of a handshake is 1 to 5 ms, depending on the system's key exchange group.
 constexpr Duration kTlsHandshakeTime = std::chrono::milliseconds(3);
 
-// Each client has its own thread. The first sends bulk requests, and the others take turns.
+static_assert(kMaxResponseBytes == kMaxHttpResponseBytes);
+
+TrafficClass SelectTrafficClass(const StoreRequest& request) {
+  if (request.is_control) return TrafficClass::kControl;
+  return request.is_bulk || request.body.size() > kMaxInteractiveUploadBytes
+             ? TrafficClass::kBulk
+             : TrafficClass::kInteractive;
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(S3Config config, std::shared_ptr<CredentialCache> credential_cache,
-          std::vector<std::unique_ptr<HttpClient>> clients)
+          std::unique_ptr<HttpClient> client, size_t thread_count)
       : config_(std::move(config)),
         credential_cache_(std::move(credential_cache)),
-        signers_(clients.size(), RequestSigner(config_.region)),
-        clients_(std::move(clients)) {}
+        signer_(config_.region),
+        thread_count_(thread_count),
+        client_(std::move(client)) {}
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
-    const bool is_bulk = request.is_bulk || request.body.size() > kMaxInteractiveUploadBytes;
-    const size_t client_index =
-        is_bulk ? 0 : 1 + interactive_request_count_++ % (clients_.size() - 1);
     const auto call = std::make_shared<Call>(Call{std::move(request), std::move(callback)});
-    const uint64_t request_id = clients_[client_index]->Submit(
-        [this, call, client_index] { return BuildRequest(*call, signers_[client_index]); },
+    return client_->Submit(
+        SelectTrafficClass(call->request), [this, call] { return BuildRequest(*call); },
         [this, call](Result<HttpClientResponse> response) {
           if (response.ok() && !has_replied_) has_replied_ = true;
           call->callback(ParseResponse(*call, std::move(response)));
         });
-    return request_id * clients_.size() + client_index;
   }
 
   void Cancel(StoreRequestId request_id) override {
-    clients_[request_id % clients_.size()]->Cancel(request_id / clients_.size());
+    client_->Cancel(request_id,
+                    config_.UsesTls() ? kMaxCancelledTlsDrainBytes : StoreTraits().max_drain_bytes);
   }
 
-  void OpenConnections(size_t request_count) override {
-    for (const auto& client : std::span(clients_).subspan(1)) {
-      client->OpenConnections(request_count / (clients_.size() - 1));
-    }
-  }
+  void OpenConnections(size_t request_count) override { client_->OpenConnections(request_count); }
 
-  void CancelHandshakes() override {
-    for (const auto& client : clients_) client->CancelHandshakes();
-  }
+  void CloseConnections() override { client_->Close(); }
 
   StoreTraits GetTraits() const override {
     StoreTraits traits{.is_remote = true, .has_replied = has_replied_};
     if (config_.UsesTls()) {
       traits.max_drain_bytes = kMaxTlsDrainBytes;
-      traits.connection_setup_time = kTlsHandshakeTime / (std::ssize(clients_) - 1);
-      traits.ready_connection_count = kMaxTlsHandshakesPerRound * (clients_.size() - 1);
-      for (size_t index = 1; index < clients_.size(); ++index) {
-        traits.ready_connection_count += clients_[index]->GetIdleConnectionCount();
-      }
+      traits.connection_setup_time = kTlsHandshakeTime / thread_count_;
+      traits.ready_connection_count =
+          kMaxTlsHandshakesPerRound * thread_count_ + client_->CountReadyConnections();
     }
     return traits;
   }
@@ -80,7 +80,7 @@ class S3Store final : public ObjectStore {
     bool is_unsigned = false;
   };
 
-  Result<HttpClientRequest> BuildRequest(Call& call, RequestSigner& signer) const {
+  Result<HttpClientRequest> BuildRequest(Call& call) {
     RETURN_IF_ERROR(ValidateRequest(call.request));
     call.is_valid = true;
     ASSIGN_OR_RETURN(const auto credentials, credential_cache_->GetCredentials());
@@ -91,7 +91,7 @@ class S3Store final : public ObjectStore {
     const std::string payload_hash = config_.UsesTls() && !request.body.empty()
                                          ? std::string(kUnsignedPayload)
                                          : ComputeSha256Hex(request.body.view());
-    signer.SignRequest(request, payload_hash, *credentials, GetSystemRuntime().GetWallTime());
+    signer_.SignRequest(request, payload_hash, *credentials, GetSystemRuntime().GetWallTime());
     return request;
   }
 
@@ -117,20 +117,12 @@ class S3Store final : public ObjectStore {
 
   const S3Config config_;
   const std::shared_ptr<CredentialCache> credential_cache_;
-  std::vector<RequestSigner> signers_;  // Each is used by one client's thread.
+  RequestSigner signer_;
+  const size_t thread_count_;
   std::atomic<bool> has_replied_ = false;
-  std::atomic<size_t> interactive_request_count_ = 0;
-  // Last, because the clients run callbacks until they are destroyed.
-  const std::vector<std::unique_ptr<HttpClient>> clients_;
+  // Last, because the client runs callbacks until it is destroyed.
+  const std::unique_ptr<HttpClient> client_;
 };
-
-Result<AwsCredentials> LoadCredentials(const CredentialSource& source,
-                                       const HttpClientOptions& options) {
-  return source([&](HttpClientRequest request) -> Result<HttpClientResponse> {
-    ASSIGN_OR_RETURN(const auto client, HttpClient::Create(options));
-    return client->Execute(std::move(request));
-  });
-}
 
 }  // namespace
 
@@ -141,23 +133,19 @@ Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
   ASSIGN_OR_RETURN(S3Config config, LoadS3Config(url, environment, profile));
   ASSIGN_OR_RETURN(const CredentialSource source,
                    SelectCredentialSource(environment, profile, config));
-  HttpClientOptions client_options{options.user_agent, config.ca_bundle_path,
-                                   environment("SSL_CERT_DIR")};
+  HttpClientOptions client_options{options.user_agent, config.ca_bundle_path, environment};
   GrowDescriptorTable();
   ASSIGN_OR_RETURN(auto credential_cache,
                    CredentialCache::Create(GetSystemRuntime(), [source, client_options] {
-                     return LoadCredentials(source, client_options);
+                     return source([&](const HttpClientRequest& request) {
+                       return ExecuteHttpRequest(request, client_options);
+                     });
                    }));
-  const size_t thread_count = std::max<size_t>(options.transfer_thread_count, 1);
-  std::vector<std::unique_ptr<HttpClient>> clients(1 + thread_count);
-  ASSIGN_OR_RETURN(clients.front(), HttpClient::Create(client_options));
-  client_options.idle_connection_count = options.idle_connection_count / thread_count;
-  client_options.pool_url = config.bucket_url;
-  for (size_t index = 1; index < clients.size(); ++index) {
-    ASSIGN_OR_RETURN(clients[index], HttpClient::Create(client_options));
-  }
+  client_options.spare_connection_count = options.idle_connection_count;
+  client_options.thread_count = std::max<size_t>(options.transfer_thread_count, 1);
+  ASSIGN_OR_RETURN(auto client, HttpClient::Create(config.bucket_url, client_options));
   return std::make_shared<S3Store>(std::move(config), std::move(credential_cache),
-                                   std::move(clients));
+                                   std::move(client), client_options.thread_count);
 }
 
 }  // namespace coldpage

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/environment.h"
 #include "store/object_store.h"
+#include "util/environment.h"
 
 namespace coldpage {
 

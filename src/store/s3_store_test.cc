@@ -135,7 +135,7 @@ TEST_F(S3StoreTest, RefusesIncompleteAndOversizedReplies) {
   EXPECT_STATUS(ExecuteWithReply(copy, 200, "", MakeErrorBody("InternalError")), kUnavailable);
 }
 
-TEST_F(S3StoreTest, ReportsUnknownOutcomeIfLibcurlResentWrite) {
+TEST_F(S3StoreTest, ReportsUnknownOutcomeIfWriteWasResent) {
   EXPECT_OK(ExecuteWithReply({.key = "key"}, 200, kEtagLine, ""));
   server_.AddRawReply("", true);
   EXPECT_STATUS(ExecuteWithReply(MakePutRequest("key", "1", "e"), 412, "", ""), kUnavailable);
@@ -153,21 +153,19 @@ TEST_F(S3StoreTest, SendsConfiguredHeaders) {
   EXPECT_THAT(head, Not(HasSubstr("authorization")));
 }
 
-TEST_F(S3StoreTest, OpensPoolWithoutRequestsAndDoesNotReplaceUnusedConnections) {
+TEST_F(S3StoreTest, OpensPoolWithoutRequests) {
   OpenStore({}, {.idle_connection_count = 20});
   ASSERT_TRUE(WaitUntil([&] { return server_.GetAcceptedCount() >= 20; }));
-  server_.CloseConnections();
-  GetSystemRuntime().SleepFor(700ms);
-  EXPECT_EQ(server_.GetAcceptedCount(), 20);
   EXPECT_THAT(server_.GetRequests(), testing::IsEmpty());
   EXPECT_OK(ExecuteWithReply({.key = "key"}, 200, kEtagLine, ""));
+  EXPECT_EQ(server_.GetAcceptedCount(), 20);
 }
 
-TEST_F(S3StoreTest, DividesPoolAndRequestsAmongTransferThreads) {
+TEST_F(S3StoreTest, DividesRequestsAmongTransferThreads) {
   OpenStore({}, {.idle_connection_count = 6, .transfer_thread_count = 3});
   ASSERT_TRUE(WaitUntil([&] { return server_.GetAcceptedCount() >= 6; }));
   std::set<std::thread::id> thread_ids;
-  for (int count = 0; count < 3; ++count) {
+  for (int count = 0; count < 48; ++count) {
     server_.AddReply(200, kEtagLine, "");
     const Future<std::thread::id> thread_id(GetSystemRuntime());
     store_->Submit({.key = "key"}, [thread_id](const Result<StoreResponse>& response) {

@@ -1,7 +1,8 @@
 #include "store/sigv4.h"
 
 #include <fmt/chrono.h>
-#include <openssl/hmac.h>
+#include <openssl/core_names.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
@@ -23,19 +24,38 @@ std::string EncodeHex(std::string_view bytes) {
   return text;
 }
 
-std::string ComputeHmac(std::string_view key, std::string_view message) {
+HmacKey CreateHmacKey(std::string_view bytes) {
+  static EVP_MAC* const kAlgorithm = EVP_MAC_fetch(nullptr, "HMAC", nullptr);
+  std::string digest_name = "SHA256";
+  const OSSL_PARAM parameters[] = {
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+      OSSL_PARAM_construct_end()};
+  HmacKey key(EVP_MAC_CTX_new(kAlgorithm), EVP_MAC_CTX_free);
+  COLDPAGE_CHECK(key &&
+                 EVP_MAC_init(key.get(), GetUnsignedData(bytes), bytes.size(), parameters) == 1);
+  return key;
+}
+
+std::string ComputeHmac(const HmacKey& key, std::string_view message) {
+  const std::unique_ptr<EVP_MAC_CTX, void (*)(EVP_MAC_CTX*)> state(EVP_MAC_CTX_dup(key.get()),
+                                                                   EVP_MAC_CTX_free);
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  COLDPAGE_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), GetUnsignedData(message),
-                      message.size(), reinterpret_cast<unsigned char*>(digest.data()),
-                      nullptr) != nullptr);
+  COLDPAGE_CHECK(state &&
+                 EVP_MAC_update(state.get(), GetUnsignedData(message), message.size()) == 1 &&
+                 EVP_MAC_final(state.get(), reinterpret_cast<unsigned char*>(digest.data()),
+                               nullptr, digest.size()) == 1);
   return digest;
 }
 
 }  // namespace
 
 std::string ComputeSha256Hex(std::string_view bytes) {
+  // OpenSSL's lookup of an algorithm takes longer than the hash of a request.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(GetUnsignedData(bytes), bytes.size(), reinterpret_cast<unsigned char*>(digest.data()));
+  COLDPAGE_CHECK(EVP_Digest(bytes.data(), bytes.size(),
+                            reinterpret_cast<unsigned char*>(digest.data()), nullptr, kAlgorithm,
+                            nullptr) == 1);
   return EncodeHex(digest);
 }
 
@@ -79,14 +99,14 @@ void RequestSigner::SignRequest(HttpClientRequest& request, std::string_view pay
                   credentials.access_key_id, scope, header_names, signature));
 }
 
-const std::string& RequestSigner::GetSigningKey(const std::string& secret_access_key,
-                                                std::string_view date) {
+HmacKey RequestSigner::GetSigningKey(const std::string& secret_access_key, std::string_view date) {
+  const MutexLock lock(mutex_);
   if (secret_access_key != key_secret_ || date != key_date_) {
     key_secret_ = secret_access_key;
     key_date_ = date;
-    signing_key_ = ComputeHmac("AWS4" + secret_access_key, date);
-    for (const std::string_view part : {region_.c_str(), "s3", "aws4_request"}) {
-      signing_key_ = ComputeHmac(signing_key_, part);
+    signing_key_ = CreateHmacKey("AWS4" + secret_access_key);
+    for (const std::string_view part : {key_date_.c_str(), region_.c_str(), "s3", "aws4_request"}) {
+      signing_key_ = CreateHmacKey(ComputeHmac(signing_key_, part));
     }
   }
   return signing_key_;

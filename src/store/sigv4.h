@@ -1,17 +1,19 @@
 #pragma once
 
+#include "net/http_client_message.h"
 #include "store/aws_credentials.h"
-#include "store/http_client.h"
 
 namespace coldpage {
 
 inline constexpr std::string_view kUnsignedPayload = "UNSIGNED-PAYLOAD";
 
+// The state of HMAC-SHA256 after its key. It is copied for each message.
+using HmacKey = std::shared_ptr<EVP_MAC_CTX>;
+
 // Returns the SHA-256 of `bytes` in lower-case hexadecimal.
 std::string ComputeSha256Hex(std::string_view bytes);
 
-// Signs S3 requests with AWS Signature Version 4; libcurl 7.88 signs some of them wrongly. Keeps
-// the signing key of the last call, so it is not thread-safe.
+// Signs S3 requests with AWS Signature Version 4. Thread-safe.
 class RequestSigner {
  public:
   explicit RequestSigner(std::string region) : region_(std::move(region)) {}
@@ -22,12 +24,14 @@ class RequestSigner {
                    const AwsCredentials& credentials, WallTime time);
 
  private:
-  const std::string& GetSigningKey(const std::string& secret_access_key, std::string_view date);
+  HmacKey GetSigningKey(const std::string& secret_access_key, std::string_view date);
 
   const std::string region_;
-  std::string key_secret_;
-  std::string key_date_;
-  std::string signing_key_;
+  Mutex mutex_;
+  // The last signing key, and what it was derived from.
+  HmacKey signing_key_ GUARDED_BY(mutex_);
+  std::string key_secret_ GUARDED_BY(mutex_);
+  std::string key_date_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "format/keys.h"
-#include "store/environment.h"
+#include "util/environment.h"
 
 namespace coldpage {
 namespace {

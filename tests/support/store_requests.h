@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "store/environment.h"
 #include "store/object_store.h"
 #include "tests/support/assertions.h"
+#include "util/environment.h"
 #include "util/future.h"
 
 namespace coldpage {

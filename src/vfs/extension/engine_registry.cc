@@ -38,7 +38,7 @@ void ShutDownEngines() {
         GetLogger().warn("shutdown: {}", status.ToString());
       }
       registered.engine->GetScheduler().Shutdown();
-      registered.store->CancelHandshakes();
+      registered.store->CloseConnections();
     }
   }).join();
 }

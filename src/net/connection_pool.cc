@@ -1,0 +1,338 @@
+#include "net/connection_pool.h"
+
+#include <poll.h>
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// A firewall can drop an idle connection without a reset.
+constexpr Duration kMaxIdleTime = seconds(15);
+// Further idle connections expire sooner, which bounds the ports of a host with many processes.
+constexpr size_t kRetainedConnectionCount = 64;
+constexpr Duration kMaxSurplusIdleTime = seconds(1);
+constexpr Duration kMaxSurplusTlsIdleTime = seconds(10);
+constexpr Duration kExpiryInterval = seconds(1);
+// One round is too short for the TLS handshakes of a wide round, so a busy pool grows beforehand.
+constexpr size_t kMaxTlsGrowthFactor = 4;
+// A TLS handshake takes up to the CPU time of this many small requests.
+constexpr double kRequestsPerSpareConnection = 64;
+constexpr Duration kLookupInterval = seconds(5);  // The TTL of Amazon S3's addresses.
+// An address is overdue after twice the mean latency. The first value is that of RFC 8305.
+constexpr Duration kInitialResponseTimeout = milliseconds(250);
+constexpr Duration kMinResponseTimeout = milliseconds(50);
+constexpr int kLatencyWindowSampleCount = 32;
+
+size_t SubtractSaturating(size_t left, size_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+ConnectionPool::ConnectionPool(std::function<TimePoint()> get_time, ConnectionPoolOptions options)
+    : get_time_(std::move(get_time)),
+      options_(std::move(options)),
+      handshake_budget_(GetMaxSpareCount()),
+      requested_connect_count_(options_.spare_connection_count),
+      mean_latency_(kInitialResponseTimeout / 2) {}
+
+Duration ConnectionPool::GetResponseTimeout() const {
+  return std::max(2 * mean_latency_, kMinResponseTimeout);
+}
+
+bool ConnectionPool::IsAvailable(const PoolAddress& address) const {
+  return address.health.IsAvailable(now_, GetResponseTimeout());
+}
+
+ConnectionPool::Supply ConnectionPool::MeasureSupply() const {
+  Supply available;
+  Supply total;
+  for (const PoolAddress& address : addresses_) {
+    total.idle_count += address.idle_connections.size();
+    total.opening_count += address.opening_count;
+    if (!IsAvailable(address)) continue;
+    available.has_available_address |= address.is_listed;
+    available.idle_count += address.idle_connections.size();
+    available.opening_count += address.opening_count;
+  }
+  return available.has_available_address ? available : total;
+}
+
+size_t ConnectionPool::CountConnections() const {
+  size_t connection_count = 0;
+  for (const PoolAddress& address : addresses_) connection_count += address.connection_count;
+  return connection_count;
+}
+
+size_t ConnectionPool::GetReservedCount(TrafficClass traffic_class) const {
+  if (traffic_class == TrafficClass::kControl) return 0;
+  return options_.spare_connection_count / (traffic_class == TrafficClass::kBulk ? 4 : 16);
+}
+
+size_t ConnectionPool::GetMaxSpareCount() const {
+  return options_.spare_connection_count * (options_.uses_tls ? kMaxTlsGrowthFactor : 1);
+}
+
+size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
+  if (waiting_requests_.empty()) return requested_connect_count_;
+  const size_t demand =
+      waiting_requests_.size() + GetReservedCount(waiting_requests_.rbegin()->first.first);
+  return std::max(SubtractSaturating(demand, supply.idle_count + supply.opening_count),
+                  requested_connect_count_);
+}
+
+// The pool grows only to the size that its recent requests would keep open.
+size_t ConnectionPool::CountDueConnects() const {
+  if (is_closed_) return 0;
+  const Supply supply = MeasureSupply();
+  const size_t missing_spare_count = std::max(
+      SubtractSaturating(std::min(recent_request_count_, options_.spare_connection_count),
+                         supply.idle_count + supply.opening_count),
+      SubtractSaturating(std::min(recent_request_count_, GetMaxSpareCount()), CountConnections()));
+  return std::max(CountRequiredConnects(supply),
+                  std::min(missing_spare_count, static_cast<size_t>(handshake_budget_)));
+}
+
+ConnectionPointer ConnectionPool::TakeIdleConnection(const ConnectionRequest& request) {
+  const Supply supply = MeasureSupply();
+  if (supply.idle_count <= GetReservedCount(request.traffic_class)) return nullptr;
+  const bool is_recent = request.prefers_recent_connection;
+  const bool can_probe = !is_recent && request.traffic_class != TrafficClass::kControl;
+  const auto get_rank = [&](const PoolAddress& address) {
+    return std::tuple(!can_probe && address.health.GetFailureTime(),
+                      address.health.GetPendingCount(),
+                      address.idle_connections.front()->state_start_time);
+  };
+  PoolAddress* best = nullptr;
+  for (PoolAddress& address : addresses_) {
+    if (address.idle_connections.empty()) continue;
+    if (supply.has_available_address && !IsAvailable(address)) continue;
+    if (best == nullptr || get_rank(address) < get_rank(*best)) best = &address;
+  }
+  COLDPAGE_CHECK(best != nullptr);
+  auto& idle_connections = best->idle_connections;
+  const auto entry = is_recent ? std::prev(idle_connections.end()) : idle_connections.begin();
+  ConnectionPointer connection = std::move(*entry);
+  idle_connections.erase(entry);
+  best->health.BeginOperation(now_);
+  connection->was_idle |= connection->state_start_time != now_;
+  connection->state_start_time = now_;
+  connection->is_awaiting_response = true;
+  return connection;
+}
+
+void ConnectionPool::ServeWaitingRequests() {
+  while (!waiting_requests_.empty()) {
+    ConnectionPointer connection = TakeIdleConnection(waiting_requests_.begin()->second);
+    if (!connection) return;
+    waiting_requests_.extract(waiting_requests_.begin()).mapped().deliver(std::move(connection));
+  }
+}
+
+void ConnectionPool::FailFirstRequest(const Status& error) {
+  if (waiting_requests_.empty()) return;
+  waiting_requests_.extract(waiting_requests_.begin()).mapped().deliver(error);
+}
+
+ConnectionPointer ConnectionPool::AcquireConnection(ConnectionRequest request) {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  if (request.traffic_class == TrafficClass::kInteractive) {
+    handshake_budget_ =
+        std::min<double>(handshake_budget_ + 1 / kRequestsPerSpareConnection, GetMaxSpareCount());
+    ++recent_request_count_;
+  }
+  ServeWaitingRequests();
+  ConnectionPointer connection = TakeIdleConnection(request);
+  const std::pair key(request.traffic_class, request.id);
+  if (!connection) waiting_requests_.emplace(key, std::move(request));
+  options_.wake_connectors(CountDueConnects());
+  return connection;
+}
+
+void ConnectionPool::CancelRequest(TrafficClass traffic_class, uint64_t request_id) {
+  const MutexLock lock(mutex_);
+  waiting_requests_.erase({traffic_class, request_id});
+}
+
+void ConnectionPool::RecordResponse(PooledConnection& connection, bool is_latency_sample) {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  connection.is_awaiting_response = false;
+  connection.address->health.EndOperation();
+  connection.address->health.RecordResponse(now_);
+  if (!is_latency_sample) return;
+  const Duration latency = std::min(now_ - connection.state_start_time, 2 * GetResponseTimeout());
+  mean_latency_ += (latency - mean_latency_) / kLatencyWindowSampleCount;
+}
+
+void ConnectionPool::ReleaseConnection(const ConnectionPointer& connection,
+                                       Disposition disposition) {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  PoolAddress& address = *connection->address;
+  if (std::exchange(connection->is_awaiting_response, false)) {
+    if (disposition == Disposition::kFailed ||
+        address.health.IsOverdue(now_, GetResponseTimeout())) {
+      address.health.RecordFailure(now_);
+    }
+    address.health.EndOperation();
+  }
+  if (disposition == Disposition::kReuse && !is_closed_) {
+    connection->state_start_time = now_;
+    connection->was_idle = true;
+    address.idle_connections.push_back(connection);
+  } else {
+    --address.connection_count;
+    // A connection that was in use is replaced, unlike one that has expired.
+    const Supply supply = MeasureSupply();
+    if (disposition != Disposition::kExpired &&
+        supply.idle_count + supply.opening_count + requested_connect_count_ <
+            options_.spare_connection_count) {
+      ++requested_connect_count_;
+    }
+  }
+  ServeWaitingRequests();
+  options_.wake_connectors(CountDueConnects());
+}
+
+void ConnectionPool::OpenConnections(size_t connection_count) {
+  const MutexLock lock(mutex_);
+  const size_t missing_count = SubtractSaturating(connection_count, CountConnections());
+  requested_connect_count_ = std::max(requested_connect_count_, missing_count);
+  options_.wake_connectors(missing_count);
+}
+
+size_t ConnectionPool::CountReadyConnections() {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  const Supply supply = MeasureSupply();
+  return SubtractSaturating(
+      supply.idle_count + supply.opening_count,
+      waiting_requests_.size() + GetReservedCount(TrafficClass::kInteractive));
+}
+
+void ConnectionPool::Close() {
+  const MutexLock lock(mutex_);
+  is_closed_ = true;
+  CloseExpiredConnections();
+}
+
+bool ConnectionPool::BeginLookup() {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  const bool is_due =
+      now_ >= next_lookup_time_ || (addresses_.empty() && !waiting_requests_.empty());
+  if (!is_due || next_lookup_time_ == kNoDeadline || CountDueConnects() == 0) return false;
+  next_lookup_time_ = kNoDeadline;
+  return true;
+}
+
+void ConnectionPool::FinishLookup(const Result<std::vector<SocketAddress>>& socket_addresses) {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  next_lookup_time_ = now_ + kLookupInterval;
+  if (is_closed_) return;
+  if (!socket_addresses.ok()) {
+    // The addresses of an earlier lookup stay in use.
+    while (addresses_.empty() && !waiting_requests_.empty()) {
+      FailFirstRequest(socket_addresses.status());
+    }
+    return;
+  }
+  for (PoolAddress& address : addresses_) address.is_listed = false;
+  for (const SocketAddress& socket_address : *socket_addresses) {
+    auto entry = std::ranges::find(addresses_, socket_address, &PoolAddress::socket_address);
+    if (entry == addresses_.end()) entry = addresses_.insert(entry, PoolAddress{socket_address});
+    entry->is_listed = true;
+  }
+  options_.wake_connectors(CountDueConnects());
+}
+
+PoolAddress* ConnectionPool::BeginConnect() {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  if (CountDueConnects() == 0) return nullptr;
+  const auto get_rank = [this](const PoolAddress& address) REQUIRES(mutex_) {
+    const bool is_available = IsAvailable(address);
+    return std::tuple(!is_available, is_available ? std::nullopt : address.health.GetFailureTime(),
+                      address.connection_count);
+  };
+  PoolAddress* best = nullptr;
+  for (PoolAddress& address : addresses_) {
+    if (address.is_listed && (best == nullptr || get_rank(address) < get_rank(*best))) {
+      best = &address;
+    }
+  }
+  if (best == nullptr) return nullptr;
+  if (CountRequiredConnects(MeasureSupply()) == 0) --handshake_budget_;
+  requested_connect_count_ = SubtractSaturating(requested_connect_count_, 1);
+  ++best->connection_count;
+  ++best->opening_count;
+  best->health.BeginOperation(now_);
+  return best;
+}
+
+void ConnectionPool::FinishConnect(PoolAddress& address,
+                                   Result<std::unique_ptr<HttpConnection>> http) {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  --address.opening_count;
+  address.health.EndOperation();
+  if (http.ok() && !is_closed_) {
+    address.idle_connections.push_back(
+        std::make_shared<PooledConnection>(PooledConnection{*std::move(http), &address, now_}));
+    return ServeWaitingRequests();
+  }
+  --address.connection_count;
+  if (is_closed_ || http.status().code() == StatusCode::kCancelled) return;
+  address.health.RecordFailure(now_);
+  ServeWaitingRequests();
+  const bool has_other_address = std::ranges::any_of(addresses_, [](const PoolAddress& other) {
+    return other.is_listed && !other.health.GetFailureTime();
+  });
+  if (has_other_address && http.status().code() != StatusCode::kPermissionDenied) return;
+  requested_connect_count_ = 0;
+  FailFirstRequest(http.status());
+}
+
+void ConnectionPool::CloseExpiredConnections() {
+  size_t idle_count = 0;
+  for (const PoolAddress& address : addresses_) idle_count += address.idle_connections.size();
+  const Duration max_surplus_time =
+      options_.uses_tls ? kMaxSurplusTlsIdleTime : kMaxSurplusIdleTime;
+  for (PoolAddress& address : addresses_) {
+    for (auto& connections = address.idle_connections; !connections.empty();) {
+      const PooledConnection& oldest = *connections.front();
+      const bool has_expired =
+          now_ - oldest.state_start_time >
+          (idle_count > kRetainedConnectionCount ? max_surplus_time : kMaxIdleTime);
+      if (!is_closed_ && !has_expired && !oldest.http->GetSocket().HasEvents(POLLRDHUP)) break;
+      connections.pop_front();
+      --address.connection_count;
+      --idle_count;
+    }
+  }
+  addresses_.remove_if([](const PoolAddress& address) {
+    return !address.is_listed && address.connection_count == 0;
+  });
+}
+
+TimePoint ConnectionPool::RunMaintenance() {
+  const MutexLock lock(mutex_);
+  now_ = get_time_();
+  if (now_ >= next_expiry_time_) {
+    CloseExpiredConnections();
+    recent_request_count_ =
+        recent_request_count_ * (kMaxSurplusTlsIdleTime - kExpiryInterval) / kMaxSurplusTlsIdleTime;
+    next_expiry_time_ = now_ + kExpiryInterval;
+  }
+  // The availability of an address changes with time.
+  ServeWaitingRequests();
+  if (!waiting_requests_.empty()) return now_ + kMinResponseTimeout;
+  return CountConnections() > 0 ? next_expiry_time_ : kNoDeadline;
+}
+
+}  // namespace coldpage

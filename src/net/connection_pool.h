@@ -1,0 +1,133 @@
+#pragma once
+
+// The connections to one server, which all transfer threads share.
+//
+//  - A request goes to the available address with the fewest pending operations, so duplicates use
+//    different addresses. Unavailable addresses are used only if the server has no other.
+//  - A read takes the least recently used connection, so ordinary traffic keeps the pool open.
+//  - A request without a connection takes the first one that is opened or released.
+//  - Requests earn the handshakes of spare connections, so an unused pool costs nothing.
+//
+// See journal/connection-pool.md.
+
+#include <deque>
+#include <list>
+#include <map>
+
+#include "net/address_health.h"
+#include "net/http_connection.h"
+
+namespace coldpage {
+
+// Each class has its own threads, and leaves some idle connections to the classes before it.
+enum class TrafficClass { kControl, kInteractive, kBulk };
+
+struct PooledConnection;
+using ConnectionPointer = std::shared_ptr<PooledConnection>;
+
+// Only `socket_address` may be read outside the pool.
+struct PoolAddress {
+  SocketAddress socket_address;
+  bool is_listed = true;  // In the last lookup.
+  AddressHealth health;
+  size_t connection_count = 0;  // Opening, in use or idle.
+  size_t opening_count = 0;
+  std::deque<ConnectionPointer> idle_connections;  // The least recently used is first.
+};
+
+struct PooledConnection {
+  std::unique_ptr<HttpConnection> http;
+  PoolAddress* address = nullptr;
+  TimePoint state_start_time;  // When it became idle, or was acquired.
+  bool is_awaiting_response = false;
+  bool was_idle = false;  // If so, a request can cross the server's close.
+};
+
+struct ConnectionRequest {
+  uint64_t id = 0;  // Waiting requests of one class are served in this order.
+  TrafficClass traffic_class = TrafficClass::kInteractive;
+  // Selects the connection that is least likely to fail, for a request that is costly to repeat.
+  bool prefers_recent_connection = false;
+  // Called with the pool's mutex held, if the request had to wait.
+  std::function<void(Result<ConnectionPointer>)> deliver;
+};
+
+struct ConnectionPoolOptions {
+  size_t spare_connection_count = 0;  // Opened before any request.
+  bool uses_tls = false;
+  // Asks up to `count` connectors to call the pool. Called with the pool's mutex held.
+  std::function<void(size_t count)> wake_connectors;
+};
+
+// Does no I/O other than closing sockets. Thread-safe.
+class ConnectionPool {
+ public:
+  ConnectionPool(std::function<TimePoint()> get_time, ConnectionPoolOptions options);
+
+  // Returns null if the request has to wait. Each connection must be released.
+  ConnectionPointer AcquireConnection(ConnectionRequest request);
+  void CancelRequest(TrafficClass traffic_class, uint64_t request_id);
+  // Called when a response starts. The latency of an upload does not show that of the server.
+  void RecordResponse(PooledConnection& connection, bool is_latency_sample);
+  enum class Disposition {
+    kReuse,
+    kClose,
+    kExpired,  // The server had closed it before it was acquired.
+    kFailed,
+  };
+  void ReleaseConnection(const ConnectionPointer& connection, Disposition disposition);
+
+  // Opens connections until the pool has `connection_count`.
+  void OpenConnections(size_t connection_count);
+  // Returns the number of interactive requests that would cause no further handshake.
+  size_t CountReadyConnections();
+  // Closes the idle connections. Afterwards the pool keeps and opens none.
+  void Close();
+
+  // For connectors. Returns true if the caller must look up the addresses and call FinishLookup.
+  bool BeginLookup();
+  void FinishLookup(const Result<std::vector<SocketAddress>>& socket_addresses);
+  // Returns null, or an address that the caller must connect to and pass to FinishConnect.
+  PoolAddress* BeginConnect();
+  // kCancelled counts as neither success nor failure.
+  void FinishConnect(PoolAddress& address, Result<std::unique_ptr<HttpConnection>> http);
+  // Closes the connections that have expired. Returns the time by which to call it again.
+  TimePoint RunMaintenance();
+
+ private:
+  struct Supply {
+    bool has_available_address = false;
+    size_t idle_count = 0;  // Both counts cover the usable addresses.
+    size_t opening_count = 0;
+  };
+
+  Duration GetResponseTimeout() const REQUIRES(mutex_);
+  bool IsAvailable(const PoolAddress& address) const REQUIRES(mutex_);
+  Supply MeasureSupply() const REQUIRES(mutex_);
+  size_t CountConnections() const REQUIRES(mutex_);
+  size_t GetMaxSpareCount() const;
+  size_t GetReservedCount(TrafficClass traffic_class) const;
+  size_t CountRequiredConnects(const Supply& supply) const REQUIRES(mutex_);
+  size_t CountDueConnects() const REQUIRES(mutex_);
+  ConnectionPointer TakeIdleConnection(const ConnectionRequest& request) REQUIRES(mutex_);
+  void ServeWaitingRequests() REQUIRES(mutex_);
+  void FailFirstRequest(const Status& error) REQUIRES(mutex_);
+  void CloseExpiredConnections() REQUIRES(mutex_);
+
+  const std::function<TimePoint()> get_time_;
+  const ConnectionPoolOptions options_;
+  Mutex mutex_;
+  TimePoint now_ GUARDED_BY(mutex_);  // Read once by each public method that needs it.
+  std::list<PoolAddress> addresses_ GUARDED_BY(mutex_);
+  std::map<std::pair<TrafficClass, uint64_t>, ConnectionRequest> waiting_requests_
+      GUARDED_BY(mutex_);
+  double handshake_budget_ GUARDED_BY(mutex_);  // For connections that no request waits for.
+  size_t requested_connect_count_ GUARDED_BY(mutex_) = 0;  // These need no budget.
+  size_t recent_request_count_ GUARDED_BY(mutex_) = 0;     // Decays exponentially.
+  Duration mean_latency_ GUARDED_BY(mutex_);
+  TimePoint next_lookup_time_ GUARDED_BY(mutex_);  // kNoDeadline during a lookup.
+  TimePoint next_expiry_time_ GUARDED_BY(mutex_);
+  bool is_closed_ GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace coldpage
