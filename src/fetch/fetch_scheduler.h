@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fetch/cost_model.h"
+#include "fetch/fetch_scope.h"
 #include "fetch/load_monitor.h"
 #include "fetch/query_trace.h"
 #include "fetch/store_clock.h"
@@ -33,6 +34,13 @@ struct FetchContext {
   std::shared_ptr<QueryTrace> trace;  // Optional.
   std::string reason;                 // Shown in the trace, such as "notes: exact leaves".
   bool is_read_ahead = false;         // Nothing waits for it yet, so it gets no duplicates.
+  std::shared_ptr<FetchScope> scope;  // Null for work that limits its own memory.
+
+  // Returns a context of the same caller.
+  FetchContext Derive(Priority new_priority, std::string new_reason,
+                      bool new_is_read_ahead = false) const {
+    return {new_priority, trace, std::move(new_reason), new_is_read_ahead, scope};
+  }
 };
 
 struct FetchOptions {

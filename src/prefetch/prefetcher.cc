@@ -182,7 +182,7 @@ uint64_t PlanningPrefetcher::FetchBatch(const PageBatch& batch, Priority large_p
   const Priority priority =
       byte_count > kMaxInteractiveBytes ? large_priority : Priority::kInteractive;
   request_.round.push_back(snapshot_->FetchPages(
-      batch.pages, {std::max(priority, context.priority), context.trace, batch.reason},
+      batch.pages, context.Derive(std::max(priority, context.priority), batch.reason),
       is_last_round));
   return byte_count;
 }
@@ -360,14 +360,14 @@ void PlanningPrefetcher::HandleMiss(const std::shared_ptr<Snapshot>& snapshot,
   ++request_.unpredicted_miss_count;
   // The request overlaps the search for the page's tree.
   if (!snapshot->IsPageRequested(page_number)) {
-    snapshot->FetchPages({&page_number, 1},
-                         {context.priority, context.trace, "page not predicted"});
+    snapshot->FetchPages({&page_number, 1}, context.Derive(context.priority, "page not predicted"));
   }
   auto [batch, stream, window_bytes] = request_.miss_history.RecordMiss(
       connection_, scheduler_.GetCostModel(), page_number, request_.has_plan);
   if (!batch.pages.empty()) {
-    snapshot->FetchPages(batch.pages, {std::max(Priority::kSpeculative, context.priority),
-                                       context.trace, batch.reason});
+    snapshot->FetchPages(
+        batch.pages,
+        context.Derive(std::max(Priority::kSpeculative, context.priority), batch.reason));
   }
   if (stream) {
     read_ahead_.Start(snapshot, std::move(stream), {}, 0,

@@ -75,8 +75,8 @@ void ReadAhead::FillWindow(const FetchContext& context) {
     empty_count = batch.pages.empty() ? empty_count + 1 : 0;
     if (!batch.pages.empty()) {
       const uint64_t byte_count = snapshot_->EstimateFetchBytes(batch.pages);
-      snapshot_->FetchPages(batch.pages, {Priority::kSpeculative, context.trace, batch.reason,
-                                          /*is_read_ahead=*/true});
+      snapshot_->FetchPages(batch.pages, context.Derive(Priority::kSpeculative, batch.reason,
+                                                        /*new_is_read_ahead=*/true));
       AddBatch(std::move(batch.pages), byte_count);
     }
     empty_batch_count_ += empty_count > 0 ? 1 : 0;
