@@ -69,6 +69,7 @@ class Client {
   void FinishChange(Change& change, const Status& status);
   // A stale lease read has a window of milliseconds, which random reads would rarely hit.
   void StartLeaseReads();
+  void CheckLeaseHasEnded(uint64_t incarnation);
 
   World& world_;
   Cluster& cluster_;

@@ -101,26 +101,49 @@ Status Client::ReleaseDatabase() { return GetEngine().ReleaseDatabase(model_.Get
 Status Client::DropCaches() { return GetEngine().DropCaches(world_.random.DrawChance(0.5)); }
 
 Status Client::SuspectNode() {
-  const std::string node_id = GetHostNodeId(world_.random.DrawIndex(cluster_.GetHostCount()));
+  const size_t host_index = world_.random.DrawIndex(cluster_.GetHostCount());
+  const std::string node_id = GetHostNodeId(host_index);
   EngineContext& engine = GetEngineContext(GetEngine());
   const Result<ObservedLease> lease = ReadLease(engine.scheduler, node_id);
   if (!lease.ok() || !lease->record) return {};
-  if (world_.config.has_previous_format && world_.random.DrawChance(0.7)) {
-    // The previous release waits for the duration, and then ends the lease at once.
-    LeaseRecord record = *lease->record;
+  LeaseRecord record = *lease->record;
+  const bool is_previous_release =
+      world_.config.has_previous_format && world_.random.DrawChance(0.7);
+  // The holder's lease lasts longest if it cannot notice the contender.
+  if (world_.has_faults && world_.random.DrawChance(0.5)) {
+    cluster_.GetHostProcess(host_index)
+        .GetStore()
+        .SetPartition(
+            {PartitionKind::kDropRequests,
+             is_previous_release ? PartitionScope::kLeaseWrites : PartitionScope::kLeaseRequests,
+             world_.scheduler.GetTime() + world_.config.lease_duration * 3 / 2});
+  }
+  Status status;
+  if (is_previous_release) {
+    // That release waits for the duration, and then ends the lease at once.
     record.state = LeaseState::kEnded;
     engine.runtime.SleepFor(record.duration);
-    std::ignore = WriteLease(engine.scheduler, node_id, lease->etag,
-                             EncodeLeaseRecord(record, engine.runtime.GenerateRandom()));
-    return {};
-  }
-  // A running holder is revoked too, as after a wrong suspicion.
-  if (world_.has_faults && world_.random.DrawChance(0.5)) {
-    engine.revoker.StartRevocation(GetHolder(*lease->record));
+    status = WriteLease(engine.scheduler, node_id, lease->etag,
+                        EncodeLeaseRecord(record, engine.runtime.GenerateRandom()))
+                 .status();
+  } else if (world_.has_faults && world_.random.DrawChance(0.7)) {
+    status = engine.revoker.StartRevocation(GetHolder(record)).WaitForValue();
   } else {
-    engine.revoker.StartRequest(GetHolder(*lease->record), "");
+    status = engine.revoker.StartRequest(GetHolder(record), "").WaitForValue();
   }
+  if (status.ok()) CheckLeaseHasEnded(record.incarnation);
   return {};
+}
+
+void Client::CheckLeaseHasEnded(uint64_t incarnation) {
+  if (!world_.config.has_bounded_drift) return;
+  for (Process& process : cluster_.GetProcesses()) {
+    if (!process.GetOptions().lease) continue;
+    process.StartOperation([&process, &recorder = world_.recorder, incarnation] {
+      if (!GetEngineContext(process.GetEngine()).lease->IsValid(incarnation)) return;
+      recorder.ReportViolation("P6", "p{} can read under a lease that has ended", process.GetId());
+    });
+  }
 }
 
 }  // namespace coldpage::simulator

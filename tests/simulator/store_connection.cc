@@ -51,6 +51,8 @@ void StoreConnection::Cancel(StoreRequestId request_id) {
 bool StoreConnection::IsPartitioned(const StoreRequest& request) const {
   if (world_.scheduler.GetTime() >= partition_.end_time) return false;
   switch (partition_.scope) {
+    case PartitionScope::kLeaseWrites:
+      return request.key.starts_with(kLeasePrefix) && request.method == StoreMethod::kPut;
     case PartitionScope::kLeaseRequests:
       return request.key.starts_with(kLeasePrefix);
     case PartitionScope::kManifestWrites:

@@ -12,7 +12,7 @@ enum class PartitionKind {
 };
 
 // Stores throttle and fail by key prefix, so a partition can affect only some requests.
-enum class PartitionScope { kAllRequests, kLeaseRequests, kManifestWrites };
+enum class PartitionScope { kAllRequests, kLeaseRequests, kLeaseWrites, kManifestWrites };
 
 struct StorePartition {
   PartitionKind kind = PartitionKind::kResetConnections;
