@@ -6,7 +6,6 @@
 namespace coldpage {
 namespace {
 
-constexpr const char* kDirectoryKey = "members";
 // Seeds the checksum, so that an object of another format reads as damaged.
 constexpr uint64_t kDirectoryFormatVersion = 1;
 
@@ -36,10 +35,12 @@ FetchOptions MakeMembershipFetchOptions() {
           .timeout = std::chrono::seconds(4)};
 }
 
-Result<bool> MemberDirectory::Read() {
-  const Result<StoreResponse> response =
-      scheduler_.Execute({.key = kDirectoryKey, .if_none_match = is_intact_ ? etag_ : ""},
-                         MakeMembershipFetchOptions());
+Result<bool> MemberDirectory::Read(StoreFormat format) {
+  // A node of the previous release would remove every node that no longer renews its lease often.
+  const std::string key = format < kNewestStoreFormat ? "members" : "members-3";
+  if (std::exchange(key_, key) != key) is_intact_ = false;
+  const Result<StoreResponse> response = scheduler_.Execute(
+      {.key = key_, .if_none_match = is_intact_ ? etag_ : ""}, MakeMembershipFetchOptions());
   if (response.status().code() == StatusCode::kNotFound) {
     etag_.clear();
     is_intact_ = false;
@@ -58,7 +59,7 @@ Status MemberDirectory::Publish(const HolderUrls& holders) {
   if (is_intact_ && holders == holders_) return {};
   const Status status = scheduler_
                             .Execute({.method = StoreMethod::kPut,
-                                      .key = kDirectoryKey,
+                                      .key = key_,
                                       .if_match = etag_,
                                       .if_none_match = etag_.empty() ? "*" : "",
                                       .body = EncodeHolders(holders)},

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "db/store_format.h"
 #include "fetch/fetch_scheduler.h"
 
 namespace coldpage {
@@ -9,14 +10,14 @@ namespace coldpage {
 // By node id. The URL of a lease holder that serves no requests is empty.
 using HolderUrls = std::map<std::string, std::string>;
 
-// The object `members`: the nodes that held their leases at a recent listing. It
+// An object with the nodes that held their leases at a recent listing. It
 // is a hint, which any node rebuilds. Not thread-safe.
 class MemberDirectory {
  public:
   explicit MemberDirectory(FetchScheduler& scheduler) : scheduler_(scheduler) {}
 
   // Returns whether the object is intact and differs from the last one that was read. Blocks.
-  Result<bool> Read();
+  Result<bool> Read(StoreFormat format);
   const HolderUrls& GetHolders() const { return holders_; }
   // Replaces the object that was read last, unless it has the same content or was replaced since.
   // So a listing that follows a Read never overwrites a later listing. Blocks.
@@ -24,6 +25,7 @@ class MemberDirectory {
 
  private:
   FetchScheduler& scheduler_;
+  std::string key_;   // Of the last Read.
   std::string etag_;  // Empty if the object is missing.
   bool is_intact_ = false;
   HolderUrls holders_;

@@ -71,7 +71,7 @@ bool MemberDiscovery::DrawListingTurn() {
 
 Status MemberDiscovery::Refresh(bool lists_leases) {
   const TimePoint start_time = scheduler_.GetRuntime().GetTime();
-  ASSIGN_OR_RETURN(const bool has_changed, directory_.Read());
+  ASSIGN_OR_RETURN(const bool has_changed, directory_.Read(membership_.GetStoreFormat()));
   if (has_changed) {
     node_count_ = CountNodes(directory_.GetHolders());
     ApplyHolders(directory_.GetHolders(), true);

@@ -142,18 +142,19 @@ TEST_F(MemberDiscoveryTest, MemberLeavesWhenItsLeaseExpiresAndReturnsAtANewUrl) 
 
 TEST_F(MemberDiscoveryTest, OlderDirectoryKeepsAMemberThatAListingFound) {
   RenewLeases(0);
-  ASSERT_OK(MemberDirectory(lister_.scheduler).Publish({{"lister", std::string(kUrl)}}));
+  MemberDirectory directory(lister_.scheduler);
+  ASSERT_OK(directory.Read(kPreviousStoreFormat));
+  ASSERT_OK(directory.Publish({{"lister", std::string(kUrl)}}));
   RenewLeases(1);
   ASSERT_OK(reader_.discovery.LoadMembers());
-  MemberDirectory directory(lister_.scheduler);
-  ASSERT_OK(directory.Read());
+  ASSERT_OK(directory.Read(kPreviousStoreFormat));
   ASSERT_OK(directory.Publish({{"lister", std::string(kUrl)}, {"reader", std::string(kUrl)}}));
   EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
 }
 
 TEST_F(MemberDiscoveryTest, SlowListingDoesNotReplaceALaterOne) {
   MemberDirectory slow_directory(reader_.scheduler);
-  ASSERT_OK(slow_directory.Read());
+  ASSERT_OK(slow_directory.Read(kPreviousStoreFormat));
   RenewLeases(1);
   lister_.RefreshAndCountMembers(true);
   ASSERT_OK(slow_directory.Publish({}));
@@ -181,6 +182,19 @@ TEST_F(MemberDiscoveryTest, DamagedDirectoryKeepsTheMembersAndIsRebuilt) {
   EXPECT_EQ(reader_.RefreshAndCountMembers(false), 3);
   RenewLeases(2);
   EXPECT_EQ(PublishAndCountMembers(), 4);
+}
+
+TEST_F(MemberDiscoveryTest, NodeOfThePreviousFormatRemovesNoMemberOfAFinalizedStore) {
+  RenewLeases(0);
+  reader_.membership.SetStoreFormat(kNewestStoreFormat);
+  RenewLease("polling");
+  store_.PutObject("heartbeats/polling", "");
+  EXPECT_EQ(reader_.RefreshAndCountMembers(true), 2);
+  EXPECT_EQ(reader_.RefreshAndCountMembers(false), 2);
+  runtime_.SleepFor(std::chrono::seconds(10));
+  RenewLease("lister");
+  PublishAndCountMembers();
+  EXPECT_EQ(reader_.membership.GetActiveMembers().front().node_id, "polling");
 }
 
 TEST_F(MemberDiscoveryTest, DepartedNodesStopCostingRequests) {
