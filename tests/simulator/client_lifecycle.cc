@@ -109,14 +109,19 @@ Status Client::SuspectNode() {
   LeaseRecord record = *lease->record;
   const bool is_previous_release =
       world_.config.has_previous_format && world_.random.DrawChance(0.7);
-  // The holder's lease lasts longest if it cannot notice the contender.
+  // A lease lasts longest if the contender's write is late, and the holder is cut off just then.
   if (world_.has_faults && world_.random.DrawChance(0.5)) {
-    cluster_.GetHostProcess(host_index)
-        .GetStore()
-        .SetPartition(
-            {PartitionKind::kDropRequests,
-             is_previous_release ? PartitionScope::kLeaseWrites : PartitionScope::kLeaseRequests,
-             world_.scheduler.GetTime() + world_.config.lease_duration * 3 / 2});
+    const auto delay = world_.random.DrawOneOf<Duration>({0ms, 400ms});
+    const Duration start_time = world_.scheduler.GetTime() + delay;
+    process_.GetStore().SetPartition(
+        {PartitionKind::kDelayRequests, PartitionScope::kLeaseWrites, start_time});
+    const StorePartition partition{
+        PartitionKind::kDropRequests,
+        is_previous_release ? PartitionScope::kLeaseWrites : PartitionScope::kLeaseRequests,
+        start_time + world_.config.lease_duration * 3 / 2};
+    world_.scheduler.StartTimer(delay, [&holder = cluster_.GetHostProcess(host_index), partition] {
+      holder.GetStore().SetPartition(partition);
+    });
   }
   Status status;
   if (is_previous_release) {
