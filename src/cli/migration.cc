@@ -8,6 +8,7 @@
 #include "cli/script.h"
 #include "cli/script_validation.h"
 #include "sql/tokenizer.h"
+#include "util/backoff.h"
 #include "util/checksum.h"
 #include "util/text.h"
 #include "vfs/migration_log.h"
@@ -16,7 +17,7 @@ namespace coldpage {
 namespace {
 
 constexpr int kMaxAttemptCount = 5;
-constexpr Duration kFirstRetryDelay = std::chrono::milliseconds(100);
+constexpr Backoff kMigrationBackoff{std::chrono::milliseconds(200), std::chrono::seconds(30)};
 // Rows are held back until the commit, so that a retry cannot print them twice.
 constexpr uint64_t kMaxResultBytes = 64 * kMiB;
 
@@ -163,10 +164,9 @@ Migration::Migration(std::string sql_text, const std::string& id)
 Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
                                    const std::string& database_name, const Migration& migration,
                                    RowPrinter& printer) {
-  Duration retry_delay = kFirstRetryDelay;
   Result<Engine*> attempt_engine = &engine;
   Status unknown_outcome;
-  for (int attempt = 1;; ++attempt, retry_delay *= 2) {
+  for (int attempt = 1;; ++attempt) {
     // The first attempt reads first, so that a query or a finished migration takes no ownership.
     Result<ItemOutcome> outcome =
         attempt_engine.ok()
@@ -181,7 +181,8 @@ Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
       return unknown_outcome;
     }
     if (code == StatusCode::kFenced) attempt_engine = leased_engine.GetEngine();
-    engine.GetRuntime().SleepFor(retry_delay);
+    Runtime& runtime = engine.GetRuntime();
+    runtime.SleepFor(kMigrationBackoff.ComputeDelay(attempt, runtime.GenerateRandom()));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/backoff.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -11,7 +12,7 @@ namespace {
 constexpr Duration kRefreshLeadTime = std::chrono::minutes(4);
 constexpr Duration kMinRefreshInterval = std::chrono::seconds(1);
 constexpr int kMaxInitialAttemptCount = 3;
-constexpr Duration kInitialRetryDelay = std::chrono::milliseconds(100);
+constexpr Backoff kInitialLoadBackoff{std::chrono::milliseconds(200)};
 
 }  // namespace
 
@@ -24,7 +25,7 @@ Result<std::shared_ptr<CredentialCache>> CredentialCache::Create(Runtime& runtim
     if (status.code() != StatusCode::kUnavailable || attempt_count == kMaxInitialAttemptCount) {
       return status.AddContext("cannot obtain AWS credentials");
     }
-    runtime.SleepFor(kInitialRetryDelay);
+    runtime.SleepFor(kInitialLoadBackoff.ComputeDelay(attempt_count, runtime.GenerateRandom()));
   }
 }
 
