@@ -21,6 +21,8 @@ constexpr Duration kExpiryInterval = seconds(1);
 constexpr size_t kMaxTlsGrowthFactor = 4;
 // A TLS handshake takes up to the CPU time of this many small requests.
 constexpr double kRequestsPerSpareConnection = 64;
+// More would delay the handshakes that requests wait for.
+constexpr size_t kMaxOptionalTlsHandshakeCount = 8;
 constexpr Duration kLookupInterval = seconds(5);  // The TTL of Amazon S3's addresses.
 // An address is overdue after twice the mean latency. The first value is that of RFC 8305.
 constexpr Duration kInitialResponseTimeout = milliseconds(250);
@@ -76,11 +78,10 @@ size_t ConnectionPool::GetMaxSpareCount() const {
 }
 
 size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
-  if (waiting_requests_.empty()) return requested_connect_count_;
+  if (waiting_requests_.empty()) return 0;
   const size_t demand =
       waiting_requests_.size() + GetReservedCount(waiting_requests_.rbegin()->first.first);
-  return std::max(SubtractSaturating(demand, supply.idle_count + supply.opening_count),
-                  requested_connect_count_);
+  return SubtractSaturating(demand, supply.idle_count + supply.opening_count);
 }
 
 // The pool grows only to the size that its recent requests would keep open.
@@ -91,8 +92,14 @@ size_t ConnectionPool::CountDueConnects() const {
       SubtractSaturating(std::min(recent_request_count_, options_.spare_connection_count),
                          supply.idle_count + supply.opening_count),
       SubtractSaturating(std::min(recent_request_count_, GetMaxSpareCount()), CountConnections()));
-  return std::max(CountRequiredConnects(supply),
-                  std::min(missing_spare_count, static_cast<size_t>(handshake_budget_)));
+  size_t optional_count =
+      std::max(requested_connect_count_,
+               std::min(missing_spare_count, static_cast<size_t>(handshake_budget_)));
+  if (options_.uses_tls) {
+    optional_count = std::min(
+        optional_count, SubtractSaturating(kMaxOptionalTlsHandshakeCount, supply.opening_count));
+  }
+  return std::max(CountRequiredConnects(supply), optional_count);
 }
 
 ConnectionPointer ConnectionPool::TakeIdleConnection(const ConnectionRequest& request) {
@@ -267,8 +274,11 @@ PoolAddress* ConnectionPool::BeginConnect() {
     }
   }
   if (best == nullptr) return nullptr;
-  if (CountRequiredConnects(MeasureSupply()) == 0) --handshake_budget_;
-  requested_connect_count_ = SubtractSaturating(requested_connect_count_, 1);
+  if (requested_connect_count_ > 0) {
+    --requested_connect_count_;
+  } else if (CountRequiredConnects(MeasureSupply()) == 0) {
+    --handshake_budget_;
+  }
   ++best->connection_count;
   ++best->opening_count;
   best->health.BeginOperation(now_);
