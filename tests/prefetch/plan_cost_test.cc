@@ -161,6 +161,30 @@ TEST(PlanCostTest, RanksMoreMatchesThanItLists) {
   EXPECT_THAT(result.reasons, testing::Each(testing::Not(testing::HasSubstr("not predicted"))));
 }
 
+TEST(PlanCostTest, ShortNestedLoopsAreNotExtrapolatedToWholeTrees) {
+  // The inner loops have three rows each, and their index leaves have hundreds.
+  const ReplayResult result = GetSensorDatabase().Replay(
+      {{"SELECT c.data FROM sensors s CROSS JOIN readings a ON a.sensor_id = s.id "
+        "CROSS JOIN readings b ON b.sensor_id = a.id CROSS JOIN readings c ON c.sensor_id = b.id "
+        "WHERE s.id < 120"}});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_GE(result.GetPrecision(), 0.99) << result;
+  EXPECT_EQ(result.reasons.size(), 1U) << result;
+}
+
+TEST(PlanCostTest, ValuesWithoutBytesNeedNoOverflowPages) {
+  TestDatabase database(R"(
+    CREATE TABLE drafts(id INTEGER PRIMARY KEY, body BLOB, size, is_pinned, removed_at);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 300)
+    INSERT INTO drafts SELECT n, randomblob(14000), 7, n % 2, iif(n % 100, NULL, 1234) FROM series;)");
+  for (const char* sql : {"SELECT sum(is_pinned) FROM drafts", "SELECT max(removed_at) FROM drafts",
+                          "SELECT is_pinned, size FROM drafts"}) {
+    const ReplayResult result = database.Replay({{sql}});
+    EXPECT_EQ(result.round_count, 2) << sql << ": " << result;
+    EXPECT_GE(result.GetPrecision(), 0.9) << sql << ": " << result;
+  }
+}
+
 TEST(PlanCostTest, DefersAnExpensiveJoinBehindAnUnknownFilterOrSortKey) {
   for (const char* source : {"WHERE serial = 'serial no 17777'", "ORDER BY memo DESC LIMIT 5"}) {
     const ReplayResult result =

@@ -37,8 +37,10 @@ class Cursor {
   virtual Register ReadColumn(int /*column*/) { return Register::CreateUnknown(1); }
   // Returns the row as a record.
   virtual Register ReadRow() { return Register::CreateUnknown(1); }
-  // Predicts the pages that reading `column` needs besides the leaf.
+  // Predicts the pages that reading the columns up to `column` needs besides the leaf.
   virtual void PredictColumn(int /*column*/) {}
+  // As PredictColumn, for a read of that column without those before it.
+  virtual void PredictValue(int column) { PredictColumn(column); }
   // Returns `row_count`, or the exact count if that is an estimate and the join index has it.
   virtual double CountRows() { return row_count; }
   // Returns about how often Advance will find a row up to `end_key`, which can be empty.

@@ -253,7 +253,7 @@ Register Interpreter::ReadColumn(const Instruction& instruction) {
   }
   Cursor& cursor = GetCursor(cursor_number);
   if (instruction.opcode == kVColumn || (instruction.p5 & kTypeofArgumentFlag) == 0) {
-    cursor.PredictColumn(column);
+    cursor.PredictValue(column);
   }
   if (!instruction.is_relevant && instruction.opcode == kColumn) return Register::CreateUnknown(1);
   Register value = cursor.ReadColumn(column);

@@ -158,6 +158,7 @@ class WorkEstimator {
   const Instruction* unfilled_limit_;
   RemainingWork work_;
   std::map<PageNumber, ReachableRange> whole_trees_;  // By root page.
+  uint64_t loop_step_count_ = 0;  // Since the start of the outermost running loop.
   bool calls_triggers_ = false;
 };
 
@@ -193,9 +194,10 @@ void WorkEstimator::AddRunningLoop(InterpreterFrame& frame, const Instruction& n
   const double max_count = cursor.EstimateRemainingRowCount(is_backward, end_key);
   const double count =
       std::min(max_count, visited_count * GetLimitRatio(frame, next.p1, unfilled_limit_));
+  const uint64_t step_count = state_.budget.GetStepCount() - cursor.loop_start_step;
+  loop_step_count_ = std::max(loop_step_count_, step_count);
   // The steps that remain in the inner loops complete the current iteration.
-  const double visited_step_count =
-      static_cast<double>(state_.budget.GetStepCount() - cursor.loop_start_step) + work_.step_count;
+  const double visited_step_count = static_cast<double>(step_count) + work_.step_count;
   work_.step_count += visited_step_count / visited_count * count;
 
   auto* tree = dynamic_cast<TreeCursor*>(&cursor);
@@ -239,9 +241,10 @@ RemainingWork WorkEstimator::Finish(uint64_t elapsed_step_count) {
   for (ReachableRange& range : work_.ranges) {
     range.size = EstimateRangeSize(state_.prediction, range.leaves, range.max_column);
   }
-  // Recursive queries, and loops that have not started, show no progress. Work of unknown length is
+  // Steps outside the running loops, as of a recursive query, show no progress. Such work is
   // as likely to be before its midpoint as after it.
-  work_.step_count = std::max(work_.step_count, static_cast<double>(elapsed_step_count));
+  work_.step_count = std::max(work_.step_count, static_cast<double>(elapsed_step_count) -
+                                                    static_cast<double>(loop_step_count_));
   return std::move(work_);
 }
 

@@ -278,12 +278,13 @@ Truth TreeCursor::SeekUnknownKey(const SeekRequest& request) {
   DescendToKey(path_, key_, false, false);
   DescendToKey(last, key_, true, true);
   // A prefix was chosen by the join index to single out one value. A loop whose leading column is
-  // known can also be followed over all of its few rows.
+  // known can also be followed over all of its few rows, if they or their leaves matter.
   const bool has_prefix = std::ranges::none_of(key_, &Register::IsUnknown);
   const bool is_loop = !request.is_single_row;
   const double max_distance = has_prefix && is_loop ? kMaxPrefixLeafCount : kMaxCandidateLeafCount;
   if (path_.EstimateDistance(last) < max_distance &&
-      (has_prefix || (is_loop && !key_[0].IsUnknown()))) {
+      (has_prefix || (is_loop && !key_[0].IsUnknown() &&
+                      (needs_cells_ || !state_.reader.IsTreeEmbedded(root_page_))))) {
     if (request.is_single_row && key_.size() > 1) RecordUnknownSeek(round_count);
     if (request.is_backward) path_ = last;
     return SeekInLeaf(request);
@@ -387,21 +388,25 @@ std::optional<LeafRange> TreeCursor::GetRemainingLeaves(bool is_backward, Key en
 }
 
 double TreeCursor::EstimateRemainingRowCount(bool is_backward, Key end_key) {
+  double leaf_row_count = 0;
+  if (position_ == Position::kCell) {
+    const size_t current_index = cell_index_;
+    while ((cell_index_ += is_backward ? -1 : 1) < cell_count_) {
+      state_.budget.AddSteps(1);
+      const std::partial_ordering order = CompareRow(end_key);
+      if (is_backward ? std::is_lt(order) : std::is_gt(order)) break;
+      ++leaf_row_count;
+    }
+    // Nested loops multiply their errors, so one that ends in this leaf is counted exactly.
+    if (std::exchange(cell_index_, current_index) < cell_count_) return leaf_row_count;
+  }
   const std::optional<LeafRange> leaves = GetRemainingLeaves(is_backward, end_key);
   if (!leaves) return 0;
   const size_t rows_per_leaf = needs_cells_ ? std::max<size_t>(cell_count_, 1) : 1;
-  double row_count =
-      leaves->first->EstimateDistance(*leaves->last) * static_cast<double>(rows_per_leaf);
-  if (position_ != Position::kCell) return row_count;
-  const size_t current_index = cell_index_;
-  while ((cell_index_ += is_backward ? -1 : 1) < cell_count_) {
-    state_.budget.AddSteps(1);
-    const std::partial_ordering order = CompareRow(end_key);
-    if (is_backward ? std::is_lt(order) : std::is_gt(order)) break;
-    ++row_count;
-  }
-  cell_index_ = current_index;
-  return row_count;
+  // With an end key, the range has one more leaf than the loop, which ends within the leaf before.
+  const double leaf_count =
+      leaves->first->EstimateDistance(*leaves->last) - (end_key.empty() ? 0 : 2);
+  return leaf_row_count + std::max(leaf_count * static_cast<double>(rows_per_leaf), 1.0);
 }
 
 void TreeCursor::PredictRange(Key first_key, Key last_key, size_t max_leaf_count) {

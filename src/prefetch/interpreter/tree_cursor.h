@@ -20,6 +20,7 @@ class TreeCursor : public Cursor {
   std::partial_ordering CompareRow(Key key) override;
   Register ReadColumn(int column) override;
   void PredictColumn(int column) override;
+  void PredictValue(int column) override;
   double CountRows() override;
   double EstimateRemainingRowCount(bool is_backward, Key end_key) override;
   void Insert(const Register* rowid, Key fields, bool is_uncertain) override;
@@ -83,6 +84,11 @@ class TreeCursor : public Cursor {
   Register ReadCellColumn(const Cell& cell, int column);
   Register ReadSummaryColumn(int column);
   Register ReadOpaqueColumn(int column) const;
+  // Returns whether `column` is known to have no bytes in the row, or in all rows of an opaque
+  // leaf.
+  bool IsColumnEmpty(int column);
+  // See Prediction::PredictOverflow.
+  int PredictRowOverflow(int column);
 
   // tree_cursor_writes.cc
   // `inserted_bytes` is nullopt for a deletion.

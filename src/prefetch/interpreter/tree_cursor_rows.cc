@@ -13,10 +13,21 @@ Register ReadPayloadColumn(std::string_view payload, int column) {
   return ReadRecordColumn(payload, column).value_or(Value{.is_missing = true});
 }
 
+// SQLite reads NULL, 0, 1 and empty strings from the record header, without any overflow page.
+bool HasNoStoredBytes(const Value& value) {
+  if (value.type == ValueType::kInteger) return value.integer == 0 || value.integer == 1;
+  return value.type == ValueType::kNull ||
+         (value.HasBytes() && value.IsExact() && value.bytes.empty());
+}
+
 }  // namespace
 
 std::partial_ordering TreeCursor::CompareRow(Key key) {
   if (position_ == Position::kUnknownLeaf) return std::partial_ordering::unordered;
+  if (position_ == Position::kCell && page_ != nullptr && !IsTable() && !is_key_known_) {
+    const std::optional<Cell> cell = page_->GetCell(cell_index_);
+    if (cell && cell->first_overflow_page == 0) return ComparePayload(cell->local_payload, key);
+  }
   for (size_t column = 0; column < key.size(); ++column) {
     const Register value = ReadColumn(IsTable() ? kRowidColumn : static_cast<int>(column));
     const auto order = state_.values.CompareKeyColumn(value, key[column], key_info_, column);
@@ -97,6 +108,36 @@ Register TreeCursor::ReadColumn(int column) {
   }
 }
 
+int TreeCursor::PredictRowOverflow(int column) {
+  const Register rowid = IsTable() ? ReadColumn(kRowidColumn) : Register();
+  return state_.prediction.PredictOverflow(
+      path_.GetLeaf(), rowid.IsInteger() ? std::optional(rowid.integer) : std::nullopt, column);
+}
+
+bool TreeCursor::IsColumnEmpty(int column) {
+  if (position_ == Position::kCell && page_ != nullptr) {
+    const std::optional<Cell> cell = page_->GetCell(cell_index_);
+    return cell && HasNoStoredBytes(ReadPayloadColumn(cell->local_payload, column));
+  }
+  if (position_ == Position::kCell)
+    return HasNoStoredBytes(summary_->GetColumn(cell_index_, column));
+  LeafSummary* summary = state_.reader.FindLeafSummary(path_.GetLeaf());
+  if (summary == nullptr) return false;
+  for (size_t index = 0; index < summary->GetCellCount(); ++index) {
+    state_.budget.AddSteps(1);
+    if (!HasNoStoredBytes(summary->GetColumn(index, column))) return false;
+  }
+  return true;
+}
+
+void TreeCursor::PredictValue(int column) {
+  if (IsTable() && (position_ == Position::kCell || position_ == Position::kOpaqueLeaf)) {
+    if (predicted_column_ < 0 && page_ == nullptr) predicted_column_ = PredictRowOverflow(-1);
+    if (column <= predicted_column_ || IsColumnEmpty(column)) return;
+  }
+  PredictColumn(column);
+}
+
 void TreeCursor::PredictColumn(int column) {
   if (position_ == Position::kUnknownLeaf && unknown_seeks_ != nullptr) {
     unknown_seeks_->max_column = std::max(unknown_seeks_->max_column, column);
@@ -117,9 +158,7 @@ void TreeCursor::PredictColumn(int column) {
       return;
     }
   }
-  const Register rowid = IsTable() ? ReadColumn(kRowidColumn) : Register();
-  predicted_column_ = state_.prediction.PredictOverflow(
-      path_.GetLeaf(), rowid.IsInteger() ? std::optional(rowid.integer) : std::nullopt, column);
+  predicted_column_ = PredictRowOverflow(column);
   if (cell && !state_.prediction.GetPredictedPages().contains(cell->first_overflow_page)) {
     state_.prediction.PredictCellOverflow(root_page_, *cell);
   }
