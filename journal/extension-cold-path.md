@@ -39,8 +39,9 @@ With only the above, sections were requested with the validation, and the leaves
 | A bundle of 8 MiB in 6 ranges, smallest sections first | 600 MB stored 0.456 times its file, above the limit of 0.45. With 3 concurrent processes, its p50 / p90 were 291 / 381 ms at best (30 queries). |
 | **A bundle of 4 MiB in 3 ranges, with all essential sections or none** | Chosen. 80, 200, 600 and 2,000 MB store 0.443, 0.449, 0.443 and 0.437, of which the bundle is 0.009, 0.013, 0 and 0.001. |
 
-Rewriting the bundle would add several kB to each commit of a node (an estimate), so a node's compaction
-deletes it. The essential sections of 2 GB are about 30 MB, and take about as long as a third round.
+Rewriting the bundle adds several kB to each commit (an estimate), so a node's compaction first deleted it.
+That gave the extension a third round on every database that a node had written, so nodes now write it too.
+The essential sections of 2 GB are about 30 MB, and take about as long as a third round.
 
 Over TLS, alternating on each query, with 2 concurrent processes on 8 virtual CPUs:
 

@@ -264,11 +264,10 @@ void Maintenance::StoreHints() {
   engine_.fleet_state->RecordSizeClass(database_name_, GetSizeClass(*snapshot));
 }
 
-// Nodes do not read the bundle, and rewriting it would add several kB to each of their commits.
 void Maintenance::UpdateSectionBundle() {
   const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
   if (!snapshot) return;
-  const Status status = reader_->GetLoader().UpdateSectionBundle(*snapshot, !engine_.IsNode());
+  const Status status = reader_->GetLoader().UpdateSectionBundle(*snapshot);
   if (!status.ok()) {
     GetLogger().info("cannot update the section bundle of database {}: {}", database_name_,
                      status.ToString());

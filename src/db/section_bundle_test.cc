@@ -1,4 +1,4 @@
-// Which operations write, keep and delete the section bundle, and what a reader gains from it.
+// Which operations write and keep the section bundle, and what a reader gains from it.
 
 #include "snapshot/section_bundle.h"
 
@@ -54,13 +54,14 @@ TEST_F(SectionBundleTest, SavesARoundUnlessItIsDamaged) {
   }
 }
 
-TEST_F(SectionBundleTest, NodeDeletesItAndAnotherProcessRestoresIt) {
+TEST_F(SectionBundleTest, NodeWritesItAtImportAndCompaction) {
   TestProcess& node = StartNode("node");
+  store_.PutObject(bundle_key_, "stale");
   ImportFile(node);
-  EXPECT_FALSE(store_.GetObject(bundle_key_));
-  EXPECT_EQ(CountRoundsUntilSectionsArrive(), 2);
+  EXPECT_EQ(CountRoundsUntilSectionsArrive(), 1);
+  store_.PutObject(bundle_key_, "stale");
+  ASSERT_OK(CompactDatabase(*node.engine, kTenant));
   ASSERT_OK(node.engine->Shutdown());
-  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
   runtime_.SleepFor(2 * options_.retention.reader_grace_period);
   ASSERT_OK(CollectGarbage(*tool_->engine, kTenant, false).status());
   EXPECT_EQ(CountRoundsUntilSectionsArrive(), 1);

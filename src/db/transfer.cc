@@ -181,8 +181,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
         return content;
       }));
   LogHintError(*database, RunInParallel(context.runtime, 2, 2, [&](size_t index) {
-    return index == 0 ? loader.StoreBootHint(*snapshot)
-                      : loader.UpdateSectionBundle(*snapshot, !context.IsNode());
+    return index == 0 ? loader.StoreBootHint(*snapshot) : loader.UpdateSectionBundle(*snapshot);
   }));
   if (options.report_warning) {
     if (pages->GetPageCount() == 0)

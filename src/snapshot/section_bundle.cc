@@ -84,14 +84,6 @@ Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot) {
       .status();
 }
 
-Status DeleteSectionBundle(const DatabaseAccess& access, Snapshot& snapshot) {
-  if (ListBundledSections(snapshot).empty()) return {};
-  return access.scheduler
-      .Execute({.method = StoreMethod::kDelete, .key = GetBundleKey(access)},
-               access.MakeBackgroundOptions("delete section bundle"))
-      .status();
-}
-
 SectionBundleRead::SectionBundleRead(const DatabaseAccess& access, const FetchContext& context) {
   FetchOptions options =
       access.MakeRoundOptions(context, kBundleRangeCount, kBundleRangeBounds.back(), false);

@@ -18,9 +18,8 @@ inline constexpr std::string_view kBundleSectionName = "bundle";
 // sections if they all fit.
 std::vector<SectionInfo> ListBundledSections(Snapshot& snapshot);
 
-// These block, and send no request if the bundle of `snapshot` is empty.
+// Blocks, and sends no request if the bundle of `snapshot` is empty.
 Status WriteSectionBundle(const PageStores& stores, Snapshot& snapshot);
-Status DeleteSectionBundle(const DatabaseAccess& access, Snapshot& snapshot);
 
 // The requests for the bundle of one cold load. Thread-safe.
 class SectionBundleRead {

@@ -90,8 +90,8 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     return hints_->StoreBootHint(dynamic_cast<CachedSnapshot&>(snapshot));
   }
 
-  Status UpdateSectionBundle(Snapshot& snapshot, bool is_kept) override {
-    return is_kept ? WriteSectionBundle(stores_, snapshot) : DeleteSectionBundle(access_, snapshot);
+  Status UpdateSectionBundle(Snapshot& snapshot) override {
+    return WriteSectionBundle(stores_, snapshot);
   }
 
   Status CopyHints(Snapshot& snapshot, const std::string& destination_name,

@@ -115,9 +115,9 @@ class SnapshotLoader {
   // the cold load read. Sends no request if the stored hint is known to be equivalent. Blocks.
   // Call it after an import, flush, compaction or restore, and once when the database becomes idle.
   virtual Status StoreBootHint(Snapshot& snapshot) = 0;
-  // Writes the section bundle of `snapshot`, or with `is_kept` false deletes the outdated one.
-  // Sends no request if the bundle would be empty. Blocks. Call it after an import or a compaction.
-  virtual Status UpdateSectionBundle(Snapshot& snapshot, bool is_kept) = 0;
+  // Writes the section bundle of `snapshot`, unless it would be empty. Blocks. Call it after an
+  // import or a compaction.
+  virtual Status UpdateSectionBundle(Snapshot& snapshot) = 0;
   // Copies the hint keys of `snapshot` to the database `destination_name`, whose content is
   // `destination_content`: the same pages under other object names. Blocks.
   virtual Status CopyHints(Snapshot& snapshot, const std::string& destination_name,
