@@ -9,14 +9,8 @@ namespace {
 // The target of a two-round query is the sum of these quantiles of a single request.
 constexpr double kFirstRoundQuantile = 0.25;
 constexpr double kLastRoundQuantile = 0.95;
-constexpr double kOnlyRoundQuantile = 0.75;
-// The weight of a round's mean time, relative to time past the target.
-constexpr double kMeanTimeWeight = 0.02;
-// A duplicate must save this fraction of the median latency, while the budget is met.
-constexpr double kDuplicatePriceOfMedian = 0.0005;
-constexpr double kBytesPerDuplicatePrice = 256 * kKiB;
-// The request budget prices this much of a round, and the CostModel the rest.
-constexpr double kMaxPricedRequestCount = 8;
+// Of the price of a first copy. A duplicate is not decoded, and a large one is cancelled.
+constexpr double kDuplicatePriceFraction = 0.5;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 6;
 // The budget covers this mean number of distinct requests for each query. It would end hedging on a
@@ -34,7 +28,7 @@ constexpr uint64_t kCorrelatedRoundsPerProbe = 16;
 constexpr Duration kUninformedLateHedgeDelay = std::chrono::milliseconds(500);
 constexpr double kMinLateHedgeDelayMs = 20;
 // When the whole store slows down, every request is a straggler and copies only add load.
-constexpr double kLateHedgesPerRequest = 0.05;
+constexpr double kLateHedgesPerRequest = 0.1;
 constexpr double kMaxLateHedgeBurstCount = 16;
 
 }  // namespace
@@ -45,9 +39,10 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
       round.request_count == 0) {
     return 1;
   }
+  const FetchSize size{round.request_count, round.byte_count};
   if (is_saturated) {
-    return 1 + (round.is_last_round && round.request_count == 1 && round.byte_count > 0 &&
-                round.byte_count <= 32 * kKiB);
+    const bool is_cheap = cost_model.GetPrice(size) < cost_model.EstimateRoundTime() / 2;
+    return 1 + (round.is_last_round && is_cheap && !latency_model_.AreCopiesCorrelated());
   }
   // The misses of awake databases are most of a fleet's reads, so they get few duplicates.
   const int max_copy_count = round.is_first_traffic && round.is_last_round
@@ -55,7 +50,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
                                  : options_.max_copy_count;
   if (!latency_model_.HasEstimate()) {
     return std::min(max_copy_count,
-                    cost_model.ChooseCopyCount({round.request_count, round.byte_count}));
+                    cost_model.ChooseCopyCount(size));
   }
   if (latency_model_.AreCopiesCorrelated()) {
     // An occasional pair shows when the store's behavior changes.
@@ -63,7 +58,8 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
         round.request_count <= 2 && ++correlated_round_count_ % kCorrelatedRoundsPerProbe == 0;
     return is_probe ? 2 : 1;
   }
-  const double copy_price_ms = ComputeCopyPriceMs(round, cost_model);
+  const double copy_price_ms = kDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size)) *
+ std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling);
   const double slack_ms = GetTargetSlackMs(round);
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
@@ -83,29 +79,18 @@ int HedgingPolicy::GetUsefulCopyCount() const {
   return can_hedge ? options_.max_copy_count : 1;
 }
 
-double HedgingPolicy::ComputeCopyPriceMs(const RoundDescription& round,
-                                         const CostModel& cost_model) const {
-  const double weighted_count = round.request_count + round.byte_count / kBytesPerDuplicatePrice;
-  const double budgeted_count = std::min(weighted_count, kMaxPricedRequestCount);
-  return kDuplicatePriceOfMedian * latency_model_.GetQuantileMs(0.5) * budgeted_count *
-             std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling) +
-         ToMilliseconds(cost_model.GetPrice({round.request_count, round.byte_count})) *
-             (1 - budgeted_count / weighted_count);
-}
-
 double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
   const double elapsed_ms = ToMilliseconds(round.elapsed_time);
-  const double first_round_ms = latency_model_.GetQuantileMs(kFirstRoundQuantile);
-  if (!round.is_last_round) return first_round_ms - elapsed_ms;
-  const bool is_only_round = elapsed_ms < latency_model_.GetQuantileMs(0) / 2;
-  if (is_only_round) return latency_model_.GetQuantileMs(kOnlyRoundQuantile) - elapsed_ms;
-  return first_round_ms + latency_model_.GetQuantileMs(kLastRoundQuantile) - elapsed_ms;
+  const bool is_first_round = elapsed_ms < latency_model_.GetQuantileMs(0);
+  if (is_first_round || !round.is_last_round) return 0;
+  return latency_model_.GetQuantileMs(kFirstRoundQuantile) +
+         latency_model_.GetQuantileMs(kLastRoundQuantile) - elapsed_ms;
 }
 
 // A round ends with the slowest of its requests, each of which ends with its fastest copy.
 double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
                                          int copy_count) const {
-  // The slowest queries are the tail, so a delay counts double at half a median past the target.
+  // The slowest queries are the tail, so a delay counts double at one median past the target.
   // For a query that has already missed it, the target is now.
   const double convexity = 1 / std::max(latency_model_.GetQuantileMs(0.5), 1.0);
   slack_ms = std::max(slack_ms, 0.0);
@@ -119,19 +104,20 @@ double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
     const double time_ms = latency_model_.GetQuantileMs((step_start + step_end) / 2);
     const double excess_ms = std::max(time_ms - slack_ms, 0.0);
     cost_ms += (end_probability - previous_end_probability) *
-               (excess_ms * (1 + convexity * excess_ms) + kMeanTimeWeight * time_ms);
+               excess_ms * (1 + convexity * excess_ms);
     step_start = step_end;
     previous_end_probability = end_probability;
   }
   return cost_ms;
 }
 
-// The margin puts the delay past the maximum of a distribution that has no tail.
+// The margin puts the delay past the maximum of a distribution that has no tail. A higher quantile
+// would lie inside a tail of a few percent.
 Duration HedgingPolicy::GetLateHedgeDelay() const {
   if (!latency_model_.HasEstimate()) return kUninformedLateHedgeDelay;
-  const double high_ms = latency_model_.GetQuantileMs(0.95);
-  const double margin_ms = (high_ms - latency_model_.GetQuantileMs(0.75)) / 2;
-  const double delay_ms = std::max({high_ms + margin_ms, 1.05 * high_ms, kMinLateHedgeDelayMs});
+  const double high_ms = latency_model_.GetQuantileMs(0.9);
+  const double delay_ms =
+      std::max({high_ms + (high_ms - latency_model_.GetQuantileMs(0.5)) / 3, 1.05 * high_ms, kMinLateHedgeDelayMs});
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(delay_ms));
 }
 

@@ -9,9 +9,9 @@ namespace coldpage {
 //
 // A round gets the copy count that minimizes the expected time by which its query exceeds a target,
 // plus a price for each duplicate. The target is a sum of observed latency quantiles, so a query
-// whose first round was fast sends its second round once. The price rises while queries exceed
-// their request budget. A wide round also pays the CostModel's price for its requests and bytes, so
-// it gets duplicates only if its query is late. See journal/hedging.md.
+// whose first round was fast sends its second round once. The price is the CostModel's, so a wide
+// round gets duplicates only if its query is late. It rises while queries exceed their request
+// budget. See journal/hedging.md.
 class HedgingPolicy {
  public:
   HedgingPolicy(const LatencyModel& latency_model, const FetchSchedulerOptions& options)
@@ -34,7 +34,6 @@ class HedgingPolicy {
 
  private:
   double GetTargetSlackMs(const RoundDescription& round) const;
-  double ComputeCopyPriceMs(const RoundDescription& round, const CostModel& cost_model) const;
   double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count) const;
 
   const LatencyModel& latency_model_;

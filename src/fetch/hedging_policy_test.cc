@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Profile { kUniform, kHeavyTail, kCorrelated };
+enum class Profile { kUniform, kHeavyTail, kFastWithTail, kCorrelated };
 
 struct Outcome {
   double median_ms = 0;
@@ -31,6 +31,10 @@ class QuerySimulation {
     store_->PutObject("group", std::string(64 * kKiB, 'x'));
     store_->SetDelayFunction([this, profile](const StoreRequest& request) {
       uint64_t random_value = runtime_.GenerateRandom();
+      if (profile == Profile::kFastWithTail) {
+        const bool is_in_tail = runtime_.GenerateRandom() % 25 == 0;
+        return 15ms + Duration(random_value % Duration(is_in_tail ? 985ms : 45ms).count());
+      }
       if (profile == Profile::kCorrelated) {
         random_value = ComputeChecksum(request.key, runtime_.GetTime().time_since_epoch() / 1s);
       } else if (profile == Profile::kHeavyTail && runtime_.GenerateRandom() % 100 == 0) {
@@ -39,6 +43,9 @@ class QuerySimulation {
       return 40ms + Duration(random_value % Duration(110ms).count());
     });
   }
+
+  // Leaves only the duplicates of stragglers, as a lack of ready connections does.
+  void DisableInitialDuplicates() { sends_initial_duplicates_ = false; }
 
   Outcome RunQueries(size_t query_count) {
     std::vector<double> latencies_ms;
@@ -68,7 +75,7 @@ class QuerySimulation {
     Future<bool> round(runtime_);
     const auto pending_count = std::make_shared<size_t>(request_count);
     for (size_t index = 0; index < request_count; ++index) {
-      scheduler_.Submit({.key = key}, {.context = {.trace = trace_}, .copy_count = copy_count},
+      scheduler_.Submit({.key = key}, {.context = {.trace = trace_}, .copy_count = sends_initial_duplicates_ ? copy_count : 1},
                         [round, pending_count](Result<StoreResponse>) {
                           if (--*pending_count == 0) round.SetValue(true);
                         });
@@ -87,6 +94,7 @@ class QuerySimulation {
   }
 
   const std::vector<size_t> range_counts_;  // Of the last round of successive queries.
+  bool sends_initial_duplicates_ = true;
   ManualRuntime runtime_;
   const std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>(runtime_);
   FetchScheduler scheduler_;
@@ -137,6 +145,12 @@ TEST(HedgingPolicyTest, CutsHeavyTail) {
   const Outcome hedged = Simulate(Profile::kHeavyTail);
   EXPECT_LT(hedged.p99_ms, 300);
   EXPECT_LT(hedged.mean_request_count, 18.5);
+}
+
+TEST(HedgingPolicyTest, LateHedgesAloneCutATailOfFourPercent) {
+  QuerySimulation simulation(Profile::kFastWithTail, {}, {1, 1, 2, 3, 6, 10, 30});
+  simulation.DisableInitialDuplicates();
+  EXPECT_LT(simulation.RunQueries(4500).p99_ms, 300);
 }
 
 TEST(HedgingPolicyTest, StopsWhenDuplicatesGainNothing) {

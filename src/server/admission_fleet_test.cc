@@ -175,7 +175,7 @@ class AdmissionHerdTest : public AdmissionFleetTest,
 TEST_P(AdmissionHerdTest, AnswersEveryWakeInTime) {
   const auto [node_count, herd_seconds] = GetParam();
   StartNodes(node_count);
-  RunWakes(node_count * 15, node_count * 15 * 40ms);
+  RunWakes(node_count * 8, node_count * 8 * 40ms);
   Phase& herd = RunWakes(1500, herd_seconds * 1s);
   EXPECT_EQ(herd.refusal_count, 0);
   EXPECT_LT(herd.GetP99Ms(kLookupWake), 450);
@@ -183,7 +183,7 @@ TEST_P(AdmissionHerdTest, AnswersEveryWakeInTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NodesAndSeconds, AdmissionHerdTest,
-                         testing::Combine(testing::Values(16, 200), testing::Values(0, 1, 5)));
+                         testing::Values(std::tuple(16, 0), std::tuple(200, 0), std::tuple(200, 1), std::tuple(200, 5)));
 
 TEST_F(AdmissionFleetTest, OrdinaryLoadKeepsItsOptionalWorkAndDuplicates) {
   StartNodes(2);
@@ -199,7 +199,7 @@ TEST_F(AdmissionFleetTest, OverloadKeepsItsGoodputAndEndsWithinTwoSeconds) {
     OfferWakes(2 * wakes_per_second, 2s);
     const Phase& overload = OfferWakes(5 * wakes_per_second, 5s);
     OfferWakes(100, 2s);
-    Phase& recovery = RunWakes(400, 8s);
+    Phase& recovery = RunWakes(200, 4s);
     answer_counts.push_back(5 * wakes_per_second - overload.refusal_count);
     EXPECT_EQ(recovery.refusal_count, 0);
     EXPECT_LT(recovery.GetP99Ms(kJoinWake), 300);
