@@ -83,6 +83,7 @@ FetchId FetchDispatcher::Submit(StoreRequest request, FetchOptions options,
     return fetch->id;
   }
   if (context.trace && fetch->trace_event_index == 0) hedging_policy_.RecordQuery();
+  fetch->request.is_control = context.priority == Priority::kControl;
   // While the node has spare capacity, scans share the threads and connections of urgent requests.
   fetch->request.is_bulk = context.priority >= Priority::kBackground ||
                            (context.priority == Priority::kSpeculative && IsSaturated());
