@@ -2,8 +2,8 @@
 // nodes share only the bandwidth of the store.
 
 #include <gtest/gtest.h>
+#include <sched.h>
 
-#include "db/fifo_semaphore.h"
 #include "fetch/fetch_scheduler.h"
 #include "server/admission_controller.h"
 #include "tests/support/shared_bandwidth_store.h"
@@ -67,10 +67,9 @@ class SimulatedNode {
 
   void UseCpu(const Wake& wake, Duration cpu_time) {
     for (; cpu_time > 0ms; cpu_time -= 2ms) {
-      {
-        const FifoSemaphore::Permit cpu = cpus_.Acquire(Duration::max());
-        runtime_.SleepFor(std::min<Duration>(cpu_time, 2ms));
-      }
+      TimePoint& idle_time = *std::ranges::min_element(cpu_idle_times_);
+      idle_time = std::max(idle_time, runtime_.GetTime()) + std::min<Duration>(cpu_time, 2ms);
+      runtime_.SleepFor(idle_time - runtime_.GetTime());
       if (cpu_time > 2ms) wake.ticket->AcquireSlot();
     }
   }
@@ -102,7 +101,7 @@ class SimulatedNode {
 
   Runtime& runtime_;
   size_t hydrated_range_count_ = 0;
-  FifoSemaphore cpus_{runtime_, kCpuCount};
+  std::array<TimePoint, kCpuCount> cpu_idle_times_;
   FetchScheduler scheduler_;
   AdmissionController controller_{runtime_, scheduler_.GetLoadMonitor(), {.cpu_count = kCpuCount}};
 };
@@ -118,6 +117,15 @@ class AdmissionFleetTest : public testing::Test {
     std::array<std::vector<double>, kWakeKindCount> latencies_ms;
     int refusal_count = 0;
   };
+
+  // Tasks are threads that run in turn, and a switch on one CPU is many times faster.
+  AdmissionFleetTest() {
+    sched_getaffinity(0, sizeof(cpu_set_t), &original_cpus_);
+    cpu_set_t cpus{};
+    CPU_SET(sched_getcpu(), &cpus);
+    sched_setaffinity(0, sizeof(cpu_set_t), &cpus);
+  }
+  ~AdmissionFleetTest() override { sched_setaffinity(0, sizeof(cpu_set_t), &original_cpus_); }
 
   void StartNodes(size_t node_count) {
     while (nodes_.size() < node_count) nodes_.emplace_back(runtime_, store_);
@@ -161,6 +169,7 @@ class AdmissionFleetTest : public testing::Test {
     return range_count / kHydrationRangeCount;
   }
 
+  cpu_set_t original_cpus_{};
   VirtualTimeRuntime runtime_;
   const std::shared_ptr<SharedBandwidthStore> store_ =
       std::make_shared<SharedBandwidthStore>(runtime_, StoreBandwidth());
