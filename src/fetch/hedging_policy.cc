@@ -49,8 +49,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
                                  ? 1 + (round.request_count <= kMaxHedgedMissRequestCount)
                                  : options_.max_copy_count;
   if (!latency_model_.HasEstimate()) {
-    return std::min(max_copy_count,
-                    cost_model.ChooseCopyCount(size));
+    return std::min(max_copy_count, cost_model.ChooseCopyCount(size));
   }
   if (latency_model_.AreCopiesCorrelated()) {
     // An occasional pair shows when the store's behavior changes.
@@ -59,7 +58,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
     return is_probe ? 2 : 1;
   }
   const double copy_price_ms = kDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size)) *
- std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling);
+                               std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling);
   const double slack_ms = GetTargetSlackMs(round);
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
@@ -103,8 +102,8 @@ double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
     const double end_probability = std::pow(1 - std::pow(1 - step_end, copy_count), request_count);
     const double time_ms = latency_model_.GetQuantileMs((step_start + step_end) / 2);
     const double excess_ms = std::max(time_ms - slack_ms, 0.0);
-    cost_ms += (end_probability - previous_end_probability) *
-               excess_ms * (1 + convexity * excess_ms);
+    cost_ms +=
+        (end_probability - previous_end_probability) * excess_ms * (1 + convexity * excess_ms);
     step_start = step_end;
     previous_end_probability = end_probability;
   }
@@ -116,8 +115,8 @@ double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
 Duration HedgingPolicy::GetLateHedgeDelay() const {
   if (!latency_model_.HasEstimate()) return kUninformedLateHedgeDelay;
   const double high_ms = latency_model_.GetQuantileMs(0.9);
-  const double delay_ms =
-      std::max({high_ms + (high_ms - latency_model_.GetQuantileMs(0.5)) / 3, 1.05 * high_ms, kMinLateHedgeDelayMs});
+  const double delay_ms = std::max({high_ms + (high_ms - latency_model_.GetQuantileMs(0.5)) / 3,
+                                    1.05 * high_ms, kMinLateHedgeDelayMs});
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double, std::milli>(delay_ms));
 }
 

@@ -75,10 +75,12 @@ class QuerySimulation {
     Future<bool> round(runtime_);
     const auto pending_count = std::make_shared<size_t>(request_count);
     for (size_t index = 0; index < request_count; ++index) {
-      scheduler_.Submit({.key = key}, {.context = {.trace = trace_}, .copy_count = sends_initial_duplicates_ ? copy_count : 1},
-                        [round, pending_count](Result<StoreResponse>) {
-                          if (--*pending_count == 0) round.SetValue(true);
-                        });
+      scheduler_.Submit(
+          {.key = key},
+          {.context = {.trace = trace_}, .copy_count = sends_initial_duplicates_ ? copy_count : 1},
+          [round, pending_count](Result<StoreResponse>) {
+            if (--*pending_count == 0) round.SetValue(true);
+          });
     }
     return round;
   }

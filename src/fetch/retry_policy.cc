@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "util/backoff.h"
+
 namespace coldpage {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kInitialBackoff = milliseconds(10);
-constexpr Duration kInitialThrottledBackoff = milliseconds(50);
-constexpr Duration kMaxBackoff = milliseconds(1000);
+constexpr Backoff kErrorBackoff{milliseconds(10), milliseconds(1000)};
+constexpr Backoff kThrottledBackoff{milliseconds(50), milliseconds(1000)};
 constexpr int kMaxDoublingCount = 10;
 
 constexpr Duration kMinReadStallTimeout = milliseconds(1000);
@@ -25,11 +26,8 @@ Duration ComputeTransferTime(uint64_t byte_count, uint64_t bytes_per_second) {
 }  // namespace
 
 Duration ComputeBackoff(int failure_count, StatusCode code, uint64_t random_value) {
-  const Duration initial =
-      code == StatusCode::kThrottled ? kInitialThrottledBackoff : kInitialBackoff;
-  const Duration limit =
-      std::min(initial * (1 << std::min(failure_count - 1, kMaxDoublingCount)), kMaxBackoff);
-  return limit / 2 + Duration(random_value % (limit.count() / 2));
+  const Backoff& backoff = code == StatusCode::kThrottled ? kThrottledBackoff : kErrorBackoff;
+  return backoff.ComputeDelay(failure_count, random_value);
 }
 
 Duration ComputeStallTimeout(const LatencyModel& latency_model, StoreMethod method,

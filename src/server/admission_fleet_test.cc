@@ -192,7 +192,8 @@ TEST_P(AdmissionHerdTest, AnswersEveryWakeInTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NodesAndSeconds, AdmissionHerdTest,
-                         testing::Values(std::tuple(16, 0), std::tuple(200, 0), std::tuple(200, 1), std::tuple(200, 5)));
+                         testing::Values(std::tuple(16, 0), std::tuple(200, 0), std::tuple(200, 1),
+                                         std::tuple(200, 5)));
 
 TEST_F(AdmissionFleetTest, OrdinaryLoadKeepsItsOptionalWorkAndDuplicates) {
   StartNodes(2);
