@@ -1,4 +1,4 @@
-"""No thread depends on the signal mask of its creator, or takes the signals of a host program."""
+"""No thread depends on the signal mask of its creator."""
 
 import re
 
@@ -42,13 +42,3 @@ def test_command_discards_inherited_signal_state(programs: Programs, option: str
     completed = programs.run_process(["env", option, programs.executable, "sql", "tenant", "-"],
                                      CTE_CHAIN, exit_code=1)
     assert re.search(STACK_ERROR_PATTERN, completed.stderr)
-
-
-def test_extension_takes_no_signal_of_its_host(programs: Programs) -> None:
-    programs.run_python("""
-        import signal
-        connect("tenant").execute("CREATE TABLE t(x)")
-        assert signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]) == set()
-        # The kernel delivers it to any thread that does not block it, which ends the process.
-        os.kill(os.getpid(), signal.SIGTERM)
-        assert signal.sigwait([signal.SIGTERM]) == signal.SIGTERM""")

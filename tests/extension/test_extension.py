@@ -200,3 +200,13 @@ VACUUM INTO 'file:copy.db?vfs=coldpage';
 ATTACH 'copy.db' AS copy; SELECT x FROM copy.t;
 """).stdout
     assert output == "1\n"
+
+
+def test_extension_takes_no_signal_of_its_host(programs: Programs) -> None:
+    programs.run_python("""
+        import signal
+        connect("tenant").execute("INSERT INTO t VALUES (2)")
+        assert signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]) == set()
+        # The kernel delivers it to any thread that does not block it, which ends the process.
+        os.kill(os.getpid(), signal.SIGTERM)
+        assert signal.sigwait([signal.SIGTERM]) == signal.SIGTERM""")
