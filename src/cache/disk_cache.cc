@@ -167,9 +167,16 @@ void DiskCache::WaitForWrites() {
   WaitForWrites(lock);
 }
 
+void DiskCache::SetReservedBytes(uint64_t reserved_bytes) {
+  const MutexLock lock(mutex_);
+  reserved_bytes_ = reserved_bytes;
+  // A running writer evicts before each batch, and its file must not be evicted during a write.
+  if (!is_writer_running_) EvictUntilFree(0);
+}
+
 uint64_t DiskCache::GetUsedBytes() const {
   const MutexLock lock(mutex_);
-  return frames_.used_bytes + metadata_.used_bytes;
+  return frames_.used_bytes + metadata_.used_bytes + reserved_bytes_;
 }
 
 void DiskCache::WaitForWrites(MutexLock& lock) {
@@ -237,9 +244,12 @@ void DiskCache::IndexRecord(Pool& pool, const CacheFile::Record& record) {
 }
 
 void DiskCache::EvictUntilFree(uint64_t free_bytes) {
-  while (frames_.used_bytes + metadata_.used_bytes + free_bytes > capacity_bytes_ &&
+  while (frames_.used_bytes + metadata_.used_bytes + reserved_bytes_ + free_bytes >
+             capacity_bytes_ &&
          !(frames_.files.empty() && metadata_.files.empty())) {
-    const bool evicts_frames = frames_.used_bytes > capacity_bytes_ / 4 || metadata_.files.empty();
+    const bool evicts_frames =
+        frames_.used_bytes > (capacity_bytes_ - std::min(capacity_bytes_, reserved_bytes_)) / 4 ||
+        metadata_.files.empty();
     EvictOldestFile(evicts_frames ? frames_ : metadata_);
   }
 }

@@ -35,6 +35,8 @@ class DiskCache {
   // Leaves the CPUs to a burst of queries. Each batch of writes waits for a second at most.
   void PostponeWrites();
   void WaitForWrites();
+  // Counts `reserved_bytes` of other files as used, and evicts entries to make room for them.
+  void SetReservedBytes(uint64_t reserved_bytes);
   uint64_t GetUsedBytes() const;
 
  private:
@@ -83,6 +85,7 @@ class DiskCache {
   Pool frames_ GUARDED_BY(mutex_){.file_prefix = "frames"};
   Pool metadata_ GUARDED_BY(mutex_){.file_prefix = "metadata"};
   uint64_t next_file_number_ GUARDED_BY(mutex_) = 0;
+  uint64_t reserved_bytes_ GUARDED_BY(mutex_) = 0;
   uint64_t queued_bytes_ GUARDED_BY(mutex_) = 0;
   TimePoint postponement_end_time_ GUARDED_BY(mutex_) = TimePoint::min();
   bool is_writer_running_ GUARDED_BY(mutex_) = false;

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kImportsPerSizeClassBatch = 256;
 
 void StoreSizeClasses(Engine& engine) {
-  if (const Status status = engine.GetFleetState().StoreChanges(); !status.ok()) {
+  if (const Status status = engine.StoreFleetChanges(); !status.ok()) {
     GetLogger().warn("store size classes: {}", status.ToString());
   }
 }

@@ -104,6 +104,10 @@ void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {
       "--no-learning", [&options] { options.engine.cache.learns_hot_frames = false; },
       "Do not store the pages of a wake's first queries. Saves up to one PUT a wake, and a "
       "repeated first query takes two rounds instead of one");
+  command.add_flag_callback(
+      "--no-index-preload", [&options] { options.engine.preloads_indexes = false; },
+      "Fetch nothing of a database before its first request, which then takes two rounds instead "
+      "of one");
   command.add_option("--prefetch", arguments.prefetch_mode, "Default: plan")
       ->check(CLI::IsMember({"plan", "off"}));
   command.add_flag_callback(

@@ -3,17 +3,10 @@
 #include <algorithm>
 
 #include "util/checksum.h"
+#include "util/rendezvous_hash.h"
 
 namespace coldpage {
 namespace {
-
-// All nodes of a cluster must compute the same score, also during a rolling upgrade.
-uint64_t ComputeScore(uint64_t node_hash, uint64_t database_hash) {
-  uint64_t score = node_hash ^ database_hash;  // The SplitMix64 finalizer follows.
-  score = (score ^ (score >> 30)) * 0xbf58476d1ce4e5b9;
-  score = (score ^ (score >> 27)) * 0x94d049bb133111eb;
-  return score ^ (score >> 31);
-}
 
 template <typename Entries>
 auto FindPosition(Entries& entries, std::string_view node_id) {
@@ -126,7 +119,7 @@ const Member* Membership::FindPlacement(std::string_view database_name) const {
   const Member* best_member = nullptr;
   uint64_t best_score = 0;
   for (const Entry& entry : entries_) {
-    const uint64_t score = ComputeScore(entry.node_hash, database_hash);
+    const uint64_t score = ComputePlacementScore(entry.node_hash, database_hash);
     if (score < best_score || !IsActive(entry)) continue;
     best_member = &entry.member;
     best_score = score;
@@ -152,7 +145,7 @@ std::vector<Member> Membership::RankPeers(std::string_view database_name, size_t
   std::erase(peers, local_member_);
   const uint64_t database_hash = ComputeChecksum(database_name);
   std::ranges::sort(peers, std::greater(), [&](const Member& peer) {
-    return ComputeScore(ComputeChecksum(peer.node_id), database_hash);
+    return ComputePlacementScore(ComputeChecksum(peer.node_id), database_hash);
   });
   peers.resize(std::min(peers.size(), max_count));
   return peers;

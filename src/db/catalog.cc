@@ -18,7 +18,9 @@ Status CreateDatabase(Engine& engine, const std::string& database_name) {
       RETURN_IF_ERROR(engine.GetScheduler().Execute(
           {.method = StoreMethod::kDelete, .key = GetBootHintKey(database_name)}, {}));
     }
-    return PublishReplacement(*database, *access.queue, {}, nullptr).status();
+    RETURN_IF_ERROR(PublishReplacement(*database, *access.queue, {}, nullptr));
+    database->GetEngine().change_log.RecordChange(database_name);
+    return {};
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "util/checksum.h"
 #include "util/file_io.h"
 
 namespace coldpage {
@@ -25,6 +26,7 @@ Status DeletionPurger::ReadDeletionLog() {
   RETURN_IF_ERROR(engine_.deletion_log.RefreshList(list_));
   if (next_sequence_ == kUnknownSequence) std::ifstream(GetSequencePath()) >> next_sequence_;
   if (next_sequence_ < list_.first_sequence || next_sequence_ > list_.GetEndSequence()) {
+    if (engine_.preload_store) engine_.preload_store->Clear();
     engine_.cache->Clear();
     next_sequence_ = list_.GetEndSequence();
     for (const auto& database : registry_.ListDatabases()) SchedulePurge(database->GetName());
@@ -59,6 +61,9 @@ void DeletionPurger::AdvancePurges(
     close_connections(database_name);
     purge.state = registry_.TryClose(database_name) ? State::kClosed : State::kOpen;
     ++entry;
+  }
+  for (const std::string& name : erased_names) {
+    if (engine_.preload_store) engine_.preload_store->EraseDatabases({ComputeChecksum(name)});
   }
   if (!erased_names.empty()) engine_.cache->EraseDatabases(erased_names);
 }

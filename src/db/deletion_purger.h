@@ -40,7 +40,7 @@ class DeletionPurger {
 
   EngineContext& engine_;
   DatabaseRegistry& registry_;
-  DeletionList list_;
+  NameList list_;
   uint64_t next_sequence_ = kUnknownSequence;
   uint64_t saved_sequence_ = kUnknownSequence;
   std::map<std::string, PendingPurge> pending_purges_;  // By database name.

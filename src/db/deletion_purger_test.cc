@@ -1,4 +1,4 @@
-#include "db/deletion_log.h"
+#include "db/name_log.h"
 #include "tests/support/engine_fixture.h"
 
 namespace coldpage {
@@ -52,15 +52,15 @@ TEST_F(DeletionPurgerTest, CleanupLogsADeletionThatWasNotLogged) {
 
 TEST_F(DeletionPurgerTest, NodeThatMissedEntriesClearsItsCaches) {
   ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
-  std::array<DeletionLog, 2> logs = {DeletionLog(tool_->engine->GetScheduler()),
-                                     DeletionLog(tool_->engine->GetScheduler())};
-  ASSERT_OK(RunInParallel(runtime_, DeletionList::kMaxNameCount, 128, [&](size_t index) {
+  std::array<NameLog, 2> logs = {NameLog(tool_->engine->GetScheduler(), "deletions"),
+                                 NameLog(tool_->engine->GetScheduler(), "deletions")};
+  ASSERT_OK(RunInParallel(runtime_, NameList::kMaxNameCount, 128, [&](size_t index) {
     return logs[index % logs.size()].AppendName(fmt::format("other-{}", index));
   }));
-  DeletionList list;
+  NameList list;
   ASSERT_OK(logs[0].RefreshList(list));
   EXPECT_EQ(list.first_sequence, 1);
-  EXPECT_EQ(list.database_names.size(), DeletionList::kMaxNameCount);
+  EXPECT_EQ(list.database_names.size(), NameList::kMaxNameCount);
   EXPECT_EQ(PurgeAndCountCachedBytes(), 0);
 }
 

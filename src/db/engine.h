@@ -26,6 +26,8 @@ struct LeaseOptions {
   // Returns whether this node would forward a new request. Both functions are false while no node
   // is serving. Must not block. Default: never.
   std::function<bool(const std::string& database_name)> is_placed_remotely;
+  // Returns the ids of the nodes that placement uses. Must not block. Needed for index preload.
+  std::function<std::vector<std::string>()> list_member_ids;
   // An error refuses every manifest write by this node. Must not block. Optional.
   std::function<Status()> check_member_formats;
 };
@@ -79,6 +81,8 @@ struct EngineOptions {
   // Whether to load fleet-wide state at start-up and keep it current. Size classes are stored
   // either way.
   bool loads_fleet_state = false;
+  // Whether a node that has a disk cache and `list_member_ids` runs an IndexPreloader.
+  bool preloads_indexes = true;
   // For tests: the format to write, whatever the store's object `format` says.
   std::optional<StoreFormat> store_format;
   std::string build_version;  // Announced in the lease.
@@ -87,6 +91,8 @@ struct EngineOptions {
 struct EngineStats {
   uint64_t open_database_count = 0;
   uint64_t cold_load_count = 0;
+  uint64_t preloaded_wake_count = 0;
+  uint64_t stale_preload_count = 0;
   uint64_t lease_read_count = 0;
   uint64_t validated_read_count = 0;
   uint64_t saved_commit_count = 0;
@@ -99,6 +105,8 @@ struct EngineStats {
   uint64_t deleted_object_count = 0;
   bool has_valid_lease = false;  // See NodeLease::IsHeld.
 };
+
+class IndexPreloader;
 
 // One process's access to one store: its scheduler, caches, lease, open databases and background
 // work. Thread-safe. Databases and snapshots must not outlive it.
@@ -122,7 +130,7 @@ class Engine {
   // slow store, does not cause that.
   virtual bool IsCutOffFromStore() const = 0;
   // Finishes due background work, then evicts every unreferenced database and clears the caches.
-  // With `keeps_disk_cache`, only memory is cleared.
+  // With `keeps_disk_cache`, only memory is cleared. Otherwise index preload stops for a while.
   virtual Status DropCaches(bool keeps_disk_cache) = 0;
   // Removes the databases that any process has deleted from memory and from the disk cache.
   // `close_connections` should close the idle connections of the named database. Call it
@@ -146,6 +154,9 @@ class Engine {
   virtual FetchScheduler& GetScheduler() = 0;
   virtual SharedCache& GetCache() = 0;
   virtual FleetState& GetFleetState() = 0;
+  // Stores the size classes and the names of the databases that this process has changed. Blocks.
+  virtual Status StoreFleetChanges() = 0;
+  virtual IndexPreloader* GetPreloader() = 0;  // Null without index preload.
   virtual EngineStats GetStats() const = 0;
 };
 

@@ -2,10 +2,12 @@
 
 #include <atomic>
 
+#include "cache/preload_store.h"
+#include "db/change_log.h"
 #include "db/clock_calibrator.h"
-#include "db/deletion_log.h"
 #include "db/fifo_semaphore.h"
 #include "db/memory_pool.h"
+#include "db/name_log.h"
 #include "db/node_lease.h"
 #include "db/retention.h"
 #include "db/store_probe.h"
@@ -14,6 +16,8 @@ namespace coldpage {
 
 struct EngineCounters {
   std::atomic<uint64_t> cold_load_count = 0;
+  std::atomic<uint64_t> preloaded_wake_count = 0;
+  std::atomic<uint64_t> stale_preload_count = 0;
   std::atomic<uint64_t> lease_read_count = 0;
   std::atomic<uint64_t> validated_read_count = 0;
   std::atomic<uint64_t> saved_commit_count = 0;
@@ -50,6 +54,17 @@ struct EngineContext {
            options.lease->is_placed_remotely(database_name);
   }
 
+  // Stores what this process has recorded in `fleet_state` and `change_log`. Blocks.
+  Status StoreFleetChanges() {
+    Status log_status;
+    RETURN_IF_ERROR(RunInParallel(runtime, 2, 2, [&](size_t index) {
+      if (index == 1) return fleet_state->StoreChanges();
+      log_status = change_log.StoreChanges();
+      return Status();
+    }));
+    return log_status;
+  }
+
   // Returns the time of the StoreClock in the unit of the manifest.
   uint64_t GetUnixMilliseconds() const {
     return ToWholeMilliseconds(scheduler.GetClock().GetTime().time_since_epoch());
@@ -60,7 +75,9 @@ struct EngineContext {
   FetchScheduler scheduler{runtime, options.store, options.fetch};
   const std::shared_ptr<SharedCache> cache;
   const std::shared_ptr<FleetState> fleet_state = FleetState::Create(scheduler);
-  DeletionLog deletion_log{scheduler};
+  NameLog deletion_log{scheduler, "deletions"};
+  ChangeLog change_log{scheduler};
+  std::shared_ptr<PreloadStore> preload_store;  // Null without index preload.
   TaskGroup tasks{runtime};
   // Shutdown waits for these, since destruction cancels their requests.
   TaskGroup marker_deletions{runtime};

@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
+constexpr Duration kIndexPreloadInterval = std::chrono::seconds(2);
+// Each stored change makes a node update a file, and a program can flush several times a second.
+constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
+// Dropped caches stay cold for this long.
+constexpr Duration kDroppedPreloadDuration = std::chrono::minutes(10);
 constexpr Duration kStoreFormatInterval = std::chrono::seconds(5);
 constexpr size_t kShutdownConcurrency = 32;
 // Of the databases that a program does not own, it waits for the cleanup of at most this many.
@@ -63,13 +68,26 @@ EngineImplementation::~EngineImplementation() {
   context_.marker_deletions.WaitForTasks();
 }
 
+void EngineImplementation::OpenPreloadStore() {
+  const EngineOptions& options = context_.options;
+  if (options.cache.disk_directory.empty() || !options.lease || !options.lease->list_member_ids)
+    return;
+  auto store = std::make_shared<PreloadStore>(options.cache.disk_directory + "/preload");
+  // Files of an earlier run would outlive the deletion of their databases.
+  if (!options.preloads_indexes) return store->Clear();
+  context_.cache->ReserveDiskBytes(store->GetUsedBytes());
+  context_.preload_store = std::move(store);
+  preloader_ = std::make_unique<IndexPreloader>(context_, registry_);
+}
+
 Status EngineImplementation::Start() {
+  OpenPreloadStore();
   if (context_.lease) context_.probe.Start();
   if (context_.options.loads_fleet_state) {
     const Status status = context_.fleet_state->Refresh();
     if (!status.ok()) GetLogger().warn("cannot load fleet state: {}", status.ToString());
     StartPeriodicTask("fleet state", kFleetStateInterval, [this]() -> Status {
-      RETURN_IF_ERROR(context_.fleet_state->StoreChanges());
+      RETURN_IF_ERROR(context_.StoreFleetChanges());
       return context_.fleet_state->Refresh();
     });
   }
@@ -79,6 +97,12 @@ Status EngineImplementation::Start() {
       context_.tasks.Spawn([this, name] { ReleaseOnRequest(name); });
     }));
     StartNodeTasks(*context_.options.lease);
+  }
+  if (preloader_) {
+    StartPeriodicTask("index preload", kIndexPreloadInterval, [this] {
+      preloader_->RunPasses();
+      return Status();
+    });
   }
   StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
     if (context_.IsNode())
@@ -93,6 +117,10 @@ Status EngineImplementation::Start() {
       const TimePoint now = context_.runtime.GetTime();
       registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);
       registry_.Evict(now - limits.idle_timeout);
+      if (now >= next_change_store_time_) {
+        next_change_store_time_ = now + kProgramChangeInterval;
+        return context_.change_log.StoreChanges();
+      }
     }
     return Status();
   });
@@ -210,6 +238,7 @@ Status EngineImplementation::DropCaches(bool keeps_disk_cache) {
   if (keeps_disk_cache) {
     context_.cache->ClearMemory();
   } else {
+    if (preloader_) preloader_->StopPreload(kDroppedPreloadDuration);
     context_.cache->Clear();
   }
   return {};
@@ -230,6 +259,9 @@ Status EngineImplementation::Shutdown() {
       status = std::move(lease_status);
     }
   }
+  if (const Status log_status = context_.change_log.StoreChanges(); !log_status.ok()) {
+    GetLogger().info("nodes will not preload the changed databases: {}", log_status.ToString());
+  }
   context_.marker_deletions.WaitForTasks();
   shutdown_result_.SetValue(status);
   return status;
@@ -239,6 +271,8 @@ EngineStats EngineImplementation::GetStats() const {
   const EngineCounters& counters = context_.counters;
   return {.open_database_count = registry_.GetCount(),
           .cold_load_count = counters.cold_load_count,
+          .preloaded_wake_count = counters.preloaded_wake_count,
+          .stale_preload_count = counters.stale_preload_count,
           .lease_read_count = counters.lease_read_count,
           .validated_read_count = counters.validated_read_count,
           .saved_commit_count = counters.saved_commit_count,

@@ -2,6 +2,7 @@
 
 #include "db/cleanup_markers.h"
 #include "db/deletion_purger.h"
+#include "db/index_preloader.h"
 
 namespace coldpage {
 
@@ -37,11 +38,14 @@ class EngineImplementation final : public Engine {
   FetchScheduler& GetScheduler() override { return context_.scheduler; }
   SharedCache& GetCache() override { return *context_.cache; }
   FleetState& GetFleetState() override { return *context_.fleet_state; }
+  Status StoreFleetChanges() override { return context_.StoreFleetChanges(); }
+  IndexPreloader* GetPreloader() override { return preloader_.get(); }
   EngineStats GetStats() const override;
 
  private:
   // Runs `task` every `interval` until shutdown.
   void StartPeriodicTask(std::string_view name, Duration interval, std::function<Status()> task);
+  void OpenPreloadStore();
   void StartNodeTasks(const LeaseOptions& lease);
   void ReleaseOnRequest(const std::string& database_name);
   Status CleanMarkedDatabases(const MarkerSelection& selection);
@@ -51,7 +55,9 @@ class EngineImplementation final : public Engine {
   EngineContext context_;
   DatabaseRegistry registry_{context_};
   DeletionPurger purger_{context_, registry_};
+  std::unique_ptr<IndexPreloader> preloader_;
   FifoSemaphore idle_work_lock_{context_.runtime, 1};
+  TimePoint next_change_store_time_ = TimePoint::min();  // Guarded by `idle_work_lock_`.
   FifoSemaphore cleanup_lock_{context_.runtime, 1};
   TimePoint next_cleanup_time_ = TimePoint::min();  // Guarded by `cleanup_lock_`.
   std::atomic<bool> has_shutdown_started_ = false;

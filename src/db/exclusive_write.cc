@@ -143,9 +143,10 @@ void ConvertToTombstone(Manifest& manifest) {
 }
 
 void RecordSizeClass(DatabaseHandle& database, const SizeClass& size_class, bool should_store) {
-  FleetState& fleet_state = *database.GetEngine().fleet_state;
-  fleet_state.RecordSizeClass(database.GetName(), size_class);
-  if (should_store) LogHintError(database, fleet_state.StoreChanges());
+  EngineContext& engine = database.GetEngine();
+  engine.fleet_state->RecordSizeClass(database.GetName(), size_class);
+  engine.change_log.RecordChange(database.GetName());
+  if (should_store) LogHintError(database, engine.StoreFleetChanges());
 }
 
 void LogHintError(const DatabaseHandle& database, const Status& status) {

@@ -21,7 +21,7 @@ Status ListDatabases(Engine& engine, const std::function<Status(const std::strin
 struct TransferOptions {
   bool should_overwrite = false;
   std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
-  // False if the caller runs FleetState::StoreChanges after a batch of imports or forks.
+  // False if the caller runs Engine::StoreFleetChanges after a batch of imports or forks.
   bool stores_size_class = true;
   // Import: the result of HashFileMetadata before the call, or zero.
   uint64_t file_metadata_hash = 0;

@@ -187,10 +187,14 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   ++(kind == RewriteKind::kFlush ? engine_.counters.flush_count
                                  : engine_.counters.compaction_count);
   StoreHints();
+  // The placement node sees its own changes.
+  if (!engine_.IsNode() || !engine_.IsPlacementNode(database_name_)) {
+    engine_.change_log.RecordChange(database_name_);
+  }
   if (kind == RewriteKind::kCompaction) UpdateSectionBundle();
   ScheduleCleanup();
   if (kind == RewriteKind::kCompaction && !engine_.options.loads_fleet_state) {
-    const Status status = engine_.fleet_state->StoreChanges();
+    const Status status = engine_.StoreFleetChanges();
     if (!status.ok()) GetLogger().warn("cannot store fleet state: {}", status.ToString());
   }
   return {};

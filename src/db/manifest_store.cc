@@ -5,6 +5,7 @@
 
 #include "db/retention.h"
 #include "format/keys.h"
+#include "util/coding.h"
 #include "util/compression.h"
 
 namespace coldpage {
@@ -84,6 +85,27 @@ Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::strin
   FetchManifest(scheduler, database_name, nullptr, {.context = {.priority = priority}},
                 [result](Result<ManifestPointer> stored) { result.SetValue(std::move(stored)); });
   return result.WaitForValue();
+}
+
+Result<std::string> EncodeStoredManifest(const StoredManifest& stored) {
+  ASSIGN_OR_RETURN(const std::string manifest_bytes, EncodeManifest(stored.manifest));
+  std::string bytes;
+  AppendLengthPrefixed(bytes, stored.etag);
+  AppendVarint(bytes, stored.format_version);
+  AppendVarint(bytes, stored.save_time);
+  return bytes + manifest_bytes;
+}
+
+Result<ManifestPointer> DecodeStoredManifest(std::string_view bytes,
+                                             std::string_view database_name) {
+  ByteReader reader(bytes);
+  auto stored = std::make_shared<StoredManifest>();
+  stored->etag = reader.ReadLengthPrefixed();
+  stored->format_version = reader.ReadVarint();
+  stored->save_time = reader.ReadVarint();
+  stored->size = reader.GetRemaining().size();
+  ASSIGN_OR_RETURN(stored->manifest, DecodeManifest(reader.GetRemaining(), database_name));
+  return stored;
 }
 
 Status CheckIsLive(const Manifest& manifest) {

@@ -31,6 +31,11 @@ void FetchManifest(FetchScheduler& scheduler, const std::string& database_name,
 Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::string& database_name,
                                      Priority priority);
 
+// The form of a manifest in a preload file.
+Result<std::string> EncodeStoredManifest(const StoredManifest& stored);
+Result<ManifestPointer> DecodeStoredManifest(std::string_view bytes,
+                                             std::string_view database_name);
+
 // Returns kNoSuchDatabase unless the state is LIVE.
 Status CheckIsLive(const Manifest& manifest);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "db/references.h"
+#include "util/checksum.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -30,6 +31,7 @@ DatabaseVersion MakeVersion(const Manifest& manifest, std::shared_ptr<Snapshot> 
 
 VersionReader::VersionReader(EngineContext& engine, const std::string& database_name)
     : engine_(engine),
+      database_name_(database_name),
       tracker_(std::make_shared<ManifestTracker>(engine.scheduler, database_name)),
       loader_(SnapshotLoader::Create(
           database_name, engine.scheduler, engine.cache,
@@ -89,9 +91,40 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
                         if (stored.ok() && on_manifest) LogExceptions(on_manifest);
                         read.SetManifest(std::move(stored));
                       });
-  if (!candidate) candidate = LoadHintSnapshot(options, read, is_cold_load);
+  const ManifestPointer preloaded = is_cold_load ? OpenPreloadFile() : nullptr;
+  if (preloaded) SetHintContent(preloaded->manifest.content());
+  if (!candidate) candidate = LoadHintSnapshot(options, read, is_cold_load && !preloaded);
   if (candidate && options.prefetch && !read.manifest.IsReady()) options.prefetch(candidate);
-  return LoadVersion(read.manifest.WaitForValue(), std::move(candidate), options.context);
+  const Result<ManifestPointer>& stored = read.manifest.WaitForValue();
+  if (preloaded && stored.ok()) ReplaceStalePreload(options, *preloaded, **stored);
+  return LoadVersion(stored, std::move(candidate), options.context);
+}
+
+ManifestPointer VersionReader::OpenPreloadFile() {
+  const std::shared_ptr<PreloadStore>& store = engine_.preload_store;
+  const uint64_t database_id = ComputeChecksum(database_name_);
+  std::optional<PreloadIndex> index = store ? store->ReadIndex(database_id) : std::nullopt;
+  if (!index) return nullptr;
+  const Bytes bytes = store->ReadBlob(database_id, *index, index->manifest_checksum);
+  const Result<ManifestPointer> preloaded = DecodeStoredManifest(bytes.view(), database_name_);
+  if (!preloaded.ok()) return nullptr;
+  loader_->UsePreloadFile(store, *std::move(index), (*preloaded)->manifest.content());
+  ++engine_.counters.cold_load_count;
+  ++engine_.counters.preloaded_wake_count;
+  return *preloaded;
+}
+
+void VersionReader::ReplaceStalePreload(const ReadOptions& options, const StoredManifest& preloaded,
+                                        const StoredManifest& stored) {
+  const Content& content = stored.manifest.content();
+  if (!content.has_boot() ||
+      content.boot().checksum() == preloaded.manifest.content().boot().checksum()) {
+    return;
+  }
+  ++engine_.counters.stale_preload_count;
+  loader_->StartColdLoad(
+      options.get_cold_start_hint ? options.get_cold_start_hint() : ColdStartHint(),
+      options.context, [](const std::optional<Content>&) {});
 }
 
 void VersionReader::CompleteReadsUnderLease() {
@@ -113,7 +146,9 @@ std::shared_ptr<Snapshot> VersionReader::LoadHintSnapshot(const ReadOptions& opt
                                                           const PendingRead& read,
                                                           bool starts_cold_load) {
   const ColdStartHint hint =
-      options.get_cold_start_hint ? options.get_cold_start_hint() : ColdStartHint();
+      options.get_cold_start_hint && (starts_cold_load || !read.hint.IsReady())
+          ? options.get_cold_start_hint()
+          : ColdStartHint();
   if (starts_cold_load) {
     ++engine_.counters.cold_load_count;
     loader_->StartColdLoad(hint, options.context,

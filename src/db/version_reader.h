@@ -67,9 +67,15 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   Result<DatabaseVersion> LoadVersion(Result<ManifestPointer> stored,
                                       std::shared_ptr<Snapshot> candidate,
                                       const FetchContext& context);
+  // Attaches the preload file to the loader, and returns its manifest, or null if there is none.
+  ManifestPointer OpenPreloadFile();
+  // If the preload file has another boot segment than `stored`, reads the hints in one round.
+  void ReplaceStalePreload(const ReadOptions& options, const StoredManifest& preloaded,
+                           const StoredManifest& stored);
   int ChooseManifestCopyCount(const ReadOptions& options, bool is_cold_load) const;
 
   EngineContext& engine_;
+  const std::string database_name_;
   const std::shared_ptr<ManifestTracker> tracker_;
   const std::shared_ptr<SnapshotLoader> loader_;
   std::atomic<TimePoint> wake_end_time_ = TimePoint::min();

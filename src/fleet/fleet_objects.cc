@@ -1,5 +1,6 @@
 #include "fleet/fleet_objects.h"
 
+#include "util/backoff.h"
 #include "util/checksum.h"
 #include "util/coding.h"
 
@@ -12,7 +13,8 @@ const std::string kChangeMarkerName = "changed";
 constexpr uint64_t kFleetFormatVersion = 1;
 constexpr size_t kLoadConcurrency = 32;
 constexpr int kMaxUpdateAttemptCount = 40;
-constexpr auto kMaxConflictBackoff = std::chrono::milliseconds(500);
+constexpr Backoff kConflictBackoff{.initial_limit = std::chrono::milliseconds(500),
+                                   .has_full_jitter = true};
 
 FetchOptions MakeFetchOptions() {
   return {.context = {.priority = Priority::kBackground, .reason = "fleet state"},
@@ -74,7 +76,7 @@ Result<bool> FleetObjects::UpdateObject(const std::string& name, const PayloadUp
                               .status();
     if (status.ok()) return true;
     if (status.code() != StatusCode::kPreconditionFailed) return status;
-    runtime.SleepFor(Duration(runtime.GenerateRandom() % Duration(kMaxConflictBackoff).count()));
+    runtime.SleepFor(kConflictBackoff.ComputeDelay(1, runtime.GenerateRandom()));
   }
   return MakeError(StatusCode::kUnavailable, "{} conflicts while updating {}{}",
                    kMaxUpdateAttemptCount, kFleetPrefix, name);

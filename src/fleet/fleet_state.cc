@@ -133,6 +133,15 @@ class StoredFleetState final : public FleetState {
     return hint;
   }
 
+  std::set<std::string> ListUsedSections() const override {
+    std::set<std::string> names;
+    for (size_t index = 0; index < kStatementShardCount; ++index) {
+      const MutexLock lock(mutex_);
+      statement_shards_[index].table.AddSectionNames(names);
+    }
+    return names;
+  }
+
   std::vector<JoinColumn> GetObservedJoinColumns() const override {
     const MutexLock lock(mutex_);
     return {join_columns_.table.GetColumns().begin(), join_columns_.table.GetColumns().end()};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -61,6 +62,8 @@ class FleetState {
   // Returns what round 1 should fetch for the statements of the first request.
   virtual ColdStartHint PredictColdStart(const std::string& database_name,
                                          std::span<const StatementKeys> statements) const = 0;
+  // Returns the names of the sections that any known statement can use.
+  virtual std::set<std::string> ListUsedSections() const = 0;
   virtual std::vector<JoinColumn> GetObservedJoinColumns() const = 0;
 
   // A default `size_class` removes the database.

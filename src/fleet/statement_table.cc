@@ -122,6 +122,12 @@ std::optional<std::map<std::string, KeyAccess>> StatementTable::PredictSections(
   return sections;
 }
 
+void StatementTable::AddSectionNames(std::set<std::string>& names) const {
+  for (const auto& [fingerprint, statement] : statements_) {
+    for (const auto& [name, need] : statement.sections) names.insert(name);
+  }
+}
+
 bool StatementTable::MergeStatement(uint64_t fingerprint, const Statement& statement) {
   const auto [entry, is_new] = statements_.try_emplace(fingerprint);
   Statement& merged = entry->second;

@@ -27,6 +27,8 @@ class StatementTable {
   std::optional<std::map<std::string, KeyAccess>> PredictSections(uint64_t fingerprint,
                                                                   SizeCode database_size,
                                                                   uint32_t day) const;
+  // Adds the sections that PredictSections can return.
+  void AddSectionNames(std::set<std::string>& names) const;
 
  private:
   struct SectionNeed {

@@ -2,6 +2,7 @@
 
 #include <prometheus/text_serializer.h>
 
+#include "db/index_preloader.h"
 #include "version/build_version.h"
 
 namespace coldpage {
@@ -30,6 +31,8 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
   const EngineStats stats = engine.GetStats();
   const FetchStats fetch = engine.GetScheduler().GetStats();
   const CacheStats cache = engine.GetCache().GetStats();
+  const IndexPreloader* preloader = engine.GetPreloader();
+  const PreloadStats preload = preloader != nullptr ? preloader->GetStats() : PreloadStats();
   return {
       {"store_format", "The store format that the node writes", engine.GetWritableFormat()},
       {"members", "Nodes that placement uses", node.member_count},
@@ -49,6 +52,13 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
       {"lost_leases_total", "Revocations of this node's lease", stats.lost_lease_count},
       {"open_databases", "Databases in memory", stats.open_database_count},
       {"cold_loads_total", "Wakes of a database", stats.cold_load_count},
+      {"preloaded_wakes_total", "Wakes that used a preload file", stats.preloaded_wake_count},
+      {"stale_preloads_total", "Of those, wakes whose file was outdated",
+       stats.stale_preload_count},
+      {"preload_placed_databases", "Known databases of this node", preload.progress.placed_count},
+      {"preload_loaded_databases", "Of those, preloaded ones", preload.progress.loaded_count},
+      {"preload_pending_databases", "Databases left to preload", preload.progress.pending_count},
+      {"preload_disk_bytes", "Size of the preload files", preload.disk_bytes},
       {"lease_reads_total", "Reads with no manifest request", stats.lease_read_count},
       {"validated_reads_total", "Reads with a manifest request", stats.validated_read_count},
       {"saved_commits_total", "Saved commits", stats.saved_commit_count},

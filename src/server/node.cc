@@ -69,6 +69,13 @@ QueryOptions AddTemporaryBudgets(QueryOptions options, const TemporaryBudgets& b
   return options;
 }
 
+std::vector<std::string> ListActiveMemberIds(const Membership& membership) {
+  std::vector<std::string> member_ids;
+  std::ranges::transform(membership.GetActiveMembers(), std::back_inserter(member_ids),
+                         &Member::node_id);
+  return member_ids;
+}
+
 void WaitUntil(TimePoint deadline, const std::function<bool()>& is_finished) {
   Runtime& runtime = GetSystemRuntime();
   while (!is_finished() && runtime.GetTime() < deadline) runtime.SleepFor(kDrainPollInterval);
@@ -126,6 +133,7 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
       .url = membership->GetLocalMember().url,
       .is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership),
       .is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership),
+      .list_member_ids = [membership] { return ListActiveMemberIds(*membership); },
       .check_member_formats = std::bind_front(&Membership::CheckMemberFormats, membership)};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
   resources.membership->SetStoreFormat(resources.engine->GetWritableFormat());

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/peer_protocol.h"
+#include "db/index_preloader.h"
 #include "format/keys.h"
 #include "server/node.h"
 #include "version/build_version.h"
@@ -44,6 +45,18 @@ HttpResponse MakeMembersResponse(const Membership& membership) {
     members.back().update(ConvertBuildToJson(membership.FindBuild(member.node_id)));
   }
   return {.body = nlohmann::json({{"members", members}}).dump()};
+}
+
+HttpResponse MakePreloadResponse(const IndexPreloader* preloader) {
+  const PreloadStats stats = preloader != nullptr ? preloader->GetStats() : PreloadStats();
+  const char* state = stats.is_complete ? "complete" : "loading";
+  if (stats.is_stopped) state = "stopped";
+  const nlohmann::json body = {{"state", preloader != nullptr ? state : "disabled"},
+                               {"placed_databases", stats.progress.placed_count},
+                               {"loaded_databases", stats.progress.loaded_count},
+                               {"pending_databases", stats.progress.pending_count},
+                               {"disk_bytes", stats.disk_bytes}};
+  return {.body = body.dump()};
 }
 
 // Transfers, other admin requests and peer requests have separate shares, so none starves another.
@@ -108,6 +121,16 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   if (is_get && path == "/metrics") return MakeMetricsResponse();
   if (is_get && path == "/admin/members") return MakeMembersResponse(*membership_);
   if (is_post && path == "/admin/caches/drop") return MakeStatusResponse(DropCaches(exchange));
+  IndexPreloader* const preloader = engine_->GetPreloader();
+  if (is_get && path == "/admin/preload") return MakePreloadResponse(preloader);
+  if (is_post && path == "/admin/preload/start") {
+    if (preloader != nullptr) preloader->StartPreload();
+    return MakePreloadResponse(preloader);
+  }
+  if (is_post && path == "/admin/preload/stop") {
+    if (preloader != nullptr) preloader->StopPreload(Duration::max());
+    return MakePreloadResponse(preloader);
+  }
   if (is_post && path.starts_with("/internal/")) {
     const Status status = HandlePeerRequest(exchange);
     const bool reports_state = path == kJoinPath || path == kProbePath;

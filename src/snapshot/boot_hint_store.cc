@@ -76,7 +76,8 @@ SectionInfo GetBootSection(const SegmentRef& reference) {
 bool BootHintStore::StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                                   std::function<void(std::optional<Content>)> on_content) {
   const DatabaseAccess& access = *stores_.access;
-  if (access.cache->GetOptions().learns_hot_frames) stores_.hot_pages->StartRecording();
+  if (access.cache->GetOptions().learns_hot_frames && access.scheduler.AllowsOptionalWork())
+    stores_.hot_pages->StartRecording();
   StoreRequest request{.key = GetBootHintKey(access.database_name)};
   std::optional<Content> cached_content;
   if (const std::optional<Bytes> etag = access.cache->FindOnDisk(GetEtagKey())) {
@@ -209,15 +210,17 @@ Status BootHintStore::StoreBootHint(const CachedSnapshot& snapshot) {
   const StoredHint current = DescribeHint(hint, "");
   MutexLock lock(mutex_);
   const std::optional<StoredHint> stored = stored_hint_;
+  const std::optional<uint64_t> stored_boot_checksum =
+      stored ? stored->boot_checksum : preloaded_boot_checksum_;
   const bool is_writer =
       std::count(written_segment_checksums_.begin(), written_segment_checksums_.end(),
                  current.newest_segment_checksum) > 0;
+  if (preloaded_boot_checksum_ && !is_writer) return {};
   lock.unlock();
 
   if (HasBootSection(content)) {
     const SectionInfo section = GetBootSection(content.boot());
-    if (!stored || stored->boot_checksum != section.checksum ||
-        stores_.sections->IsSectionDamaged(section)) {
+    if (stored_boot_checksum != section.checksum || stores_.sections->IsSectionDamaged(section)) {
       RETURN_IF_ERROR(
           stores_.sections->StoreSection(section, snapshot.GetSegments().front().stored.bytes));
     }
@@ -227,8 +230,9 @@ Status BootHintStore::StoreBootHint(const CachedSnapshot& snapshot) {
     hint.frames = CollectHotFrames(snapshot, stored->frames);
   }
   if (stored && stored->content_checksum == current.content_checksum &&
-      std::all_of(hint.frames.begin(), hint.frames.end(),
-                  [&](const auto& frame) { return stored->frames.contains(frame.first); })) {
+      (!access.scheduler.AllowsOptionalWork() ||
+       std::ranges::all_of(
+           hint.frames, [&](const auto& frame) { return stored->frames.contains(frame.first); }))) {
     return {};
   }
 
@@ -283,6 +287,11 @@ Status BootHintStore::CopyHints(CachedSnapshot& snapshot, const std::string& des
     const Status status = access.scheduler.Execute(requests[index], options).status();
     return status.code() == StatusCode::kNotFound ? Status() : status;
   });
+}
+
+void BootHintStore::RecordPreloadedContent(const Content& content) {
+  const MutexLock lock(mutex_);
+  preloaded_boot_checksum_ = content.boot().checksum();
 }
 
 void BootHintStore::RecordWrittenSegment(const SegmentRef& reference) {

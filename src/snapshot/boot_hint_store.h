@@ -30,6 +30,8 @@ class BootHintStore : public std::enable_shared_from_this<BootHintStore> {
 
   // Notes that this process wrote the segment. Its hints are then newer than any other process's.
   void RecordWrittenSegment(const SegmentRef& reference);
+  // Notes that the wake did not read the hint. Only a new segment is then worth a write of it.
+  void RecordPreloadedContent(const Content& content);
 
  private:
   // What the store is known to hold.
@@ -57,6 +59,7 @@ class BootHintStore : public std::enable_shared_from_this<BootHintStore> {
   const PageStores stores_;
   Mutex mutex_;
   std::optional<StoredHint> stored_hint_ GUARDED_BY(mutex_);
+  std::optional<uint64_t> preloaded_boot_checksum_ GUARDED_BY(mutex_);
   std::optional<Future<Status>> cold_load_ GUARDED_BY(mutex_);
   std::deque<uint64_t> written_segment_checksums_ GUARDED_BY(mutex_);
 };

@@ -29,15 +29,36 @@ DecodedDirectory SectionStore::LoadDirectory(const ContentView& view) const {
   return trees;
 }
 
+void SectionStore::UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index) {
+  auto file = std::make_shared<const PreloadFile>(PreloadFile{std::move(store), std::move(index)});
+  const MutexLock lock(mutex_);
+  preload_file_ = std::move(file);
+}
+
 Bytes SectionStore::FindSection(const SectionInfo& section) {
-  return access_->cache->FindMetadata(access_->MakeSectionKey(section.checksum));
+  const CacheKey key = access_->MakeSectionKey(section.checksum);
+  Bytes bytes = access_->cache->FindMetadata(key);
+  if (!bytes.empty()) return bytes;
+  MutexLock lock(mutex_);
+  const std::shared_ptr<const PreloadFile> file = preload_file_;
+  if (!file || !file->index.blobs.contains(section.checksum)) return {};
+  lock.unlock();
+  bytes = file->store->ReadBlob(access_->database_id, file->index, section.checksum);
+  if (!bytes.empty()) access_->cache->InsertMetadataInMemory(key, bytes);
+  lock.lock();
+  if (bytes.empty()) preload_file_.reset();
+  return bytes;
+}
+
+bool SectionStore::IsSectionCached(const SectionInfo& section) const {
+  return (preload_file_ && preload_file_->index.blobs.contains(section.checksum)) ||
+         access_->cache->Contains(access_->MakeSectionKey(section.checksum));
 }
 
 bool SectionStore::IsSectionRequested(const SectionInfo& section) {
   const MutexLock lock(mutex_);
   return section.is_embedded || in_flight_.contains(section.name) ||
-         IsRecentlyMismatched(section) ||
-         access_->cache->Contains(access_->MakeSectionKey(section.checksum));
+         IsRecentlyMismatched(section) || IsSectionCached(section);
 }
 
 Future<Status> SectionStore::FetchSections(std::span<const SectionEstimate> sections,
@@ -79,8 +100,7 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
   uint64_t byte_count = 0;
   for (const SectionInfo& section : sections) {
     const MutexLock lock(mutex_);
-    if (section.is_embedded || IsRecentlyMismatched(section) ||
-        access_->cache->Contains(access_->MakeSectionKey(section.checksum))) {
+    if (section.is_embedded || IsRecentlyMismatched(section) || IsSectionCached(section)) {
       continue;
     }
     // Joined under this lock: a request that finished before RequestSections would be sent again.

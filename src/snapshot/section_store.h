@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cache/preload_store.h"
 #include "snapshot/database_access.h"
 #include "snapshot/shared_request.h"
 
@@ -17,6 +18,8 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
 
   // Returns the join index directory of `view`.
   DecodedDirectory LoadDirectory(const ContentView& view) const;
+
+  void UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index);
 
   Bytes FindSection(const SectionInfo& section) override;
   // Also true for a section that the store does not have, since requesting it again gains nothing.
@@ -39,6 +42,12 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   bool IsSectionDamaged(const SectionInfo& section);
 
  private:
+  struct PreloadFile {
+    std::shared_ptr<PreloadStore> store;
+    PreloadIndex index;
+  };
+
+  bool IsSectionCached(const SectionInfo& section) const REQUIRES(mutex_);
   // Appends the request of each section, joined or new, to `requests`.
   void RequestSections(std::span<const SectionEstimate> sections, const FetchOptions& options,
                        std::vector<std::shared_ptr<SharedRequest>>& requests);
@@ -48,6 +57,7 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
 
   const std::shared_ptr<const DatabaseAccess> access_;
   Mutex mutex_;
+  std::shared_ptr<const PreloadFile> preload_file_ GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<SharedRequest>> in_flight_ GUARDED_BY(mutex_);
   // By name: what the store held when it was last read or written. A missing object has checksum 0.
   struct Observation {

@@ -38,6 +38,12 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     hints_->ExtendColdLoad(hint, context);
   }
 
+  void UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index,
+                      const Content& content) override {
+    stores_.sections->UsePreloadFile(std::move(store), std::move(index));
+    hints_->RecordPreloadedContent(content);
+  }
+
   Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
                                                  const FetchContext& context) override {
     const std::shared_ptr<CachedSnapshot> previous = GetLastSnapshot();

@@ -9,6 +9,9 @@
 
 namespace coldpage {
 
+class PreloadStore;
+struct PreloadIndex;
+
 struct CacheOptions {
   uint64_t memory_bytes = 256 * kMiB;
   std::string disk_directory;  // Empty for no disk cache.
@@ -35,6 +38,8 @@ class SharedCache {
   // Removes every entry, in memory and on disk.
   virtual void Clear() = 0;
   virtual void ClearMemory() = 0;
+  // See DiskCache::SetReservedBytes.
+  virtual void ReserveDiskBytes(uint64_t reserved_bytes) = 0;
   // Removes the entries of the databases, and overwrites their bytes on disk. Blocks.
   virtual void EraseDatabases(std::span<const std::string> database_names) = 0;
   // See DiskCache::PostponeWrites.
@@ -95,6 +100,10 @@ class SnapshotLoader {
                              std::function<void(std::optional<Content>)> on_content) = 0;
   // Adds the sections of `hint` to a cold load in flight. Does not block.
   virtual void ExtendColdLoad(const ColdStartHint& hint, const FetchContext& context) = 0;
+  // In place of StartColdLoad: also finds segments and sections in the file of `content` in
+  // `store`.
+  virtual void UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index,
+                              const Content& content) = 0;
   // Returns a snapshot of `content`. Blocks for segments that are not resident: it joins a cold
   // load in flight, and reads the immutable objects if the hints do not match.
   virtual Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,

@@ -31,6 +31,10 @@ void TieredCache::ClearMemory() {
   if (disk_) disk_->WaitForWrites();
 }
 
+void TieredCache::ReserveDiskBytes(uint64_t reserved_bytes) {
+  if (disk_) disk_->SetReservedBytes(reserved_bytes);
+}
+
 void TieredCache::EraseDatabases(std::span<const std::string> database_names) {
   DatabaseIdSet database_ids;
   for (const std::string& name : database_names) database_ids.insert(ComputeChecksum(name));

@@ -17,6 +17,7 @@ class TieredCache final : public SharedCache {
   CacheStats GetStats() const override;
   void Clear() override;
   void ClearMemory() override;
+  void ReserveDiskBytes(uint64_t reserved_bytes) override;
   void EraseDatabases(std::span<const std::string> database_names) override;
   void PostponeDiskWrites() override;
 

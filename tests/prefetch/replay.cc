@@ -15,6 +15,7 @@ class RecordingFleetState final : public FleetState {
 
   Status Refresh() override { return {}; }
   Status StoreChanges() override { return {}; }
+  std::set<std::string> ListUsedSections() const override { return {}; }
   ColdStartHint PredictColdStart(const std::string&,
                                  std::span<const StatementKeys>) const override {
     return {};

@@ -71,6 +71,8 @@ LeaseOptions Cluster::CreateLeaseOptions(size_t host_index) const {
   LeaseOptions lease{.node_id = GetHostNodeId(host_index), .duration = config.lease_duration};
   if (config.process_kinds[host_index] == ProcessKind::kNode) {
     lease.url = std::to_string(host_index);
+    // Every node preloads every database, so most files are stale.
+    lease.list_member_ids = [node_id = lease.node_id] { return std::vector{node_id}; };
   }
   if (config.has_single_placement_node) {
     lease.is_placement_node = [host_index](const std::string& database_name) {
@@ -93,9 +95,14 @@ std::string Cluster::PrepareCacheDirectory(size_t host_index) {
   }
   world_.recorder.CountEvent("fault: old disk cache");
   const Process& source = *predecessors[random.DrawIndex(predecessors.size())];
-  const std::set<fs::path> paths(fs::directory_iterator(source.GetOptions().cache.disk_directory),
-                                 {});
+  const fs::path source_directory = source.GetOptions().cache.disk_directory;
+  const std::set<fs::path> paths(fs::recursive_directory_iterator(source_directory), {});
   for (const fs::path& path : paths) {
+    const fs::path copy_path = directory / path.lexically_relative(source_directory);
+    if (fs::is_directory(path)) {
+      fs::create_directory(copy_path);
+      continue;
+    }
     std::string bytes = ReadTestFile(path);
     if (!bytes.empty() && random.DrawChance(0.3)) {
       world_.recorder.CountEvent("fault: damaged cache file");
@@ -103,7 +110,7 @@ std::string Cluster::PrepareCacheDirectory(size_t host_index) {
       bytes[offset] ^= 1;
       if (random.DrawChance(0.5)) bytes.resize(offset);
     }
-    WriteTestFile(directory / path.filename(), bytes);
+    WriteTestFile(copy_path, bytes);
   }
   return directory;
 }

@@ -1,6 +1,8 @@
 #include "tests/simulator/final_checks.h"
 
+#include "db/engine_implementation.h"
 #include "tests/simulator/client.h"
+#include "util/checksum.h"
 
 namespace coldpage::simulator {
 namespace {
@@ -42,6 +44,39 @@ Status CheckCleanup(World& world, Client& client, const DatabaseModel& model) {
   }
 }
 
+bool HasPreloadFile(Process& process, const std::string& database_name) {
+  if (!process.IsRunning()) return false;
+  const std::shared_ptr<PreloadStore> store = GetEngineContext(process.GetEngine()).preload_store;
+  return store && store->GetFileBytes(ComputeChecksum(database_name)) > 0;
+}
+
+// Deletes the database if a node has preloaded it. Every node must then erase its file.
+void CheckPreloadErasure(World& world, Cluster& cluster, DatabaseModel& model) {
+  const auto is_preloaded = [&] {
+    for (size_t index = 0; index < cluster.GetHostCount(); ++index) {
+      if (HasPreloadFile(cluster.GetHostProcess(index), model.GetName())) return true;
+    }
+    return false;
+  };
+  if (!is_preloaded()) return;
+  Process& tool = cluster.StartTool({.is_short_lived = true});
+  const Status status = RunInProcess(world, tool, [&] {
+    return Client(world, cluster, tool, model).RunOperation("delete", &Client::DeleteDatabase);
+  });
+  tool.Stop();
+  if (!status.ok()) return;
+  world.recorder.CountEvent("path: preloaded database deleted");
+  const TimePoint deadline = world.runtime.GetTime() + kProgressTimeout;
+  while (is_preloaded() &&
+         world.checker.GetManifest(model.GetName()).state() == Manifest::DELETED) {
+    if (world.runtime.GetTime() > deadline) {
+      world.recorder.ReportViolation("progress", "deleted database {} stays preloaded",
+                                     model.GetName());
+    }
+    world.runtime.SleepFor(kRetryDelay);
+  }
+}
+
 }  // namespace
 
 Status RunInProcess(World& world, Process& process, const std::function<Status()>& task) {
@@ -71,6 +106,9 @@ void CheckProgress(World& world, Cluster& cluster) {
   ReplaceFailedProcesses(world, cluster);
   const size_t first_index = world.random.DrawIndex(cluster.GetHostCount());
   for (DatabaseModel& model : world.databases) {
+    if (world.config.has_disk_caches && world.random.DrawChance(0.3)) {
+      CheckPreloadErasure(world, cluster, model);
+    }
     for (const size_t index : {first_index, (first_index + 1) % cluster.GetHostCount()}) {
       CommitWithRetries(world, cluster, cluster.GetHostProcess(index), model);
     }

@@ -4,6 +4,7 @@ namespace coldpage::simulator {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kPurgeInterval = 2s;
 
 }  // namespace
 
@@ -36,6 +37,7 @@ void Process::RunEngine() {
       runtime_.SleepFor(kPollInterval);
     }
   }
+  if (engine_->GetPreloader() != nullptr) StartOperation([this] { PurgeUntilStopped(); });
   if (server_) StartOperation([this] { server_(*this); });
   stop_request_.WaitForValue();
   const Status status = engine_->Shutdown();
@@ -47,10 +49,19 @@ void Process::RunEngine() {
   engine_.reset();
 }
 
+void Process::PurgeUntilStopped() {
+  while (!is_stopping_) {
+    std::ignore = engine_->PurgeDeletedDatabases([](const std::string&) {});
+    runtime_.SleepFor(kPurgeInterval);
+  }
+}
+
 void Process::CountEngineEvents() const {
   const EngineStats stats = engine_->GetStats();
   Recorder& recorder = world_.recorder;
   recorder.CountEvent("path: cold load", stats.cold_load_count);
+  recorder.CountEvent("path: preloaded wake", stats.preloaded_wake_count);
+  recorder.CountEvent("path: stale preload", stats.stale_preload_count);
   recorder.CountEvent("path: validated read", stats.validated_read_count);
   const bool is_embedded = options_.lease && options_.lease->url.empty();
   recorder.CountEvent(is_embedded ? "path: lease read, embedded" : "path: lease read, node",

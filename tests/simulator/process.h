@@ -50,6 +50,7 @@ class Process {
 
  private:
   void RunEngine();
+  void PurgeUntilStopped();
   void CountEngineEvents() const;
 
   World& world_;

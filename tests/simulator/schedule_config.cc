@@ -50,7 +50,7 @@ ScheduleConfig DrawScheduleConfig(Random& random, WorkloadKind workload) {
   }
   config.retains_all_versions = random.DrawChance(0.4);
   config.has_damage = random.DrawChance(0.15);
-  config.has_disk_caches = random.DrawChance(0.08);
+  config.has_disk_caches = random.DrawChance(0.2);
   config.has_single_placement_node = random.DrawChance(0.6);
   config.store_faults = DrawStoreFaultRates(random, config.has_damage);
   config.scheduling_faults = {

@@ -78,6 +78,8 @@ void AddReplayOptions(CLI::App& command, ReplayOptions& options) {
   command.add_flag("--repeat", options.repeats_first_requests,
                    "Also run each first request as history");
   command.add_flag("--keep-disk-cache", options.keeps_disk_cache, "Drop only the memory caches");
+  command.add_flag("--preloaded", options.is_preloaded,
+                   "Let the index preload finish first. Without it, the nodes are cold");
 }
 
 class CommandLine {
@@ -233,7 +235,15 @@ class CommandLine {
 
   Status RunExperiment(const std::string& name, const Experiment& experiment) {
     ASSIGN_OR_RETURN(const auto benchmark, Benchmark::Start(options_[name]));
-    RETURN_IF_ERROR(experiment(*benchmark));
+    // The steps of a named run leave the preload of running nodes as the next step needs it.
+    const Testbed& testbed = benchmark->GetTestbed();
+    const bool is_step = !options_[name].run_name.empty();
+    if (!is_step || !replay_.is_preloaded) RETURN_IF_ERROR(testbed.StopPreload());
+    const Status status = experiment(*benchmark);
+    const Status restart_status =
+        is_step || testbed.OwnsNodes() ? Status() : testbed.StartPreload();
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(restart_status);
     Report& report = benchmark->GetReport();
     report.title = "coldpage-bench " + name;
     report.settings.emplace(report.settings.begin(), "arguments", command_text_);

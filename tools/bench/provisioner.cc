@@ -52,7 +52,7 @@ Status Provisioner::RunWithEngine(size_t task_count, size_t concurrency,
     ASSIGN_OR_RETURN(const auto engine, Engine::Create({.store = std::move(store)}));
     RETURN_IF_ERROR(RunInParallel(engine->GetRuntime(), task_count, concurrency,
                                   [&](size_t index) { return task(*engine, index); }));
-    return engine->GetFleetState().StoreChanges();
+    return engine->StoreFleetChanges();
   });
 }
 

@@ -146,7 +146,29 @@ Status Replay::PrepareNodes() {
   sessions = BuildWarmUpSessions();
   RETURN_IF_ERROR(benchmark_.RunPreparation("warm-up", sessions, load_options));
   std::this_thread::sleep_for(std::chrono::duration<double>(options_.settle_s));
-  return benchmark_.GetTestbed().DropCaches(options_.keeps_disk_cache);
+  RETURN_IF_ERROR(benchmark_.GetTestbed().DropCaches(options_.keeps_disk_cache));
+  return PreloadIndexes();
+}
+
+Status Replay::PreloadIndexes() {
+  if (!options_.is_preloaded) return {};
+  Testbed& testbed = benchmark_.GetTestbed();
+  ASSIGN_OR_RETURN(const Usage start_usage, testbed.ReadUsage());
+  const TimePoint start_time = GetSystemRuntime().GetTime();
+  RETURN_IF_ERROR(testbed.StartPreload());
+  ASSIGN_OR_RETURN(const auto replies, testbed.WaitForPreload());
+  benchmark_.AddFigure("preload: seconds", ToSeconds(GetSystemRuntime().GetTime() - start_time));
+  ASSIGN_OR_RETURN(Usage usage, testbed.ReadUsage());
+  usage.Subtract(start_usage);
+  benchmark_.AddFigure("preload: store requests", usage.total.request_count);
+  benchmark_.AddFigure("preload: MB from the store", usage.total.sent_bytes / 1e6);
+  benchmark_.AddFigure("preload: ms of node CPU time", usage.node_cpu_ms);
+  for (const char* field : {"placed_databases", "loaded_databases"}) {
+    double count = 0;
+    for (const nlohmann::json& reply : replies) count += reply.value(field, 0.0);
+    benchmark_.AddFigure(fmt::format("preload: {}", field), count);
+  }
+  return {};
 }
 
 Status Replay::AdoptPreparedTenants() {
@@ -157,7 +179,7 @@ Status Replay::AdoptPreparedTenants() {
   for (const Session& session : BuildSessions(queries, 1)) {
     RETURN_IF_ERROR(benchmark_.GetChecker().ApplyWrites(session));
   }
-  return {};
+  return PreloadIndexes();
 }
 
 Status Replay::MeasureTrace() {

@@ -14,6 +14,7 @@ struct ReplayOptions {
   double history_speed = 1;
   bool repeats_first_requests = false;  // Whether they also run once as history.
   bool keeps_disk_cache = false;
+  bool is_preloaded = false;  // Whether the index preload finishes before the measurement.
 
   size_t aging_commit_count = 0;
   std::string aging_workload_directory;  // The source of those commits. Default: the workload.
@@ -32,7 +33,7 @@ class Replay {
 
   // Imports the templates, ages them, and forks every tenant and the warm-up tenants.
   Status CreateTenants();
-  // Replays the history and the warm-up wakes, and drops the caches.
+  // Replays the history and the warm-up wakes, drops the caches, and runs the index preload.
   Status PrepareNodes();
   // In place of PrepareNodes, if another process has run it: updates only the answer checker.
   Status AdoptPreparedTenants();
@@ -41,6 +42,7 @@ class Replay {
 
  private:
   Status AgeTemplates();
+  Status PreloadIndexes();
   std::vector<Session> BuildSessions(const QueryList& queries, double speed) const;
   std::vector<Session> BuildWarmUpSessions() const;
   void ReportSessions(const std::vector<Session>& sessions, const Measurement& measurement);

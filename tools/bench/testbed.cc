@@ -15,6 +15,7 @@ using Json = nlohmann::json;
 
 constexpr std::chrono::seconds kMembershipTimeout(60);
 constexpr std::chrono::milliseconds kMembershipPollInterval(100);
+constexpr std::chrono::minutes kPreloadProgressTimeout(5);
 constexpr size_t kAdminConcurrency = 64;
 
 fs::path GetOwnDirectory() { return fs::read_symlink("/proc/self/exe").parent_path(); }
@@ -196,6 +197,7 @@ Status Testbed::StartNodes(size_t node_count) {
     ASSIGN_OR_RETURN(std::string url, node->WaitForUrl());
     options_.node_urls.push_back(std::move(url));
   }
+  RETURN_IF_ERROR(StopPreload());
   return WaitForMembership();
 }
 
@@ -234,6 +236,40 @@ Status Testbed::DropCaches(bool keeps_disk_cache) const {
                        [&](size_t index) -> Status {
                          return CallNode("POST", options_.node_urls[index], path).status();
                        });
+}
+
+Status Testbed::PostToPreloadEndpoint(std::string_view path) const {
+  return RunInParallel(
+      GetSystemRuntime(), options_.node_urls.size(), kAdminConcurrency, [&](size_t index) {
+        const Status status = CallNode("POST", options_.node_urls[index], path).status();
+        // A node of an earlier release has no index preload.
+        return status.code() == StatusCode::kNotFound ? Status() : status;
+      });
+}
+
+Status Testbed::StopPreload() const { return PostToPreloadEndpoint("/admin/preload/stop"); }
+
+Status Testbed::StartPreload() const { return PostToPreloadEndpoint("/admin/preload/start"); }
+
+Result<std::vector<Json>> Testbed::WaitForPreload() const {
+  std::vector<Json> replies;
+  for (const std::string& url : options_.node_urls) {
+    Json last_reply = Json::object();
+    auto deadline = std::chrono::steady_clock::time_point::max();
+    while (true) {
+      ASSIGN_OR_RETURN(const Json reply, CallNode("GET", url, "/admin/preload"));
+      const auto now = std::chrono::steady_clock::now();
+      if (std::exchange(last_reply, reply) != reply) deadline = now + kPreloadProgressTimeout;
+      if (reply.at("state") == "complete") break;
+      if (reply.at("state") != "loading" || now > deadline) {
+        return MakeError(StatusCode::kUnavailable, "the index preload of {} does not finish: {}",
+                         url, reply.dump());
+      }
+      std::this_thread::sleep_for(kMembershipPollInterval);
+    }
+    replies.push_back(last_reply);
+  }
+  return replies;
 }
 
 Result<std::unique_ptr<Membership>> Testbed::ReadMembership() const {

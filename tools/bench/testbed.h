@@ -66,6 +66,11 @@ class Testbed {
   void StopNodes(int signal_number = SIGTERM);
   // Makes every node finish its background work and drop its caches.
   Status DropCaches(bool keeps_disk_cache) const;
+  // Deletes the nodes' preload files, and keeps the nodes cold until StartPreload.
+  Status StopPreload() const;
+  Status StartPreload() const;
+  // Returns the replies of the nodes to GET /admin/preload, once none has work left.
+  Result<std::vector<nlohmann::json>> WaitForPreload() const;
   // Returns the cluster as the first node sees it.
   Result<std::unique_ptr<Membership>> ReadMembership() const;
   Result<Usage> ReadUsage() const;
@@ -74,6 +79,7 @@ class Testbed {
  private:
   Status StartRig();
   Status WaitForMembership() const;
+  Status PostToPreloadEndpoint(std::string_view path) const;
   Result<nlohmann::json> CallRig(const char* method, std::string_view path,
                                  std::string body = "") const;
 

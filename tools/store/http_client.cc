@@ -62,8 +62,9 @@ Result<ClientResponse> SendHttpRequest(const ClientRequest& request) {
 Result<nlohmann::json> CallJsonApi(const ClientRequest& request) {
   ASSIGN_OR_RETURN(const ClientResponse response, SendHttpRequest(request));
   if (response.status / 100 != 2) {
-    return MakeError(StatusCode::kUnavailable, "{} {}: HTTP {}: {:.300}", request.method,
-                     request.url, response.status, response.body);
+    return MakeError(response.status == 404 ? StatusCode::kNotFound : StatusCode::kUnavailable,
+                     "{} {}: HTTP {}: {:.300}", request.method, request.url, response.status,
+                     response.body);
   }
   return nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
 }

@@ -1,5 +1,6 @@
-#include "db/deletion_log.h"
+#include "db/name_log.h"
 
+#include "util/backoff.h"
 #include "util/checksum.h"
 #include "util/checksummed_payload.h"
 #include "util/coding.h"
@@ -7,36 +8,36 @@
 namespace coldpage {
 namespace {
 
-constexpr const char* kDeletionLogKey = "deletions";
 // Seeds the checksum, so that an object of another format reads as damaged.
-constexpr uint64_t kDeletionLogFormatVersion = 1;
-constexpr int kMaxDeletionLogReadCount = 3;
-constexpr int kMaxDeletionLogWriteCount = 32;
+constexpr uint64_t kNameLogFormatVersion = 1;
+constexpr int kMaxNameLogReadCount = 3;
+constexpr int kMaxNameLogWriteCount = 32;
 // Without a random delay, a writer that is in phase with a busy one loses every race.
-constexpr Duration kMaxDeletionLogRetryDelay = std::chrono::milliseconds(200);
+constexpr Backoff kNameLogBackoff{.initial_limit = std::chrono::milliseconds(200),
+                                  .has_full_jitter = true};
 
-FetchOptions MakeDeletionLogFetchOptions() {
-  return {.context = {.priority = Priority::kLarge, .reason = "deletion log"},
+FetchOptions MakeNameLogFetchOptions() {
+  return {.context = {.priority = Priority::kLarge, .reason = "name log"},
           .timeout = std::chrono::seconds(4)};
 }
 
-Bytes EncodeDeletionList(const DeletionList& list) {
+Bytes EncodeNameList(const NameList& list) {
   std::string bytes;
   AppendVarint(bytes, list.first_sequence);
   for (const std::string& name : list.database_names) AppendLengthPrefixed(bytes, name);
-  return Bytes(PrependChecksum(bytes, kDeletionLogFormatVersion));
+  return Bytes(PrependChecksum(bytes, kNameLogFormatVersion));
 }
 
-std::optional<DeletionList> DecodeDeletionList(std::string_view bytes) {
-  ByteReader reader = OpenChecksummedPayload(bytes, kDeletionLogFormatVersion);
-  DeletionList list{.first_sequence = reader.ReadVarint()};
+std::optional<NameList> DecodeNameList(std::string_view bytes) {
+  ByteReader reader = OpenChecksummedPayload(bytes, kNameLogFormatVersion);
+  NameList list{.first_sequence = reader.ReadVarint()};
   while (!reader.IsAtEnd()) list.database_names.emplace_back(reader.ReadLengthPrefixed());
   return reader.ok() ? std::optional(std::move(list)) : std::nullopt;
 }
 
 }  // namespace
 
-Status DeletionLog::AppendName(const std::string& database_name) {
+Status NameLog::AppendName(const std::string& database_name) {
   {
     const MutexLock lock(mutex_);
     unstored_names_.push_back(database_name);
@@ -44,7 +45,7 @@ Status DeletionLog::AppendName(const std::string& database_name) {
   return StoreChanges();
 }
 
-Status DeletionLog::StoreChanges() {
+Status NameLog::StoreChanges() {
   Runtime& runtime = scheduler_.GetRuntime();
   const FifoSemaphore::Permit permit = write_lock_.Acquire(Duration::max());
   MutexLock lock(mutex_);
@@ -53,51 +54,50 @@ Status DeletionLog::StoreChanges() {
     const std::vector<std::string> names = unstored_names_;
     lock.unlock();
     if (write_count > 1) {
-      runtime.SleepFor(Duration(runtime.GenerateRandom() % kMaxDeletionLogRetryDelay.count()));
+      runtime.SleepFor(kNameLogBackoff.ComputeDelay(write_count - 1, runtime.GenerateRandom()));
     }
     Status status = TryAppendNames(names);
     lock.lock();
     if (status.ok()) {
       unstored_names_.erase(unstored_names_.begin(), unstored_names_.begin() + names.size());
     }
-    if (status.code() != StatusCode::kPreconditionFailed ||
-        write_count == kMaxDeletionLogWriteCount) {
+    if (status.code() != StatusCode::kPreconditionFailed || write_count == kMaxNameLogWriteCount) {
       return status;
     }
   }
 }
 
-Status DeletionLog::TryAppendNames(const std::vector<std::string>& database_names) {
-  DeletionList list;
+Status NameLog::TryAppendNames(const std::vector<std::string>& database_names) {
+  NameList list;
   RETURN_IF_ERROR(RefreshList(list));
   std::vector<std::string>& names = list.database_names;
   names.insert(names.end(), database_names.begin(), database_names.end());
-  const size_t removed_count = names.size() - std::min(names.size(), DeletionList::kMaxNameCount);
+  const size_t removed_count = names.size() - std::min(names.size(), NameList::kMaxNameCount);
   names.erase(names.begin(), names.begin() + removed_count);
   list.first_sequence += removed_count;
   return scheduler_
       .Execute({.method = StoreMethod::kPut,
-                .key = kDeletionLogKey,
+                .key = key_,
                 .if_match = list.etag,
                 .if_none_match = list.etag.empty() ? "*" : "",
-                .body = EncodeDeletionList(list)},
-               MakeDeletionLogFetchOptions())
+                .body = EncodeNameList(list)},
+               MakeNameLogFetchOptions())
       .status();
 }
 
-Status DeletionLog::RefreshList(DeletionList& list) {
+Status NameLog::RefreshList(NameList& list) {
   // A damaged object makes every node clear its caches, so damage in transit is ruled out first.
   for (int read_count = 1;; ++read_count) {
-    const Result<StoreResponse> response = scheduler_.Execute(
-        {.key = kDeletionLogKey, .if_none_match = list.etag}, MakeDeletionLogFetchOptions());
+    const Result<StoreResponse> response =
+        scheduler_.Execute({.key = key_, .if_none_match = list.etag}, MakeNameLogFetchOptions());
     if (response.status().code() == StatusCode::kNotFound) {
       list = {};
       return {};
     }
     if (!response.ok() || response->is_not_modified) return response.status();
-    std::optional<DeletionList> decoded = DecodeDeletionList(response->body.view());
-    if (!decoded && read_count < kMaxDeletionLogReadCount) continue;
-    list = std::move(decoded).value_or(DeletionList{ComputeChecksum(response->etag) / 2});
+    std::optional<NameList> decoded = DecodeNameList(response->body.view());
+    if (!decoded && read_count < kMaxNameLogReadCount) continue;
+    list = std::move(decoded).value_or(NameList{ComputeChecksum(response->etag) / 2});
     list.etag = response->etag;
     return {};
   }

@@ -1,0 +1,38 @@
+#pragma once
+
+// Tells nodes which databases were created or have new segments, so that they poll none.
+//
+// A writer stores its names as a new object under preload/pending/, which cannot conflict. Nodes
+// move those names to the NameLog preload/changes, which they all follow. A store in which no node
+// has created that log gets no pending objects.
+
+#include <set>
+
+#include "db/name_log.h"
+
+namespace coldpage {
+
+// Thread-safe. Every function but RecordChange blocks.
+class ChangeLog {
+ public:
+  explicit ChangeLog(FetchScheduler& scheduler);
+
+  // Call it after the manifest is saved.
+  void RecordChange(const std::string& database_name);
+  // Sends no request if nothing was recorded. After an error, the next call stores the names.
+  Status StoreChanges();
+
+  Status AppendPendingChanges();
+  // As NameLog::RefreshList, but creates a missing log.
+  Status RefreshList(NameList& list);
+
+ private:
+  Status StoreNames(const std::set<std::string>& database_names);
+
+  FetchScheduler& scheduler_;
+  NameLog log_;
+  Mutex mutex_;
+  std::set<std::string> unstored_names_ GUARDED_BY(mutex_);
+};
+
+}  // namespace coldpage

@@ -1,0 +1,260 @@
+#include "db/index_preloader.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+#include "snapshot/preload_builder.h"
+#include "util/checksum.h"
+#include "util/checksummed_payload.h"
+#include "util/file_io.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kPreloadConcurrency = 16;
+// The file of a database is updated once it has been idle for this many boot hint delays.
+constexpr int kPreloadIdleDelayFactor = 10;
+constexpr Duration kUsedSectionInterval = std::chrono::seconds(30);
+
+}  // namespace
+
+IndexPreloader::IndexPreloader(EngineContext& engine, DatabaseRegistry& registry)
+    : engine_(engine),
+      registry_(registry),
+      store_(*engine.preload_store),
+      table_(engine.options.lease->node_id, engine.options.cache.disk_bytes) {}
+
+void IndexPreloader::RunPasses() {
+  const FifoSemaphore::Permit lock = pass_lock_.Acquire(Duration::max());
+  while (!engine_.shutdown.IsSet() && engine_.runtime.GetTime() >= stop_end_time_.load()) {
+    const Result<bool> should_continue = RunPass();
+    if (!should_continue.ok()) {
+      GetLogger().debug("index preload is delayed: {}", should_continue.status().ToString());
+    }
+    if (!should_continue.ok() || !*should_continue) return;
+  }
+}
+
+void IndexPreloader::StopPreload(Duration duration) {
+  const TimePoint now = engine_.runtime.GetTime();
+  stop_end_time_ = std::max(stop_end_time_.load(), now + std::min(duration, kNoDeadline - now));
+  const FifoSemaphore::Permit pass_lock = pass_lock_.Acquire(Duration::max());
+  store_.Clear();
+  engine_.cache->ReserveDiskBytes(0);
+  const MutexLock lock(mutex_);
+  progress_.loaded_count = 0;
+  completed_start_count_ = 0;
+}
+
+void IndexPreloader::StartPreload() {
+  ++start_count_;
+  stop_end_time_ = TimePoint::min();
+}
+
+PreloadStats IndexPreloader::GetStats() const {
+  const MutexLock lock(mutex_);
+  return {.is_stopped = engine_.runtime.GetTime() < stop_end_time_.load(),
+          .is_complete = completed_start_count_ == start_count_,
+          .progress = progress_,
+          .disk_bytes = store_.GetUsedBytes()};
+}
+
+bool IndexPreloader::CanRunJobs() const {
+  return engine_.scheduler.AllowsOptionalWork() && !engine_.shutdown.IsSet() &&
+         engine_.runtime.GetTime() >= stop_end_time_.load();
+}
+
+Result<bool> IndexPreloader::RunPass() {
+  const std::vector<std::string> member_ids = engine_.options.lease->list_member_ids();
+  // A node that does not serve keeps its files as they are.
+  if (std::ranges::count(member_ids, engine_.options.lease->node_id) == 0) return false;
+  table_.SetMembers(member_ids);
+  if (!next_sequence_) LoadState();
+
+  const uint64_t start_count = start_count_;
+  const bool is_started = start_count != applied_start_count_;
+  // On average one node of the fleet appends them in each interval.
+  RETURN_IF_ERROR(
+      ApplyChanges(is_started || engine_.runtime.GenerateRandom() % member_ids.size() == 0));
+  applied_start_count_ = start_count;
+  if (is_started || engine_.runtime.GetTime() >= next_section_refresh_time_) {
+    used_section_names_ = engine_.fleet_state->ListUsedSections();
+    used_section_checksum_ = ComputeChecksum(fmt::to_string(fmt::join(used_section_names_, "/")));
+    next_section_refresh_time_ = engine_.runtime.GetTime() + kUsedSectionInterval;
+  }
+  RETURN_IF_ERROR(ScanDirectoryIfDue());
+  const DatabaseIdSet active_ids = CheckOpenDatabases();
+
+  std::tuple inputs(table_.GetChangeCount(), store_.GetUsedBytes(), used_section_checksum_,
+                    active_ids);
+  std::optional<PreloadPlan> plan;
+  if (inputs != plan_inputs_) {
+    plan = table_.MakePlan(store_, active_ids, used_section_checksum_);
+    if (plan->jobs.empty()) plan_inputs_ = std::move(inputs);
+    store_.EraseDatabases(plan->evicted_ids);
+    engine_.cache->ReserveDiskBytes(store_.GetUsedBytes());
+  }
+  if (plan || saved_sequence_ != next_sequence_) SaveState();
+  {
+    const MutexLock lock(mutex_);
+    if (plan) progress_ = plan->progress;
+    const bool is_scanned = engine_.runtime.GetTime() < next_scan_time_;
+    completed_start_count_ = is_scanned && progress_.pending_count == 0 ? start_count : 0;
+  }
+  return plan && CanRunJobs() && RunJobs(std::move(plan->jobs));
+}
+
+Status IndexPreloader::ApplyChanges(bool appends_pending_changes) {
+  if (appends_pending_changes) RETURN_IF_ERROR(engine_.change_log.AppendPendingChanges());
+  RETURN_IF_ERROR(engine_.change_log.RefreshList(changes_));
+  uint64_t sequence = next_sequence_.value_or(UINT64_MAX);
+  if (sequence < changes_.first_sequence || sequence > changes_.GetEndSequence()) {
+    table_.MarkFilesStale(store_);
+    scan_.reset();
+    next_scan_time_ = TimePoint::min();
+    sequence = changes_.GetEndSequence();
+  }
+  for (; sequence < changes_.GetEndSequence(); ++sequence) {
+    table_.MarkStale(changes_.database_names[sequence - changes_.first_sequence],
+                     engine_.GetUnixMilliseconds());
+  }
+  next_sequence_ = sequence;
+  return {};
+}
+
+Status IndexPreloader::ScanDirectoryIfDue() {
+  if (table_.NeedsScan()) {
+    scan_.reset();
+    next_scan_time_ = TimePoint::min();
+  }
+  if (engine_.runtime.GetTime() < next_scan_time_ || !CanRunJobs()) return {};
+  if (!scan_) {
+    scan_.emplace(engine_.scheduler, changes_);
+    table_.BeginScan();
+    for (const std::string& name : changes_.database_names) table_.AddName(name);
+  }
+  ASSIGN_OR_RETURN(const bool is_finished,
+                   scan_->VisitNames([this](std::string_view name) { table_.AddName(name); }));
+  if (is_finished) {
+    scan_.reset();
+    next_scan_time_ = engine_.runtime.GetTime() + kDirectoryLifetime;
+  }
+  return {};
+}
+
+DatabaseIdSet IndexPreloader::CheckOpenDatabases() {
+  const TimePoint idle_since =
+      engine_.runtime.GetTime() - kPreloadIdleDelayFactor * engine_.options.limits.boot_hint_delay;
+  DatabaseIdSet active_ids;
+  std::map<std::string, std::string> etags;
+  for (const auto& database : registry_.ListDatabases()) {
+    const std::string& name = database->GetName();
+    const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
+    if (!latest || latest->manifest.state() != Manifest::LIVE) continue;
+    if (open_database_etags_[name] != latest->etag) {
+      table_.MarkStale(name, engine_.GetUnixMilliseconds());
+    }
+    etags[name] = latest->etag;
+    if (database->GetLastUseTime() > idle_since) active_ids.insert(ComputeChecksum(name));
+  }
+  open_database_etags_ = std::move(etags);
+  return active_ids;
+}
+
+bool IndexPreloader::RunJobs(std::vector<PreloadJob> jobs) {
+  std::vector<Status> statuses(jobs.size(), Status(StatusCode::kCancelled, "not started"));
+  std::atomic<uint64_t> reserved_bytes = store_.GetUsedBytes();
+  std::atomic<bool> has_progressed = false;
+  const Status status =
+      RunInParallel(engine_.runtime, jobs.size(), kPreloadConcurrency, [&](size_t index) {
+        PreloadJob& job = jobs[index];
+        const uint64_t known_bytes = job.summary.required_bytes;
+        if (CanRunJobs()) statuses[index] = RunJob(job, reserved_bytes);
+        if (statuses[index].ok() || job.summary.required_bytes != known_bytes ||
+            statuses[index].code() == StatusCode::kNoSuchDatabase) {
+          has_progressed = true;
+        }
+        const bool ends_batch = IsPreloadRetryable(statuses[index]) ||
+                                statuses[index].code() == StatusCode::kLimitExceeded;
+        return ends_batch ? statuses[index] : Status();
+      });
+  for (size_t index = 0; index < jobs.size(); ++index) {
+    const std::string& name = jobs[index].database_name;
+    const StatusCode code = statuses[index].code();
+    if (code == StatusCode::kNoSuchDatabase) {
+      store_.EraseDatabases({ComputeChecksum(name)});
+    } else if (code != StatusCode::kOk && code != StatusCode::kCancelled) {
+      GetLogger().debug("database {} is not preloaded: {}", name, statuses[index].ToString());
+    }
+    table_.FinishJob(jobs[index], statuses[index]);
+  }
+  return has_progressed && !IsPreloadRetryable(status);
+}
+
+Result<ManifestPointer> IndexPreloader::ReadCurrentManifest(const std::string& database_name) {
+  const std::shared_ptr<DatabaseHandle> database = registry_.Find(database_name);
+  if (database && database->GetReader().ReadUnderLease()) {
+    return database->GetReader().GetTracker().GetLatest();
+  }
+  return ReadManifest(engine_.scheduler, database_name, Priority::kOptional);
+}
+
+Status IndexPreloader::RunJob(PreloadJob& job, std::atomic<uint64_t>& reserved_bytes) {
+  const std::string& name = job.database_name;
+  PreloadBuilder builder(engine_.scheduler, store_, name);
+  ASSIGN_OR_RETURN(const ManifestPointer stored, ReadCurrentManifest(name));
+  RETURN_IF_ERROR(CheckIsLive(stored->manifest));
+  PreloadSummary& summary = job.summary;
+  summary.use_time = std::max<uint64_t>({summary.use_time, stored->manifest.write_time(), 1});
+  if (job.kind == PreloadJob::Kind::kReadUseTime) return {};
+
+  ASSIGN_OR_RETURN(const std::string manifest_bytes, EncodeStoredManifest(*stored));
+  RETURN_IF_ERROR(builder.LoadSegments(stored->manifest.content(), used_section_names_));
+  summary.required_bytes = builder.EstimateFileBytes(false, manifest_bytes.size());
+  summary.complete_bytes = builder.EstimateFileBytes(true, manifest_bytes.size());
+  const bool is_complete = job.kind == PreloadJob::Kind::kLoadComplete;
+  const uint64_t file_bytes = is_complete ? summary.complete_bytes : summary.required_bytes;
+  const uint64_t added_bytes =
+      file_bytes - std::min(file_bytes, store_.GetFileBytes(ComputeChecksum(name)));
+  if (added_bytes > 0 && (reserved_bytes += added_bytes) > table_.GetRequiredLimit()) {
+    reserved_bytes -= added_bytes;
+    return MakeError(StatusCode::kLimitExceeded, "{} bytes do not fit in the cache", file_bytes);
+  }
+  engine_.cache->ReserveDiskBytes(reserved_bytes);
+  PreloadIndex index{.database_name = name, .summary = summary};
+  index.summary.used_section_checksum = used_section_checksum_;
+  index.summary.is_complete = is_complete;
+  RETURN_IF_ERROR(builder.WriteFile(index, manifest_bytes));
+  summary = index.summary;
+  return {};
+}
+
+std::string IndexPreloader::GetStatePath() const {
+  return engine_.options.cache.disk_directory + "/preload-state";
+}
+
+void IndexPreloader::LoadState() {
+  for (const uint64_t database_id : store_.ListDatabaseIds()) {
+    if (const auto index = store_.ReadIndex(database_id)) table_.AddFile(*index);
+  }
+  std::ifstream file(GetStatePath(), std::ios::binary);
+  const std::string bytes(std::istreambuf_iterator<char>(file), {});
+  ByteReader reader = OpenChecksummedPayload(bytes, 0);
+  next_sequence_ = reader.ReadVarint();
+  while (!reader.IsAtEnd()) table_.MarkStale(reader.ReadLengthPrefixed(), 0);
+  // No log has this sequence, so every file is validated.
+  if (!reader.ok()) next_sequence_ = UINT64_MAX;
+}
+
+void IndexPreloader::SaveState() {
+  std::string bytes;
+  AppendVarint(bytes, next_sequence_.value_or(UINT64_MAX));
+  for (const std::string& name : table_.ListStaleFiles(store_)) AppendLengthPrefixed(bytes, name);
+  const FileDescriptor file(
+      open(GetStatePath().c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
+  if (WriteAt(file, 0, PrependChecksum(bytes, 0)).ok()) saved_sequence_ = next_sequence_;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,261 @@
+#include "db/index_preloader.h"
+
+#include "tests/support/engine_fixture.h"
+#include "tests/support/test_files.h"
+
+namespace coldpage {
+namespace {
+
+class IndexPreloaderTest : private TemporaryDirectory, public EngineFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(tool_->Increment(/*random_page_count=*/600));
+    ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  }
+  void TearDown() override {
+    for (TestProcess& process : processes_) StopNode(process);
+  }
+
+  // `directory_name` defaults to `node_id`.
+  TestProcess& StartPreloadingNode(const std::string& node_id,
+                                   const std::string& directory_name = "") {
+    member_ids_->insert(node_id);
+    options_.cache.disk_directory = GetPath(directory_name.empty() ? node_id : directory_name);
+    TestProcess& node = StartProcess(LeaseOptions{
+        .node_id = node_id,
+        .url = fmt::format("node://{}", processes_.size()),
+        .list_member_ids = [ids = member_ids_] { return std::vector(ids->begin(), ids->end()); }});
+    options_.cache.disk_directory.clear();
+    Purge(node);
+    return node;
+  }
+  // The stopped engine still locks its directory, so the new one gets a copy.
+  TestProcess& RestartNode(const std::string& node_id) {
+    std::filesystem::copy(GetPath(node_id), GetPath("restarted"),
+                          std::filesystem::copy_options::recursive);
+    return StartPreloadingNode(node_id, "restarted");
+  }
+  static void StopNode(const TestProcess& node) { EXPECT_OK(node.engine->Shutdown()); }
+  static void Purge(const TestProcess& node) {
+    EXPECT_OK(node.engine->PurgeDeletedDatabases([](const std::string&) {}));
+  }
+  std::string GetPreloadPath(const std::string& node_id) {
+    return std::filesystem::directory_iterator(GetPath(node_id + "/preload"))->path();
+  }
+
+  static std::string GetForkName(size_t index) { return fmt::format("fork-{}", index); }
+  void CreateForks(size_t fork_count) {
+    for (size_t index = 0; index < fork_count; ++index) {
+      ASSERT_OK(
+          ForkDatabase(*tool_->engine, kTenant, GetForkName(index), {.stores_size_class = false}));
+    }
+    ASSERT_OK(tool_->engine->StoreFleetChanges());
+  }
+
+  PreloadStats WaitForPreload(const TestProcess& node) {
+    runtime_.SleepFor(1min);
+    const PreloadStats stats = node.engine->GetPreloader()->GetStats();
+    EXPECT_TRUE(stats.is_complete);
+    return stats;
+  }
+  // Returns whether the wake needed no hint and no segment from the store.
+  static bool WakeWithoutMetadataRequest(const TestProcess& node, uint64_t expected_counter,
+                                         const std::string& name = kTenant) {
+    node.store->ResetCounters();
+    const DatabaseVersion version = GetValueOrThrow(node.Open(name)->BeginRead({}));
+    const bool is_preloaded = node.CountRequests(StoreMethod::kGet, GetDatabasePrefix(name)) ==
+                              node.CountRequests(StoreMethod::kGet, GetManifestKey(name));
+    EXPECT_VALUE(ReadCounter(*version.snapshot), expected_counter);
+    return is_preloaded;
+  }
+
+  const std::shared_ptr<std::set<std::string>> member_ids_ =
+      std::make_shared<std::set<std::string>>();
+};
+
+TEST_F(IndexPreloaderTest, IdleDatabaseCostsTwoRequestsAndIsNeverPolled) {
+  const TestProcess& node = StartPreloadingNode("a");
+  EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
+  runtime_.SleepFor(20min);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, kTenant), 2);
+  EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1));
+  runtime_.SleepFor(20min);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 1);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, GetBootHintKey(kTenant)), 0);
+}
+
+TEST_F(IndexPreloaderTest, DisabledNodeFetchesNothingAndDeletesOldFiles) {
+  const TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  StopNode(node);
+  options_.preloads_indexes = false;
+  const TestProcess& restarted = RestartNode("a");
+  runtime_.SleepFor(1min);
+  EXPECT_EQ(restarted.CountRequests(StoreMethod::kGet, kTenant), 0);
+  EXPECT_EQ(restarted.engine->GetCache().GetStats().disk_bytes, 0);
+  EXPECT_FALSE(WakeWithoutMetadataRequest(restarted, 1));
+}
+
+TEST_F(IndexPreloaderTest, RestartFetchesOnlyWhatChangedMeanwhile) {
+  CreateForks(3);
+  const TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  StopNode(node);
+  ASSERT_OK(tool_->Increment(700));
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  const TestProcess& restarted = RestartNode("a");
+  EXPECT_EQ(WaitForPreload(restarted).progress.loaded_count, 4);
+  EXPECT_EQ(restarted.CountRequests(StoreMethod::kGet, "fork-"), 0);
+  EXPECT_TRUE(WakeWithoutMetadataRequest(restarted, 2));
+  EXPECT_TRUE(WakeWithoutMetadataRequest(restarted, 1, GetForkName(0)));
+}
+
+TEST_F(IndexPreloaderTest, FollowsCommitsOfProgramsAndOfTheNode) {
+  TestProcess& node = StartPreloadingNode("a");
+  uint64_t counter = 1;
+  for (const uint32_t random_page_count : {0, 100, 3000, 2000}) {
+    for (const bool is_program : {true, false}) {
+      WaitForPreload(node);
+      TestProcess& writer = is_program ? StartProcess() : node;
+      ASSERT_OK(writer.Increment(random_page_count));
+      writer.connections.clear();
+      if (is_program) StopNode(writer);
+      WaitForPreload(node);
+      ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+      EXPECT_TRUE(WakeWithoutMetadataRequest(node, ++counter)) << counter;
+      ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+    }
+  }
+}
+
+TEST_F(IndexPreloaderTest, StaleFileDoesNotAnswer) {
+  const TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  node.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key.starts_with("preload/") ? StoreFault::Fail() : StoreFault();
+  });
+  ASSERT_OK(tool_->Increment(700));
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  EXPECT_FALSE(WakeWithoutMetadataRequest(node, 2));
+  EXPECT_EQ(node.engine->GetStats().stale_preload_count, 1);
+}
+
+TEST_F(IndexPreloaderTest, FileThatIsNewerThanARestoredStoreDoesNotAnswer) {
+  const std::string old_manifest(
+      store_.GetObject(GetManifestKey(kTenant)).value_or(Bytes()).view());
+  ASSERT_OK(tool_->Increment());
+  TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  store_.PutObject(GetManifestKey(kTenant), old_manifest);
+  EXPECT_VALUE(node.Read(), 1);
+  ASSERT_OK(node.Increment(5));
+  EXPECT_EQ(ReadCold(), 2);
+}
+
+TEST_F(IndexPreloaderTest, DamagedFileIsReplaced) {
+  const TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  const std::string path = GetPreloadPath("a");
+  for (const double fraction : {0.0, 0.3, 0.6, 0.8, 0.9, 1.0}) {
+    std::string bytes = ReadTestFile(path);
+    bytes[fraction * (bytes.size() - 1)] ^= 1;
+    WriteTestFile(path, bytes);
+    EXPECT_FALSE(WakeWithoutMetadataRequest(node, 1) && fraction == 0);
+    ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+    EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
+  }
+  const uint64_t wake_count = node.engine->GetStats().preloaded_wake_count;
+  EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1));
+  EXPECT_EQ(node.engine->GetStats().preloaded_wake_count, wake_count + 1);
+}
+
+TEST_F(IndexPreloaderTest, DeleteDuringLoadLeavesNoFile) {
+  const TestProcess& node = StartPreloadingNode("a");
+  node.store->SetFaultHook([](const StoreRequest& request) {
+    return ParseObjectKey(kTenant, request.key) ? StoreFault::HoldReply() : StoreFault();
+  });
+  ASSERT_TRUE(node.store->WaitForHeldRequests(1));
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  Purge(node);
+  // The change log would also remove the file.
+  node.store->SetFaultHook([](const StoreRequest& request) {
+    return request.key.starts_with("preload/") ? StoreFault::Fail() : StoreFault();
+  });
+  node.store->ReleaseHeldRequests();
+  runtime_.SleepFor(1min);
+  EXPECT_EQ(node.engine->GetPreloader()->GetStats().disk_bytes, 0);
+}
+
+TEST_F(IndexPreloaderTest, WaitsWhileTheNodeIsBusy) {
+  const TestProcess& node = StartPreloadingNode("a");
+  for (int step = 0; step < 200; ++step) {
+    node.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
+    runtime_.SleepFor(50ms);
+  }
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, kTenant), 0);
+  EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
+}
+
+TEST_F(IndexPreloaderTest, SmallCacheKeepsTheMostRecentlyUsedDatabases) {
+  constexpr size_t kForkCount = 300;
+  CreateForks(kForkCount);
+  options_.cache.disk_bytes = 512 * kKiB;
+  const TestProcess& node = StartPreloadingNode("a");
+  const PreloadStats stats = WaitForPreload(node);
+  EXPECT_LE(stats.disk_bytes, 384 * kKiB);
+  EXPECT_GE(stats.disk_bytes, 360 * kKiB);
+  EXPECT_LE(node.CountRequests(StoreMethod::kGet, "/objects/"), stats.progress.loaded_count + 32);
+  EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1, GetForkName(kForkCount - 1)));
+  EXPECT_FALSE(WakeWithoutMetadataRequest(node, 1, GetForkName(0)));
+  EXPECT_LE(WaitForPreload(node).disk_bytes, 384 * kKiB);
+  EXPECT_LE(node.engine->GetCache().GetStats().disk_bytes, 512 * kKiB);
+  ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+  EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1, GetForkName(0)));
+}
+
+TEST_F(IndexPreloaderTest, FleetListsNamesOnceAndFollowsMembership) {
+  constexpr size_t kForkCount = 1100;
+  CreateForks(kForkCount);
+  *member_ids_ = {"a", "b", "c", "d", "e", "f"};
+  std::vector<TestProcess*> nodes;
+  for (const std::string& node_id : *member_ids_) nodes.push_back(&StartPreloadingNode(node_id));
+  const auto count_loaded_databases = [&] {
+    uint64_t loaded_count = 0;
+    WaitForPreload(*nodes.front());
+    for (const TestProcess* node : nodes)
+      loaded_count += node->engine->GetPreloader()->GetStats().progress.loaded_count;
+    return loaded_count;
+  };
+  EXPECT_EQ(count_loaded_databases(), kForkCount + 1);
+  size_t shard_listing_count = 0;
+  for (const TestProcess* node : nodes) {
+    shard_listing_count +=
+        std::ranges::count_if(node->store->GetRequestLog(), [](const auto& logged) {
+          return logged.method == StoreMethod::kList && logged.key.size() == 1;
+        });
+  }
+  EXPECT_EQ(shard_listing_count, 16);
+
+  for (const size_t node_count : {5, 1}) {
+    nodes.front()->store->ResetCounters();
+    for (; nodes.size() > node_count; nodes.pop_back()) {
+      StopNode(*nodes.back());
+      member_ids_->erase(std::prev(member_ids_->end()));
+    }
+    EXPECT_EQ(count_loaded_databases(), kForkCount + 1);
+    EXPECT_EQ(nodes.front()->CountRequests(StoreMethod::kGet, "preload/names-") > 0,
+              node_count == 1);
+  }
+}
+
+TEST_F(IndexPreloaderTest, FindsMoreNewDatabasesThanTheChangeLogHolds) {
+  const TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  node.engine->GetPreloader()->StopPreload(Duration::max());
+  CreateForks(NameList::kMaxNameCount + 1);
+  node.engine->GetPreloader()->StartPreload();
+  EXPECT_EQ(WaitForPreload(node).progress.loaded_count, NameList::kMaxNameCount + 2);
+}
+
+}  // namespace
+}  // namespace coldpage

@@ -1,0 +1,117 @@
+#include "snapshot/preload_builder.h"
+
+#include "snapshot/database_access.h"
+
+namespace coldpage {
+namespace {
+
+// Bounds the sections that one builder has in flight and in memory.
+constexpr uint64_t kPreloadBatchBytes = 2 * kMiB;
+
+class EmptySectionSource final : public SectionSource {
+ public:
+  Bytes FindSection(const SectionInfo& /*section*/) override { return {}; }
+};
+
+}  // namespace
+
+PreloadBuilder::PreloadBuilder(FetchScheduler& scheduler, PreloadStore& store,
+                               std::string database_name)
+    : scheduler_(scheduler),
+      store_(store),
+      database_name_(std::move(database_name)),
+      database_id_(ComputeChecksum(database_name_)),
+      previous_index_(store.ReadIndex(database_id_)),
+      writer_(store, database_id_) {}
+
+Status PreloadBuilder::LoadSegments(const Content& content,
+                                    const std::set<std::string>& used_section_names) {
+  const std::vector<SegmentRef> references = ListSegments(content);
+  for (const SegmentRef& reference : references) {
+    ASSIGN_OR_RETURN(const ObjectName name, FindObjectName(content, reference.object_identity()));
+    blobs_.push_back({.checksum = reference.checksum(),
+                      .read = {.key = GetObjectKey(database_name_, name),
+                               .range = {reference.offset(), reference.length()},
+                               .expected_bytes = reference.length()}});
+  }
+  RETURN_IF_ERROR(LoadBlobs(blobs_));
+  std::vector<std::shared_ptr<const Segment>> segments(references.size());
+  for (size_t index = 0; index < references.size(); ++index) {
+    ASSIGN_OR_RETURN(segments[index], DecodeSegment(references[index], blobs_[index].bytes));
+  }
+  ASSIGN_OR_RETURN(const auto view, ContentView::Create(content, std::move(segments), nullptr));
+  EmptySectionSource no_sections;
+  const auto join_index = JoinIndexReader::Create(view->GetJoinIndexDirectory(), {}, no_sections);
+  for (const SectionInfo& section : join_index->DescribeSections()) {
+    if (section.is_embedded) continue;
+    for (const SectionInfo& object : ListSectionObjects(section)) {
+      blobs_.push_back({.checksum = object.checksum,
+                        .read = {.key = GetSectionKey(database_name_, object.name),
+                                 .expected_bytes = object.size},
+                        .is_required = used_section_names.contains(section.name)});
+    }
+  }
+  return {};
+}
+
+uint64_t PreloadBuilder::EstimateFileBytes(bool is_complete, uint64_t manifest_size) const {
+  uint64_t blob_bytes = manifest_size;
+  for (const Blob& blob : blobs_) {
+    if (blob.is_required || is_complete) blob_bytes += blob.read.expected_bytes;
+  }
+  return PreloadStore::EstimateFileBytes(blobs_.size() + 1, blob_bytes);
+}
+
+Status PreloadBuilder::WriteFile(PreloadIndex index, std::string_view manifest_bytes) {
+  std::erase_if(blobs_,
+                [&](const Blob& blob) { return !blob.is_required && !index.summary.is_complete; });
+  std::set<uint64_t> checksums;
+  for (const Blob& blob : blobs_) checksums.insert(blob.checksum);
+  const auto is_stored = [&](uint64_t checksum) {
+    return previous_index_->blobs.contains(checksum);
+  };
+  if (previous_index_ && previous_index_->blobs.size() == checksums.size() + 1 &&
+      std::ranges::all_of(checksums, is_stored)) {
+    RETURN_IF_ERROR(writer_.KeepBlobs(*previous_index_));
+    blobs_.clear();
+  }
+  for (size_t start = 0, end = 0; start < blobs_.size(); start = end) {
+    for (uint64_t byte_count = 0; end < blobs_.size() && byte_count < kPreloadBatchBytes; ++end) {
+      byte_count += blobs_[end].read.expected_bytes;
+    }
+    const std::span<Blob> batch = std::span(blobs_).subspan(start, end - start);
+    RETURN_IF_ERROR(LoadBlobs(batch));
+    for (Blob& blob : batch) {
+      const Bytes bytes = std::exchange(blob.bytes, {});
+      if (!bytes.empty()) RETURN_IF_ERROR(writer_.AppendBlob(blob.checksum, bytes.view()));
+    }
+  }
+  return writer_.Commit(std::move(index), manifest_bytes);
+}
+
+Status PreloadBuilder::LoadBlobs(std::span<Blob> blobs) {
+  std::vector<std::pair<Blob*, Future<Result<Bytes>>>> replies;
+  for (Blob& blob : blobs) {
+    if (blob.bytes.empty() && previous_index_) {
+      blob.bytes = store_.ReadBlob(database_id_, *previous_index_, blob.checksum);
+    }
+    if (!blob.bytes.empty()) continue;
+    const Future<Result<Bytes>> reply(scheduler_.GetRuntime());
+    replies.emplace_back(&blob, reply);
+    StartStripedRead(scheduler_, blob.read,
+                     {.context = {.priority = Priority::kOptional, .reason = "index preload"},
+                      .tenant = std::string(kPreloadTenant)},
+                     [reply](Result<Bytes> bytes) { reply.SetValue(std::move(bytes)); });
+  }
+  for (const auto& [blob, reply] : replies) {
+    const Result<Bytes>& bytes = reply.WaitForValue();
+    // A section is a hint: it can be missing, or belong to another version.
+    const StatusCode code = bytes.status().code();
+    if (code == StatusCode::kNotFound || code == StatusCode::kOutOfRange) continue;
+    RETURN_IF_ERROR(bytes);
+    if (ComputeChecksum(bytes->view()) == blob->checksum) blob->bytes = *bytes;
+  }
+  return {};
+}
+
+}  // namespace coldpage
