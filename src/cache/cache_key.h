@@ -12,7 +12,9 @@ enum class EntryKind : uint64_t {
   kSection,
   kBootHint,
   kDecodedFrame,
-  kDecodedDirectory
+  kDecodedDirectory,
+  kObjectBlock,  // On disk. `position` is the index of the block in its object.
+  kBlockBuffer
 };
 
 // Every key but that of a boot hint names immutable bytes. Stored as is in disk cache files.

@@ -89,6 +89,11 @@ void DiskCache::Insert(const CacheKey& key, Bytes value) {
   if (!std::exchange(is_writer_running_, true)) runtime_.Spawn([this] { WriteQueuedValues(); });
 }
 
+bool DiskCache::HasQueueSpace() const {
+  const MutexLock lock(mutex_);
+  return queued_bytes_ < kMaxQueuedBytes / 2;
+}
+
 std::optional<Bytes> DiskCache::Find(const CacheKey& key) {
   MutexLock lock(mutex_);
   const auto found = index_.find(key);

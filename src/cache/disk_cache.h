@@ -26,6 +26,8 @@ class DiskCache {
 
   // Writes in the background, and drops the value if the write queue is full.
   void Insert(const CacheKey& key, Bytes value);
+  // Returns whether the write queue is less than half full.
+  bool HasQueueSpace() const;
   std::optional<Bytes> Find(const CacheKey& key);
   bool Contains(const CacheKey& key) const;
   void Erase(const CacheKey& key);
@@ -60,7 +62,7 @@ class DiskCache {
   };
 
   Pool& GetPool(const CacheKey& key) REQUIRES(mutex_) {
-    return key.kind == EntryKind::kFrame ? frames_ : metadata_;
+    return key.kind == EntryKind::kFrame || key.kind == EntryKind::kObjectBlock ? frames_ : metadata_;
   }
   void LoadFiles();
   void WriteQueuedValues();

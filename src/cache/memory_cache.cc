@@ -3,7 +3,7 @@
 namespace coldpage {
 namespace {
 
-// Indexed by RetentionClass.
+// Indexed by RetentionClass. kPinned has no share.
 constexpr std::array<uint64_t, 5> kSharePercent = {5, 25, 30, 30, 10};
 constexpr uint64_t kDatabaseShareDivisor = 3;
 // The Entry, its slot in the index and the control blocks of its value.
@@ -34,11 +34,12 @@ const MemoryCache::Entry& MemoryCache::ClassQueues<kHook>::ChooseEvictedEntry() 
     return queues_[kDecodedIndex].front();
   }
   size_t chosen = 0;
-  for (size_t index = 1; index < kClassCount; ++index) {
+  for (size_t index = 1; index < kSharePercent.size(); ++index) {
     if (class_bytes_[index] * kSharePercent[chosen] > class_bytes_[chosen] * kSharePercent[index]) {
       chosen = index;
     }
   }
+  if (queues_[chosen].empty()) chosen = static_cast<size_t>(RetentionClass::kPinned);
   return queues_[chosen].front();
 }
 
@@ -130,7 +131,7 @@ const MemoryCache::Entry& MemoryCache::ChooseEvictedEntry(uint64_t inserting_dat
   const auto database = databases_.find(inserting_database_id);
   const bool exceeds_share =
       database != databases_.end() &&
-      database->second.GetTotalBytes() > capacity_bytes_ / kDatabaseShareDivisor;
+      database->second.GetUnpinnedBytes() > capacity_bytes_ / kDatabaseShareDivisor;
   return exceeds_share ? database->second.ChooseEvictedEntry() : candidate;
 }
 

@@ -21,6 +21,7 @@ enum class RetentionClass {
   kData,
   kMetadata,
   kDecoded,  // Can be recomputed without a request, so it is evicted first, down to its share.
+  kPinned,   // Evicted only if no other entry is left. The caller limits its size.
 };
 
 // A least-recently-used cache with a byte limit. Thread-safe.
@@ -79,9 +80,12 @@ class MemoryCache {
     // Requires an entry.
     const Entry& ChooseEvictedEntry() const;
     uint64_t GetTotalBytes() const { return total_bytes_; }
+    uint64_t GetUnpinnedBytes() const {
+      return total_bytes_ - class_bytes_[static_cast<size_t>(RetentionClass::kPinned)];
+    }
 
    private:
-    static constexpr size_t kClassCount = 5;
+    static constexpr size_t kClassCount = 6;
 
     std::array<boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, kHook>>,
                kClassCount>

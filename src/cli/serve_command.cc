@@ -108,6 +108,9 @@ void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {
       "--no-index-preload", [&options] { options.engine.preloads_indexes = false; },
       "Fetch nothing of a database before its first request, which then takes two rounds instead "
       "of one");
+  command.add_flag_callback(
+      "--no-hydration", [&options] { options.engine.cache.hydrates = false; },
+      "Fetch only the pages that plans and misses request, instead of whole active databases");
   command.add_option("--prefetch", arguments.prefetch_mode, "Default: plan")
       ->check(CLI::IsMember({"plan", "off"}));
   command.add_flag_callback(

@@ -80,6 +80,7 @@ std::vector<Sample> CollectSamples(Engine& engine, const NodeGauges& node) {
       {"cache_memory_bytes", "Size of the memory cache", cache.memory_bytes},
       {"cache_disk_bytes", "Size of the disk cache", cache.disk_bytes},
       {"cache_memory_hits_total", "Memory cache hits", cache.memory_hit_count},
+      {"hydrated_bytes_total", "Bytes that hydration has fetched", cache.hydrated_bytes},
       {"cache_disk_hits_total", "Disk cache hits", cache.disk_hit_count},
       {"cache_misses_total", "Cache misses", cache.miss_count},
   };

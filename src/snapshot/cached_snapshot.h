@@ -41,6 +41,9 @@ class CachedSnapshot final : public Snapshot {
   uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) override;
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
   uint64_t GetMaxPrefetchBytes() const override { return stores_.frames->GetMaxPrefetchBytes(); }
+  void Hydrate(bool is_transaction_end) override {
+    stores_.frames->Hydrate(*view_, is_transaction_end);
+  }
 
   std::unique_ptr<JoinIndexReader> OpenJoinIndex() override;
   bool IsSectionRequested(const SectionInfo& section) override;

@@ -20,8 +20,13 @@ FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
   const auto entry = memory_.Find<CachedFrame>(key);
   if (!entry) {
     std::optional<Bytes> bytes = access_.cache->FindOnDisk(key);
-    if (!bytes) return {};
-    return {DecodeAndInsert(location, *std::move(bytes), RetentionClass::kData)};
+    if (bytes) return {DecodeAndInsert(location, *std::move(bytes), RetentionClass::kData)};
+    const Bytes hydrated = hydrator_.CopyFrame(location);
+    if (hydrated.empty()) return {};
+    const RetentionClass retention = ClassifyFirstRead(hydrated);
+    auto frame = DecodeAndInsert(location, hydrated, retention);
+    if (frame && retention == RetentionClass::kData) access_.cache->InsertOnDisk(key, hydrated);
+    return {std::move(frame)};
   }
   const uint32_t read_count = ++entry->read_count;
   ReadResult result{entry->is_decoded ? entry->decoded.lock() : nullptr,
@@ -29,7 +34,8 @@ FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
   const RetentionClass old_retention = entry->retention;
   RetentionClass retention = old_retention;
   if (retention == RetentionClass::kReadAhead) {
-    retention = PromoteReadAhead(key, entry->stored_bytes);
+    retention = ClassifyFirstRead(entry->stored_bytes);
+    if (retention == RetentionClass::kData) access_.cache->InsertOnDisk(key, entry->stored_bytes);
   } else if (!result.frame ||  // A frame that is decoded a second time is in regular use too.
              read_count == kPromotionReadsPerPage * result.frame->page_numbers.size()) {
     retention = RetentionClass::kData;
@@ -46,24 +52,24 @@ FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
   return result;
 }
 
-RetentionClass FrameCache::PromoteReadAhead(const CacheKey& key, const Bytes& stored_bytes) {
+RetentionClass FrameCache::ClassifyFirstRead(const Bytes& stored_bytes) {
   const TimePoint now = access_.GetRuntime().GetTime();
   const TimePoint end_time =
       std::max(promotion_end_time_.load(), now) + kPromotionTimePerByte * std::ssize(stored_bytes);
   if (end_time > now + kPromotionBurstTime) return RetentionClass::kScanned;
   promotion_end_time_ = end_time;  // A concurrent call can go uncounted.
-  access_.cache->InsertOnDisk(key, stored_bytes);
   return RetentionClass::kData;
 }
 
 Bytes FrameCache::FindStoredBytes(const FrameLocation& location) {
   const CacheKey key = access_.MakeKey(location);
   if (const auto entry = memory_.Find<CachedFrame>(key)) return entry->stored_bytes;
-  return access_.cache->FindOnDisk(key).value_or(Bytes());
+  std::optional<Bytes> bytes = access_.cache->FindOnDisk(key);
+  return bytes ? *std::move(bytes) : hydrator_.CopyFrame(location);
 }
 
 bool FrameCache::Contains(const FrameLocation& location) const {
-  return access_.cache->Contains(access_.MakeKey(location));
+  return access_.cache->Contains(access_.MakeKey(location)) || hydrator_.Contains(location);
 }
 
 void FrameCache::InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries) {
@@ -93,6 +99,7 @@ std::shared_ptr<const Frame> FrameCache::DecodeEntry(CachedFrame& entry) {
   Result<Frame> frame = DecodeFrame(entry.stored_bytes.view(), entry.location);
   if (!frame.ok()) {
     access_.cache->Erase(access_.MakeKey(entry.location));
+    hydrator_.EraseFrame(entry.location);
     return nullptr;
   }
   auto decoded = std::make_shared<const Frame>(*std::move(frame));

@@ -4,6 +4,7 @@
 
 #include "snapshot/database_access.h"
 #include "snapshot/decode_queue.h"
+#include "snapshot/hydrator.h"
 
 namespace coldpage {
 
@@ -31,7 +32,8 @@ class FrameCache {
     std::shared_ptr<DecodeBatch> batch;  // Set only on the first read of a frame.
   };
 
-  explicit FrameCache(const DatabaseAccess& access) : access_(access) {}
+  FrameCache(const DatabaseAccess& access, Hydrator& hydrator)
+      : access_(access), hydrator_(hydrator) {}
 
   ReadResult ReadFrame(const FrameLocation& location);
   // Returns an empty range if the frame is in no cache.
@@ -52,10 +54,11 @@ class FrameCache {
   MemoryCache::Item MakeStoredItem(const std::shared_ptr<CachedFrame>& entry) const;
   MemoryCache::Item MakeDecodedItem(const FrameLocation& location,
                                     const std::shared_ptr<const Frame>& frame) const;
-  // Returns the class of read-ahead at its first read. If that is kData, it also goes to disk.
-  RetentionClass PromoteReadAhead(const CacheKey& key, const Bytes& stored_bytes);
+  // Returns the class of a frame from read-ahead or hydration at its first read.
+  RetentionClass ClassifyFirstRead(const Bytes& stored_bytes);
 
   const DatabaseAccess& access_;
+  Hydrator& hydrator_;
   MemoryCache& memory_ = access_.cache->GetMemory();
   std::atomic<TimePoint> promotion_end_time_ = TimePoint::min();  // Of a token bucket.
 };

@@ -36,6 +36,7 @@ std::string_view GetFrameBytes(const Bytes& body, uint64_t body_offset,
 }  // namespace
 
 FrameStore::~FrameStore() {
+  hydrator_->Stop();
   MutexLock lock(mutex_);
   decode_queue_.SetWindow(0, 0);
   while (worker_count_ > 0) state_changed_->WaitUntil(lock, kNoDeadline);
@@ -51,6 +52,11 @@ void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
                              RetentionClass retention) {
   const auto entry = std::make_shared<CachedFrame>(location, std::move(stored_bytes), retention);
   cache_.InsertFrames({&entry, 1});
+}
+
+void FrameStore::Hydrate(const ContentView& view, bool is_transaction_end) {
+  if (is_transaction_end) hydrator_->RecordTransactionEnd();
+  hydrator_->HydrateIfDue(view, scan_range_count_ > 0);
 }
 
 bool FrameStore::HasRecentMisses() const {
@@ -81,6 +87,7 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
       auto frame = DecodeFrame(GetFrameBytes(*body, request.GetOffset(), location), location);
       if (frame.ok()) return std::make_shared<const Frame>(*std::move(frame));
       error = frame.status();
+      hydrator_->EraseFrame(location);
       continue;
     }
     error = body.status();
@@ -152,6 +159,9 @@ FrameStore::RequestSet FrameStore::RequestFrames(const Content& content,
 
   access_->cache->CountMisses(missing_frames.size());
   if (context.priority != Priority::kBackground) last_miss_time_ = runtime_.GetTime();
+  if (context.priority <= Priority::kLarge && !context.is_read_ahead) {
+    hydrator_->RecordMiss(missing_frames.back().location.object_identity);
+  }
   uint64_t byte_count = 0;
   for (const RangeFetch& fetch : fetches) {
     byte_count += fetch.range.range.length;
@@ -221,13 +231,24 @@ void FrameStore::SendRange(const Content& content, RangeFetch fetch, const Fetch
   if (!object_name.ok()) return FinishRange(fetch, object_name.status());
   StoreRequest request{.key = GetObjectKey(access_->database_name, *object_name),
                        .range = fetch.range.range};
-  access_->scheduler.Submit(
-      std::move(request), options,
-      [self = shared_from_this(),
-       fetch = std::move(fetch)](Result<StoreResponse> response) mutable {
-        self->HandleReply(std::move(fetch),
-                          response.ok() ? Result<Bytes>(response->body) : response.status());
-      });
+  const ObjectRange range = fetch.range;
+  // The store's reply or hydration delivers the range. The later one must not keep this object.
+  struct Delivery {
+    std::shared_ptr<FrameStore> store;
+    RangeFetch fetch;
+    std::atomic<bool> is_done = false;
+  };
+  const auto delivery = std::make_shared<Delivery>();
+  delivery->store = shared_from_this();
+  delivery->fetch = std::move(fetch);
+  const auto deliver = [delivery](Result<Bytes> body) {
+    if (delivery->is_done.exchange(true)) return;
+    std::exchange(delivery->store, nullptr)->HandleReply(std::move(delivery->fetch), std::move(body));
+  };
+  hydrator_->CallOnArrival(range, deliver);
+  access_->scheduler.Submit(std::move(request), options, [deliver](Result<StoreResponse> response) {
+    deliver(response.ok() ? Result<Bytes>(response->body) : response.status());
+  });
 }
 
 void FrameStore::HandleReply(RangeFetch fetch, Result<Bytes> body) {

@@ -42,6 +42,10 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Future<Status> FetchFrames(const Content& content, std::span<const OrderedFrame> frames,
                              const FetchContext& context, bool is_last_round);
 
+  // See Snapshot::Hydrate.
+  void Hydrate(const ContentView& view, bool is_transaction_end);
+  Hydrator& GetHydrator() { return *hydrator_; }
+
   // Adds to the memory cache. `stored_bytes` must not be a slice of a larger buffer.
   void InsertFrame(const FrameLocation& location, Bytes stored_bytes, RetentionClass retention);
   // Returns whether a foreground read requested a frame in the last few seconds.
@@ -92,7 +96,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
 
   const std::shared_ptr<const DatabaseAccess> access_;
   Runtime& runtime_ = access_->GetRuntime();  // Workers can outlive the scheduler of `access_`.
-  FrameCache cache_{*access_};
+  const std::shared_ptr<Hydrator> hydrator_ = std::make_shared<Hydrator>(*access_);
+  FrameCache cache_{*access_, *hydrator_};
   std::atomic<TimePoint> last_miss_time_ = TimePoint::min();
   std::atomic<size_t> scan_range_count_ = 0;  // In flight. Changes only under `mutex_`.
   Mutex mutex_;

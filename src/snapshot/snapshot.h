@@ -40,6 +40,9 @@ class Snapshot {
   virtual FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) = 0;
   // Returns the stored bytes of unread frames that the memory cache keeps until they are read.
   virtual uint64_t GetMaxPrefetchBytes() const = 0;
+  // Starts to fetch the rest of the database if that is worth its cost. Call it after a statement's
+  // own requests are sent, and at the end of each transaction. Does not wait for the store.
+  virtual void Hydrate(bool /*is_transaction_end*/) {}
 
   // Returns a reader over the sections that are resident when it first needs them. The snapshot
   // must outlive it.

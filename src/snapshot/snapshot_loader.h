@@ -18,6 +18,7 @@ struct CacheOptions {
   uint64_t disk_bytes = kGiB;
   // Whether the boot hint records the frames of a wake's first queries, for up to one PUT a wake.
   bool learns_hot_frames = true;
+  bool hydrates = true;  // See docs/hydration.md.
 };
 
 struct CacheStats {
@@ -26,6 +27,7 @@ struct CacheStats {
   uint64_t memory_hit_count = 0;
   uint64_t disk_hit_count = 0;
   uint64_t miss_count = 0;
+  uint64_t hydrated_bytes = 0;
 };
 
 // The memory and disk caches that all databases of a process share. Thread-safe.

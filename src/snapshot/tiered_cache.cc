@@ -18,7 +18,8 @@ CacheStats TieredCache::GetStats() const {
           .disk_bytes = disk_ ? disk_->GetUsedBytes() : 0,
           .memory_hit_count = memory_hit_count_,
           .disk_hit_count = disk_hit_count_,
-          .miss_count = miss_count_};
+          .miss_count = miss_count_,
+          .hydrated_bytes = hydrated_bytes_};
 }
 
 void TieredCache::Clear() {
@@ -83,6 +84,17 @@ bool TieredCache::Contains(const CacheKey& key) const {
 void TieredCache::Erase(const CacheKey& key) {
   memory_.Erase(key);
   if (disk_) disk_->Erase(key);
+}
+
+bool TieredCache::TryReserveHydrationBytes(uint64_t byte_count) {
+  if ((reserved_hydration_bytes_ += byte_count) <= options_.memory_bytes / 2) return true;
+  ReleaseHydrationBytes(byte_count);
+  return false;
+}
+
+// Frames are certain of a quarter of the disk cache, and one database gets a quarter of that.
+uint64_t TieredCache::GetMaxHydratedDatabaseBytes() const {
+  return std::max(options_.memory_bytes / 2, disk_ ? options_.disk_bytes / 16 : 0);
 }
 
 void TieredCache::InsertMetadata(const CacheKey& key, const Bytes& value) {

@@ -32,6 +32,16 @@ class TieredCache final : public SharedCache {
   std::optional<Bytes> FindOnDisk(const CacheKey& key);
   bool Contains(const CacheKey& key) const;
   void Erase(const CacheKey& key);
+  bool HasDisk() const { return disk_ != nullptr; }
+  bool HasDiskQueueSpace() const { return disk_ && disk_->HasQueueSpace(); }
+  bool ContainsOnDisk(const CacheKey& key) const { return disk_ && disk_->Contains(key); }
+
+  // Hydration's requests in flight and pinned replies may take half of the memory cache.
+  bool TryReserveHydrationBytes(uint64_t byte_count);
+  void ReleaseHydrationBytes(uint64_t byte_count) { reserved_hydration_bytes_ -= byte_count; }
+  // Returns how much of one database the caches can be expected to keep.
+  uint64_t GetMaxHydratedDatabaseBytes() const;
+  void CountHydratedBytes(uint64_t byte_count) { hydrated_bytes_ += byte_count; }
 
   // For metadata, which has the same bytes in both tiers. FindMetadata returns an empty range for
   // a missing entry.
@@ -59,6 +69,8 @@ class TieredCache final : public SharedCache {
   std::atomic<uint64_t> memory_hit_count_ = 0;
   std::atomic<uint64_t> disk_hit_count_ = 0;
   std::atomic<uint64_t> miss_count_ = 0;
+  std::atomic<uint64_t> reserved_hydration_bytes_ = 0;
+  std::atomic<uint64_t> hydrated_bytes_ = 0;
 };
 
 }  // namespace coldpage

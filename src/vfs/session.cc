@@ -68,6 +68,7 @@ Status Session::EndRequest() {
   request_.reset();
   writer_session_.request = nullptr;
   commit_refusal_ = {};
+  if (request_version_ && request_version_->snapshot) request_version_->snapshot->Hydrate(true);
   request_version_.reset();
   context_.trace.reset();
   ResetPrefetcher();
@@ -99,6 +100,7 @@ ReadOptions Session::MakeReadOptions() {
     if (statements.empty()) return;
     is_prefetcher_used_ = true;
     prefetcher_->PrefetchStatements(snapshot, statements, context_);
+    snapshot->Hydrate(false);
   };
   return options;
 }
@@ -260,6 +262,7 @@ void Session::ConfirmBases() {
 
 void Session::EndTransaction() {
   EndWrite();
+  if (!request_ && version_ && version_->snapshot) version_->snapshot->Hydrate(true);
   version_.reset();
   if (!request_) ResetPrefetcher();
 }
@@ -297,6 +300,7 @@ Result<Bytes> Session::ReadPage(PageNumber page_number) {
   prefetcher_->HandleRead(snapshot, page_number, context_);
   if (Bytes page = snapshot->FindResidentPage(page_number); !page.empty()) return page;
   prefetcher_->HandleMiss(snapshot, page_number, GetRemainingStatements(), context_);
+  snapshot->Hydrate(false);
   FetchContext context = context_;
   context.reason = fmt::format("page {}: on demand", page_number);
   return snapshot->ReadPage(page_number, context);

@@ -1,0 +1,96 @@
+#include "snapshot/hydration_policy.h"
+
+#include <algorithm>
+
+#include "snapshot/hydrated_blocks.h"
+
+namespace coldpage {
+namespace {
+
+// A statement avoids a round only if all its pages are resident, so a whole database is worth more
+// than its parts: the five rounds of a median page after its first statement, one being the credit.
+constexpr double kCompletionRoundCount = 4;
+constexpr double kMaxCreditRoundCount = 8;
+constexpr size_t kMaxMissedObjectCount = 16;
+// The transfer of one request takes this share of a round.
+constexpr double kTransferRoundFraction = 0.3;
+
+// The trees between the large indexes and the large tables are the small ones, so their objects
+// have mixed roles. Delta objects hold the most recently written pages.
+bool HasSmallTreesOrRecentWrites(const ObjectRef& object) {
+  return object.role() == GROUP_ROLE_MIXED || object.role() == GROUP_ROLE_DELTA;
+}
+
+void AppendBlock(std::vector<ObjectRange>& requests, const ObjectRange& block,
+                 uint64_t max_request_bytes) {
+  if (!requests.empty() && requests.back().object_id == block.object_id) {
+    ByteRange& last = requests.back().range;
+    if (last.offset + last.length == block.range.offset && last.length < max_request_bytes) {
+      last.length += block.range.length;
+      return;
+    }
+  }
+  requests.push_back(block);
+}
+
+}  // namespace
+
+void HydrationPolicy::RecordMissedObject(uint64_t object_identity) {
+  std::vector<uint64_t>& identities = missed_object_identities_;
+  std::erase(identities, object_identity);
+  identities.insert(identities.begin(), object_identity);
+  if (identities.size() > kMaxMissedObjectCount) identities.pop_back();
+}
+
+void HydrationPolicy::AddCredit(double round_count) {
+  credit_round_count_ = std::min(credit_round_count_ + round_count, kMaxCreditRoundCount);
+}
+
+std::vector<const ObjectRef*> HydrationPolicy::RankObjects(const Content& content) const {
+  std::vector<const ObjectRef*> objects;
+  for (const ObjectRef& object : content.objects()) {
+    if (object.role() != GROUP_ROLE_OTHER) objects.push_back(&object);
+  }
+  std::ranges::reverse(objects);  // Later objects have newer writes and higher keys.
+  std::ranges::stable_sort(objects, {}, [this](const ObjectRef* object) {
+    return std::tuple(!HasSmallTreesOrRecentWrites(*object),
+                      std::ranges::find(missed_object_identities_, object->identity()),
+                      object->role() != GROUP_ROLE_INDEX);
+  });
+  return objects;
+}
+
+HydrationPolicy::Plan HydrationPolicy::ChooseRequests(
+    const Content& content, const CostModel& model, uint64_t capacity_bytes,
+    const std::function<bool(const ObjectRange&)>& is_missing) const {
+  const Duration round_time = model.EstimateRoundTime();
+  Plan plan{.bytes_per_round = std::max<double>(model.GetSpeculationBudget(round_time), 1)};
+  const auto max_request_bytes =
+      static_cast<uint64_t>(kTransferRoundFraction * ToSeconds(round_time) *
+                            model.GetInputs().connection_bytes_per_second);
+  const double max_bytes = (credit_round_count_ + kCompletionRoundCount) * plan.bytes_per_round;
+  double missing_bytes = 0;
+  bool is_complete = true;
+  for (const ObjectRef* object : RankObjects(content)) {
+    const uint64_t frame_bytes = GetObjectFrameBytes(*object);
+    for (uint64_t offset = 0; offset < frame_bytes && is_complete; offset += kHydrationBlockBytes) {
+      const ObjectRange block{object->identity(),
+                              {offset, std::min(kHydrationBlockBytes, frame_bytes - offset)}};
+      is_complete = block.range.length <= capacity_bytes;
+      if (!is_complete) break;
+      capacity_bytes -= block.range.length;
+      if (!is_missing(block)) continue;
+      AppendBlock(plan.requests, block, max_request_bytes);
+      missing_bytes += block.range.length;
+      is_complete = missing_bytes <= max_bytes;
+    }
+  }
+  while (!is_complete && !plan.requests.empty() &&
+         missing_bytes > credit_round_count_ * plan.bytes_per_round) {
+    missing_bytes -= plan.requests.back().range.length;
+    plan.requests.pop_back();
+  }
+  return plan;
+}
+
+}  // namespace coldpage

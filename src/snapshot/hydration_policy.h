@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+
+#include "fetch/fetch_scheduler.h"
+#include "format/content.pb.h"
+
+namespace coldpage {
+
+// Returns the size of the frames of `object`, which precede its segment.
+inline uint64_t GetObjectFrameBytes(const ObjectRef& object) {
+  return object.size() - std::min(object.size(), object.segment_bytes());
+}
+
+// Decides which bytes of one database are worth hydrating. Its unit is the round: each round that a
+// statement waits for earns the bytes that the cost model equates with one round. See
+// docs/hydration.md. Not thread-safe.
+class HydrationPolicy {
+ public:
+  struct Plan {
+    std::vector<ObjectRange> requests;  // Most valuable first.
+    double bytes_per_round = 1;
+  };
+
+  void RecordMissedObject(uint64_t object_identity);
+  // `round_count` is positive for a miss or a cancelled request, and negative for a sent request.
+  void AddCredit(double round_count);
+
+  // Returns requests for the blocks for which `is_missing` is true. Only the most valuable
+  // `capacity_bytes` of the database are candidates.
+  Plan ChooseRequests(const Content& content, const CostModel& model, uint64_t capacity_bytes,
+                      const std::function<bool(const ObjectRange&)>& is_missing) const;
+
+ private:
+  std::vector<const ObjectRef*> RankObjects(const Content& content) const;
+
+  double credit_round_count_ = 1;
+  std::vector<uint64_t> missed_object_identities_;  // Most recent first.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+
+#include "snapshot/hydrated_blocks.h"
+#include "snapshot/hydration_policy.h"
+
+namespace coldpage {
+
+// Fetches the objects of one database, as stored, before statements need them (docs/hydration.md).
+// Its bytes are unverified: FrameCache checks each frame that it takes from them. Thread-safe. No
+// call waits for the store.
+class Hydrator : public std::enable_shared_from_this<Hydrator> {
+ public:
+  // `access` must be valid until Stop.
+  explicit Hydrator(const DatabaseAccess& access) : access_(access) {}
+
+  // Cancels the requests. Nothing is added to a cache afterwards.
+  void Stop();
+
+  // Reports that a statement waits for a frame of the object.
+  void RecordMiss(uint64_t object_identity);
+  void RecordTransactionEnd();
+  // Requests the blocks of `view` that are worth their cost. The first transaction's wide round
+  // keeps the bandwidth: with `has_wide_round`, hydration starts after it.
+  void HydrateIfDue(const ContentView& view, bool has_wide_round);
+
+  bool Contains(const FrameLocation& location);
+  // Returns an empty range unless the frame is hydrated. The result is not a slice.
+  Bytes CopyFrame(const FrameLocation& location);
+  // Removes the blocks of a damaged frame.
+  void EraseFrame(const FrameLocation& location);
+  // Calls `callback` with the bytes of `range` if the requests in flight deliver them, and otherwise
+  // never. It runs on a transfer thread.
+  void CallOnArrival(const ObjectRange& range, std::function<void(Bytes)> callback);
+
+ private:
+  // Returns the blocks in the body of a reply.
+  using ReplyParser = std::function<std::vector<ObjectExtent>(std::string_view)>;
+
+  struct Request {
+    FetchId fetch_id = 0;
+    uint64_t reserved_bytes = 0;
+    double cost_round_count = 0;
+  };
+
+  struct Listener {
+    ObjectRange range;
+    std::function<void(Bytes)> callback;
+  };
+
+  // Returns false if the memory for the reply is not available.
+  bool SendRequest(StoreRequest request, double cost_round_count, ReplyParser parse_reply)
+      REQUIRES(mutex_);
+  void HandleReply(uint64_t request_number, const Result<StoreResponse>& response,
+                   std::span<const ObjectExtent> extents);
+  // Removes the listeners whose ranges have arrived, and returns their calls.
+  std::vector<Task> TakeDueCallbacks() REQUIRES(mutex_);
+  bool IsDiskWriteDue() const REQUIRES(mutex_);
+  void StartTimerIfDue() REQUIRES(mutex_);
+  // Writes blocks to disk, and unpins replies.
+  void HandleTimer();
+
+  const DatabaseAccess& access_;
+  Runtime& runtime_ = access_.GetRuntime();
+  const bool is_enabled_ = access_.cache->GetOptions().hydrates;
+  Mutex mutex_;
+  HydratedBlocks blocks_ GUARDED_BY(mutex_){access_};
+  HydrationPolicy policy_ GUARDED_BY(mutex_);
+  std::map<uint64_t, Request> requests_ GUARDED_BY(mutex_);  // In flight, by request number.
+  uint64_t next_request_number_ GUARDED_BY(mutex_) = 0;
+  std::vector<Listener> listeners_ GUARDED_BY(mutex_);
+  std::optional<TimerId> timer_ GUARDED_BY(mutex_);
+  TimePoint first_transaction_end_time_ GUARDED_BY(mutex_) = kNoDeadline;
+  TimePoint last_use_time_ GUARDED_BY(mutex_) = runtime_.GetTime();
+  TimePoint next_credit_time_ GUARDED_BY(mutex_) = TimePoint::min();
+  bool is_plan_due_ GUARDED_BY(mutex_) = true;
+  bool stays_active_ GUARDED_BY(mutex_) = false;
+  bool is_stopped_ GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace coldpage
