@@ -30,6 +30,7 @@ Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
   options.build_version = GetBuildVersion();
   options.is_short_lived = true;
+  options.cache.hydrates = false;  // A command exits before it could use the bytes.
   ASSIGN_OR_RETURN(const std::unique_ptr<Engine> engine, Engine::Create(options));
   LeasedEngine leased_engine(*engine, std::move(options));
   Status status = run(*engine, leased_engine);

@@ -1,7 +1,5 @@
 #include "db/database_handle.h"
 
-#include <numeric>
-
 #include "db/queued_transaction.h"
 #include "db/time_barrier.h"
 #include "db/version_history.h"
@@ -23,9 +21,6 @@ constexpr Duration kMisplacedWriteTimeout = std::chrono::seconds(1);
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
 // See journal/fault-test.md.
 constexpr Duration kContestedWriteAge = std::chrono::seconds(10);
-constexpr size_t kMinPreloadWaiterCount = 8;
-constexpr uint64_t kMaxPreloadDatabaseBytes = 64 * kMiB;
-constexpr Duration kPreloadInterval = std::chrono::minutes(1);
 
 Status MakeStaleError(const std::string& database_name) {
   return MakeError(StatusCode::kStaleSnapshot,
@@ -193,8 +188,6 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     }
     // A lost race is repeated here, where it fails no transaction.
     if (IsTakeoverContested(engine_, *access.queue)) {
-      next_preload_time_ = TimePoint::min();  // The other node may have moved every page.
-      StartPreloadIfDue(head.version.snapshot);
       const Status status = access.queue->Publish({.trace = context.trace}).status();
       if (status.code() == StatusCode::kFenced && engine_.runtime.GetTime() < deadline) continue;
       if (status.code() == StatusCode::kCommitUnknown) {
@@ -204,7 +197,6 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
       RETURN_IF_ERROR(status);
     }
     if (!IsLogFull(head.version.snapshot->GetView().GetLogSize(), engine_.options.pack_limits)) {
-      StartPreloadIfDue(head.version.snapshot);
       return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
                                                  std::move(head), is_validated, context, session);
     }
@@ -255,25 +247,6 @@ void DatabaseHandle::StartRewriteIfDue(bool is_idle) {
   SpawnTask([this, kind, is_idle] {
     maintenance_.RunInBackground(kind, is_idle);
     StartRewriteIfDue(false);
-  });
-}
-
-void DatabaseHandle::StartPreloadIfDue(const std::shared_ptr<Snapshot>& snapshot) {
-  if (ownership_.GetWaitingWriterCount() < kMinPreloadWaiterCount ||
-      engine_.runtime.GetTime() < next_preload_time_ ||
-      uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize() > kMaxPreloadDatabaseBytes) {
-    return;
-  }
-  next_preload_time_ = engine_.runtime.GetTime() + kPreloadInterval;
-  SpawnTask([snapshot] {
-    std::vector<PageNumber> page_numbers(snapshot->GetPageCount());
-    std::iota(page_numbers.begin(), page_numbers.end(), 1);
-    // After a failure, the writers fetch their pages themselves.
-    std::ignore = snapshot
-                      ->FetchPages(page_numbers, {.priority = Priority::kSpeculative,
-                                                  .reason = "preload",
-                                                  .is_read_ahead = true})
-                      .WaitForValue();
   });
 }
 

@@ -66,9 +66,6 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void StartTakeoverIfDue();
   Status TakeOver();
   void StartRewriteIfDue(bool is_idle);
-  // Fetches all of a small database while writers queue for it. A key that depends on the previous
-  // commit cannot be planned before the lock is held, so their misses would be served one by one.
-  void StartPreloadIfDue(const std::shared_ptr<Snapshot>& snapshot);
 
   EngineContext& engine_;
   const std::string name_;
@@ -84,7 +81,6 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<bool> has_deferred_hints_ = false;
   // kNoDeadline while a background takeover runs.
   std::atomic<TimePoint> next_takeover_time_ = TimePoint::min();
-  TimePoint next_preload_time_ = TimePoint::min();  // Guarded by the writer lock.
 };
 
 }  // namespace coldpage
