@@ -39,7 +39,19 @@ def test_extra_tables_do_not_change_the_trace(tmp_path: Path) -> None:
     assert object_counts == {"table": 20, "index": 20}
 
 
+def test_page_has_different_reads_at_one_time_and_can_end_with_a_write(tmp_path: Path) -> None:
+    assert run_generator(tmp_path, "--size-mb=1", "--scenario=pages", "--tenants=1000") == 0
+    pages = collections.defaultdict(list)
+    for line in (tmp_path / "trace.jsonl").read_text().splitlines():
+        request = json.loads(line)
+        pages[request["tenant"], request["at_ms"]].append(request["class"])
+    assert len(pages) == 1000
+    assert all(len(set(page[:6]) - {"write"}) == 6 for page in pages.values())
+    assert sum(page[6:] == ["write"] for page in pages.values()) == pytest.approx(450, abs=50)
+
+
 @pytest.mark.parametrize("arguments", [
+    ["--page-reads=0"],
     ["--templates=-1"], ["--extra-tables=-1"], ["--templates=2", "--size-mb=5"],
     ["--templates=2", "--max-size-mb=5"]])
 def test_invalid_options_are_rejected(tmp_path: Path, arguments: list[str]) -> None:

@@ -25,6 +25,8 @@ SIZE_WEIGHTS = {5: 25, 12: 27, 30: 24, 80: 14, 200: 7, 600: 2.3, 2000: 0.7}
 # request rate of any tenant.
 MAX_ACTIVE_INTERVAL_MS = 120_000
 MAX_ACTIVE_RATE_PER_MS = 0.002
+# In the "pages" scenario: the share of pages that end with a write.
+WRITING_PAGE_SHARE = 0.45
 APPLICATIONS = {"crm": CRM, "tracker": TRACKER, "wiki": WIKI, "shop": SHOP, "chat": CHAT,
                 "campus": CAMPUS}
 
@@ -109,6 +111,35 @@ def build_active_trace(application: Application, tenants: dict[str, QuerySampler
     return sorted(requests, key=itemgetter("at_ms"))
 
 
+def build_page_trace(application: Application, tenants: dict[str, QuerySampler], read_count: int,
+                     wakes_per_minute: int, rng: random.Random) -> list[dict[str, Any]]:
+    """Returns one page for each tenant: `read_count` reads of different classes, and often a write.
+
+    The requests of a page have the same time, so each is sent when the previous one has its reply,
+    and the latency of the last one is the time of the page.
+    """
+    write_weights = {query_class: weight
+                     for query_class, weight in application.session_weights.items()
+                     if query_class.startswith("write")}
+    requests = []
+    wake_ms = 0.0
+    for tenant, sampler in tenants.items():
+        wake_ms += rng.expovariate(wakes_per_minute / 60_000)
+        query_classes: list[str] = []
+        unused_weights: dict[str, int] = {}
+        for _ in range(read_count):
+            unused_weights = unused_weights or dict(application.first_query_weights)
+            query_classes.append(sample_key(rng, unused_weights))
+            del unused_weights[query_classes[-1]]
+        if rng.random() < WRITING_PAGE_SHARE:
+            query_classes.append(sample_key(rng, write_weights))
+        requests += [{"at_ms": int(wake_ms), "tenant": tenant, "class": query_class,
+                      "first": request_index == 0,
+                      "statements": sampler.sample_statements(query_class, int(wake_ms))}
+                     for request_index, query_class in enumerate(query_classes)]
+    return requests
+
+
 def write_jsonl(path: Path, records: list[dict[str, Any]]) -> None:
     path.write_text("".join(json.dumps(record) + "\n" for record in records))
 
@@ -117,8 +148,10 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--application", choices=list(APPLICATIONS), default="crm")
-    parser.add_argument("--scenario", choices=["steady", "herd", "sessions", "active"],
+    parser.add_argument("--scenario", choices=["steady", "herd", "sessions", "active", "pages"],
                         default="steady")
+    parser.add_argument("--page-reads", type=int, default=6,
+                        help="dependent reads of each page in the pages scenario")
     parser.add_argument("--duration-s", type=int, default=900, help="of the active scenario")
     parser.add_argument("--tenants", type=int, default=1500)
     parser.add_argument("--wakes-per-minute", type=int, default=1500)
@@ -135,6 +168,8 @@ def parse_arguments() -> argparse.Namespace:
     args = parser.parse_args()
     if args.templates < 0 or args.extra_tables < 0:
         parser.error("--templates and --extra-tables must not be negative")
+    if args.page_reads < 1:
+        parser.error("--page-reads must be at least 1")
     if args.templates and args.max_size_mb <= min(SIZE_WEIGHTS):
         parser.error(f"--templates requires --max-size-mb above {min(SIZE_WEIGHTS)}")
     return args
@@ -163,10 +198,13 @@ def main() -> None:
     write_jsonl(args.output_directory / "tenants.jsonl",
                 [{"tenant": tenant, "template": paths[size].stem}
                  for tenant, size in sizes.items()])
-    write_jsonl(args.output_directory / "trace.jsonl",
-                build_active_trace(application, tenants, args.duration_s, rng)
-                if args.scenario == "active" else
-                build_trace(application, tenants, args.scenario, args.wakes_per_minute, rng))
+    if args.scenario == "active":
+        trace = build_active_trace(application, tenants, args.duration_s, rng)
+    elif args.scenario == "pages":
+        trace = build_page_trace(application, tenants, args.page_reads, args.wakes_per_minute, rng)
+    else:
+        trace = build_trace(application, tenants, args.scenario, args.wakes_per_minute, rng)
+    write_jsonl(args.output_directory / "trace.jsonl", trace)
 
     history: list[dict[str, Any]] = []
     for _ in range(args.history_wakes):
