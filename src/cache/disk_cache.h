@@ -62,7 +62,8 @@ class DiskCache {
   };
 
   Pool& GetPool(const CacheKey& key) REQUIRES(mutex_) {
-    return key.kind == EntryKind::kFrame || key.kind == EntryKind::kObjectBlock ? frames_ : metadata_;
+    return key.kind == EntryKind::kFrame || key.kind == EntryKind::kObjectBlock ? frames_
+                                                                                : metadata_;
   }
   void LoadFiles();
   void WriteQueuedValues();

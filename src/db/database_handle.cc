@@ -197,6 +197,9 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
       RETURN_IF_ERROR(status);
     }
     if (!IsLogFull(head.version.snapshot->GetView().GetLogSize(), engine_.options.pack_limits)) {
+      // Keys that depend on the previous commit cannot be planned, so writers would miss one by
+      // one.
+      head.version.snapshot->Hydrate(false);
       return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
                                                  std::move(head), is_validated, context, session);
     }

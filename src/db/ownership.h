@@ -59,7 +59,6 @@ class Ownership {
   Result<WriterLock> LockWriter(Duration timeout, bool is_background,
                                 const std::function<bool()>& should_stop = nullptr);
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
-  size_t GetWaitingWriterCount() { return transaction_lock_.GetWaiterCount(); }
   // Writes `owner = none` if this process is the owner, after a bounded wait for all pins. Blocks.
   Status Release();
   OwnershipPin CreatePin();

@@ -243,7 +243,8 @@ void FrameStore::SendRange(const Content& content, RangeFetch fetch, const Fetch
   delivery->fetch = std::move(fetch);
   const auto deliver = [delivery](Result<Bytes> body) {
     if (delivery->is_done.exchange(true)) return;
-    std::exchange(delivery->store, nullptr)->HandleReply(std::move(delivery->fetch), std::move(body));
+    std::exchange(delivery->store, nullptr)
+        ->HandleReply(std::move(delivery->fetch), std::move(body));
   };
   hydrator_->CallOnArrival(range, deliver);
   access_->scheduler.Submit(std::move(request), options, [deliver](Result<StoreResponse> response) {

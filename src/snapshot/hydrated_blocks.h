@@ -7,7 +7,8 @@
 
 namespace coldpage {
 
-// Objects are cached in aligned blocks of this size. The last block of an object's frames is shorter.
+// Objects are cached in aligned blocks of this size. The last block of an object's frames is
+// shorter.
 inline constexpr uint64_t kHydrationBlockBytes = 64 * kKiB;
 
 // Whole blocks of one object.

@@ -48,27 +48,26 @@ void HydrationPolicy::AddCredit(double round_count) {
 
 std::vector<const ObjectRef*> HydrationPolicy::RankObjects(const Content& content) const {
   std::vector<const ObjectRef*> objects;
-  for (const ObjectRef& object : content.objects()) {
-    if (object.role() != GROUP_ROLE_OTHER) objects.push_back(&object);
-  }
+  for (const ObjectRef& object : content.objects()) objects.push_back(&object);
   std::ranges::reverse(objects);  // Later objects have newer writes and higher keys.
   std::ranges::stable_sort(objects, {}, [this](const ObjectRef* object) {
     return std::tuple(!HasSmallTreesOrRecentWrites(*object),
                       std::ranges::find(missed_object_identities_, object->identity()),
-                      object->role() != GROUP_ROLE_INDEX);
+                      object->role());  // Indexes, tables, and then other pages.
   });
   return objects;
 }
 
 HydrationPolicy::Plan HydrationPolicy::ChooseRequests(
-    const Content& content, const CostModel& model, uint64_t capacity_bytes,
+    const Content& content, const CostModel& model, const Limits& limits,
     const std::function<bool(const ObjectRange&)>& is_missing) const {
   const Duration round_time = model.EstimateRoundTime();
   Plan plan{.bytes_per_round = std::max<double>(model.GetSpeculationBudget(round_time), 1)};
   const auto max_request_bytes =
-      static_cast<uint64_t>(kTransferRoundFraction * ToSeconds(round_time) *
-                            model.GetInputs().connection_bytes_per_second);
+      std::min<uint64_t>(limits.request_bytes, kTransferRoundFraction * ToSeconds(round_time) *
+                                                   model.GetInputs().connection_bytes_per_second);
   const double max_bytes = (credit_round_count_ + kCompletionRoundCount) * plan.bytes_per_round;
+  uint64_t capacity_bytes = limits.database_bytes;
   double missing_bytes = 0;
   bool is_complete = true;
   for (const ObjectRef* object : RankObjects(content)) {

@@ -17,6 +17,11 @@ inline uint64_t GetObjectFrameBytes(const ObjectRef& object) {
 // docs/hydration.md. Not thread-safe.
 class HydrationPolicy {
  public:
+  struct Limits {
+    uint64_t database_bytes = 0;  // Only this many of the most valuable bytes are candidates.
+    uint64_t request_bytes = 0;
+  };
+
   struct Plan {
     std::vector<ObjectRange> requests;  // Most valuable first.
     double bytes_per_round = 1;
@@ -26,9 +31,8 @@ class HydrationPolicy {
   // `round_count` is positive for a miss or a cancelled request, and negative for a sent request.
   void AddCredit(double round_count);
 
-  // Returns requests for the blocks for which `is_missing` is true. Only the most valuable
-  // `capacity_bytes` of the database are candidates.
-  Plan ChooseRequests(const Content& content, const CostModel& model, uint64_t capacity_bytes,
+  // Returns requests for the blocks for which `is_missing` is true.
+  Plan ChooseRequests(const Content& content, const CostModel& model, const Limits& limits,
                       const std::function<bool(const ObjectRange&)>& is_missing) const;
 
  private:

@@ -3,8 +3,8 @@
 namespace coldpage {
 namespace {
 
-// The statements of one page follow each other within this time. After it, replies are unpinned, and
-// a further transaction shows that the database stays active.
+// The statements of one page follow each other within this time. After it, replies are unpinned,
+// and a further transaction shows that the database stays active.
 constexpr Duration kMaxStatementInterval = std::chrono::seconds(1);
 // A database that is never idle must leave the pinned memory to later wakes.
 constexpr Duration kMaxPinDuration = std::chrono::seconds(5);
@@ -37,7 +37,7 @@ void Hydrator::RecordMiss(uint64_t object_identity) {
   // Misses that are closer together belong to one round.
   next_credit_time_ = now + access_.scheduler.GetCostModel().GetInputs().low_latency;
   policy_.AddCredit(1);
-  is_plan_due_ = true;
+  next_plan_time_ = now;
 }
 
 void Hydrator::RecordTransactionEnd() {
@@ -53,18 +53,20 @@ void Hydrator::RecordTransactionEnd() {
 void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
   if (!is_enabled_) return;
   const MutexLock lock(mutex_);
-  if (!is_plan_due_ || !requests_.empty() || !access_.scheduler.AllowsOptionalWork() ||
+  if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ ||
+      !requests_.empty() || !access_.scheduler.AllowsOptionalWork() ||
       (has_wide_round && first_transaction_end_time_ == kNoDeadline)) {
     return;
   }
-  is_plan_due_ = false;
+  next_plan_time_ = kNoDeadline;
   last_use_time_ = runtime_.GetTime();
   const Content& content = view.GetContent();
-  const HydrationPolicy::Plan plan = policy_.ChooseRequests(
-      content, access_.scheduler.GetCostModel(), access_.cache->GetMaxHydratedDatabaseBytes(),
-      [this](const ObjectRange& block) NO_THREAD_SAFETY_ANALYSIS {
-        return !blocks_.Contains(block);
-      });
+  const HydrationPolicy::Plan plan =
+      policy_.ChooseRequests(content, access_.scheduler.GetCostModel(),
+                             {.database_bytes = access_.cache->GetMaxHydratedDatabaseBytes(),
+                              .request_bytes = access_.cache->GetOptions().memory_bytes / 8},
+                             [this](const ObjectRange& block)
+                                 NO_THREAD_SAFETY_ANALYSIS { return !blocks_.Contains(block); });
   for (const ObjectRange& range : plan.requests) {
     const ObjectName name = *FindObjectName(content, range.object_id);
     const auto parse_reply = [range](std::string_view body) -> std::vector<ObjectExtent> {
@@ -73,6 +75,8 @@ void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
     };
     if (!SendRequest({.key = GetObjectKey(access_.database_name, name), .range = range.range},
                      range.range.length / plan.bytes_per_round, parse_reply)) {
+      // Memory becomes available when replies are unpinned.
+      next_plan_time_ = last_use_time_ + kUnpinCheckInterval;
       break;
     }
   }

@@ -30,8 +30,8 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   Bytes CopyFrame(const FrameLocation& location);
   // Removes the blocks of a damaged frame.
   void EraseFrame(const FrameLocation& location);
-  // Calls `callback` with the bytes of `range` if the requests in flight deliver them, and otherwise
-  // never. It runs on a transfer thread.
+  // Calls `callback` with the bytes of `range` if the requests in flight deliver them, and
+  // otherwise never. It runs on a transfer thread.
   void CallOnArrival(const ObjectRange& range, std::function<void(Bytes)> callback);
 
  private:
@@ -74,7 +74,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   TimePoint first_transaction_end_time_ GUARDED_BY(mutex_) = kNoDeadline;
   TimePoint last_use_time_ GUARDED_BY(mutex_) = runtime_.GetTime();
   TimePoint next_credit_time_ GUARDED_BY(mutex_) = TimePoint::min();
-  bool is_plan_due_ GUARDED_BY(mutex_) = true;
+  TimePoint next_plan_time_ GUARDED_BY(mutex_) = TimePoint::min();  // kNoDeadline until a miss.
   bool stays_active_ GUARDED_BY(mutex_) = false;
   bool is_stopped_ GUARDED_BY(mutex_) = false;
 };

@@ -78,7 +78,7 @@ def call_fault_api(programs: Programs, method: str, rule: Any = None) -> Any:
 
 def query_with_python(programs: Programs) -> str:
     return programs.run_python(f"""
-        connection = connect("tenant")
+        connection = connect("tenant", "&hydration=off")
         connection.executescript({ORM_PRAGMAS!r})
         for sql in {QUERY_SQL!r}, {READ_COUNT_SQL!r}:
             print(connection.execute(sql).fetchone()[0])
@@ -87,7 +87,8 @@ def query_with_python(programs: Programs) -> str:
 
 def query_with_shell(programs: Programs) -> str:
     return programs.run_shell(
-        f".open file:tenant?vfs=coldpage\n{ORM_PRAGMAS}\n{QUERY_SQL};\n{READ_COUNT_SQL};").stdout
+        ".open file:tenant?vfs=coldpage&hydration=off\n"
+        f"{ORM_PRAGMAS}\n{QUERY_SQL};\n{READ_COUNT_SQL};").stdout
 
 
 def query_with_better_sqlite3(programs: Programs) -> str:
@@ -98,7 +99,7 @@ def query_with_better_sqlite3(programs: Programs) -> str:
         const Database = require(modulePath);
         process.env.SQLITE_USE_URI = "1";
         new Database(":memory:").loadExtension(libraryPath);
-        const database = new Database("file:tenant?vfs=coldpage").exec(pragmas);
+        const database = new Database("file:tenant?vfs=coldpage&hydration=off").exec(pragmas);
         for (const sql of queries) console.log(database.prepare(sql).pluck().get());"""
     return programs.run_process(["node", "-e", script, BETTER_SQLITE3, programs.extension,
                                  ORM_PRAGMAS, QUERY_SQL, READ_COUNT_SQL]).stdout

@@ -200,7 +200,7 @@ def test_cold_query_does_not_scan(cluster: Cluster, programs: Programs, tmp_path
               + "UPDATE t SET price = id, note = hex(randomblob(1000))")
 
     def get_received_bytes(sql: str) -> float:
-        node = cluster.start_node("--no-learning")
+        node = cluster.start_node("--no-learning", "--no-hydration")
         assert node.connect("tenant").execute(sql) == [(7,)]
         received_bytes = node.read_metric("coldpage_store_received_bytes_total")
         node.terminate()

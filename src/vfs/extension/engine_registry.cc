@@ -57,6 +57,7 @@ Result<std::unique_ptr<Engine>> CreateEngine(std::shared_ptr<ObjectStore> store,
   cache.memory_bytes = ApplyDefault(settings.memory_cache_bytes, cache.memory_bytes);
   cache.disk_directory = ApplyDefault(settings.disk_cache_directory, cache.disk_directory);
   cache.disk_bytes = ApplyDefault(settings.disk_cache_bytes, cache.disk_bytes);
+  cache.hydrates = ApplyDefault(settings.hydrates, cache.hydrates);
   if (ApplyDefault(settings.holds_lease, false)) {
     const std::string random_id =
         fmt::format("embedded-{:016x}", options.runtime->GenerateRandom());
@@ -79,6 +80,7 @@ Status CheckSettings(const StoreSettings& requested, const StoreSettings& curren
       CheckSetting("memory_cache_size", requested.memory_cache_bytes, current.memory_cache_bytes));
   RETURN_IF_ERROR(
       CheckSetting("cache_dir", requested.disk_cache_directory, current.disk_cache_directory));
+  RETURN_IF_ERROR(CheckSetting("hydration", requested.hydrates, current.hydrates));
   RETURN_IF_ERROR(CheckSetting("cache_size", requested.disk_cache_bytes, current.disk_cache_bytes));
   RETURN_IF_ERROR(CheckSetting("lease", requested.holds_lease, current.holds_lease));
   return CheckSetting("node_id", requested.node_id, current.node_id);

@@ -46,6 +46,8 @@ Status ParseParameter(const char* file_name, const char* name, OpenParameters& p
     parameters.store.disk_cache_directory = value;
   } else if (key == "cache_size") {
     ASSIGN_OR_RETURN(parameters.store.disk_cache_bytes, ParseByteCount(value));
+  } else if (key == "hydration") {
+    ASSIGN_OR_RETURN(parameters.store.hydrates, ParseBoolean(file_name, name));
   } else if (key == "lease") {
     ASSIGN_OR_RETURN(parameters.store.holds_lease, ParseBoolean(file_name, name));
   } else if (key == "node_id") {
@@ -62,7 +64,7 @@ Status ParseParameter(const char* file_name, const char* name, OpenParameters& p
   } else if (std::ranges::count(kSqliteParameters, key) == 0 && !key.starts_with(kBindingPrefix)) {
     return {StatusCode::kInvalidArgument,
             "unknown; expected store, version, lease, node_id, memory_cache_size, cache_dir, "
-            "cache_size, temp_dir or prefetch"};
+            "cache_size, temp_dir, hydration or prefetch"};
   }
   return {};
 }

@@ -13,6 +13,7 @@ struct StoreSettings {
   std::optional<uint64_t> memory_cache_bytes;
   std::optional<std::string> disk_cache_directory;
   std::optional<uint64_t> disk_cache_bytes;
+  std::optional<bool> hydrates;
   std::optional<bool> holds_lease;
   std::optional<std::string> node_id;
 };

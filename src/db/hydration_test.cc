@@ -1,0 +1,165 @@
+// What hydration fetches, keeps and leaves behind, on virtual time.
+
+#include "tests/support/engine_fixture.h"
+#include "tests/support/test_files.h"
+
+namespace coldpage {
+namespace {
+
+class HydrationTest : public EngineFixture {
+ protected:
+  static constexpr uint32_t kPageCount = 8192;
+  static constexpr uint64_t kDatabaseBytes = uint64_t{kPageCount} * kTestPageSize;
+
+  HydrationTest() { FillDatabase(kTenant); }
+
+  void FillDatabase(const std::string& name) {
+    EXPECT_OK(tool_->Increment(kPageCount, name));
+    EXPECT_OK(CompactDatabase(*tool_->engine, name));
+  }
+
+  static std::shared_ptr<Snapshot> Wake(const TestProcess& process,
+                                        const std::string& name = kTenant) {
+    auto snapshot = GetValueOrThrow(process.Open(name)->BeginRead({})).snapshot;
+    process.store->ResetCounters();
+    return snapshot;
+  }
+
+  // Reads and checks 64 scattered pages, each in a transaction of its own.
+  int64_t CountReadRounds(Snapshot& snapshot, bool hydrates = false) {
+    MemoryPageChanges expected = MakeCounterChanges(snapshot, 1, kPageCount);
+    const TimePoint start_time = runtime_.GetTime();
+    for (PageNumber index = 0; index < 64; ++index) {
+      const PageNumber page_number = 100 + index * 37 % 64 * (kPageCount / 64);
+      EXPECT_EQ(GetValueOrThrow(snapshot.ReadPage(page_number, {})).view(),
+                expected.pages[page_number].view());
+      if (hydrates) snapshot.Hydrate(true);
+    }
+    return (runtime_.GetTime() - start_time) / kStoreDelay;
+  }
+
+  static void SetHydrationFault(const TestProcess& process, const StoreFault& fault) {
+    process.store->SetFaultHook([fault](const StoreRequest& request) {
+      return request.range && request.range->length >= 64 * kKiB ? fault : StoreFault();
+    });
+  }
+};
+
+TEST_F(HydrationTest, LaterReadsNeedNoRequest) {
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(false);
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_EQ(CountReadRounds(*snapshot, true), 0);
+  EXPECT_LE(process.store->GetCounters().get_count, 3);
+  EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes * 1.05);
+}
+
+TEST_F(HydrationTest, OptionTurnsItOff) {
+  options_.cache.hydrates = false;
+  EXPECT_EQ(CountReadRounds(*Wake(StartProcess()), true), 64);
+}
+
+TEST_F(HydrationTest, ReadTakesWhicheverReplyArrivesFirst) {
+  for (const Duration hydration_delay : {0s, 10s}) {
+    const TestProcess& process = StartProcess();
+    const auto snapshot = Wake(process);
+    SetHydrationFault(process, {.reply_delay = hydration_delay});
+    snapshot->Hydrate(false);
+    runtime_.SleepFor(kStoreDelay / 2);
+    const TimePoint start_time = runtime_.GetTime();
+    EXPECT_OK(snapshot->ReadPage(100, {}));
+    EXPECT_EQ(runtime_.GetTime() - start_time, std::min(hydration_delay + 50ms, kStoreDelay));
+  }
+}
+
+TEST_F(HydrationTest, LoadCancelsItAndALaterMissResumesIt) {
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(true);
+  process.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
+  runtime_.SleepFor(60s);
+  EXPECT_EQ(process.engine->GetCache().GetStats().hydrated_bytes, 0);
+  EXPECT_EQ(CountReadRounds(*snapshot, true), 2);
+}
+
+TEST_F(HydrationTest, ExpensiveDatabaseIsHydratedAsItsMissesPayForIt) {
+  // A round is worth about a fifteenth of the database.
+  options_.fetch.fixed_cost_inputs = {.connection_bytes_per_second = 2e6,
+                                      .node_bytes_per_second = 2.5e6};
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(true);
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes / 10);
+  EXPECT_LT(CountReadRounds(*snapshot, true), 16);
+  EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes * 1.1);
+}
+
+TEST_F(HydrationTest, OtherDatabasesDoNotEvictUnusedBlocks) {
+  options_.cache.memory_bytes = kDatabaseBytes * 9 / 4;
+  const TestProcess& process = StartProcess();
+  std::vector<std::shared_ptr<Snapshot>> others;
+  for (const char* name : {"second", "third", "fourth"}) {
+    ASSERT_OK(CreateDatabase(*tool_->engine, name));
+    FillDatabase(name);
+    others.push_back(Wake(process, name));
+  }
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(false);
+  for (const auto& other : others) {
+    other->Hydrate(false);
+    const auto page_numbers = MakeCounterChanges(*other, 1, kPageCount).ListChangedPages();
+    other->FetchPages(page_numbers, {});
+  }
+  runtime_.SleepFor(5 * kStoreDelay);
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
+  EXPECT_LE(process.engine->GetCache().GetStats().memory_bytes, options_.cache.memory_bytes);
+}
+
+TEST_F(HydrationTest, DamagedReplyCostsOnlyTime) {
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  const FrameLocation location =
+      GetValueOrThrow(snapshot->GetView().FindFrame(100)).value_or(FrameLocation());
+  SetHydrationFault(process, StoreFault::DamageBody(location.offset + 20));
+  snapshot->Hydrate(false);
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_THAT(CountReadRounds(*snapshot), testing::AnyOf(1, 2));
+}
+
+TEST_F(HydrationTest, ActiveDatabaseLargerThanMemoryGoesToDiskUntilItIsDeleted) {
+  const TemporaryDirectory directory;
+  options_.cache.memory_bytes = kDatabaseBytes / 2;
+  options_.cache.disk_directory = directory.GetPath("cache");
+  const TestProcess& process = StartProcess();
+  const auto purge = [&] { return process.engine->PurgeDeletedDatabases([](const auto&) {}); };
+  ASSERT_OK(purge());
+  auto snapshot = Wake(process);
+  for (int index = 0; index < 30; ++index) {
+    snapshot->Hydrate(true);
+    runtime_.SleepFor(400ms);
+  }
+  process.engine->GetCache().ClearMemory();
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
+  EXPECT_LT(process.store->GetCounters().get_bytes, kDatabaseBytes * 1.05);
+
+  const std::string page(GetValueOrThrow(snapshot->ReadPage(5000, {})).view());
+  const auto is_page_on_disk = [&] {
+    return std::ranges::any_of(std::filesystem::directory_iterator(options_.cache.disk_directory),
+                               [&](const auto& entry) {
+                                 return entry.is_regular_file() &&
+                                        ReadTestFile(entry.path()).find(page) != std::string::npos;
+                               });
+  };
+  EXPECT_TRUE(is_page_on_disk());
+  snapshot.reset();
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  ASSERT_OK(purge());
+  ASSERT_OK(purge());
+  EXPECT_FALSE(is_page_on_disk());
+  EXPECT_EQ(process.engine->GetCache().GetStats().memory_bytes, 0);
+}
+
+}  // namespace
+}  // namespace coldpage
