@@ -1,6 +1,7 @@
 #include "join_index/reader/join_index.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 
 #include "join_index/format/overflow_section.h"
@@ -48,6 +49,13 @@ class TreeReader {
     return {row_count_ - std::min(row_count_, 2 * max_run_row_count_), has_absent_rows_};
   }
 
+  // As LocateColumn, which searches all sections, but only once for each column.
+  std::optional<ColumnLocation> FindColumn(int column) {
+    const auto [entry, is_new] = column_locations_.try_emplace(column);
+    if (is_new) entry->second = LocateColumn(tree_, column);
+    return entry->second;
+  }
+
   // Returns the rows of a run, or nullopt if no available section has them.
   std::optional<RowRange> FindRows(const LeafPiece& run) {
     if (row_section_indexes_.empty()) LoadRowSections();
@@ -66,7 +74,7 @@ class TreeReader {
   Value GetValue(uint64_t row, int column) {
     if (column == kRowidColumn && tree_.is_table) return GetTableRowid(row);
     const std::optional<ColumnLocation> location =
-        column == kOverflowColumn ? std::nullopt : LocateColumn(tree_, column);
+        column == kOverflowColumn ? std::nullopt : FindColumn(column);
     SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
     if (cursor == nullptr) return {};
     const Value value = cursor->GetValue(row, location->slot);
@@ -75,13 +83,13 @@ class TreeReader {
   }
 
   bool HasIndexRowid(RowRange rows, int64_t rowid) {
-    const std::optional<ColumnLocation> location = LocateColumn(tree_, kRowidColumn);
+    const std::optional<ColumnLocation> location = FindColumn(kRowidColumn);
     SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
     return cursor != nullptr && cursor->HasInteger(rows, location->slot, rowid);
   }
 
   void AppendOverflowChains(const LeafPiece& run, std::vector<OverflowChain>& chains) {
-    const std::optional<ColumnLocation> location = LocateColumn(tree_, kOverflowColumn);
+    const std::optional<ColumnLocation> location = FindColumn(kOverflowColumn);
     SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
     if (cursor == nullptr) return;
     for (OverflowRow& row :
@@ -143,6 +151,7 @@ class TreeReader {
   SectionCatalog& catalog_;
   const TreeEntry& tree_;
   size_t& decoded_bytes_;
+  boost::unordered_flat_map<int, std::optional<ColumnLocation>> column_locations_;
   std::vector<std::unique_ptr<SectionCursor>> cursors_;
   std::vector<size_t> row_section_indexes_;  // The loaded sections that address rows.
   uint64_t row_count_ = 0;                   // Of all results of FindRows.
@@ -248,9 +257,9 @@ class CatalogReader : public JoinIndexReader {
     return chains;
   }
 
-  bool MayHaveOverflowChains(const LeafAddress& leaf) const override {
-    const TreeEntry* tree = catalog_.FindTree(leaf.root_page);
-    return (tree != nullptr && LocateColumn(*tree, kOverflowColumn)) ||
+  bool MayHaveOverflowChains(const LeafAddress& leaf) override {
+    TreeReader* tree = FindTreeReader(leaf.root_page);
+    return (tree != nullptr && tree->FindColumn(kOverflowColumn)) ||
            catalog_.GetPatches().IsChanged(leaf.leaf_page);
   }
 

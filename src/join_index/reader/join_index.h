@@ -77,7 +77,7 @@ class JoinIndexReader {
   virtual std::vector<OverflowChain> FindOverflowChains(const LeafAddress& leaf,
                                                         std::optional<int64_t> rowid) = 0;
   // Returns false only if FindOverflowChains returns none for the leaf. Decodes nothing.
-  virtual bool MayHaveOverflowChains(const LeafAddress& leaf) const = 0;
+  virtual bool MayHaveOverflowChains(const LeafAddress& leaf) = 0;
 
   virtual TreeUsage GetTreeUsage(PageNumber root_page) const = 0;
   // Returns the size of the decoded chunks and the summaries, in constant time.
