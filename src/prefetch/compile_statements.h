@@ -14,9 +14,6 @@ struct CompiledStatements {
   // The objects of the external sections that the programs use. Some of the parts can suffice.
   std::vector<SectionInfo> sections;
   std::vector<SectionRecorder> recorders;  // Of the statements that were recorded.
-  // The estimated stored bytes of the trees that replace a larger section. Round 2 has to fetch
-  // them whole.
-  uint64_t whole_tree_bytes = 0;
 };
 
 // With `fleet_state`, it records each statement's sections, and the seek key columns that have

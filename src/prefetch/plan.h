@@ -21,8 +21,8 @@ class Plan : public PageStream {
   PageBatch PredictBatch(size_t page_count) override { return PredictBatch(page_count, true); }
   // Without `waits_for_page`, it returns after a few milliseconds even if the batch is empty.
   PageBatch PredictBatch(size_t page_count, bool waits_for_page);
-  Speculation ChooseSpeculation(uint64_t whole_tree_bytes) {
-    return coldpage::ChooseSpeculation(state_.prediction, state_.policy, whole_tree_bytes);
+  Speculation ChooseSpeculation() {
+    return coldpage::ChooseSpeculation(state_.prediction, state_.policy);
   }
   PageBatch PredictSpeculation(const Speculation& speculation);
 

@@ -18,7 +18,6 @@ constexpr uint64_t kFirstBatchPageBytes = 8 * kMiB;
 constexpr uint64_t kPlannedWindowBytes = 8 * kMiB;
 constexpr uint64_t kUnplannedWindowBytes = 512 * kKiB;
 constexpr uint64_t kMaxSectionBytes = 32 * kMiB;
-constexpr uint64_t kWholeTreeTolerance = 3;  // For pages that do not compress.
 constexpr int kMaxLoadPassCount = 4;
 
 uint64_t ComputeFingerprint(const BoundStatement& statement) {
@@ -90,8 +89,6 @@ class PlanningPrefetcher final : public Prefetcher {
     size_t statement_count = 0;
     PageBatch batch;
     Speculation speculation;
-    // Speculation up to this size replaces a section.
-    uint64_t whole_tree_bytes = 0;
   };
 
   // The state of the statements that were planned together.
@@ -208,8 +205,6 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
                         request_.pass_count == 0 ? &fleet_state_ : nullptr);
   *programs = std::move(compiled.programs);
   std::vector<SectionInfo>& sections = compiled.sections;
-  pass.whole_tree_bytes =
-      options_.uses_join_index ? compiled.whole_tree_bytes * kWholeTreeTolerance : 0;
   std::vector<SectionInfo> requested_sections;
   uint64_t unrequested_bytes = 0;
   if (!options_.uses_join_index) sections.clear();
@@ -242,7 +237,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   for (const SectionRecorder& recorder : compiled.recorders) {
     recorder.RecordOverruns(pass.plan->GetState().reader, fleet_state_);
   }
-  pass.speculation = pass.plan->ChooseSpeculation(pass.whole_tree_bytes);
+  pass.speculation = pass.plan->ChooseSpeculation();
   // The other sections cost a round of their own, as one dependent hop does.
   const bool saves_rounds = pass.speculation.further_round_count >= 2;
   const bool saves_bytes = pass.speculation.further_round_count == 1 &&
@@ -253,7 +248,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kLarge, false, context);
     late_arrival.WaitUntil(kNoDeadline);
     run_again();
-    pass.speculation = pass.plan->ChooseSpeculation(pass.whole_tree_bytes);
+    pass.speculation = pass.plan->ChooseSpeculation();
   }
   return pass;
 }
@@ -325,7 +320,7 @@ void PlanningPrefetcher::FetchPass(Pass pass, const FetchContext& context) {
     fetch(pass.batch, Priority::kLarge);
     std::ranges::copy(pass.batch.pages, std::back_inserter(requested_batch.pages));
     if (!pass.batch.is_last) continue;
-    pass.speculation = pass.plan->ChooseSpeculation(pass.whole_tree_bytes);
+    pass.speculation = pass.plan->ChooseSpeculation();
     fetch(pass.plan->PredictSpeculation(pass.speculation), Priority::kSpeculative);
   }
   if (!pass.batch.is_last) {

@@ -122,31 +122,25 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
 void DataFlowGraph::MarkReachable(const Sink& start) {
   std::vector<Sink> stack = {start};
   while (!stack.empty()) {
-    const auto [index, mark, effects] = stack.back();
+    const auto [index, mark] = stack.back();
     stack.pop_back();
     Node& node = nodes_[index];
-    if ((node.marks & mark) != 0 && (node.effects & effects) == effects) continue;
+    if ((node.marks & mark) != 0) continue;
     node.marks |= mark;
-    node.effects |= effects;
     const bool weakens_key = node.is_row_choice && mark == kKeyMark;
     for (const int input : node.inputs) {
-      stack.push_back({input, weakens_key ? uint8_t{kConditionMark} : mark, effects});
+      stack.push_back({input, weakens_key ? uint8_t{kConditionMark} : mark});
     }
   }
 }
 
-void DataFlowGraph::AddUse(const Node& node, ColumnUse& use) const {
-  use.role = std::max(use.role, node.marks >= kKeyMark         ? ColumnRole::kSeekKey
-                                : node.marks >= kConditionMark ? ColumnRole::kCondition
-                                : node.marks >= kRelevantMark  ? ColumnRole::kFilter
-                                                               : ColumnRole::kEmbeddedSeek);
-  use.has_other_effects = use.has_other_effects || (node.effects & kOtherEffect) != 0;
-  for (size_t index = 0; index < lookup_roots_.size(); ++index) {
-    if ((node.effects >> (index + 1) & 1) != 0) use.lookup_roots.insert(lookup_roots_[index]);
-  }
+ColumnRole DataFlowGraph::GetColumnRole(const Node& node) {
+  if (node.marks >= kKeyMark) return ColumnRole::kSeekKey;
+  if (node.marks >= kConditionMark) return ColumnRole::kCondition;
+  return node.marks >= kRelevantMark ? ColumnRole::kFilter : ColumnRole::kEmbeddedSeek;
 }
 
-void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
+void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnRole>& uses) {
   for (size_t index = 0; index < program_.routines.size() && !IsExhausted(); ++index)
     VisitRoutine(index);
   for (const Sink& sink : sinks_) MarkReachable(sink);
@@ -167,7 +161,8 @@ void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
     if (is_relevant) relevant_trees.insert(node.column.first);
     // Without a LIMIT, a filter is worth its section only in a long loop.
     if (node.marks == kRelevantMark && !scanned_trees_.contains(node.column.first)) continue;
-    AddUse(node, uses[node.column]);
+    ColumnRole& role = uses[node.column];
+    role = std::max(role, GetColumnRole(node));
   }
   for (Routine& routine : program_.routines) {
     for (Instruction& instruction : routine.instructions) {
@@ -178,7 +173,7 @@ void DataFlowGraph::Analyze(std::map<TreeColumn, ColumnUse>& uses) {
   }
 }
 
-void AnalyzeDataFlow(Program& program, PageReader& reader, std::map<TreeColumn, ColumnUse>& uses) {
+void AnalyzeDataFlow(Program& program, PageReader& reader, std::map<TreeColumn, ColumnRole>& uses) {
   DataFlowGraph(program, reader).Analyze(uses);
 }
 

@@ -16,17 +16,10 @@ enum class ColumnRole : uint8_t {
   kSeekKey,       // It is part of the key of a seek into a tree that has to be fetched.
 };
 
-struct ColumnUse {
-  ColumnRole role = ColumnRole::kEmbeddedSeek;
-  // The fetched trees in which it leads to lookups of one row.
-  std::set<PageNumber> lookup_roots;
-  bool has_other_effects = false;  // It also filters rows, or leads to a loop or a write.
-};
-
 using TreeColumn = std::pair<PageNumber, int>;  // The root page and the column.
 
 // Sets Instruction::is_relevant, and adds to `uses` the columns whose join index sections would
 // let the interpreter name more leaves.
-void AnalyzeDataFlow(Program& program, PageReader& reader, std::map<TreeColumn, ColumnUse>& uses);
+void AnalyzeDataFlow(Program& program, PageReader& reader, std::map<TreeColumn, ColumnRole>& uses);
 
 }  // namespace coldpage

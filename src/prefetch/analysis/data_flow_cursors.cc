@@ -20,17 +20,6 @@ bool IsConstraintCheck(const Routine& routine, int address) {
 
 }  // namespace
 
-DataFlowGraph::EffectMask DataFlowGraph::GetSeekEffect(const Instruction& instruction,
-                                                       const CursorState& cursor) {
-  const Opcode opcode = instruction.opcode;
-  const bool is_lookup = opcode == kSeekRowid || opcode == kDeferredSeek ||
-                         (opcode <= kIdxGE && instruction.loop_end == 0);
-  const size_t index = std::ranges::find(lookup_roots_, cursor.root_page) - lookup_roots_.begin();
-  if (!is_lookup || index == kMaxLookupTreeCount) return kOtherEffect;
-  if (index == lookup_roots_.size()) lookup_roots_.push_back(cursor.root_page);
-  return kOtherEffect << (index + 1);
-}
-
 void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& cursor,
                               const std::vector<int>& key) {
   const bool is_write = instruction.opcode >= kInsert;
@@ -43,8 +32,8 @@ void DataFlowGraph::VisitSeek(const Instruction& instruction, CursorState& curso
     sought_positions_.push_back(cursor.position);
   }
   for (size_t column = 0; column < key.size(); ++column) {
-    if (is_fetched) sinks_.push_back({key[column], kKeyMark, GetSeekEffect(instruction, cursor)});
-    if (is_tree && !is_fetched) sinks_.push_back({key[column], kEmbeddedSeekMark, 0});
+    if (is_fetched) sinks_.push_back({key[column], kKeyMark});
+    if (is_tree && !is_fetched) sinks_.push_back({key[column], kEmbeddedSeekMark});
     if (is_write) continue;
     AddInput(cursor.position, key[column]);
     if (cursor.is_index || !is_tree) {

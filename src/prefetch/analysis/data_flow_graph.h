@@ -20,7 +20,7 @@ class DataFlowGraph {
         std::min(kMaxVisitedValuesPerInstruction * instruction_count, kMaxVisitedValueCount);
   }
 
-  void Analyze(std::map<TreeColumn, ColumnUse>& uses);
+  void Analyze(std::map<TreeColumn, ColumnRole>& uses);
 
  private:
   static constexpr size_t kMaxNodeCount = 200'000;
@@ -37,15 +37,9 @@ class DataFlowGraph {
     kKeyMark = 8
   };
 
-  // A set of the trees in which a program looks up single rows, with a bit for all other effects.
-  using EffectMask = uint64_t;
-  static constexpr EffectMask kOtherEffect = 1;
-  static constexpr size_t kMaxLookupTreeCount = 63;
-
   struct Sink {
     int node = 0;
     uint8_t mark = 0;
-    EffectMask effects = kOtherEffect;
   };
 
   struct Node {
@@ -54,7 +48,6 @@ class DataFlowGraph {
     TreeColumn column;           // Root page zero for a computed value.
     bool is_row_choice = false;  // Its inputs only select a row, and are not part of a key.
     uint8_t marks = 0;
-    EffectMask effects = 0;
     std::vector<int> fields;  // Of a record, which can itself be a field of a sorter's row.
   };
 
@@ -85,9 +78,8 @@ class DataFlowGraph {
   void VisitKeyedSeek(const Instruction& instruction, CursorState& cursor);
   void VisitEntryDeletion(const Instruction& instruction, CursorState& cursor);
   void VisitRead(Instruction& instruction, CursorState& cursor);
-  EffectMask GetSeekEffect(const Instruction& instruction, const CursorState& cursor);
   void MarkReachable(const Sink& start);
-  void AddUse(const Node& node, ColumnUse& use) const;
+  static ColumnRole GetColumnRole(const Node& node);
 
   bool IsExhausted() const { return visited_count_ > max_visited_count_; }
   int AddNode(Node node) {
@@ -154,7 +146,6 @@ class DataFlowGraph {
   // The nodes of the callers' registers, by trigger and offset.
   std::map<std::pair<size_t, int>, int> parameters_;
   std::vector<Sink> sinks_;
-  std::vector<PageNumber> lookup_roots_;  // Corresponds to the bits after kOtherEffect.
   std::vector<int> conditions_;
   std::vector<int> written_values_;
   std::vector<int> sought_positions_;    // Since the start of the last subquery.

@@ -21,7 +21,7 @@ uint32_t FindValueMask(const TreeAccess& access, std::span<const std::string> st
 
 SectionRecorder::SectionRecorder(const PlannerConnection& connection, JoinIndexReader& join_index,
                                  const BoundStatement& statement, std::span<const Program> programs,
-                                 const std::map<TreeColumn, ColumnUse>& columns,
+                                 const std::map<TreeColumn, ColumnRole>& columns,
                                  std::vector<SectionUse> sections)
     : sql_text_(statement.sql),
       database_bytes_(uint64_t{connection.GetSnapshot().GetPageSize()} *
@@ -30,7 +30,7 @@ SectionRecorder::SectionRecorder(const PlannerConnection& connection, JoinIndexR
   if (columns.empty()) return;
   const std::map<PageNumber, TreeAccess> accesses = FindTreeAccesses(programs);
   const std::vector<std::string> keys = ListStatementKeys(statement);
-  for (const auto& [tree_column, column_use] : columns) {
+  for (const auto& [tree_column, role] : columns) {
     const auto [root_page, column] = tree_column;
     const SchemaEntry* tree = connection.FindSchemaEntry(root_page);
     if (tree == nullptr) continue;
@@ -42,9 +42,8 @@ SectionRecorder::SectionRecorder(const PlannerConnection& connection, JoinIndexR
     auto use = std::ranges::find(
         uses_, name, [](const auto& other) -> auto& { return other.section.name; });
     if (use == uses_.end())
-      use = uses_.insert(use,
-                         {.section = {.name = name},
-                          .is_needed = !section && column_use.role != ColumnRole::kEmbeddedSeek});
+      use = uses_.insert(use, {.section = {.name = name},
+                               .is_needed = !section && role != ColumnRole::kEmbeddedSeek});
     const auto access = accesses.find(root_page);
     if (access == accesses.end()) continue;
     if (const SchemaEntry* key_tree = connection.FindSchemaEntry(access->second.key_root_page)) {

@@ -13,7 +13,8 @@ class SectionRecorder {
   // `programs`, `columns` and `sections` are those of `statement`, which outlives the recorder.
   SectionRecorder(const PlannerConnection& connection, JoinIndexReader& join_index,
                   const BoundStatement& statement, std::span<const Program> programs,
-                  const std::map<TreeColumn, ColumnUse>& columns, std::vector<SectionUse> sections);
+                  const std::map<TreeColumn, ColumnRole>& columns,
+                  std::vector<SectionUse> sections);
 
   void RecordSections(FleetState& fleet_state) const;
   // Records the sections of which the plan that ran on `reader` needed more than one part.

@@ -17,15 +17,6 @@ TreePath FindMiddleLeaf(PageReader& reader, PageNumber root_page) {
 
 }  // namespace
 
-uint64_t EstimateTreeBytes(PageReader& reader, PageNumber root_page) {
-  const auto [first, last] = GetWholeTreeRange(reader, root_page);
-  std::vector<PageNumber> sample = first->ListSiblings();
-  if (sample.empty()) sample.push_back(root_page);
-  const auto leaf_count =
-      static_cast<uint64_t>(std::clamp(first->EstimateDistance(*last), 0.0, 1e9)) + 1;
-  return leaf_count * reader.GetSnapshot().GetView().EstimateStoredBytes(sample) / sample.size();
-}
-
 bool HasLargeKeyGroups(PageReader& reader, PageNumber root_page) {
   const TreePath path = FindMiddleLeaf(reader, root_page);
   const std::optional<Cell> before = path.GetSeparator(true);

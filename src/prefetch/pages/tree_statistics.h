@@ -7,9 +7,6 @@
 
 namespace coldpage {
 
-// Returns the stored bytes of the tree's leaves.
-uint64_t EstimateTreeBytes(PageReader& reader, PageNumber root_page);
-
 // Returns whether a typical value of an index's leading column fills more than a leaf.
 bool HasLargeKeyGroups(PageReader& reader, PageNumber root_page);
 

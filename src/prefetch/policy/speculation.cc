@@ -52,8 +52,7 @@ std::vector<RoundCandidate> ListRoundCandidates(Prediction& prediction) {
 
 }  // namespace
 
-Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy,
-                              uint64_t whole_tree_bytes) {
+Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy) {
   const CostModel& model = policy.GetCostModel();
   const double round_length = ToSeconds(model.EstimateRoundTime(kDependentRoundRequestCount)) /
                               ToSeconds(model.EstimateRoundTime());
@@ -71,9 +70,6 @@ Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy,
       ReachableRange& range = entry.second;
       range.size = EstimateRangeSize(prediction, range.leaves, range.max_column);
       fetch.load += FetchLoad::CreateSpeculative(range.size);
-      const bool is_free =
-          speculation.size.byte_count + fetch.load.fetch.byte_count <= whole_tree_bytes;
-      fetch.benefit.saved_cost = is_free ? policy.EstimateCost({fetch.load.fetch}) : Duration(0);
       return policy.IsWorthwhile(fetch);
     });
     if (!is_worthwhile || !policy.TrySelect(fetch)) {

@@ -12,9 +12,7 @@ struct Speculation {
   int further_round_count = 0;
 };
 
-// Chooses the ranges that cost less than the rounds that they save. Ranges of up to
-// `whole_tree_bytes` in all replace larger sections, so their transfer counts as free.
-Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy,
-                              uint64_t whole_tree_bytes);
+// Chooses the ranges that cost less than the rounds that they save.
+Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy);
 
 }  // namespace coldpage

@@ -37,7 +37,7 @@ struct FullTextSchema {
   int last_content_column = INT_MAX;  // The module reads a record up to this column.
   // For content in a join or behind an index: the module's lookup, with the rowid as its argument.
   std::optional<Program> content_lookup;
-  std::map<TreeColumn, ColumnUse> content_lookup_uses;
+  std::map<TreeColumn, ColumnRole> content_lookup_uses;
 };
 
 FullTextSchema ReadFullTextSchema(const VirtualTableDefinition& definition,

@@ -102,15 +102,14 @@ VirtualTable& VirtualTables::GetTable(PassContext& pass, const Program& program,
 }
 
 void AddVirtualTableUses(const Program& program, PlannerConnection& connection, PageReader& reader,
-                         std::map<TreeColumn, ColumnUse>& uses) {
+                         std::map<TreeColumn, ColumnRole>& uses) {
   for (const auto& [address, name] : program.virtual_table_names) {
     const SchemaEntry* entry = connection.FindSchemaEntry(name);
     if (entry == nullptr) continue;
     const VirtualTableDefinition definition(*entry);
     if (!definition.IsFullText()) continue;
     for (int column = 0; definition.IsFts5() && column < kFts5IndexColumnCount; ++column) {
-      uses[{FindTableRoot(connection, name + "_idx"), column}] = {.role = ColumnRole::kCondition,
-                                                                  .has_other_effects = true};
+      uses[{FindTableRoot(connection, name + "_idx"), column}] = ColumnRole::kCondition;
     }
     FullTextSchema schema = ReadFullTextSchema(definition, connection, reader);
     uses.merge(schema.content_lookup_uses);
@@ -118,8 +117,7 @@ void AddVirtualTableUses(const Program& program, PlannerConnection& connection, 
     for (const size_t index : ListRelevantColumns(program, address)) {
       if (index >= schema.columns.size() || schema.columns[index].is_indexed) continue;
       if (const std::optional<int> column = schema.columns[index].content_column) {
-        uses[{schema.content_root, *column}] = {.role = ColumnRole::kSeekKey,
-                                                .has_other_effects = true};
+        uses[{schema.content_root, *column}] = ColumnRole::kSeekKey;
       }
     }
   }

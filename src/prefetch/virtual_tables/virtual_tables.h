@@ -23,6 +23,6 @@ class VirtualTables final : public VirtualTableSource {
 // Adds the columns of the shadow tables through which `program` finds its pages. `program` has been
 // through AnalyzeDataFlow.
 void AddVirtualTableUses(const Program& program, PlannerConnection& connection, PageReader& reader,
-                         std::map<TreeColumn, ColumnUse>& uses);
+                         std::map<TreeColumn, ColumnRole>& uses);
 
 }  // namespace coldpage
