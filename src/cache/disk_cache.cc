@@ -14,7 +14,6 @@ constexpr uint64_t kFileCount = 32;
 constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
 // Writes start after the query that fetched the values has ended, and are batched.
 constexpr Duration kWriteDelay = std::chrono::milliseconds(250);
-constexpr Duration kPostponement = std::chrono::seconds(1);
 constexpr std::string_view kFileExtension = ".coldpage-cache";
 
 }  // namespace
@@ -162,11 +161,6 @@ void DiskCache::Clear() {
   EvictUntilFree(capacity_bytes_);
 }
 
-void DiskCache::PostponeWrites() {
-  const MutexLock lock(mutex_);
-  postponement_end_time_ = runtime_.GetTime() + kPostponement;
-}
-
 void DiskCache::WaitForWrites() {
   MutexLock lock(mutex_);
   WaitForWrites(lock);
@@ -196,10 +190,6 @@ void DiskCache::WriteQueuedValues() {
   writer_changed_->WaitUntil(lock, runtime_.GetTime() + kWriteDelay, [this]() REQUIRES(mutex_) {
     return is_writer_awaited_ || queued_bytes_ > kMaxQueuedBytes / 4;
   });
-  if (const TimePoint end_time = postponement_end_time_; runtime_.GetTime() < end_time) {
-    writer_changed_->WaitUntil(lock, end_time,
-                               [this]() REQUIRES(mutex_) { return is_writer_awaited_; });
-  }
   while (!metadata_.write_queue.empty() || !frames_.write_queue.empty()) {
     WriteBatch(metadata_.write_queue.empty() ? frames_ : metadata_);
   }

@@ -34,8 +34,6 @@ class DiskCache {
   // Also removes the bytes of the databases from the files, replaced values included. Blocks.
   void EraseDatabases(const DatabaseIdSet& database_ids);
   void Clear();
-  // Leaves the CPUs to a burst of queries. Each batch of writes waits for a second at most.
-  void PostponeWrites();
   void WaitForWrites();
   // Counts `reserved_bytes` of other files as used, and evicts entries to make room for them.
   void SetReservedBytes(uint64_t reserved_bytes);
@@ -90,7 +88,6 @@ class DiskCache {
   uint64_t next_file_number_ GUARDED_BY(mutex_) = 0;
   uint64_t reserved_bytes_ GUARDED_BY(mutex_) = 0;
   uint64_t queued_bytes_ GUARDED_BY(mutex_) = 0;
-  TimePoint postponement_end_time_ GUARDED_BY(mutex_) = TimePoint::min();
   bool is_writer_running_ GUARDED_BY(mutex_) = false;
   bool is_writer_awaited_ GUARDED_BY(mutex_) = false;
 };

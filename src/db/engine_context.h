@@ -36,6 +36,7 @@ struct EngineContext {
 
   EngineContext(EngineOptions engine_options, std::shared_ptr<SharedCache> shared_cache)
       : options(std::move(engine_options)), cache(std::move(shared_cache)) {
+    cache->SetDiskWriteCondition([this] { return scheduler.AllowsOptionalWork(); });
     if (options.lease) {
       lease = std::make_unique<NodeLease>(options, scheduler, store_format, revoker, shutdown);
     }

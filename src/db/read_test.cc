@@ -1,9 +1,25 @@
 #include "tests/support/engine_fixture.h"
+#include "tests/support/test_files.h"
 
 namespace coldpage {
 namespace {
 
 using ReadTest = EngineFixture;
+
+TEST_F(ReadTest, ReadUnderLoadWritesNothingToDisk) {
+  ASSERT_OK(tool_->Increment());
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  const TemporaryDirectory directory;
+  options_.cache.disk_directory = directory.GetPath();
+  TestProcess& reader = StartProcess();
+  for (const LoadState state : {LoadState::kBusy, LoadState::kIdle}) {
+    ASSERT_OK(reader.engine->DropCaches(/*keeps_disk_cache=*/false));
+    reader.engine->GetScheduler().GetLoadMonitor().ReportLoad(state);
+    ASSERT_OK(reader.Read());
+    runtime_.SleepFor(10s);
+    EXPECT_EQ(reader.engine->GetCache().GetStats().disk_bytes > 0, state == LoadState::kIdle);
+  }
+}
 
 TEST_F(ReadTest, ColdReadPrefetchesFromTheHintAndAnswersFromTheManifest) {
   ASSERT_OK(tool_->Increment());

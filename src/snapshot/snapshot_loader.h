@@ -44,8 +44,8 @@ class SharedCache {
   virtual void ReserveDiskBytes(uint64_t reserved_bytes) = 0;
   // Removes the entries of the databases, and overwrites their bytes on disk. Blocks.
   virtual void EraseDatabases(std::span<const std::string> database_names) = 0;
-  // See DiskCache::PostponeWrites.
-  virtual void PostponeDiskWrites() = 0;
+  // What queries fetch is written to disk only while `is_allowed` is true. Call it before any read.
+  virtual void SetDiskWriteCondition(std::function<bool()> is_allowed) = 0;
 };
 
 // A larger boot segment is not part of the boot hint, which every flush rewrites. It has its own

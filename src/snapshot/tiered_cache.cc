@@ -44,10 +44,6 @@ void TieredCache::EraseDatabases(std::span<const std::string> database_names) {
   for (const uint64_t database_id : database_ids) memory_.EraseDatabase(database_id);
 }
 
-void TieredCache::PostponeDiskWrites() {
-  if (disk_) disk_->PostponeWrites();
-}
-
 // Unread frames have a quarter of a full cache, which includes the overhead of their entries.
 uint64_t TieredCache::GetMaxPrefetchBytes(bool is_scanning, TimePoint now) {
   // A scan that waits for a CPU has nothing in flight, but its frames are still unread.
@@ -68,7 +64,7 @@ uint64_t TieredCache::GetDecodeWindowBytes() const {
 }
 
 void TieredCache::InsertOnDisk(const CacheKey& key, Bytes value) {
-  if (disk_) disk_->Insert(key, std::move(value));
+  if (disk_ && allows_disk_writes_()) disk_->Insert(key, std::move(value));
 }
 
 std::optional<Bytes> TieredCache::FindOnDisk(const CacheKey& key) {

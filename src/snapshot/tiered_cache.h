@@ -19,7 +19,9 @@ class TieredCache final : public SharedCache {
   void ClearMemory() override;
   void ReserveDiskBytes(uint64_t reserved_bytes) override;
   void EraseDatabases(std::span<const std::string> database_names) override;
-  void PostponeDiskWrites() override;
+  void SetDiskWriteCondition(std::function<bool()> is_allowed) override {
+    allows_disk_writes_ = std::move(is_allowed);
+  }
 
   const CacheOptions& GetOptions() const { return options_; }
   MemoryCache& GetMemory() { return memory_; }
@@ -58,6 +60,7 @@ class TieredCache final : public SharedCache {
   void CountMisses(uint64_t count) { miss_count_.fetch_add(count, std::memory_order_relaxed); }
 
  private:
+  std::function<bool()> allows_disk_writes_ = [] { return true; };
   const CacheOptions options_;
   MemoryCache memory_;
   const std::unique_ptr<DiskCache> disk_;
