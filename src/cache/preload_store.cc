@@ -174,6 +174,16 @@ Bytes PreloadStore::ReadBlob(uint64_t database_id, const PreloadIndex& index, ui
   return bytes;
 }
 
+void PreloadStore::ReadAhead(uint64_t database_id, const PreloadIndex& index,
+                             std::span<const uint64_t> checksums) const {
+  const FileDescriptor file = OpenFile(database_id);
+  for (const uint64_t checksum : checksums) {
+    const auto blob = index.blobs.find(checksum);
+    if (blob == index.blobs.end()) continue;
+    posix_fadvise(file.get(), blob->second.offset, blob->second.length, POSIX_FADV_WILLNEED);
+  }
+}
+
 void PreloadStore::EraseDatabases(const DatabaseIdSet& database_ids) {
   for (const uint64_t database_id : database_ids) {
     const FileDescriptor erased_file = OpenFile(database_id);  // Freed outside the lock.

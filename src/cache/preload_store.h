@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <unordered_map>
 #include <vector>
 
@@ -73,6 +74,10 @@ class PreloadStore {
   // These two delete a damaged file. ReadBlob returns an empty range for an absent blob.
   std::optional<PreloadIndex> ReadIndex(uint64_t database_id);
   Bytes ReadBlob(uint64_t database_id, const PreloadIndex& index, uint64_t checksum);
+
+  // Makes the kernel read the blobs in parallel. Does not wait for the disk.
+  void ReadAhead(uint64_t database_id, const PreloadIndex& index,
+                 std::span<const uint64_t> checksums) const;
 
   // Also cancels the writers of those databases.
   void EraseDatabases(const DatabaseIdSet& database_ids);

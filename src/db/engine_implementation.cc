@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
-constexpr Duration kIndexPreloadInterval = std::chrono::seconds(2);
 // Each stored change makes a node update a file, and a program can flush several times a second.
 constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
 // Dropped caches stay cold for this long.
@@ -98,12 +97,6 @@ Status EngineImplementation::Start() {
     }));
     StartNodeTasks(*context_.options.lease);
   }
-  if (preloader_) {
-    StartPeriodicTask("index preload", kIndexPreloadInterval, [this] {
-      preloader_->RunPasses();
-      return Status();
-    });
-  }
   StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
     if (context_.IsNode())
       return CleanMarkedDatabases(
@@ -113,6 +106,7 @@ Status EngineImplementation::Start() {
   });
   const ProtocolLimits& limits = context_.options.limits;
   StartPeriodicTask("idle work", kIdleCheckInterval, [this, &limits] {
+    if (preloader_) preloader_->StartPassesIfDue();
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
       const TimePoint now = context_.runtime.GetTime();
       registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);

@@ -13,6 +13,7 @@
 namespace coldpage {
 namespace {
 
+constexpr Duration kPreloadPassInterval = std::chrono::seconds(2);
 constexpr size_t kPreloadConcurrency = 16;
 // The file of a database is updated once it has been idle for this many boot hint delays.
 constexpr int kPreloadIdleDelayFactor = 10;
@@ -25,6 +26,22 @@ IndexPreloader::IndexPreloader(EngineContext& engine, DatabaseRegistry& registry
       registry_(registry),
       store_(*engine.preload_store),
       table_(engine.options.lease->node_id, engine.options.cache.disk_bytes) {}
+
+void IndexPreloader::StartPassesIfDue() {
+  const TimePoint now = engine_.runtime.GetTime();
+  if (now < next_pass_time_.load()) return;
+  next_pass_time_ = kNoDeadline;
+  engine_.tasks.AddTask();
+  const auto finish_task = [this, now] {
+    next_pass_time_ = now + kPreloadPassInterval;
+    engine_.tasks.FinishTask();
+  };
+  const bool is_spawned = engine_.runtime.TrySpawn([this, finish_task] {
+    LogExceptions([this] { RunPasses(); });
+    finish_task();
+  });
+  if (!is_spawned) finish_task();
+}
 
 void IndexPreloader::RunPasses() {
   const FifoSemaphore::Permit lock = pass_lock_.Acquire(Duration::max());

@@ -26,8 +26,9 @@ class IndexPreloader {
   // Requires `engine.preload_store`.
   IndexPreloader(EngineContext& engine, DatabaseRegistry& registry);
 
-  // Applies changes, and runs jobs until none remains or the load forbids them. Blocks.
-  void RunPasses();
+  // Starts a task that applies changes, and runs jobs until none remains or the load forbids them.
+  // Call it periodically, from one task. It uses a thread only if the process can spare one.
+  void StartPassesIfDue();
   // Deletes all files, and runs no pass for `duration`. Blocks.
   void StopPreload(Duration duration);
   // Ends a stop. `is_complete` stays false until all changes before this call are loaded.
@@ -36,6 +37,7 @@ class IndexPreloader {
   PreloadStats GetStats() const;
 
  private:
+  void RunPasses();
   // Returns whether another pass should follow at once.
   Result<bool> RunPass();
   bool CanRunJobs() const;
@@ -57,6 +59,7 @@ class IndexPreloader {
   DatabaseRegistry& registry_;
   PreloadStore& store_;
   std::atomic<TimePoint> stop_end_time_ = TimePoint::min();
+  std::atomic<TimePoint> next_pass_time_ = TimePoint::min();  // kNoDeadline while passes run.
   std::atomic<uint64_t> start_count_ = 1;
 
   FifoSemaphore pass_lock_{engine_.runtime, 1};  // Guards the members up to `mutex_`.

@@ -22,6 +22,10 @@ bool IsSameContent(const Content& left, const Content& right) {
          left.SerializeAsString() == right.SerializeAsString();
 }
 
+ColdStartHint GetColdStartHint(const ReadOptions& options) {
+  return options.get_cold_start_hint ? options.get_cold_start_hint() : ColdStartHint();
+}
+
 DatabaseVersion MakeVersion(const Manifest& manifest, std::shared_ptr<Snapshot> snapshot) {
   return {std::move(snapshot),   manifest.version(),       manifest.state_id(),
           manifest.lineage_id(), manifest.deletion_time(), ToWallTime(manifest.state_time())};
@@ -91,7 +95,7 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
                         if (stored.ok() && on_manifest) LogExceptions(on_manifest);
                         read.SetManifest(std::move(stored));
                       });
-  const ManifestPointer preloaded = is_cold_load ? OpenPreloadFile() : nullptr;
+  const ManifestPointer preloaded = is_cold_load ? OpenPreloadFile(options) : nullptr;
   if (preloaded) SetHintContent(preloaded->manifest.content());
   if (!candidate) candidate = LoadHintSnapshot(options, read, is_cold_load && !preloaded);
   if (candidate && options.prefetch && !read.manifest.IsReady()) options.prefetch(candidate);
@@ -100,7 +104,7 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
   return LoadVersion(stored, std::move(candidate), options.context);
 }
 
-ManifestPointer VersionReader::OpenPreloadFile() {
+ManifestPointer VersionReader::OpenPreloadFile(const ReadOptions& options) {
   const std::shared_ptr<PreloadStore>& store = engine_.preload_store;
   const uint64_t database_id = ComputeChecksum(database_name_);
   std::optional<PreloadIndex> index = store ? store->ReadIndex(database_id) : std::nullopt;
@@ -108,7 +112,8 @@ ManifestPointer VersionReader::OpenPreloadFile() {
   const Bytes bytes = store->ReadBlob(database_id, *index, index->manifest_checksum);
   const Result<ManifestPointer> preloaded = DecodeStoredManifest(bytes.view(), database_name_);
   if (!preloaded.ok()) return nullptr;
-  loader_->UsePreloadFile(store, *std::move(index), (*preloaded)->manifest.content());
+  loader_->UsePreloadFile(store, *std::move(index), (*preloaded)->manifest.content(),
+                          GetColdStartHint(options));
   ++engine_.counters.cold_load_count;
   ++engine_.counters.preloaded_wake_count;
   return *preloaded;
@@ -122,9 +127,8 @@ void VersionReader::ReplaceStalePreload(const ReadOptions& options, const Stored
     return;
   }
   ++engine_.counters.stale_preload_count;
-  loader_->StartColdLoad(
-      options.get_cold_start_hint ? options.get_cold_start_hint() : ColdStartHint(),
-      options.context, [](const std::optional<Content>&) {});
+  loader_->StartColdLoad(GetColdStartHint(options), options.context,
+                         [](const std::optional<Content>&) {});
 }
 
 void VersionReader::CompleteReadsUnderLease() {
@@ -145,19 +149,15 @@ void VersionReader::SetHintContent(std::optional<Content> content) {
 std::shared_ptr<Snapshot> VersionReader::LoadHintSnapshot(const ReadOptions& options,
                                                           const PendingRead& read,
                                                           bool starts_cold_load) {
-  const ColdStartHint hint =
-      options.get_cold_start_hint && (starts_cold_load || !read.hint.IsReady())
-          ? options.get_cold_start_hint()
-          : ColdStartHint();
   if (starts_cold_load) {
     ++engine_.counters.cold_load_count;
-    loader_->StartColdLoad(hint, options.context,
+    loader_->StartColdLoad(GetColdStartHint(options), options.context,
                            [reader = weak_from_this()](std::optional<Content> content) {
                              if (const auto self = reader.lock())
                                self->SetHintContent(std::move(content));
                            });
   } else if (!read.hint.IsReady()) {
-    loader_->ExtendColdLoad(hint, options.context);
+    loader_->ExtendColdLoad(GetColdStartHint(options), options.context);
   }
   if (!options.prefetch) return nullptr;
   const std::optional<Content>& content = read.hint.WaitForValue();

@@ -68,7 +68,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
                                       std::shared_ptr<Snapshot> candidate,
                                       const FetchContext& context);
   // Attaches the preload file to the loader, and returns its manifest, or null if there is none.
-  ManifestPointer OpenPreloadFile();
+  ManifestPointer OpenPreloadFile(const ReadOptions& options);
   // If the preload file has another boot segment than `stored`, reads the hints in one round.
   void ReplaceStalePreload(const ReadOptions& options, const StoredManifest& preloaded,
                            const StoredManifest& stored);

@@ -35,13 +35,37 @@ void SectionStore::UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIn
   preload_file_ = std::move(file);
 }
 
+void SectionStore::SelectPreloadedParts(std::span<const SectionInfo> sections,
+                                        std::span<const SectionEstimate> predicted) {
+  const auto is_predicted = [&](const SectionInfo& object) {
+    return std::ranges::count(predicted, object.name, &SectionEstimate::name) > 0;
+  };
+  std::vector<uint64_t> predicted_checksums;
+  std::vector<uint64_t> deferred_checksums;
+  for (const SectionInfo& section : sections) {
+    const std::vector<SectionInfo> objects = ListSectionObjects(section);
+    if (std::ranges::none_of(objects, is_predicted)) continue;
+    for (const SectionInfo& object : objects) {
+      (is_predicted(object) ? predicted_checksums : deferred_checksums).push_back(object.checksum);
+    }
+  }
+  // The first statement ends within two rounds.
+  const Duration wake_time = 2 * access_->scheduler.GetCostModel().EstimateRoundTime();
+  MutexLock lock(mutex_);
+  deferred_part_checksums_.insert(deferred_checksums.begin(), deferred_checksums.end());
+  deferral_end_time_ = access_->GetRuntime().GetTime() + wake_time;
+  const std::shared_ptr<const PreloadFile> file = preload_file_;
+  lock.unlock();
+  if (file) file->store->ReadAhead(access_->database_id, file->index, predicted_checksums);
+}
+
 Bytes SectionStore::FindSection(const SectionInfo& section) {
   const CacheKey key = access_->MakeSectionKey(section.checksum);
   Bytes bytes = access_->cache->FindMetadata(key);
   if (!bytes.empty()) return bytes;
   MutexLock lock(mutex_);
   const std::shared_ptr<const PreloadFile> file = preload_file_;
-  if (!file || !file->index.blobs.contains(section.checksum)) return {};
+  if (!IsSectionPreloaded(section)) return {};
   lock.unlock();
   bytes = file->store->ReadBlob(access_->database_id, file->index, section.checksum);
   if (!bytes.empty()) access_->cache->InsertMetadataInMemory(key, bytes);
@@ -50,8 +74,14 @@ Bytes SectionStore::FindSection(const SectionInfo& section) {
   return bytes;
 }
 
+bool SectionStore::IsSectionPreloaded(const SectionInfo& section) const {
+  return preload_file_ && preload_file_->index.blobs.contains(section.checksum) &&
+         !(deferred_part_checksums_.contains(section.checksum) &&
+           access_->GetRuntime().GetTime() < deferral_end_time_);
+}
+
 bool SectionStore::IsSectionCached(const SectionInfo& section) const {
-  return (preload_file_ && preload_file_->index.blobs.contains(section.checksum)) ||
+  return IsSectionPreloaded(section) ||
          access_->cache->Contains(access_->MakeSectionKey(section.checksum));
 }
 
@@ -100,6 +130,7 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
   uint64_t byte_count = 0;
   for (const SectionInfo& section : sections) {
     const MutexLock lock(mutex_);
+    deferred_part_checksums_.erase(section.checksum);
     if (section.is_embedded || IsRecentlyMismatched(section) || IsSectionCached(section)) {
       continue;
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cache/preload_store.h"
 #include "snapshot/database_access.h"
@@ -20,6 +21,10 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   DecodedDirectory LoadDirectory(const ContentView& view) const;
 
   void UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index);
+  // Starts to read the `predicted` objects from the preload file. The other parts of their sections
+  // count as absent during the wake, as on a cold node, unless FetchMissingSections asks for one.
+  void SelectPreloadedParts(std::span<const SectionInfo> sections,
+                            std::span<const SectionEstimate> predicted);
 
   Bytes FindSection(const SectionInfo& section) override;
   // Also true for a section that the store does not have, since requesting it again gains nothing.
@@ -47,6 +52,7 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
     PreloadIndex index;
   };
 
+  bool IsSectionPreloaded(const SectionInfo& section) const REQUIRES(mutex_);
   bool IsSectionCached(const SectionInfo& section) const REQUIRES(mutex_);
   // Appends the request of each section, joined or new, to `requests`.
   void RequestSections(std::span<const SectionEstimate> sections, const FetchOptions& options,
@@ -58,6 +64,8 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   const std::shared_ptr<const DatabaseAccess> access_;
   Mutex mutex_;
   std::shared_ptr<const PreloadFile> preload_file_ GUARDED_BY(mutex_);
+  std::set<uint64_t> deferred_part_checksums_ GUARDED_BY(mutex_);
+  TimePoint deferral_end_time_ GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<SharedRequest>> in_flight_ GUARDED_BY(mutex_);
   // By name: what the store held when it was last read or written. A missing object has checksum 0.
   struct Observation {

@@ -39,9 +39,11 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   }
 
   void UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index,
-                      const Content& content) override {
+                      const Content& content, const ColdStartHint& hint) override {
     stores_.sections->UsePreloadFile(std::move(store), std::move(index));
     hints_->RecordPreloadedContent(content);
+    const MutexLock lock(mutex_);
+    predicted_preload_sections_ = hint.sections;
   }
 
   Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
@@ -59,6 +61,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     ASSIGN_OR_RETURN(auto view, ContentView::Create(content, ListDecodedSegments(segments),
                                                     previous ? &previous->GetView() : nullptr));
     std::shared_ptr<Snapshot> snapshot = CreateSnapshot(std::move(segments), std::move(view));
+    SelectPreloadedParts(*snapshot);
     if (bundle_read) bundle_read->DeliverSections(ListBundledSections(*snapshot), stores_);
     return snapshot;
   }
@@ -132,6 +135,14 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     const MutexLock lock(mutex_);
     last_snapshot_ = snapshot;
     return snapshot;
+  }
+
+  void SelectPreloadedParts(Snapshot& snapshot) {
+    MutexLock lock(mutex_);
+    const std::vector<SectionEstimate> predicted = std::exchange(predicted_preload_sections_, {});
+    lock.unlock();
+    if (predicted.empty()) return;
+    stores_.sections->SelectPreloadedParts(snapshot.OpenJoinIndex()->DescribeSections(), predicted);
   }
 
   std::optional<SectionBundleRead> TakeBundleRead() {
@@ -226,6 +237,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   mutable Mutex mutex_;
   std::weak_ptr<CachedSnapshot> last_snapshot_ GUARDED_BY(mutex_);
   std::optional<SectionBundleRead> bundle_read_ GUARDED_BY(mutex_);  // Until the first snapshot.
+  std::vector<SectionEstimate> predicted_preload_sections_ GUARDED_BY(mutex_);  // Likewise.
 };
 
 }  // namespace

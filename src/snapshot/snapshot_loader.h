@@ -105,7 +105,7 @@ class SnapshotLoader {
   // In place of StartColdLoad: also finds segments and sections in the file of `content` in
   // `store`.
   virtual void UsePreloadFile(std::shared_ptr<PreloadStore> store, PreloadIndex index,
-                              const Content& content) = 0;
+                              const Content& content, const ColdStartHint& hint) = 0;
   // Returns a snapshot of `content`. Blocks for segments that are not resident: it joins a cold
   // load in flight, and reads the immutable objects if the hints do not match.
   virtual Result<std::shared_ptr<Snapshot>> LoadSnapshot(const Content& content,
