@@ -1,6 +1,7 @@
 #include "cache/preload_store.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <charconv>
 
@@ -91,6 +92,7 @@ PreloadStore::Writer::~Writer() {
 
 Status PreloadStore::Writer::AppendBlob(uint64_t checksum, std::string_view bytes) {
   if (!file_.IsOpen()) {
+    mkdir(store_.directory_.c_str(), S_IRWXU);  // An operator can have removed it.
     file_ = FileDescriptor(
         open(temporary_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
     if (!file_.IsOpen()) return MakeErrnoError("cannot create " + temporary_path_.string());
@@ -136,8 +138,7 @@ Status PreloadStore::Writer::Commit(PreloadIndex index, std::string_view manifes
 PreloadStore::PreloadStore(std::filesystem::path directory) : directory_(std::move(directory)) {
   const MutexLock lock(mutex_);
   std::error_code error;
-  std::filesystem::create_directory(directory_, error);
-  std::filesystem::permissions(directory_, std::filesystem::perms::owner_all, error);
+  mkdir(directory_.c_str(), S_IRWXU);
   for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
        entry.increment(error)) {
     const std::string stem = entry->path().stem();

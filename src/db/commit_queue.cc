@@ -244,7 +244,7 @@ void CommitQueue::RunPublisher() {
 bool CommitQueue::AdoptBarrier() {
   ManifestPointer latest = reader_->GetTracker().GetLatest();
   const MutexLock lock(mutex_);
-  const bool is_barrier = latest->manifest.commit_id() == base_->manifest.commit_id() &&
+  const bool is_barrier = latest && latest->manifest.commit_id() == base_->manifest.commit_id() &&
                           latest->manifest.version() > base_->manifest.version();
   if (is_barrier) base_.swap(latest);
   return is_barrier;

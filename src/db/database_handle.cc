@@ -1,5 +1,6 @@
 #include "db/database_handle.h"
 
+#include "db/preloaded_takeover.h"
 #include "db/queued_transaction.h"
 #include "db/time_barrier.h"
 #include "db/version_history.h"
@@ -63,13 +64,16 @@ Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& op
     return *std::move(version);
   }
   Task on_manifest;
+  VersionReader::PreloadCallback on_preload;
   // A single read gains nothing from a takeover, so under load only a second one starts it.
   if (starts_takeover && (has_been_read_ || engine_.scheduler.AllowsOptionalWork())) {
+    on_preload = std::bind_front(&DatabaseHandle::StartPreloadedTakeover, this);
     on_manifest = [database = weak_from_this()] {
       if (const auto self = database.lock()) self->StartTakeoverIfDue();
     };
   }
-  Result<DatabaseVersion> version = reader_->ReadValidated(options, std::move(on_manifest));
+  Result<DatabaseVersion> version =
+      reader_->ReadValidated(options, std::move(on_manifest), on_preload);
   if (version.ok() && !has_been_read_.exchange(true) && engine_.IsPlacementNode(name_)) {
     has_idle_work_ = true;
   }
@@ -286,6 +290,21 @@ Status DatabaseHandle::TakeOver() {
   const PublishOutcome outcome = access.queue->Enqueue({});
   access.writer_lock.Release();
   ASSIGN_OR_RETURN(const ManifestPointer saved, access.queue->WaitForOutcome(outcome));
+  return FinishTakeover(saved);
+}
+
+void DatabaseHandle::StartPreloadedTakeover(const ManifestPointer& preloaded) {
+  if (!CanTakeOverPreloaded(engine_, preloaded->manifest)) return;
+  SpawnTask([this, preloaded] {
+    // After a failure, the manifest read starts the usual takeover.
+    if (TakeOverPreloaded(engine_, reader_, ownership_, preloaded)) {
+      std::ignore = FinishTakeover(reader_->GetTracker().GetLatest());
+    }
+  });
+}
+
+Status DatabaseHandle::FinishTakeover(const ManifestPointer& saved) {
+  RETURN_IF_ERROR(CheckIsLive(saved->manifest));
   RETURN_IF_ERROR(reader_->LoadSnapshot(saved, {.priority = Priority::kBackground}));
   reader_->CompleteReadsUnderLease();
   StartRewriteIfDue(true);

@@ -64,6 +64,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   // Fences `session` if it has written, and `epoch` is not the epoch that it wrote in.
   Status CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const;
   void StartTakeoverIfDue();
+  void StartPreloadedTakeover(const ManifestPointer& preloaded);
+  Status FinishTakeover(const ManifestPointer& saved);
   Status TakeOver();
   void StartRewriteIfDue(bool is_idle);
 

@@ -87,7 +87,8 @@ Result<bool> IndexPreloader::RunPass() {
   const std::vector<std::string> member_ids = engine_.options.lease->list_member_ids();
   // A node that does not serve keeps its files as they are.
   if (std::ranges::count(member_ids, engine_.options.lease->node_id) == 0) return false;
-  table_.SetMembers(member_ids);
+  for (const std::string& name : table_.SetMembers(member_ids))
+    engine_.change_log.RecordChange(name);
   if (!next_sequence_) LoadState();
 
   const uint64_t start_count = start_count_;
@@ -171,7 +172,7 @@ DatabaseIdSet IndexPreloader::CheckOpenDatabases() {
     const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
     if (!latest || latest->manifest.state() != Manifest::LIVE) continue;
     if (open_database_etags_[name] != latest->etag) {
-      table_.MarkStale(name, engine_.GetUnixMilliseconds());
+      table_.MarkOpened(name, engine_.GetUnixMilliseconds());
     }
     etags[name] = latest->etag;
     if (database->GetLastUseTime() > idle_since) active_ids.insert(ComputeChecksum(name));

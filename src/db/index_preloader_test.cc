@@ -128,6 +128,49 @@ TEST_F(IndexPreloaderTest, FollowsCommitsOfProgramsAndOfTheNode) {
   }
 }
 
+TEST_F(IndexPreloaderTest, ReturningNodeLearnsWhatItsReplacementWrote) {
+  CreateForks(8);
+  *member_ids_ = {"a", "b"};
+  const TestProcess& node = StartPreloadingNode("a");
+  TestProcess& replacement = StartPreloadingNode("b");
+  const uint64_t placed_count = WaitForPreload(node).progress.placed_count;
+  ASSERT_GT(placed_count, 1);
+  StopNode(node);
+  member_ids_->erase("a");
+  WaitForPreload(replacement);
+  for (size_t index = 0; index < 8; ++index)
+    ASSERT_OK(replacement.Increment(3000, GetForkName(index)));
+  WaitForPreload(replacement);
+  const TestProcess& restarted = RestartNode("a");
+  WaitForPreload(restarted);
+  uint64_t preloaded_count = WakeWithoutMetadataRequest(restarted, 1);
+  for (size_t index = 0; index < 8; ++index) {
+    preloaded_count += WakeWithoutMetadataRequest(restarted, 2, GetForkName(index));
+  }
+  EXPECT_EQ(preloaded_count, placed_count);
+}
+
+TEST_F(IndexPreloaderTest, TakeoverOverlapsTheFirstManifestRead) {
+  const TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  const TimePoint start_time = runtime_.GetTime();
+  ASSERT_OK(node.Open()->BeginRead({}));
+  runtime_.SleepFor(1ms);
+  ASSERT_OK(node.Open()->BeginRead({}));
+  EXPECT_EQ(runtime_.GetTime() - start_time, kStoreDelay + 1ms);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, GetManifestKey(kTenant)), 1);
+}
+
+TEST_F(IndexPreloaderTest, TakeoverFromAStaleManifestLosesNoCommit) {
+  TestProcess& node = StartPreloadingNode("a");
+  WaitForPreload(node);
+  ASSERT_OK(tool_->Increment());
+  EXPECT_VALUE(node.Read(), 2);
+  ASSERT_OK(node.Increment());
+  EXPECT_EQ(ReadCold(), 3);
+}
+
 TEST_F(IndexPreloaderTest, StaleFileDoesNotAnswer) {
   const TestProcess& node = StartPreloadingNode("a");
   WaitForPreload(node);

@@ -36,14 +36,24 @@ bool IsPreloadRetryable(const Status& status) {
 PreloadTable::PreloadTable(std::string_view node_id, uint64_t cache_bytes)
     : node_hash_(ComputeChecksum(node_id)), cache_bytes_(cache_bytes) {}
 
-void PreloadTable::SetMembers(std::span<const std::string> member_ids) {
+std::vector<std::string> PreloadTable::SetMembers(std::span<const std::string> member_ids) {
   std::vector<uint64_t> hashes;
   for (const std::string& member_id : member_ids) hashes.push_back(ComputeChecksum(member_id));
-  if (hashes == member_hashes_) return;
+  if (hashes == member_hashes_) return {};
   member_hashes_since_scan_.insert(hashes.begin(), hashes.end());
   member_hashes_ = std::move(hashes);
-  for (auto& [database_id, entry] : entries_) entry.is_placed = GetRank(database_id) == 0;
+  std::vector<std::string> returned_names;
+  for (auto& [database_id, entry] : entries_) {
+    const bool is_placed = GetRank(database_id) == 0;
+    if (is_placed == entry.is_placed) continue;
+    if (entry.is_inherited && entry.was_opened) returned_names.push_back(entry.database_name);
+    entry.is_placed = entry.is_inherited = is_placed;
+    entry.was_opened = false;
+    // A placement node does not announce its own changes.
+    entry.is_stale |= is_placed;
+  }
   ++change_count_;
+  return returned_names;
 }
 
 bool PreloadTable::NeedsScan() const {
@@ -97,6 +107,11 @@ void PreloadTable::MarkStale(std::string_view database_name, uint64_t use_time) 
   if (!entry->is_stale || entry->has_failed) ++change_count_;
   entry->is_stale = true;
   entry->has_failed = false;
+}
+
+void PreloadTable::MarkOpened(std::string_view database_name, uint64_t use_time) {
+  MarkStale(database_name, use_time);
+  if (Entry* entry = FindOrAddEntry(database_name)) entry->was_opened = true;
 }
 
 void PreloadTable::MarkFilesStale(const PreloadStore& store) {

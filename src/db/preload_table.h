@@ -40,8 +40,9 @@ class PreloadTable {
 
   uint64_t GetRequiredLimit() const { return cache_bytes_ / 4 * 3; }
 
-  // `member_ids` includes this node.
-  void SetMembers(std::span<const std::string> member_ids);
+  // `member_ids` includes this node. Returns the databases that this node opened in place of an
+  // absent member and no longer serves. That member's files of them can be stale.
+  std::vector<std::string> SetMembers(std::span<const std::string> member_ids);
   // Returns whether so many members have left that AddName can have ignored a placed database.
   bool NeedsScan() const;
   // Call it before passing every name to AddName. Failed jobs are then repeated.
@@ -52,6 +53,7 @@ class PreloadTable {
   void AddFile(const PreloadIndex& index);
   // Also adds the name. `use_time` is in Unix milliseconds, or zero if it is unknown.
   void MarkStale(std::string_view database_name, uint64_t use_time);
+  void MarkOpened(std::string_view database_name, uint64_t use_time);  // Implies MarkStale.
   void MarkFilesStale(const PreloadStore& store);
   std::vector<std::string> ListStaleFiles(const PreloadStore& store) const;
 
@@ -69,6 +71,8 @@ class PreloadTable {
     std::string database_name;
     PreloadSummary summary;
     bool is_placed = false;
+    bool is_inherited = false;  // It became placed here when a member left.
+    bool was_opened = false;    // Since its placement changed.
     bool is_stale = false;
     bool has_failed = false;
   };

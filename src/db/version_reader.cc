@@ -70,7 +70,8 @@ void VersionReader::PendingRead::SetManifest(Result<ManifestPointer> stored) con
   hint.SetValue(std::nullopt);
 }
 
-Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options, Task on_manifest) {
+Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options, Task on_manifest,
+                                                     const PreloadCallback& on_preload) {
   ++engine_.counters.validated_read_count;
   const PendingRead read{Future<Result<ManifestPointer>>(engine_.runtime),
                          Future<std::optional<Content>>(engine_.runtime)};
@@ -96,6 +97,7 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
                         read.SetManifest(std::move(stored));
                       });
   const ManifestPointer preloaded = is_cold_load ? OpenPreloadFile(options) : nullptr;
+  if (preloaded && on_preload) on_preload(preloaded);
   if (preloaded) SetHintContent(preloaded->manifest.content());
   if (!candidate) candidate = LoadHintSnapshot(options, read, is_cold_load && !preloaded);
   if (candidate && options.prefetch && !read.manifest.IsReady()) options.prefetch(candidate);
@@ -127,6 +129,7 @@ void VersionReader::ReplaceStalePreload(const ReadOptions& options, const Stored
     return;
   }
   ++engine_.counters.stale_preload_count;
+  engine_.preload_store->EraseDatabases({ComputeChecksum(database_name_)});
   loader_->StartColdLoad(GetColdStartHint(options), options.context,
                          [](const std::optional<Content>&) {});
 }

@@ -19,6 +19,9 @@ namespace coldpage {
 // Thread-safe.
 class VersionReader : public std::enable_shared_from_this<VersionReader> {
  public:
+  // Receives the manifest of the preload file, which can be stale. Must not block.
+  using PreloadCallback = std::function<void(const ManifestPointer&)>;
+
   VersionReader(EngineContext& engine, const std::string& database_name);
 
   ManifestTracker& GetTracker() const { return *tracker_; }
@@ -28,7 +31,8 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   std::optional<DatabaseVersion> ReadUnderLease() const;
   // `on_manifest` is called when the manifest has arrived, possibly after this call has returned.
   // It must not block.
-  Result<DatabaseVersion> ReadValidated(const ReadOptions& options, Task on_manifest = nullptr);
+  Result<DatabaseVersion> ReadValidated(const ReadOptions& options, Task on_manifest = nullptr,
+                                        const PreloadCallback& on_preload = nullptr);
   // Ends the waits of validated reads for the manifest, if a lease read is now possible.
   void CompleteReadsUnderLease();
 
