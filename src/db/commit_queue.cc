@@ -201,17 +201,22 @@ void CommitQueue::CloseLocked(const Status& reason) {
   next_group_.reset();
 }
 
+Status CommitQueue::EncodeRequestLog(Group& group) {
+  try {
+    request_records_.RemoveExpiredRecords(ReadClocks(engine_.scheduler).GetEarliest());
+    group.request_log = request_records_.EncodeLog();
+    return {};
+  } catch (const std::exception& exception) {
+    return ReportException(exception);
+  }
+}
+
 void CommitQueue::RunPublisher() {
   const Status probe_status = CatchExceptions([&] { return engine_.probe.WaitForResult(); });
   MutexLock lock(mutex_);
   if (!probe_status.ok()) CloseLocked(probe_status);
   while (next_group_ && next_group_->is_requested) {
-    const Status status = CatchExceptions([&]() REQUIRES(mutex_) {
-      request_records_.RemoveExpiredRecords(ReadClocks(engine_.scheduler).GetEarliest());
-      next_group_->request_log = request_records_.EncodeLog();
-      return Status();
-    });
-    if (!status.ok()) {
+    if (const Status status = EncodeRequestLog(*next_group_); !status.ok()) {
       CloseLocked(status);
       break;
     }

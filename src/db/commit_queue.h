@@ -100,6 +100,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   void AdmitRequestLocked(TrackedRequest& request) REQUIRES(mutex_);
   Status RecordRequest(TrackedRequest& request, bool is_commit) REQUIRES(mutex_);
+  Status EncodeRequestLog(Group& group) REQUIRES(mutex_);
   void StartPublisherLocked() REQUIRES(mutex_);
   void RunPublisher();
   // Returns an exception as kInternal before the write starts, and as kCommitUnknown afterwards.
