@@ -1,5 +1,8 @@
 # The HTTP client and its connection pool
 
+This page describes the first client, on libcurl.
+[store-transport.md](store-transport.md) describes its replacement.
+
 ## Client
 
 Client CPU for one ranged GET on 256 open connections, in microseconds:

@@ -58,3 +58,14 @@ shards would need either a proxy, which carries the same bytes, or routing in th
 heaviest planned load, 15,000 wakes a minute at 20 requests and 1.5 MB, is 5,000 requests/s and
 375 MB/s, a tenth or less of what one process serves. The remaining limit is descriptors: with a
 hard limit of 20,000, 200 nodes can keep 100 connections each, and 1,000 nodes only 20.
+
+## Accepts and handshakes
+
+On a virtual machine with 8 cores, one client opened 4,000 connections in 0.15 to 0.17 s, and had read
+all their replies 8 ms later. So the rig's one accept thread takes at least 24,000 connections a second.
+A full TLS handshake (RSA-2048, P-384; `openssl s_time`) cost the rig 2.4 to 3.0 ms of CPU time. In about
+3.5 s, 1, 2 and 4 threads finished 1,427, 2,561 and 4,153, the last with all 8 cores busy.
+
+A herd over TLS opens about 2,300 connections: 0.1 s of accepts, and 0.4 s on each of 16 threads. Each
+of 16 nodes needs about 0.55 s for its side on its one handshake thread, so the rig is not the limit if
+it has a core for each node. With fewer, it is.

@@ -8,7 +8,7 @@
 //  - A request without a connection takes the first one that is opened or released.
 //  - Requests earn the handshakes of spare connections, so an unused pool costs nothing.
 //
-// See journal/connection-pool.md.
+// See journal/store-transport.md.
 
 #include <deque>
 #include <list>

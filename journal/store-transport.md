@@ -1,0 +1,99 @@
+# The store transport
+
+## Problem
+
+The [libcurl client](connection-pool.md) tied each connection to one thread, took the most recently
+used one, and connected to the first address only. So handshakes stalled transfers, most of the pool
+expired and was replaced every 14 s, and one hung address stopped the node. At 25 wakes a second on 8
+nodes, a wake over TLS opened 5 connections and took 46 ms of CPU time.
+
+## Method
+
+`coldpage-bench replay --tls --nodes 8` on the reference workload (seed 3), without hydration, on a
+virtual machine with 8 cores, unless stated. No answer was wrong. Its host was shared: the CPU time of
+one build varied from 21 to 36 ms a wake within 15 minutes, so only adjacent or simultaneous runs can
+be compared. Its OpenSSL prefers P-384, so a handshake takes about 4 ms.
+
+## Three clients
+
+- **Old:** 10f883e.
+- **Tuned libcurl:** f0dead6. It reuses its handles, and requests earn its spare connections.
+- **New, chosen:** b3906f3. Beast's parser on epoll and OpenSSL, with one pool for all threads.
+
+| Runs | Client | p99 ms | New connections a wake | CPU ms a wake |
+|---|---|---|---|---|
+| `reference`, alternating, busy host | Old | 2,518, 916, 340 | 4.5, 4.6, 4.4 | 79, 75, 68 |
+| | New | 304, 280, 260 | 0.12, 0.23, 0.08 | 36, 35, 27 |
+| `reference`, 600 wakes, quieter host | Old | 252 | 5.0 | 46 |
+| | New, with the first growth policy below | 262 | 0.42 | 19 |
+| `reference`, simultaneous, busy host | Tuned libcurl | 278 | 0.50 | 40 |
+| | New | 271 | 0.25 | 35 |
+| `realistic`, simultaneous | Tuned libcurl | 278 | 0.90 | 29 |
+| | New | 257 | 0.57 | 20 |
+| `realistic`, 500 wakes | Old | 449 | 10.4 | 67 |
+| `realistic`, 4 nodes, one of 8 addresses hangs for about 12 s | Old; a lease expired | 13,844 | 13.9 | |
+| | New; 9 requests went to that address | 266 | 0.44 | |
+| `reference`, 32 cores, seed 5, tenants of up to 200 MB | New | 260, 251 | 0.68, 0.55 | 17, 15 |
+
+Most of the gain in CPU time comes from the pool's policy, which libcurl can share. It cannot run a
+handshake on another thread, choose the connection of a request, or avoid an address. An earlier test
+found Beast twice as costly as libcurl for large TLS replies. It used Asio's TLS stream; the new client
+calls `SSL_read` into the reply's buffer.
+
+## Mechanisms, one run each
+
+| Change | Without | With |
+|---|---|---|
+| Reads take the least recently used connection (`realistic`) | p99 296 ms, 1.12 connections | 263 ms, 0.48 |
+| Session resumption | 15.6 ms of CPU | 17.8, 19.2 |
+| `SO_RCVLOWAT`, for one wake-up in each 256 KiB | 14.4 | The same two runs |
+| 16 consecutive requests for each thread | 16.4 | The same two runs |
+
+The last three rows are within the host's variation, so no gain is shown. A resumed TLS 1.3 handshake
+still does its key exchange, which is most of its cost with P-384.
+
+The first policy grew the pool only by one connection for each 64 requests. That was too slow: wakes of
+2 GB tenants sent 69 requests instead of 94, and lookups in a herd took 620 ms at p99 instead of 322.
+One for each 24 gave a p99 of 248 ms with 0.68 connections a wake. Now the budget starts full, and the
+pool's target is the number of requests in about the last 10 s.
+
+Replies have no buffer pool of their own. Nodes and the CLI raise malloc's mmap threshold, so freed
+buffers are already reused, and size classes would enlarge those that the cache keeps. Not measured.
+
+## Where it is not better
+
+On 32 cores, with seed 5 and tenants of up to 200 MB, in alternating runs:
+
+| Load | Client | p99 ms | New connections | CPU ms |
+|---|---|---|---|---|
+| 130 wakes a second on one core for 10 s | Old | 552, 672 | 0.17, 0.16 | 8.3, 8.0 |
+| | New | 1,248, 1,294, 925 | 0.24, 0.21, 0.16 | 7.4, 7.7, 6.9 |
+| A herd on 16 nodes of 2 CPUs | Old | 1,282, 1,084 | 1.3, 0.7 | 22, 17 |
+| | New | 1,306, 1,375, 1,394 | 1.5, 1.4, 1.6 | 19, 20, 20 |
+
+Both loads saturate the CPUs. In the herd a node opens 140 connections, a quarter of its CPU time by
+calculation. Coldpage still leaves the key exchange group to the system's configuration.
+
+PAUSE
+
+## Ports
+
+200 nodes on one host served 15,000 wakes a minute without TLS, with at most 13,900 sockets to the rig.
+p99 was 246 and 248 ms on 32 cores, and 393 ms on 8, which the load saturated.
+
+## Profile
+
+Shares of a node's CPU time, from `perf record`:
+
+| | 3 wakes a second (18 ms) | 104 a second on one core (11 ms) |
+|---|---|---|
+| Transfer threads, callbacks included | 46% | 32% |
+| Of which the kernel; of which page faults | 19%; 3% | 19%; 12% |
+| Of which OpenSSL, about half in AES-GCM | 13% | 5% |
+| Handshake threads | 11% | 7% |
+| Other threads | 43% | 61% |
+| Of which disk cache writes; page faults | 5%; 3% | 17%; 13% |
+
+At the low rate the transfer threads take 8 ms, twice the 3.9 ms of a minimal client that replays the
+same requests into one buffer. The profile is flat. Signing now fetches its algorithms once, which was
+not measured alone.
