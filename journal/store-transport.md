@@ -74,8 +74,6 @@ On 32 cores, with seed 5 and tenants of up to 200 MB, in alternating runs:
 Both loads saturate the CPUs. In the herd a node opens 140 connections, a quarter of its CPU time by
 calculation. Coldpage still leaves the key exchange group to the system's configuration.
 
-PAUSE
-
 ## Ports
 
 200 nodes on one host served 15,000 wakes a minute without TLS, with at most 13,900 sockets to the rig.

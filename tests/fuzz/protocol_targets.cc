@@ -136,7 +136,7 @@ bool FuzzS3Reply(std::string_view input) {
   for (const char* name : {"etag", "content-range"}) {
     response.headers.emplace_back(name, read_line());
   }
-  response.body = input;
+  response.body = Bytes(std::string(input));
   std::ignore = IsExpiredTokenResponse(response);
   const StoreRequest requests[] = {{.key = "k", .if_none_match = "e"},
                                    {.key = "k", .range = ByteRange{2, 4}},
