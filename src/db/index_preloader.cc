@@ -234,13 +234,14 @@ Status IndexPreloader::RunJob(PreloadJob& job, std::atomic<uint64_t>& reserved_b
   summary.complete_bytes = builder.EstimateFileBytes(true, manifest_bytes.size());
   const bool is_complete = job.kind == PreloadJob::Kind::kLoadComplete;
   const uint64_t file_bytes = is_complete ? summary.complete_bytes : summary.required_bytes;
-  const uint64_t added_bytes =
-      file_bytes - std::min(file_bytes, store_.GetFileBytes(ComputeChecksum(name)));
+  const uint64_t previous_bytes = store_.GetFileBytes(ComputeChecksum(name));
+  const uint64_t added_bytes = file_bytes - std::min(file_bytes, previous_bytes);
   if (added_bytes > 0 && (reserved_bytes += added_bytes) > table_.GetRequiredLimit()) {
     reserved_bytes -= added_bytes;
     return MakeError(StatusCode::kLimitExceeded, "{} bytes do not fit in the cache", file_bytes);
   }
-  engine_.cache->ReserveDiskBytes(reserved_bytes);
+  // The previous file exists until the new one is complete.
+  engine_.cache->ReserveDiskBytes(reserved_bytes + previous_bytes);
   PreloadIndex index{.database_name = name, .summary = summary};
   index.summary.used_section_checksum = used_section_checksum_;
   index.summary.is_complete = is_complete;

@@ -155,7 +155,11 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
   std::erase_if(ranking, [&](const auto& item) {
     const Entry& entry = *item.second;
     if (!entry.is_placed) return false;
-    const bool fits = PlanBytes(entry.summary.required_bytes, GetRequiredLimit(), planned_bytes);
+    // A file that gets no job cannot shrink.
+    const uint64_t fixed_bytes =
+        entry.has_failed || active_ids.contains(item.first) ? store.GetFileBytes(item.first) : 0;
+    const bool fits = PlanBytes(std::max(entry.summary.required_bytes, fixed_bytes),
+                                GetRequiredLimit(), planned_bytes);
     // The order within one batch does not matter.
     if (entry.summary.use_time != 0 ||
         (fits && plan.progress.placed_count <= kPreloadJobBatchCount))

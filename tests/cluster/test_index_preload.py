@@ -121,6 +121,17 @@ def test_loads_the_databases_of_a_stopped_node(cluster: Cluster, programs: Progr
     assert count_wake_rounds(nodes[0]) == 1
 
 
+def test_loads_the_databases_of_a_killed_node(cluster: Cluster, programs: Programs) -> None:
+    nodes = cluster.start_nodes(2)
+    killed_node = cluster.find_placement_node("shop", nodes[0])
+    nodes.remove(killed_node)
+    killed_node.kill()
+    count_wake_rounds(nodes[0])  # A failed forward reveals the failure.
+    wait_for_preload(nodes[0])
+    assert count_wake_rounds(nodes[0]) == 1
+    assert nodes[0].read_metric("coldpage_preloaded_wakes_total") >= 1
+
+
 def test_bad_files_cost_only_time(cluster: Cluster, programs: Programs) -> None:
     node = cluster.start_node()
     wait_for_preload(node)
