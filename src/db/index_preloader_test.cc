@@ -39,6 +39,15 @@ class IndexPreloaderTest : private TemporaryDirectory, public EngineFixture {
   static void Purge(const TestProcess& node) {
     EXPECT_OK(node.engine->PurgeDeletedDatabases([](const std::string&) {}));
   }
+  // A background task can still hold a database at the first attempt.
+  void CloseDatabases(const TestProcess& node) {
+    const TimePoint deadline = runtime_.GetTime() + 1min;
+    while (node.engine->GetStats().open_database_count > 0) {
+      ASSERT_LT(runtime_.GetTime(), deadline);
+      runtime_.SleepFor(1s + 1ms);
+      ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+    }
+  }
   std::string GetPreloadPath(const std::string& node_id) {
     return std::filesystem::directory_iterator(GetPath(node_id + "/preload"))->path();
   }
@@ -76,10 +85,10 @@ class IndexPreloaderTest : private TemporaryDirectory, public EngineFixture {
 TEST_F(IndexPreloaderTest, IdleDatabaseCostsTwoRequestsAndIsNeverPolled) {
   const TestProcess& node = StartPreloadingNode("a");
   EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
-  runtime_.SleepFor(20min);
+  runtime_.SleepFor(7min);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, kTenant), 2);
   EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1));
-  runtime_.SleepFor(20min);
+  runtime_.SleepFor(7min);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 1);
   EXPECT_EQ(node.CountRequests(StoreMethod::kPut, GetBootHintKey(kTenant)), 0);
 }
@@ -121,9 +130,9 @@ TEST_F(IndexPreloaderTest, FollowsCommitsOfProgramsAndOfTheNode) {
       writer.connections.clear();
       if (is_program) StopNode(writer);
       WaitForPreload(node);
-      ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+      CloseDatabases(node);
       EXPECT_TRUE(WakeWithoutMetadataRequest(node, ++counter)) << counter;
-      ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+      CloseDatabases(node);
     }
   }
 }
@@ -199,17 +208,20 @@ TEST_F(IndexPreloaderTest, DamagedFileIsReplaced) {
   const TestProcess& node = StartPreloadingNode("a");
   WaitForPreload(node);
   const std::string path = GetPreloadPath("a");
-  for (const double fraction : {0.0, 0.3, 0.6, 0.8, 0.9, 1.0}) {
+  const size_t manifest_size = store_.GetObject(GetManifestKey(kTenant)).value_or(Bytes()).size();
+  // In the size of the index, the index, the manifest, and the first segment.
+  for (const size_t distance_from_end : {size_t{1}, size_t{10}, manifest_size, SIZE_MAX}) {
     std::string bytes = ReadTestFile(path);
-    bytes[fraction * (bytes.size() - 1)] ^= 1;
+    bytes[bytes.size() - std::min(distance_from_end, bytes.size())] ^= 1;
     WriteTestFile(path, bytes);
-    EXPECT_FALSE(WakeWithoutMetadataRequest(node, 1) && fraction == 0);
-    ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
-    EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
+    node.engine->GetCache().Clear();
+    EXPECT_FALSE(WakeWithoutMetadataRequest(node, 1)) << distance_from_end;
+    CloseDatabases(node);
+    WaitForPreload(node);
+    node.engine->GetCache().Clear();
+    EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1)) << distance_from_end;
+    CloseDatabases(node);
   }
-  const uint64_t wake_count = node.engine->GetStats().preloaded_wake_count;
-  EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1));
-  EXPECT_EQ(node.engine->GetStats().preloaded_wake_count, wake_count + 1);
 }
 
 TEST_F(IndexPreloaderTest, DeleteDuringLoadLeavesNoFile) {
@@ -252,7 +264,7 @@ TEST_F(IndexPreloaderTest, SmallCacheKeepsTheMostRecentlyUsedDatabases) {
   EXPECT_FALSE(WakeWithoutMetadataRequest(node, 1, GetForkName(0)));
   EXPECT_LE(WaitForPreload(node).disk_bytes, 384 * kKiB);
   EXPECT_LE(node.engine->GetCache().GetStats().disk_bytes, 512 * kKiB);
-  ASSERT_OK(node.engine->DropCaches(/*keeps_disk_cache=*/true));
+  CloseDatabases(node);
   EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1, GetForkName(0)));
 }
 

@@ -137,6 +137,20 @@ def test_experiment(bench: Bench, arguments: list[str], series: str, minimum_cou
     assert count_correct_samples(report, series) >= minimum_count
 
 
+@pytest.mark.parametrize("options", [[], ["--keep-disk-cache"], ["--preloaded"]])
+def test_running_nodes_are_preloaded_only_on_request(
+        bench: Bench, cluster: Cluster, store_environment: dict[str, str],
+        options: list[str]) -> None:
+    bench.environment.update(store_environment)
+    node = cluster.start_node()
+    # Unless it is stopped, the preload finishes within --settle-s.
+    report = bench.get_report("replay", "--store", store_environment["COLDPAGE_STORE"], "--node",
+                              node.url, "--warm-up", "0", "--settle-s", "5", *options)
+    assert count_correct_samples(report, "first requests") == TENANT_COUNT
+    expected_count = TENANT_COUNT if "--preloaded" in options else 0
+    assert node.read_metric("coldpage_preloaded_wakes_total") == expected_count
+
+
 def test_shards_on_running_nodes_cover_the_trace(bench: Bench, cluster: Cluster,
                                                  store_environment: dict[str, str]) -> None:
     write_trace(bench.workload / "history.jsonl", [("write", WRITES)])

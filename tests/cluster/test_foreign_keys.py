@@ -327,7 +327,7 @@ def test_cold_write_prefetches_parent_rows(cluster: Cluster,
     importing_node.call_admin("PUT", "tenant/file", database.serialize())
     importing_node.kill()
 
-    client = cluster.start_node().connect("tenant")
+    client = cluster.start_node("--no-index-preload").connect("tenant")
     client.execute(f"INSERT INTO child VALUES ({', '.join(['1000'] * len(table_names))})")
     round_count = int(re.findall(r"rounds;desc=(\d+)", client.last_headers["Server-Timing"])[0])
     assert 2 <= round_count < len(table_names)
@@ -344,7 +344,7 @@ def test_cold_rebuild_fetches_only_child_keys(cluster: Cluster) -> None:
     importing_node.call_admin("PUT", "tenant/file", file_bytes)
     importing_node.kill()
 
-    client = cluster.start_node().connect("tenant")
+    client = cluster.start_node("--no-index-preload").connect("tenant")
     send_as_transaction(client, MIGRATIONS["drizzle"])
     byte_count = int(re.findall(r"bytes;desc=(\d+)", client.last_headers["Server-Timing"])[0])
     assert byte_count < len(file_bytes) / 10
