@@ -258,10 +258,15 @@ void ConnectionPool::FinishLookup(const Result<std::vector<SocketAddress>>& sock
   options_.wake_connectors(CountDueConnects());
 }
 
-PoolAddress* ConnectionPool::BeginConnect() {
+PoolAddress* ConnectionPool::BeginConnect(bool is_cpu_busy) {
   const MutexLock lock(mutex_);
   now_ = get_time_();
   if (CountDueConnects() == 0) return nullptr;
+  const bool is_control_waiting = !waiting_requests_.empty() &&
+                                  waiting_requests_.begin()->first.first == TrafficClass::kControl;
+  if (is_cpu_busy && !is_control_waiting && CountConnections() >= kRetainedConnectionCount) {
+    return nullptr;
+  }
   const auto get_rank = [this](const PoolAddress& address) REQUIRES(mutex_) {
     const bool is_available = IsAvailable(address);
     return std::tuple(!is_available, is_available ? std::nullopt : address.health.GetFailureTime(),

@@ -88,7 +88,8 @@ class ConnectionPool {
   bool BeginLookup();
   void FinishLookup(const Result<std::vector<SocketAddress>>& socket_addresses);
   // Returns null, or an address that the caller must connect to and pass to FinishConnect.
-  PoolAddress* BeginConnect();
+  // While `is_cpu_busy`, only a small pool or a waiting control request gets a connection.
+  PoolAddress* BeginConnect(bool is_cpu_busy = false);
   // kCancelled counts as neither success nor failure.
   void FinishConnect(PoolAddress& address, Result<std::unique_ptr<HttpConnection>> http);
   // Closes the connections that have expired. Returns the time by which to call it again.

@@ -118,6 +118,14 @@ TEST_F(ConnectionPoolTest, ReservesConnectionsForEarlierClasses) {
   EXPECT_EQ(deliveries_.begin()->first, last_request_id_);
 }
 
+TEST_F(ConnectionPoolTest, BusyCpuGrowsPoolOnlyForControlRequests) {
+  CreatePool(64);
+  while (AcquireConnection()) continue;
+  EXPECT_EQ(pool_->BeginConnect(true), nullptr);
+  while (AcquireConnection(TrafficClass::kControl)) continue;
+  EXPECT_NE(pool_->BeginConnect(true), nullptr);
+}
+
 TEST_F(ConnectionPoolTest, ClosesSurplusOfBurst) {
   CreatePool(0);
   pool_->OpenConnections(200);

@@ -2,12 +2,17 @@
 
 #include <sys/epoll.h>
 
+#include "util/thread_cpu_time.h"
 #include "util/thread_pool.h"
 
 namespace coldpage {
 namespace {
 
 constexpr std::chrono::seconds kConnectTimeout(5);
+// More connections help only while CPU time is spare. After a handshake has waited for a CPU, the
+// connector pauses for this multiple of the wait.
+constexpr int kPausePerCpuWait = 8;
+constexpr std::chrono::milliseconds kMaxPause(200);
 
 }  // namespace
 
@@ -25,22 +30,24 @@ TimePoint Connector::PrepareWait(TimePoint now) {
     FinishAttempt(attempts_.begin()->first,
                   MakeError(StatusCode::kIoError, "timeout after {} s", kConnectTimeout.count()));
   }
+  const bool is_paused = now < pause_end_time_;
   if (pool_->BeginLookup()) StartLookup();
-  if (PoolAddress* const address = pool_->BeginConnect()) {
+  if (PoolAddress* const address = pool_->BeginConnect(is_paused)) {
     StartAttempt(*address, now);
     return now;
   }
-  const TimePoint maintenance_time = maintains_pool_ ? pool_->RunMaintenance() : kNoDeadline;
-  return attempts_.empty() ? maintenance_time
-                           : std::min(maintenance_time, attempts_.begin()->second.deadline);
+  return std::min({maintains_pool_ ? pool_->RunMaintenance() : kNoDeadline,
+                   attempts_.empty() ? kNoDeadline : attempts_.begin()->second.deadline,
+                   is_paused ? pause_end_time_ : kNoDeadline});
 }
 
-// A lookup cannot be cancelled, so its thread can outlive the connector.
+// A lookup cannot be cancelled, so its thread can outlive the connector. An IP address needs none.
 void Connector::StartLookup() {
-  const bool has_started = StartDetachedThread(
-      [pool = pool_, resolve_address = resolve_address_, address = route_.GetFirstHop()] {
-        pool->FinishLookup(resolve_address(address));
-      });
+  const bool has_started = ParseIpAddress(route_.GetFirstHop().host).empty() &&
+                           StartDetachedThread([pool = pool_, resolve_address = resolve_address_,
+                                                address = route_.GetFirstHop()] {
+                             pool->FinishLookup(resolve_address(address));
+                           });
   if (!has_started) pool_->FinishLookup(resolve_address_(route_.GetFirstHop()));
 }
 
@@ -60,11 +67,17 @@ void Connector::HandleEvent(uint64_t attempt_id) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
+  const TimePoint start_time = GetSystemRuntime().GetTime();
+  const Duration start_cpu_time = ReadThreadCpuClock();
   Status status;
   while (status.ok() && !attempt.steps.empty()) {
     status = attempt.steps.front()(*attempt.http);
     if (status.ok()) attempt.steps.pop_front();
   }
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const Duration cpu_wait_time = now - start_time - (ReadThreadCpuClock() - start_cpu_time);
+  pause_end_time_ =
+      std::min(std::max(pause_end_time_, now) + kPausePerCpuWait * cpu_wait_time, now + kMaxPause);
   if (status.code() != StatusCode::kUnavailable) return FinishAttempt(attempt_id, status);
   const Socket& socket = attempt.http->GetSocket();
   SetEvents(socket.GetDescriptor(), attempt_id, attempt.events,

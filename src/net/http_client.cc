@@ -36,8 +36,10 @@ HttpClient::HttpClient(std::unique_ptr<Route> route, const HttpClientOptions& op
                                 [this](size_t count) { WakeConnectors(count); }})) {
   loops_.emplace_back(*pool_, *route_, TrafficClass::kControl, options.user_agent);
   loops_.emplace_back(*pool_, *route_, TrafficClass::kBulk, options.user_agent);
-  for (size_t index = 0; index < std::max<size_t>(options.thread_count, 1); ++index) {
+  for (size_t index = 0; index < options.thread_count; ++index) {
     loops_.emplace_back(*pool_, *route_, TrafficClass::kInteractive, options.user_agent);
+  }
+  for (size_t index = 0; index < options.handshake_thread_count; ++index) {
     connectors_.emplace_back(pool_, *route_, options.resolve_address, index == 0);
   }
 }

@@ -48,7 +48,7 @@ class HttpClientTest : public testing::Test {
       }
       return addresses;
     };
-    options_.thread_count = 2;
+    options_.thread_count = options_.handshake_thread_count = 2;
     CreateClient(fmt::format("https://store.test:{}", ParseUrl(rig_->GetUrl())->address.port));
   }
 

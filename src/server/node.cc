@@ -17,7 +17,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kIdleStoreConnectionCount = 64;
-constexpr size_t kMaxTransferThreadCount = 3;  // One for each copy of a hedged request.
+constexpr size_t kMaxTransferThreadCount = 3;
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(200);
 constexpr Duration kProbeInterval = std::chrono::seconds(1);
 constexpr Duration kPurgeInterval = std::chrono::seconds(2);

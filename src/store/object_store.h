@@ -115,7 +115,7 @@ struct StoreOptions {
   std::string user_agent = "coldpage";
   // Idle connections that are opened beforehand, so that a cold query waits for no handshake.
   size_t idle_connection_count = 0;
-  // Threads for the transfers that queries wait for. As many run handshakes.
+  // Threads for the transfers that queries wait for.
   size_t transfer_thread_count = 1;
 };
 

@@ -35,11 +35,11 @@ TrafficClass SelectTrafficClass(const StoreRequest& request) {
 class S3Store final : public ObjectStore {
  public:
   S3Store(S3Config config, std::shared_ptr<CredentialCache> credential_cache,
-          std::unique_ptr<HttpClient> client, size_t thread_count)
+          std::unique_ptr<HttpClient> client, size_t handshake_thread_count)
       : config_(std::move(config)),
         credential_cache_(std::move(credential_cache)),
         signer_(config_.region),
-        thread_count_(thread_count),
+        handshake_thread_count_(handshake_thread_count),
         client_(std::move(client)) {}
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
@@ -65,9 +65,9 @@ class S3Store final : public ObjectStore {
     StoreTraits traits{.is_remote = true, .has_replied = has_replied_};
     if (config_.UsesTls()) {
       traits.max_drain_bytes = kMaxTlsDrainBytes;
-      traits.connection_setup_time = kTlsHandshakeTime / thread_count_;
+      traits.connection_setup_time = kTlsHandshakeTime / handshake_thread_count_;
       traits.ready_connection_count =
-          kMaxTlsHandshakesPerRound * thread_count_ + client_->CountReadyConnections();
+          kMaxTlsHandshakesPerRound * handshake_thread_count_ + client_->CountReadyConnections();
     }
     return traits;
   }
@@ -118,7 +118,7 @@ class S3Store final : public ObjectStore {
   const S3Config config_;
   const std::shared_ptr<CredentialCache> credential_cache_;
   RequestSigner signer_;
-  const size_t thread_count_;
+  const size_t handshake_thread_count_;
   std::atomic<bool> has_replied_ = false;
   // Last, because the client runs callbacks until it is destroyed.
   const std::unique_ptr<HttpClient> client_;
@@ -143,9 +143,13 @@ Result<std::shared_ptr<ObjectStore>> OpenS3Store(const std::string& url,
                    }));
   client_options.spare_connection_count = options.idle_connection_count;
   client_options.thread_count = std::max<size_t>(options.transfer_thread_count, 1);
+  // Without a pool, each request of the first rounds waits for a handshake.
+  if (options.idle_connection_count == 0) {
+    client_options.handshake_thread_count = client_options.thread_count;
+  }
   ASSIGN_OR_RETURN(auto client, HttpClient::Create(config.bucket_url, client_options));
   return std::make_shared<S3Store>(std::move(config), std::move(credential_cache),
-                                   std::move(client), client_options.thread_count);
+                                   std::move(client), client_options.handshake_thread_count);
 }
 
 }  // namespace coldpage
