@@ -214,8 +214,8 @@ void MemberDiscovery::ProbeSuspectedMembers() {
 void MemberDiscovery::IdentifyMembers() {
   SendToMembers(SampleMembers(membership_.GetMembersToIdentify(), kMaxIdentifiedMemberCount),
                 {.target = kProbePath,
-                 .connect_timeout = kReadSilenceTimeout,
-                 .silence_timeout = kReadSilenceTimeout});
+                 .connect_timeout = kInactivityTimeout,
+                 .inactivity_timeout = kInactivityTimeout});
 }
 
 void MemberDiscovery::PostponeAnnouncements(size_t member_count) {

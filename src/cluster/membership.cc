@@ -104,6 +104,12 @@ std::optional<Member> Membership::FindMember(std::string_view node_id) const {
   return removed == removed_members_.end() ? std::nullopt : std::optional(removed->second);
 }
 
+std::optional<Member> Membership::FindActiveMember(std::string_view node_id) const {
+  const MutexLock lock(mutex_);
+  const auto entry = FindEntry(entries_, node_id);
+  return entry != entries_.end() && IsActive(*entry) ? std::optional(entry->member) : std::nullopt;
+}
+
 std::vector<Member> Membership::SelectMembers(
     const std::function<bool(const Entry&)>& is_selected) const {
   const MutexLock lock(mutex_);
@@ -114,22 +120,27 @@ std::vector<Member> Membership::SelectMembers(
   return members;
 }
 
-const Member* Membership::FindPlacement(std::string_view database_name) const {
+const Member* Membership::FindPlacement(std::string_view database_name,
+                                        std::span<const std::string> excluded_node_ids) const {
   const uint64_t database_hash = ComputeChecksum(database_name);
   const Member* best_member = nullptr;
   uint64_t best_score = 0;
   for (const Entry& entry : entries_) {
     const uint64_t score = ComputePlacementScore(entry.node_hash, database_hash);
-    if (score < best_score || !IsActive(entry)) continue;
+    if (score < best_score || !IsActive(entry) ||
+        std::ranges::count(excluded_node_ids, entry.member.node_id) > 0) {
+      continue;
+    }
     best_member = &entry.member;
     best_score = score;
   }
   return best_member;
 }
 
-std::optional<Member> Membership::FindRemotePlacement(std::string_view database_name) const {
+std::optional<Member> Membership::FindRemotePlacement(
+    std::string_view database_name, std::span<const std::string> excluded_node_ids) const {
   const MutexLock lock(mutex_);
-  const Member* member = FindPlacement(database_name);
+  const Member* member = FindPlacement(database_name, excluded_node_ids);
   if (member == nullptr || member->node_id == local_member_.node_id) return std::nullopt;
   return *member;
 }

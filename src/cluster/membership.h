@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "cluster/peer_transport.h"
@@ -41,18 +42,17 @@ class Membership {
 
   // Also finds a removed member, which can hold streams before this node sees it return.
   std::optional<Member> FindMember(std::string_view node_id) const;
+  std::optional<Member> FindActiveMember(std::string_view node_id) const;
   // Each is sorted by node id.
   std::vector<Member> GetActiveMembers() const;
   std::vector<Member> GetSuspectedMembers() const;
 
   // Returns the active member with the highest rendezvous score for the database. Returns nullopt
   // if that is this node, or if no member is active.
-  std::optional<Member> FindRemotePlacement(std::string_view database_name) const;
+  std::optional<Member> FindRemotePlacement(
+      std::string_view database_name, std::span<const std::string> excluded_node_ids = {}) const;
   // False while this node suspects itself.
   bool IsPlacedLocally(std::string_view database_name) const;
-  bool IsPlacedRemotely(std::string_view database_name) const {
-    return FindRemotePlacement(database_name).has_value();
-  }
   // Returns at most `max_count` active members other than this node, highest score first.
   std::vector<Member> RankPeers(std::string_view database_name, size_t max_count) const;
 
@@ -69,7 +69,9 @@ class Membership {
 
   bool IsActive(const Entry& entry) const;
   // Returns null if no member is active.
-  const Member* FindPlacement(std::string_view database_name) const REQUIRES(mutex_);
+  const Member* FindPlacement(std::string_view database_name,
+                              std::span<const std::string> excluded_node_ids = {}) const
+      REQUIRES(mutex_);
   std::vector<Member> SelectMembers(const std::function<bool(const Entry&)>& is_selected) const;
 
   const Member local_member_;

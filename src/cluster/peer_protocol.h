@@ -9,55 +9,78 @@
 
 namespace coldpage {
 
-// The id of the node for which the request is meant. That node forwards the request again only
-// after it was fenced there.
+// The id of the node for which the request is meant.
 inline constexpr std::string_view kTargetNodeField = "Coldpage-Target-Node";
 // Present if the client on whose behalf the request is forwarded must not write.
 inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
 // When the token of that client was issued, in milliseconds since 1970. Absent for an admin.
 inline constexpr std::string_view kTokenIssueTimeField = "Coldpage-Token-Issue-Time";
-// Present if the sender resends the request only after a proof that it did not run. "Expect:
-// 100-continue" implies it. The receiver lets no other request of a new stream commit.
+// Present if the sender knows that the request can commit. "Expect: 100-continue" implies it. The
+// receiver lets no other request of a new stream commit.
 inline constexpr std::string_view kCanCommitField = "Coldpage-Can-Commit";
-// Present if the sender accepts kReturnedStatusCode.
-inline constexpr std::string_view kCanReturnField = "Coldpage-Can-Return";
-// Present in a heartbeat if its sender does not serve, or gets no replies from the store.
+// In a request to a database's owner: the incarnation, the manifest's version and the node id.
+inline constexpr std::string_view kOwnerField = "Coldpage-Owner";
+// The ids of the nodes that have failed to run the request.
+inline constexpr std::string_view kFailedNodesField = "Coldpage-Failed-Nodes";
+// Present in a heartbeat or the reply to a probe if its sender gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.
 inline constexpr std::string_view kVersionField = "Coldpage-Version";
 inline constexpr std::string_view kMaxFormatField = "Coldpage-Max-Format";
-// The sender of an announcement.
+// The sender of an announcement, or the member that an indirect probe is about.
 inline constexpr std::string_view kNodeIdField = "Coldpage-Node-Id";
 inline constexpr std::string_view kNodeUrlField = "Coldpage-Node-Url";
 
 inline constexpr std::string_view kJoinPath = "/internal/join";
 inline constexpr std::string_view kLeavePath = "/internal/leave";
 inline constexpr std::string_view kProbePath = "/internal/probe";
+inline constexpr std::string_view kIndirectProbePath = "/internal/indirect-probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
 
-// The nodes to which one client request can be forwarded, one after another.
-inline constexpr size_t kMaxForwardingAttemptCount = 8;
+// After this many nodes have failed to run a request, it goes only to the database's owner.
+inline constexpr size_t kMaxFailedNodeCount = 8;
+// The other members that probe an unreachable owner.
+inline constexpr size_t kMaxProberCount = 7;
 // A request may be what kills nodes, so it is not resent after this many have closed its
 // connection.
 inline constexpr int kMaxLostConnectionCount = 2;
 // The requests in flight while a node sends one message to many peers.
 inline constexpr size_t kBroadcastConcurrency = 32;
 
-// 307 Temporary Redirect: the request had no effect, and belongs on another node. The sender routes
-// it again, with the response's body if that is not empty. If the receiver relayed it instead, its
-// failure would lose the reply.
-inline constexpr int kReturnedStatusCode = 307;
+// 412 Precondition Failed: the request had no effect, and kOwnerField is outdated.
+inline constexpr int kNotOwnerStatusCode = 412;
 // 421 Misdirected Request: the node did not run the request, and is not serving.
 inline constexpr int kNotServingStatusCode = 421;
 // 428 Precondition Required: the request tried to commit without kCanCommitField, and had no
 // effect.
 inline constexpr int kCommitNotAllowedStatusCode = 428;
+// 502 Bad Gateway: a relay got no reply from the owner, which may have run the request.
+inline constexpr int kRelayFailedStatusCode = 502;
 
-// A node sends "102 Processing" at this interval while it runs a forwarded request.
+// A node sends "102 Processing" while it runs a forwarded request: first after this delay, as an
+// acknowledgement, and then at the interval.
+inline constexpr Duration kAcknowledgementDelay = std::chrono::milliseconds(10);
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(80);
-// Without a byte from a peer or from the store for this long, a read is repeated on another node.
-inline constexpr Duration kReadSilenceTimeout = 3 * kHeartbeatInterval;
+// Without a first byte, or without a further one, a request is resent. See AcknowledgementTimer.
+inline constexpr Duration kMinAcknowledgementTimeout = std::chrono::milliseconds(50);
+inline constexpr Duration kInactivityTimeout = 3 * kHeartbeatInterval;
+// For a write that cannot be resent, before its body is sent.
+inline constexpr Duration kContinueTimeout = 2 * kInactivityTimeout;
+// Used where a timeout fails the client's request or stream.
+inline constexpr Duration kLongInactivityTimeout = std::chrono::seconds(2);
+inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(150);
+// An older failed probe does not justify a revocation.
+inline constexpr Duration kMaxProbeAge = std::chrono::milliseconds(400);
+// A node is isolated after it has lacked the store for this long while a peer had it. Nodes notice
+// the start and the end of an outage at different times.
+inline constexpr Duration kIsolationDelay = std::chrono::seconds(1);
+// After this time, a request that is fenced does not run on the same node again.
+inline constexpr Duration kRoutingTimeout = std::chrono::seconds(10);
+
+static_assert(kMinAcknowledgementTimeout < kProbeTimeout);
+static_assert(kProbeTimeout < kInactivityTimeout, "a prober must be able to report a timeout");
+static_assert(kContinueTimeout < kLongInactivityTimeout);
 
 }  // namespace coldpage

@@ -18,37 +18,39 @@ constexpr uint64_t kMaxResponseBytes = kGiB;
 Result<const HttpHead*> SendRequest(HttpConnection& connection, const PeerRequest& request,
                                     PeerReply& reply) {
   Socket& socket = connection.GetSocket();
-  socket.SetSendTimeout(request.silence_timeout);
-  if (request.continue_timeout) {
-    socket.SetReceiveTimeout(*request.continue_timeout);
-    RETURN_IF_ERROR(
-        connection.WriteRequestHead("POST", request.target, request.fields, request.body.size()));
-    ASSIGN_OR_RETURN(const HttpHead* head, connection.ReadResponseHead());
-    if (head->status_code != 100) return head;
-    RETURN_IF_ERROR(socket.Send(request.body));
+  const TimePoint start_time = GetSystemRuntime().GetTime();
+  socket.SetSendTimeout(request.inactivity_timeout);
+  socket.SetReceiveTimeout(request.acknowledgement_timeout.value_or(request.inactivity_timeout));
+  if (request.waits_for_continue) {
+    RETURN_IF_ERROR(connection.WriteRequestHead(request.method, request.target, request.fields,
+                                                request.body.size()));
   } else {
-    RETURN_IF_ERROR(connection.WriteRequest("POST", request.target, request.fields, request.body));
+    RETURN_IF_ERROR(
+        connection.WriteRequest(request.method, request.target, request.fields, request.body));
+    reply.outcome = PeerOutcome::kNoReply;  // A node runs a request after its last byte.
   }
-  reply.outcome = PeerOutcome::kNoReply;  // A node runs a request after its last byte.
-  socket.SetReceiveTimeout(request.silence_timeout);
+  ASSIGN_OR_RETURN(const HttpHead* head, connection.ReadResponseHead());
+  reply.acknowledgement_delay = GetSystemRuntime().GetTime() - start_time;
+  socket.SetReceiveTimeout(request.inactivity_timeout);
+  if (head->status_code != 100 || !request.waits_for_continue) return head;
+  RETURN_IF_ERROR(socket.Send(request.body));
+  reply.outcome = PeerOutcome::kNoReply;
   return connection.ReadResponseHead();
 }
 
 // Reads the final response into `reply`, and returns whether the connection can be used again.
 Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, PeerReply& reply) {
   ASSIGN_OR_RETURN(const HttpHead* head, SendRequest(connection, request, reply));
-  const auto abandon_on_error = [&reply](PeerOutcome outcome, Status status) {
-    if (!status.ok()) reply.outcome = outcome;
-    return status;
-  };
   for (;;) {
     if (request.check_progress) {
-      RETURN_IF_ERROR(abandon_on_error(PeerOutcome::kAbandoned,
-                                       request.check_progress(head->content_length.value_or(0))));
+      const Status status = request.check_progress(head->content_length.value_or(0));
+      if (!status.ok()) reply.outcome = PeerOutcome::kAbandoned;
+      RETURN_IF_ERROR(status);
     }
     if (head->status_code >= 200) break;
-    if (request.handle_stall && !head->FindField(kStalledField).empty()) {
-      RETURN_IF_ERROR(abandon_on_error(PeerOutcome::kStalled, request.handle_stall()));
+    if (request.stops_at_stall && !head->FindField(kStalledField).empty() &&
+        request.stops_at_stall()) {
+      return Status(StatusCode::kUnavailable, "the node gets no replies from the store");
     }
     ASSIGN_OR_RETURN(head, connection.ReadResponseHead());
   }
@@ -56,6 +58,7 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
   if (const auto uptime = ParseUnsigned(head->FindField(kUptimeField))) {
     reply.uptime = std::chrono::milliseconds(*uptime);
   }
+  reply.is_stalled = !head->FindField(kStalledField).empty();
   reply.build = ParseBuildFields(*head);
   HttpResponse& response = reply.response;
   response.status_code = head->status_code;
@@ -81,7 +84,7 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   request.fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));
   request.fields.Add(kTargetNodeField, peer.node_id);
   if (!authorization_.empty()) request.fields.Add("Authorization", authorization_);
-  if (request.continue_timeout) request.fields.Add("Expect", "100-continue");
+  if (request.waits_for_continue) request.fields.Add("Expect", "100-continue");
 
   // An attempt that did not run says nothing about an earlier one, which may have killed the peer.
   std::optional<PeerReply> lost_reply;
@@ -91,7 +94,7 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
     if (connection->GetSocket().HasEvents(POLLIN)) continue;
     PeerReply reply = SendOnConnection(std::move(connection), peer, request);
     const bool can_repeat = reply.outcome == PeerOutcome::kNotRun ||
-                            (reply.outcome == PeerOutcome::kNoReply && !request.continue_timeout);
+                            (reply.outcome == PeerOutcome::kNoReply && request.is_repeatable);
     if (!can_repeat || reply.error.code() != StatusCode::kIoError) return reply;
     if (reply.outcome == PeerOutcome::kNoReply && !lost_reply) lost_reply = std::move(reply);
   }
@@ -104,19 +107,22 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
 
 PeerReply PeerTransport::SendProbe(const Member& peer) {
   return Send(peer, {.target = kProbePath,
-                     .connect_timeout = kReadSilenceTimeout,
-                     .silence_timeout = kReadSilenceTimeout});
+                     .connect_timeout = kProbeTimeout,
+                     .inactivity_timeout = kProbeTimeout});
 }
 
 PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                           const Member& peer, const PeerRequest& request) {
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
-  if (!is_reusable.ok()) return {reply.outcome, is_reusable.status()};
+  if (!is_reusable.ok())
+    return {reply.outcome, is_reusable.status(), {}, reply.acknowledgement_delay};
   if (reply.response.status_code == kNotServingStatusCode) {
     return {.outcome = PeerOutcome::kNotRun,
             .error = {StatusCode::kCancelled, "the node is not serving"},
-            .uptime = reply.uptime};
+            .is_stalled = reply.is_stalled,
+            .uptime = reply.uptime,
+            .build = reply.build};
   }
   if (*is_reusable && request.keeps_connection) {
     idle_connections_.Add(peer.url, std::move(connection), 1);

@@ -14,18 +14,20 @@ struct Member {
 };
 
 struct PeerRequest {
-  std::string_view target;  // The method is POST.
+  std::string_view method = "POST";
+  std::string_view target;
   HttpFields fields;
   std::string_view body;
   Duration connect_timeout = std::chrono::seconds(1);
+  std::optional<Duration> acknowledgement_timeout;  // Replaces the next one until the first reply.
   // The longest time without a byte from the peer. Heartbeats count.
-  Duration silence_timeout = std::chrono::seconds(1);
-  // If set, the body is sent only after the peer's "100 Continue" within this time, so a peer that
-  // failed earlier gives kNotRun. If not set, the request must be safe to run twice.
-  std::optional<Duration> continue_timeout;
+  Duration inactivity_timeout = std::chrono::seconds(1);
+  bool is_repeatable = true;  // Whether the same bytes are safe to run twice.
+  // If true, the body follows the peer's "100 Continue", so a peer that failed earlier is kNotRun.
+  bool waits_for_continue = false;
   bool keeps_connection = true;
-  // Optional. Called for each heartbeat with kStalledField. An error abandons the request.
-  std::function<Status()> handle_stall;
+  // Optional. Called for each heartbeat with kStalledField. True abandons the request.
+  std::function<bool()> stops_at_stall;
   // Optional. Called for each heartbeat, and with the size of the response body before it is read.
   // An error abandons the request.
   std::function<Status(uint64_t body_bytes)> check_progress;
@@ -36,13 +38,15 @@ enum class PeerOutcome {
   kNotRun,     // The peer provably did not run the request.
   kNoReply,    // The peer may have run the request, or may run it later.
   kAbandoned,  // `check_progress` failed. The peer may have run the request.
-  kStalled,    // `handle_stall` failed. The peer may have run the request.
 };
 
 struct PeerReply {
   PeerOutcome outcome = PeerOutcome::kReplied;
-  Status error;                    // Unless kReplied.
-  HttpResponse response;           // If kReplied.
+  Status error;           // Unless kReplied.
+  HttpResponse response;  // If kReplied.
+  // Until the first reply, interim or final.
+  std::optional<Duration> acknowledgement_delay;
+  bool is_stalled = false;         // The final reply has kStalledField.
   std::optional<Duration> uptime;  // From kUptimeField, also if the peer is not serving.
   std::optional<BuildInfo> build;  // If the reply announces it.
 };
@@ -55,7 +59,7 @@ class PeerTransport {
   PeerTransport(const std::string& token, TlsContext tls_context);
 
   PeerReply Send(const Member& peer, PeerRequest request);
-  // Checks whether `peer` serves, within kReadSilenceTimeout.
+  // Checks whether `peer` serves, with kProbeTimeout.
   PeerReply SendProbe(const Member& peer);
 
  private:

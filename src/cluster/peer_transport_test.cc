@@ -60,13 +60,14 @@ class PeerTransportTest : public testing::Test {
   PeerRequest request_{.target = "/write",
                        .body = "body",
                        .connect_timeout = kUnreachedTimeout,
-                       .silence_timeout = kUnreachedTimeout,
-                       .continue_timeout = kUnreachedTimeout};
+                       .inactivity_timeout = kUnreachedTimeout,
+                       .is_repeatable = false,
+                       .waits_for_continue = true};
 };
 
 TEST_F(PeerTransportTest, PausedPeerNeverReceivesTheBody) {
   const auto connection = ServeRequest(StartRequest());
-  request_.continue_timeout = std::chrono::milliseconds(10);
+  request_.acknowledgement_timeout = std::chrono::milliseconds(10);
   EXPECT_EQ(StartRequest().get().outcome, PeerOutcome::kNotRun);
   EXPECT_OK(connection->ReadRequestHead());
   EXPECT_STATUS(ReadBody(*connection), kIoError);
@@ -75,7 +76,8 @@ TEST_F(PeerTransportTest, PausedPeerNeverReceivesTheBody) {
 TEST_F(PeerTransportTest, RequestIsRepeatedAfterAFailureOfItsPooledConnection) {
   auto connection = ServeRequest(StartRequest());
   for (const bool waits_for_continue : {true, false}) {
-    if (!waits_for_continue) request_.continue_timeout.reset();
+    request_.waits_for_continue = waits_for_continue;
+    request_.is_repeatable = !waits_for_continue;
     std::future<PeerReply> reply = StartRequest();
     EXPECT_OK(connection->ReadRequestHead());
     connection.reset();
@@ -102,9 +104,7 @@ TEST_F(PeerTransportTest, RefusalCanPrecedeTheBody) {
 
 TEST_F(PeerTransportTest, OnlyAStalledHeartbeatCallsTheHandler) {
   int call_count = 0;
-  request_.handle_stall = [&] {
-    return ++call_count == 1 ? Status() : Status(StatusCode::kUnavailable, "stalled");
-  };
+  request_.stops_at_stall = [&] { return ++call_count == 2; };
   std::future<PeerReply> reply = StartRequest();
   const auto connection = AcceptConnection();
   ReadRequest(*connection);
@@ -113,7 +113,7 @@ TEST_F(PeerTransportTest, OnlyAStalledHeartbeatCallsTheHandler) {
   for (const HttpFields& heartbeat : {HttpFields(), fields, HttpFields(), fields}) {
     EXPECT_OK(connection->WriteInterimResponse(102, heartbeat));
   }
-  EXPECT_EQ(reply.get().outcome, PeerOutcome::kStalled);
+  EXPECT_EQ(reply.get().outcome, PeerOutcome::kNoReply);
   EXPECT_EQ(call_count, 2);
 }
 

@@ -110,7 +110,7 @@ void RequestQuarantine::PublishRecords(const std::vector<CrashRecord>& records) 
   const PeerRequest request{.target = kCrashesPath,
                             .body = body,
                             .connect_timeout = kReportTimeout,
-                            .silence_timeout = kReportTimeout};
+                            .inactivity_timeout = kReportTimeout};
   std::vector<CrashRecord> refused_records;
   std::ranges::copy_if(records, std::back_inserter(refused_records), IsRefused);
   const auto send_request = [&](size_t index) {

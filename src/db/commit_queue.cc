@@ -11,6 +11,7 @@ namespace {
 
 // Reads on a node leave a long-lived unleased writer alone for this long after each of its writes.
 constexpr Duration kReadTakeoverDelay = std::chrono::minutes(1);
+constexpr Duration kIsolationPollInterval = std::chrono::milliseconds(250);
 
 Status MakeReplacedError(const std::string& database_name) {
   return MakeError(StatusCode::kFenced,
@@ -168,11 +169,17 @@ void CommitQueue::StartPublisherLocked() {
 
 Result<ManifestPointer> CommitQueue::WaitForOutcome(const PublishOutcome& outcome) const {
   const Duration timeout = engine_.options.limits.commit_timeout;
-  if (outcome.WaitUntil(engine_.runtime.GetTime() + timeout)) return outcome.WaitForValue();
+  const TimePoint start_time = engine_.runtime.GetTime();
+  Duration waited_time{0};
+  do {
+    waited_time =
+        std::min(timeout, engine_.runtime.GetTime() - start_time + kIsolationPollInterval);
+    if (outcome.WaitUntil(start_time + waited_time)) return outcome.WaitForValue();
+  } while (waited_time < timeout && !engine_.is_isolated);
   return MakeError(StatusCode::kCommitUnknown,
                    "the store gave no definite reply to a write of database {:?} within {:.0f} ms; "
                    "it may or may not be saved",
-                   database_name_, ToMilliseconds(timeout));
+                   database_name_, ToMilliseconds(waited_time));
 }
 
 Result<ManifestPointer> CommitQueue::Publish(ManifestChange change) {

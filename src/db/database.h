@@ -44,10 +44,9 @@ struct ReadOptions {
   // BeginWrite only: this client request has already called BeginRead, so the manifest is not read
   // again.
   bool is_already_validated = false;
-  // BeginWrite only: the start of a client request that can be run again on another node. It waits
-  // for a pending release. If the database is moving or has just moved to another node, and this is
-  // not its placement node, the result is kFenced.
-  std::optional<TimePoint> restartable_start_time;
+  // BeginWrite only: the caller can run its request again on another node. If the database is being
+  // released, the result is kFenced once that has ended.
+  bool is_restartable = false;
 };
 
 // Remembers that a connection was fenced. An unleased connection that passes a fenced session is
@@ -80,7 +79,7 @@ class WriteTransaction {
 };
 
 // Delays a release of ownership until it is destroyed. It must not outlive its Database.
-using OwnershipPin = std::shared_ptr<void>;
+using RunningRequest = std::shared_ptr<void>;
 
 // One database as this process sees it. Thread-safe. Every function can block.
 class Database {
@@ -109,9 +108,9 @@ class Database {
                                                                    const FetchContext& context,
                                                                    WriterSession& session,
                                                                    Duration lock_timeout) = 0;
-  // For a request that cannot be restarted on another node, and would take the database back for
-  // its next commit. Call it under the writer lock. A release waits for pins only until a timeout.
-  virtual OwnershipPin PinOwnership() = 0;
+  // For a request that commits, and so cannot continue on another node. Call it under the writer
+  // lock. A release waits for such requests until a timeout.
+  virtual RunningRequest RegisterRunningRequest() = 0;
 
   // Blocks until a due flush or compaction is published. A process that may exit without
   // Engine::Shutdown calls it when it closes the database.

@@ -13,15 +13,9 @@ namespace {
 constexpr Duration kWriteIdleInterval = std::chrono::seconds(1);
 
 constexpr Duration kTakeoverRetryDelay = std::chrono::seconds(2);
-// For this long after a release, entry nodes may still forward by their previous placement.
-constexpr Duration kStaleRoutingDuration = std::chrono::seconds(3);
-// A write that has waited this long moves to the placement node. A shorter wait is cheaper than
-// forwarding, since the entry node may know of a failure that this node has not noticed yet.
-constexpr Duration kMisplacedWriteTimeout = std::chrono::seconds(1);
+constexpr Duration kMisplacedIdleTimeout = std::chrono::seconds(5);
 // The loader's tables and the members of a DatabaseHandle.
 constexpr uint64_t kFixedMemoryBytes = 4 * kKiB;
-// See journal/fault-test.md.
-constexpr Duration kContestedWriteAge = std::chrono::seconds(10);
 
 Status MakeStaleError(const std::string& database_name) {
   return MakeError(StatusCode::kStaleSnapshot,
@@ -36,9 +30,7 @@ bool IsTakeoverContested(const EngineContext& engine, const CommitQueue& queue) 
   const Manifest& manifest = base->manifest;
   const bool is_released =
       manifest.owner().id() == 0 && manifest.version() > manifest.state_version();
-  return (is_released || !manifest.owner().node_id().empty()) &&
-         engine.GetUnixMilliseconds() <
-             manifest.write_time() + ToWholeMilliseconds(kContestedWriteAge);
+  return (is_released || !manifest.owner().node_id().empty()) && HasRecentWrite(engine, manifest);
 }
 
 }  // namespace
@@ -124,24 +116,17 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
       (was_idle || reader_->GetLoader().HasRecentMisses())) {
     if (const auto snapshot = reader_->GetLoadedSnapshot()) options.load_pages(snapshot);
   }
-  return StartTransaction(std::nullopt, is_validated, options.context, session, lock_timeout,
-                          options.restartable_start_time);
+  return StartTransaction(std::nullopt, is_validated, options, session, lock_timeout);
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
     const DatabaseVersion& current, const FetchContext& context, WriterSession& session,
     Duration lock_timeout) {
-  return StartTransaction(current.state_id, true, context, session, lock_timeout, std::nullopt);
-}
-
-Status DatabaseHandle::CheckHandBack(std::optional<TimePoint> restartable_start_time,
-                                     bool has_lost_takeover) const {
-  if (!restartable_start_time) return {};
-  const bool is_moving =
-      has_lost_takeover || ownership_.IsReleasePending() ||
-      ownership_.HasReleasedSince(*restartable_start_time - kStaleRoutingDuration);
-  if (!is_moving || engine_.IsPlacementNode(name_)) return {};
-  return MakeError(StatusCode::kFenced, "database {:?} has moved to another node", name_);
+  auto transaction =
+      StartTransaction(current.state_id, true, {.context = context}, session, lock_timeout);
+  if (!engine_.lease || transaction.status().code() != StatusCode::kFenced) return transaction;
+  // As after any other writer, the client must repeat its transaction, which is then routed again.
+  return Status(StatusCode::kBusy, transaction.status().message());
 }
 
 Status DatabaseHandle::CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const {
@@ -153,45 +138,40 @@ Status DatabaseHandle::CheckSession(WriterSession& session, std::optional<uint64
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
-    std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,
-    WriterSession& session, Duration lock_timeout,
-    std::optional<TimePoint> restartable_start_time) {
+    std::optional<uint64_t> expected_state_id, bool is_validated, const ReadOptions& options,
+    WriterSession& session, Duration lock_timeout) {
   RecordUse();
-  if (restartable_start_time && ownership_.IsReleasePending()) {
-    RETURN_IF_ERROR(CheckHandBack(restartable_start_time));
-    RETURN_IF_ERROR(ownership_.WaitForRelease(lock_timeout));
-  }
-  std::optional<uint64_t> first_epoch;
+  const FetchContext& context = options.context;
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     RETURN_IF_ERROR(CheckIsLive(manifest));
-    if (!first_epoch) first_epoch = manifest.epoch();
-    RETURN_IF_ERROR(CheckHandBack(
-        restartable_start_time, manifest.epoch() != first_epoch && !ownership_.IsOwner(manifest)));
     RETURN_IF_ERROR(CheckSession(
         session, ownership_.IsOwner(manifest) ? std::optional(manifest.epoch()) : std::nullopt));
     return expected_state_id.value_or(manifest.state_id()) == manifest.state_id()
                ? Status()
                : MakeStaleError(name_);
   };
-  AccessRequest request{.lock_timeout = lock_timeout, .check_manifest = check_manifest};
-  if (restartable_start_time) {
-    request.should_restart = [this, start_time = *restartable_start_time] {
-      const bool is_due = engine_.runtime.GetTime() >= start_time + kMisplacedWriteTimeout ||
-                          ownership_.HasReleasedSince(start_time - kStaleRoutingDuration);
-      return is_due && engine_.IsPlacedRemotely(name_);
-    };
-  }
+  const auto load_pages = [&] {
+    const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
+    if (options.load_pages && snapshot) options.load_pages(snapshot);
+  };
+  const AccessRequest request{.lock_timeout = lock_timeout,
+                              .is_restartable = options.is_restartable,
+                              .live_owner_action = engine_.is_draining && !options.is_restartable
+                                                       ? LiveOwnerAction::kRequestRelease
+                                                       : LiveOwnerAction::kRouteToNode,
+                              .check_manifest = check_manifest,
+                              .load_pages = load_pages};
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
   for (;;) {
     ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire(request));
-    if (ownership_.IsReleasePending()) RETURN_IF_ERROR(CheckHandBack(restartable_start_time));
     RETURN_IF_ERROR(CheckSession(session, access.queue->GetEpoch()));
     ASSIGN_OR_RETURN(QueueHead head, access.queue->LoadHead(context));
     if (expected_state_id.value_or(head.version.state_id) != head.version.state_id) {
       return MakeStaleError(name_);
     }
     // A lost race is repeated here, where it fails no transaction.
-    if (IsTakeoverContested(engine_, *access.queue)) {
+    if (!(options.is_restartable && options.expects_commit) &&
+        IsTakeoverContested(engine_, *access.queue)) {
       const Status status = access.queue->Publish({.trace = context.trace}).status();
       if (status.code() == StatusCode::kFenced && engine_.runtime.GetTime() < deadline) continue;
       if (status.code() == StatusCode::kCommitUnknown) {
@@ -240,7 +220,20 @@ Status DatabaseHandle::FinishBackgroundWork() {
   return maintenance_.RunDueRewrite();
 }
 
+void DatabaseHandle::StartReleaseIfDue(const std::function<bool(const std::string&)>& is_in_use) {
+  if (ownership_.UpdateState() == OwnershipState::kReleasing ||
+      engine_.runtime.GetTime() < GetLastUseTime() + kMisplacedIdleTimeout) {
+    return;
+  }
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  if (!latest || !ownership_.IsOwner(latest->manifest) || engine_.IsPlacementNode(name_)) return;
+  RecordUse();
+  if (is_in_use(name_)) return;
+  SpawnTask([this] { std::ignore = ownership_.Release(/*is_requested=*/false); });
+}
+
 void DatabaseHandle::RecordWrite() {
+  ownership_.UpdateState();
   last_write_time_ = engine_.runtime.GetTime();
   RecordUse();
   has_idle_work_ = true;
@@ -265,8 +258,7 @@ void DatabaseHandle::StartTakeoverIfDue() {
   TimePoint due_time = next_takeover_time_;
   if (engine_.runtime.GetTime() < due_time ||
       engine_.GetUnixMilliseconds() < manifest.read_takeover_time() ||
-      !engine_.lease->IsValid(engine_.lease->GetIncarnation()) ||
-      ownership_.IsYieldingAfterRelease(manifest, true) || !engine_.IsPlacementNode(name_) ||
+      !engine_.lease->IsValid(engine_.lease->GetIncarnation()) || !engine_.IsPlacementNode(name_) ||
       !next_takeover_time_.compare_exchange_strong(due_time, kNoDeadline)) {
     return;
   }
@@ -285,7 +277,9 @@ Status DatabaseHandle::TakeOver() {
                : Status(StatusCode::kBusy, "an unleased writer is active");
   };
   ASSIGN_OR_RETURN(WriteAccess access,
-                   ownership_.Acquire({.is_background = true, .check_manifest = check_manifest}));
+                   ownership_.Acquire({.is_background = true,
+                                       .live_owner_action = LiveOwnerAction::kFail,
+                                       .check_manifest = check_manifest}));
   if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
   const PublishOutcome outcome = access.queue->Enqueue({});
   access.writer_lock.Release();
@@ -304,6 +298,7 @@ void DatabaseHandle::StartPreloadedTakeover(const ManifestPointer& preloaded) {
 }
 
 Status DatabaseHandle::FinishTakeover(const ManifestPointer& saved) {
+  ownership_.UpdateState();
   RETURN_IF_ERROR(CheckIsLive(saved->manifest));
   RETURN_IF_ERROR(reader_->LoadSnapshot(saved, {.priority = Priority::kBackground}));
   reader_->CompleteReadsUnderLease();

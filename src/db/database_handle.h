@@ -23,7 +23,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
                                                            const FetchContext& context,
                                                            WriterSession& session,
                                                            Duration lock_timeout) override;
-  OwnershipPin PinOwnership() override { return ownership_.CreatePin(); }
+  RunningRequest RegisterRunningRequest() override { return ownership_.RegisterRunningRequest(); }
   Status FinishBackgroundWork() override;
 
   EngineContext& GetEngine() const { return engine_; }
@@ -42,6 +42,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   // Only the next wake reads the hints, so after the first time they are stored only if
   // `is_nearly_evicted`. Flushes and compactions store them too.
   void RunIdleWork(bool is_nearly_evicted);
+  // Releases the database in the background if it is idle, and placed on another node.
+  void StartReleaseIfDue(const std::function<bool(const std::string&)>& is_in_use);
   // Runs `task` in the background, and keeps this handle open until it ends.
   void SpawnTask(Task task);
   void WaitForBackgroundTasks();
@@ -54,13 +56,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Result<DatabaseVersion> ReadCurrentVersion(const ReadOptions& options, bool starts_takeover);
   // `expected_state_id` is that of a transaction that already reads.
   Result<std::unique_ptr<WriteTransaction>> StartTransaction(
-      std::optional<uint64_t> expected_state_id, bool is_validated, const FetchContext& context,
-      WriterSession& session, Duration lock_timeout,
-      std::optional<TimePoint> restartable_start_time);
-  // Returns kFenced if a restartable request would delay a hand-back to the placement node, or take
-  // the database back. `has_lost_takeover` means that another process took over while it waited.
-  Status CheckHandBack(std::optional<TimePoint> restartable_start_time,
-                       bool has_lost_takeover = false) const;
+      std::optional<uint64_t> expected_state_id, bool is_validated, const ReadOptions& options,
+      WriterSession& session, Duration lock_timeout);
   // Fences `session` if it has written, and `epoch` is not the epoch that it wrote in.
   Status CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const;
   void StartTakeoverIfDue();

@@ -14,6 +14,12 @@
 
 namespace coldpage {
 
+class Owner;
+struct EngineContext;
+
+// Nullopt if the owner has ended, kFenced if requests can be sent to it, and else its lease.
+using OwnerLocation = Future<Result<std::optional<LeaseRecord>>>;
+
 struct LeaseOptions {
   std::string node_id;
   std::string url;
@@ -23,9 +29,9 @@ struct LeaseOptions {
   // Returns whether this node takes the database over for reads, stores its learned hints and
   // collects its garbage. Must not block. Default: always.
   std::function<bool(const std::string& database_name)> is_placement_node;
-  // Returns whether this node would forward a new request. Both functions are false while no node
-  // is serving. Must not block. Default: never.
-  std::function<bool(const std::string& database_name)> is_placed_remotely;
+  // Finds out whether requests can be sent to another owner, and revokes it if it has failed. Must
+  // not block. Without it, a write requests a release from every owner.
+  std::function<OwnerLocation(EngineContext&, const Owner&)> locate_owner;
   // Returns the ids of the nodes that placement uses. Must not block. Needed for index preload.
   std::function<std::vector<std::string>()> list_member_ids;
   // An error refuses every manifest write by this node. Must not block. Optional.
@@ -123,9 +129,6 @@ class Engine {
   virtual Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name) = 0;
   // Stops lease reads of the database, finishes its queued commits, and writes `owner = none`.
   virtual Status ReleaseDatabase(const std::string& database_name) = 0;
-  // Starts to revoke the lease of a node that does not reply, so that a later takeover waits less.
-  // Has no effect if the node still runs. Does not block.
-  virtual void SuspectNode(const std::string& node_id) = 0;
   // Returns whether lease reads have stopped and the store sends no replies. A slow reply, or a
   // slow store, does not cause that.
   virtual bool IsCutOffFromStore() const = 0;

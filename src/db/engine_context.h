@@ -50,11 +50,6 @@ struct EngineContext {
            (!options.lease->is_placement_node || options.lease->is_placement_node(database_name));
   }
 
-  bool IsPlacedRemotely(const std::string& database_name) const {
-    return options.lease && options.lease->is_placed_remotely &&
-           options.lease->is_placed_remotely(database_name);
-  }
-
   // Stores what this process has recorded in `fleet_state` and `change_log`. Blocks.
   Status StoreFleetChanges() {
     Status log_status;
@@ -96,6 +91,8 @@ struct EngineContext {
   MemoryPool bulk_memory{runtime, options.bulk_memory_bytes};
   MemoryPool flush_memory{runtime, options.commit_memory_bytes / 2};
   MemoryPool commit_memory{runtime, options.commit_memory_bytes};
+  std::atomic<bool> is_draining = false;  // See StartDraining.
+  std::atomic<bool> is_isolated = false;  // See SetIsolated.
   EngineCounters counters;
 };
 

@@ -100,7 +100,7 @@ Status EngineImplementation::Start() {
   StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
     if (context_.IsNode())
       return CleanMarkedDatabases(
-          {[this](const std::string& name, Duration) { return context_.IsPlacementNode(name); }});
+          {[this](const std::string& name, Duration) { return IsCleanupNode(name); }});
     RunDueCleanups(/*is_background=*/true);
     return context_.store_format.RefreshFormat();
   });
@@ -137,6 +137,20 @@ void EngineImplementation::StartNodeTasks(const LeaseOptions& lease) {
 void EngineImplementation::ReleaseOnRequest(const std::string& database_name) {
   const Status status = ReleaseDatabase(database_name);
   if (!status.ok()) GetLogger().warn("requested release failed: {}", status.ToString());
+}
+
+bool EngineImplementation::IsCleanupNode(const std::string& database_name) {
+  const bool is_placement_node = context_.IsPlacementNode(database_name);
+  const std::shared_ptr<DatabaseHandle> database = registry_.Find(database_name);
+  if (!database) return is_placement_node;
+  if (database->GetMaintenance().GetOwnedQueue()) return true;
+  if (!is_placement_node || database->GetOwnership().GetKnownOwner().node_id.empty()) {
+    return is_placement_node;
+  }
+  // A cleanup by this node would take the database from an owner that still writes.
+  const Result<ManifestPointer> latest = database->GetReader().GetTracker().Refresh();
+  return latest.ok() && !(database->GetOwnership().HasOtherLeasedOwner((*latest)->manifest) &&
+                          HasRecentWrite(context_, (*latest)->manifest));
 }
 
 Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selection) {
@@ -193,16 +207,7 @@ Result<std::shared_ptr<Database>> EngineImplementation::OpenDatabase(
 Status EngineImplementation::ReleaseDatabase(const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(database_name));
   database->RecordUse();
-  return database->GetOwnership().Release();
-}
-
-void EngineImplementation::SuspectNode(const std::string& node_id) {
-  if (context_.options.lease && context_.options.lease->node_id == node_id) return;
-  if (!ValidateDatabaseName(node_id).ok()) return;
-  context_.tasks.Spawn([this, node_id] {
-    const Result<ObservedLease> lease = ReadLease(context_.scheduler, node_id);
-    if (lease.ok() && lease->record) context_.revoker.StartRequest(GetHolder(*lease->record), "");
-  });
+  return database->GetOwnership().Release(/*is_requested=*/true);
 }
 
 Status EngineImplementation::VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit) {

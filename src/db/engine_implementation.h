@@ -15,13 +15,13 @@ class EngineImplementation final : public Engine {
 
   Status Start();
   EngineContext& GetContext() { return context_; }
+  DatabaseRegistry& GetRegistry() { return registry_; }
   Result<std::shared_ptr<DatabaseHandle>> OpenHandle(const std::string& database_name) {
     return registry_.Open(database_name);
   }
 
   Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name) override;
   Status ReleaseDatabase(const std::string& database_name) override;
-  void SuspectNode(const std::string& node_id) override;
   bool IsCutOffFromStore() const override { return context_.lease && context_.lease->IsCutOff(); }
   Status DropCaches(bool keeps_disk_cache) override;
   Status PurgeDeletedDatabases(
@@ -48,6 +48,8 @@ class EngineImplementation final : public Engine {
   void OpenPreloadStore();
   void StartNodeTasks(const LeaseOptions& lease);
   void ReleaseOnRequest(const std::string& database_name);
+  // Returns whether this node runs the due cleanup of the database. May read the manifest.
+  bool IsCleanupNode(const std::string& database_name);
   Status CleanMarkedDatabases(const MarkerSelection& selection);
   // Calls `visit` for every open database, and returns the first error.
   Status VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit);

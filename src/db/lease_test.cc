@@ -1,3 +1,4 @@
+#include "db/engine_implementation.h"
 #include "tests/support/engine_fixture.h"
 
 namespace coldpage {
@@ -110,11 +111,11 @@ TEST_F(LeaseTest, DatabasesOfADeadNodeShareOneRevocation) {
 }
 
 TEST_F(LeaseTest, SuspicionRevokesOnlyADeadNode) {
-  contender_.engine->SuspectNode("owner");
+  GetEngineContext(*contender_.engine).revoker.StartRequest(GetManifest().owner(), "");
   runtime_.SleepFor(6s);
   EXPECT_EQ(GetLease("owner").state, LeaseState::kLive);
   owner_.Disconnect();
-  contender_.engine->SuspectNode("owner");
+  GetEngineContext(*contender_.engine).revoker.StartRequest(GetManifest().owner(), "");
   runtime_.SleepFor(6s);
   EXPECT_EQ(GetLease("owner").state, LeaseState::kEnded);
 }
@@ -170,30 +171,6 @@ TEST_F(LeaseTest, TwoSuccessorsOfAStoppedNodeFailNoTransaction) {
     return CommitIncrement(*transaction).status();
   }));
   EXPECT_EQ(ReadCold(), 3);
-}
-
-TEST_F(LeaseTest, RestartableWriterDoesNotTakeAMovedDatabaseBack) {
-  const TestProcess& interim_node =
-      StartProcess(LeaseOptions{.node_id = "interim",
-                                .url = fmt::format("node://{}", processes_.size()),
-                                .is_placement_node = [](const std::string&) { return false; }});
-  WriterSession session;
-  const auto increment = [&](TimePoint start_time) -> Status {
-    ASSIGN_OR_RETURN(
-        const auto transaction,
-        interim_node.Open()->BeginWrite({.restartable_start_time = start_time}, session, 5s));
-    return CommitIncrement(*transaction).status();
-  };
-  const auto open_database = interim_node.Open();
-  ASSERT_OK(increment(runtime_.GetTime()));
-  const TimePoint time_before_release = runtime_.GetTime();
-  ASSERT_OK(contender_.Increment());
-  EXPECT_STATUS(increment(time_before_release), kFenced);
-  EXPECT_STATUS(increment(runtime_.GetTime()), kFenced);
-  runtime_.SleepFor(3s);
-  EXPECT_STATUS(increment(time_before_release), kFenced);
-  EXPECT_OK(increment(runtime_.GetTime()));
-  EXPECT_EQ(ReadCold(), 4);
 }
 
 TEST_F(LeaseTest, ReadsDoNotFenceAnActiveUnleasedWriter) {

@@ -1,28 +1,29 @@
 #include "db/ownership.h"
 
 #include "db/release_requests.h"
+#include "util/log.h"
 #include "util/stop_flag.h"
 
 namespace coldpage {
 namespace {
 
-// After a release, writes and reads leave the database to the requester for this long.
-constexpr Duration kWriteYieldDuration = std::chrono::milliseconds(1500);
-constexpr Duration kReadYieldDuration = std::chrono::seconds(30);
+// After a requested release, writes and reads leave the database to the requester for this long.
+constexpr Duration kReservationDuration = std::chrono::milliseconds(1500);
+constexpr Duration kReadReservationDuration = std::chrono::seconds(30);
 constexpr Duration kManifestPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
 // Together with kReleaseLockTimeout, this is below the requester's default `takeover_timeout`.
-constexpr Duration kPinTimeout = std::chrono::seconds(3);
-// An owner that wrote this recently may have written again before it ended.
-constexpr Duration kRecentWriteAge = std::chrono::seconds(10);
-
-// Extends `should_stop`, which can be null, by the StopFlag of the calling thread.
-std::function<bool()> AddStopFlagCheck(const std::function<bool()>& should_stop) {
-  if (StopFlag::FindCurrent() == nullptr) return should_stop;
-  return [&should_stop] { return StopFlag::IsCurrentSet() || (should_stop && should_stop()); };
-}
+constexpr Duration kRunningRequestTimeout = std::chrono::seconds(3);
+// A running owner is verified in less time, and its pages would be loaded for nothing.
+constexpr Duration kPageLoadDelay = std::chrono::milliseconds(300);
 
 }  // namespace
+
+bool HasRecentWrite(const EngineContext& engine, const Manifest& manifest) {
+  constexpr Duration kRecentWriteAge = std::chrono::seconds(10);  // See journal/fault-test.md.
+  return engine.GetUnixMilliseconds() <
+         manifest.write_time() + ToWholeMilliseconds(kRecentWriteAge);
+}
 
 Ownership::Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reader)
     : engine_(engine),
@@ -30,9 +31,7 @@ Ownership::Ownership(EngineContext& engine, std::shared_ptr<VersionReader> reade
       unleased_writer_id_(engine.lease ? 0 : engine.runtime.GenerateRandom() | 1),
       transaction_lock_(engine.runtime, 1),
       head_lock_(engine.runtime, 1),
-      contender_lock_(engine.runtime, 1),
-      release_lock_(engine.runtime, 1),
-      unpinned_(engine.runtime.CreateCondition()) {}
+      state_changed_(engine.runtime.CreateCondition()) {}
 
 std::shared_ptr<CommitQueue> Ownership::GetQueue() const {
   const MutexLock lock(mutex_);
@@ -44,20 +43,62 @@ bool Ownership::IsOwner(const Manifest& manifest) const {
   return own_id != 0 && manifest.owner().id() == own_id;
 }
 
-bool Ownership::IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const {
-  const MutexLock lock(mutex_);
-  if (released_version_ == 0) return false;
-  const Duration elapsed_time = engine_.runtime.GetTime() - release_time_;
-  const bool is_still_released = manifest.version() == released_version_;
-  if (!is_background) return is_still_released && elapsed_time < kWriteYieldDuration;
-  // Two lease holders that both read would otherwise pass the database back and forth.
-  const bool has_leased_owner = !manifest.owner().node_id().empty();
-  return (is_still_released || has_leased_owner) && elapsed_time < kReadYieldDuration;
+bool Ownership::HasOtherLeasedOwner(const Manifest& manifest) const {
+  const Owner& owner = manifest.owner();
+  return !(IsOwner(manifest) || owner.node_id().empty() || engine_.revoker.HasEnded(owner.id()));
 }
 
-bool Ownership::HasReleasedSince(TimePoint time) const {
+KnownOwner Ownership::GetKnownOwner() const {
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  if (!latest) return {};
+  const Manifest& manifest = latest->manifest;
+  if (!IsOwner(manifest) &&
+      (manifest.version() == outdated_version_ || !HasOtherLeasedOwner(manifest))) {
+    return {.manifest_version = manifest.version()};
+  }
+  return {manifest.owner().node_id(), manifest.owner().id(), manifest.version()};
+}
+
+void Ownership::SetState(OwnershipState state, std::string_view reason) {
+  constexpr std::array<std::string_view, 4> kNames = {"not owner", "acquiring", "owner",
+                                                      "releasing"};
+  is_transition_routine_ &= state == OwnershipState::kAcquiring || state == OwnershipState::kOwner;
+  GetLogger().log(
+      is_transition_routine_ || !engine_.IsNode() ? spdlog::level::debug : spdlog::level::info,
+      "database {}: {} -> {}: {}", reader_->GetTracker().GetLatest()->manifest.database_name(),
+      kNames.at(static_cast<size_t>(state_)), kNames.at(static_cast<size_t>(state)), reason);
+  state_ = state;
+  state_changed_->NotifyAll();
+}
+
+void Ownership::StartAcquiring(const Manifest& manifest) {
   const MutexLock lock(mutex_);
-  return released_version_ != 0 && release_time_ >= time;
+  if (state_ != OwnershipState::kNotOwner) return;
+  const std::string& node_id = manifest.owner().node_id();
+  is_transition_routine_ = node_id.empty();
+  state_queue_ = nullptr;
+  SetState(OwnershipState::kAcquiring,
+           node_id.empty() ? "no node owns it" : "the manifest names node " + node_id);
+}
+
+OwnershipState Ownership::UpdateState() {
+  using enum OwnershipState;
+  const MutexLock lock(mutex_);
+  if (state_ == kNotOwner || state_ == kReleasing || state_queue_ == nullptr) return state_;
+  if (!state_queue_->IsOpen()) {
+    SetState(kNotOwner, "the manifest was replaced, or a write of it failed");
+  } else if (engine_.lease && state_queue_->GetOwner().id() != engine_.lease->GetIncarnation()) {
+    SetState(kNotOwner, "the lease was revoked");
+  } else if (state_ == kAcquiring && state_queue_->IsOwner()) {
+    SetState(kOwner, "the takeover is saved");
+  }
+  return state_;
+}
+
+bool Ownership::IsReserved(const Manifest& manifest) const {
+  const MutexLock lock(mutex_);
+  return released_version_ != 0 && manifest.version() == released_version_ &&
+         engine_.runtime.GetTime() < release_time_ + kReservationDuration;
 }
 
 Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
@@ -71,67 +112,63 @@ Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
   return identity;
 }
 
-Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background,
-                                         const std::function<bool()>& should_stop) {
+Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
   WriterLock lock;
   if (is_background) {
     lock.head = head_lock_.Acquire(timeout);
   } else {
-    lock.transaction = transaction_lock_.Acquire(timeout, AddStopFlagCheck(should_stop));
-    if (lock.transaction)
-      lock.head = head_lock_.Acquire(engine_.options.limits.commit_timeout, should_stop);
+    lock.transaction = transaction_lock_.Acquire(
+        timeout, StopFlag::FindCurrent() ? &StopFlag::IsCurrentSet : nullptr);
+    if (lock.transaction) lock.head = head_lock_.Acquire(engine_.options.limits.commit_timeout);
   }
   if (lock.head) return lock;
   return MakeError(StatusCode::kBusy, "another transaction held the writer lock for {:.0f} ms",
                    ToMilliseconds(timeout));
 }
 
-Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
-  if (!request.should_restart) return AcquireUnlessStopped(request, nullptr);
-  bool is_stopped = false;
-  Result<WriteAccess> access = AcquireUnlessStopped(
-      request, [&] { return is_stopped = is_stopped || request.should_restart(); });
-  if (!is_stopped) return access;
-  return Status(StatusCode::kFenced,
-                "the database was placed on another node while the write waited");
+Result<WriterLock> Ownership::LockWriterUnlessReleased(const AccessRequest& request) {
+  const uint64_t release_count = release_count_;
+  ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriter(request.lock_timeout, request.is_background));
+  MutexLock lock(mutex_);
+  if (!request.is_restartable ||
+      (state_ != OwnershipState::kReleasing && release_count_ == release_count)) {
+    return writer_lock;
+  }
+  writer_lock.Release();
+  state_changed_->WaitUntil(lock, engine_.runtime.GetTime() + request.lock_timeout,
+                            [&]()
+                                REQUIRES(mutex_) { return state_ != OwnershipState::kReleasing; });
+  return Status(StatusCode::kFenced, "the database was released while the write waited");
 }
 
-Result<WriteAccess> Ownership::AcquireUnlessStopped(const AccessRequest& request,
-                                                    const std::function<bool()>& should_stop) {
+Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.takeover_timeout;
-  uint64_t awaited_epoch = 0;
-  FifoSemaphore::Permit contender_permit;
-  for (;;) {
+  ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriterUnlessReleased(request));
+  for (uint64_t awaited_epoch = 0;;) {
     if (engine_.shutdown.IsSet()) {
-      return Status(StatusCode::kOverloaded, "this process is shutting down");
+      return Status(request.is_restartable ? StatusCode::kFenced : StatusCode::kOverloaded,
+                    "this process is shutting down");
     }
     ASSIGN_OR_RETURN(const Owner identity, GetIdentity(deadline));
-    ASSIGN_OR_RETURN(WriterLock writer_lock,
-                     LockWriter(request.lock_timeout, request.is_background, should_stop));
+    UpdateState();
     ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> queue, PrepareQueue(request, identity));
-    if (queue) {
-      if (contender_permit) ++finished_contention_count_;
-      return WriteAccess{std::move(writer_lock), std::move(queue)};
-    }
+    if (queue) return WriteAccess{std::move(writer_lock), std::move(queue)};
+
     const ManifestPointer latest = reader_->GetTracker().GetLatest();
-    const uint64_t contention_count = finished_contention_count_;
-    writer_lock.Release();
-    if (const TimePoint now = engine_.runtime.GetTime();
-        !contender_permit && !request.is_background && now < deadline) {
-      const std::function<bool()> is_stopped = AddStopFlagCheck(should_stop);
-      contender_permit = contender_lock_.Acquire(deadline - now, is_stopped);
-      if (is_stopped && is_stopped()) return Status(StatusCode::kCancelled, "the wait was stopped");
-      if (finished_contention_count_ != contention_count) contender_permit.reset();
-      continue;
+    writer_lock.head.reset();
+    const Status status = WaitForOwner(request, latest->manifest,
+                                       awaited_epoch == latest->manifest.epoch(), deadline);
+    if (!status.ok()) {
+      const MutexLock lock(mutex_);
+      if (state_ == OwnershipState::kAcquiring && state_queue_ == nullptr) {
+        SetState(OwnershipState::kNotOwner, status.message());
+      }
+      return status;
     }
-    if (const Owner& owner = latest->manifest.owner();
-        request.is_background && !request.is_exclusive && !owner.node_id().empty()) {
-      ASSIGN_OR_RETURN(const auto holder, engine_.revoker.ReadOwnerLease(owner));
-      if (holder) return MakeError(StatusCode::kBusy, "node {:?} is the owner", owner.node_id());
-    }
-    RETURN_IF_ERROR(WaitForOwner(latest->manifest, awaited_epoch == latest->manifest.epoch(),
-                                 deadline, should_stop));
     awaited_epoch = latest->manifest.epoch();
+    ASSIGN_OR_RETURN(WriterLock head_lock,
+                     LockWriter(engine_.options.limits.commit_timeout, /*is_background=*/true));
+    writer_lock.head = std::move(head_lock.head);
   }
 }
 
@@ -154,47 +191,74 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
 
   const Owner& owner = manifest.owner();
   const bool is_owner = owner.id() == identity.id();
-  if (!is_owner && !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id()))
+  StartAcquiring(manifest);
+  if (!is_owner && !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id())) {
     return nullptr;
-  if (!is_owner && IsYieldingAfterRelease(manifest, request.is_background)) return nullptr;
+  }
+  if (!is_owner && IsReserved(manifest)) return nullptr;
   if (queue) queue->Close({StatusCode::kFenced, "the database has started a new epoch"});
   engine_.probe.Start();
   const uint64_t epoch = manifest.epoch() + (is_owner && !request.starts_new_epoch ? 0 : 1);
   queue = std::make_shared<CommitQueue>(engine_, reader_, latest, identity, epoch);
   const MutexLock lock(mutex_);
   queue_ = queue;
+  state_queue_ = queue.get();
   return queue;
 }
 
-Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline,
-                               const std::function<bool()>& should_stop) {
+OwnerLocation Ownership::LocateOwner(const Owner& owner) {
+  if (engine_.lease && engine_.options.lease->locate_owner) {
+    outdated_version_ = 0;  // The router must see the owner that it is about to be sent to.
+    return engine_.options.lease->locate_owner(engine_, owner);
+  }
+  OwnerLocation location(engine_.runtime);
+  location.SetValue(engine_.revoker.ReadOwnerLease(owner));
+  return location;
+}
+
+Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& manifest,
+                               bool is_repeated, TimePoint deadline) {
   const Owner& owner = manifest.owner();
   const auto make_busy_error = [&](const Status& cause) {
-    return MakeError(StatusCode::kBusy, "node {:?} owns database {:?} and did not release it{}{}",
-                     owner.node_id(), manifest.database_name(), cause.ok() ? "" : ": ",
-                     cause.message());
+    return MakeError(engine_.is_isolated ? StatusCode::kFenced : StatusCode::kBusy,
+                     "node {:?} owns database {:?} and did not release it{}{}", owner.node_id(),
+                     manifest.database_name(), cause.ok() ? "" : ": ", cause.message());
   };
   const auto has_wait_ended = [&] {
-    return engine_.runtime.GetTime() >= deadline || StopFlag::IsCurrentSet() ||
-           (should_stop && should_stop());
+    return engine_.runtime.GetTime() >= deadline || StopFlag::IsCurrentSet() || engine_.is_isolated;
   };
-  if (has_wait_ended()) return make_busy_error({});
-  engine_.probe.Start();
-  // A node that requested a release may be a placement node whose announcement has not arrived yet.
-  // A write that could then be forwarded does not request the database back before that.
-  const bool awaits_announcement =
-      should_stop && HasReleasedSince(engine_.runtime.GetTime() - kWriteYieldDuration);
-  if (owner.node_id().empty() || awaits_announcement) {
+  const auto poll_manifest = [&](const Status& cause) {
+    if (has_wait_ended()) return make_busy_error(cause);
     engine_.shutdown.SleepFor(kManifestPollInterval);
     return reader_->GetTracker().Refresh().status();
+  };
+  engine_.probe.Start();
+  if (owner.node_id().empty()) return poll_manifest({});
+
+  const OwnerLocation location = LocateOwner(owner);
+  if (request.load_pages && !location.WaitUntil(engine_.runtime.GetTime() + kPageLoadDelay)) {
+    request.load_pages();
   }
-  ASSIGN_OR_RETURN(const auto holder, engine_.revoker.ReadOwnerLease(owner));
+  while (!location.WaitUntil(engine_.runtime.GetTime() + kManifestPollInterval)) {
+    if (has_wait_ended()) return make_busy_error({});
+  }
+  Result<std::optional<LeaseRecord>> result = location.WaitForValue();
+  const StatusCode code = result.status().code();
+  if (code == StatusCode::kFenced &&
+      request.live_owner_action == LiveOwnerAction::kRequestRelease) {
+    result = engine_.revoker.ReadOwnerLease(owner);
+  } else if (engine_.IsNode() && (code == StatusCode::kBusy || code == StatusCode::kUnavailable)) {
+    return poll_manifest(result.status());
+  }
+  ASSIGN_OR_RETURN(const auto holder, std::move(result));
   if (!holder) {
-    const uint64_t age_limit = manifest.write_time() + ToWholeMilliseconds(kRecentWriteAge);
-    if (!is_repeated && engine_.GetUnixMilliseconds() > age_limit) return {};
+    // A node repeats a takeover that an outdated manifest has fenced. See IsTakeoverContested.
+    if (!is_repeated && (engine_.IsNode() || !HasRecentWrite(engine_, manifest))) return {};
     return reader_->GetTracker().Refresh().status();
   }
-  if (has_wait_ended()) return make_busy_error({});
+  if (request.live_owner_action == LiveOwnerAction::kFail || has_wait_ended()) {
+    return make_busy_error({});
+  }
   if (is_repeated) {
     engine_.shutdown.SleepFor(kManifestPollInterval);
     ASSIGN_OR_RETURN(const ManifestPointer latest, reader_->GetTracker().Refresh());
@@ -211,63 +275,76 @@ Status Ownership::WaitForOwner(const Manifest& manifest, bool is_repeated, TimeP
   return reader_->GetTracker().Refresh().status();
 }
 
-OwnershipPin Ownership::CreatePin() {
+RunningRequest Ownership::RegisterRunningRequest() {
   {
     const MutexLock lock(mutex_);
-    ++pin_count_;
+    ++running_request_count_;
   }
   return {this, [](Ownership* self) {
             const MutexLock lock(self->mutex_);
-            if (--self->pin_count_ == 0) self->unpinned_->NotifyAll();
+            if (--self->running_request_count_ == 0) self->state_changed_->NotifyAll();
           }};
-}
-
-Result<FifoSemaphore::Permit> Ownership::LockRelease(Duration timeout) {
-  if (FifoSemaphore::Permit permit = release_lock_.Acquire(timeout)) return permit;
-  return MakeError(StatusCode::kBusy, "a release of the database was pending for {:.0f} ms",
-                   ToMilliseconds(timeout));
 }
 
 Result<WriteAccess> Ownership::AcquireForRelease() {
   const auto check_manifest = [&](const Manifest& manifest) {
     return IsOwner(manifest) ? Status() : Status(StatusCode::kFenced, "not the owner");
   };
-  const TimePoint deadline = engine_.runtime.GetTime() + kPinTimeout;
+  const TimePoint deadline = engine_.runtime.GetTime() + kRunningRequestTimeout;
   for (;;) {
-    // Pins are created under the writer lock, so a count of zero is stable only while it is held.
+    // Requests register under the writer lock, so a count of zero is stable only while it is held.
     ASSIGN_OR_RETURN(WriteAccess access, Acquire({.lock_timeout = kReleaseLockTimeout,
                                                   .is_exclusive = true,
                                                   .check_manifest = check_manifest}));
     MutexLock lock(mutex_);
-    if (pin_count_ == 0 || engine_.runtime.GetTime() >= deadline) {
+    if (running_request_count_ == 0 || engine_.runtime.GetTime() >= deadline) {
       // An upgrade of a read transaction fails at once on this permit, but waits for the head.
       access.writer_lock.transaction.reset();
       return access;
     }
     access.writer_lock.Release();
-    unpinned_->WaitUntil(lock, deadline, [&]() REQUIRES(mutex_) { return pin_count_ == 0; });
+    state_changed_->WaitUntil(lock, deadline,
+                              [&]() REQUIRES(mutex_) { return running_request_count_ == 0; });
   }
 }
 
-Status Ownership::Release() {
+Status Ownership::Release(bool is_requested) {
   ManifestPointer latest = reader_->GetTracker().GetLatest();
   const std::shared_ptr<CommitQueue> queue = GetQueue();
   if (!latest || (!IsOwner(latest->manifest) && !(queue && queue->HasUnresolvedWrite()))) {
     ASSIGN_OR_RETURN(latest, reader_->GetTracker().Refresh());
     if (!IsOwner(latest->manifest)) return {};
   }
-  ASSIGN_OR_RETURN(const FifoSemaphore::Permit release_permit, LockRelease(kReleaseLockTimeout));
-  const auto clear_flag = [](std::atomic<bool>* flag) { *flag = false; };
-  const std::unique_ptr<std::atomic<bool>, decltype(clear_flag)> flag_guard(&is_release_pending_);
-  is_release_pending_ = true;
-  const Result<WriteAccess> access = AcquireForRelease();
-  const Result<ManifestPointer> saved =
-      access.ok() ? access->queue->Publish({.is_final = true}) : access.status();
-  if (saved.status().code() == StatusCode::kFenced) return {};
-  RETURN_IF_ERROR(saved);
-  const MutexLock lock(mutex_);
-  released_version_ = (*saved)->manifest.version();
-  release_time_ = engine_.runtime.GetTime();
+  MutexLock lock(mutex_);
+  if (state_ == OwnershipState::kReleasing) return {};
+  SetState(OwnershipState::kReleasing,
+           is_requested ? "another process requested it" : "it is idle, and placed elsewhere");
+  lock.unlock();
+  // The writer lock is held until the state has changed.
+  WriteAccess access;
+  ManifestPointer saved;
+  const Status status = CatchExceptions([&]() -> Status {
+    ASSIGN_OR_RETURN(access, AcquireForRelease());
+    const auto delay_read_takeovers = [is_requested](Manifest& next) {
+      if (!is_requested) return;
+      next.set_read_takeover_time(next.write_time() +
+                                  ToWholeMilliseconds(kReadReservationDuration));
+    };
+    ASSIGN_OR_RETURN(saved,
+                     access.queue->Publish({.edit = delay_read_takeovers, .is_final = true}));
+    return {};
+  });
+  lock.lock();
+  if (!status.ok() && status.code() != StatusCode::kFenced) {
+    SetState(OwnershipState::kOwner, status.message());
+    return status;
+  }
+  SetState(OwnershipState::kNotOwner, saved ? "the release is saved" : status.message());
+  ++release_count_;
+  if (saved && is_requested) {
+    released_version_ = saved->manifest.version();
+    release_time_ = engine_.runtime.GetTime();
+  }
   return {};
 }
 

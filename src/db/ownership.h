@@ -7,13 +7,20 @@
 //     incarnation that has ended. It is conditional on that manifest.
 //  2. A queue is replaced only under the writer lock, and only when it has no unresolved write.
 //  3. A node writes as an incarnation only after that incarnation's first lease write succeeded.
-//  4. The writer lock is not held while waiting for another node, or for a pin.
+//  4. Transactions wait in one FIFO queue, that of the writer lock. Only the first waits for
+//  another
+//     owner, and it does not block background work meanwhile.
 
 #include <atomic>
 
 #include "db/commit_queue.h"
+#include "db/routing_state.h"
 
 namespace coldpage {
+
+// The states follow each other in a cycle. A lost race, a fenced write or a revocation returns any
+// of them to kNotOwner.
+enum class OwnershipState { kNotOwner, kAcquiring, kOwner, kReleasing };
 
 // A transaction holds both permits. Background work takes only the second, and briefly, so that it
 // never makes a transaction fail as busy.
@@ -27,25 +34,36 @@ struct WriterLock {
   FifoSemaphore::Permit head;
 };
 
+// What to do about a lease holder that owns the database and is running.
+enum class LiveOwnerAction {
+  kRequestRelease,
+  kRouteToNode,  // Returns kFenced if a request can be sent to it, and else requests a release.
+  kFail,
+};
+
 struct AccessRequest {
   Duration lock_timeout = std::chrono::seconds(30);
   bool is_background = false;
+  bool is_restartable = false;  // See ReadOptions.
   // Whether every queued change is resolved first, so that the queue's base is the newest state.
   bool is_exclusive = false;
   // Whether the owner also starts a new epoch. Requires `is_exclusive`.
   bool starts_new_epoch = false;
+  LiveOwnerAction live_owner_action = LiveOwnerAction::kRequestRelease;
   // Optional. Called with the newest manifest before its owner is disturbed, and under the writer
   // lock before an exclusive access or a takeover is granted.
   std::function<Status(const Manifest&)> check_manifest;
-  // Optional. Polled while waiting for other writers or for the owner. True ends the wait with
-  // kFenced.
-  std::function<bool()> should_restart;
+  // Optional. Called if the verification of the owner takes long, and overlaps the rest of it.
+  Task load_pages;
 };
 
 struct WriteAccess {
   WriterLock writer_lock;
   std::shared_ptr<CommitQueue> queue;
 };
+
+// Returns whether the writer of `manifest` is likely to write again, or to have done so.
+bool HasRecentWrite(const EngineContext& engine, const Manifest& manifest);
 
 // Thread-safe.
 class Ownership {
@@ -56,36 +74,42 @@ class Ownership {
   // must have been read before. Blocks.
   Result<WriteAccess> Acquire(const AccessRequest& request);
   // Returns kBusy after `timeout`.
-  Result<WriterLock> LockWriter(Duration timeout, bool is_background,
-                                const std::function<bool()>& should_stop = nullptr);
+  Result<WriterLock> LockWriter(Duration timeout, bool is_background);
   bool HasWriteTransaction() { return transaction_lock_.IsExhausted(); }
-  // Writes `owner = none` if this process is the owner, after a bounded wait for all pins. Blocks.
-  Status Release();
-  OwnershipPin CreatePin();
-  bool IsReleasePending() const { return is_release_pending_; }
-  // Blocks until the releases that began earlier have ended. Returns kBusy after `timeout`.
-  Status WaitForRelease(Duration timeout) { return LockRelease(timeout).status(); }
+  // Writes `owner = none` if this process is the owner, after a bounded wait for the running
+  // requests. `is_requested` reserves the database for the process that asked for it. Blocks.
+  Status Release(bool is_requested);
+  RunningRequest RegisterRunningRequest();
+  // Applies the outcomes of manifest writes and the loss of the lease, and returns the state.
+  OwnershipState UpdateState();
 
   // The queue of the last access, open or not. Can be null.
   std::shared_ptr<CommitQueue> GetQueue() const;
   bool IsOwner(const Manifest& manifest) const;
-  // Returns whether the last release was so recent that its requester may still be taking over.
-  bool IsYieldingAfterRelease(const Manifest& manifest, bool is_background) const;
-  bool HasReleasedSince(TimePoint time) const;
+  bool HasOtherLeasedOwner(const Manifest& manifest) const;
+  KnownOwner GetKnownOwner() const;
+  void ForgetOwner(uint64_t manifest_version) { outdated_version_ = manifest_version; }
+  // Calls LeaseOptions::locate_owner. Without it, blocks to read the lease.
+  OwnerLocation LocateOwner(const Owner& owner);
 
  private:
-  Result<WriteAccess> AcquireUnlessStopped(const AccessRequest& request,
-                                           const std::function<bool()>& should_stop);
+  void SetState(OwnershipState state, std::string_view reason) REQUIRES(mutex_);
+  // As LockWriter. A restartable request that overlaps a release waits for its end without the
+  // lock, and gets kFenced.
+  Result<WriterLock> LockWriterUnlessReleased(const AccessRequest& request);
+  // Has no effect unless the state is kNotOwner.
+  void StartAcquiring(const Manifest& manifest);
+  // Returns whether the requester of the last release may still be taking over.
+  bool IsReserved(const Manifest& manifest) const;
   Result<Owner> GetIdentity(TimePoint deadline) const;
   // Returns null if the current owner has to release the database or be revoked first.
   Result<std::shared_ptr<CommitQueue>> PrepareQueue(const AccessRequest& request,
                                                     const Owner& identity);
   // Returns when the manifest is worth another look.
-  Status WaitForOwner(const Manifest& manifest, bool is_repeated, TimePoint deadline,
-                      const std::function<bool()>& should_stop);
-  Result<FifoSemaphore::Permit> LockRelease(Duration timeout);
-  // Returns exclusive access once no pin exists or the wait for pins has timed out. Returns kFenced
-  // if this process is not the owner.
+  Status WaitForOwner(const AccessRequest& request, const Manifest& manifest, bool is_repeated,
+                      TimePoint deadline);
+  // Returns exclusive access once no request is running, or the wait for that has timed out.
+  // Returns kFenced if this process is not the owner.
   Result<WriteAccess> AcquireForRelease();
 
   EngineContext& engine_;
@@ -93,16 +117,16 @@ class Ownership {
   const uint64_t unleased_writer_id_;
   FifoSemaphore transaction_lock_;
   FifoSemaphore head_lock_;
-  // One writer waits for the current owner. The others queue here, and so keep their order.
-  FifoSemaphore contender_lock_;
-  std::atomic<uint64_t> finished_contention_count_ = 0;
-  // Held during a release. New requests queue here, so that they add no pins.
-  FifoSemaphore release_lock_;
-  std::atomic<bool> is_release_pending_ = false;
+  std::atomic<uint64_t> release_count_ = 0;
+  std::atomic<uint64_t> outdated_version_ = 0;
   mutable Mutex mutex_;
-  const std::unique_ptr<Condition> unpinned_;
-  size_t pin_count_ GUARDED_BY(mutex_) = 0;
+  const std::unique_ptr<Condition> state_changed_;
+  OwnershipState state_ GUARDED_BY(mutex_) = OwnershipState::kNotOwner;
+  bool is_transition_routine_ GUARDED_BY(mutex_) = false;  // No other lease holder is involved.
+  size_t running_request_count_ GUARDED_BY(mutex_) = 0;
   std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
+  // Equals `queue_`, except in kAcquiring before the takeover is prepared.
+  const CommitQueue* state_queue_ GUARDED_BY(mutex_) = nullptr;
   uint64_t released_version_ GUARDED_BY(mutex_) = 0;
   TimePoint release_time_ GUARDED_BY(mutex_);
 };

@@ -96,6 +96,7 @@ Result<DatabaseVersion> QueuedTransaction::PublishChanges(
   Result<ManifestPointer> result = access_.queue->WaitForOutcome(outcome);
   if (request != nullptr) {
     request->is_last_commit_saved = result.ok();
+    request->has_saved_commit |= result.ok();
     request->may_have_committed |=
         result.ok() || result.status().code() == StatusCode::kCommitUnknown;
   }

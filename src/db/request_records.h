@@ -62,9 +62,10 @@ struct TrackedRequest {
   RequestIdentity identity;
   // Of the running statement. While `statement_count` is zero, commits get no record.
   SavedPosition position;
-  RequestLookup lookup;               // The last result of the commit queue.
-  std::weak_ptr<const void> queue;    // The commit queue that admitted it.
-  bool may_have_committed = false;    // A commit was saved or has an unknown outcome.
+  RequestLookup lookup;             // The last result of the commit queue.
+  std::weak_ptr<const void> queue;  // The commit queue that admitted it.
+  bool may_have_committed = false;  // A commit was saved or has an unknown outcome.
+  bool has_saved_commit = false;
   bool is_last_commit_saved = false;  // False if there is none.
 };
 

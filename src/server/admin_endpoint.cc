@@ -71,6 +71,12 @@ std::vector<std::string_view> GetParameterNames(std::string_view route) {
   return {};
 }
 
+// An import runs where its file arrives, and requests a release as a command does.
+bool NeedsOwner(std::string_view route) {
+  return route.starts_with("DELETE ") || route == "PUT NAME/snapshot" ||
+         (route.starts_with("POST ") && route != "POST NAME/verify");
+}
+
 Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
   return exchange.StreamResponse("application/x-ndjson", [&](const BodyConsumer& send) {
     return ListDatabases(engine, [&](const std::string& name) {
@@ -110,17 +116,51 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
   RETURN_IF_ERROR(ValidateDatabaseName(name));
   const std::string route = fmt::format("{} NAME{}", method, path.substr(name.size()));
   RETURN_IF_ERROR(exchange.CheckQueryParameters(GetParameterNames(route)));
+  RoutingHistory history = ParseRoutingHistory(exchange.GetHead());
+  if (route != "PUT NAME/file") {
+    // A file that is sent to PUT NAME by mistake would otherwise create an empty database.
+    RETURN_IF_ERROR(exchange.ReadBody(kMaxRequestBodyBytes, [&](std::string_view) {
+      if (history.is_forwarded) return Status();
+      return MakeError(StatusCode::kInvalidArgument, "{:.200} takes no request body", route);
+    }));
+  }
+  if (NeedsOwner(route)) return RunOnOwner(exchange, name, route, std::move(history));
+  return RunOperation(exchange, name, route);
+}
+
+Result<HttpResponse> AdminEndpoint::RunOnOwner(HttpExchange& exchange, const std::string& name,
+                                               const std::string& route, RoutingHistory history) {
+  std::optional<HeartbeatSender::Registration> heartbeat;
+  if (history.is_forwarded) {
+    heartbeat.emplace(heartbeats_, exchange.GetConnection(), /*acknowledges_at_once=*/false);
+  }
+  const auto prepare_copy = [&exchange](PeerRequest& copy) {
+    copy.body = "{}";  // A paused peer never receives it, and so cannot run the request later.
+    copy.check_progress = [&exchange](uint64_t) {
+      return exchange.IsClientDisconnected()
+                 ? Status(StatusCode::kCancelled, "the client disconnected")
+                 : Status();
+    };
+  };
+  RoutedRequest request{.database_name = name,
+                        .method = exchange.GetHead().method,
+                        .target = exchange.GetHead().target,
+                        .prepare_copy = prepare_copy,
+                        .needs_current_build = true,
+                        .history = std::move(history)};
+  return router_.RouteRequest(request, [&]() -> Result<HttpResponse> {
+    RETURN_IF_ERROR(CheckNoRoutableOwner(engine_, name));
+    return RunOperation(exchange, name, route);
+  });
+}
+
+Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const std::string& name,
+                                                 const std::string& route) {
   const std::string label = exchange.GetQueryParameter("label");
   ASSIGN_OR_RETURN(const bool is_dry_run, ParseFlag(exchange, "dry_run"));
   TransferOptions transfer{.version_selector = exchange.GetQueryParameter("version")};
   ASSIGN_OR_RETURN(transfer.should_overwrite, ParseFlag(exchange, "force"));
 
-  if (route != "PUT NAME/file") {
-    // A file that is sent to PUT NAME by mistake would otherwise create an empty database.
-    RETURN_IF_ERROR(exchange.ReadBody(kMaxRequestBodyBytes, [&](std::string_view) {
-      return MakeError(StatusCode::kInvalidArgument, "{:.200} takes no request body", route);
-    }));
-  }
   if (route == "PUT NAME") return MakeResponse(CreateDatabase(engine_, name));
   if (route == "DELETE NAME") return MakeResponse(DeleteDatabase(engine_, name));
   if (route == "GET NAME") return MakeResponse(InspectDatabase(engine_, name));

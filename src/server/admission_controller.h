@@ -94,6 +94,10 @@ class AdmissionController {
   // Returns the CPUs of this process's controller on which no request runs. Takes no lock.
   static size_t GetIdleCpuCount();
   AdmissionStats GetStats() const;
+  bool HasRequests(const std::string& tenant_name) const {
+    const MutexLock lock(mutex_);
+    return tenants_.contains(tenant_name);
+  }
 
  private:
   struct Tenant {

@@ -5,26 +5,25 @@
 #include "cluster/peer_protocol.h"
 
 namespace coldpage {
-namespace {
-
-constexpr Duration kScanInterval = kHeartbeatInterval / 2;
-constexpr Duration kMinHeartbeatGap = kHeartbeatInterval * 3 / 4;
-
-}  // namespace
 
 void HeartbeatSender::Entry::SendHeartbeat(const HttpFields& fields, TimePoint now) {
   // A full socket buffer must not block the heartbeats of other connections.
-  if (!connection->GetSocket().HasEvents(POLLOUT)) return;
-  last_time = connection->WriteInterimResponse(102, fields).ok() ? now : kNoDeadline;
+  const bool has_failed = connection->GetSocket().HasEvents(POLLOUT) &&
+                          !connection->WriteInterimResponse(102, fields).ok();
+  due_time = has_failed ? kNoDeadline : now + kHeartbeatInterval;
 }
 
-HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnection& connection)
+HeartbeatSender::Registration::Registration(HeartbeatSender& sender, HttpConnection& connection,
+                                            bool acknowledges_at_once)
     : sender_(sender) {
+  const TimePoint now = sender_.runtime_.GetTime();
+  Entry entry{&connection, now + kAcknowledgementDelay};
+  if (acknowledges_at_once) entry.SendHeartbeat({}, now);
   const MutexLock lock(sender_.mutex_);
-  entry_ = sender_.entries_.emplace(sender_.entries_.end());
-  entry_->connection = &connection;
-  entry_->last_time = sender_.runtime_.GetTime();
-  if (std::exchange(sender_.is_idle_, false)) sender_.state_changed_->NotifyAll();
+  entry_ = sender_.entries_.insert(sender_.entries_.end(), entry);
+  if (entry.due_time >= sender_.wake_time_) return;
+  sender_.wake_time_ = entry.due_time;
+  sender_.state_changed_->NotifyAll();
 }
 
 HeartbeatSender::Registration::~Registration() {
@@ -52,17 +51,15 @@ HeartbeatSender::~HeartbeatSender() {
 void HeartbeatSender::SendHeartbeats() {
   MutexLock lock(mutex_);
   while (!is_stopping_) {
-    is_idle_ = entries_.empty();
-    state_changed_->WaitUntil(lock, kNoDeadline,
-                              [this]() REQUIRES(mutex_) { return !is_idle_ || is_stopping_; });
-    state_changed_->WaitUntil(lock, runtime_.GetTime() + kScanInterval,
-                              [this]() REQUIRES(mutex_) { return is_stopping_; });
+    if (state_changed_->WaitUntil(lock, wake_time_)) continue;
     HttpFields fields;
     if (is_stalled_()) fields.Add(kStalledField, "true");
     const TimePoint now = runtime_.GetTime();
+    wake_time_ = kNoDeadline;
     for (Entry& entry : entries_) {
-      if (now - entry.last_time < kMinHeartbeatGap) continue;
-      entry.SendHeartbeat(fields, now);
+      // Early heartbeats share a scan, which bounds the number of scans.
+      if (entry.due_time <= now + kAcknowledgementDelay / 2) entry.SendHeartbeat(fields, now);
+      wake_time_ = std::min(wake_time_, entry.due_time);
     }
   }
 }

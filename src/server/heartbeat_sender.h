@@ -14,7 +14,7 @@ class HeartbeatSender {
  private:
   struct Entry {
     HttpConnection* connection = nullptr;
-    TimePoint last_time;
+    TimePoint due_time;
 
     void SendHeartbeat(const HttpFields& fields, TimePoint now);
   };
@@ -23,7 +23,8 @@ class HeartbeatSender {
   // Sends heartbeats while it exists. Its thread must not read or write `connection` meanwhile.
   class Registration {
    public:
-    Registration(HeartbeatSender& sender, HttpConnection& connection);
+    // With `acknowledges_at_once`, the first heartbeat precedes the request, which may crash.
+    Registration(HeartbeatSender& sender, HttpConnection& connection, bool acknowledges_at_once);
     Registration(const Registration&) = delete;
     Registration& operator=(const Registration&) = delete;
     ~Registration();
@@ -45,7 +46,7 @@ class HeartbeatSender {
   Mutex mutex_;
   const std::unique_ptr<Condition> state_changed_ = runtime_.CreateCondition();
   std::list<Entry> entries_ GUARDED_BY(mutex_);
-  bool is_idle_ GUARDED_BY(mutex_) = false;
+  TimePoint wake_time_ GUARDED_BY(mutex_) = kNoDeadline;  // No entry is due earlier.
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   const Future<bool> has_stopped_{runtime_};
 };

@@ -8,17 +8,16 @@
 #include "server/moved_stream.h"
 #include "server/pipeline_encoder.h"
 #include "server/pipeline_parser.h"
+#include "server/request_identity.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
 
 constexpr std::string_view kPathPrefix = "/db/";
-// A write that races with a change of ownership is fenced, and certainly not saved.
-constexpr int kMaxFencedAttemptCount = 3;
-// Without a reply from the store for this long, a write is left to another node. Its outcome here
-// would probably be unknown.
-constexpr Duration kWriteSilenceTimeout = std::chrono::seconds(1);
+// A sender also disconnects when it resends a write. The copy must then find a whole reply, and not
+// that of a request which was cancelled between two commits.
+constexpr Duration kResendGracePeriod = std::chrono::seconds(2);
 
 // An earlier request with the same baton may have committed, so the message claims no rollback.
 HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
@@ -53,16 +52,191 @@ HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
                                  " /db/NAME/v3/pipeline and /db/NAME/v3/cursor"});
 }
 
+// One pipeline or cursor request on its way through this node.
+class RoutedQuery {
+ public:
+  RoutedQuery(const HranaEndpoint::Dependencies& node, HttpExchange& exchange, Query& query,
+              RoutingHistory history)
+      : node_(node),
+        exchange_(exchange),
+        query_(query),
+        is_forwarded_(history.is_forwarded),
+        request_{.database_name = query.database_name,
+                 .target = exchange.GetPath(),
+                 .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
+                 .history = std::move(history)} {
+    query.is_client_disconnected = [this] { return IsCancelled(); };
+    query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
+  }
+
+  Result<HttpResponse> Run(bool is_cursor) {
+    RETURN_IF_ERROR(ValidateDatabaseName(query_.database_name));
+    std::optional<HeartbeatSender::Registration> heartbeat;
+    if (is_forwarded_) {
+      heartbeat.emplace(node_.heartbeats, exchange_.GetConnection(),
+                        !request_.history.failed_node_ids.empty());
+    }
+    std::string& body = exchange_.GetBody();
+    ASSIGN_OR_RETURN(identity_, ReadRequestIdentity(exchange_.GetHead(), body, is_forwarded_,
+                                                    node_.engine.GetScheduler()));
+    if (identity_ && identity_->key) RETURN_IF_ERROR(CheckMembersSaveKeys());
+    ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
+    query_.pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline");
+    query_.ResolveStatelessBaton();
+    if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
+    node_.runner.DetachStream(query_, body.size());
+
+    Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
+    if (was_last_copy_sent_) {
+      node_.metrics.RecordQuery(QueryPath::kForwarded,
+                                GetSystemRuntime().GetTime() - query_.start_time, 0);
+    }
+    return response;
+  }
+
+ private:
+  Status CheckMembersSaveKeys() const {
+    if (CanResendWrites(node_.engine)) return {};
+    for (const Member& member : node_.membership.GetActiveMembers()) {
+      const std::optional<BuildInfo> build = node_.membership.FindBuild(member.node_id);
+      if (!build || build->max_format >= kNewestStoreFormat) continue;
+      return MakeError(StatusCode::kUnsupported, "node {} must be upgraded for Idempotency-Key",
+                       member.node_id);
+    }
+    return {};
+  }
+
+  void AttachIdentity() {
+    if (query_.identity || !identity_) return;
+    query_.identity = identity_;
+    if (CanResendWrites(node_.engine)) request_.resendable_identity = &*query_.identity;
+  }
+
+  // Returns whether `response` refuses the request's id, which has then been replaced.
+  bool RenewId(const Result<HttpResponse>& response) {
+    return !is_forwarded_ && query_.identity && response.ok() &&
+           RenewRefusedId(*response, *query_.identity);
+  }
+
+  Result<HttpResponse> StartStream() {
+    RETURN_IF_ERROR(ResolveStoredSql(query_.pipeline, query_.stored_sql, *query_.account));
+    const PipelineEffect effect =
+        query_.allows_writes ? ClassifyPipeline(query_.pipeline) : PipelineEffect::kReads;
+    // A baton has led a detached stream here, so no other node can route it.
+    if (query_.is_detached_stream) request_.history = {};
+    query_.allows_commit = !is_forwarded_ || IsCommitAllowedBySender(exchange_.GetHead());
+    request_.can_commit = query_.allows_commit &&
+                          (effect == PipelineEffect::kCanCommit || request_.history.is_forwarded);
+    // An open transaction cannot move to another node, and its next request may write.
+    request_.may_take_lock = effect == PipelineEffect::kLocks ||
+                             (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
+                                                       MayLeaveTransactionOpen(query_.pipeline)));
+    for (;;) {
+      if (request_.can_commit) AttachIdentity();
+      ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
+      // The classification is only a hint, which SQLite on the executing node can contradict.
+      if (response.status_code != kCommitNotAllowedStatusCode || !query_.allows_commit ||
+          std::exchange(request_.can_commit, true)) {
+        return response;
+      }
+    }
+  }
+
+  Result<HttpResponse> ContinueStream() {
+    const std::optional<std::string_view> node_id =
+        FindBatonNode(*query_.pipeline.baton, query_.database_name);
+    if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
+    const bool is_local = *node_id == node_.membership.GetLocalMember().node_id;
+    request_.can_commit = query_.allows_writes;
+    Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
+    if (is_local || !is_forwarded_) {
+      do {
+        response = is_local ? RunLocally() : node_.router.ForwardToNode(*node_id, request_);
+      } while (RenewId(response));
+    }
+    // Only the owner can tell whether another copy has committed.
+    if (response.status().code() == (is_local ? StatusCode::kFenced : StatusCode::kNotFound) &&
+        query_.allows_writes && query_.identity &&
+        (query_.identity->is_resent || query_.identity->key)) {
+      response = RouteToOwner();
+    }
+    if (response.status().code() != StatusCode::kNotFound) return response;
+    return MakeStreamExpiredResponse(response.status().message());
+  }
+
+  Result<HttpResponse> RouteToOwner() {
+    for (;;) {
+      Result<HttpResponse> response =
+          node_.router.RouteRequest(request_, [this] { return RunLocally(); });
+      if (!RenewId(response)) return response;
+    }
+  }
+
+  Result<HttpResponse> RunLocally() {
+    was_last_copy_sent_ = false;
+    query_.has_store_error = false;
+    // A copy does not continue a new transaction, which would only keep the writer lock.
+    has_grace_period_ =
+        is_forwarded_ && request_.resendable_identity &&
+        (query_.pipeline.baton || query_.is_detached_stream || !request_.may_take_lock);
+    Result<HttpResponse> response = node_.runner.RunQuery(query_);
+    // The sender of a forwarded request has resent it after a stalled heartbeat.
+    if (is_forwarded_ || !IsIsolated(node_.engine)) return response;
+    const StatusCode code = response.status().code();
+    const bool has_failed = code == StatusCode::kUnavailable ||
+                            (request_.resendable_identity &&
+                             (code == StatusCode::kCommitUnknown || query_.has_store_error));
+    if (!has_failed) return response;
+    if (request_.resendable_identity) request_.resendable_identity->is_resent = true;
+    return Status(StatusCode::kFenced, "this node is cut off from the store");
+  }
+
+  void PrepareCopy(PeerRequest& copy) {
+    was_last_copy_sent_ = true;
+    if (query_.is_detached_stream && !std::exchange(has_moved_stream_, true)) {
+      AppendMovedStream(exchange_.GetBody(), query_.pipeline, query_.stored_sql,
+                        EncodeStatelessBaton(node_.membership.GetLocalMember().node_id,
+                                             query_.database_name, query_.stream_state));
+    }
+    copy.body = exchange_.GetBody();
+    if (!query_.allows_writes) copy.fields.Add(kReadOnlyField, "true");
+    if (query_.token_issue_time) {
+      copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
+    }
+    if (query_.identity) AddIdentityField(*query_.identity, copy.fields);
+    copy.check_progress = [this](uint64_t body_bytes) -> Status {
+      if (body_bytes == 0 && exchange_.IsClientDisconnected()) {
+        return {StatusCode::kCancelled, "the client disconnected"};
+      }
+      // The reply to a write is accepted regardless, or else its outcome would become unknown.
+      const Status charged = query_.account->Add(body_bytes);
+      return request_.can_commit ? Status() : charged;
+    };
+  }
+
+  // Thread-safe.
+  bool IsCancelled() {
+    if (!exchange_.IsClientDisconnected()) return false;
+    if (!has_grace_period_) return true;
+    const TimePoint now = GetSystemRuntime().GetTime();
+    TimePoint cancel_time = kNoDeadline;
+    cancel_time_.compare_exchange_strong(cancel_time, now + kResendGracePeriod);
+    return now >= cancel_time;
+  }
+
+  const HranaEndpoint::Dependencies& node_;
+  HttpExchange& exchange_;
+  Query& query_;
+  const bool is_forwarded_;
+  RoutedRequest request_;
+  std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
+  bool has_grace_period_ = false;
+  bool has_moved_stream_ = false;
+  bool was_last_copy_sent_ = false;
+  std::atomic<TimePoint> cancel_time_ = kNoDeadline;
+};
+
 }  // namespace
-
-HttpResponse MakeNotServingResponse() {
-  return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node is not serving"});
-}
-
-HranaEndpoint::HranaEndpoint(Dependencies dependencies)
-    : node_(std::move(dependencies)), heartbeats_([this] {
-        return !node_.is_serving() || node_.scheduler.GetSilenceDuration() >= kReadSilenceTimeout;
-      }) {}
 
 std::string_view HranaEndpoint::GetDatabaseName(std::string_view path) {
   path.remove_prefix(kPathPrefix.size());
@@ -87,26 +261,18 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
     return MakeErrorResponse(status);
   }
-  const bool is_forwarded = access.is_admin && !head.FindField(kTargetNodeField).empty();
-  const auto route_query = [&](bool accepts_return) {
+  try {
     Query query{.database_name = std::string(database_name),
                 .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
                                                  : access.grant.allows_writes,
                 .token_issue_time = GetTokenIssueTime(head, access),
-                .can_be_returned = is_forwarded && !head.FindField(kCanReturnField).empty(),
                 .start_time = GetSystemRuntime().GetTime(),
                 .start_cpu_time = GetThreadCpuTime(),
-                .account = &exchange.GetAccount(),
-                .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
-    return HandleQuery(exchange, query, is_cursor, is_forwarded, accepts_return);
-  };
-  try {
-    Result<HttpResponse> response = route_query(/*accepts_return=*/!is_forwarded);
-    if (!is_forwarded && response.ok() && response->status_code == kReturnedStatusCode) {
-      if (!response->body.empty()) exchange.GetBody() = std::move(response->body);
-      // If this node's placement is the outdated one, the same peer now relays the request.
-      response = route_query(/*accepts_return=*/false);
-    }
+                .account = &exchange.GetAccount()};
+    Result<HttpResponse> response =
+        RoutedQuery(node_, exchange, query,
+                    access.is_admin ? ParseRoutingHistory(head) : RoutingHistory())
+            .Run(is_cursor);
     if (!response.ok()) return MakeQueryErrorResponse(response.status());
     AdaptResponseToClient(head, *response);
     return *std::move(response);
@@ -115,111 +281,6 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
     return MakeErrorResponse(
         Status(StatusCode::kCommitUnknown, ReportException(exception).message()));
   }
-}
-
-Result<HttpResponse> HranaEndpoint::HandleQuery(HttpExchange& exchange, Query& query,
-                                                bool is_cursor, bool is_forwarded,
-                                                bool accepts_return) {
-  RETURN_IF_ERROR(ValidateDatabaseName(query.database_name));
-  std::string& body = exchange.GetBody();
-  std::optional<HeartbeatSender::Registration> heartbeat;
-  if (is_forwarded) heartbeat.emplace(heartbeats_, exchange.GetConnection());
-  ASSIGN_OR_RETURN(query.pipeline, ParsePipeline(body, is_cursor, *query.account));
-  query.pipeline.client_detects_rollback = !exchange.GetPath().ends_with("/v2/pipeline");
-
-  bool has_moved_stream = false;
-  const auto get_body = [&]() -> std::string_view {
-    if (query.is_detached_stream && !std::exchange(has_moved_stream, true)) {
-      AppendMovedStream(body, query.pipeline, query.stored_sql,
-                        EncodeStatelessBaton(node_.membership.GetLocalMember().node_id,
-                                             query.database_name, query.stream_state));
-    }
-    return body;
-  };
-  ForwardedRequest request{.database_name = query.database_name,
-                           .token_issue_time = query.token_issue_time,
-                           .target = exchange.GetPath(),
-                           .get_body = std::cref(get_body),
-                           .is_read_only = !query.allows_writes,
-                           .can_be_returned = accepts_return};
-  const auto check_progress = [&](uint64_t body_bytes) -> Status {
-    if (body_bytes == 0 && exchange.IsClientDisconnected()) {
-      return {StatusCode::kCancelled, "the client disconnected"};
-    }
-    // The reply to a write is accepted regardless, or else its outcome would become unknown.
-    const Status charged = query.account->Add(body_bytes);
-    return request.can_commit ? Status() : charged;
-  };
-  request.check_progress = std::cref(check_progress);
-
-  query.ResolveStatelessBaton();
-  node_.runner.DetachStream(query, body.size());
-  if (query.pipeline.baton)
-    return ContinueStream(query, *query.pipeline.baton, request, is_forwarded);
-
-  RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql, *query.account));
-  const PipelineEffect effect =
-      query.allows_writes ? ClassifyPipeline(query.pipeline) : PipelineEffect::kReads;
-  query.allows_commit = !is_forwarded || IsCommitAllowedBySender(exchange.GetHead());
-  request.can_commit = query.allows_commit && effect == PipelineEffect::kCanCommit;
-  // An open transaction cannot move to another node, and its next request may write.
-  request.may_take_lock = effect == PipelineEffect::kLocks ||
-                          (query.allows_writes && (query.stream_state.has_empty_transaction ||
-                                                   MayLeaveTransactionOpen(query.pipeline)));
-  ASSIGN_OR_RETURN(HttpResponse response, StartStream(query, request, is_forwarded));
-  if (response.status_code != kCommitNotAllowedStatusCode || !query.allows_commit) return response;
-  // The classification is only a hint, and SQLite on the executing node has contradicted it.
-  request.can_commit = true;
-  return StartStream(query, request, is_forwarded);
-}
-
-Result<HttpResponse> HranaEndpoint::ContinueStream(Query& query, const std::string& baton,
-                                                   const ForwardedRequest& request,
-                                                   bool is_forwarded) {
-  const std::optional<std::string_view> node_id = FindBatonNode(baton, query.database_name);
-  if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
-  const bool is_local = is_forwarded || *node_id == node_.membership.GetLocalMember().node_id;
-  Result<HttpResponse> response =
-      is_local ? node_.runner.RunQuery(query) : node_.forwarder.ForwardToNode(*node_id, request);
-  if (!is_local) RecordForwarding(query);
-  if (response.status().code() != StatusCode::kNotFound) return response;
-  return MakeStreamExpiredResponse(response.status().message());
-}
-
-Result<HttpResponse> HranaEndpoint::StartStream(Query& query, const ForwardedRequest& request,
-                                                bool is_forwarded) {
-  // A baton, and not placement, has led a detached stream here, so this node is its entry node.
-  const bool is_placed = is_forwarded && !query.is_detached_stream;
-  for (int attempt = 1;; ++attempt) {
-    if (is_placed &&
-        (!node_.is_serving() ||
-         (request.can_commit && node_.scheduler.GetSilenceDuration() >= kWriteSilenceTimeout))) {
-      return MakeNotServingResponse();
-    }
-    // Each hop leads to a node with a higher placement score, so there is no cycle.
-    if (!is_placed || attempt > 1) {
-      if (query.can_be_returned && node_.membership.IsPlacedRemotely(query.database_name)) {
-        return HttpResponse{
-            .status_code = kReturnedStatusCode,
-            .body = std::string(query.is_detached_stream ? request.get_body() : "")};
-      }
-      ASSIGN_OR_RETURN(std::optional<HttpResponse> forwarded_response,
-                       node_.forwarder.ForwardToPlacement(request));
-      if (forwarded_response) {
-        RecordForwarding(query);
-        return *std::move(forwarded_response);
-      }
-    }
-    Result<HttpResponse> response = node_.runner.RunQuery(query);
-    if (response.status().code() != StatusCode::kFenced || attempt == kMaxFencedAttemptCount) {
-      return response;
-    }
-  }
-}
-
-void HranaEndpoint::RecordForwarding(const Query& query) {
-  node_.metrics.RecordQuery(QueryPath::kForwarded, GetSystemRuntime().GetTime() - query.start_time,
-                            0);
 }
 
 }  // namespace coldpage

@@ -128,11 +128,13 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
       CreateHttpPeerClient({options.credentials.admin_token, options.tls_ca_file});
   engine_options.build_version = GetBuildVersion();
   const Membership* membership = resources.membership.get();
+  resources.locator = std::make_unique<OwnerLocator>(
+      *resources.membership, options.credentials.admin_token, resources.client_tls_context);
   engine_options.lease = {
       .node_id = options.node_id,
       .url = membership->GetLocalMember().url,
       .is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership),
-      .is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership),
+      .locate_owner = std::bind_front(&OwnerLocator::LocateOwner, resources.locator.get()),
       .list_member_ids = [membership] { return ListActiveMemberIds(*membership); },
       .check_member_formats = std::bind_front(&Membership::CheckMemberFormats, membership)};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
@@ -166,8 +168,14 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->periodic_tasks_.emplace_back(kProbeInterval, [self] {
     self->discovery_.ProbeSuspectedMembers();
     self->discovery_.IdentifyMembers();
+    if (!self->is_serving_) return;
+    ReleaseMisplacedDatabases(*self->engine_,
+                              std::bind_front(&QueryRunner::IsDatabaseInUse, &self->runner_));
   });
-  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->AnnounceIfNeeded(); });
+  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] {
+    self->AnnounceIfNeeded();
+    self->router_.UpdateIsolation();
+  });
   self->periodic_tasks_.emplace_back(kPurgeInterval, [self] { self->PurgeDeletedDatabases(); });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
@@ -179,6 +187,7 @@ Node::Node(NodeOptions options, Resources resources)
       listen_url_(std::move(resources.listen_url)),
       membership_(std::move(resources.membership)),
       own_urls_{listen_url_, membership_->GetLocalMember().url},
+      locator_(std::move(resources.locator)),
       engine_(std::move(resources.engine)),
       authenticator_(options_.credentials),
       memory_budget_(GetRequestMemoryBytes(options_)),
@@ -188,14 +197,13 @@ Node::Node(NodeOptions options, Resources resources)
       transport_(options_.credentials.admin_token, std::move(resources.client_tls_context)),
       discovery_(engine_->GetScheduler(), transport_, *membership_),
       quarantine_(engine_->GetScheduler(), transport_, *membership_),
-      forwarder_(transport_, *membership_,
-                 [this](const std::string& node_id) { engine_->SuspectNode(node_id); }),
+      router_(*engine_, transport_, *membership_, *locator_, [this] { return is_serving_.load(); }),
       runner_(*engine_, options_.node_id,
               AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()),
               memory_budget_, metrics_, quarantine_),
-      hrana_endpoint_({*membership_, forwarder_, runner_, memory_budget_, metrics_,
-                       engine_->GetScheduler(), [this] { return is_serving_.load(); }}),
-      admin_endpoint_(*engine_, *membership_, temporary_directory_),
+      hrana_endpoint_(
+          {*engine_, *membership_, router_, heartbeats_, runner_, memory_budget_, metrics_}),
+      admin_endpoint_(*engine_, *membership_, router_, heartbeats_, temporary_directory_),
       server_(std::move(resources.server)) {}
 
 Node::~Node() { server_->Stop(); }
@@ -232,7 +240,7 @@ void Node::PurgeDeletedDatabases() {
 void Node::RunMaintenance() {
   UpdateServingState();
   UpdateTemporaryLimit();
-  runner_.GetStreams().CloseExpiredStreams();
+  runner_.CloseExpiredStreams();
   runner_.GetSessions().CloseExpiredSessions();
   runner_.GetReplies().RemoveExpiredReplies();
 }
@@ -297,6 +305,7 @@ Status Node::Shutdown() {
     is_draining_ = true;
   }
   UpdateServingState();
+  StartDraining(*engine_);
   server_->DisableKeepAlive();
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.

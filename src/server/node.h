@@ -29,6 +29,7 @@ class Node {
     std::string listen_url;
     TlsContext client_tls_context;
     std::unique_ptr<Membership> membership;
+    std::unique_ptr<OwnerLocator> locator;
     std::unique_ptr<Engine> engine;
   };
 
@@ -58,6 +59,7 @@ class Node {
   const TimePoint start_time_ = GetSystemRuntime().GetTime();
   const std::unique_ptr<Membership> membership_;
   const std::vector<std::string> own_urls_;
+  const std::unique_ptr<OwnerLocator> locator_;
   const std::unique_ptr<Engine> engine_;
   Authenticator authenticator_;
   Metrics metrics_;
@@ -68,7 +70,8 @@ class Node {
   MemberDiscovery discovery_;
   RequestQuarantine quarantine_;
   CrashReporter crash_reporter_{quarantine_};
-  Forwarder forwarder_;
+  Router router_;
+  HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
   QueryRunner runner_;
   HranaEndpoint hrana_endpoint_;
   AdminEndpoint admin_endpoint_;

@@ -85,8 +85,10 @@ HttpRouteOrResponse Node::RouteRequest(const HttpExchange& exchange) {
   // Another node can have taken over the address that the sender knows.
   const std::string_view target_node_id = head.FindField(kTargetNodeField);
   if (access->is_admin && !target_node_id.empty() && target_node_id != options_.node_id) {
-    return MakeNotServingResponse();
+    return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node has another id"});
   }
+  // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
+  if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
   if (path.starts_with("/db/")) return RouteDatabaseRequest(path, *std::move(access));
   if (!access->is_admin) {
     return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
@@ -131,22 +133,19 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
     if (preloader != nullptr) preloader->StopPreload(Duration::max());
     return MakePreloadResponse(preloader);
   }
+  if (is_post && path == kIndirectProbePath) {
+    return {.status_code = locator_->ProbeForPeer(exchange.GetHead().FindField(kNodeIdField))};
+  }
   if (is_post && path.starts_with("/internal/")) {
     const Status status = HandlePeerRequest(exchange);
-    const bool reports_state = path == kJoinPath || path == kProbePath;
-    HttpResponse response =
-        reports_state && !is_serving_ ? MakeNotServingResponse() : MakeStatusResponse(status);
-    const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
-    response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
-    AddBuildFields(membership_->GetLocalBuild(), response.fields);
-    return response;
+    return path == kJoinPath && status.ok() ? router_.MakeProbeResponse()
+                                            : MakeStatusResponse(status);
   }
   return MakeErrorResponse(404, {"NOT_FOUND", "no such endpoint; a database's URL is /db/NAME/"});
 }
 
 Status Node::HandlePeerRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
-  if (path == kProbePath) return {};
   if (path == kCrashesPath) {
     std::string body;
     RETURN_IF_ERROR(exchange.ReadBody(kMiB, [&body](std::string_view bytes) {
@@ -158,7 +157,6 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
   if (path.starts_with(kReleasePathPrefix)) {
     const std::string database_name(path.substr(kReleasePathPrefix.size()));
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-    const StreamRegistry::LockWaiter lock_waiter(runner_.GetStreams(), database_name);
     return engine_->ReleaseDatabase(database_name);
   }
   if (path != kJoinPath && path != kLeavePath) return {StatusCode::kNotFound, "no such endpoint"};

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "db/routing_state.h"
 #include "fleet/statement_fingerprint.h"
 #include "server/moved_stream.h"
 #include "server/pipeline_encoder.h"
@@ -31,6 +32,29 @@ uint64_t HashStatements(const Pipeline& pipeline) {
 
 bool MayNeedWriterLock(const Query& query) {
   return query.allows_writes && ClassifyPipeline(query.pipeline) != PipelineEffect::kReads;
+}
+
+bool HasError(const PipelineOutcome& outcome, StatusCode code) {
+  return std::ranges::any_of(outcome.statements, [code](const StatementOutcome& statement) {
+    return statement.error && statement.error->status_code == code;
+  });
+}
+
+// A stream never takes its database from another node. So one that cannot move starts on the owner,
+// and expires if it later writes on another node.
+Status CheckStreamCanStay(const Query& query, const SqlSession& session,
+                          const PipelineOutcome& outcome) {
+  if (!query.is_owned_remotely || !query.allows_writes || outcome.may_have_committed) return {};
+  if (!query.pipeline.baton) {
+    const bool is_held = !outcome.is_stream_closed && !session.IsStreamPortable();
+    if (!is_held || !query.is_owned_remotely()) return {};
+    return {StatusCode::kFenced, "another node owns the database"};
+  }
+  const bool has_refused_write =
+      HasError(outcome, StatusCode::kFenced) ||
+      (session.HasSessionState() && HasError(outcome, StatusCode::kBusy));
+  if (!has_refused_write || !query.is_owned_remotely()) return {};
+  return {StatusCode::kNotFound, "its database has moved to another node"};
 }
 
 }  // namespace
@@ -97,6 +121,9 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
   ASSIGN_OR_RETURN(const PipelineOutcome outcome,
                    Execute(query, *stream.session, ticket, trace, copy));
+  RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
+  query.has_store_error =
+      HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);
   if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(stream.session->HoldsWriterLock()));
   for (const StatementOutcome& statement : outcome.statements) {
     if (statement.error) metrics_.RecordStatementError(statement.error->code);
@@ -108,6 +135,14 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   RecordTiming(query, *trace, cpu_time, response);
   quarantine_.ReportCompletedRequest(query.fingerprint);
   return response;
+}
+
+void QueryRunner::CloseExpiredStreams() {
+  streams_.CloseExpiredStreams(std::bind_front(IsReleasing, std::ref(engine_)));
+}
+
+bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {
+  return admission_.HasRequests(database_name) || streams_.HasNonPortableStream(database_name);
 }
 
 void QueryRunner::DetachStream(Query& query, size_t body_bytes) {

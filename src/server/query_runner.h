@@ -37,11 +37,12 @@ struct Query {
   StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
   PortableStreamState stream_state;  // With which a new stream starts.
   bool is_detached_stream = false;   // See QueryRunner::DetachStream.
-  bool can_be_returned = false;      // See kReturnedStatusCode.
+  bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
   std::function<bool()> is_client_disconnected;
+  std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
   // If set, at most one copy of the query commits. See server/request_copy.h.
   std::optional<RequestIdentity> identity;
 };
@@ -66,6 +67,9 @@ class QueryRunner {
 
   // While true, optional work is dropped, and databases that hold much memory get no new stream.
   void SetMemoryPressure(bool has_pressure);
+  void CloseExpiredStreams();
+  // Returns whether the database has a running request, or a stream that cannot move.
+  bool IsDatabaseInUse(const std::string& database_name) const;
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
   ReplyCache& GetReplies() { return replies_; }

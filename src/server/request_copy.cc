@@ -27,7 +27,10 @@ Result<HttpResponse> RequestCopy::RunOnce(ReplyCache& replies,
     return std::move(reply->response);
   }
   Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();
-  if (response.ok() && response->status_code == 200 &&
+  // A later copy gets this reply only if no copy on another node can commit.
+  const bool is_final = request_.has_saved_commit || request_.identity.is_resent ||
+                        query_.pipeline.baton || query_.is_detached_stream;
+  if (is_final && response.ok() && response->status_code == 200 &&
       response->body.size() <= ReplyCache::kMaxReplyBytes) {
     // A key that has saved nothing can run again.
     replies.AddReply(request_.is_last_commit_saved ? shared_key : id_key,
@@ -48,6 +51,10 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
   }
   const StatusCode code = response.status().code();
   const bool is_routed_again = code == StatusCode::kFenced && !query_.pipeline.baton;
+  if (request_.identity.is_resent && request_.may_have_committed && !request_.has_saved_commit) {
+    // If that commit is refused, another copy can run all statements, with other results.
+    return Status(StatusCode::kCommitUnknown, "a copy of the request may or may not be saved");
+  }
   if (request_.may_have_committed || is_routed_again) return response;
 
   if (!settlement_) settlement_ = SettleRecord(false, code == StatusCode::kNotFound);

@@ -83,6 +83,7 @@ class SqlSession {
   const std::string& GetDatabaseName() const { return database_name_; }
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
 
+  bool HasSessionState() const { return sandbox_.HasSessionState(); }
   // Returns whether the stream has no state other than GetPortableState.
   bool IsStreamPortable() const {
     return (IsAutocommit() || HasEmptyTransaction()) && !sandbox_.HasSessionState() &&

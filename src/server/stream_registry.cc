@@ -98,18 +98,27 @@ std::optional<Stream> StreamRegistry::TakeStream(
   return RemoveEntry(entry);
 }
 
-void StreamRegistry::CloseStreams(TimePoint max_expiry_time) {
+void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck& is_releasing) {
   std::vector<Stream> expired;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
     const Entry& state = entry->second;
-    const bool is_contended =
-        awaited_database_names_.contains(state.stream.session->GetDatabaseName());
-    if ((is_contended ? state.contended_expiry_time : state.expiry_time) <= max_expiry_time) {
+    const std::string& name = state.stream.session->GetDatabaseName();
+    if (state.expiry_time <= max_expiry_time ||
+        (state.contended_expiry_time <= max_expiry_time &&
+         (awaited_database_names_.contains(name) || is_releasing(name)))) {
       expired.push_back(RemoveEntry(entry));
     }
   }
+}
+
+bool StreamRegistry::HasNonPortableStream(const std::string& database_name) const {
+  const MutexLock lock(mutex_);
+  return usages_.contains(database_name) && std::ranges::any_of(entries_, [&](const auto& entry) {
+           const SqlSession& session = *entry.second.stream.session;
+           return session.GetDatabaseName() == database_name && !session.IsStreamPortable();
+         });
 }
 
 size_t StreamRegistry::GetStreamCount() const {

@@ -53,9 +53,13 @@ class StreamRegistry {
   std::optional<Stream> TakeStream(const std::string& baton,
                                    const std::function<bool(const Stream&)>& condition = nullptr);
 
-  // These roll back the streams' transactions.
-  void CloseExpiredStreams() { CloseStreams(GetSystemRuntime().GetTime()); }
-  void CloseAllStreams() { CloseStreams(kNoDeadline); }
+  // These roll back the streams' transactions. A release counts as a LockWaiter.
+  using ReleaseCheck = std::function<bool(const std::string& database_name)>;
+  void CloseExpiredStreams(const ReleaseCheck& is_releasing) {
+    CloseStreams(GetSystemRuntime().GetTime(), is_releasing);
+  }
+  void CloseAllStreams() { CloseStreams(kNoDeadline, nullptr); }
+  bool HasNonPortableStream(const std::string& database_name) const;
   size_t GetStreamCount() const;
 
  private:
@@ -72,7 +76,7 @@ class StreamRegistry {
   };
   using EntryMap = std::unordered_map<std::string, Entry>;
 
-  void CloseStreams(TimePoint max_expiry_time);
+  void CloseStreams(TimePoint max_expiry_time, const ReleaseCheck& is_releasing);
   // Removes and returns the stream that a new one replaces. It is empty below the limits.
   Result<Stream> EvictStream(const std::string& database_name, Admission admission)
       REQUIRES(mutex_);

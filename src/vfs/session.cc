@@ -41,8 +41,6 @@ Session::Session(Engine& engine, std::shared_ptr<Database> database, ConnectionO
 Status Session::BeginRequest(const RequestOptions& options) {
   request_ = options;
   writer_session_.request = options.tracked_request;
-  restartable_start_time_.reset();
-  if (options.is_restartable) restartable_start_time_ = engine_.GetRuntime().GetTime();
   context_.trace = options.trace;
   statement_index_ = 0;
   request_version_.reset();
@@ -59,7 +57,7 @@ void Session::BeginRequestAt(DatabaseVersion version) {
 }
 
 Status Session::EndRequest() {
-  ownership_pin_.reset();
+  running_request_.reset();
   ConfirmBases();
   if (writer_ && !is_base_confirmed_ && confirmation_status_.ok()) {
     confirmation_status_ = writer_->WaitUntilBaseIsPublished();
@@ -158,7 +156,7 @@ Status Session::BeginWrite(Duration lock_timeout) {
   if (may_create_database_) return BeginRead();
   ReadOptions options = MakeReadOptions();
   options.is_already_validated = request_version_.has_value();
-  if (request_) options.restartable_start_time = restartable_start_time_;
+  options.is_restartable = request_ && request_->is_restartable && !running_request_;
   options.load_pages = [this](const std::shared_ptr<Snapshot>& snapshot) {
     is_prefetcher_used_ = true;
     prefetcher_->LoadStatementPages(snapshot, GetRemainingStatements(), context_);
@@ -220,7 +218,7 @@ Status Session::CheckCommitIsAllowed() {
 
 Status Session::Commit(PageChanges& changes) {
   RETURN_IF_ERROR(CheckCommitIsAllowed());
-  OwnershipPin pin = request_ ? database_->PinOwnership() : nullptr;
+  RunningRequest running_request = request_ ? database_->RegisterRunningRequest() : nullptr;
   Result<DatabaseVersion> committed = writer_->Commit(changes);
   if (!committed.ok()) {
     if (committed.status().code() == StatusCode::kCommitUnknown) {
@@ -234,8 +232,7 @@ Status Session::Commit(PageChanges& changes) {
   unconfirmed_writers_.clear();
   commit_outcome_ = std::max(commit_outcome_, CommitOutcome::kSaved);
   ++saved_commit_count_;
-  restartable_start_time_.reset();
-  ownership_pin_ = std::move(pin);
+  running_request_ = std::move(running_request);
   SetVersion(*std::move(committed));
   if (request_) request_version_ = version_;
   return {};

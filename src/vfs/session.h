@@ -92,8 +92,7 @@ class Session {
   FetchContext context_;
 
   std::optional<RequestOptions> request_;
-  std::optional<TimePoint> restartable_start_time_;  // Until the request saves a commit.
-  OwnershipPin ownership_pin_;                       // From then until the request ends.
+  RunningRequest running_request_;  // From the first saved commit until the request ends.
   size_t statement_index_ = 0;
   std::optional<BoundStatement> running_statement_;
   std::optional<DatabaseVersion> request_version_;

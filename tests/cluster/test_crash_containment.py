@@ -127,7 +127,7 @@ def test_request_waiting_during_two_kills_is_not_quarantined(
             wait_until(lambda: node.read_metric("coldpage_running_requests") > 0)
             time.sleep(1)  # Longer than the delay of the announcement.
             node.kill()
-            assert isinstance(rows.exception(), ConnectionError if is_direct else HranaError)
+            assert isinstance(rows.exception(), ConnectionError) if is_direct else rows.result()
         assert other_node.connect("tenant").execute("SELECT 1") == [(1,)]
         node = cluster.find_placement_node("tenant", other_node)
     assert node.connect("tenant").execute(sql) == [("waiting",)]

@@ -15,12 +15,10 @@ from support.cluster import Cluster, Node
 from support.hrana import HranaClient, Json, decode_rows, expect_error, send_request
 from support.processes import wait_until
 
-FORWARDED_COUNT_METRIC = 'coldpage_query_duration_seconds_count{path="forwarded"}'
-
 
 def start_tenant_cluster(cluster: Cluster) -> tuple[Node, list[Node]]:
     """Starts three nodes. Returns the node that owns the database "tenant", and the other nodes."""
-    nodes = cluster.start_nodes(3, "--drain-time", "0s")
+    nodes = cluster.start_nodes(3, "--drain-time", "0s", "--log-level", "info")
     nodes[0].create_items_database("tenant")
     owner = cluster.find_placement_node("tenant", nodes[0])
     return owner, [node for node in nodes if node is not owner]
@@ -99,20 +97,21 @@ def test_moved_transaction_does_not_depend_on_interim_node(cluster: Cluster) -> 
     owner, other_nodes = start_tenant_cluster(cluster)
     pause_and_wait(owner)
     client = other_nodes[0].connect("tenant")
+    client.execute("PRAGMA user_version = 1")
     client.execute("BEGIN", keeps_open=True)
     interim_node = cluster.find_placement_node("tenant", other_nodes[0])
     [entry_node] = [node for node in other_nodes if node is not interim_node]
     owner.resume()
     wait_until(lambda: all(cluster.find_placement_node("tenant", node) is owner
                            for node in other_nodes))
+    wait_until(lambda: "the release is saved" in interim_node.read_log())
 
     lock_holder = owner.connect("tenant")
     lock_holder.execute("BEGIN IMMEDIATE", keeps_open=True)
     client.node_url = entry_node.url
-    forwarded_count = entry_node.read_metric(FORWARDED_COUNT_METRIC)
     with ThreadPoolExecutor(1) as executor:
         write = executor.submit(client.execute, "DELETE FROM items RETURNING id", keeps_open=True)
-        wait_until(lambda: entry_node.read_metric(FORWARDED_COUNT_METRIC) > forwarded_count)
+        wait_until(lambda: owner.read_metric("coldpage_running_requests") == 1)
         interim_node.kill()
         lock_holder.execute("COMMIT")
         assert write.result() == [(1,)]
@@ -139,6 +138,7 @@ def test_stream_with_stored_sql_follows_its_database(cluster: Cluster,
     assert client.baton and client.baton.startswith(holder.node_id)
     owner.resume()
     wait_until(lambda: cluster.find_placement_node("tenant", holder) is owner)
+    wait_until(lambda: "the release is saved" in holder.read_log())
 
     client.node_url = (holder if enters_at_holder else owner).url
     results = client.send_pipeline([
@@ -150,23 +150,22 @@ def test_stream_with_stored_sql_follows_its_database(cluster: Cluster,
     assert decode_rows(client.send(execute_stored_sql(2))["result"]) == [("first,0,2,replaced",)]
 
 
-def test_write_that_a_paused_node_received_is_not_repeated(cluster: Cluster) -> None:
+def test_write_that_a_paused_node_received_is_saved_once(cluster: Cluster) -> None:
     owner, (writing_node, _) = start_tenant_cluster(cluster)
     lock_holder = owner.connect("tenant")
     lock_holder.execute("BEGIN IMMEDIATE", keeps_open=True)
     client = writing_node.connect("tenant")
     with ThreadPoolExecutor(1) as executor:
-        write = executor.submit(client.execute, "INSERT INTO items(name) VALUES ('unknown')")
+        write = executor.submit(client.execute, "INSERT INTO items(name) VALUES ('resent')")
         wait_until(lambda: owner.read_metric("coldpage_running_requests") == 1)
         owner.pause()
-        with expect_error("COMMIT_OUTCOME_UNKNOWN"):
-            write.result()
+        write.result()
     client.execute("UPDATE items SET name = 'changed' WHERE id = 1")
-    assert client.execute("SELECT name FROM items") == [("changed",)]
+    assert client.execute("SELECT name FROM items") == [("changed",), ("resent",)]
     owner.resume()
     wait_until(lambda: owner.node_id in writing_node.get_member_ids())
     client.execute("INSERT INTO items(name) VALUES ('last')")
-    assert client.execute("SELECT count(*) <= 1 FROM items WHERE name = 'unknown'") == [(1,)]
+    assert client.execute("SELECT count(*) FROM items WHERE name = 'resent'") == [(1,)]
 
 
 def test_sigterm_fails_no_request(cluster: Cluster) -> None:

@@ -11,14 +11,14 @@ constexpr std::array<std::string_view, 3> kKindNames = {"node", "embedded lease"
 
 std::string GetHostNodeId(size_t host_index) { return fmt::format("host{}", host_index); }
 
-// A node's URL is the index of its host.
+// A node's URL ends with the index of its host.
 class Cluster::SimulatedPeerClient final : public PeerClient {
  public:
   SimulatedPeerClient(Cluster& cluster, ProcessId sender) : cluster_(cluster), sender_(sender) {}
 
   Status RequestRelease(const std::string& node_url, const std::string& database_name,
                         Duration timeout) override {
-    return cluster_.RequestRelease(cluster_.processes_[sender_], std::stoul(node_url),
+    return cluster_.RequestRelease(cluster_.processes_[sender_], node_url.back() - '0',
                                    database_name, timeout);
   }
 
@@ -44,8 +44,11 @@ Process& Cluster::StartHostProcess(size_t host_index) {
   EngineOptions options = DrawEngineOptions(world_.random, config);
   if (kind != ProcessKind::kUnleased) options.lease = CreateLeaseOptions(host_index);
   if (config.has_disk_caches) options.cache.disk_directory = PrepareCacheDirectory(host_index);
+  // The calibration of a wrong clock delays a write by a second.
   const ProcessClock clock =
-      DrawProcessClock(world_.random, config.has_bounded_drift || !world_.has_faults);
+      config.checks_recovery
+          ? ProcessClock()
+          : DrawProcessClock(world_.random, config.has_bounded_drift || !world_.has_faults);
   Process::Server server = create_server_ ? create_server_(host_index, options) : nullptr;
   Process& process = StartProcess(std::move(options), clock, std::move(server));
   world_.recorder.LogEvent("p{} starts on host {}: {}, clock rate {}", process.GetId(), host_index,

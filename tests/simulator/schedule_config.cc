@@ -19,6 +19,7 @@ StoreFaultRates DrawStoreFaultRates(Random& random, bool has_damage) {
 void AdaptToSql(ScheduleConfig& config, Random& random) {
   std::ranges::fill(config.process_kinds, ProcessKind::kNode);
   config.database_names.resize(1);
+  config.checks_recovery = config.has_bounded_drift && random.DrawChance(0.25);
   // A 403 refuses queued commits, as a takeover does, but does not take a lease duration.
   if (random.DrawChance(0.3)) config.store_faults.denial = 0.15;
 }
@@ -98,6 +99,11 @@ EngineOptions DrawEngineOptions(Random& random, const ScheduleConfig& config) {
   options.is_short_lived = random.DrawChance(0.7);
   options.loads_fleet_state = random.DrawChance(0.05);
   options.transfer_concurrency = random.DrawOneOf<size_t>({1, 1, 3});
+  if (config.checks_recovery) {
+    options.cache.memory_bytes = kMiB;
+    options.pack_limits = {};
+    options.limits = {};
+  }
   return options;
 }
 

@@ -49,6 +49,8 @@ struct ScheduleConfig {
   // If it is set, every process uses it, and the store checks that readers get it.
   std::optional<Duration> reader_grace_period;
   bool retains_all_versions = false;  // Every process has a restore window of an hour.
+  // The schedule ends with CheckRecovery, so its nodes have default limits and exact clocks.
+  bool checks_recovery = false;
   bool has_damage = false;
   bool has_disk_caches = false;
   bool has_single_placement_node = false;

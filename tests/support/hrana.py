@@ -43,6 +43,9 @@ def send_request(method: str, url: str, body: bytes | None = None, token: str | 
         target = f"{parts.path}?{parts.query}" if parts.query else parts.path
         connection.request(method, target, body, all_headers)
         response = connection.getresponse()
+        while response.status == http.HTTPStatus.PROCESSING:  # A heartbeat, which only peers get.
+            vars(response)["headers"] = None  # Otherwise begin() does not read another head.
+            response.begin()
         return HttpResponse(response.status, response.headers, response.read())
     finally:
         connection.close()

@@ -16,10 +16,11 @@ Member GetHostMember(size_t host_index) {
 }
 
 // Returns limits so low that timeouts and refusals happen within a schedule.
-QueryOptions DrawQueryOptions(Random& random) {
+QueryOptions DrawQueryOptions(Random& random, const ScheduleConfig& config) {
   QueryOptions options;
-  options.session.connection.writer_lock_timeout = random.DrawOneOf<Duration>({300ms, 5s, 5s});
   options.admission.cpu_count = 1000;
+  if (config.checks_recovery) return options;
+  options.session.connection.writer_lock_timeout = random.DrawOneOf<Duration>({300ms, 5s, 5s});
   options.admission.max_tenant_request_count = random.DrawOneOf({3, 512, 512, 512});
   options.query_timeout = random.DrawOneOf<Duration>({500ms, 10min, 10min, 10min});
   options.transaction_idle_timeout = random.DrawOneOf<Duration>({500ms, 3s});
@@ -29,9 +30,11 @@ QueryOptions DrawQueryOptions(Random& random) {
 // The parts of a Node between its HttpServer and its Engine. The members are fixed.
 class NodeServer {
  public:
-  NodeServer(Process& process, Membership& membership, const QueryOptions& options)
+  NodeServer(Process& process, Membership& membership, OwnerLocator& locator,
+             const QueryOptions& options)
       : process_(process),
         membership_(membership),
+        locator_(locator),
         runner_(engine_, membership.GetLocalMember().node_id, options, budget_, metrics_,
                 quarantine_) {}
 
@@ -39,11 +42,11 @@ class NodeServer {
     network.Listen(port, process_, [this](int descriptor) {
       StartTask([this, descriptor] { ServeConnection(descriptor); });
     });
-    StartTask([this] {
-      while (!process_.IsStopping()) {
-        discovery_.ProbeSuspectedMembers();
-        process_.GetRuntime().SleepFor(kProbeInterval);
-      }
+    StartPeriodicTask(kProbeInterval, [this] { discovery_.ProbeSuspectedMembers(); });
+    StartPeriodicTask(kMaintenanceInterval, [this] { router_.UpdateIsolation(); });
+    StartPeriodicTask(kProbeInterval, [this] {
+      if (!is_serving_) return;
+      ReleaseMisplacedDatabases(engine_, std::bind_front(&QueryRunner::IsDatabaseInUse, &runner_));
     });
     while (!process_.IsStopping() || (request_count_ > 0 && !process_.IsCrashed())) {
       RunMaintenance();
@@ -61,10 +64,19 @@ class NodeServer {
     });
   }
 
+  void StartPeriodicTask(Duration interval, Task task) {
+    StartTask([this, interval, task = std::move(task)] {
+      while (!process_.IsStopping()) {
+        task();
+        process_.GetRuntime().SleepFor(interval);
+      }
+    });
+  }
+
   void RunMaintenance() {
     is_serving_ = engine_.GetStats().has_valid_lease && !process_.IsStopping();
     membership_.SetSuspected(membership_.GetLocalMember().node_id, !is_serving_);
-    runner_.GetStreams().CloseExpiredStreams();
+    runner_.CloseExpiredStreams();
     runner_.GetSessions().CloseExpiredSessions();
     process_.GetRuntime().SleepFor(kMaintenanceInterval);
   }
@@ -88,15 +100,16 @@ class NodeServer {
     if (exchange.GetPath().starts_with("/db/")) {
       return endpoint_.HandleRequest(exchange, {.is_admin = true});
     }
-    if (exchange.GetPath() == kCrashesPath && exchange.BufferBody(budget_, "").ok()) {
-      COLDPAGE_CHECK(quarantine_.HandleReport(exchange.GetBody()).ok());
+    if (exchange.GetPath() == kIndirectProbePath) {
+      return {.status_code = locator_.ProbeForPeer(exchange.GetHead().FindField(kNodeIdField))};
     }
-    return is_serving_ ? HttpResponse{.body = "{}"} : MakeNotServingResponse();
+    return router_.MakeProbeResponse();
   }
 
   Process& process_;
   Engine& engine_ = process_.GetEngine();
   Membership& membership_;
+  OwnerLocator& locator_;
   bool is_serving_ = true;
   size_t task_count_ = 0;
   size_t request_count_ = 0;
@@ -105,11 +118,10 @@ class NodeServer {
   PeerTransport transport_{"", nullptr};
   MemberDiscovery discovery_{engine_.GetScheduler(), transport_, membership_};
   RequestQuarantine quarantine_{engine_.GetScheduler(), transport_, membership_};
-  Forwarder forwarder_{transport_, membership_,
-                       [this](const std::string& node_id) { engine_.SuspectNode(node_id); }};
+  Router router_{engine_, transport_, membership_, locator_, [this] { return is_serving_; }};
+  HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
   QueryRunner runner_;
-  HranaEndpoint endpoint_{{membership_, forwarder_, runner_, budget_, metrics_,
-                           engine_.GetScheduler(), [this] { return is_serving_; }}};
+  HranaEndpoint endpoint_{{engine_, membership_, router_, heartbeats_, runner_, budget_, metrics_}};
 };
 
 }  // namespace
@@ -123,11 +135,14 @@ void ServeOnHosts(World& world, Cluster& cluster, Network& network) {
     const auto membership = std::make_shared<Membership>(GetHostMember(host_index));
     for (size_t index = 0; index < cluster.GetHostCount(); ++index) {
       membership->AddMember(GetHostMember(index));
+      membership->SetBuild(GetHostNodeId(index), membership->GetLocalBuild());
     }
     options.lease->is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership);
-    options.lease->is_placed_remotely = std::bind_front(&Membership::IsPlacedRemotely, membership);
-    return [&, membership, host_index](Process& process) {
-      NodeServer(process, *membership, DrawQueryOptions(world.random))
+    const auto locator = std::make_shared<OwnerLocator>(*membership, "", nullptr);
+    options.lease->url = membership->GetLocalMember().url;
+    options.lease->locate_owner = std::bind_front(&OwnerLocator::LocateOwner, locator);
+    return [&, membership, locator, host_index](Process& process) {
+      NodeServer(process, *membership, *locator, DrawQueryOptions(world.random, world.config))
           .ServeUntilStopped(network, GetHostAddress(host_index).port);
     };
   });

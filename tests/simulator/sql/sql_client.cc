@@ -28,17 +28,21 @@ bool IsExpectedCode(std::string_view code, const StoreFaultRates& faults) {
 }
 
 // Tries a few random hosts, as a load balancer does.
-Result<std::unique_ptr<Socket>> ConnectToAnyHost(World& world, Duration timeout) {
+Result<std::unique_ptr<Socket>> ConnectToAnyHost(World& world, size_t excluded_host_index,
+                                                 Duration timeout) {
   for (int attempt_count = 1;; ++attempt_count) {
-    const size_t host_index = world.random.DrawIndex(world.config.process_kinds.size());
+    const size_t host_count = world.config.process_kinds.size();
+    size_t host_index = world.random.DrawIndex(host_count);
+    if (host_index == excluded_host_index) host_index = (host_index + 1) % host_count;
     auto socket = Socket::Connect(GetHostAddress(host_index), nullptr, timeout);
     world.recorder.LogEvent("  connect to host {}: {}", host_index, socket.status().ToString());
     if (socket.ok() || attempt_count == kMaxConnectAttemptCount) return socket;
   }
 }
 
-Result<HttpResponse> PostPipeline(World& world, std::string_view body, Duration timeout) {
-  ASSIGN_OR_RETURN(auto socket, ConnectToAnyHost(world, timeout));
+Result<HttpResponse> PostPipeline(World& world, size_t excluded_host_index, std::string_view body,
+                                  Duration timeout) {
+  ASSIGN_OR_RETURN(auto socket, ConnectToAnyHost(world, excluded_host_index, timeout));
   const std::string target = fmt::format("/db/{}/v3/pipeline", world.config.database_names[0]);
   HttpConnection connection(std::move(socket));
   RETURN_IF_ERROR(connection.WriteRequest("POST", target, {}, body));
@@ -76,8 +80,9 @@ std::string SqlClient::SendRequest(ClientRequest& request, const std::string& ba
   request.number = ++request_count_;
   if (world_.config.has_bounded_drift) request.min_row_count = table_.GetAcknowledgedRowCount();
   world_.recorder.LogEvent("request {} is sent: {}", request.number, body);
-  const Result<HttpResponse> response = PostPipeline(
-      world_, body, disconnects_early ? random.DrawLogUniform(1ms, 1s) : kReplyTimeout);
+  const Result<HttpResponse> response =
+      PostPipeline(world_, excluded_host_index_, body,
+                   disconnects_early ? random.DrawLogUniform(1ms, 1s) : kReplyTimeout);
   world_.recorder.LogEvent("request {} returns {}", request.number,
                            response.ok() ? response->body : response.status().ToString());
   request.max_row_count = table_.GetSavedRows().size();

@@ -12,6 +12,7 @@ class SqlClient {
 
   // Sends `requests` on a new stream, until one closes it or has an unknown outcome. Blocks.
   const StreamRecord& RunStream(std::span<const ClientRequest> requests);
+  void ExcludeHost(size_t host_index) { excluded_host_index_ = host_index; }
 
   const std::deque<StreamRecord>& GetStreams() const { return streams_; }
 
@@ -25,6 +26,7 @@ class SqlClient {
   TableModel& table_;
   std::deque<StreamRecord> streams_;
   size_t request_count_ = 0;
+  size_t excluded_host_index_ = SIZE_MAX;
 };
 
 }  // namespace coldpage::simulator

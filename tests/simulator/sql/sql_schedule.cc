@@ -5,6 +5,7 @@
 #include "tests/simulator/final_checks.h"
 #include "tests/simulator/sql/log_table.h"
 #include "tests/simulator/sql/node_server.h"
+#include "tests/simulator/sql/recovery_check.h"
 #include "tests/simulator/sql/request_generator.h"
 #include "tests/simulator/sql/sql_client.h"
 #include "tests/simulator/sql/stream_checker.h"
@@ -34,6 +35,7 @@ class SqlSchedule {
     faults_.StopFaults();
     ReplaceFailedProcesses(world_, cluster_);
     CheckWriteProgress();
+    if (world_.config.checks_recovery) CheckRecovery(world_, cluster_, client_, generator_);
     StopProcesses(world_, cluster_);
   }
 
@@ -108,9 +110,9 @@ class SqlSchedule {
 
   World& world_;
   Random& random_ = world_.random;
+  Network network_{world_};
   Cluster cluster_{world_};
   FaultInjector faults_{world_, cluster_};
-  Network network_{world_};
   TableModel table_{world_.recorder};
   SqlClient client_{world_, table_};
   RequestGenerator generator_{random_};

@@ -1,0 +1,269 @@
+#include "cluster/router.h"
+
+#include <fmt/ranges.h>
+
+#include <iterator>
+#include <sstream>
+
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+// Each attempt follows a failed node or a change of the owner.
+constexpr int kMaxRoutingAttemptCount = 32;
+
+bool HasFailed(const RoutedRequest& request, const std::string& node_id) {
+  return std::ranges::count(request.history.failed_node_ids, node_id) > 0;
+}
+
+void AddFailedNode(RoutedRequest& request, const std::string& node_id) {
+  if (!HasFailed(request, node_id)) request.history.failed_node_ids.push_back(node_id);
+}
+
+bool CanResend(const RoutedRequest& request) {
+  return !request.can_commit || request.resendable_identity != nullptr;
+}
+
+// Returns an error if the request must not be sent again after `reply`.
+Status CheckResend(const RoutedRequest& request, const Member& peer, const PeerReply& reply) {
+  if (reply.outcome == PeerOutcome::kNotRun) return {};
+  if (CanResend(request)) return reply.outcome == PeerOutcome::kAbandoned ? reply.error : Status();
+  return MakeError(StatusCode::kCommitUnknown,
+                   "the request was sent to node {}, and no reply was received ({}); its writes "
+                   "may or may not be saved",
+                   peer.node_id, reply.error.message());
+}
+
+// Every other code promises that nothing was saved.
+Status ConvertErrorAfterResend(const RoutedRequest& request, const Status& error) {
+  if (!request.resendable_identity || !request.resendable_identity->is_resent) return error;
+  return MakeError(StatusCode::kCommitUnknown,
+                   "an earlier copy of the request may or may not be saved: {}", error.ToString());
+}
+
+}  // namespace
+
+RoutingHistory ParseRoutingHistory(const HttpHead& head) {
+  RoutingHistory history{.is_forwarded = !head.FindField(kTargetNodeField).empty()};
+  if (!history.is_forwarded) return history;
+  if (const std::string_view text = head.FindField(kOwnerField); !text.empty()) {
+    KnownOwner& owner = history.owner;
+    std::istringstream(std::string(text)) >> owner.incarnation >> owner.manifest_version >>
+        owner.node_id;
+  }
+  if (const std::string_view text = head.FindField(kFailedNodesField); !text.empty()) {
+    std::istringstream stream{std::string(text)};
+    history.failed_node_ids.assign(std::istream_iterator<std::string>(stream), {});
+  }
+  return history;
+}
+
+bool Router::HasCurrentBuild(const Member& member) const {
+  return engine_.GetWritableFormat() == kNewestStoreFormat ||
+         membership_.FindBuild(member.node_id).value_or(BuildInfo()).max_format >=
+             kNewestStoreFormat;
+}
+
+std::optional<Router::Hop> Router::ChooseOwnerHop(const RoutedRequest& request,
+                                                  const KnownOwner& owner) const {
+  if (owner.node_id.empty() || owner.node_id == membership_.GetLocalMember().node_id) return {};
+  if (const std::optional<Member> member = membership_.FindActiveMember(owner.node_id);
+      member && !HasFailed(request, owner.node_id) && HasCurrentBuild(*member)) {
+    return Hop{*member, owner, acknowledgement_timer_.GetTimeout()};
+  }
+  if (!request.can_commit && !request.may_take_lock) return {};
+  const std::optional<Member> next_hop = locator_.FindNextHop(owner.node_id, owner.incarnation);
+  return next_hop ? std::optional(Hop{*next_hop, owner}) : std::nullopt;
+}
+
+std::optional<Router::Hop> Router::ChooseHop(const RoutedRequest& request) const {
+  const KnownOwner owner = FindKnownOwner(engine_, request.database_name);
+  if (owner.node_id == membership_.GetLocalMember().node_id &&
+      owner.incarnation == GetLocalIncarnation(engine_) && AcceptsRequests()) {
+    return {};
+  }
+  if (std::optional<Hop> hop = ChooseOwnerHop(request, owner)) return hop;
+  const std::vector<std::string>& failed_node_ids = request.history.failed_node_ids;
+  if (failed_node_ids.size() >= kMaxFailedNodeCount) return {};
+  std::optional<Member> peer =
+      membership_.FindRemotePlacement(request.database_name, failed_node_ids);
+  if (!peer) return {};
+  if (HasCurrentBuild(*peer)) return Hop{*std::move(peer), {}, acknowledgement_timer_.GetTimeout()};
+  return request.needs_current_build ? std::nullopt : std::optional(Hop{*std::move(peer)});
+}
+
+bool Router::IsOwnedRemotely(const RoutedRequest& request) const {
+  return is_serving_() &&
+         ChooseOwnerHop(request, FindKnownOwner(engine_, request.database_name)).has_value();
+}
+
+Result<HttpResponse> Router::RouteRequest(RoutedRequest& request, const LocalHandler& run_locally) {
+  const RoutingHistory& history = request.history;
+  const bool is_for_owner = !history.owner.node_id.empty();
+  if (is_for_owner && history.owner.node_id != membership_.GetLocalMember().node_id) {
+    return RelayToOwner(request);
+  }
+  if (history.is_forwarded && !AcceptsRequests()) {
+    return HttpResponse{.status_code = kNotServingStatusCode};
+  }
+  return is_for_owner ? RunAsOwner(request, run_locally) : RunOrForward(request, run_locally);
+}
+
+Result<HttpResponse> Router::RunAsOwner(const RoutedRequest& request,
+                                        const LocalHandler& run_locally) {
+  const KnownOwner& named_owner = request.history.owner;
+  const KnownOwner known_owner = FindKnownOwner(engine_, request.database_name);
+  // If this node's manifest is the older one, the request reads it again.
+  const bool is_replaced = known_owner.manifest_version >= named_owner.manifest_version &&
+                           known_owner.incarnation != named_owner.incarnation;
+  if (!is_replaced && named_owner.incarnation == GetLocalIncarnation(engine_)) {
+    Result<HttpResponse> response = run_locally();
+    if (response.status().code() != StatusCode::kFenced) return response;
+  }
+  return HttpResponse{.status_code = kNotOwnerStatusCode};
+}
+
+HttpResponse Router::RelayToOwner(RoutedRequest& request) {
+  const KnownOwner& owner = request.history.owner;
+  if (const std::optional<Member> member = membership_.FindMember(owner.node_id)) {
+    PeerReply reply = transport_.Send(*member, CreateCopy({*member, owner}, request));
+    if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
+  }
+  return {.status_code = kRelayFailedStatusCode};
+}
+
+Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHandler& run_locally) {
+  for (const std::string& node_id : request.history.failed_node_ids) {
+    locator_.ForgetNextHop(node_id);
+  }
+  const TimePoint deadline = GetSystemRuntime().GetTime() + kRoutingTimeout;
+  int lost_connection_count = 0;
+  Status error;
+  for (int attempt = 0; attempt < kMaxRoutingAttemptCount; ++attempt) {
+    if (!AcceptsRequests()) AddFailedNode(request, membership_.GetLocalMember().node_id);
+    const std::optional<Hop> hop = ChooseHop(request);
+    if (!hop) {
+      if (error.code() == StatusCode::kFenced && GetSystemRuntime().GetTime() > deadline) break;
+      Result<HttpResponse> response = run_locally();
+      error = response.status();
+      if (error.code() != StatusCode::kFenced) return response;
+      request.may_take_lock |= !request.can_commit;  // It was misclassified as a read.
+      continue;
+    }
+    PeerReply reply = SendCopy(*hop, request);
+    if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
+    if (error = CheckResend(request, hop->peer, reply); !error.ok()) break;
+    error = MakeError(StatusCode::kUnavailable, "node {} did not finish the request: {}",
+                      hop->peer.node_id, reply.error.message());
+    // A node acknowledges a copy that follows a failure before it runs it.
+    const bool may_have_killed_node = reply.outcome == PeerOutcome::kNoReply &&
+                                      reply.error.code() == StatusCode::kIoError &&
+                                      (lost_connection_count == 0 || reply.acknowledgement_delay);
+    if (may_have_killed_node && ++lost_connection_count == kMaxLostConnectionCount) break;
+  }
+  return ConvertErrorAfterResend(request, error);
+}
+
+Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request) {
+  const std::optional<Member> peer = membership_.FindMember(node_id);
+  if (!peer) return MakeError(StatusCode::kNotFound, "node {:?} is not a member", node_id);
+  PeerReply reply = SendCopy({*peer, {}, kLongInactivityTimeout, kLongInactivityTimeout}, request);
+  if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
+  if (const Status error = CheckResend(request, *peer, reply); !error.ok()) {
+    return ConvertErrorAfterResend(request, error);
+  }
+  return MakeError(StatusCode::kNotFound, "node {} is unreachable: {}", node_id,
+                   reply.error.message());
+}
+
+PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) const {
+  PeerRequest copy{.method = request.method,
+                   .target = request.target,
+                   .connect_timeout = hop.acknowledgement_timeout,
+                   .acknowledgement_timeout = hop.acknowledgement_timeout,
+                   .inactivity_timeout = hop.inactivity_timeout,
+                   .is_repeatable = !request.can_commit};
+  if (CanResend(request)) {
+    // During an outage of the store, no other node would do better.
+    copy.stops_at_stall = [this] { return !engine_.IsCutOffFromStore() || IsIsolated(engine_); };
+  } else {
+    copy.waits_for_continue = true;
+    copy.connect_timeout = hop.inactivity_timeout;
+    copy.acknowledgement_timeout = std::max(hop.acknowledgement_timeout, kContinueTimeout);
+    copy.inactivity_timeout = kLongInactivityTimeout;
+  }
+  if (request.can_commit) copy.fields.Add(kCanCommitField, "true");
+  if (const KnownOwner& owner = hop.owner; !owner.node_id.empty()) {
+    copy.fields.Add(kOwnerField, fmt::format("{} {} {}", owner.incarnation, owner.manifest_version,
+                                             owner.node_id));
+  }
+  if (const auto& node_ids = request.history.failed_node_ids; !node_ids.empty()) {
+    copy.fields.Add(kFailedNodesField, fmt::to_string(fmt::join(node_ids, " ")));
+  }
+  request.prepare_copy(copy);
+  return copy;
+}
+
+PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
+  PeerReply reply = transport_.Send(hop.peer, CreateCopy(hop, request));
+  if (reply.acknowledgement_delay) {
+    acknowledgement_timer_.RecordDelay(*reply.acknowledgement_delay, GetSystemRuntime().GetTime());
+  }
+  if (reply.outcome == PeerOutcome::kReplied) {
+    if (reply.response.status_code == kNotOwnerStatusCode) {
+      ForgetOwner(engine_, request.database_name, hop.owner.manifest_version);
+      reply = {PeerOutcome::kNotRun, {StatusCode::kFenced, "it is not the owner"}};
+    } else if (reply.response.status_code == kRelayFailedStatusCode && !hop.owner.node_id.empty()) {
+      reply = {PeerOutcome::kNoReply, {StatusCode::kUnavailable, "it cannot reach the owner"}};
+    } else {
+      return reply;
+    }
+  } else if (reply.outcome != PeerOutcome::kAbandoned) {
+    AddFailedNode(request, hop.peer.node_id);
+    locator_.ForgetNextHop(hop.peer.node_id);
+    if (membership_.SetSuspected(hop.peer.node_id, true)) {
+      GetLogger().warn("suspecting node {}: {}", hop.peer.node_id, reply.error.message());
+    }
+  }
+  locator_.ForgetNextHop(hop.owner.node_id);
+  if (reply.outcome != PeerOutcome::kNotRun && request.can_commit && request.resendable_identity) {
+    request.resendable_identity->is_resent = true;
+  }
+  return reply;
+}
+
+bool Router::IsStalled() const {
+  return engine_.IsCutOffFromStore() ||
+         engine_.GetScheduler().GetSilenceDuration() >= kInactivityTimeout;
+}
+
+HttpResponse Router::MakeProbeResponse() const {
+  HttpResponse response{.status_code = AcceptsRequests() ? 200 : kNotServingStatusCode,
+                        .body = "{}"};
+  if (engine_.IsCutOffFromStore()) response.fields.Add(kStalledField, "true");
+  const Duration uptime = GetSystemRuntime().GetTime() - start_time_;
+  response.fields.Add(kUptimeField, std::to_string(uptime / std::chrono::milliseconds(1)));
+  AddBuildFields(membership_.GetLocalBuild(), response.fields);
+  return response;
+}
+
+void Router::UpdateIsolation() {
+  const auto peer_has_store = [this] {
+    const std::vector<Member> peers =
+        membership_.RankPeers(membership_.GetLocalMember().node_id, kMaxProberCount);
+    return std::ranges::any_of(peers, [this](const Member& peer) {
+      return transport_.SendProbe(peer).outcome == PeerOutcome::kReplied;
+    });
+  };
+  const TimePoint now = GetSystemRuntime().GetTime();
+  // Without request records, a write that stopped waiting could not be resent.
+  const bool has_lost_store_alone = engine_.IsCutOffFromStore() &&
+                                    engine_.GetWritableFormat() == kNewestStoreFormat &&
+                                    peer_has_store();
+  isolation_time_ =
+      has_lost_store_alone ? std::min(isolation_time_, now + kIsolationDelay) : kNoDeadline;
+  SetIsolated(engine_, now >= isolation_time_);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,103 @@
+#pragma once
+
+// Decides which node runs a request, and sends it there. See docs/protocol.md.
+//
+// Invariants:
+//  1. A hop leads to the owner that the sender knows, or to a member with a better rank. The
+//     receiver of the former runs the request or returns it, so there is no cycle.
+//  2. A request that may have committed is sent again only with an identity that is marked as
+//     resent. After that, each error of the router is kCommitUnknown.
+//  3. A read never waits for the verification of a failure.
+
+#include "cluster/acknowledgement_timer.h"
+#include "cluster/owner_locator.h"
+#include "db/request_records.h"
+#include "db/routing_state.h"
+
+namespace coldpage {
+
+// What the sender of a request knew. It is empty for a client's request.
+struct RoutingHistory {
+  bool is_forwarded = false;
+  KnownOwner owner;  // Has a node id if the request was sent to the database's owner.
+  std::vector<std::string> failed_node_ids;
+};
+
+// Requires that the sender has the admin credential.
+RoutingHistory ParseRoutingHistory(const HttpHead& head);
+
+struct RoutedRequest {
+  const std::string& database_name;
+  std::string_view method = "POST";
+  std::string_view target;
+  // Sets the body and adds the fields of each copy that is sent.
+  std::function<void(PeerRequest&)> prepare_copy;
+  bool can_commit = true;      // If false, it is always resent, and the receiver refuses commits.
+  bool may_take_lock = false;  // Its stream may need ownership, even if it cannot commit.
+  bool needs_current_build = false;                // Nodes of the previous release do not get it.
+  RequestIdentity* resendable_identity = nullptr;  // Set if every node saves its record.
+  RoutingHistory history;
+};
+
+// Thread-safe.
+class Router {
+ public:
+  // An error with kFenced means that nothing was saved, and that the request must be routed again.
+  using LocalHandler = std::function<Result<HttpResponse>()>;
+
+  // `is_serving` returns whether this node accepts new requests from other nodes.
+  Router(Engine& engine, PeerTransport& transport, Membership& membership, OwnerLocator& locator,
+         std::function<bool()> is_serving)
+      : engine_(engine),
+        transport_(transport),
+        membership_(membership),
+        locator_(locator),
+        is_serving_(std::move(is_serving)) {}
+
+  Result<HttpResponse> RouteRequest(RoutedRequest& request, const LocalHandler& run_locally);
+  // Returns kNotFound if the node is unknown or unreachable, and the request either has no lasting
+  // effect or is now marked as resent.
+  Result<HttpResponse> ForwardToNode(std::string_view node_id, RoutedRequest& request);
+  // Returns whether RouteRequest would now send `request` to another node that owns its database.
+  // False while this node does not serve.
+  bool IsOwnedRemotely(const RoutedRequest& request) const;
+
+  // Returns whether this node's heartbeats should make their receivers resend.
+  bool IsStalled() const;
+  // Does not block.
+  HttpResponse MakeProbeResponse() const;
+  // Calls SetIsolated. Call it periodically, from one thread. Blocks for a probe at most.
+  void UpdateIsolation();
+
+ private:
+  struct Hop {
+    Member peer;
+    KnownOwner owner;  // Has a node id if `peer` is the owner, or relays to it.
+    Duration acknowledgement_timeout = kInactivityTimeout;
+    Duration inactivity_timeout = kInactivityTimeout;
+  };
+
+  bool AcceptsRequests() const { return is_serving_() && !engine_.IsCutOffFromStore(); }
+  bool HasCurrentBuild(const Member& member) const;
+  // These return nullopt if this node should run the request.
+  std::optional<Hop> ChooseHop(const RoutedRequest& request) const;
+  std::optional<Hop> ChooseOwnerHop(const RoutedRequest& request, const KnownOwner& owner) const;
+
+  Result<HttpResponse> RunAsOwner(const RoutedRequest& request, const LocalHandler& run_locally);
+  HttpResponse RelayToOwner(RoutedRequest& request);
+  Result<HttpResponse> RunOrForward(RoutedRequest& request, const LocalHandler& run_locally);
+  // Also records a failure, in this node's state and in `request`.
+  PeerReply SendCopy(const Hop& hop, RoutedRequest& request);
+  PeerRequest CreateCopy(const Hop& hop, const RoutedRequest& request) const;
+
+  Engine& engine_;
+  PeerTransport& transport_;
+  Membership& membership_;
+  OwnerLocator& locator_;
+  const std::function<bool()> is_serving_;
+  const TimePoint start_time_ = GetSystemRuntime().GetTime();
+  AcknowledgementTimer acknowledgement_timer_;
+  TimePoint isolation_time_ = kNoDeadline;  // Only UpdateIsolation uses it.
+};
+
+}  // namespace coldpage

@@ -1,0 +1,63 @@
+#include "db/routing_state.h"
+
+#include "db/exclusive_write.h"
+
+namespace coldpage {
+namespace {
+
+DatabaseRegistry& GetRegistry(Engine& engine) {
+  return static_cast<EngineImplementation&>(engine).GetRegistry();
+}
+
+}  // namespace
+
+KnownOwner FindKnownOwner(Engine& engine, const std::string& database_name) {
+  const std::shared_ptr<DatabaseHandle> database = GetRegistry(engine).Find(database_name);
+  return database ? database->GetOwnership().GetKnownOwner() : KnownOwner();
+}
+
+void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t manifest_version) {
+  if (const auto database = GetRegistry(engine).Find(database_name)) {
+    database->GetOwnership().ForgetOwner(manifest_version);
+  }
+}
+
+uint64_t GetLocalIncarnation(Engine& engine) {
+  return GetEngineContext(engine).lease->GetIncarnation();
+}
+
+bool IsReleasing(Engine& engine, const std::string& database_name) {
+  const std::shared_ptr<DatabaseHandle> database = GetRegistry(engine).Find(database_name);
+  return database && database->GetOwnership().UpdateState() == OwnershipState::kReleasing;
+}
+
+Status CheckNoRoutableOwner(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  if (database->CanReadUnderLease()) return {};
+  ASSIGN_OR_RETURN(const ManifestPointer latest, database->GetReader().GetTracker().Refresh());
+  if (!database->GetOwnership().HasOtherLeasedOwner(latest->manifest)) return {};
+  const Status status =
+      database->GetOwnership().LocateOwner(latest->manifest.owner()).WaitForValue().status();
+  return status.code() == StatusCode::kFenced ? status : Status();
+}
+
+void ReleaseMisplacedDatabases(Engine& engine,
+                               const std::function<bool(const std::string&)>& is_in_use) {
+  for (const auto& database : GetRegistry(engine).ListDatabases()) {
+    database->StartReleaseIfDue(is_in_use);
+  }
+}
+
+void StartDraining(Engine& engine) { GetEngineContext(engine).is_draining = true; }
+
+void SetIsolated(Engine& engine, bool is_isolated) {
+  GetEngineContext(engine).is_isolated = is_isolated;
+  if (is_isolated) {
+    engine.GetScheduler().FailQueryReads(
+        {StatusCode::kUnavailable, "this node is cut off from the store"});
+  }
+}
+
+bool IsIsolated(Engine& engine) { return GetEngineContext(engine).is_isolated; }
+
+}  // namespace coldpage

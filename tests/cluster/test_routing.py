@@ -1,0 +1,156 @@
+"""Requests follow the owner that the manifest records, and only a confirmed failure replaces it."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from typing import Iterator
+
+import pytest
+
+from support.cluster import Cluster, Node
+from support.hrana import expect_error, send_request
+from support.processes import wait_until
+from support.tcp_proxy import TcpProxy
+
+INSERT_SQL = "INSERT INTO items(name) VALUES ('next')"
+COUNT_SQL = "SELECT count(*) FROM items"
+
+
+@pytest.fixture
+def proxy() -> Iterator[TcpProxy]:
+    with TcpProxy() as server:
+        yield server
+
+
+@pytest.fixture
+def nodes(cluster: Cluster) -> list[Node]:
+    """Three nodes. The database `tenant` is placed on the first, which owns it."""
+    entry_node = cluster.start_nodes(3, "--log-level", "info")[0]
+    entry_node.create_items_database("tenant")
+    owner = cluster.find_placement_node("tenant", entry_node)
+    return sorted(cluster.nodes, key=lambda node: node is not owner)
+
+
+def get_epoch(node: Node, database_name: str = "tenant") -> int:
+    return int(node.call_admin("GET", database_name)["epoch"])
+
+
+def find_owner(nodes: list[Node], database_name: str = "tenant") -> Node | None:
+    description = nodes[-1].call_admin("GET", database_name)["owner"]
+    return next((node for node in nodes if node.node_id in description), None)
+
+
+def move_to_interim_owner(nodes: list[Node]) -> Node:
+    """Fails the database over, and then lets its placement node serve again."""
+    nodes[0].pause()
+    wait_until(lambda: nodes[1].connect("tenant").execute("UPDATE items SET name = random()") == []
+               and find_owner(nodes) is not nodes[0])
+    nodes[0].resume()
+    wait_until(lambda: all(nodes[0].node_id in node.get_member_ids() for node in nodes))
+    nodes[1].connect("tenant").execute("UPDATE items SET name = random()")
+    owner = find_owner(nodes)
+    assert owner is not None
+    return owner
+
+
+def announce_url(receiver: Node, node: Node, url: str) -> None:
+    headers = {"Coldpage-Node-Id": node.node_id, "Coldpage-Node-Url": url,
+               "Coldpage-Version": "1", "Coldpage-Max-Format": "3"}
+    assert send_request("POST", f"{receiver.url}/internal/join", headers=headers).status == 200
+
+
+def test_requests_follow_an_interim_owner_until_it_is_idle(nodes: list[Node]) -> None:
+    owner = move_to_interim_owner(nodes)
+    epoch = get_epoch(owner)
+    assert send_request("POST", f"{nodes[0].url}/admin/caches/drop").status == 200
+    stream = nodes[0].connect("tenant")
+    stream.execute("CREATE TEMP TABLE state(value)", keeps_open=True)
+    assert stream.baton and stream.baton.startswith(owner.node_id)
+    for node in nodes * 3:
+        stream.execute(INSERT_SQL, keeps_open=True)
+        node.connect("tenant").execute(INSERT_SQL)
+    assert stream.execute(COUNT_SQL) == [(19,)]
+    assert get_epoch(owner) == epoch
+
+    wait_until(lambda: find_owner(nodes) in (None, nodes[0]))
+    for node in nodes:
+        node.connect("tenant").execute(INSERT_SQL)
+    assert find_owner(nodes) is nodes[0]
+    assert owner is nodes[0] or "owner -> releasing: it is idle" in owner.read_log()
+
+
+def test_admin_requests_go_to_the_owner(nodes: list[Node]) -> None:
+    owner = move_to_interim_owner(nodes)
+    owner.connect("tenant").execute("CREATE TEMP TABLE state(value)", keeps_open=True)
+    epoch = get_epoch(owner)
+    for node in nodes:
+        node.call_admin("PUT", f"tenant/snapshot?label={node.node_id}")
+        node.call_admin("POST", "tenant/compact")
+        node.call_admin("DELETE", f"tenant/snapshot?label={node.node_id}")
+    assert (find_owner(nodes), get_epoch(owner)) == (owner, epoch)
+
+
+def test_stream_expires_instead_of_taking_its_database_back(nodes: list[Node]) -> None:
+    stream = nodes[0].connect("tenant")
+    stream.execute("CREATE TEMP TABLE state(value)", keeps_open=True)
+    nodes[0].pause()
+    nodes[1].connect("tenant").execute("CREATE TEMP TABLE state(value)", keeps_open=True)
+    owner = move_to_interim_owner(nodes)
+    assert stream.execute(COUNT_SQL, keeps_open=True) == [(1,)]
+    with expect_error("STREAM_EXPIRED"):
+        stream.execute(INSERT_SQL, keeps_open=True)
+    assert find_owner(nodes) is owner
+    assert owner.connect("tenant").execute(COUNT_SQL) == [(1,)]
+
+
+def test_one_node_that_suspects_the_owner_does_not_replace_it(nodes: list[Node],
+                                                              proxy: TcpProxy) -> None:
+    epoch = get_epoch(nodes[0])
+    for node in nodes[1:]:
+        announce_url(node, nodes[0], proxy.url)  # The proxy closes every connection.
+        node.connect("tenant").execute(INSERT_SQL)
+        assert f"suspecting node {nodes[0].node_id}" in node.read_log()
+        announce_url(node, nodes[0], nodes[0].url)
+    assert nodes[0].connect("tenant").execute(COUNT_SQL) == [(3,)]
+    assert get_epoch(nodes[0]) == epoch
+
+
+def test_owner_without_peers_is_revoked(cluster: Cluster, proxy: TcpProxy) -> None:
+    owner = cluster.start_node("--advertise", proxy.url)
+    proxy.server_port = int(owner.url.rpartition(":")[2])
+    owner.create_items_database("tenant").execute("CREATE TEMP TABLE state(value)", keeps_open=True)
+    peers = cluster.start_nodes(2)
+    proxy.is_closing_connections = True
+    time.sleep(0.1)  # The proxy polls that flag.
+    for peer in peers:
+        peer.connect("tenant").execute(INSERT_SQL)
+    assert find_owner(cluster.nodes) in peers
+    assert owner.connect("tenant").execute(COUNT_SQL) == [(3,)]
+
+
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_write_in_flight_leaves_a_node_that_loses_the_store(
+        cluster: Cluster, nodes: list[Node], request: pytest.FixtureRequest, is_cold: bool) -> None:
+    if not cluster.environment["COLDPAGE_STORE"].startswith("s3://tests/"):
+        pytest.skip("needs the fault injection of coldpage-store")
+    if is_cold:
+        assert send_request("POST", f"{nodes[0].url}/admin/caches/drop").status == 200
+    faults_url = cluster.environment["AWS_ENDPOINT_URL"] + "/_rig/faults"
+    request.addfinalizer(lambda: send_request("DELETE", faults_url))
+    fault = f'{{"action": "reset", "user_agent": "coldpage/{nodes[0].node_id}"}}'
+    assert send_request("POST", faults_url, fault.encode()).status == 200
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda node: node.connect("tenant").execute(INSERT_SQL), nodes))
+    assert nodes[1].connect("tenant").execute(COUNT_SQL) == [(4,)]
+
+
+def test_idempotency_key_is_applied_once_through_any_node(nodes: list[Node]) -> None:
+    body = f'{{"requests": [{{"type": "sequence", "sql": "{INSERT_SQL}"}}, {{"type": "close"}}]}}'
+
+    def send_insert(node: Node) -> int:
+        return send_request("POST", f"{node.url}/db/tenant/v3/pipeline", body.encode(),
+                            headers={"Idempotency-Key": "order-1"}).status
+
+    assert [send_insert(node) for node in nodes] == [200] * 3
+    nodes[0].kill()
+    assert send_insert(nodes[1]) == 409
+    assert nodes[2].connect("tenant").execute(COUNT_SQL) == [(2,)]

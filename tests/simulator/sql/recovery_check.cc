@@ -1,0 +1,132 @@
+#include "tests/simulator/sql/recovery_check.h"
+
+#include "db/task_group.h"
+
+namespace coldpage::simulator {
+namespace {
+
+// Longer than the timeout of a store request that an earlier fault has dropped.
+constexpr Duration kSettleTime = 35s;
+constexpr Duration kLongFaultDuration = 15s;
+constexpr Duration kRequestInterval = 400ms;
+constexpr int kRequestCount = 8;
+
+enum class OwnerFault { kCrash, kShutdown, kPause, kPeerPartition, kStorePartition, kShortPause };
+
+struct FaultCase {
+  OwnerFault fault;
+  std::string_view name;
+  // Of a read and of a write, without the time of store requests.
+  Duration max_read_time;
+  Duration max_write_time;
+  uint64_t takeover_count = 1;
+};
+
+constexpr FaultCase kFaultCases[] = {
+    {OwnerFault::kCrash, "crash", 50ms, 600ms},
+    {OwnerFault::kShutdown, "shutdown", 50ms, 600ms},
+    {OwnerFault::kPause, "pause", 550ms, 1250ms},
+    {OwnerFault::kPeerPartition, "peer partition", 550ms, 1250ms},
+    {OwnerFault::kStorePartition, "store partition", 1000ms, 1500ms},
+    // Long enough for suspicion, and too short for the probes that follow it.
+    {OwnerFault::kShortPause, "short pause", 200ms, 200ms, 0},
+};
+
+class RecoveryCheck {
+ public:
+  RecoveryCheck(World& world, Cluster& cluster, SqlClient& client, RequestGenerator& generator)
+      : world_(world), cluster_(cluster), client_(client), generator_(generator) {}
+
+  void Run() {
+    world_.runtime.SleepFor(kSettleTime);
+    // These also give each host the samples that shorten its acknowledgement timeout.
+    for (size_t count = world_.random.DrawOneOf<size_t>({1, 60}); count > 0; --count) {
+      RunRequest(count == 1 ? generator_.DrawInsert() : CreateReadStatement(), kSettleTime);
+      world_.runtime.SleepFor(kRequestInterval);
+    }
+    const Manifest manifest = GetManifest();
+    for (size_t index = 0; index < cluster_.GetHostCount(); ++index) {
+      if (GetHostNodeId(index) == manifest.owner().node_id())
+        return RunFault(index, manifest.epoch());
+    }
+  }
+
+ private:
+  Manifest GetManifest() const { return world_.checker.GetManifest(config_.database_names[0]); }
+
+  void RunFault(size_t host_index, uint64_t initial_epoch) {
+    const Duration request_time = 2 * config_.store_latency;
+    // Without a third node or request records, the slower rules apply.
+    const Duration extra_time = (cluster_.GetHostCount() == 2 ? 2500ms + 6 * request_time : 0s) +
+                                (config_.has_previous_format ? 9s : 0s);
+    world_.recorder.LogEvent("isolated fault of host {}: {}", host_index, case_.name);
+    world_.recorder.CountEvent(fmt::format("recovery: {}", case_.name));
+    client_.ExcludeHost(host_index);
+    ApplyFault(cluster_.GetHostProcess(host_index));
+    TaskGroup requests(world_.runtime);
+    for (int count = 0; count < kRequestCount; ++count) {
+      requests.Spawn(
+          [&] { RunRequest(CreateReadStatement(), case_.max_read_time + 8 * request_time); });
+      requests.Spawn([&] {
+        RunRequest(generator_.DrawInsert(), case_.max_write_time + 12 * request_time + extra_time);
+      });
+      world_.runtime.SleepFor(kRequestInterval);
+    }
+    requests.WaitForTasks();
+    if (const uint64_t count = GetManifest().epoch() - initial_epoch;
+        count > case_.takeover_count) {
+      world_.recorder.ReportViolation("recovery", "{} takeovers follow a {}", count, case_.name);
+    }
+  }
+
+  void ApplyFault(Process& process) const {
+    switch (case_.fault) {
+      case OwnerFault::kCrash:
+        return process.Crash();
+      case OwnerFault::kShutdown:
+        return process.Stop();
+      case OwnerFault::kPause:
+        return process.GetRuntime().PauseFor(kLongFaultDuration);
+      case OwnerFault::kPeerPartition:
+        return process.StartPeerPartition(kLongFaultDuration);
+      case OwnerFault::kStorePartition:
+        return process.GetStore().SetPartition({PartitionKind::kDropRequests,
+                                                PartitionScope::kAllRequests,
+                                                world_.scheduler.GetTime() + kLongFaultDuration});
+      case OwnerFault::kShortPause:
+        return process.GetRuntime().PauseFor(150ms);
+    }
+  }
+
+  // Repeats the statement until it succeeds.
+  void RunRequest(const Statement& statement, Duration max_time) {
+    const TimePoint start_time = world_.runtime.GetTime();
+    std::vector<ClientRequest> requests = CreateStream(statement);
+    for (;;) {
+      generator_.AssignTokens(requests);
+      const ClientRequest& request = client_.RunStream(requests).back();
+      if (const Duration time = world_.runtime.GetTime() - start_time; time > max_time) {
+        world_.recorder.ReportViolation(
+            "recovery", "request {} ends after {:.0f} ms of {:.0f} ({})", request.number,
+            ToMilliseconds(time), ToMilliseconds(max_time), case_.name);
+      }
+      if ((request.error_code + request.entries[0].steps[0].reply.error_code).empty()) return;
+      world_.runtime.SleepFor(20ms);
+    }
+  }
+
+  World& world_;
+  Cluster& cluster_;
+  SqlClient& client_;
+  RequestGenerator& generator_;
+  const ScheduleConfig& config_ = world_.config;
+  const FaultCase& case_ = kFaultCases[world_.random.DrawIndex(std::size(kFaultCases))];
+};
+
+}  // namespace
+
+void CheckRecovery(World& world, Cluster& cluster, SqlClient& client, RequestGenerator& generator) {
+  RecoveryCheck(world, cluster, client, generator).Run();
+}
+
+}  // namespace coldpage::simulator
