@@ -12,6 +12,7 @@ from typing import Callable, ContextManager, Iterator, TypeVar
 from fault_test.faults import (NODE_FAULTS, STORE_FAULTS, kill_all_nodes, pause_process,
                                terminate_node)
 from fault_test.node_client import LoadBalancer, NodeClient, call_admin_api
+from fault_test.owners import list_manifest_urls, read_owners
 from fault_test.record import Fault, Operation, Recorder
 from fault_test.schema import Tenants
 from fault_test.testbed import Node, Testbed
@@ -22,6 +23,7 @@ PROBE_RETRY_SECONDS = 0.05
 PROBED_TENANT_COUNT = 2
 ISOLATED_FAULT_SECONDS = 5.0
 SETTLE_SECONDS = 3.0
+OWNER_READ_SECONDS = 0.5  # The last part of SETTLE_SECONDS.
 FAULT_INTERVAL_SECONDS = 0.85
 MAX_OVERLAPPING_FAULT_COUNT = 64
 
@@ -59,10 +61,21 @@ class Injector:
         # Hot tenants come first, so they are among the probed ones.
         self.placements = {tenant: call_admin_api(url, "GET", f"{tenant}/placement")["node_id"]
                            for tenant in [*tenants.get_hot(), *tenants.get_all()]}
+        self.manifest_urls = list_manifest_urls(testbed.rig.url)
+        self.owners: dict[str, str] = {}
 
     def make_fault(self, kind: str, node: Node, is_isolated: bool) -> Fault:
+        """A tenant that no node owns belongs to its placement node, which is its next owner."""
+        owners = self.owners if is_isolated else {}
         return Fault(kind, node.url, is_isolated, [
-            tenant for tenant, node_id in self.placements.items() if node_id == node.node_id])
+            tenant for tenant, node_id in self.placements.items()
+            if owners.get(tenant, node_id) == node.node_id])
+
+    def wait_and_read_owners(self, wait_seconds: float) -> None:
+        end_time = time.monotonic() + wait_seconds
+        time.sleep(wait_seconds - OWNER_READ_SECONDS)
+        self.owners = read_owners(self.manifest_urls)
+        time.sleep(max(0, end_time - time.monotonic()))
 
     def probe_tenant(self, fault: Fault, tenant: str, kind: str) -> None:
         client = NodeClient(self.balancer, excluded_url=fault.target)
@@ -84,7 +97,8 @@ class Injector:
                 for probe in probes if fault.is_isolated else []:
                     probe.result()  # The tenants must recover without the target.
             release_target()
-            time.sleep(settle_seconds)
+            if settle_seconds:
+                self.wait_and_read_owners(settle_seconds)
             fault.end_time = time.time()
             for probe in probes:
                 probe.result()

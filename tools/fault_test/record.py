@@ -82,7 +82,7 @@ class Fault:
     kind: str
     target: str = ""  # A node URL, if the fault has one target.
     is_isolated: bool = False  # No other fault overlaps it.
-    affected_tenants: list[str] = field(default_factory=list)  # Those placed on the target.
+    affected_tenants: list[str] = field(default_factory=list)  # Those that the target owns.
     id: str = field(default_factory=lambda: uuid.uuid4().hex)
     start_time: float = field(default_factory=time.time)
     end_time: float = math.inf

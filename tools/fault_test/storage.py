@@ -7,6 +7,7 @@ import urllib.parse
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Iterator
 from xml.etree import ElementTree
 
 from fault_test.audit import COMMAND_CONCURRENCY
@@ -24,19 +25,25 @@ CLEANUP_TIMEOUT_SECONDS = 60.0
 POLL_INTERVAL_SECONDS = 2.0
 
 
-def list_stored_bytes(rig_url: str) -> Counter[str]:
-    """Returns the bytes of each database, from the store's own listing."""
-    stored_bytes: Counter[str] = Counter()
+def list_objects(rig_url: str) -> Iterator[tuple[str, str, int]]:
+    """Yields the database name, key and size of each object, from the store's own listing."""
     parameters = {"list-type": "2", "prefix": f"{STORE_PREFIX}/"}
     while True:
         response = send_request("GET", f"{rig_url}/{BUCKET}?{urllib.parse.urlencode(parameters)}")
         listing = ElementTree.fromstring(response.body)
         for entry in listing.iterfind("{*}Contents"):
-            directory = entry.findtext("{*}Key", "").split("/")[1]
-            stored_bytes[directory.partition("-")[2]] += int(entry.findtext("{*}Size", ""))
+            key = entry.findtext("{*}Key", "")
+            yield key.split("/")[1].partition("-")[2], key, int(entry.findtext("{*}Size", ""))
         parameters["continuation-token"] = listing.findtext("{*}NextContinuationToken", "")
         if not parameters["continuation-token"]:
-            return stored_bytes
+            return
+
+
+def list_stored_bytes(rig_url: str) -> Counter[str]:
+    stored_bytes: Counter[str] = Counter()
+    for name, _, size in list_objects(rig_url):
+        stored_bytes[name] += size
+    return stored_bytes
 
 
 def remove_labels_and_forks(testbed: Testbed, tenants: Tenants) -> None:
