@@ -141,7 +141,10 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
   int lost_connection_count = 0;
   Status error;
   for (int attempt = 0; attempt < kMaxRoutingAttemptCount; ++attempt) {
-    if (!AcceptsRequests()) AddFailedNode(request, membership_.GetLocalMember().node_id);
+    if (!AcceptsRequests() ||
+        (error.code() == StatusCode::kFenced && GetLocalIncarnation(engine_) == 0)) {
+      AddFailedNode(request, membership_.GetLocalMember().node_id);
+    }
     const std::optional<Hop> hop = ChooseHop(request);
     if (!hop) {
       if (error.code() == StatusCode::kFenced && GetSystemRuntime().GetTime() > deadline) break;

@@ -14,6 +14,8 @@ constexpr Duration kManifestPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kReleaseLockTimeout = std::chrono::seconds(5);
 // Together with kReleaseLockTimeout, this is below the requester's default `takeover_timeout`.
 constexpr Duration kRunningRequestTimeout = std::chrono::seconds(3);
+// A restart normally gets its lease within this time. After it, a request tries another node.
+constexpr Duration kIncarnationTimeout = std::chrono::seconds(1);
 // A running owner is verified in less time, and its pages would be loaded for nothing.
 constexpr Duration kPageLoadDelay = std::chrono::milliseconds(300);
 
@@ -142,12 +144,16 @@ Result<WriterLock> Ownership::LockWriterUnlessReleased(const AccessRequest& requ
 }
 
 Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
-  const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.takeover_timeout;
+  const TimePoint start_time = engine_.runtime.GetTime();
+  const TimePoint deadline = start_time + engine_.options.limits.takeover_timeout;
   ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriterUnlessReleased(request));
   for (uint64_t awaited_epoch = 0;;) {
     if (engine_.shutdown.IsSet()) {
       return Status(request.is_restartable ? StatusCode::kFenced : StatusCode::kOverloaded,
                     "this process is shutting down");
+    }
+    if (request.is_restartable && !GetIdentity(start_time + kIncarnationTimeout).ok()) {
+      return Status(StatusCode::kFenced, "this node does not hold its lease");
     }
     ASSIGN_OR_RETURN(const Owner identity, GetIdentity(deadline));
     UpdateState();

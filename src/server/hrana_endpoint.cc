@@ -176,9 +176,9 @@ class RoutedQuery {
     was_last_copy_sent_ = false;
     query_.has_store_error = false;
     // A copy does not continue a new transaction, which would only keep the writer lock.
-    has_grace_period_ =
-        is_forwarded_ && request_.resendable_identity &&
-        (query_.pipeline.baton || query_.is_detached_stream || !request_.may_take_lock);
+    has_grace_period_ = is_forwarded_ && request_.resendable_identity &&
+                        (query_.pipeline.baton || query_.is_detached_stream ||
+                         !request_.may_take_lock || ClosesStream(query_.pipeline));
     Result<HttpResponse> response = node_.runner.RunQuery(query_);
     // The sender of a forwarded request has resent it after a stalled heartbeat.
     if (is_forwarded_ || !IsIsolated(node_.engine)) return response;

@@ -101,6 +101,10 @@ PipelineEffect ClassifyPipeline(const Pipeline& pipeline) {
   return effect;
 }
 
+bool ClosesStream(const Pipeline& pipeline) {
+  return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
+}
+
 bool MayLeaveTransactionOpen(const Pipeline& pipeline) {
   bool is_open = false;
   for (const StatementSettings& settings : pipeline.settings) {

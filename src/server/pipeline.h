@@ -90,6 +90,7 @@ enum class PipelineEffect {
 
 // Returns the strongest effect that the pipeline can have, resolved and on a new stream.
 PipelineEffect ClassifyPipeline(const Pipeline& pipeline);
+bool ClosesStream(const Pipeline& pipeline);
 // A lexical hint, which ignores the conditions of batch steps.
 bool MayLeaveTransactionOpen(const Pipeline& pipeline);
 

@@ -140,6 +140,11 @@ class PipelineRun {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
       record_result(session_.Execute(call, outcome.summary));
+      // These rows could lack an earlier write of the request, which is saved later.
+      if (failure_.code() == StatusCode::kCommitUnknown && !outcome.error &&
+          outcome.summary.columns_json.find('{') != std::string::npos) {
+        outcome.error = ToApiError(failure_.AddContext("after the error of an earlier statement"));
+      }
       result_bytes_ += outcome.summary.columns_json.size();
     }
     outcome.duration = GetSystemRuntime().GetTime() - start_time;

@@ -18,10 +18,6 @@ namespace {
 
 constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
 
-bool ClosesStream(const Pipeline& pipeline) {
-  return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
-}
-
 uint64_t HashStatements(const Pipeline& pipeline) {
   uint64_t hash = 0;
   for (const BoundStatement& statement : pipeline.statements) {

@@ -110,13 +110,12 @@ def test_moved_transaction_does_not_depend_on_interim_node(cluster: Cluster) -> 
     lock_holder.execute("BEGIN IMMEDIATE", keeps_open=True)
     client.node_url = entry_node.url
     with ThreadPoolExecutor(1) as executor:
-        write = executor.submit(client.execute, "DELETE FROM items RETURNING id", keeps_open=True)
+        write = executor.submit(client.execute_script, "UPDATE items SET name = name || 2; COMMIT")
         wait_until(lambda: owner.read_metric("coldpage_running_requests") == 1)
         interim_node.kill()
         lock_holder.execute("COMMIT")
-        assert write.result() == [(1,)]
-    client.execute("ROLLBACK")
-    assert client.execute("SELECT name FROM items") == [("first",)]
+        write.result()
+    assert client.execute("SELECT name FROM items") == [("first2",)]
 
 
 @pytest.mark.parametrize("enters_at_holder", [False, True])
