@@ -110,6 +110,12 @@ std::optional<Member> Membership::FindActiveMember(std::string_view node_id) con
   return entry != entries_.end() && IsActive(*entry) ? std::optional(entry->member) : std::nullopt;
 }
 
+bool Membership::HasManySuspects() const {
+  const MutexLock lock(mutex_);
+  const size_t suspect_count = std::ranges::count_if(entries_, &Entry::is_suspected);
+  return suspect_count > std::max<size_t>(1, entries_.size() / 4);
+}
+
 std::vector<Member> Membership::SelectMembers(
     const std::function<bool(const Entry&)>& is_selected) const {
   const MutexLock lock(mutex_);

@@ -43,6 +43,9 @@ class Membership {
   // Also finds a removed member, which can hold streams before this node sees it return.
   std::optional<Member> FindMember(std::string_view node_id) const;
   std::optional<Member> FindActiveMember(std::string_view node_id) const;
+  // Returns whether so many members are suspected that the network or this node is the likely
+  // cause.
+  bool HasManySuspects() const;
   // Each is sorted by node id.
   std::vector<Member> GetActiveMembers() const;
   std::vector<Member> GetSuspectedMembers() const;

@@ -109,7 +109,7 @@ OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(Runtime& runtime,
 }
 
 OwnerLocator::ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
-  const PeerReply reply = transport_.SendProbe(member);
+  const PeerReply reply = transport_.SendProbe(member, membership_.HasManySuspects());
   if (reply.is_stalled) return ProbeResult::kFailed;
   if (reply.outcome == PeerOutcome::kReplied) return ProbeResult::kServing;
   // A node that has taken over the member's address reports no uptime.
@@ -120,6 +120,7 @@ OwnerLocator::ProbeResult OwnerLocator::RequestProbe(const Member& prober, const
   PeerRequest request{.target = kIndirectProbePath,
                       .connect_timeout = kProbeTimeout,
                       .inactivity_timeout = kInactivityTimeout};
+  if (membership_.HasManySuspects()) request.UseCongestionTimeouts();
   request.fields.Add(kNodeIdField, owner.node_id);
   const PeerReply reply = transport_.Send(prober, std::move(request));
   if (reply.outcome != PeerOutcome::kReplied) return ProbeResult::kNoReport;

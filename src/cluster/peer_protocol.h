@@ -71,6 +71,8 @@ inline constexpr Duration kContinueTimeout = 2 * kInactivityTimeout;
 // Used where a timeout fails the client's request or stream.
 inline constexpr Duration kLongInactivityTimeout = std::chrono::seconds(2);
 inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(150);
+// Applies to requests and probes while Membership::HasManySuspects.
+inline constexpr int kCongestionTimeoutFactor = 5;
 // An older failed probe does not justify a revocation.
 inline constexpr Duration kMaxProbeAge = std::chrono::milliseconds(400);
 // A node is isolated after it has lacked the store for this long while a peer had it. Nodes notice

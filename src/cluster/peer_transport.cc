@@ -76,6 +76,13 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
 
 }  // namespace
 
+void PeerRequest::UseCongestionTimeouts() {
+  inactivity_timeout =
+      std::min(kCongestionTimeoutFactor * inactivity_timeout, kLongInactivityTimeout);
+  connect_timeout = inactivity_timeout;
+  acknowledgement_timeout.reset();
+}
+
 PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context)
     : authorization_(token.empty() ? "" : "Bearer " + token),
       tls_context_(std::move(tls_context)) {}
@@ -105,10 +112,11 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   return reply;
 }
 
-PeerReply PeerTransport::SendProbe(const Member& peer) {
-  return Send(peer, {.target = kProbePath,
-                     .connect_timeout = kProbeTimeout,
-                     .inactivity_timeout = kProbeTimeout});
+PeerReply PeerTransport::SendProbe(const Member& peer, bool is_congested) {
+  PeerRequest request{
+      .target = kProbePath, .connect_timeout = kProbeTimeout, .inactivity_timeout = kProbeTimeout};
+  if (is_congested) request.UseCongestionTimeouts();
+  return Send(peer, std::move(request));
 }
 
 PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
@@ -117,15 +125,15 @@ PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connec
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
   if (!is_reusable.ok())
     return {reply.outcome, is_reusable.status(), {}, reply.acknowledgement_delay};
+  if (*is_reusable && request.keeps_connection) {
+    idle_connections_.Add(peer.url, std::move(connection), 1);
+  }
   if (reply.response.status_code == kNotServingStatusCode) {
     return {.outcome = PeerOutcome::kNotRun,
             .error = {StatusCode::kCancelled, "the node is not serving"},
             .is_stalled = reply.is_stalled,
             .uptime = reply.uptime,
             .build = reply.build};
-  }
-  if (*is_reusable && request.keeps_connection) {
-    idle_connections_.Add(peer.url, std::move(connection), 1);
   }
   reply.outcome = PeerOutcome::kReplied;
   return reply;

@@ -14,6 +14,9 @@ struct Member {
 };
 
 struct PeerRequest {
+  // Each timeout closes a connection, so short ones would prolong a congestion of the network.
+  void UseCongestionTimeouts();
+
   std::string_view method = "POST";
   std::string_view target;
   HttpFields fields;
@@ -60,7 +63,7 @@ class PeerTransport {
 
   PeerReply Send(const Member& peer, PeerRequest request);
   // Checks whether `peer` serves, with kProbeTimeout.
-  PeerReply SendProbe(const Member& peer);
+  PeerReply SendProbe(const Member& peer, bool is_congested = false);
 
  private:
   Result<std::unique_ptr<HttpConnection>> Connect(const std::string& url, Duration timeout);

@@ -196,6 +196,7 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
     copy.acknowledgement_timeout = std::max(hop.acknowledgement_timeout, kContinueTimeout);
     copy.inactivity_timeout = kLongInactivityTimeout;
   }
+  if (membership_.HasManySuspects()) copy.UseCongestionTimeouts();
   if (request.can_commit) copy.fields.Add(kCanCommitField, "true");
   if (const KnownOwner& owner = hop.owner; !owner.node_id.empty()) {
     copy.fields.Add(kOwnerField, fmt::format("{} {} {}", owner.incarnation, owner.manifest_version,

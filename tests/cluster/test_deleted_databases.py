@@ -36,7 +36,8 @@ def cache_rows(node: Node, database_name: str) -> list[bytes]:
     body = {"requests": [make_execute_request(sql), {"type": "close"}]}
     reply = send_request("POST", f"{node.url}/db/{database_name}/v3/pipeline",
                          json.dumps(body).encode(),
-                         headers={"Coldpage-Target-Node": node.node_id}).parse_json()
+                         headers={"Coldpage-Target-Node": node.node_id,
+                                  "Coldpage-Failed-Nodes": "node-0 node-1 node-2"}).parse_json()
     rows = reply["results"][0]["response"]["result"]["rows"]
     return [bytes.fromhex(row[0]["value"]) for row in rows]
 
