@@ -482,7 +482,7 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
-- Fault 20 is not fixed.
+- Fault 20, and the limits below that concern placement, returns and holds, ended with [routing.md](routing.md).
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
 - A request is returned to its entry node only once. If that node's placement is still outdated, the peer
