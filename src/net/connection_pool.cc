@@ -162,6 +162,7 @@ ConnectionPointer ConnectionPool::AcquireConnection(ConnectionRequest request) {
 void ConnectionPool::CancelRequest(TrafficClass traffic_class, uint64_t request_id) {
   const MutexLock lock(mutex_);
   waiting_requests_.erase({traffic_class, request_id});
+  waiting_requests_.erase({TrafficClass::kInteractive, request_id});  // If it was promoted.
 }
 
 void ConnectionPool::RecordResponse(PooledConnection& connection, bool is_latency_sample) {
@@ -335,6 +336,17 @@ void ConnectionPool::CloseExpiredConnections() {
   });
 }
 
+// Sustained queries would otherwise starve the uploads that commits need.
+void ConnectionPool::PromoteBulkRequests() {
+  auto entry = waiting_requests_.lower_bound({TrafficClass::kBulk, 0});
+  for (size_t count = 0;
+       entry != waiting_requests_.end() && count < GetReservedCount(TrafficClass::kBulk); ++count) {
+    auto request = waiting_requests_.extract(entry++);
+    request.key().first = request.mapped().traffic_class = TrafficClass::kInteractive;
+    waiting_requests_.insert(std::move(request));
+  }
+}
+
 TimePoint ConnectionPool::RunMaintenance() {
   const MutexLock lock(mutex_);
   now_ = get_time_();
@@ -342,6 +354,7 @@ TimePoint ConnectionPool::RunMaintenance() {
     CloseExpiredConnections();
     recent_request_count_ =
         recent_request_count_ * (kMaxSurplusTlsIdleTime - kExpiryInterval) / kMaxSurplusTlsIdleTime;
+    PromoteBulkRequests();
     next_expiry_time_ = now_ + kExpiryInterval;
   }
   // The availability of an address changes with time.

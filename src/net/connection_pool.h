@@ -113,6 +113,7 @@ class ConnectionPool {
   ConnectionPointer TakeIdleConnection(const ConnectionRequest& request) REQUIRES(mutex_);
   void ServeWaitingRequests() REQUIRES(mutex_);
   void FailFirstRequest(const Status& error) REQUIRES(mutex_);
+  void PromoteBulkRequests() REQUIRES(mutex_);
   void CloseExpiredConnections() REQUIRES(mutex_);
 
   const std::function<TimePoint()> get_time_;

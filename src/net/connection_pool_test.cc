@@ -126,6 +126,19 @@ TEST_F(ConnectionPoolTest, BusyCpuGrowsPoolOnlyForControlRequests) {
   EXPECT_NE(pool_->BeginConnect(true), nullptr);
 }
 
+TEST_F(ConnectionPoolTest, BulkRequestIsNotStarved) {
+  CreatePool(32);
+  const ConnectionPointer interactive = AcquireConnection();
+  while (pool_->CountReadyConnections() > 0) AcquireConnection();
+  AcquireConnection(TrafficClass::kBulk);
+  const uint64_t bulk_request_id = last_request_id_;
+  AcquireConnection();
+  now_ += 1s;
+  pool_->RunMaintenance();
+  FinishRequest(interactive);
+  EXPECT_TRUE(deliveries_.contains(bulk_request_id));
+}
+
 TEST_F(ConnectionPoolTest, ClosesSurplusOfBurst) {
   CreatePool(0);
   pool_->OpenConnections(200);
