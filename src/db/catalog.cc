@@ -6,6 +6,7 @@
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
 #include "format/keys.h"
+#include "snapshot/hydration_copy.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -13,10 +14,11 @@ namespace coldpage {
 Status CreateDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   return RunExclusiveWrite(*database, true, CheckIsNotLive, [&](WriteAccess& access) -> Status {
-    // A cold query of the new database would cache the rows in the boot hint of the deleted one.
+    // A cold query of the new database would cache the rows in the hints of the deleted one.
     if (access.queue->GetBase()->manifest.state() != Manifest::ABSENT) {
       RETURN_IF_ERROR(engine.GetScheduler().Execute(
           {.method = StoreMethod::kDelete, .key = GetBootHintKey(database_name)}, {}));
+      RETURN_IF_ERROR(DeleteHydrationCopy(engine.GetScheduler(), database_name));
     }
     RETURN_IF_ERROR(PublishReplacement(*database, *access.queue, {}, nullptr));
     database->GetEngine().change_log.RecordChange(database_name);

@@ -11,6 +11,7 @@
 #include "db/version_history.h"
 #include "format/keys.h"
 #include "snapshot/boot_hint_store.h"
+#include "snapshot/hydration_copy.h"
 #include "snapshot/section_bundle.h"
 
 namespace coldpage {
@@ -298,7 +299,11 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
   }
   if (!ListBundledSections(*snapshot).empty())
     used_keys.insert(GetSectionKey(name, kBundleSectionName));
-  std::erase_if(hints, [&](const ListedObject& object) { return used_keys.contains(object.key); });
+  std::erase_if(hints, [&](const ListedObject& object) {
+    return object.key == GetHydrationCopyKey(name)
+               ? IsHydrationCopySizeUseful(manifest_.content(), object.size)
+               : used_keys.contains(object.key);
+  });
   return hints;
 }
 
@@ -332,7 +337,9 @@ Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run) {
 
 Status CompactDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  return RunCompaction(*database);
+  RETURN_IF_ERROR(RunCompaction(*database));
+  database->GetMaintenance().UpdateHydrationCopy();
+  return {};
 }
 
 Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,

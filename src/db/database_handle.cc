@@ -308,10 +308,14 @@ Status DatabaseHandle::FinishTakeover(const ManifestPointer& saved) {
 
 void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
   StartRewriteIfDue(true);
-  has_deferred_hints_ = has_stored_hints_.exchange(true) && !is_nearly_evicted;
-  if (has_deferred_hints_) return;
+  has_deferred_work_ = !is_nearly_evicted;
+  if (has_stored_hints_.exchange(true) && !is_nearly_evicted) return;
   // A snapshot that is known to be outdated would replace a better hint.
   if (reader_->IsLatestLoaded()) maintenance_.StoreHints();
+  if (is_nearly_evicted && engine_.IsNode() && engine_.options.cache.hydrates &&
+      engine_.scheduler.AllowsOptionalWork()) {
+    maintenance_.UpdateHydrationCopy();
+  }
 }
 
 bool DatabaseHandle::HasUnresolvedWrite() const {

@@ -37,10 +37,11 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   TimePoint GetLastUseTime() const { return last_use_time_; }
   // Returns whether RunIdleWork has work: after a wake or a write, or if that work was deferred.
   bool TakeIdleWork(bool is_nearly_evicted) {
-    return has_idle_work_.exchange(false) || (is_nearly_evicted && has_deferred_hints_);
+    return has_idle_work_.exchange(false) || (is_nearly_evicted && has_deferred_work_);
   }
   // Only the next wake reads the hints, so after the first time they are stored only if
-  // `is_nearly_evicted`. Flushes and compactions store them too.
+  // `is_nearly_evicted`. Flushes and compactions store them too. The hydration copy is large, so it
+  // is always deferred.
   void RunIdleWork(bool is_nearly_evicted);
   // Releases the database in the background if it is idle, and placed on another node.
   void StartReleaseIfDue(const std::function<bool(const std::string&)>& is_in_use);
@@ -77,7 +78,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<bool> has_idle_work_ = false;
   std::atomic<TimePoint> last_write_time_ = TimePoint::min();
   std::atomic<bool> has_stored_hints_ = false;
-  std::atomic<bool> has_deferred_hints_ = false;
+  std::atomic<bool> has_deferred_work_ = false;
   // kNoDeadline while a background takeover runs.
   std::atomic<TimePoint> next_takeover_time_ = TimePoint::min();
 };

@@ -1,5 +1,6 @@
 // What hydration fetches, keeps and leaves behind, on virtual time.
 
+#include "snapshot/hydration_copy.h"
 #include "tests/support/engine_fixture.h"
 #include "tests/support/test_files.h"
 
@@ -83,6 +84,17 @@ TEST_F(HydrationTest, LoadCancelsItAndALaterMissResumesIt) {
   EXPECT_EQ(CountReadRounds(*snapshot, true), 2);
 }
 
+TEST_F(HydrationTest, CancellationPausesTheNextWakeAfterTheLoadHasEnded) {
+  ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "second"));
+  const TestProcess& process = StartProcess();
+  Wake(process)->Hydrate(true);
+  process.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
+  runtime_.SleepFor(4s);
+  ASSERT_TRUE(process.engine->GetScheduler().AllowsOptionalWork());
+  Wake(process, "second")->Hydrate(true);
+  EXPECT_EQ(process.store->GetCounters().get_count, 0);
+}
+
 TEST_F(HydrationTest, ExpensiveDatabaseIsHydratedAsItsMissesPayForIt) {
   // A round is worth about a fifteenth of the database.
   options_.fetch.fixed_cost_inputs = {.connection_bytes_per_second = 2e6,
@@ -159,6 +171,81 @@ TEST_F(HydrationTest, ActiveDatabaseLargerThanMemoryGoesToDiskUntilItIsDeleted) 
   ASSERT_OK(purge());
   EXPECT_FALSE(is_page_on_disk());
   EXPECT_EQ(process.engine->GetCache().GetStats().memory_bytes, 0);
+}
+
+class HydrationCopyTest : public HydrationTest {
+ protected:
+  static std::shared_ptr<Snapshot> WakeWithCopy(const TestProcess& process,
+                                                const std::string& name = kTenant) {
+    const ReadOptions options{
+        .get_cold_start_hint = [] { return ColdStartHint{.reads_hydration_copy = true}; }};
+    return GetValueOrThrow(process.Open(name)->BeginRead(options)).snapshot;
+  }
+
+  int64_t CountRoundsAfterRoundOne(const std::string& name = kTenant) {
+    const auto snapshot = WakeWithCopy(StartProcess(), name);
+    runtime_.SleepFor(1ms);
+    snapshot->Hydrate(false);
+    return CountReadRounds(*snapshot);
+  }
+
+  const std::string copy_key_ = GetHydrationCopyKey(kTenant);
+};
+
+TEST_F(HydrationCopyTest, ServesADatabaseAndItsForkAfterCommits) {
+  ASSERT_OK(tool_->Increment());
+  ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "fork", {}));
+  EXPECT_EQ(CountRoundsAfterRoundOne(), 0);
+  EXPECT_EQ(CountRoundsAfterRoundOne("fork"), 0);
+}
+
+TEST_F(HydrationCopyTest, UnusableCopyCostsOneRoundUntilANodeRepairsIt) {
+  const std::string copy(store_.GetObject(copy_key_).value_or(Bytes()).view());
+  const uint64_t identity = GetManifest().content().objects(0).identity();
+  const std::string other_bytes(kDatabaseBytes, 'x');
+  for (const std::string& replacement :
+       {std::string(), copy.substr(0, 5), copy.substr(0, 2 * kMiB), "x" + copy,
+        EncodeHydrationCopy(1, {{identity + 1, 0, other_bytes}})}) {
+    store_.PutObject(copy_key_, replacement);
+    if (replacement.empty()) store_.DeleteObject(copy_key_);
+    EXPECT_EQ(CountRoundsAfterRoundOne(), 1);
+    const TestProcess& node = StartNode("node");
+    WakeWithCopy(node);
+    runtime_.SleepFor(options_.limits.idle_timeout + 10s);
+    EXPECT_EQ(CountRoundsAfterRoundOne(), 0);
+    ASSERT_OK(node.engine->Shutdown());
+  }
+}
+
+TEST_F(HydrationCopyTest, NodeReplacesItOnceAfterItsFlushesAndNeverWithout) {
+  TestProcess& node = StartNode("node");
+  for (const size_t expected_put_count : {0, 1}) {
+    WakeWithCopy(node);
+    for (size_t index = 0; index < 10 * expected_put_count; ++index) ASSERT_OK(node.Increment(90));
+    runtime_.SleepFor(options_.limits.idle_timeout + 20s);
+    EXPECT_EQ(node.CountRequests(StoreMethod::kPut, copy_key_), expected_put_count);
+  }
+  const auto snapshot = WakeWithCopy(StartProcess());
+  runtime_.SleepFor(1ms);
+  EXPECT_FALSE(snapshot->FindResidentPage(50).empty());
+}
+
+TEST_F(HydrationCopyTest, CleanupKeepsItUntilTheDatabaseIsDeleted) {
+  runtime_.SleepFor(2 * options_.retention.reader_grace_period);
+  ASSERT_OK(CollectGarbage(*tool_->engine, kTenant, false));
+  EXPECT_EQ(CountRoundsAfterRoundOne(), 0);
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  runtime_.SleepFor(2 * options_.retention.reader_grace_period);
+  ASSERT_OK(CollectGarbage(*tool_->engine, kTenant, false));
+  EXPECT_FALSE(store_.GetObject(copy_key_));
+}
+
+TEST_F(HydrationCopyTest, RepairAfterADeleteLeavesNoCopy) {
+  store_.DeleteObject(copy_key_);
+  WakeWithCopy(StartNode("node"));
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  runtime_.SleepFor(options_.limits.idle_timeout + 10s);
+  EXPECT_FALSE(store_.GetObject(copy_key_));
 }
 
 }  // namespace

@@ -212,8 +212,9 @@ bool IndexPreloader::RunJobs(std::vector<PreloadJob> jobs) {
 }
 
 Result<ManifestPointer> IndexPreloader::ReadCurrentManifest(const std::string& database_name) {
-  const std::shared_ptr<DatabaseHandle> database = registry_.Find(database_name);
-  if (database && database->GetReader().ReadUnderLease()) {
+  // A reference that is held during the request would prevent the database's eviction.
+  if (const auto database = registry_.Find(database_name);
+      database && database->GetReader().ReadUnderLease()) {
     return database->GetReader().GetTracker().GetLatest();
   }
   return ReadManifest(engine_.scheduler, database_name, Priority::kOptional);

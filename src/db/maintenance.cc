@@ -2,6 +2,7 @@
 
 #include "db/cleanup_markers.h"
 #include "pack/rewrite_policy.h"
+#include "snapshot/hydration_copy.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -186,6 +187,7 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   }
   ++(kind == RewriteKind::kFlush ? engine_.counters.flush_count
                                  : engine_.counters.compaction_count);
+  has_uncopied_rewrite_ = true;
   StoreHints();
   // The placement node sees its own changes.
   if (!engine_.IsNode() || !engine_.IsPlacementNode(database_name_)) {
@@ -276,6 +278,34 @@ void Maintenance::UpdateSectionBundle() {
     GetLogger().info("cannot update the section bundle of database {}: {}", database_name_,
                      status.ToString());
   }
+}
+
+void Maintenance::UpdateHydrationCopy() {
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  if (!latest || !CheckIsLive(latest->manifest).ok()) return;
+  const uint64_t checksum = ComputeCopiedObjectsChecksum(latest->manifest.content());
+  const bool is_outdated =
+      reader_->GetLoader().TakeHydrationCopyChecksum().value_or(checksum) != checksum;
+  // Cleanup deletes the copy of a database that has grown too large.
+  if (!(has_uncopied_rewrite_.exchange(false) || is_outdated) || checksum == 0) return;
+  if (const Status status = ReplaceHydrationCopy(latest->manifest); !status.ok()) {
+    GetLogger().info("cannot update the hydration copy of database {}: {}", database_name_,
+                     status.ToString());
+  }
+}
+
+Status Maintenance::ReplaceHydrationCopy(const Manifest& manifest) {
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   engine_.bulk_memory.ReserveBytes(2 * GetObjectBytes(manifest.content())));
+  Status status = StoreHydrationCopy(engine_.scheduler, database_name_, manifest.content());
+  // The cleanup of a concurrent delete can have ended before the copy was stored.
+  ASSIGN_OR_RETURN(const ManifestPointer current,
+                   reader_->GetTracker().Refresh({.priority = Priority::kBackground}));
+  if (CheckIsLive(current->manifest).ok() &&
+      current->manifest.lineage_id() == manifest.lineage_id()) {
+    return status;
+  }
+  return DeleteHydrationCopy(engine_.scheduler, database_name_);
 }
 
 void Maintenance::ScheduleCleanup() {

@@ -32,6 +32,8 @@ class Maintenance {
 
   // Stores the boot hint and records the size class of the loaded snapshot. Blocks.
   void StoreHints();
+  // Replaces the hydration copy after a rewrite, or if the wake found it outdated. Blocks.
+  void UpdateHydrationCopy();
   // Writes a cleanup marker, unless one is pending. Blocks.
   void ScheduleCleanup();
   // The queue, if it is open and its takeover is published.
@@ -59,6 +61,7 @@ class Maintenance {
 
   Result<WriterLock> LockWriter();
   void UpdateSectionBundle();
+  Status ReplaceHydrationCopy(const Manifest& manifest);
 
   EngineContext& engine_;
   const std::string database_name_;
@@ -70,6 +73,7 @@ class Maintenance {
   std::atomic<bool> has_background_compaction_ = false;
   // A flush has removed the log record that made a compaction due.
   std::atomic<bool> is_compaction_postponed_ = false;
+  std::atomic<bool> has_uncopied_rewrite_ = false;
   std::atomic<int> urgent_caller_count_ = 0;
   std::atomic<TimePoint> next_attempt_time_ = TimePoint::min();
   std::atomic<TimePoint> next_repair_time_ = TimePoint::min();

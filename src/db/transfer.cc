@@ -18,6 +18,7 @@
 #include "pack/index_import.h"
 #include "pack/schema_check.h"
 #include "pack/sqlite_file.h"
+#include "snapshot/hydration_copy.h"
 
 namespace coldpage {
 namespace {
@@ -119,7 +120,7 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
   Mutex progress_mutex;
   uint64_t finished_bytes = 0;
   return RunInParallel(
-      engine.runtime, content.objects_size() + 1, kCopyConcurrency, [&](size_t index) -> Status {
+      engine.runtime, content.objects_size() + 2, kCopyConcurrency, [&](size_t index) -> Status {
         if (index == 0) {
           // The store copies the objects. Only the boot hint can pass through memory.
           ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
@@ -128,7 +129,12 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
                                         snapshot, destination.GetName(), content));
           return {};
         }
-        const int object_index = static_cast<int>(index - 1);
+        if (index == 1) {
+          LogHintError(destination, ForkHydrationCopy(engine.scheduler, source.GetName(),
+                                                      destination.GetName()));
+          return {};
+        }
+        const int object_index = static_cast<int>(index - 2);
         const ObjectRef& object = content.objects(object_index);
         RETURN_IF_ERROR(CopyObject(engine, source.GetName(),
                                    snapshot.GetContent().objects(object_index).name(), uploads,
@@ -180,7 +186,9 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
         ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
         return content;
       }));
-  LogHintError(*database, RunInParallel(context.runtime, 2, 2, [&](size_t index) {
+  LogHintError(*database, RunInParallel(context.runtime, 3, 3, [&](size_t index) {
+    if (index == 2)
+      return StoreHydrationCopy(context.scheduler, database_name, snapshot->GetContent());
     return index == 0 ? loader.StoreBootHint(*snapshot) : loader.UpdateSectionBundle(*snapshot);
   }));
   if (options.report_warning) {

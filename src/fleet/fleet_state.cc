@@ -7,6 +7,7 @@
 #include "fleet/section_table.h"
 #include "fleet/size_table.h"
 #include "fleet/statement_table.h"
+#include "snapshot/hydration_copy.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -108,7 +109,7 @@ class StoredFleetState final : public FleetState {
   ColdStartHint PredictColdStart(const std::string& database_name,
                                  std::span<const StatementKeys> statements) const override {
     const SizeEntry entry = FindSizeEntry(database_name);
-    if (entry == SizeEntry()) return {};
+    if (entry == SizeEntry()) return {.reads_hydration_copy = true};
     ObjectSizes objects;
     GuessedSections guessed_sections;
     for (const StatementKeys& statement :
@@ -119,7 +120,8 @@ class StoredFleetState final : public FleetState {
     }
     if (!guessed_sections.empty())
       AddGuessedObjects(guessed_sections, scheduler_.GetCostModel(), objects);
-    ColdStartHint hint;
+    ColdStartHint hint{.reads_hydration_copy =
+                           entry.database_size <= EncodeSize(kMaxCopiedDatabaseBytes)};
     if (entry.boot_segment_size != 0) {
       hint.boot_segment_bytes =
           std::max(DecodeSize(entry.boot_segment_size), kMaxHintedBootSegmentBytes + 1);

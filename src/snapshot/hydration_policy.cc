@@ -46,6 +46,11 @@ void HydrationPolicy::AddCredit(double round_count) {
   credit_round_count_ = std::min(credit_round_count_ + round_count, kMaxCreditRoundCount);
 }
 
+double HydrationPolicy::GetCompletionBudget(const CostModel& model) const {
+  return (credit_round_count_ + kCompletionRoundCount) *
+         model.GetSpeculationBudget(model.EstimateRoundTime());
+}
+
 std::vector<const ObjectRef*> HydrationPolicy::RankObjects(const Content& content) const {
   std::vector<const ObjectRef*> objects;
   for (const ObjectRef& object : content.objects()) objects.push_back(&object);
@@ -66,7 +71,7 @@ HydrationPolicy::Plan HydrationPolicy::ChooseRequests(
   const auto max_request_bytes =
       std::min<uint64_t>(limits.request_bytes, kTransferRoundFraction * ToSeconds(round_time) *
                                                    model.GetInputs().connection_bytes_per_second);
-  const double max_bytes = (credit_round_count_ + kCompletionRoundCount) * plan.bytes_per_round;
+  const double max_bytes = GetCompletionBudget(model);
   uint64_t capacity_bytes = limits.database_bytes;
   double missing_bytes = 0;
   bool is_complete = true;

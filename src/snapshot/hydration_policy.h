@@ -31,13 +31,16 @@ class HydrationPolicy {
   // `round_count` is positive for a miss or a cancelled request, and negative for a sent request.
   void AddCredit(double round_count);
 
+  // Returns the most missing bytes for which completing the database is worth its cost.
+  double GetCompletionBudget(const CostModel& model) const;
   // Returns requests for the blocks for which `is_missing` is true.
   Plan ChooseRequests(const Content& content, const CostModel& model, const Limits& limits,
                       const std::function<bool(const ObjectRange&)>& is_missing) const;
 
- private:
+  // Returns the most valuable object first.
   std::vector<const ObjectRef*> RankObjects(const Content& content) const;
 
+ private:
   double credit_round_count_ = 1;
   std::vector<uint64_t> missed_object_identities_;  // Most recent first.
 };

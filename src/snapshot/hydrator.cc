@@ -1,5 +1,7 @@
 #include "snapshot/hydrator.h"
 
+#include "snapshot/hydration_copy.h"
+
 namespace coldpage {
 namespace {
 
@@ -23,9 +25,32 @@ void Hydrator::Stop() {
   if (timer_) runtime_.CancelTimer(*timer_);
   for (const auto& [request_number, request] : requests_) {
     access_.scheduler.Cancel(request.fetch_id);
-    access_.cache->ReleaseHydrationBytes(request.reserved_bytes);
+    access_.cache->ReleaseHydrationBytes(request.range.length);
   }
   access_.cache->ReleaseHydrationBytes(blocks_.UnpinReplies(kNoDeadline));
+}
+
+void Hydrator::RequestCopy() {
+  if (!is_enabled_ || !access_.scheduler.AllowsOptionalWork()) return;
+  const MutexLock lock(mutex_);
+  if (next_request_number_ > 0 ||
+      kCopyStripeCount * kCopyStripeBytes >
+          policy_.GetCompletionBudget(access_.scheduler.GetCostModel())) {
+    return;
+  }
+  if (access_.cache->GetHydrationPause().SkipsAttempt(runtime_.GetTime())) {
+    next_plan_time_ = kNoDeadline;
+    return;
+  }
+  for (size_t index = 0; index < kCopyStripeCount; ++index) {
+    SendRequest(GetHydrationCopyKey(access_.database_name),
+                {.range = {index * kCopyStripeBytes, kCopyStripeBytes}});
+  }
+}
+
+std::optional<uint64_t> Hydrator::TakeCopyChecksum() {
+  const MutexLock lock(mutex_);
+  return std::exchange(copy_checksum_, std::nullopt);
 }
 
 void Hydrator::RecordMiss(uint64_t object_identity) {
@@ -53,13 +78,15 @@ void Hydrator::RecordTransactionEnd() {
 void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
   if (!is_enabled_) return;
   const MutexLock lock(mutex_);
-  if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ ||
-      !requests_.empty() || !access_.scheduler.AllowsOptionalWork() ||
+  if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ || ExpectsBlocks() ||
+      !access_.scheduler.AllowsOptionalWork() ||
       (has_wide_round && first_transaction_end_time_ == kNoDeadline)) {
     return;
   }
   next_plan_time_ = kNoDeadline;
   last_use_time_ = runtime_.GetTime();
+  const bool has_later_miss = next_credit_time_ != TimePoint::min();
+  if (!has_later_miss && access_.cache->GetHydrationPause().SkipsAttempt(last_use_time_)) return;
   const Content& content = view.GetContent();
   const HydrationPolicy::Plan plan =
       policy_.ChooseRequests(content, access_.scheduler.GetCostModel(),
@@ -69,12 +96,8 @@ void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
                                  NO_THREAD_SAFETY_ANALYSIS { return !blocks_.Contains(block); });
   for (const ObjectRange& range : plan.requests) {
     const ObjectName name = *FindObjectName(content, range.object_id);
-    const auto parse_reply = [range](std::string_view body) -> std::vector<ObjectExtent> {
-      if (body.size() != range.range.length) return {};
-      return {{range.object_id, range.range.offset, body}};
-    };
-    if (!SendRequest({.key = GetObjectKey(access_.database_name, name), .range = range.range},
-                     range.range.length / plan.bytes_per_round, parse_reply)) {
+    if (!SendRequest(GetObjectKey(access_.database_name, name),
+                     {range.object_id, range.range, range.range.length / plan.bytes_per_round})) {
       // Memory becomes available when replies are unpinned.
       next_plan_time_ = last_use_time_ + kUnpinCheckInterval;
       break;
@@ -82,39 +105,52 @@ void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
   }
 }
 
-bool Hydrator::SendRequest(StoreRequest request, double cost_round_count, ReplyParser parse_reply) {
-  const uint64_t byte_count = request.range->length;
-  if (!access_.cache->TryReserveHydrationBytes(byte_count)) return false;
-  policy_.AddCredit(-cost_round_count);
+bool Hydrator::ExpectsBlocks() const {
+  return !requests_.empty() && (requests_.rbegin()->second.object_identity || copy_checksum_ != 0);
+}
+
+bool Hydrator::SendRequest(std::string key, Request request) {
+  if (!access_.cache->TryReserveHydrationBytes(request.range.length)) return false;
+  policy_.AddCredit(-request.cost_round_count);
   const uint64_t request_number = next_request_number_++;
-  const FetchId fetch_id = access_.scheduler.Submit(
-      std::move(request),
+  request.fetch_id = access_.scheduler.Submit(
+      {.key = std::move(key), .range = request.range},
       {.context = {.priority = Priority::kOptional, .reason = "hydration"},
        .tenant = access_.database_name,
        .should_retry = false},
-      [self = shared_from_this(), request_number,
-       parse_reply = std::move(parse_reply)](const Result<StoreResponse>& response) {
-        self->HandleReply(request_number, response,
-                          parse_reply(response.ok() ? response->body.view() : ""));
-      });
-  requests_[request_number] = {fetch_id, byte_count, cost_round_count};
+      std::bind_front(&Hydrator::HandleReply, shared_from_this(), request_number));
+  requests_[request_number] = request;
   return true;
 }
 
-void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>& response,
-                           std::span<const ObjectExtent> extents) {
+std::vector<ObjectExtent> Hydrator::ParseReply(const Request& request,
+                                               const Result<StoreResponse>& response) {
+  if (request.object_identity) {
+    if (!response.ok() || response->body.size() != request.range.length) return {};
+    return {{*request.object_identity, request.range.offset, response->body.view()}};
+  }
+  if (response.status().code() == StatusCode::kNotFound) copy_checksum_ = 0;
+  if (!response.ok() || response->body.size() > request.range.length) return {};
+  CopyStripe stripe = DecodeCopyStripe(response->body.view());
+  const uint64_t checksum = stripe.objects_checksum;
+  copy_checksum_ = copy_checksum_.value_or(checksum) == checksum ? checksum : 0;
+  return std::move(stripe.extents);
+}
+
+void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>& response) {
   std::vector<Listener> unserved_listeners;  // Destroyed after the lock is released.
   MutexLock lock(mutex_);
   if (is_stopped_) return;
   const Request request = requests_.extract(request_number).mapped();
-  uint64_t unused_bytes = request.reserved_bytes;
-  if (!extents.empty() && response->body.size() <= request.reserved_bytes) {
+  uint64_t unused_bytes = request.range.length;
+  if (const std::vector<ObjectExtent> extents = ParseReply(request, response); !extents.empty()) {
     blocks_.InsertPinned(response->body, extents, runtime_.GetTime());
     access_.cache->CountHydratedBytes(response->body.size());
     unused_bytes -= response->body.size();
     StartTimerIfDue();
   } else if (response.status().code() == StatusCode::kCancelled) {
     policy_.AddCredit(request.cost_round_count);
+    access_.cache->GetHydrationPause().RecordCancellation(runtime_.GetTime());
   }
   access_.cache->ReleaseHydrationBytes(unused_bytes);
   const std::vector<Task> callbacks = TakeDueCallbacks();
@@ -139,7 +175,7 @@ std::vector<Task> Hydrator::TakeDueCallbacks() {
 
 void Hydrator::CallOnArrival(const ObjectRange& range, std::function<void(Bytes)> callback) {
   const MutexLock lock(mutex_);
-  if (!requests_.empty()) listeners_.push_back({range, std::move(callback)});
+  if (ExpectsBlocks()) listeners_.push_back({range, std::move(callback)});
 }
 
 bool Hydrator::Contains(const FrameLocation& location) {

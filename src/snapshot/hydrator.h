@@ -18,6 +18,12 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   // Cancels the requests. Nothing is added to a cache afterwards.
   void Stop();
 
+  // Requests the hydration copy, which needs no knowledge of the database.
+  void RequestCopy();
+  // Returns the CopyStripe::objects_checksum that RequestCopy found, and forgets it. It is zero for
+  // a missing or damaged copy.
+  std::optional<uint64_t> TakeCopyChecksum();
+
   // Reports that a statement waits for a frame of the object.
   void RecordMiss(uint64_t object_identity);
   void RecordTransactionEnd();
@@ -35,13 +41,11 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   void CallOnArrival(const ObjectRange& range, std::function<void(Bytes)> callback);
 
  private:
-  // Returns the blocks in the body of a reply.
-  using ReplyParser = std::function<std::vector<ObjectExtent>(std::string_view)>;
-
   struct Request {
-    FetchId fetch_id = 0;
-    uint64_t reserved_bytes = 0;
+    std::optional<uint64_t> object_identity;  // None for a stripe of the copy.
+    ByteRange range;
     double cost_round_count = 0;
+    FetchId fetch_id = 0;
   };
 
   struct Listener {
@@ -50,10 +54,13 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   };
 
   // Returns false if the memory for the reply is not available.
-  bool SendRequest(StoreRequest request, double cost_round_count, ReplyParser parse_reply)
-      REQUIRES(mutex_);
-  void HandleReply(uint64_t request_number, const Result<StoreResponse>& response,
-                   std::span<const ObjectExtent> extents);
+  bool SendRequest(std::string key, Request request) REQUIRES(mutex_);
+  void HandleReply(uint64_t request_number, const Result<StoreResponse>& response);
+  // Returns the blocks in `response`.
+  std::vector<ObjectExtent> ParseReply(const Request& request,
+                                       const Result<StoreResponse>& response) REQUIRES(mutex_);
+  // Returns whether a request in flight is expected to deliver blocks.
+  bool ExpectsBlocks() const REQUIRES(mutex_);
   // Removes the listeners whose ranges have arrived, and returns their calls.
   std::vector<Task> TakeDueCallbacks() REQUIRES(mutex_);
   bool IsDiskWriteDue() const REQUIRES(mutex_);
@@ -75,6 +82,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   TimePoint last_use_time_ GUARDED_BY(mutex_) = runtime_.GetTime();
   TimePoint next_credit_time_ GUARDED_BY(mutex_) = TimePoint::min();
   TimePoint next_plan_time_ GUARDED_BY(mutex_) = TimePoint::min();  // kNoDeadline until a miss.
+  std::optional<uint64_t> copy_checksum_ GUARDED_BY(mutex_);
   bool stays_active_ GUARDED_BY(mutex_) = false;
   bool is_stopped_ GUARDED_BY(mutex_) = false;
 };

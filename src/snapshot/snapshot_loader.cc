@@ -27,8 +27,9 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   void StartColdLoad(const ColdStartHint& hint, const FetchContext& context,
                      std::function<void(std::optional<Content>)> on_content) override {
     // A disk cache that has the boot hint also has the sections of an earlier bundle.
-    if (hints_->StartColdLoad(hint, context, std::move(on_content)) || !hint.reads_section_bundle)
-      return;
+    if (hints_->StartColdLoad(hint, context, std::move(on_content))) return;
+    if (hint.reads_hydration_copy) stores_.frames->GetHydrator().RequestCopy();
+    if (!hint.reads_section_bundle) return;
     SectionBundleRead bundle_read(access_, context);
     const MutexLock lock(mutex_);
     bundle_read_ = std::move(bundle_read);
@@ -110,6 +111,10 @@ class CachingSnapshotLoader final : public SnapshotLoader {
   }
 
   bool HasRecentMisses() const override { return stores_.frames->HasRecentMisses(); }
+
+  std::optional<uint64_t> TakeHydrationCopyChecksum() override {
+    return stores_.frames->GetHydrator().TakeCopyChecksum();
+  }
 
   bool HasDamagedSections() const override {
     const std::shared_ptr<CachedSnapshot> snapshot = GetLastSnapshot();

@@ -62,6 +62,7 @@ struct ColdStartHint {
   uint64_t boot_segment_bytes = 0;  // Zero if unknown or small.
   std::vector<SectionEstimate> sections;
   bool reads_section_bundle = false;  // See section_bundle.h.
+  bool reads_hydration_copy = false;  // See hydration_copy.h.
 };
 
 // What fleet-wide state records for a database.
@@ -133,6 +134,8 @@ class SnapshotLoader {
   // `destination_content`: the same pages under other object names. Blocks.
   virtual Status CopyHints(Snapshot& snapshot, const std::string& destination_name,
                            const Content& destination_content) = 0;
+  // See Hydrator::TakeCopyChecksum.
+  virtual std::optional<uint64_t> TakeHydrationCopyChecksum() = 0;
   // Returns whether a section was found missing or outdated. A compaction repairs it.
   virtual bool HasDamagedSections() const = 0;
   // Returns whether a foreground read requested a frame in the last few seconds.

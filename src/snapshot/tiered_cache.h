@@ -4,6 +4,7 @@
 
 #include "cache/disk_cache.h"
 #include "cache/memory_cache.h"
+#include "snapshot/hydration_pause.h"
 #include "snapshot/snapshot_loader.h"
 
 namespace coldpage {
@@ -43,6 +44,7 @@ class TieredCache final : public SharedCache {
   void ReleaseHydrationBytes(uint64_t byte_count) { reserved_hydration_bytes_ -= byte_count; }
   // Returns how much of one database the caches can be expected to keep.
   uint64_t GetMaxHydratedDatabaseBytes() const;
+  HydrationPause& GetHydrationPause() { return hydration_pause_; }
   void CountHydratedBytes(uint64_t byte_count) { hydrated_bytes_ += byte_count; }
 
   // For metadata, which has the same bytes in both tiers. FindMetadata returns an empty range for
@@ -74,6 +76,7 @@ class TieredCache final : public SharedCache {
   std::atomic<uint64_t> miss_count_ = 0;
   std::atomic<uint64_t> reserved_hydration_bytes_ = 0;
   std::atomic<uint64_t> hydrated_bytes_ = 0;
+  HydrationPause hydration_pause_;
 };
 
 }  // namespace coldpage

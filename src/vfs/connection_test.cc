@@ -99,7 +99,8 @@ TEST_F(ConnectionTest, RowsOfRefusedGroupAreNeverReleased) {
 }
 
 TEST_F(ConnectionTest, QueuedWriterRequestsItsPagesBeforeItHasTheLock) {
-  Engine& node = CreateNode();
+  Engine& node =
+      CreateEngine({.cache = {.hydrates = false}, .lease = LeaseOptions{.node_id = "node"}});
   const auto first = Connect(node);
   const auto second = Connect(node);
   RunRequest(*first, "BEGIN IMMEDIATE; DELETE FROM t WHERE id = 1", true);

@@ -114,7 +114,7 @@ TEST_F(ReadTest, LateManifestReplyDoesNotMoveVersionBack) {
 
 TEST_F(ReadTest, MissingObjectIsAnIoErrorAndNeverZeros) {
   ImportSql(kIncompressibleSql);
-  const SqliteHandle connection = Open();
+  const SqliteHandle connection = Open(CreateEngine({.cache = {.hydrates = false}}));
   for (const std::string& key : store_->ListKeys(GetDatabasePrefix(kName) + "objects/")) {
     store_->DeleteObject(key);
   }
@@ -134,7 +134,7 @@ TEST_F(ReadTest, FailedValidationIsAnError) {
 TEST_F(ReadTest, FirstStatementFetchesLeavesWhileItValidates) {
   ImportSql(std::string(kIncompressibleSql) + "CREATE VIEW v AS SELECT * FROM t");
   store_->ResetCounters();
-  const SqliteHandle connection = Open();
+  const SqliteHandle connection = Open(CreateEngine({.cache = {.hydrates = false}}));
   const auto ignore_trace = [](unsigned, void*, void*, void*) { return 0; };
   sqlite3_trace_v2(connection.get(), SQLITE_TRACE_STMT, ignore_trace, nullptr);
   const StatementHandle statement =

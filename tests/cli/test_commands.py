@@ -153,7 +153,7 @@ def test_compact_and_gc_free_space(programs: Programs) -> None:
 def test_verify_finds_missing_object(build_directory: Path, tmp_path: Path) -> None:
     programs = Programs(build_directory, {"COLDPAGE_STORE": f"file://{tmp_path}/store"})
     programs.run_command("import", create_sqlite_file(tmp_path / "source.db", SCRIPT), "tenant")
-    files = [path for path in (tmp_path / "store").rglob("*") if path.is_file()]
+    files = (tmp_path / "store").glob("*/objects/*")
     max(files, key=lambda path: path.stat().st_size).unlink()
     assert "CORRUPT" in programs.run_command("verify", "tenant", exit_code=1).stderr
 

@@ -10,10 +10,12 @@ constexpr Duration kMaxIdleDuration = 2s;
 
 ReadOptions Client::DrawReadOptions() {
   if (world_.random.DrawChance(0.5)) return {};
-  return {.prefetch = [this](const std::shared_ptr<Snapshot>& snapshot) {
-    // An outdated snapshot is still one complete state.
-    std::ignore = world_.states.ReadStateId(*snapshot);
-  }};
+  return {.get_cold_start_hint = [] { return ColdStartHint{.reads_hydration_copy = true}; },
+          .prefetch =
+              [this](const std::shared_ptr<Snapshot>& snapshot) {
+                // An outdated snapshot is still one complete state.
+                std::ignore = world_.states.ReadStateId(*snapshot);
+              }};
 }
 
 Status Client::CheckBeginStatus(Status status, ChangeCount min_count) const {

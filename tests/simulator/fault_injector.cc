@@ -1,6 +1,7 @@
 #include "tests/simulator/fault_injector.h"
 
 #include "format/keys.h"
+#include "snapshot/hydration_copy.h"
 
 namespace coldpage::simulator {
 
@@ -24,7 +25,8 @@ void FaultInjector::StartFaults() {
                       ? cluster_.GetProcesses()[world_.databases.front().GetLastWriter()]
                       : cluster_.GetHostProcess(random.DrawIndex(cluster_.GetHostCount())));
     });
-    if (config.has_damage) schedule([this] { DamageBootHint(); });
+    if (!config.has_damage) continue;
+    for (const bool is_copy : {false, true}) schedule([this, is_copy] { DamageHint(is_copy); });
   }
 }
 
@@ -101,16 +103,19 @@ void FaultInjector::ScheduleRestart(size_t host_index, Duration delay) {
   });
 }
 
-void FaultInjector::DamageBootHint() {
+void FaultInjector::DamageHint(bool is_copy) {
+  const auto get_key = is_copy ? GetHydrationCopyKey : GetBootHintKey;
   const std::vector<std::string>& names = world_.config.database_names;
-  const std::optional<Bytes> hint = world_.bucket.GetObject(GetBootHintKey(names.back()));
+  const std::optional<Bytes> hint = world_.bucket.GetObject(get_key(names.back()));
   if (!hint || hint->empty() || !world_.has_faults) return;
   if (!world_.bucket.GetObject(GetManifestKey(names.front()))) return;
   // With two databases, the first can also receive the intact hint of the second.
   std::string bytes(hint->view());
   if (world_.random.DrawChance(0.7)) bytes[world_.random.DrawIndex(bytes.size())] ^= 1;
-  world_.bucket.PutObject(GetBootHintKey(names.front()), std::move(bytes));
-  world_.recorder.CountEvent("fault: damaged or swapped boot hint");
+  world_.bucket.PutObject(get_key(names.front()), std::move(bytes));
+  if (is_copy && world_.random.DrawChance(0.3)) world_.bucket.DeleteObject(get_key(names.front()));
+  world_.recorder.CountEvent(is_copy ? "fault: damaged, swapped or missing hydration copy"
+                                     : "fault: damaged or swapped boot hint");
 }
 
 }  // namespace coldpage::simulator

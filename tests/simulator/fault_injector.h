@@ -19,7 +19,7 @@ class FaultInjector {
   // Returns the name of the fault.
   std::string_view ApplyFault(Process& process, size_t host_index, Duration duration);
   void ScheduleRestart(size_t host_index, Duration delay);
-  void DamageBootHint();
+  void DamageHint(bool is_copy);
 
   World& world_;
   Cluster& cluster_;
