@@ -15,7 +15,10 @@ size_t QueryTrace::StartEvent(FetchEvent event) {
   const MutexLock lock(mutex_);
   event.round = finished_round_ + 1;
   event.end_time = kNoDeadline;
-  pending_bytes_ += GetBoundedLength(event.range);
+  if (const uint64_t length = GetBoundedLength(event.range); length > 0) {
+    pending_bytes_ += length;
+    planned_size_ += {1, length};
+  }
   events_.push_back(std::move(event));
   return events_.size() - 1;
 }
@@ -43,6 +46,11 @@ uint64_t QueryTrace::GetPendingBytes() const {
 }
 
 FetchSize QueryTrace::GetPlannedSize() const {
+  const MutexLock lock(mutex_);
+  return planned_size_;
+}
+
+FetchSize QueryTrace::GetFetchedSize() const {
   const MutexLock lock(mutex_);
   return {events_.size(), finished_bytes_ + pending_bytes_};
 }

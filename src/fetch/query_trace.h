@@ -41,6 +41,8 @@ class QueryTrace {
   // Returns the bytes of the bounded ranges that are in flight.
   uint64_t GetPendingBytes() const;
   // Returns the requests that have ended or are in flight, without their duplicates.
+  FetchSize GetFetchedSize() const;
+  // Returns those of them that read a bounded range.
   FetchSize GetPlannedSize() const;
   std::vector<FetchEvent> GetEvents() const;
   TraceTotals GetTotals() const;
@@ -50,6 +52,7 @@ class QueryTrace {
   mutable Mutex mutex_;
   std::vector<FetchEvent> events_ GUARDED_BY(mutex_);
   uint64_t pending_bytes_ GUARDED_BY(mutex_) = 0;
+  FetchSize planned_size_ GUARDED_BY(mutex_);
   uint64_t finished_bytes_ GUARDED_BY(mutex_) = 0;
   int finished_round_ GUARDED_BY(mutex_) = 0;
 };

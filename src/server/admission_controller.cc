@@ -12,7 +12,7 @@ constexpr Duration kMinScanCost = milliseconds(50);
 // While wakes queue, a wake that is expected to be a scan is refused above this many.
 constexpr size_t kMaxScansPerCpu = 8;
 constexpr Duration kPriorWakeCost = milliseconds(4);
-constexpr size_t kExpectedCostCount = 4096;
+constexpr size_t kCostHistoryCount = 4096;
 constexpr int kCostWindowCount = 8;
 
 // Wakes start at once while the CPUs could finish them in this time, and are paced beyond it. A
@@ -37,6 +37,10 @@ constexpr Duration kDispatchInterval = milliseconds(4);
 thread_local AdmissionController::Ticket* current_ticket = nullptr;
 std::atomic<size_t> idle_cpu_count = 0;
 
+void UpdateMeanCost(Duration& mean, Duration sample, int window_count) {
+  mean += (std::min(sample, 2 * kMinScanCost) - mean) / window_count;
+}
+
 }  // namespace
 
 AdmissionController::Ticket* AdmissionController::Ticket::FindCurrent() { return current_ticket; }
@@ -50,13 +54,15 @@ Status AdmissionController::Ticket::Admit() {
   if (is_wake_ && controller_.surge_detector_.RecordArrival(now) && controller_.wake_count_ > 0) {
     controller_.load_monitor_.ReportLoad(LoadState::kSaturated);
   }
-  cost_ = is_wake_ ? controller_.GetExpectedCost(*this) : controller_.mean_cost_;
+  expected_cost_ =
+      is_wake_ ? controller_.GetCostHistory(*this).mean : RequestCost{controller_.mean_cost_};
   const QueueClass queue_class = is_wake_ ? kWakeClass : kShortClass;
   if (Status status = controller_.CheckAdmission(*this, tenant, queue_class, now); !status.ok()) {
     if (tenant.request_count == 0) controller_.tenants_.erase(request_.tenant_name);
     return status;
   }
-  cost_ = std::min(cost_, kMinScanCost);
+  expected_cost_.total = std::min(expected_cost_.total, kMinScanCost);
+  rank_ = expected_cost_.plan;
   ++tenant.request_count;
   ++controller_.request_count_;
   tenant_ = &tenant;
@@ -68,14 +74,17 @@ Status AdmissionController::Ticket::Admit() {
 AdmissionController::Ticket::~Ticket() {
   if (tenant_ == nullptr) return;
   current_ticket = nullptr;
-  // One large sample must not dominate a mean.
-  const Duration cost = std::min(request_.measure_cost(), 2 * kMinScanCost);
+  const RequestCost cost = request_.measure_cost();
   const MutexLock lock(controller_.mutex_);
   controller_.StopRunning(*this);
   controller_.ReleaseReservation(*this);
-  const auto update_mean = [cost](Duration& mean) { mean += (cost - mean) / kCostWindowCount; };
-  if (is_wake_) update_mean(controller_.GetExpectedCost(*this));
-  if (!is_scan_) update_mean(controller_.mean_cost_);
+  if (is_wake_) {
+    auto& [mean, sample_count] = controller_.GetCostHistory(*this);
+    sample_count = std::min(sample_count + 1, kCostWindowCount);
+    UpdateMeanCost(mean.total, cost.total, sample_count + 1);  // The prior counts as a sample.
+    UpdateMeanCost(mean.plan, cost.plan, sample_count);
+  }
+  if (!is_scan_) UpdateMeanCost(controller_.mean_cost_, cost.total, kCostWindowCount);
   --controller_.request_count_;
   controller_.scan_count_ -= is_scan_;
   if (--tenant_->request_count == 0) controller_.tenants_.erase(request_.tenant_name);
@@ -89,10 +98,10 @@ void AdmissionController::Ticket::Suspend() {
 }
 
 void AdmissionController::Ticket::AcquireSlot() {
-  const Duration cost = is_scan_ ? kMinScanCost : request_.measure_cost();
+  const Duration cost = is_scan_ ? kMinScanCost : request_.measure_cost().total;
   MutexLock lock(controller_.mutex_);
   controller_.StopRunning(*this);
-  cost_ = std::clamp(cost, cost_, kMinScanCost);
+  rank_ = std::min(expected_cost_.plan + cost, kMinScanCost);
   if (cost >= kMinScanCost && !std::exchange(is_scan_, true)) {
     ++controller_.scan_count_;
     controller_.ReleaseReservation(*this);
@@ -114,7 +123,7 @@ AdmissionController::AdmissionController(Runtime& runtime, LoadMonitor& load_mon
     : runtime_(runtime),
       load_monitor_(load_monitor),
       options_(options),
-      expected_costs_(kExpectedCostCount, kPriorWakeCost) {}
+      cost_histories_(kCostHistoryCount, {.mean = {kPriorWakeCost}}) {}
 
 AdmissionController::~AdmissionController() {
   MutexLock lock(mutex_);
@@ -137,8 +146,8 @@ size_t AdmissionController::GetWaitingCount() const {
   return waiting_count;
 }
 
-Duration& AdmissionController::GetExpectedCost(const Ticket& wake) {
-  return expected_costs_[wake.request_.cold_statement_hash.value_or(0) % kExpectedCostCount];
+AdmissionController::CostHistory& AdmissionController::GetCostHistory(const Ticket& wake) {
+  return cost_histories_[wake.request_.cold_statement_hash.value_or(0) % kCostHistoryCount];
 }
 
 Status AdmissionController::CheckAdmission(const Ticket& ticket, const Tenant& tenant,
@@ -152,7 +161,7 @@ Status AdmissionController::CheckAdmission(const Ticket& ticket, const Tenant& t
   if (queue.ticket_count == 0) return {};
   const Duration max_delay =
       std::max(kMaxQueueDelay - (now - queue.backlog_start_time), kMinQueueDelay);
-  if (max_delay == kMinQueueDelay && ticket.cost_ >= kMinScanCost &&
+  if (max_delay == kMinQueueDelay && ticket.expected_cost_.total >= kMinScanCost &&
       scan_count_ >= kMaxScansPerCpu * options_.cpu_count) {
     return MakeError(StatusCode::kOverloaded, "the node is overloaded, and runs {} scans",
                      scan_count_);
@@ -172,9 +181,9 @@ void AdmissionController::PushTicket(Ticket& ticket, QueueClass queue_class, Tim
     queue.backlog_start_time = now;
     queue.virtual_time = {};
   }
-  queue.total_cost += ticket.cost_;
+  queue.total_cost += ticket.expected_cost_.total;
   std::list<Ticket*>& tickets = ticket.tenant_->waiting_tickets[queue_class];
-  if (tickets.empty()) queue.tenants.emplace(queue.virtual_time + ticket.cost_, ticket.tenant_);
+  if (tickets.empty()) queue.tenants.emplace(queue.virtual_time + ticket.rank_, ticket.tenant_);
   tickets.push_back(&ticket);
   ticket.state_start_time_ = now;
 }
@@ -191,14 +200,15 @@ AdmissionController::Ticket* AdmissionController::PopTicket(QueueClass queue_cla
   std::list<Ticket*>& tickets = entry->second->waiting_tickets[queue_class];
   Ticket* const ticket = tickets.front();
   tickets.pop_front();
-  // The minimum keeps many cheap requests from delaying a wake by more than about one turn each.
-  queue.virtual_time += std::max(ticket->cost_, kPriorWakeCost) / std::ssize(queue.tenants);
+  // The minimum keeps many cheap requests from delaying another one for many turns.
+  const Duration min_service = queue_class == kWakeClass ? kMinScheduledCost : kPriorWakeCost;
+  queue.virtual_time += std::max(ticket->rank_, min_service) / std::ssize(queue.tenants);
   queue.tenants.erase(entry);
   if (!tickets.empty()) {
-    queue.tenants.emplace(queue.virtual_time + tickets.front()->cost_, ticket->tenant_);
+    queue.tenants.emplace(queue.virtual_time + tickets.front()->rank_, ticket->tenant_);
   }
   --queue.ticket_count;
-  queue.total_cost -= ticket->cost_;
+  queue.total_cost -= ticket->expected_cost_.total;
   queue.last_pop_time = now;
   return ticket;
 }
@@ -228,9 +238,10 @@ void AdmissionController::StartWakes(TimePoint now) {
       return;
     }
     Ticket& wake = *PopTicket(kWakeClass, SIZE_MAX, now);
-    wake_finish_time_ = std::max(wake_finish_time_, now) + DivideAmongCpus(wake.cost_);
-    wake.reserved_cost_ = wake.cost_;
-    reserved_cost_ += wake.cost_;
+    wake_finish_time_ =
+        std::max(wake_finish_time_, now) + DivideAmongCpus(wake.expected_cost_.total);
+    wake.reserved_cost_ = wake.expected_cost_.total;
+    reserved_cost_ += wake.expected_cost_.total;
     ++wake_count_;
     if (DivideAmongCpus(reserved_cost_) * kOptionalWorkCostFactor > kMaxReservedTime) {
       load_monitor_.ReportLoad(LoadState::kBusy);

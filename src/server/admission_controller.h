@@ -17,14 +17,21 @@ struct AdmissionOptions {
   size_t max_wake_count = 512;  // Running wakes for which the node has memory.
 };
 
+// In CPU time.
+struct RequestCost {
+  Duration total{0};  // What the request has used, and what its fetches take.
+  // The part for the ranges that it has planned. Unlike the cost of opening a database, it depends
+  // more on the statements than on the tenant.
+  Duration plan{0};
+};
+
 struct AdmissionRequest {
   std::string tenant_name;
   bool can_be_refused = true;
   // Identifies the statements of a request whose database is cold. Such a request is a wake, unless
   // its tenant has another request.
   std::optional<uint64_t> cold_statement_hash;
-  // Returns the request's cost: the CPU time that it has used, and that its planned fetches take.
-  std::function<Duration()> measure_cost;
+  std::function<RequestCost()> measure_cost;
 };
 
 struct AdmissionStats {
@@ -77,8 +84,9 @@ class AdmissionController {
     const AdmissionRequest request_;
     Tenant* tenant_ = nullptr;
     std::unique_ptr<Condition> slot_granted_;  // Null until the request first has to wait.
-    Duration cost_{0};                         // The higher of the expected and the measured cost.
-    std::optional<Duration> reserved_cost_;    // Of a running wake that is not a scan.
+    RequestCost expected_cost_;
+    Duration rank_{0};                       // The cost of its plan, plus its measured cost.
+    std::optional<Duration> reserved_cost_;  // Of a running wake that is not a scan.
     bool is_wake_ = false;
     bool is_scan_ = false;
     bool is_running_ = false;
@@ -106,7 +114,12 @@ class AdmissionController {
     std::array<std::list<Ticket*>, kClassCount> waiting_tickets;
   };
 
-  // Fair queuing: a tenant's tag is the virtual time plus the cost of its first waiting ticket.
+  struct CostHistory {
+    RequestCost mean;
+    int sample_count = 0;
+  };
+
+  // Fair queuing: a tenant's tag is the virtual time plus the rank of its first waiting ticket.
   struct ClassQueue {
     std::multimap<Duration, Tenant*> tenants;
     Duration virtual_time{0};
@@ -116,7 +129,7 @@ class AdmissionController {
     TimePoint last_pop_time;
   };
 
-  Duration& GetExpectedCost(const Ticket& wake) REQUIRES(mutex_);
+  CostHistory& GetCostHistory(const Ticket& wake) REQUIRES(mutex_);
   Status CheckAdmission(const Ticket& ticket, const Tenant& tenant, QueueClass queue_class,
                         TimePoint now) const REQUIRES(mutex_);
   void PushTicket(Ticket& ticket, QueueClass queue_class, TimePoint now) REQUIRES(mutex_);
@@ -155,7 +168,7 @@ class AdmissionController {
 
   SurgeDetector surge_detector_ GUARDED_BY(mutex_);
   // The mean cost of recent wakes by the hash of their statements. Collisions share an entry.
-  std::vector<Duration> expected_costs_ GUARDED_BY(mutex_);
+  std::vector<CostHistory> cost_histories_ GUARDED_BY(mutex_);
   size_t wake_count_ GUARDED_BY(mutex_) = 0;  // With a reservation.
   Duration reserved_cost_ GUARDED_BY(mutex_){0};
   // When the CPUs would finish all started wakes, if those did not wait for the store.

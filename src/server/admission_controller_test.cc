@@ -18,7 +18,9 @@ class AdmissionControllerTest : public testing::Test {
   }
 
   static AdmissionRequest MakeRequest(const std::string& tenant_name, Duration cost = 1ms) {
-    return {.tenant_name = tenant_name, .measure_cost = [cost] { return cost; }};
+    return {.tenant_name = tenant_name, .measure_cost = [cost] {
+              return RequestCost{cost, cost / 2};
+            }};
   }
   // Wakes of equal cost have equal statements.
   static AdmissionRequest MakeWake(const std::string& tenant_name, Duration cost = 4ms) {
@@ -152,8 +154,8 @@ TEST_F(AdmissionControllerTest, WakesOfABurstStartInOrderOfTheirLearnedCost) {
   StartRequest(MakeWake("a", 30ms));
   StartRequest(MakeWake("e", 30ms));
   StartRequest(MakeWake("d", 10ms));
-  StartRequest(MakeWake("c", 999ms));  // Its statement is unknown.
-  StartRequest(MakeWake("b", 1ms));
+  StartRequest(MakeWake("b", 999ms));  // Its statement is unknown.
+  StartRequest(MakeWake("c", 1ms));
   WaitForRequests();
   EXPECT_EQ(run_order_, "abcde");
 }

@@ -38,7 +38,9 @@ class SimulatedNode {
         controller_, {.tenant_name = std::to_string(runtime_.GenerateRandom()),
                       .cold_statement_hash = kind,
                       .measure_cost = [&] {
-                        return wake.cpu_time + EstimateFetchCpuTime(wake.trace->GetPlannedSize());
+                        return RequestCost{
+                            wake.cpu_time + EstimateFetchCpuTime(wake.trace->GetFetchedSize()),
+                            EstimateFetchCpuTime(wake.trace->GetPlannedSize())};
                       }});
     if (!ticket.Admit().ok()) return false;
     wake.ticket = &ticket;

@@ -104,8 +104,9 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
        .cold_statement_hash =
            is_cold ? std::optional(HashStatements(query.pipeline)) : std::nullopt,
        .measure_cost = [&query, &trace] {
-         return GetThreadCpuTime() - query.start_cpu_time +
-                EstimateFetchCpuTime(trace->GetPlannedSize());
+         return RequestCost{GetThreadCpuTime() - query.start_cpu_time +
+                                EstimateFetchCpuTime(trace->GetFetchedSize()),
+                            EstimateFetchCpuTime(trace->GetPlannedSize())};
        }});
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
