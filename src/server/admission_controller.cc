@@ -228,8 +228,11 @@ void AdmissionController::Dispatch(TimePoint now) {
 }
 
 void AdmissionController::StartWakes(TimePoint now) {
+  // In a lasting backlog, finished wakes set the rate, so that no estimate limits the throughput.
+  const bool is_paced = now - queues_[kWakeClass].backlog_start_time < kMaxReservedTime;
   while (queues_[kWakeClass].ticket_count != 0) {
-    if (wake_finish_time_ > now + kTargetDelay || wake_count_ >= options_.max_wake_count ||
+    if ((is_paced && wake_finish_time_ > now + kTargetDelay) ||
+        wake_count_ >= options_.max_wake_count ||
         DivideAmongCpus(reserved_cost_) >= kMaxReservedTime ||
         load_monitor_.GetState() == LoadState::kThrottled) {
       if (DivideAmongCpus(queues_[kWakeClass].total_cost) > kMinScanCost) {
@@ -238,8 +241,8 @@ void AdmissionController::StartWakes(TimePoint now) {
       return;
     }
     Ticket& wake = *PopTicket(kWakeClass, SIZE_MAX, now);
-    wake_finish_time_ =
-        std::max(wake_finish_time_, now) + DivideAmongCpus(wake.expected_cost_.total);
+    wake_finish_time_ = std::clamp(wake_finish_time_, now, now + kTargetDelay) +
+                        DivideAmongCpus(wake.expected_cost_.total);
     wake.reserved_cost_ = wake.expected_cost_.total;
     reserved_cost_ += wake.expected_cost_.total;
     ++wake_count_;
