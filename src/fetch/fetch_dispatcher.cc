@@ -266,7 +266,7 @@ void FetchDispatcher::CheckProgress(const FetchPointer& fetch, TimePoint now) {
       load_monitor_.ReportLoad(LoadState::kBusy);
     }
     fetch->check_time = now + BandwidthModel::kMaxExcessTime / 2;
-  } else if (CanHedge(*fetch) && hedging_policy_.AdmitLateHedge()) {
+  } else if (CanHedge(*fetch) && !IsSaturated() && hedging_policy_.AdmitLateHedge()) {
     SendAttempt(fetch);
     fetch->check_time = now + hedging_policy_.GetLateHedgeDelay();
   }

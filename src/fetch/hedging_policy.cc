@@ -22,6 +22,7 @@ constexpr double kQueryWindowDecay = 1 - 1.0 / 256;
 constexpr size_t kMaxHedgedRoundRequestCount = 448;
 constexpr int kIntegrationStepCount = 48;
 
+constexpr uint64_t kMaxSaturatedHedgeBytes = 32 * kKiB;
 constexpr size_t kMaxHedgedMissRequestCount = 2;
 constexpr uint64_t kCorrelatedRoundsPerProbe = 16;
 
@@ -41,7 +42,7 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
   }
   const FetchSize size{round.request_count, round.byte_count};
   if (is_saturated) {
-    const bool is_cheap = cost_model.GetPrice(size) < cost_model.EstimateRoundTime() / 2;
+    const bool is_cheap = size.request_count == 1 && size.byte_count <= kMaxSaturatedHedgeBytes;
     return 1 + (round.is_last_round && is_cheap && !latency_model_.AreCopiesCorrelated());
   }
   // The misses of awake databases are most of a fleet's reads, so they get few duplicates.

@@ -11,7 +11,9 @@ using std::chrono::milliseconds;
 constexpr Duration kMinScanCost = milliseconds(50);
 // While wakes queue, a wake that is expected to be a scan is refused above this many.
 constexpr size_t kMaxScansPerCpu = 8;
-constexpr Duration kPriorWakeCost = milliseconds(4);
+// An unknown statement ranks behind one that reads a single small range.
+constexpr RequestCost kPriorWakeCost{.total = milliseconds(5),
+                                     .plan = std::chrono::microseconds(300)};
 constexpr size_t kCostHistoryCount = 4096;
 constexpr int kCostWindowCount = 8;
 
@@ -123,7 +125,7 @@ AdmissionController::AdmissionController(Runtime& runtime, LoadMonitor& load_mon
     : runtime_(runtime),
       load_monitor_(load_monitor),
       options_(options),
-      cost_histories_(kCostHistoryCount, {.mean = {kPriorWakeCost}}) {}
+      cost_histories_(kCostHistoryCount, {.mean = kPriorWakeCost}) {}
 
 AdmissionController::~AdmissionController() {
   MutexLock lock(mutex_);
@@ -201,7 +203,7 @@ AdmissionController::Ticket* AdmissionController::PopTicket(QueueClass queue_cla
   Ticket* const ticket = tickets.front();
   tickets.pop_front();
   // The minimum keeps many cheap requests from delaying another one for many turns.
-  const Duration min_service = queue_class == kWakeClass ? kMinScheduledCost : kPriorWakeCost;
+  const Duration min_service = queue_class == kWakeClass ? kMinScheduledCost : kPriorWakeCost.total;
   queue.virtual_time += std::max(ticket->rank_, min_service) / std::ssize(queue.tenants);
   queue.tenants.erase(entry);
   if (!tickets.empty()) {

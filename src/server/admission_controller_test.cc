@@ -161,10 +161,10 @@ TEST_F(AdmissionControllerTest, WakesOfABurstStartInOrderOfTheirLearnedCost) {
 }
 
 TEST_F(AdmissionControllerTest, QueuesABurstAndBoundsTheWakesOnAStalledStore) {
-  StartWakes(300, 10s);
+  StartWakes(200, 10s);
   EXPECT_EQ(refusal_count_, 0);
   runtime_.SleepFor(5s);
-  EXPECT_EQ(start_count_, 100);
+  EXPECT_EQ(start_count_, 80);
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kSaturated);
   EXPECT_STATUS(Ticket(controller_, MakeWake("cold")).Admit(), kOverloaded);
   EXPECT_OK(Ticket(controller_, MakeRequest("warm")).Admit());
