@@ -30,6 +30,26 @@ are single runs on a shared machine. Changes that share a row were not measured 
 | Remaining steps are at least those outside the running loops, not all elapsed ones. A loop that ends in its leaf is counted exactly | A join of five tables at 2 GB, four of the largest companies | Up to 1.4 billion steps expected, 19.4 MB | Up to 0.6 million, 10.8 MB |
 | A value without bytes needs no overflow page | A count by two flags after a note's body | 32.5 MB | 20.9 MB |
 
+## Latency
+
+Over TLS without hydration, with two nodes, the store and the load on a virtual machine with 8 cores.
+Runs alternate. "After" also has the new connection pool, admission controller and price of duplicates.
+
+| ms | Before | After |
+|---|---|---|
+| The notes application's seven slowest statements at 300 MB, 175 wakes, p50 | 301, 304, 308 | 287, 288, 297 |
+| The same, p95 | 367, 367, 370 | 361, 351, 363 |
+| 2 GB tenants, 500 wakes at 10 a second, p99 | 307, 294 | 286, 288; a later build 284 |
+| The company join among them, p99 | 316, 290 | 279, 294; 285 |
+| Requests of the feed join, with duplicates | 144, 124 | 185, 196; 203 |
+
+Before the new price of duplicates, one run had 290 ms at 2 GB, and 125 requests for the feed join. The last
+three rows of the changes alone lowered the first p50 from 298 to 287 ms, in one pair of runs.
+
+One run of the recorded applications, 1,500 wakes at 12.5 a second, had a p95 of 304 ms, and a p99 of 330 ms
+for statements of up to 500 pages. Both targets are 300 ms. In three runs each without TLS, the three long
+loops and the partial sort took at most 3 rounds and 245 to 419 ms.
+
 ## Deleted and kept
 
 - Fetching a small tree in place of the section that leads to it changed no count on the reference (200 MB
