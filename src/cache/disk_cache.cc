@@ -81,9 +81,24 @@ void DiskCache::LoadFiles() {
 void DiskCache::Insert(const CacheKey& key, Bytes value) {
   const MutexLock lock(mutex_);
   if (value.size() > capacity_bytes_ / 4 || queued_bytes_ + value.size() > kMaxQueuedBytes) return;
+  QueueValue(key, std::move(value));
+}
+
+void DiskCache::WriteFrames(std::vector<CacheFile::KeyedValue> values) {
+  MutexLock lock(mutex_);
+  for (auto& [key, value] : values) QueueValue(key, std::move(value));
+  const uint64_t queued_count = frames_.queued_count;
+  is_writer_awaited_ = is_writer_running_;
+  writer_changed_->NotifyAll();
+  writer_changed_->WaitUntil(
+      lock, kNoDeadline, [&]() REQUIRES(mutex_) { return frames_.finished_count >= queued_count; });
+}
+
+void DiskCache::QueueValue(const CacheKey& key, Bytes value) {
   const bool was_batch_full = queued_bytes_ > kMaxQueuedBytes / 4;
   queued_bytes_ += value.size();
   GetPool(key).write_queue.emplace_back(key, std::move(value));
+  ++GetPool(key).queued_count;
   if (!was_batch_full && queued_bytes_ > kMaxQueuedBytes / 4) writer_changed_->NotifyAll();
   if (!std::exchange(is_writer_running_, true)) runtime_.Spawn([this] { WriteQueuedValues(); });
 }
@@ -191,7 +206,10 @@ void DiskCache::WriteQueuedValues() {
     return is_writer_awaited_ || queued_bytes_ > kMaxQueuedBytes / 4;
   });
   while (!metadata_.write_queue.empty() || !frames_.write_queue.empty()) {
-    WriteBatch(metadata_.write_queue.empty() ? frames_ : metadata_);
+    Pool& pool = metadata_.write_queue.empty() ? frames_ : metadata_;
+    WriteBatch(pool);
+    pool.finished_count = pool.queued_count - pool.write_queue.size();
+    if (is_writer_awaited_) writer_changed_->NotifyAll();
   }
   is_writer_running_ = false;
   is_writer_awaited_ = false;

@@ -26,6 +26,8 @@ class DiskCache {
 
   // Writes in the background, and drops the value if the write queue is full.
   void Insert(const CacheKey& key, Bytes value);
+  // Blocks until the frames or blocks `values` can be found, or their write has failed.
+  void WriteFrames(std::vector<CacheFile::KeyedValue> values);
   // Returns whether the write queue is less than half full.
   bool HasQueueSpace() const;
   std::optional<Bytes> Find(const CacheKey& key);
@@ -55,6 +57,8 @@ class DiskCache {
     std::string_view file_prefix;
     std::deque<PoolFile> files;  // Oldest first.
     std::deque<CacheFile::KeyedValue> write_queue;
+    uint64_t queued_count = 0;    // Of all values that have entered `write_queue`.
+    uint64_t finished_count = 0;  // Of those whose write has ended.
     uint64_t used_bytes = 0;
     bool is_last_file_writable = false;
   };
@@ -64,6 +68,7 @@ class DiskCache {
                                                                                 : metadata_;
   }
   void LoadFiles();
+  void QueueValue(const CacheKey& key, Bytes value) REQUIRES(mutex_);
   void WriteQueuedValues();
   // Removes the records of the databases in `file` from the index, and returns them.
   std::vector<CacheFile::Record> TakeRecords(const CacheFile& file,

@@ -6,8 +6,6 @@ namespace {
 // Indexed by RetentionClass. kPinned has no share.
 constexpr std::array<uint64_t, 5> kSharePercent = {5, 25, 30, 30, 10};
 constexpr uint64_t kDatabaseShareDivisor = 3;
-// The Entry, its slot in the index and the control blocks of its value.
-constexpr uint64_t kEntryOverheadBytes = 320;
 
 }  // namespace
 
@@ -52,8 +50,9 @@ void MemoryCache::Insert(const CacheKey& key, std::shared_ptr<const void> value,
 void MemoryCache::InsertItems(std::span<Item> items) {
   EntryList added;
   for (Item& item : items) {
-    added.push_back(std::make_unique<Entry>(Entry{
-        item.key, std::move(item.value), item.value_bytes + kEntryOverheadBytes, item.retention}));
+    added.push_back(std::make_unique<Entry>(Entry{item.key, std::move(item.value),
+                                                  item.value_bytes + kCacheEntryOverheadBytes,
+                                                  item.retention}));
   }
   EntryList removed;
   const MutexLock lock(mutex_);

@@ -13,6 +13,9 @@
 
 namespace coldpage {
 
+// Charged for each entry: its node, its slot in the index and the control blocks of its value.
+inline constexpr uint64_t kCacheEntryOverheadBytes = 320;
+
 // A class can use the whole cache while it is not full. After that, eviction takes from the class
 // that is furthest above its share, so a scan cannot evict what other tenants use.
 enum class RetentionClass {

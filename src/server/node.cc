@@ -258,14 +258,9 @@ void Node::ReclaimMemory() {
         kFirstTrimFraction, kMemoryPressureFraction);
     return has_pressure;
   };
-  // Each step costs the tenants more than the one before.
   bool has_pressure = exceeds_fraction(next_trim_fraction_) && trim_and_check_pressure();
   if (has_pressure) {
     runner_.GetSessions().CloseAllSessions();
-    has_pressure = trim_and_check_pressure();
-  }
-  if (has_pressure) {
-    engine_->GetCache().ClearMemory();
     has_pressure = trim_and_check_pressure();
   }
   runner_.SetMemoryPressure(has_pressure);

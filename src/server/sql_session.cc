@@ -84,6 +84,12 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
     RETURN_IF_ERROR(SetPortableState(state));
     RETURN_IF_ERROR(connection_->BeginRequest(options));
   }
+  // This follows the repair of indexes, which continues without its client.
+  vfs_session_->SetCancellationCheck([this] {
+    // Unlike HandleProgress, this must not wait for a CPU slot.
+    if (interruption_.ok() && check_progress_ != nullptr) interruption_ = (*check_progress_)(false);
+    return IsInterrupted();
+  });
   was_last_statement_begin_ |= has_empty_transaction;
   return has_empty_transaction ? RunInternalSql("BEGIN") : Status();
 }
@@ -133,7 +139,9 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
   }
   // The outcome of a commit takes precedence over everything that happened after it.
   if (vfs_error.code() == StatusCode::kCommitUnknown) return ToApiError(vfs_error);
-  if ((primary_code == SQLITE_INTERRUPT || primary_code == SQLITE_TOOBIG) && IsInterrupted()) {
+  if ((primary_code == SQLITE_INTERRUPT || primary_code == SQLITE_TOOBIG ||
+       vfs_error.code() == StatusCode::kCancelled) &&
+      IsInterrupted()) {
     return ToApiError(interruption_);
   }
   if (primary_code == SQLITE_NOMEM) return ToApiError(account_.GetLastError());

@@ -132,7 +132,7 @@ class SqlSession {
   ForeignKeyPolicy foreign_keys_;
   std::unique_ptr<Connection> connection_;
   sqlite3* handle_ = nullptr;
-  const Session* vfs_session_ = nullptr;  // Owned by `connection_`.
+  Session* vfs_session_ = nullptr;  // Owned by `connection_`.
   StatementCache statement_cache_;
   bool has_uncommitted_ddl_ = false;
   bool is_read_only_transaction_ = false;

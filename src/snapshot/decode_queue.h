@@ -6,6 +6,8 @@
 #include <memory>
 #include <vector>
 
+#include "snapshot/reservation_queue.h"
+
 namespace coldpage {
 
 struct CachedFrame;
@@ -18,6 +20,8 @@ struct DecodeBatch {
   bool is_speculative = false;
   std::vector<std::weak_ptr<CachedFrame>> frames;
   std::atomic<size_t> read_frame_count = 0;
+  std::weak_ptr<ReservationQueue::Reservation> frame_memory;
+  std::atomic<uint64_t> pinned_bytes = 0;  // Its part of `frame_memory`, until it is unpinned.
 };
 
 // Chooses the frames to decompress before SQLite reads them: those within a window around its last

@@ -72,11 +72,23 @@ bool FrameCache::Contains(const FrameLocation& location) const {
   return access_.cache->Contains(access_.MakeKey(location)) || hydrator_.Contains(location);
 }
 
-void FrameCache::InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries) {
+void FrameCache::InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries,
+                              bool is_pinned) {
   std::vector<MemoryCache::Item> items;
   items.reserve(entries.size());
-  for (const auto& entry : entries) items.push_back(MakeStoredItem(entry));
+  for (const auto& entry : entries) {
+    items.push_back(MakeStoredItem(entry));
+    if (is_pinned) items.back().retention = RetentionClass::kPinned;
+  }
   memory_.InsertItems(items);
+}
+
+void FrameCache::UnpinFrames(const DecodeBatch& batch) {
+  for (const std::weak_ptr<CachedFrame>& frame : batch.frames) {
+    if (const auto entry = frame.lock()) {
+      memory_.SetRetention(access_.MakeKey(entry->location), entry->retention);
+    }
+  }
 }
 
 // Each frame is readable at once, but the cache's lock, which readers need, is taken only once.

@@ -40,8 +40,9 @@ class FrameCache {
   Bytes FindStoredBytes(const FrameLocation& location);
   bool Contains(const FrameLocation& location) const;
 
-  // Adds to the memory cache.
-  void InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries);
+  // Adds to the memory cache. A pinned frame is not evicted before it is read or unpinned.
+  void InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries, bool is_pinned = false);
+  void UnpinFrames(const DecodeBatch& batch);
   // Decodes the unread frames of `batch`, which does not count as a read. Call it once at most.
   void DecodeAhead(const DecodeBatch& batch);
 

@@ -5,18 +5,15 @@
 #include <map>
 
 #include "snapshot/frame_cache.h"
-#include "snapshot/shared_request.h"
+#include "snapshot/frame_round.h"
+#include "snapshot/spill_policy.h"
 
 namespace coldpage {
 
-struct OrderedFrame {
-  FrameLocation location;
-  uint64_t position = 0;  // The bytes of the pages that SQLite is expected to read before it.
-};
-
 // The frames of one database, from the caches or the store. Concurrent misses share one request.
 // Workers on idle CPUs cache the frames of large replies, and decompress them ahead of SQLite (see
-// journal/wide-reads.md). Thread-safe.
+// journal/wide-reads.md). The requests of a FetchScope reserve memory before they are sent (see
+// journal/fetch-memory.md). Thread-safe.
 class FrameStore : public std::enable_shared_from_this<FrameStore> {
  public:
   explicit FrameStore(std::shared_ptr<const DatabaseAccess> access) : access_(std::move(access)) {}
@@ -38,7 +35,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Result<std::map<FrameLocation, Bytes>> ReadStoredFrames(const Content& content,
                                                           std::vector<OrderedFrame> frames,
                                                           const FetchContext& context);
-  // `frames` is sorted by location and has no duplicates.
+  // `frames` is sorted by location and has no duplicates. See Snapshot::FetchPages.
   Future<Status> FetchFrames(const Content& content, std::span<const OrderedFrame> frames,
                              const FetchContext& context, bool is_last_round);
 
@@ -51,42 +48,74 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // Returns whether a foreground read requested a frame in the last few seconds.
   bool HasRecentMisses() const;
   // See Snapshot::GetMaxPrefetchBytes.
-  uint64_t GetMaxPrefetchBytes() const {
-    return access_->cache->GetMaxPrefetchBytes(scan_range_count_ > 0, runtime_.GetTime());
-  }
+  uint64_t GetMaxPrefetchBytes() const { return access_->cache->GetMaxPrefetchBytes(); }
 
  private:
-  using FrameRequests = std::vector<std::pair<FrameLocation, std::shared_ptr<SharedRequest>>>;
-  struct RangeFetch {
-    ObjectRange range;
-    std::vector<OrderedFrame> frames;  // In read order.
-    std::shared_ptr<SharedRequest> request;
-    Priority priority = Priority::kInteractive;
-    RetentionClass retention = RetentionClass::kData;
+  using RangePointer = std::shared_ptr<FrameRange>;
+  using AwaitedFrames = std::vector<std::pair<FrameLocation, RangePointer>>;
+
+  struct RangeSet {
+    std::vector<RangePointer> all;
+    size_t started_count = 0;  // The others were already requested.
   };
 
-  struct RequestSet {
-    std::vector<std::shared_ptr<SharedRequest>> all;
-    size_t started_count = 0;  // The others were already in flight.
-  };
+  // frame_store_requests.cc
 
-  // Returns the requests that deliver the uncached ones of `frames`, new or in flight.
-  RequestSet RequestFrames(const Content& content, std::span<const OrderedFrame> frames,
-                           const FetchContext& context, bool is_last_round,
-                           FrameRequests* frame_requests = nullptr);
-  // Divides `frames` among requests, and marks them as in flight.
-  std::vector<RangeFetch> PlanRanges(std::span<const OrderedFrame> frames, Priority priority)
-      REQUIRES(mutex_);
-  void SendRange(const Content& content, RangeFetch fetch, const FetchOptions& options);
-  // Runs on a transfer thread.
-  void HandleReply(RangeFetch fetch, Result<Bytes> body);
-  void FinishRange(const RangeFetch& fetch, Result<Bytes> body);
-  // Caches the first few of `frames`, which are in the reply `body` to `fetch`.
-  std::shared_ptr<DecodeBatch> CacheBatch(const RangeFetch& fetch, const Bytes& body,
-                                          std::span<const OrderedFrame> frames);
+  // Returns the unfinished range that delivers `location`, or null.
+  RangePointer FindRange(const FrameLocation& location) const REQUIRES(mutex_);
+  // Returns the ranges that deliver the uncached ones of `frames`. The ranges of `awaited_frames`
+  // are not cancelled, and their results hold those frames.
+  RangeSet RequestFrames(const Content& content, std::span<const OrderedFrame> frames,
+                         const FetchContext& context, bool is_last_round,
+                         AwaitedFrames* awaited_frames = nullptr);
+  // Divides `frames` among the ranges of a new round. Those of the objects that the scope's
+  // SpillPolicy selects are left to `spill_ranges`, which are another round.
+  std::vector<RangePointer> PlanRound(const Content& content, std::span<const OrderedFrame> frames,
+                                      const FetchContext& context,
+                                      std::vector<RangePointer>& spill_ranges) REQUIRES(mutex_);
+  // Appends the ranges of all of `object`, except those in flight, to the round `ranges`.
+  void PlanSpill(const Content& content, const ObjectRef& object, const FetchScope* scope,
+                 std::vector<RangePointer>& ranges) REQUIRES(mutex_);
+  RangePointer AddRange(const Content& content, const ObjectRange& request,
+                        const std::shared_ptr<FrameRound>& round) REQUIRES(mutex_);
+  void StartRound(std::span<const RangePointer> ranges, const FetchContext& context,
+                  bool is_last_round);
+  // Sends `range` once it has memory for its reply.
+  void StartRange(const RangePointer& range);
+  // These two run on a transfer thread.
+  static void DeliverRange(const RangePointer& range, Result<Bytes> body);
+  void HandleReply(const RangePointer& range, Result<Bytes> body);
+  void WriteBlocksToDisk(const ObjectRange& range, const Bytes& body);
+  void FinishRange(const RangePointer& range, Result<Bytes> body);
+  // The caller must hold a reference to `range`.
+  void RemoveRange(FrameRange& range) REQUIRES(mutex_);
 
-  // Blocks while `location` is in flight, and meanwhile acts as a worker.
-  void WorkUntilArrival(const FrameLocation& location, const SharedRequest& request);
+  // frame_store_reservations.cc
+
+  // Makes the end of `scope` call EndScope, and returns its policy. Idempotent.
+  SpillPolicy& RegisterScope(FetchScope& scope) REQUIRES(mutex_);
+  // Returns false if the round of `ranges` has to wait. StartWaitingRanges then continues it.
+  bool ReserveFrameMemory(std::span<const RangePointer> ranges);
+  void MarkWaitingForMemory(FrameRange& range) REQUIRES(mutex_);
+  void StartWaitingRanges(FrameRound& round);
+  void UnpinBatch(DecodeBatch& batch);
+  void UnpinRound(FrameRound& round) REQUIRES(mutex_);
+  void UnpinGrantedRounds(const FetchScope* scope) REQUIRES(mutex_);
+  void StartPinTimer() REQUIRES(mutex_);
+  void UnpinExpiredRounds();
+  void EndScope(const FetchScope* scope, bool is_cancelled);
+
+  // frame_store.cc
+
+  // Caches the first few of `frames`, which are in the reply `body` to `range`. They are pinned
+  // unless `frame_memory` has expired.
+  std::shared_ptr<DecodeBatch> CacheBatch(
+      const FrameRange& range, const Bytes& body, std::span<const OrderedFrame> frames,
+      const std::weak_ptr<ReservationQueue::Reservation>& frame_memory);
+  // Blocks until `range` has finished, and meanwhile acts as a worker. Returns the stored bytes of
+  // `location`, or an empty range after a spill. The current CancellationScope ends a scope's wait.
+  Result<Bytes> WaitForFrame(const FrameLocation& location, FrameRange& range,
+                             const FetchScope* scope);
   void RecordFirstRead(DecodeBatch& batch);
   // Starts one more worker if there is enough work for it, and an idle CPU.
   void StartWorkerIfDue() REQUIRES(mutex_);
@@ -103,10 +132,15 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Mutex mutex_;
   // Notified when a range has finished or a worker has ended.
   const std::unique_ptr<Condition> state_changed_ = runtime_.CreateCondition();
-  boost::unordered_flat_map<CacheKey, std::shared_ptr<SharedRequest>, CacheKeyHash> in_flight_
-      GUARDED_BY(mutex_);
+  std::list<RangePointer> ranges_ GUARDED_BY(mutex_);  // The unfinished ones.
+  boost::unordered_flat_map<CacheKey, RangePointer, CacheKeyHash> in_flight_ GUARDED_BY(mutex_);
+  // By object identity and index in the object.
+  std::map<std::pair<uint64_t, uint64_t>, RangePointer> spill_ranges_ GUARDED_BY(mutex_);
+  std::map<const FetchScope*, SpillPolicy> scopes_ GUARDED_BY(mutex_);
+  std::list<std::shared_ptr<FrameRound>> pinning_rounds_ GUARDED_BY(mutex_);
+  std::optional<TimerId> pin_timer_ GUARDED_BY(mutex_);
   // Empty unless a worker is running.
-  std::vector<std::pair<RangeFetch, Bytes>> queued_replies_ GUARDED_BY(mutex_);
+  std::vector<std::pair<RangePointer, Bytes>> queued_replies_ GUARDED_BY(mutex_);
   DecodeQueue decode_queue_ GUARDED_BY(mutex_);
   uint64_t next_position_ GUARDED_BY(mutex_) = 0;
   size_t worker_count_ GUARDED_BY(mutex_) = 0;

@@ -10,7 +10,7 @@ void HydratedBlocks::InsertPinned(const Bytes& reply, std::span<const ObjectExte
   pinned_replies_.push_back({InsertOwner(owner, RetentionClass::kPinned), reply.size(), now});
   for (const ObjectExtent& extent : extents) {
     for (uint64_t offset = 0; offset < extent.bytes.size(); offset += kHydrationBlockBytes) {
-      const CacheKey key = MakeBlockKey(extent.object_identity, extent.offset + offset);
+      const CacheKey key = MakeBlockKey(access_, extent.object_identity, extent.offset + offset);
       blocks_[key] = {owner, extent.bytes.substr(offset, kHydrationBlockBytes)};
       if (access_.cache->HasDisk()) unwritten_keys_.push_back(key);
     }
@@ -47,7 +47,7 @@ Bytes HydratedBlocks::ReadRange(const ObjectRange& range, bool reads_disk) {
   std::string joined;
   while (joined.size() < range.range.length) {
     const uint64_t offset = range.range.offset + joined.size();
-    const Bytes block = ReadBlock(MakeBlockKey(range.object_id, offset), reads_disk);
+    const Bytes block = ReadBlock(MakeBlockKey(access_, range.object_id, offset), reads_disk);
     if (block.size() <= offset % kHydrationBlockBytes) return {};
     Bytes part = block.Slice(offset % kHydrationBlockBytes, range.range.length - joined.size());
     if (part.size() == range.range.length) return part;
@@ -67,7 +67,7 @@ void HydratedBlocks::Erase(const ObjectRange& range) {
 boost::container::small_vector<CacheKey, 2> HydratedBlocks::ListBlockKeys(
     const ObjectRange& range) const {
   boost::container::small_vector<CacheKey, 2> keys;
-  for (CacheKey key = MakeBlockKey(range.object_id, range.range.offset);
+  for (CacheKey key = MakeBlockKey(access_, range.object_id, range.range.offset);
        key.position * kHydrationBlockBytes < range.range.offset + range.range.length;
        ++key.position) {
     keys.push_back(key);

@@ -11,6 +11,13 @@ namespace coldpage {
 // shorter.
 inline constexpr uint64_t kHydrationBlockBytes = 64 * kKiB;
 
+// Returns the key of the block that holds the byte at `offset`.
+inline CacheKey MakeBlockKey(const DatabaseAccess& access, uint64_t object_identity,
+                             uint64_t offset) {
+  return {access.database_id, EntryKind::kObjectBlock, object_identity,
+          offset / kHydrationBlockBytes};
+}
+
 // Whole blocks of one object.
 struct ObjectExtent {
   uint64_t object_identity = 0;
@@ -51,10 +58,6 @@ class HydratedBlocks {
     TimePoint arrival_time;
   };
 
-  CacheKey MakeBlockKey(uint64_t object_identity, uint64_t offset) const {
-    return {access_.database_id, EntryKind::kObjectBlock, object_identity,
-            offset / kHydrationBlockBytes};
-  }
   boost::container::small_vector<CacheKey, 2> ListBlockKeys(const ObjectRange& range) const;
   Bytes ReadBlock(const CacheKey& key, bool reads_disk);
   // Returns the key of the new entry.

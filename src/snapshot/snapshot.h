@@ -31,14 +31,15 @@ class Snapshot {
   // Blocks until the page is resident. Joins a request that is in flight.
   virtual Result<Bytes> ReadPage(PageNumber page_number, const FetchContext& context) = 0;
   // Starts one round for the pages that are not yet requested. The future is set when every page
-  // has arrived or failed, pages that were already in flight included.
+  // has arrived or failed, pages that were already in flight included. It omits the pages of a
+  // round that waits for earlier frames to be read. Does not block.
   virtual Future<Status> FetchPages(std::span<const PageNumber> page_numbers,
                                     const FetchContext& context, bool is_last_round = true) = 0;
   // Returns the stored bytes of the frames that FetchPages would request, without gaps.
   virtual uint64_t EstimateFetchBytes(std::span<const PageNumber> page_numbers) = 0;
   // Returns the requests that FetchPages would send, and their bytes with gaps.
   virtual FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) = 0;
-  // Returns the stored bytes of unread frames that the memory cache keeps until they are read.
+  // Returns the stored bytes of unread frames that one request should have at most.
   virtual uint64_t GetMaxPrefetchBytes() const = 0;
   // Starts to fetch the rest of the database if that is worth its cost. Call it after a statement's
   // own requests are sent, and at the end of each transaction. Does not wait for the store.

@@ -8,6 +8,7 @@
 #include "tests/support/assertions.h"
 #include "tests/support/packed_database.h"
 #include "tests/support/test_files.h"
+#include "util/cancellation.h"
 
 namespace coldpage {
 namespace {
@@ -48,10 +49,26 @@ class SnapshotTest : public testing::Test {
               file_.substr((page_number - 1) * kPageSize, kPageSize));
   }
 
-  static Future<Status> FetchAllPages(Snapshot& snapshot) {
+  // Returns a snapshot of a second database in the same caches.
+  std::shared_ptr<Snapshot> LoadOtherSnapshot() {
+    for (const ObjectRef& object : database_.GetContent().objects()) {
+      const Bytes bytes =
+          store_.GetObject(GetObjectKey(database_.GetName(), object.name())).value_or(Bytes());
+      store_.PutObject(GetObjectKey("other", object.name()), std::string(bytes.view()));
+    }
+    return GetValueOrThrow(SnapshotLoader::Create("other", database_.GetScheduler(), cache_, {})
+                               ->LoadSnapshot(database_.GetContent(), {}));
+  }
+
+  static FetchContext MakeScopedContext() {
+    return {.priority = Priority::kLarge, .scope = std::make_shared<FetchScope>()};
+  }
+
+  static Future<Status> FetchAllPages(Snapshot& snapshot,
+                                      const FetchContext& context = {Priority::kLarge}) {
     std::vector<PageNumber> pages(snapshot.GetPageCount());
     std::iota(pages.begin(), pages.end(), 1);
-    return snapshot.FetchPages(pages, {Priority::kLarge});
+    return snapshot.FetchPages(pages, context);
   }
 
   std::string GetFrameKey(Snapshot& snapshot, PageNumber page_number) {
@@ -128,23 +145,70 @@ TEST_F(SnapshotTest, WideRoundSendsEstimatedRequestsAndFetchesOnlyDamagedFrameAg
   EXPECT_EQ(store_.GetCounters().request_count, size.request_count + 1);
 }
 
-TEST_F(SnapshotTest, ScanOfAnotherDatabaseHalvesPrefetchLimitUntilItEnds) {
+// The frames of one database take more than half of it.
+constexpr uint64_t kSmallCacheBytes = 3 * kMiB;
+
+TEST_F(SnapshotTest, WideRoundWaitsForMemoryAndEvictsNoUnreadFrame) {
+  const auto snapshot = Wake({.memory_bytes = kSmallCacheBytes});
+  const auto other_snapshot = LoadOtherSnapshot();
+  const FetchContext context = MakeScopedContext();
+  const FetchContext other_context = MakeScopedContext();
+  ASSERT_OK(FetchAllPages(*snapshot, context).WaitForValue());
+  const uint64_t frame_count = cache_->GetStats().miss_count;
+  store_.ResetCounters();
+  FetchAllPages(*other_snapshot, other_context);
+  EXPECT_EQ(store_.GetCounters().request_count, 0);
+  for (PageNumber page_number = 2; page_number <= snapshot->GetPageCount(); ++page_number) {
+    ASSERT_FALSE(snapshot->FindResidentPage(page_number).empty());
+  }
+  for (PageNumber page_number = 2; page_number <= snapshot->GetPageCount(); ++page_number) {
+    ASSERT_OK(other_snapshot->ReadPage(page_number, other_context).status());
+  }
+  EXPECT_EQ(cache_->GetStats().miss_count, 2 * frame_count);
+}
+
+TEST_F(SnapshotTest, UnreadFramesOfAnIdleScopeYieldToAWaitingRound) {
+  const auto snapshot = Wake({.memory_bytes = kSmallCacheBytes});
+  const auto other_snapshot = LoadOtherSnapshot();
+  const FetchContext idle_context = MakeScopedContext();
+  const FetchContext context = MakeScopedContext();
+  ASSERT_OK(FetchAllPages(*other_snapshot, idle_context).WaitForValue());
+  FetchAllPages(*snapshot, context);
+  EXPECT_OK(snapshot->ReadPage(100, context).status());
+}
+
+TEST_F(SnapshotTest, WaitingRoundDelaysNoLookupAndIsNeverSentAfterItsScopeEnds) {
+  const auto snapshot = Wake({.memory_bytes = kSmallCacheBytes});
+  const auto other_snapshot = LoadOtherSnapshot();
+  const FetchContext other_context = MakeScopedContext();
+  const FetchContext context = MakeScopedContext();
+  ASSERT_OK(FetchAllPages(*other_snapshot, other_context).WaitForValue());
+  store_.ResetCounters();
+  FetchAllPages(*snapshot, context);
+  EXPECT_OK(
+      snapshot->ReadPage(100, MakeScopedContext().Derive(Priority::kInteractive, "")).status());
+  const uint64_t lookup_request_count = store_.GetCounters().request_count;
+  const CancellationCheck is_cancelled = [] { return true; };
+  const CancellationScope cancellation_scope(&is_cancelled);
+  EXPECT_EQ(snapshot->ReadPage(200, context).status().code(), StatusCode::kCancelled);
+  context.scope->End(/*is_cancelled=*/true);
+  other_context.scope->End(/*is_cancelled=*/false);
+  EXPECT_FALSE(snapshot->IsPageRequested(200));
+  EXPECT_EQ(store_.GetCounters().request_count, lookup_request_count);
+}
+
+TEST_F(SnapshotTest, SharedFetchIsCancelledWithItsLastScope) {
   const auto snapshot = Wake();
-  const auto other_snapshot = GetValueOrThrow(
-      SnapshotLoader::Create(database_.GetName(), database_.GetScheduler(), cache_, {})
-          ->LoadSnapshot(database_.GetContent(), {}));
-  const uint64_t max_bytes = snapshot->GetMaxPrefetchBytes();
+  const FetchContext first_context = MakeScopedContext();
+  const FetchContext second_context = MakeScopedContext();
   store_.SetFaultHook([](const StoreRequest&) { return StoreFault::HoldReply(); });
-  const PageNumber page_number = 100;
-  const Future<Status> scan = other_snapshot->FetchPages({&page_number, 1}, {Priority::kLarge});
-  EXPECT_EQ(other_snapshot->GetMaxPrefetchBytes(), max_bytes);
-  EXPECT_EQ(snapshot->GetMaxPrefetchBytes(), max_bytes / 2);
-  ASSERT_TRUE(store_.WaitForHeldRequests(1));
-  store_.ReleaseHeldRequests();
-  EXPECT_OK(scan.WaitForValue());
-  const TimePoint later = GetSystemRuntime().GetTime() + std::chrono::seconds(2);
-  EXPECT_GT(dynamic_cast<TieredCache&>(*cache_).GetMaxPrefetchBytes(/*is_scanning=*/false, later),
-            max_bytes - kMiB);
+  FetchAllPages(*snapshot, first_context);
+  const Future<Status> round = FetchAllPages(*snapshot, second_context);
+  first_context.scope->End(/*is_cancelled=*/true);
+  EXPECT_TRUE(snapshot->IsPageRequested(100));
+  second_context.scope->End(/*is_cancelled=*/true);
+  EXPECT_EQ(round.WaitForValue().code(), StatusCode::kCancelled);
+  EXPECT_EQ(database_.GetScheduler().GetStats().in_flight_count, 0);
 }
 
 TEST_F(SnapshotTest, WideRoundEndsAfterItsDatabaseIsClosed) {

@@ -3,6 +3,12 @@
 #include "util/checksum.h"
 
 namespace coldpage {
+namespace {
+
+// The throughput of a scan must not depend on a small cache size.
+constexpr uint64_t kMinReplyMemoryBytes = 32 * kMiB;
+
+}  // namespace
 
 Result<std::shared_ptr<SharedCache>> SharedCache::Open(Runtime& runtime,
                                                        const CacheOptions& options) {
@@ -10,8 +16,16 @@ Result<std::shared_ptr<SharedCache>> SharedCache::Open(Runtime& runtime,
   if (!options.disk_directory.empty()) {
     ASSIGN_OR_RETURN(disk, DiskCache::Open(runtime, options.disk_directory, options.disk_bytes));
   }
-  return std::make_shared<TieredCache>(options, std::move(disk));
+  return std::make_shared<TieredCache>(runtime, options, std::move(disk));
 }
+
+TieredCache::TieredCache(Runtime& runtime, const CacheOptions& options,
+                         std::unique_ptr<DiskCache> disk)
+    : options_(options),
+      memory_(options.memory_bytes),
+      disk_(std::move(disk)),
+      reply_memory_(runtime, std::max(options.memory_bytes / 2, kMinReplyMemoryBytes)),
+      frame_memory_(runtime, options.memory_bytes / 2) {}
 
 CacheStats TieredCache::GetStats() const {
   return {.memory_bytes = memory_.GetUsedBytes(),
@@ -44,18 +58,8 @@ void TieredCache::EraseDatabases(std::span<const std::string> database_names) {
   for (const uint64_t database_id : database_ids) memory_.EraseDatabase(database_id);
 }
 
-// Unread frames have a quarter of a full cache, which includes the overhead of their entries.
-uint64_t TieredCache::GetMaxPrefetchBytes(bool is_scanning, TimePoint now) {
-  // A scan that waits for a CPU has nothing in flight, but its frames are still unread.
-  constexpr Duration kPeakHoldTime = std::chrono::seconds(1);
-  const size_t scan_count = std::max<size_t>(scanning_database_count_ + !is_scanning, 1);
-  const uint64_t free_bytes = options_.memory_bytes - memory_.GetUsedBytes();
-  const MutexLock lock(peak_mutex_);
-  if (scan_count >= peak_scan_count_ || now > peak_time_ + kPeakHoldTime) {
-    peak_scan_count_ = scan_count;
-    peak_time_ = now;
-  }
-  return std::max(free_bytes / 2, options_.memory_bytes / 5) / peak_scan_count_;
+uint64_t TieredCache::GetMaxPrefetchBytes() const {
+  return std::max((options_.memory_bytes - memory_.GetUsedBytes()) / 3, GetMinPrefetchBytes());
 }
 
 // A full cache keeps a tenth for decoded frames, and a frame can hold pages that nobody requested.

@@ -5,6 +5,7 @@
 #include "cache/disk_cache.h"
 #include "cache/memory_cache.h"
 #include "snapshot/hydration_pause.h"
+#include "snapshot/reservation_queue.h"
 #include "snapshot/snapshot_loader.h"
 
 namespace coldpage {
@@ -12,8 +13,7 @@ namespace coldpage {
 // The implementation of SharedCache: a memory cache in front of an optional disk cache.
 class TieredCache final : public SharedCache {
  public:
-  TieredCache(const CacheOptions& options, std::unique_ptr<DiskCache> disk)
-      : options_(options), memory_(options.memory_bytes), disk_(std::move(disk)) {}
+  TieredCache(Runtime& runtime, const CacheOptions& options, std::unique_ptr<DiskCache> disk);
 
   CacheStats GetStats() const override;
   void Clear() override;
@@ -26,11 +26,20 @@ class TieredCache final : public SharedCache {
 
   const CacheOptions& GetOptions() const { return options_; }
   MemoryCache& GetMemory() { return memory_; }
-  // See Snapshot::GetMaxPrefetchBytes. The databases that are scanning have equal shares.
-  // `is_scanning` tells whether the caller's is already counted.
-  uint64_t GetMaxPrefetchBytes(bool is_scanning, TimePoint now);
-  // Counts the databases that have large or speculative fetches in flight.
-  std::atomic<size_t>& GetScanningDatabaseCount() { return scanning_database_count_; }
+  // For replies in flight, which are outside the memory cache.
+  ReservationQueue& GetReplyMemory() { return reply_memory_; }
+  // For the frames of wide rounds, which are pinned in the memory cache until they are read.
+  ReservationQueue& GetFrameMemory() { return frame_memory_; }
+  // See Snapshot::GetMaxPrefetchBytes.
+  uint64_t GetMaxPrefetchBytes() const;
+  // Returns GetMaxPrefetchBytes of a full cache.
+  uint64_t GetMinPrefetchBytes() const { return options_.memory_bytes / 5; }
+  // Returns how much of the disk cache one request may fill with whole objects.
+  uint64_t GetMaxSpilledBytes() const { return disk_ ? options_.disk_bytes / 2 : 0; }
+  // See DiskCache::WriteFrames. Requires a disk cache.
+  void WriteOnDisk(std::vector<CacheFile::KeyedValue> values) {
+    disk_->WriteFrames(std::move(values));
+  }
   void InsertOnDisk(const CacheKey& key, Bytes value);
   std::optional<Bytes> FindOnDisk(const CacheKey& key);
   bool Contains(const CacheKey& key) const;
@@ -66,10 +75,8 @@ class TieredCache final : public SharedCache {
   const CacheOptions options_;
   MemoryCache memory_;
   const std::unique_ptr<DiskCache> disk_;
-  Mutex peak_mutex_;
-  size_t peak_scan_count_ GUARDED_BY(peak_mutex_) = 0;
-  TimePoint peak_time_ GUARDED_BY(peak_mutex_);
-  std::atomic<size_t> scanning_database_count_ = 0;
+  ReservationQueue reply_memory_;
+  ReservationQueue frame_memory_;
   std::atomic<size_t> worker_count_ = 0;
   std::atomic<uint64_t> memory_hit_count_ = 0;
   std::atomic<uint64_t> disk_hit_count_ = 0;

@@ -5,8 +5,6 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(200);
-
 thread_local const CancellationCheck* current_cancellation_check = nullptr;
 
 }  // namespace

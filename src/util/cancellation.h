@@ -26,6 +26,7 @@ class CancellationScope {
   const CancellationCheck* const previous_check_;
 };
 
+inline constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(200);
 inline constexpr std::chrono::minutes kResourceWaitTimeout(10);
 
 // Waits until `is_available()` is true. Returns kOverloaded after kResourceWaitTimeout, and

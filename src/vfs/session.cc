@@ -70,6 +70,7 @@ Status Session::EndRequest() {
   request_version_.reset();
   context_.trace.reset();
   ResetPrefetcher();
+  is_cancelled_ = nullptr;
   return std::exchange(confirmation_status_, {});
 }
 
@@ -300,6 +301,7 @@ Result<Bytes> Session::ReadPage(PageNumber page_number) {
   snapshot->Hydrate(false);
   FetchContext context = context_;
   context.reason = fmt::format("page {}: on demand", page_number);
+  const CancellationScope cancellation_scope(is_cancelled_ ? &is_cancelled_ : nullptr);
   return snapshot->ReadPage(page_number, context);
 }
 
@@ -319,6 +321,7 @@ std::span<const BoundStatement> Session::GetRemainingStatements() {
 
 void Session::ResetPrefetcher() {
   if (std::exchange(is_prefetcher_used_, false)) prefetcher_->Reset();
+  context_.scope->End(is_cancelled_ && is_cancelled_());
   running_statement_.reset();
 }
 

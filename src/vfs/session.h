@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "db/engine.h"
+#include "util/cancellation.h"
 #include "vfs/connection_options.h"
 
 namespace coldpage {
@@ -28,6 +29,12 @@ class Session {
 
   Database& GetDatabase() { return *database_; }
   Engine& GetEngine() { return engine_; }
+
+  // Once `is_cancelled` returns true, a read stops waiting for the store. It applies until the
+  // request ends.
+  void SetCancellationCheck(CancellationCheck is_cancelled) {
+    is_cancelled_ = std::move(is_cancelled);
+  }
 
   // See Connection.
   Status BeginRequest(const RequestOptions& options);
@@ -89,7 +96,8 @@ class Session {
   bool is_prefetcher_used_ = false;
   bool may_create_database_;
   WriterSession writer_session_;
-  FetchContext context_;
+  FetchContext context_{.scope = std::make_shared<FetchScope>()};
+  CancellationCheck is_cancelled_;
 
   std::optional<RequestOptions> request_;
   RunningRequest running_request_;  // From the first saved commit until the request ends.

@@ -1,0 +1,65 @@
+#include "snapshot/spill_policy.h"
+
+#include <algorithm>
+
+namespace coldpage {
+namespace {
+
+// A request takes as much CPU time as receiving this many bytes.
+constexpr uint64_t kRequestCostBytes = 64 * kKiB;
+// A small part of what could be received during a round that a statement waits for.
+constexpr uint64_t kAwaitedRoundCostBytes = kMiB;
+// A spill also costs a disk write and many disk reads.
+constexpr uint64_t kWasteToObjectSizeRatio = 2;
+// While replies wait for memory, every wasted byte delays other requests.
+constexpr uint64_t kContendedWasteFactor = 4;
+
+std::span<const ObjectRange> SelectRangesOfObject(std::span<const ObjectRange> ranges,
+                                                  uint64_t object_identity) {
+  return std::ranges::equal_range(ranges, object_identity, {}, &ObjectRange::object_id);
+}
+
+uint64_t ComputeWastedBytes(std::span<const ObjectRange> frames,
+                            std::span<const ObjectRange> requests) {
+  const FetchSize size = GetFetchSize(requests);
+  const ByteRange& last = requests.back().range;
+  // The first operand makes the result zero for a sequential scan.
+  const uint64_t cost_bytes = std::min(last.offset + last.length - requests.front().range.offset,
+                                       size.byte_count + size.request_count * kRequestCostBytes);
+  return cost_bytes - std::min(cost_bytes, GetFetchSize(frames).byte_count);
+}
+
+}  // namespace
+
+std::vector<const ObjectRef*> SpillPolicy::SelectObjects(const Content& content,
+                                                         std::span<const ObjectRange> frames,
+                                                         std::span<const ObjectRange> requests,
+                                                         bool is_memory_contended) {
+  std::vector<const ObjectRef*> candidates;
+  for (const ObjectRef& object : content.objects()) {
+    const auto object_requests = SelectRangesOfObject(requests, object.identity());
+    if (object_requests.empty()) continue;
+    uint64_t wasted_bytes =
+        ComputeWastedBytes(SelectRangesOfObject(frames, object.identity()), object_requests);
+    if (is_memory_contended) wasted_bytes *= kContendedWasteFactor;
+    if (frames.size() == 1 && total_wasted_bytes_ >= min_wasted_bytes_)
+      wasted_bytes += kAwaitedRoundCostBytes;
+    objects_[object.identity()].wasted_bytes += wasted_bytes;
+    total_wasted_bytes_ += wasted_bytes;
+    candidates.push_back(&object);
+  }
+  if (total_wasted_bytes_ < min_wasted_bytes_) return {};
+  std::vector<const ObjectRef*> selected_objects;
+  for (const ObjectRef* object : candidates) {
+    ObjectState& state = objects_[object->identity()];
+    if (!state.is_spilled && object->size() <= remaining_bytes_ &&
+        state.wasted_bytes >= kWasteToObjectSizeRatio * object->size()) {
+      state.is_spilled = true;
+      remaining_bytes_ -= object->size();
+      selected_objects.push_back(object);
+    }
+  }
+  return selected_objects;
+}
+
+}  // namespace coldpage
