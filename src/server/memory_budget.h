@@ -36,6 +36,7 @@ class MemoryAccount {
   void Subtract(uint64_t byte_count) { TryAdd(-static_cast<int64_t>(byte_count)); }
   // The cause of the last failure: kLimitExceeded for this account, or kOverloaded for the budget.
   Status GetLastError() const;
+  int64_t GetLimitBytes() const { return limit_bytes_; }
   int64_t GetUsedBytes() const { return used_bytes_; }
 
  private:

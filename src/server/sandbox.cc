@@ -23,7 +23,7 @@ constexpr NameList kSessionPragmas = {"analysis_limit",
                                       "auto_vacuum",
                                       "automatic_index",
                                       "cache_size",
-                                      "cache_spill",
+
                                       "case_sensitive_like",
                                       "cell_size_check",
                                       "count_changes",
@@ -39,15 +39,14 @@ constexpr NameList kSessionPragmas = {"analysis_limit",
                                       "recursive_triggers",
                                       "reverse_unordered_selects",
                                       "secure_delete",
-                                      "short_column_names",
-                                      "temp_store"};
+                                      "short_column_names"};
 
 // Tuning of local files and locks. Applications set these at start-up, so they succeed and do
-// nothing.
-constexpr NameList kIgnoredPragmas = {"busy_timeout",       "checkpoint_fullfsync", "fullfsync",
-                                      "journal_size_limit", "locking_mode",         "mmap_size",
-                                      "read_uncommitted",   "synchronous",          "threads",
-                                      "trusted_schema",     "wal_autocheckpoint"};
+// nothing. cache_spill and temp_store could keep a whole database in memory.
+constexpr NameList kIgnoredPragmas = {
+    "busy_timeout", "cache_spill",    "checkpoint_fullfsync", "fullfsync",   "journal_size_limit",
+    "locking_mode", "mmap_size",      "read_uncommitted",     "synchronous", "temp_store",
+    "threads",      "trusted_schema", "wal_autocheckpoint"};
 
 // Pragmas that are allowed only without an argument.
 constexpr NameList kReadOnlyPragmas = {"collation_list", "compile_options", "data_version",
@@ -64,6 +63,17 @@ bool ContainsName(NameList names, const char* name) {
 
 bool IsTemporarySchema(const char* schema_name) {
   return schema_name != nullptr && sqlite3_stricmp(schema_name, "temp") == 0;
+}
+
+// Returns zero after an error.
+int64_t QueryIntegerPragma(sqlite3* connection, const std::string& sql) {
+  int64_t value = 0;
+  const auto read_row = [](void* output, int, char** texts, char**) {
+    *static_cast<int64_t*>(output) = std::strtoll(texts[0], nullptr, 10);
+    return SQLITE_OK;
+  };
+  sqlite3_exec(connection, sql.c_str(), read_row, &value, nullptr);
+  return value;
 }
 
 }  // namespace
@@ -102,6 +112,19 @@ Status Sandbox::Install(sqlite3* connection) {
   return {};
 }
 
+void Sandbox::LimitCacheSizes(sqlite3* connection, int64_t max_bytes) {
+  for (const std::string& schema_name : resized_schema_names_) {
+    const std::string prefix = FormatSql("PRAGMA \"%w\".", schema_name.c_str());
+    const int64_t size = QueryIntegerPragma(connection, prefix + "cache_size");
+    const int64_t byte_count =
+        size < 0 ? -size * 1024 : size * QueryIntegerPragma(connection, prefix + "page_size");
+    if (byte_count > max_bytes) {
+      QueryIntegerPragma(connection, fmt::format("{}cache_size = {}", prefix, -max_bytes / 1024));
+    }
+  }
+  resized_schema_names_.clear();
+}
+
 int Sandbox::Deny(std::string reason) {
   denial_reason_ = std::move(reason);
   return SQLITE_DENY;
@@ -120,6 +143,9 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
       // stepping too, but names the schema, which the table pragma_data_version does not.
       has_session_state_ |=
           ContainsName({"data_version"}, first) && (!is_stepping_ || schema_name == nullptr);
+      if (second != nullptr && ContainsName({"cache_size"}, first)) {
+        resized_schema_names_.insert(schema_name != nullptr ? schema_name : "main");
+      }
       return AuthorizePragma(first, second);
     case SQLITE_FUNCTION:
       if (!ContainsName(kDeniedFunctions, second)) return SQLITE_OK;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "server/statement_actions.h"
 #include "util/sqlite_api.h"
 #include "util/status.h"
@@ -21,6 +23,9 @@ class Sandbox {
   void SetStepping(bool is_stepping) { is_stepping_ = is_stepping; }
   // Returns whether SQL has left state on the connection that is not in PortableStreamState.
   bool HasSessionState() const { return has_session_state_; }
+  // Lowers to `max_bytes` each larger cache_size that SQL has set since the last call. SQLite lets
+  // a page cache and each sorter grow to that size, and fails if it cannot allocate it.
+  void LimitCacheSizes(sqlite3* connection, int64_t max_bytes);
   // Returns the actions since the last call.
   StatementActions TakeActions() { return std::exchange(actions_, {}); }
   // Returns and clears the reason for the last refusal.
@@ -33,6 +38,7 @@ class Sandbox {
 
   sqlite3* connection_ = nullptr;
   StatementActions actions_;
+  std::set<std::string> resized_schema_names_;
   bool is_stepping_ = false;
   bool has_session_state_ = false;
   std::string denial_reason_;

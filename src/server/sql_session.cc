@@ -14,6 +14,8 @@ namespace {
 constexpr int kProgressInstructionCount = 500;
 // An idle SQLite connection above this size is not kept for later requests.
 constexpr int64_t kMaxReusedSessionBytes = 4 * kMiB;
+// Of a stream's memory. A statement can have several page caches and sorters of this size.
+constexpr int64_t kMaxCacheSizeDivisor = 16;
 
 // SQLite parses the READONLY of libSQL's BEGIN TRANSACTION READONLY as the transaction's name, and
 // reports it nowhere. A reserved word in its place is a syntax error exactly if it is a token, and
@@ -352,6 +354,7 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
 }
 
 StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row) {
+  sandbox_.LimitCacheSizes(handle_, account_.GetLimitBytes() / kMaxCacheSizeDivisor);
   // An earlier error that SQLite ignored must not become the cause of this statement's error.
   std::ignore = connection_->TakeVfsError();
   std::ignore = sandbox_.TakeDenialReason();

@@ -96,10 +96,22 @@ def test_memory_and_temporary_files_are_limited(cluster: Cluster) -> None:
     client = node.create_items_database("tenant")
     fill = f"CREATE TEMP TABLE t AS {COUNTER} SELECT zeroblob(100000) FROM counter"
     with expect_error("LIMIT_EXCEEDED"):
-        client.execute_script(f"PRAGMA temp_store = MEMORY; {fill}")
+        client.execute("SELECT length(randomblob(40000000))")
     with expect_error("LIMIT_EXCEEDED"):
         client.execute_script(fill)
     assert client.execute("SELECT count(*) FROM items") == [(1,)]
+
+
+@pytest.mark.parametrize("pragmas", [
+    "PRAGMA cache_size = -200000; PRAGMA temp.cache_size = -200000",
+    "PRAGMA main.cache_size = 100000; PRAGMA temp_store = MEMORY; PRAGMA cache_spill = OFF"])
+def test_tuning_pragmas_fail_no_large_statement(cluster: Cluster, pragmas: str) -> None:
+    client = cluster.start_node("--memory-limit", "256MiB").create_items_database("tenant")
+    # 40 MB, while the stream may use 32 MiB.
+    client.execute_script(
+        f"{pragmas}; CREATE TABLE t AS {COUNTER} SELECT zeroblob(800) AS body FROM counter "
+        "LIMIT 50000; CREATE TEMP TABLE u AS SELECT * FROM t ORDER BY body; VACUUM")
+    assert client.execute("SELECT count(*) FROM t") == [(50_000,)]
 
 
 def test_timeout_ends_the_pipeline(cluster: Cluster) -> None:
