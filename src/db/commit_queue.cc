@@ -73,6 +73,12 @@ bool CommitQueue::IsStalled() const {
          engine_.runtime.GetTime() > write_start_time_ + engine_.options.limits.commit_timeout;
 }
 
+void CommitQueue::ReleaseHeadSnapshot() {
+  std::shared_ptr<Snapshot> released;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  if (!is_publishing_ && !next_group_ && close_reason_.ok()) released.swap(head_.version.snapshot);
+}
+
 Result<QueueHead> CommitQueue::LoadHead(const FetchContext& context) {
   MutexLock lock(mutex_);
   if (!head_.version.snapshot) {

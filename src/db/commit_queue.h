@@ -63,6 +63,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   // Requires the writer lock. Blocks if the snapshot of the base is not loaded.
   Result<QueueHead> LoadHead(const FetchContext& context);
+  // Makes the next LoadHead load the base again. Has no effect while a change is unpublished.
+  void ReleaseHeadSnapshot();
   std::shared_ptr<UploadBatch> StartUploads(FetchContext context, Task before_upload = nullptr);
 
   // See db/request_tracking.h.

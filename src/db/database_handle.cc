@@ -51,9 +51,13 @@ Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
 Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options,
                                                            bool starts_takeover) {
   RecordUse();
-  if (std::optional<DatabaseVersion> version = reader_->ReadUnderLease()) {
+  std::optional<DatabaseVersion> leased_version = reader_->ReadUnderLease();
+  if (!leased_version && reader_->RestoreSnapshot(options.context)) {
+    leased_version = reader_->ReadUnderLease();
+  }
+  if (leased_version) {
     ++engine_.counters.lease_read_count;
-    return *std::move(version);
+    return *std::move(leased_version);
   }
   Task on_manifest;
   VersionReader::PreloadCallback on_preload;
@@ -311,7 +315,11 @@ void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
   has_deferred_work_ = !is_nearly_evicted;
   if (has_stored_hints_.exchange(true) && !is_nearly_evicted) return;
   // A snapshot that is known to be outdated would replace a better hint.
-  if (reader_->IsLatestLoaded()) maintenance_.StoreHints();
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  if (latest && reader_->IsLatestLoaded() &&
+      reader_->LoadSnapshot(latest, {.priority = Priority::kBackground}).ok()) {
+    maintenance_.StoreHints();
+  }
   if (is_nearly_evicted && engine_.IsNode() && engine_.options.cache.hydrates &&
       engine_.scheduler.AllowsOptionalWork()) {
     maintenance_.UpdateHydrationCopy();
@@ -321,6 +329,12 @@ void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
 bool DatabaseHandle::HasUnresolvedWrite() const {
   const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
   return queue && queue->HasUnresolvedWrite();
+}
+
+void DatabaseHandle::ReleaseSnapshots() {
+  if (const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue())
+    queue->ReleaseHeadSnapshot();
+  reader_->ReleaseSnapshot();
 }
 
 uint64_t DatabaseHandle::GetMemoryBytes() const {

@@ -52,6 +52,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Status DrainQueue();
   bool HasUnresolvedWrite() const;
   uint64_t GetMemoryBytes() const;
+  // Keeps only the manifest and the ownership. The next use loads the snapshot again.
+  void ReleaseSnapshots();
 
  private:
   Result<DatabaseVersion> ReadCurrentVersion(const ReadOptions& options, bool starts_takeover);

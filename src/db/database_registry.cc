@@ -64,6 +64,15 @@ void DatabaseRegistry::RunIdleWork(TimePoint idle_since, TimePoint nearly_evicte
       });
 }
 
+void DatabaseRegistry::ReleaseSnapshots(TimePoint idle_since) {
+  for (const std::shared_ptr<DatabaseHandle>& database : ListDatabases()) {
+    // Any reference beside the entry and the list is a connection or a task.
+    if (database->GetLastUseTime() <= idle_since && database.use_count() <= 2) {
+      database->ReleaseSnapshots();
+    }
+  }
+}
+
 void DatabaseRegistry::Evict(TimePoint idle_since) {
   struct Candidate {
     TimePoint last_use_time;

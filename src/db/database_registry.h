@@ -26,6 +26,8 @@ class DatabaseRegistry {
   // Runs the idle work of the databases that were last used by `idle_since`. Those last used by
   // `nearly_evicted_since` also do the work that they deferred. Blocks.
   void RunIdleWork(TimePoint idle_since, TimePoint nearly_evicted_since);
+  // Releases the snapshots of the unreferenced databases that are unused since `idle_since`.
+  void ReleaseSnapshots(TimePoint idle_since);
   // Evicts the databases that were last used by `idle_since`, and then the least recently used
   // ones until the count and memory limits hold.
   void Evict(TimePoint idle_since);

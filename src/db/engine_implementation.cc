@@ -110,6 +110,7 @@ Status EngineImplementation::Start() {
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
       const TimePoint now = context_.runtime.GetTime();
       registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);
+      registry_.ReleaseSnapshots(now - limits.idle_timeout / 10);
       registry_.Evict(now - limits.idle_timeout);
       if (now >= next_change_store_time_) {
         next_change_store_time_ = now + kProgramChangeInterval;

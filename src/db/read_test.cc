@@ -117,6 +117,25 @@ TEST_F(ReadTest, IdleDatabaseIsEvictedAndCostsNoRequests) {
   EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "/manifest"), 0);
 }
 
+TEST_F(ReadTest, IdleDatabaseLeavesItsSnapshotToTheCaches) {
+  TestProcess& node = StartNode("a");
+  for (const uint64_t counter : {1, 2}) {
+    ASSERT_OK(node.Increment(100));
+    node.connections.clear();
+    runtime_.SleepFor(10s);
+    const std::weak_ptr snapshot = GetValueOrThrow(node.Open()->BeginRead({})).snapshot;
+    runtime_.SleepFor(40s);
+    EXPECT_TRUE(snapshot.expired());
+    EXPECT_EQ(node.engine->GetStats().open_database_count, 1);
+
+    const bool is_evicted = counter == 2;
+    if (is_evicted) node.engine->GetCache().Clear();
+    node.store->ResetCounters();
+    EXPECT_VALUE(node.Read(), counter);
+    EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetDatabasePrefix(kTenant)) > 0, is_evicted);
+  }
+}
+
 TEST_F(ReadTest, OpenDatabaseCountIsBounded) {
   options_.limits.max_open_database_count = 16;
   TestProcess& process = StartProcess();

@@ -47,7 +47,7 @@ std::optional<DatabaseVersion> VersionReader::ReadUnderLease() const {
   if (!engine_.lease) return std::nullopt;
   const ManifestPointer latest = tracker_->GetLatest();
   const MutexLock lock(mutex_);
-  if (!latest || !loaded_.stored) return std::nullopt;
+  if (!latest || !loaded_.snapshot) return std::nullopt;
   const Manifest& manifest = loaded_.stored->manifest;
   if (manifest.version() < latest->manifest.version() || manifest.epoch() <= released_epoch_ ||
       !engine_.lease->IsValid(manifest.owner().id())) {
@@ -191,7 +191,7 @@ Result<std::shared_ptr<Snapshot>> VersionReader::LoadSnapshot(const ManifestPoin
                                                               std::shared_ptr<Snapshot> candidate) {
   {
     const MutexLock lock(mutex_);
-    if (loaded_.stored && loaded_.stored->etag == stored->etag) return loaded_.snapshot;
+    if (loaded_.snapshot && loaded_.stored->etag == stored->etag) return loaded_.snapshot;
     if (!candidate) candidate = loaded_.snapshot;
   }
   const Content& content = stored->manifest.content();
@@ -212,12 +212,27 @@ bool VersionReader::IsLatestLoaded() const {
   return loaded_.stored && loaded_.stored->etag == tracker_->GetLatest()->etag;
 }
 
+void VersionReader::ReleaseSnapshot() {
+  std::shared_ptr<Snapshot> released;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  released.swap(loaded_.snapshot);
+}
+
+bool VersionReader::RestoreSnapshot(const FetchContext& context) {
+  MutexLock lock(mutex_);
+  const ManifestPointer stored = loaded_.snapshot ? nullptr : loaded_.stored;
+  lock.unlock();
+  return stored && loader_->HasCachedSegments(stored->manifest.content()) &&
+         LoadSnapshot(stored, context).ok();
+}
+
 void VersionReader::InstallVersion(const ManifestPointer& stored,
                                    std::shared_ptr<Snapshot> snapshot) {
   LoadedVersion replaced;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
-  if (snapshot &&
-      (!loaded_.stored || stored->manifest.version() > loaded_.stored->manifest.version())) {
+  const uint64_t min_version =
+      loaded_.stored ? loaded_.stored->manifest.version() + (loaded_.snapshot ? 1 : 0) : 0;
+  if (snapshot && stored->manifest.version() >= min_version) {
     replaced = std::exchange(loaded_, {stored, std::move(snapshot)});
   }
   tracker_->Install(stored);

@@ -42,7 +42,12 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
                                                  std::shared_ptr<Snapshot> candidate = nullptr);
   // The snapshot of the newest manifest that has one. Null while the database is cold.
   std::shared_ptr<Snapshot> GetLoadedSnapshot() const;
+  // Also true if its snapshot has been released since.
   bool IsLatestLoaded() const;
+  // Leaves the segments of the loaded snapshot to the caches, which can evict them.
+  void ReleaseSnapshot();
+  // Loads the released snapshot again if its segments are cached. Returns whether it did.
+  bool RestoreSnapshot(const FetchContext& context);
   // `snapshot` is optional.
   void InstallVersion(const ManifestPointer& stored, std::shared_ptr<Snapshot> snapshot);
   // Ends lease reads for good in `epoch` and earlier epochs.
@@ -51,7 +56,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
  private:
   struct LoadedVersion {
     ManifestPointer stored;
-    std::shared_ptr<Snapshot> snapshot;
+    std::shared_ptr<Snapshot> snapshot;  // Null after ReleaseSnapshot.
   };
 
   // A validated read that waits for the manifest.

@@ -3,7 +3,8 @@
 namespace coldpage {
 namespace {
 
-constexpr Duration kSessionIdleTimeout = std::chrono::minutes(5);
+// A session takes about 200 kB, and under a millisecond to open again.
+constexpr Duration kSessionIdleTimeout = std::chrono::seconds(30);
 // An estimate for the VFS file and the prefetcher, which SQLite's allocator does not see.
 constexpr uint64_t kSessionOverheadBytes = 8 * kKiB;
 

@@ -116,6 +116,13 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     return stores_.frames->GetHydrator().TakeCopyChecksum();
   }
 
+  bool HasCachedSegments(const Content& content) const override {
+    return std::ranges::all_of(ListSegments(content), [this](const SegmentRef& reference) {
+      return access_.cache->Contains(access_.MakeKey(reference)) ||
+             access_.cache->Contains(access_.MakeSectionKey(GetBootSection(reference).checksum));
+    });
+  }
+
   bool HasDamagedSections() const override {
     const std::shared_ptr<CachedSnapshot> snapshot = GetLastSnapshot();
     if (!snapshot) return false;

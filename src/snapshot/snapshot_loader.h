@@ -140,6 +140,8 @@ class SnapshotLoader {
   virtual bool HasDamagedSections() const = 0;
   // Returns whether a foreground read requested a frame in the last few seconds.
   virtual bool HasRecentMisses() const = 0;
+  // Returns whether the memory and disk caches hold every segment of `content`.
+  virtual bool HasCachedSegments(const Content& content) const = 0;
 };
 
 }  // namespace coldpage
