@@ -118,9 +118,9 @@ void FrameStore::EndScope(const FetchScope* scope, bool is_cancelled) {
   MutexLock lock(mutex_);
   scopes_.erase(scope);
   for (const RangePointer& range : ranges_) {
-    const auto removed = std::ranges::remove(range->scopes, scope);
-    if (removed.empty()) continue;
-    range->scopes.erase(removed.begin(), removed.end());
+    const auto removed = std::remove(range->scopes.begin(), range->scopes.end(), scope);
+    if (removed == range->scopes.end()) continue;
+    range->scopes.erase(removed, range->scopes.end());
     const bool is_needed =
         range->round->scope == nullptr || !range->scopes.empty() || range->awaited_frame_count > 0;
     // Cancelling a transfer closes its connection, and the next statement can use a whole tree.

@@ -16,7 +16,8 @@ constexpr uint64_t kContendedWasteFactor = 4;
 
 std::span<const ObjectRange> SelectRangesOfObject(std::span<const ObjectRange> ranges,
                                                   uint64_t object_identity) {
-  return std::ranges::equal_range(ranges, object_identity, {}, &ObjectRange::object_id);
+  return {std::ranges::lower_bound(ranges, object_identity, {}, &ObjectRange::object_id),
+          std::ranges::upper_bound(ranges, object_identity, {}, &ObjectRange::object_id)};
 }
 
 uint64_t ComputeWastedBytes(std::span<const ObjectRange> frames,
