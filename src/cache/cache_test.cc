@@ -114,6 +114,14 @@ TEST_F(DiskCacheTest, KeepsMetadataLongestAndAcrossRestarts) {
   EXPECT_EQ(CountValues(EntryKind::kSection, 50), 50);
 }
 
+TEST_F(DiskCacheTest, EvictsOldestFramesToLimitItsIndex) {
+  cache_->SetMaxIndexBytes(8 * kKiB);
+  InsertValues(EntryKind::kSection, 10);
+  InsertValues(EntryKind::kFrame, 100);
+  EXPECT_LT(CountValues(EntryKind::kFrame, 100), 32);
+  EXPECT_EQ(CountValues(EntryKind::kSection, 10), 10);
+}
+
 TEST_F(DiskCacheTest, DamagedAndTruncatedFilesGiveMisses) {
   InsertValues(EntryKind::kSection, 40);
   for (const auto& file : std::filesystem::directory_iterator(cache_path_)) {

@@ -12,6 +12,8 @@ namespace {
 
 constexpr uint64_t kFileCount = 32;
 constexpr uint64_t kMaxQueuedBytes = 32 * kMiB;
+// A record in its file's list, and its slots in the index.
+constexpr uint64_t kIndexBytesPerRecord = 256;
 // Writes start after the query that fetched the values has ended, and are batched.
 constexpr Duration kWriteDelay = std::chrono::milliseconds(250);
 constexpr std::string_view kFileExtension = ".coldpage-cache";
@@ -76,6 +78,17 @@ void DiskCache::LoadFiles() {
     std::filesystem::resize_file(path, metadata_.files.back().size, error);
   }
   EvictUntilFree(0);
+}
+
+size_t DiskCache::Pool::CountRecords() const {
+  size_t record_count = 0;
+  for (const PoolFile& file : files) record_count += file.records.size();
+  return record_count;
+}
+
+void DiskCache::SetMaxIndexBytes(uint64_t byte_count) {
+  const MutexLock lock(mutex_);
+  max_record_count_ = byte_count / kIndexBytesPerRecord;
 }
 
 void DiskCache::Insert(const CacheKey& key, Bytes value) {
@@ -229,7 +242,11 @@ void DiskCache::WriteBatch(Pool& pool) {
            values.size() < CacheFile::kMaxAppendCount);
 
   EvictUntilFree(batch_bytes);
-  if (!pool.is_last_file_writable || pool.files.back().size >= file_bytes) {
+  while (frames_.CountRecords() + metadata_.CountRecords() > max_record_count_) {
+    EvictOldestFile(frames_.CountRecords() > max_record_count_ / 2 ? frames_ : metadata_);
+  }
+  if (!pool.is_last_file_writable || pool.files.back().size >= file_bytes ||
+      pool.files.back().records.size() >= max_record_count_ / kFileCount) {
     auto file = CacheFile::Open(
         directory_ / fmt::format("{}{}{}", pool.file_prefix, next_file_number_++, kFileExtension));
     if (!file) return;

@@ -24,6 +24,9 @@ class DiskCache {
             uint64_t capacity_bytes);
   ~DiskCache();
 
+  // Also evicts entries while their index takes more than `byte_count` of memory.
+  void SetMaxIndexBytes(uint64_t byte_count);
+
   // Writes in the background, and drops the value if the write queue is full.
   void Insert(const CacheKey& key, Bytes value);
   // Blocks until the frames or blocks `values` can be found, or their write has failed.
@@ -54,6 +57,8 @@ class DiskCache {
   };
 
   struct Pool {
+    size_t CountRecords() const;
+
     std::string_view file_prefix;
     std::deque<PoolFile> files;  // Oldest first.
     std::deque<CacheFile::KeyedValue> write_queue;
@@ -90,6 +95,7 @@ class DiskCache {
   boost::unordered_flat_map<CacheKey, IndexEntry, CacheKeyHash> index_ GUARDED_BY(mutex_);
   Pool frames_ GUARDED_BY(mutex_){.file_prefix = "frames"};
   Pool metadata_ GUARDED_BY(mutex_){.file_prefix = "metadata"};
+  size_t max_record_count_ GUARDED_BY(mutex_) = SIZE_MAX;
   uint64_t next_file_number_ GUARDED_BY(mutex_) = 0;
   uint64_t reserved_bytes_ GUARDED_BY(mutex_) = 0;
   uint64_t queued_bytes_ GUARDED_BY(mutex_) = 0;

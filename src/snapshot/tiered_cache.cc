@@ -7,6 +7,7 @@ namespace {
 
 // The throughput of a scan must not depend on a small cache size.
 constexpr uint64_t kMinReplyMemoryBytes = 32 * kMiB;
+constexpr uint64_t kMinDiskIndexBytes = 16 * kMiB;  // For the blocks of 4 GiB.
 
 }  // namespace
 
@@ -15,6 +16,7 @@ Result<std::shared_ptr<SharedCache>> SharedCache::Open(Runtime& runtime,
   std::unique_ptr<DiskCache> disk;
   if (!options.disk_directory.empty()) {
     ASSIGN_OR_RETURN(disk, DiskCache::Open(runtime, options.disk_directory, options.disk_bytes));
+    disk->SetMaxIndexBytes(std::max(options.memory_bytes / 8, kMinDiskIndexBytes));
   }
   return std::make_shared<TieredCache>(runtime, options, std::move(disk));
 }
