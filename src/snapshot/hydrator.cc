@@ -179,13 +179,13 @@ void Hydrator::CallOnArrival(const ObjectRange& range, std::function<void(Bytes)
 }
 
 bool Hydrator::Contains(const FrameLocation& location) {
-  if (!is_enabled_) return false;
+  if (!is_enabled_ && !access_.cache->HasDisk()) return false;  // A spill writes blocks too.
   const MutexLock lock(mutex_);
   return blocks_.Contains(ToObjectRange(location));
 }
 
 Bytes Hydrator::CopyFrame(const FrameLocation& location) {
-  if (!is_enabled_) return {};
+  if (!is_enabled_ && !access_.cache->HasDisk()) return {};
   const MutexLock lock(mutex_);
   const Bytes bytes = blocks_.ReadRange(ToObjectRange(location), true);
   if (bytes.empty()) return {};
