@@ -37,8 +37,9 @@ struct FrameRound {
   FetchOptions options;  // Set before the first range is started.
 
   // Guarded.
-  std::shared_ptr<ReservationQueue::Reservation> frame_memory;  // Null unless it pins its frames.
-  std::vector<std::weak_ptr<FrameRange>> waiting_ranges;        // Until `frame_memory` is granted.
+  // Null unless it pins its frames. A spill reserves disk space instead, until it is written.
+  std::shared_ptr<ReservationQueue::Reservation> frame_memory;
+  std::vector<std::weak_ptr<FrameRange>> waiting_ranges;  // Until `frame_memory` is granted.
   std::vector<std::weak_ptr<DecodeBatch>> pinned_batches;
   size_t unfinished_range_count = 0;
   TimePoint last_reply_time;

@@ -32,22 +32,24 @@ SpillPolicy& FrameStore::RegisterScope(FetchScope& scope) {
 
 bool FrameStore::ReserveFrameMemory(std::span<const RangePointer> ranges) {
   const std::shared_ptr<FrameRound>& round = ranges.front()->round;
-  if (round->is_spill) return true;
   uint64_t byte_count = 0;
   for (const RangePointer& range : ranges) {
+    if (round->is_spill) byte_count += range->range.range.length;
     for (const OrderedFrame& frame : range->frames) {
       byte_count += frame.location.length + kCacheEntryOverheadBytes;
     }
   }
   const bool is_urgent = round->retention == RetentionClass::kData;
+  ReservationQueue& queue =
+      round->is_spill ? access_->cache->GetSpillSpace() : access_->cache->GetFrameMemory();
   const MutexLock lock(mutex_);
-  round->frame_memory = access_->cache->GetFrameMemory().Reserve(
-      access_->database_name, byte_count, is_urgent,
-      [store = weak_from_this(), weak_round = std::weak_ptr(round)] {
-        const std::shared_ptr<FrameStore> self = store.lock();
-        if (const auto granted = weak_round.lock(); self && granted)
-          self->StartWaitingRanges(*granted);
-      });
+  round->frame_memory =
+      queue.Reserve(access_->database_name, byte_count, is_urgent,
+                    [store = weak_from_this(), weak_round = std::weak_ptr(round)] {
+                      const std::shared_ptr<FrameStore> self = store.lock();
+                      if (const auto granted = weak_round.lock(); self && granted)
+                        self->StartWaitingRanges(*granted);
+                    });
   pinning_rounds_.push_back(round);
   StartPinTimer();
   if (!round->frame_memory->WasQueued()) return true;

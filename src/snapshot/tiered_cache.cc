@@ -27,7 +27,8 @@ TieredCache::TieredCache(Runtime& runtime, const CacheOptions& options,
       memory_(options.memory_bytes),
       disk_(std::move(disk)),
       reply_memory_(runtime, std::max(options.memory_bytes / 2, kMinReplyMemoryBytes)),
-      frame_memory_(runtime, options.memory_bytes / 2) {}
+      frame_memory_(runtime, options.memory_bytes / 2),
+      spill_space_(runtime, options.disk_bytes / 4) {}
 
 CacheStats TieredCache::GetStats() const {
   return {.memory_bytes = memory_.GetUsedBytes(),

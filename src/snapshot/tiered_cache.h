@@ -30,6 +30,8 @@ class TieredCache final : public SharedCache {
   ReservationQueue& GetReplyMemory() { return reply_memory_; }
   // For the frames of wide rounds, which are pinned in the memory cache until they are read.
   ReservationQueue& GetFrameMemory() { return frame_memory_; }
+  // For the objects that are being spilled, which must not evict each other from the disk cache.
+  ReservationQueue& GetSpillSpace() { return spill_space_; }
   // See Snapshot::GetMaxPrefetchBytes.
   uint64_t GetMaxPrefetchBytes() const;
   // Returns GetMaxPrefetchBytes of a full cache.
@@ -77,6 +79,7 @@ class TieredCache final : public SharedCache {
   const std::unique_ptr<DiskCache> disk_;
   ReservationQueue reply_memory_;
   ReservationQueue frame_memory_;
+  ReservationQueue spill_space_;
   std::atomic<size_t> worker_count_ = 0;
   std::atomic<uint64_t> memory_hit_count_ = 0;
   std::atomic<uint64_t> disk_hit_count_ = 0;
