@@ -1,6 +1,7 @@
 #include "prefetch/pages/page_reader.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "btree/sqlite_coding.h"
 #include "btree/tree.h"
@@ -12,6 +13,10 @@ constexpr size_t kLookupStepCount = 20;  // Of a page in the cache, or of a leaf
 constexpr size_t kDecompressedBytesPerStep = 48;
 constexpr size_t kMaxEmbeddedLeafCount = 256;
 constexpr uint32_t kMaxPayloadBytes = 64 * kKiB;
+// Kept leaves outlive their cache entries. Beyond this, the plans of a process share one limit.
+constexpr uint64_t kMinKeptLeafBytes = 128 * kKiB;
+
+std::atomic<uint64_t> total_kept_leaf_bytes = 0;
 
 }  // namespace
 
@@ -22,6 +27,8 @@ PageReader::PageReader(Snapshot& snapshot, const DatabaseHeader& header, StepBud
       budget_(budget),
       uses_join_index_(uses_join_index),
       join_index_(snapshot.OpenJoinIndex()) {}
+
+PageReader::~PageReader() { total_kept_leaf_bytes -= kept_leaf_bytes_; }
 
 size_t PageReader::GetPageLoadStepCount() const {
   return kLookupStepCount + header_.page_size / kDecompressedBytesPerStep;
@@ -52,7 +59,17 @@ const BtreePage* PageReader::FindPage(PageNumber page_number) {
 }
 
 const BtreePage* PageReader::FindLeaf(PageNumber page_number, ResidentPage& buffer) {
-  if (budget_.CanKeepLeaves()) return FindPage(page_number);
+  if (budget_.CanKeepLeaves() &&
+      (kept_leaf_bytes_ < kMinKeptLeafBytes ||
+       total_kept_leaf_bytes - kept_leaf_bytes_ <= max_other_leaf_bytes_)) {
+    const size_t entry_count = pages_.size();
+    const BtreePage* const leaf = FindPage(page_number);
+    if (leaf != nullptr && pages_.size() > entry_count) {
+      kept_leaf_bytes_ += header_.page_size;
+      total_kept_leaf_bytes += header_.page_size;
+    }
+    return leaf;
+  }
   buffer = LoadPage(page_number);
   return buffer.page ? &*buffer.page : nullptr;
 }

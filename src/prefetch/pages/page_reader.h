@@ -22,6 +22,9 @@ class PageReader {
   // `snapshot` and `budget` outlive the reader.
   PageReader(Snapshot& snapshot, const DatabaseHeader& header, StepBudget& budget,
              bool uses_join_index);
+  PageReader(const PageReader&) = delete;
+  PageReader& operator=(const PageReader&) = delete;
+  ~PageReader();
 
   Snapshot& GetSnapshot() const { return snapshot_; }
   const DatabaseHeader& GetHeader() const { return header_; }
@@ -62,6 +65,8 @@ class PageReader {
   std::unordered_map<PageNumber, std::string> payloads_;  // By first overflow page.
   boost::unordered_flat_map<PageNumber, int> tree_heights_;
   boost::unordered_flat_map<PageNumber, bool> embedded_trees_;
+  uint64_t kept_leaf_bytes_ = 0;
+  const uint64_t max_other_leaf_bytes_ = snapshot_.GetMaxPrefetchBytes() / 2;  // Of other plans.
 };
 
 }  // namespace coldpage
