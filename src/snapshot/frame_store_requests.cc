@@ -126,8 +126,7 @@ std::vector<FrameStore::RangePointer> FrameStore::PlanRound(
   std::vector<ObjectRange> requests =
       access_->scheduler.MergeRanges(frame_ranges, context.priority);
   if (context.scope) {
-    const bool is_contended =
-        access_->cache->GetReplyMemory().HasOtherWaiters(access_->database_name);
+    const bool is_contended = access_->cache->HasOtherWaiters(access_->database_name);
     for (const ObjectRef* object :
          RegisterScope(*context.scope)
              .SelectObjects(content, frame_ranges, requests, is_contended)) {

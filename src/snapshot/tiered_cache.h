@@ -32,6 +32,11 @@ class TieredCache final : public SharedCache {
   ReservationQueue& GetFrameMemory() { return frame_memory_; }
   // For the objects that are being spilled, which must not evict each other from the disk cache.
   ReservationQueue& GetSpillSpace() { return spill_space_; }
+  // Returns whether the replies or spills of other databases have a backlog.
+  bool HasOtherWaiters(const std::string& database_name) const {
+    return reply_memory_.HasOtherWaiters(database_name) ||
+           spill_space_.HasOtherWaiters(database_name);
+  }
   // See Snapshot::GetMaxPrefetchBytes.
   uint64_t GetMaxPrefetchBytes() const;
   // Returns GetMaxPrefetchBytes of a full cache.
