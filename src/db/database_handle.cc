@@ -51,13 +51,9 @@ Result<DatabaseVersion> DatabaseHandle::BeginRead(const ReadOptions& options) {
 Result<DatabaseVersion> DatabaseHandle::ReadCurrentVersion(const ReadOptions& options,
                                                            bool starts_takeover) {
   RecordUse();
-  std::optional<DatabaseVersion> leased_version = reader_->ReadUnderLease();
-  if (!leased_version && reader_->RestoreSnapshot(options.context)) {
-    leased_version = reader_->ReadUnderLease();
-  }
-  if (leased_version) {
+  if (auto version = reader_->RestoreAndReadUnderLease(options.context)) {
     ++engine_.counters.lease_read_count;
-    return *std::move(leased_version);
+    return *std::move(version);
   }
   Task on_manifest;
   VersionReader::PreloadCallback on_preload;
@@ -316,7 +312,10 @@ void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
   if (has_stored_hints_.exchange(true) && !is_nearly_evicted) return;
   // A snapshot that is known to be outdated would replace a better hint.
   const ManifestPointer latest = reader_->GetTracker().GetLatest();
-  if (latest && reader_->IsLatestLoaded() &&
+  // A released one is loaded again only for a new commit, since that can take a request.
+  const bool has_new_commit =
+      last_write_time_.load() >= hint_time_.exchange(engine_.runtime.GetTime());
+  if (latest && reader_->IsLatestLoaded() && (has_new_commit || reader_->GetLoadedSnapshot()) &&
       reader_->LoadSnapshot(latest, {.priority = Priority::kBackground}).ok()) {
     maintenance_.StoreHints();
   }

@@ -79,6 +79,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   std::atomic<bool> has_been_read_ = false;
   std::atomic<bool> has_idle_work_ = false;
   std::atomic<TimePoint> last_write_time_ = TimePoint::min();
+  std::atomic<TimePoint> hint_time_ = TimePoint::min();
   std::atomic<bool> has_stored_hints_ = false;
   std::atomic<bool> has_deferred_work_ = false;
   // kNoDeadline while a background takeover runs.

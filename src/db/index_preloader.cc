@@ -214,7 +214,7 @@ bool IndexPreloader::RunJobs(std::vector<PreloadJob> jobs) {
 Result<ManifestPointer> IndexPreloader::ReadCurrentManifest(const std::string& database_name) {
   // A reference that is held during the request would prevent the database's eviction.
   if (const auto database = registry_.Find(database_name);
-      database && database->GetReader().ReadUnderLease()) {
+      database && database->GetReader().RestoreAndReadUnderLease({Priority::kOptional})) {
     return database->GetReader().GetTracker().GetLatest();
   }
   return ReadManifest(engine_.scheduler, database_name, Priority::kOptional);

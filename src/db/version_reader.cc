@@ -218,12 +218,15 @@ void VersionReader::ReleaseSnapshot() {
   released.swap(loaded_.snapshot);
 }
 
-bool VersionReader::RestoreSnapshot(const FetchContext& context) {
+std::optional<DatabaseVersion> VersionReader::RestoreAndReadUnderLease(
+    const FetchContext& context) {
+  if (std::optional<DatabaseVersion> version = ReadUnderLease()) return version;
   MutexLock lock(mutex_);
   const ManifestPointer stored = loaded_.snapshot ? nullptr : loaded_.stored;
   lock.unlock();
-  return stored && loader_->HasCachedSegments(stored->manifest.content()) &&
-         LoadSnapshot(stored, context).ok();
+  const bool is_restored = stored && loader_->HasCachedSegments(stored->manifest.content()) &&
+                           LoadSnapshot(stored, context).ok();
+  return is_restored ? ReadUnderLease() : std::nullopt;
 }
 
 void VersionReader::InstallVersion(const ManifestPointer& stored,

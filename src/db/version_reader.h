@@ -46,8 +46,8 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   bool IsLatestLoaded() const;
   // Leaves the segments of the loaded snapshot to the caches, which can evict them.
   void ReleaseSnapshot();
-  // Loads the released snapshot again if its segments are cached. Returns whether it did.
-  bool RestoreSnapshot(const FetchContext& context);
+  // As ReadUnderLease, but first loads a released snapshot again if its segments are cached.
+  std::optional<DatabaseVersion> RestoreAndReadUnderLease(const FetchContext& context);
   // `snapshot` is optional.
   void InstallVersion(const ManifestPointer& stored, std::shared_ptr<Snapshot> snapshot);
   // Ends lease reads for good in `epoch` and earlier epochs.

@@ -33,7 +33,7 @@ def test_concurrent_scans_fetch_each_frame_about_once(
         f"CREATE TABLE t (v); INSERT INTO t SELECT randomblob({VALUE_BYTES}) "
         f"FROM ({make_series(ROW_COUNT)} SELECT 1 FROM series)")
     fork_template(programs, path, TENANT_COUNT)
-    node = cluster.start_node("--memory-limit", "256MiB")
+    node = cluster.start_node("--memory-limit", "256MiB", "--no-index-preload")
 
     def scan_table(database_name: str) -> None:
         rows = node.connect(database_name).execute("SELECT sum(length(v)) FROM t")
@@ -60,7 +60,7 @@ def test_index_ranges_fetch_their_tables_a_few_times_at_most(
     with contextlib.closing(sqlite3.connect(path)) as connection:
         expected_rows = connection.execute(sql).fetchall()
     fork_template(programs, path, tenant_count)
-    node = cluster.start_node("--memory-limit", "256MiB")
+    node = cluster.start_node("--memory-limit", "256MiB", "--no-index-preload")
 
     results = run_concurrently(lambda index: node.connect(f"tenant{index}").execute(sql),
                                tenant_count)
