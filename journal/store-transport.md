@@ -40,17 +40,18 @@ handshake on another thread, choose the connection of a request, or avoid an add
 found Beast twice as costly as libcurl for large TLS replies. It used Asio's TLS stream; the new client
 calls `SSL_read` into the reply's buffer.
 
-## Mechanisms, one run each
+## Mechanisms
 
 | Change | Without | With |
 |---|---|---|
-| Reads take the least recently used connection (`realistic`) | p99 296 ms, 1.12 connections | 263 ms, 0.48 |
-| Session resumption | 15.6 ms of CPU | 17.8, 19.2 |
-| `SO_RCVLOWAT`, for one wake-up in each 256 KiB | 14.4 | The same two runs |
-| 16 consecutive requests for each thread | 16.4 | The same two runs |
+| Reads take the least recently used connection (`realistic`, one run) | p99 296 ms, 1.12 connections | 263 ms, 0.48 |
+| `SO_RCVLOWAT`, for one wake-up in each 256 KiB (4 nodes, simultaneous runs) | 33.4, 30.3, 29.8 ms of CPU | 30.8, 28.7, 28.4 |
+| 16 consecutive requests for each thread (the same) | 32.3, 29.3, 29.3 | 30.8, 28.7, 28.4 |
+| Session resumption (consecutive runs) | 15.6 | 17.8, 19.2 |
 
-The last three rows are within the host's variation, so no gain is shown. A resumed TLS 1.3 handshake
-still does its key exchange, which is most of its cost with P-384.
+Consecutive runs had first suggested that `SO_RCVLOWAT` and the batches cost time. That was the host's
+variation, which also hides any gain of resumption. A resumed TLS 1.3 handshake still does its key
+exchange, which is most of its cost with P-384.
 
 The first policy grew the pool only by one connection for each 64 requests. That was too slow: wakes of
 2 GB tenants sent 69 requests instead of 94, and lookups in a herd took 620 ms at p99 instead of 322.
@@ -60,7 +61,7 @@ pool's target is the number of requests in about the last 10 s.
 Replies have no buffer pool of their own. Nodes and the CLI raise malloc's mmap threshold, so freed
 buffers are already reused, and size classes would enlarge those that the cache keeps. Not measured.
 
-## Where it is not better
+## Saturated nodes
 
 On 32 cores, with seed 5 and tenants of up to 200 MB, in alternating runs:
 
@@ -73,6 +74,21 @@ On 32 cores, with seed 5 and tenants of up to 200 MB, in alternating runs:
 
 Both loads saturate the CPUs. In the herd a node opens 140 connections, a quarter of its CPU time by
 calculation. Coldpage still leaves the key exchange group to the system's configuration.
+
+Transfers on a saturated node hold their connections longer, which opens more, which takes more CPU
+time. The connector therefore pauses for 8 times as long as a handshake has waited for a CPU. A low
+thread priority was not tried, because that thread holds locks of the pool and of malloc.
+
+| 8 cores, alternating | Pause | p50 ms | p99 ms | New connections |
+|---|---|---|---|---|
+| A herd of 280 on 3 nodes of 2 CPUs | No | 703, 786, 616 | 1,048, 1,032, 981 | 1.9, 1.7, 1.5 |
+| | Yes | 599, 512, 542 | 923, 784, 1,185 | 0.7, 0.7, 1.1 |
+| 83 wakes a second on one core | No | 202, 214, 191 | 334, 1,231, 265 | 0.07, 0.21, 0.09 |
+| | Yes | 212, 199, 252 | 526, 331, 936 | 0.07, 0.06, 0.08 |
+
+The runs on 32 cores were not repeated with it. A node first had three handshake threads, for which a
+limit of 40 threads had no room. With one, and the pause, p99 at 25 wakes a second was 253 and 251 ms on
+`reference` (0.27 and 0.45 connections a wake), and 255 and 269 ms on `realistic` (0.73 and 0.78).
 
 ## Ports
 
