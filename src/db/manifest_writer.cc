@@ -5,13 +5,13 @@
 #include "db/manifest_times.h"
 #include "db/manifest_transition.h"
 #include "format/keys.h"
+#include "util/backoff.h"
 #include "util/log.h"
 
 namespace coldpage {
 namespace {
 
-constexpr Duration kFirstBackoff = std::chrono::milliseconds(25);
-constexpr Duration kMaxBackoff = std::chrono::seconds(1);
+constexpr Backoff kManifestWriteBackoff{std::chrono::milliseconds(25), std::chrono::seconds(1)};
 // The timeout of an attempt grows to this multiple, so that a slow store still makes progress.
 constexpr int kMaxTimeoutFactor = 8;
 
@@ -103,7 +103,7 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
                        .should_retry = false,
                        .timeout = first_timeout};
   bool may_have_applied = false;
-  for (Duration backoff = kFirstBackoff;; backoff = std::min(2 * backoff, kMaxBackoff)) {
+  for (int attempt_count = 1;; ++attempt_count) {
     const Result<StoreResponse> response = engine.scheduler.Execute(*request, options);
     if (response.ok()) return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
     if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {
@@ -117,8 +117,9 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
     } else if (!may_have_applied) {
       return {response.status()};
     }
-    const Duration jitter(engine.runtime.GenerateRandom() % (backoff.count() / 2));
-    if (!engine.destruction.SleepFor(backoff - jitter)) {
+    const Duration delay =
+        kManifestWriteBackoff.ComputeDelay(attempt_count, engine.runtime.GenerateRandom());
+    if (!engine.destruction.SleepFor(delay)) {
       return {MakeUnknownError(next, response.status().message())};
     }
     options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
