@@ -340,6 +340,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   next.set_state_id(group.state_id);
   const uint64_t now = next.write_time();
   next.set_commit_id(commit_id);
+  next.clear_reserved_until();
   if (group.request_log.ByteSizeLong() != 0) *next.mutable_request_log() = group.request_log;
   next.set_epoch(epoch_);
   if (base.epoch() != epoch_) StartEpoch(base, engine_.options.limits.history_epoch_count, next);

@@ -44,7 +44,7 @@ TEST_F(LeaseTest, UnreachableOwnerReleasesThroughTheStore) {
 }
 
 TEST_F(LeaseTest, LeaseReadsStopBeforeTheReleaseIsWritten) {
-  owner_.FailManifestWrites({.reply_delay = 1500ms});
+  owner_.FailManifestWrites({.reply_delay = 3s}, 2);  // Longer than the reservation.
   const auto release = StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant); });
   runtime_.SleepFor(kStoreDelay);
   ASSERT_OK(contender_.Increment());

@@ -98,9 +98,11 @@ OwnershipState Ownership::UpdateState() {
 }
 
 bool Ownership::IsReserved(const Manifest& manifest) const {
-  const MutexLock lock(mutex_);
-  return released_version_ != 0 && manifest.version() == released_version_ &&
-         engine_.runtime.GetTime() < release_time_ + kReservationDuration;
+  const uint64_t now = engine_.GetUnixMilliseconds();
+  // A later end is the result of a wrong clock.
+  return manifest.owner().id() == 0 && manifest.epoch() != requested_epoch_ &&
+         now < manifest.reserved_until() &&
+         manifest.reserved_until() <= now + 2 * ToWholeMilliseconds(kReservationDuration);
 }
 
 Result<Owner> Ownership::GetIdentity(TimePoint deadline) const {
@@ -270,6 +272,7 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
     ASSIGN_OR_RETURN(const ManifestPointer latest, reader_->GetTracker().Refresh());
     if (latest->manifest.owner().id() != owner.id()) return {};
   }
+  requested_epoch_ = manifest.epoch();
   const Status status = RequestRelease(engine_, *holder, manifest.database_name(), has_wait_ended);
   // Not kBusy, which callers retry.
   if (status.code() == StatusCode::kPermissionDenied) {
@@ -331,13 +334,14 @@ Status Ownership::Release(bool is_requested) {
   ManifestPointer saved;
   const Status status = CatchExceptions([&]() -> Status {
     ASSIGN_OR_RETURN(access, AcquireForRelease());
-    const auto delay_read_takeovers = [is_requested](Manifest& next) {
+    const auto reserve_database = [is_requested](Manifest& next) {
       if (!is_requested) return;
+      next.set_reserved_until(next.write_time() + ToWholeMilliseconds(kReservationDuration));
       next.set_read_takeover_time(next.write_time() +
                                   ToWholeMilliseconds(kReadReservationDuration));
     };
     ASSIGN_OR_RETURN(saved,
-                     access.queue->Publish({.edit = delay_read_takeovers, .is_final = true}));
+                     access.queue->Publish({.edit = reserve_database, .is_final = true}));
     return {};
   });
   lock.lock();
@@ -347,10 +351,6 @@ Status Ownership::Release(bool is_requested) {
   }
   SetState(OwnershipState::kNotOwner, saved ? "the release is saved" : status.message());
   ++release_count_;
-  if (saved && is_requested) {
-    released_version_ = saved->manifest.version();
-    release_time_ = engine_.runtime.GetTime();
-  }
   return {};
 }
 

@@ -99,7 +99,7 @@ class Ownership {
   Result<WriterLock> LockWriterUnlessReleased(const AccessRequest& request);
   // Has no effect unless the state is kNotOwner.
   void StartAcquiring(const Manifest& manifest);
-  // Returns whether the requester of the last release may still be taking over.
+  // Returns whether another process, which requested the last release, may still be taking over.
   bool IsReserved(const Manifest& manifest) const;
   Result<Owner> GetIdentity(TimePoint deadline) const;
   // Returns null if the current owner has to release the database or be revoked first.
@@ -127,8 +127,7 @@ class Ownership {
   std::shared_ptr<CommitQueue> queue_ GUARDED_BY(mutex_);
   // Equals `queue_`, except in kAcquiring before the takeover is prepared.
   const CommitQueue* state_queue_ GUARDED_BY(mutex_) = nullptr;
-  uint64_t released_version_ GUARDED_BY(mutex_) = 0;
-  TimePoint release_time_ GUARDED_BY(mutex_);
+  std::atomic<uint64_t> requested_epoch_ = 0;  // Whose owner this process last asked to release.
 };
 
 }  // namespace coldpage

@@ -113,6 +113,17 @@ TEST_F(PolledLeaseTest, ConcurrentProcessesEachGetTheirDatabase) {
   EXPECT_EQ(program.engine->GetStats().lost_lease_count, 0);
 }
 
+TEST_F(PolledLeaseTest, ReleasedDatabaseIsReservedForItsRequester) {
+  StartOwner();
+  TestProcess& other_node = StartNode("other");
+  const auto transaction = GetValueOrThrow(tool_->BeginWrite());
+  const auto other_commit = StartTask([&] { return other_node.Increment(); });
+  runtime_.SleepFor(700ms);
+  EXPECT_OK(CommitIncrement(*transaction));
+  EXPECT_OK(other_commit.WaitForValue());
+  EXPECT_EQ(ReadCold(), 3);
+}
+
 TEST_F(PolledLeaseTest, DamagedLeaseOfADeadNodeIsEnded) {
   StartOwner().Disconnect();
   store_.PutObject("nodes/owner", "damaged");
