@@ -6,7 +6,8 @@ namespace {
 constexpr uint64_t kMinUnansweredCount = 3;
 // The reply to a larger upload, a listing or a copy can take longer than that to a GET.
 constexpr uint64_t kMaxCountedUploadBytes = 256 * kKiB;
-constexpr double kMinSilenceOfP99Latency = 1.5;
+// A higher quantile would follow a heavy tail, which several requests at once rarely all reach.
+constexpr double kMinSilenceOfP90Latency = 1.5;
 constexpr double kMinSilenceWithoutEstimateMs = 1000;
 
 }  // namespace
@@ -22,7 +23,7 @@ Duration SilenceDetector::GetSilenceDuration(const LatencyModel& latency_model,
                                              TimePoint now) const {
   if (unanswered_count_ < kMinUnansweredCount) return Duration::zero();
   const double min_silence_ms = latency_model.HasEstimate()
-                                    ? kMinSilenceOfP99Latency * latency_model.GetQuantileMs(0.99)
+                                    ? kMinSilenceOfP90Latency * latency_model.GetQuantileMs(0.9)
                                     : kMinSilenceWithoutEstimateMs;
   const Duration silence = now - start_time_;
   return ToMilliseconds(silence) < min_silence_ms ? Duration::zero() : silence;

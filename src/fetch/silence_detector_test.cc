@@ -9,7 +9,9 @@ using std::chrono::milliseconds;
 
 TEST(SilenceDetectorTest, NeedsThreeSmallRequestsAndMoreThanTheUsualLatency) {
   LatencyModel latency_model;
-  for (int index = 0; index < 16; ++index) latency_model.AddSample(milliseconds(400));
+  for (int index = 0; index < 64; ++index) {
+    latency_model.AddSample(milliseconds(index < 3 ? 3000 : 400));
+  }
   SilenceDetector detector;
   const TimePoint start_time;
   const auto get_silence = [&](int elapsed_ms) {
