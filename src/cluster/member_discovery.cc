@@ -22,6 +22,7 @@ constexpr size_t kMaxCheckedSuspectCount = 32;
 // Nodes that start together learn the other URLs from the directory, and not each from the leases.
 constexpr size_t kMaxStartLeaseReadCount = 32;
 constexpr size_t kMaxIdentifiedMemberCount = 8;  // In one round of probes.
+constexpr size_t kProbedActiveMemberCount = 8;
 constexpr int kMaxLoadAttemptCount = 8;
 // The members that an announcement has not reached by then learn of the change from a listing.
 constexpr Duration kMaxAnnouncementTime = std::chrono::seconds(2);
@@ -208,6 +209,13 @@ void MemberDiscovery::ProbeSuspectedMembers() {
   SendToMembers(SampleMembers(membership_.GetSuspectedMembers(), kMaxCheckedSuspectCount),
                 {.target = kProbePath}, [this](const Member& member, const PeerReply& reply) {
                   if (IsServing(reply)) membership_.SetSuspected(member.node_id, false);
+                });
+}
+
+void MemberDiscovery::ProbeActiveMembers() {
+  SendToMembers(SampleMembers(membership_.GetActiveMembers(), kProbedActiveMemberCount),
+                {.target = kProbePath}, [this](const Member& member, const PeerReply& reply) {
+                  if (!IsServing(reply)) membership_.SetSuspected(member.node_id, true);
                 });
 }
 

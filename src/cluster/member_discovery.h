@@ -38,6 +38,9 @@ class MemberDiscovery {
 
   // Probes a sample of the suspected members, and ends the suspicion of each that serves. Blocks.
   void ProbeSuspectedMembers();
+  // Probes a sample of the others, so that a dead node that gets no requests is suspected before
+  // its heartbeat expires. Blocks.
+  void ProbeActiveMembers();
   // Probes a sample of Membership::GetMembersToIdentify for their builds. Blocks.
   void IdentifyMembers();
 

@@ -165,6 +165,8 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   }
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
                                      [self] { self->RefreshMembers(); });
+  self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
+                                     [self] { self->discovery_.ProbeActiveMembers(); });
   self->periodic_tasks_.emplace_back(kProbeInterval, [self] {
     self->discovery_.ProbeSuspectedMembers();
     self->discovery_.IdentifyMembers();

@@ -214,6 +214,12 @@ def test_node_without_the_store_forwards_its_databases(cluster: Cluster,
     assert owner.connect("tenant").execute("SELECT count(*) FROM items") == [(3,)]
 
 
+def test_idle_nodes_drop_a_killed_member(cluster: Cluster) -> None:
+    killed_node, *other_nodes = cluster.start_nodes(3)
+    killed_node.kill()
+    wait_until(lambda: all(len(node.get_member_ids()) == 2 for node in other_nodes))
+
+
 def test_cluster_command_survives_a_killed_node(cluster: Cluster, tmp_path: Path) -> None:
     arguments: list[str | Path] = [cluster.executable, "cluster", "--nodes", "2", "--profile",
                                    "instant", "--data", tmp_path / "data"]
