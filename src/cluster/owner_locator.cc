@@ -90,6 +90,7 @@ OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(Runtime& runtime,
   });
   std::ranges::shuffle(probers, std::mt19937_64(runtime.GenerateRandom()));
   const size_t prober_count = std::min(probers.size(), kMaxProberCount);
+  const size_t max_suspect_count = std::max<size_t>(probers.size() / 4, 1);
   probers.resize(prober_count);
   probers.insert(probers.begin(), owner);
 
@@ -103,8 +104,12 @@ OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(Runtime& runtime,
     return {.next_hop = probers[success - results.begin()]};
   }
   const size_t failure_count = std::count(results.begin() + 1, results.end(), ProbeResult::kFailed);
+  // Many suspects point to a congested network, on which probes of running nodes fail too.
+  std::vector<Member> suspects = membership_.GetSuspectedMembers();
+  std::erase_if(suspects, [&](const Member& member) { return member.node_id == owner.node_id; });
   return {.is_draining = std::ranges::count(results, ProbeResult::kNotServing) > 0,
-          .has_failed = failure_count > 0 && 2 * failure_count >= prober_count,
+          .has_failed = failure_count > 0 && 2 * failure_count >= prober_count &&
+                        suspects.size() <= max_suspect_count,
           .end_time = runtime.GetTime()};
 }
 
