@@ -22,7 +22,7 @@ constexpr size_t kMaxCheckedSuspectCount = 32;
 // Nodes that start together learn the other URLs from the directory, and not each from the leases.
 constexpr size_t kMaxStartLeaseReadCount = 32;
 constexpr size_t kMaxIdentifiedMemberCount = 8;  // In one round of probes.
-constexpr size_t kProbedActiveMemberCount = 8;
+constexpr size_t kProbedActiveMemberCount = 2;
 constexpr int kMaxLoadAttemptCount = 8;
 // The members that an announcement has not reached by then learn of the change from a listing.
 constexpr Duration kMaxAnnouncementTime = std::chrono::seconds(2);

@@ -165,10 +165,9 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   }
   self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
                                      [self] { self->RefreshMembers(); });
-  self->periodic_tasks_.emplace_back(MemberDiscovery::kRefreshInterval,
-                                     [self] { self->discovery_.ProbeActiveMembers(); });
   self->periodic_tasks_.emplace_back(kProbeInterval, [self] {
     self->discovery_.ProbeSuspectedMembers();
+    self->discovery_.ProbeActiveMembers();
     self->discovery_.IdentifyMembers();
     if (!self->is_serving_) return;
     ReleaseMisplacedDatabases(*self->engine_,
