@@ -97,7 +97,7 @@ No write got an error.
   nodes, so format 3 has its own key.
 - In the fault test, the one process that proxies all peer traffic stalled. The nodes confirmed each
   other's failure, and healthy ones were revoked 11 times in 9 s. A node that suspects over a quarter of
-  the other members now uses a release request, which a running holder survives.
+  the other members, and at least two, now uses a release request, which a running holder survives.
 - Three simulator mutants survived 15,000 schedules, because a stale read needs a commit within
   milliseconds. The simulator now checks the lease itself, and finds them within 700.
 
