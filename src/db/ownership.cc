@@ -332,7 +332,7 @@ Status Ownership::Release(bool is_requested) {
   // The writer lock is held until the state has changed.
   WriteAccess access;
   ManifestPointer saved;
-  const Status status = CatchExceptions([&]() -> Status {
+  Status status = CatchExceptions([&]() -> Status {
     ASSIGN_OR_RETURN(access, AcquireForRelease());
     const auto reserve_database = [is_requested](Manifest& next) {
       if (!is_requested) return;
@@ -340,8 +340,7 @@ Status Ownership::Release(bool is_requested) {
       next.set_read_takeover_time(next.write_time() +
                                   ToWholeMilliseconds(kReadReservationDuration));
     };
-    ASSIGN_OR_RETURN(saved,
-                     access.queue->Publish({.edit = reserve_database, .is_final = true}));
+    ASSIGN_OR_RETURN(saved, access.queue->Publish({.edit = reserve_database, .is_final = true}));
     return {};
   });
   lock.lock();
