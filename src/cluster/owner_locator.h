@@ -14,7 +14,8 @@ class OwnerLocator {
  public:
   // Probes have their own connections. The last two arguments are those of PeerTransport.
   OwnerLocator(Membership& membership, const std::string& token, TlsContext tls_context)
-      : membership_(membership), transport_(token, std::move(tls_context)) {}
+      : membership_(membership),
+        transport_(token, std::move(tls_context), kIdleConnectionTimeout) {}
 
   // Implements LeaseOptions::locate_owner.
   OwnerLocation LocateOwner(EngineContext& engine, const Owner& owner);
@@ -27,6 +28,9 @@ class OwnerLocator {
   int ProbeForPeer(std::string_view node_id);
 
  private:
+  // The network may have silently dropped an older connection, which would fail a probe.
+  static constexpr Duration kIdleConnectionTimeout = std::chrono::seconds(10);
+
   enum class ProbeResult { kNoReport, kFailed, kNotServing, kServing };
 
   struct Route {

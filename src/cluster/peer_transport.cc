@@ -9,8 +9,6 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxIdleConnectionCount = 2048;
-// Shorter than the server's idle timeout, so that no request races with the server's close.
-constexpr Duration kIdleConnectionTimeout = std::chrono::minutes(4);
 constexpr uint64_t kMaxResponseBytes = kGiB;
 
 // Sends the request, and returns the head of the first response to it. Sets `reply.outcome` to
@@ -83,9 +81,11 @@ void PeerRequest::UseCongestionTimeouts() {
   acknowledgement_timeout.reset();
 }
 
-PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context)
+PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context,
+                             Duration idle_timeout)
     : authorization_(token.empty() ? "" : "Bearer " + token),
-      tls_context_(std::move(tls_context)) {}
+      tls_context_(std::move(tls_context)),
+      idle_timeout_(idle_timeout) {}
 
 PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   request.fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));
@@ -95,7 +95,7 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
 
   // An attempt that did not run says nothing about an earlier one, which may have killed the peer.
   std::optional<PeerReply> lost_reply;
-  idle_connections_.Trim(kMaxIdleConnectionCount, kIdleConnectionTimeout);
+  idle_connections_.Trim(kMaxIdleConnectionCount, idle_timeout_);
   while (std::unique_ptr<HttpConnection> connection = idle_connections_.Take(peer.url)) {
     // An idle connection is readable only if the peer has closed it.
     if (connection->GetSocket().HasEvents(POLLIN)) continue;

@@ -59,7 +59,9 @@ struct PeerReply {
 class PeerTransport {
  public:
   // `token` is the admin credential, or empty. `tls_context` is used for https URLs.
-  PeerTransport(const std::string& token, TlsContext tls_context);
+  // `idle_timeout` must be shorter than the server's, so that no request races with its close.
+  PeerTransport(const std::string& token, TlsContext tls_context,
+                Duration idle_timeout = std::chrono::minutes(4));
 
   PeerReply Send(const Member& peer, PeerRequest request);
   // Checks whether `peer` serves, with kProbeTimeout.
@@ -72,6 +74,7 @@ class PeerTransport {
 
   const std::string authorization_;
   const TlsContext tls_context_;
+  const Duration idle_timeout_;
   IdlePool<HttpConnection> idle_connections_;  // By URL.
 };
 
