@@ -149,6 +149,7 @@ def test_running_nodes_are_preloaded_only_on_request(
     assert count_correct_samples(report, "first requests") == TENANT_COUNT
     expected_count = TENANT_COUNT if "--preloaded" in options else 0
     assert node.read_metric("coldpage_preloaded_wakes_total") == expected_count
+    assert ("7 of 7 databases" in json.dumps(report["settings"])) == (expected_count > 0)
 
 
 def test_shards_on_running_nodes_cover_the_trace(bench: Bench, cluster: Cluster,

@@ -163,11 +163,19 @@ Status Replay::PreloadIndexes() {
   benchmark_.AddFigure("preload: store requests", usage.total.request_count);
   benchmark_.AddFigure("preload: MB from the store", usage.total.sent_bytes / 1e6);
   benchmark_.AddFigure("preload: ms of node CPU time", usage.node_cpu_ms);
-  for (const char* field : {"placed_databases", "loaded_databases"}) {
-    double count = 0;
-    for (const nlohmann::json& reply : replies) count += reply.value(field, 0.0);
-    benchmark_.AddFigure(fmt::format("preload: {}", field), count);
+  uint64_t placed_count = 0;
+  uint64_t loaded_count = 0;
+  for (const nlohmann::json& reply : replies) {
+    placed_count += reply.at("placed_databases").get<uint64_t>();
+    loaded_count += reply.at("loaded_databases").get<uint64_t>();
   }
+  benchmark_.AddFigure("preload: placed databases", placed_count);
+  benchmark_.AddFigure("preload: loaded databases", loaded_count);
+  std::string summary = fmt::format("{} of {} databases", loaded_count, placed_count);
+  if (loaded_count < placed_count) {
+    summary += "; the others wake cold. Raise the nodes' --cache-size (see --node-arg)";
+  }
+  benchmark_.GetReport().settings.emplace_back("preloaded", summary);
   return {};
 }
 
