@@ -1,0 +1,77 @@
+# Hydration
+
+## Problem
+
+A page of the CRM application waited for 13 to 18 rounds, one for each miss of a later statement. A
+prototype showed that fetching the whole database removes most of them.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| A reply is one cache entry, indexed in blocks of 64 KiB | No copy and no frame parsing on the transfer thread |
+| Hydration delivers the body of an exact request that it overtakes | Waiting, decoding ahead and error handling stay in one place |
+| A budget in rounds, earned by misses | It follows the cost model, and also limits refetching after an eviction |
+| Small trees are found by object role | Walking the trees costs CPU time on every wake, and the order matters for 3% of wakes |
+| The copy has self-describing stripes | A plain copy of the base object would lose its use at the first flush |
+| The copy is replaced before eviction | Replacing it at each compaction would upload up to 14 MB each time |
+
+The copy's limit of 32 MiB is a constant of its format, because round 1 knows no size. Copies up to
+80 MB were not tried: they need 22 stripes.
+
+## Measurements
+
+`coldpage-bench replay --tls`, reference profile, with nodes, rig and client on one virtual machine with
+8 cores. **Each row is one run**, and other parts of the read path changed between the groups of rows.
+Every answer was correct. Times are in ms, and costs are for each wake.
+
+| First query | p50; p75; p99 | Up to 30 MB: p50; p99 | Requests | MB | Node CPU |
+|---|---|---|---|---|---|
+| 4 nodes, 600 wakes at 25 a second: off | 165; 195; 259 | 159; 241 | 17.7 | 2.3 | 20 |
+| The same with hydration, and no copy | 164; 193; 263 | 158; 237 | 23.6 | 14.0 | 56 |
+| 2 nodes, 10 wakes a second: off, 500 wakes | 186; 206; 264 | 182; 233 | 16.2 | 2.1 | 24 |
+| The same with hydration and the copy, 700 wakes | 139; 166; 253 | 130; 184 | 26.9 | 16.4 | 47 |
+| With the copy, 4 nodes, 1,200 wakes at 25 a second | 147; 176; 255 | 136; 225 | 25.9 | 14.6 | 57 |
+| With the copy and the pause, 6 nodes, 1,000 wakes | 155; 185; 275 | 145; 253 | 25.1 | 12.8 | 55 |
+
+In the last run, 46% of the small wakes of the first 15 s were not hydrated, and none of the last 6 s,
+whose p90 was 170. This machine faults in new memory at 190 to 700 MB/s. The likely cause is that
+transfers look overdue until the caches have filled, which cancels them.
+
+| Pages: p50; p90 | CRM 30 MB | CRM 300 MB | Requests | MB |
+|---|---|---|---|---|
+| Hydration without the copy, 2 nodes | 390; 613 | 688; 1,783 | 54 | 61 |
+| With the copy and the pause, 3 nodes | 446; 1,319 | 1,076; 2,993 | 72 | 65 |
+
+The second row is worse, and its cause was not isolated. Its additional requests suggest cancellations.
+
+Six dependent statements took 196, 318 and 922 at the median on 30 MB, 200 MB and 2 GB, and at most 798,
+885 and 1,207 (25 pages each). The pause then also stopped databases with later misses. It no longer does,
+and this was not measured again.
+
+A `sessions` visit at 5 wakes a second took 25.9 MB and 52 requests, 5 of them PUTs. Later reads that
+needed a round were 3% of the later requests. At 25 wakes a second on 6 nodes the CPUs were saturated,
+and those figures were 19.1 MB, 67 and 28%.
+
+Stored bytes are 0.84 to 0.86 times the file up to 30 MB, and 0.44 at 80 MB.
+
+Learned frames still gain when the first query repeats: p50 92 and p99 153 with 18.7 requests, against
+142, 255 and 25.5 with `--no-learning`.
+
+## Herds on a shared link: not solved
+
+60 wakes on 8 nodes that share 200 MB/s. The target was within 10% of `--no-hydration`.
+
+| Spread | Off: p50; p90 | On: p50; p90 |
+|---|---|---|
+| 1 s, no copy and no pause | 226; 332 | 295; 416 |
+| 5 s, no copy and no pause | 182; 219 | 201; 300 |
+| 0 s | 438; 651 | 611; 749 |
+| 1 s | 324; 479 | 360; 479, and 440; 560 |
+| 1 s, other tenants | 242; 365 | 419; 752 |
+| 5 s, other tenants | 202; 503 | 225; 446 |
+
+A node's first wake cannot know of the herd. Its hydration uses the link until a transfer is overdue,
+and the backlog then lasts as long as the herd. A wide hydration is overdue late, because its expected
+time grows with its own concurrency. Each cancelled request also closes a connection. The pause, measured
+together with the copy, lowered the bytes of the 5 s herd from 9.2 to 6.7 MB a wake.
