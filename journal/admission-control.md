@@ -162,3 +162,42 @@ It now has three quarters of the budget, allowances included.
 At 100 wakes a second, a node grew from 1,494 to 1,551 MB between seconds 50 and 110. `malloc_trim`
 returned 180 MB and took 160 ms under a debugger, and the node had regained most of it 5 s later. So
 a periodic trim was not built; a node still trims at 85% of its limit.
+
+## One controller
+
+The slots, the wake limiter, the pacer, the burst flag, the count of active requests and the congestion
+factor each had their own idea of overload. The pacer assumed 7.5 ms a wake and started at 8 wakes, which most
+of 200 nodes never reach in a herd. Scans kept their wake permits, and optional work was postponed into the
+overload. `AdmissionController` and `LoadMonitor` replace them.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| A wake's cost before round 1 | The mean of this node's earlier wakes with the same statements | Keywords. No order at all, which doubles a lookup's p99 ([herd.md](herd.md#over-tls-without-keywords)) |
+| A herd on 200 nodes | A CUSUM test for 32 times the node's mean rate; 4 simultaneous wakes pass it | A fixed count, which is either too high for that or met by 12 wakes a second |
+| A request after its wait | It queues for a slot, so that cheap requests and transfer threads get the CPUs | Resuming at once. Not measured alone |
+| Which requests are refused | Any new one, and known scans above their limit | Expensive ones first, which would refuse every join. Not built |
+| The bound on running wakes | A fixed 400 ms of each CPU | A multiple of the measured latency, which itself rises with the load. Not built |
+
+`admission_fleet_test.cc` runs the controller and the fetch scheduler on virtual time, with 5,000 MB/s for
+all nodes, 2 CPUs each, and 16 MiB of hydration a wake. It has no handshakes.
+
+| 1,500 wakes | Lookups, p99 ms | Joins | Hydrated |
+|---|---|---|---|
+| In 60 s on 2 nodes | 235 | 253 | 1,500 |
+| At once on 16 nodes | 326 | 625 | 0 |
+| At once on 200 nodes | 295 | 329 | 3 |
+| In 1 s on 200 nodes | 285 | 306 | 115 |
+| In 5 s on 200 nodes | 225 | 261 | 1,261 |
+
+`coldpage-bench overload --tls --node-cpus 2 --duration-s 10` on tenants up to 30 MB with scans, on a virtual
+machine with 8 cores, one run each:
+
+| Build | Offered a second | Answers a second | Non-scans from 2 s after, p99 ms |
+|---|---|---|---|
+| Always paced; learning and disk writes still run | 700; 3,500 | 182; 139 | 880; 1,027 |
+| Those are dropped, and the HTTP client is new | 700; 3,500 | 206; 165 | 250; 315 |
+| **Paced only in the first 400 ms of a backlog** | 440; 2,200 | 220; 206 | 258; 270 |
+| The same, with SlowDown above 1,000 requests a second | 400; 2,000 | 219; 231 | 253; 256 |
+
+Wrong guess: that the estimated cost is always below the real one, so that pacing cannot limit throughput.
+The second row's CPUs were idle for a fifth of the time.

@@ -38,3 +38,19 @@ From the prefetch simulation:
 
 The gap is what one connection transfers in 1/25 of the observed latency spread, between 32 and
 256 KiB (first 1/64 and 128 KiB; `hedging.md` has the comparison). It doubles for rounds of up to four requests. Requests end at 1 MiB, about 12 ms.
+
+## Learned transfer rates
+
+The factor above took 85 MB/s for a connection's rate, so at 25 MB/s a node counted as congested and hedged
+less: p99 was 317 to 327 ms. `BandwidthModel` now keeps geometric means of the rates of a connection and of
+the node, in which the prior counts as one sample. A transfer is late by the time beyond twice its expected
+time, at the concurrency that it had. 30 ms of accumulated lateness drop optional work, and 60 ms saturate
+the node ([admission-control.md](admission-control.md#one-controller)). Optional transfers are also checked
+in flight. The four load states replace the factor and its linear recovery.
+
+At 25 MB/s over TLS, 1,500 wakes on 3 nodes of a virtual machine with 8 cores, one run each:
+
+| Build | p50 ms | p99 ms | Requests |
+|---|---|---|---|
+| Without hydration | 193 | 279 | 19.3 |
+| With hydration, and merged ranges from 256 KiB instead of 512 (not kept) | 194 | 299 | 34.0 |

@@ -158,3 +158,36 @@ keeps the estimate current. Before 16 samples exist, a round gets up to 16 dupli
 A late hedge at the 95th percentile would waste 5% of requests on a bounded distribution, since the
 copy cannot arrive first. It waits for half of the distance between the 75th and 95th percentiles
 longer, and late hedges are limited to 5% of requests.
+
+## Ablations
+
+The simulation of `hedging_policy_test.cc`, with each rule removed alone: 30,000 queries of the usual mix,
+6,000 wide ones (2, 10 and 70 ranges) and 20,000 narrow ones (1 to 8). Cells are p50 ms, p99 ms and
+requests. All ranges have 64 KiB, and bandwidth is unlimited.
+
+| Removed | Uniform | Wide | Narrow | Heavy tail | Decision |
+|---|---|---|---|---|---|
+| Nothing | 186, 247, 18.0 | 205, 277, 45 | 153, 240, 14.6 | 176, 251, 18.2 | |
+| The target of the last round | 162, 248, 23.4 | 194, 262, 92 | 152, 237, 15.0 | 163, 249, 23.4 | Kept |
+| The request budget | 164, 247, 21.2 | Same | Same | 163, 249, 22.7 | Kept |
+| Its extension | Same | 221, 279, 37 | Same | Same | Kept |
+| The convex cost | 185, 247, 18.0 | 206, 281, 44 | Same | 176, 256, 18.0 | Kept |
+| The correlation test | Same; `correlated` takes 18.0 requests instead of 8.0 | | | | Kept |
+| The target of round 1 | Same | Same | Same | Same | Deleted |
+| The target of an only round | 181, 247, 18.0 | Same | Same | 177, 252, 18.1 | Deleted |
+| The weight of the mean time | 186, 246, 18.0 | 207, 278, 44 | 173, 237, 12.6 | 176, 251, 18.1 | Deleted |
+| The price of bytes | Same | 205, 276, 45 | 152, 239, 14.8 | 177, 251, 18.2 | Deleted |
+| The split of the price at 8 requests | 185, 248, 18.0 | 201, 262, 81 | 153, 239, 14.7 | 175, 255, 18.0 | Deleted |
+| The last three, for half of `CostModel::GetPrice` | 186, 247, 18.0 | 207, 264, 64 | 175, 238, 12.3 | 175, 254, 18.0 | **Chosen** |
+
+The choice gives up 20 ms of a narrow query's median for two requests. On real nodes over TLS (1,500 wakes,
+2 nodes, no hydration, one run each, with the HTTP client also replaced between them), p50, p99 and
+requests went from 167, 256 and 17.2 to 183, 255 and 16.3.
+
+Late hedges change nothing in that table, because every round has copies. They matter where connections
+are missing. Their delay came from the 95th percentile, which lies inside a tail of 4% in many windows. It
+now comes from the 90th, and they may be 10% of requests. On a store of 15 to 60 ms with 4% up to 1 s, they
+alone give a p99 of 220 ms on virtual time. Real nodes with all duplicates had 115 ms and 21.5 requests.
+
+Not ablated: the limit on the copies of an awake tenant's misses, and the second copy of one small range
+on a saturated node.

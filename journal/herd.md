@@ -85,3 +85,32 @@ A later comparison on a shared machine, alternating, gave these p99 in ms for lo
 
 So the scheduler is not the cause, and the hedging of wide rounds probably costs 20 to 30 ms, although
 the ranges overlap. It stays, because it takes the steady p99 of 2 GB tenants below 300 ms.
+
+## Over TLS, without keywords
+
+[One controller](admission-control.md#one-controller) replaced the pacer and the token classes. The runs
+below have 281 wakes on 3 nodes of 2 CPUs, which is the same share for each node, on a virtual machine with
+8 cores. The rig takes up to 30% of the nodes' CPUs. The lookups' p99 is the slowest of 56, and varies by
+hundreds of milliseconds with the statements that a node happens to know.
+
+| Variant | Earlier wakes on a node | Lookups, p99 ms | Others, p99 ms | Requests |
+|---|---|---|---|---|
+| a23bdae | 67 | 520, 429 | 832, 798 | 9.9 |
+| Paced at the expected cost | 67 | 481, 587, 445 | 871, 947, 956 | 10.1 |
+| At 60%, 30% and 0% of it | 67 | 558 and 801; 886; 758 | 815 and 880; 880; 827 | 10.1 |
+| a23bdae | 13 | 467, 504, 578 | 855, 869, 882 | 9.8 |
+| Paced, with the new HTTP client, and optional work dropped | 13 | 735, 834 | 829, 938 | 9.0 |
+| And 0.4 ms more for each request under saturation | 13 | 735, 623, 666, 587 | 769, 808, 757, 654 | 6.6 |
+| 1 ms instead, at 30% more bytes | 13 | 764, 713 | 837, 886 | 5.8 |
+| 0.4 ms, ordered by the cost of planned ranges | 13 | 621, 628, 778 | 769, 803, 923 | 6.7 |
+| **And unknown statements at 6 ms, behind known lookups** | 13 | 487, 641 | 806, 799 | 7.2 |
+
+The code has 5 ms, because 6 ms left the simulated herd no margin. With 70% lookups and a second request of
+each tenant, a23bdae had 1,168 and 1,269 ms, and the last row with the second idea below 735 and 785.
+
+Two ideas gained nothing beyond the noise in three runs each, and were not kept: starting no wake while
+requests wait for a connection, and holding those requests in the fair queue so that small rounds go first.
+
+The targets of 450 and 650 ms are missed here. In the first 300 ms, handshakes with P-384 take about 30% of
+the nodes' CPU time. And after 13 wakes a node may know only three of the eight statements, so it cannot tell
+most lookups from joins before round 1. Costs in the fleet's statement table would solve that; not built.
