@@ -178,7 +178,7 @@ overload. `AdmissionController` and `LoadMonitor` replace them.
 | Which requests are refused | Any new one, and known scans above their limit | Expensive ones first, which would refuse every join. Not built |
 | The bound on running wakes | A fixed 400 ms of each CPU | A multiple of the measured latency, which itself rises with the load. Not built |
 
-`admission_fleet_test.cc` runs the controller and the fetch scheduler on virtual time, with 5,000 MB/s for
+`tests/admission/fleet_test.cc` runs the controller and the fetch scheduler on virtual time, with 5,000 MB/s for
 all nodes, 2 CPUs each, and 16 MiB of hydration a wake. It has no handshakes.
 
 | 1,500 wakes | Lookups, p99 ms | Joins | Hydrated |

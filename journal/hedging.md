@@ -178,9 +178,12 @@ requests. All ranges have 64 KiB, and bandwidth is unlimited.
 | The weight of the mean time | 186, 246, 18.0 | 207, 278, 44 | 173, 237, 12.6 | 176, 251, 18.1 | Deleted |
 | The price of bytes | Same | 205, 276, 45 | 152, 239, 14.8 | 177, 251, 18.2 | Deleted |
 | The split of the price at 8 requests | 185, 248, 18.0 | 201, 262, 81 | 153, 239, 14.7 | 175, 255, 18.0 | Deleted |
-| The last three, for half of `CostModel::GetPrice` | 186, 247, 18.0 | 207, 264, 64 | 175, 238, 12.3 | 175, 254, 18.0 | **Chosen** |
+| The last three, for half of `CostModel::GetPrice` | 186, 247, 18.0 | 207, 264, 64 | 175, 238, 12.3 | 175, 254, 18.0 | **Chosen**, at 0.9 |
 
-The choice gives up 20 ms of a narrow query's median for two requests. On real nodes over TLS (1,500 wakes,
+At half the price, the feed join on 2 GB sent 185 to 203 requests instead of 125. At 0.9, wide queries take
+43 requests and 276 ms at p99, and at 1, 42 and 281.
+
+Half the price gave up 20 ms of a narrow query's median for two requests. On real nodes over TLS (1,500 wakes,
 2 nodes, no hydration, one run each, with the HTTP client also replaced between them), p50, p99 and
 requests went from 167, 256 and 17.2 to 183, 255 and 16.3.
 

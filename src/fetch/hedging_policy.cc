@@ -10,7 +10,7 @@ namespace {
 constexpr double kFirstRoundQuantile = 0.25;
 constexpr double kLastRoundQuantile = 0.95;
 // Of the price of a first copy. A duplicate is not decoded, and a large one is cancelled.
-constexpr double kDuplicatePriceFraction = 0.5;
+constexpr double kDuplicatePriceFraction = 0.9;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
 constexpr double kMaxPriceDoublingCount = 6;
 // The budget covers this mean number of distinct requests for each query. It would end hedging on a

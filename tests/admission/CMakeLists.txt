@@ -1,0 +1,1 @@
+coldpage_add_test(admission_fleet_test SOURCES fleet_test.cc DEPENDENCIES coldpage_server)
