@@ -51,8 +51,9 @@ def test_tenant_that_exhausts_its_memory_leaves_a_share_to_another(cluster: Clus
     node = cluster.start_node("--memory-limit", "256MiB", "--transaction-idle-timeout", "1h")
     node.create_items_database("heavy")
     other_client = node.create_items_database("other")
-    fill = f"BEGIN; CREATE TEMP TABLE t AS {COUNTER} SELECT zeroblob(100000) FROM counter LIMIT 20"
+    fill = (f"BEGIN; CREATE TEMP TABLE t AS {COUNTER} SELECT zeroblob(100000) FROM counter "
+            "LIMIT 20; SELECT length(randomblob(4000000))")
     with expect_error("OVERLOADED"):
-        for _ in range(27):  # 54 MB, of a budget of 64 MiB.
+        for _ in range(27):  # Each stream keeps 2 MB, of a share of 48 MiB.
             node.connect("heavy").send({"type": "sequence", "sql": fill}, keeps_open=True)
     assert other_client.execute("SELECT zeroblob(5000000)") == [(bytes(5_000_000),)]
