@@ -75,3 +75,12 @@ A node's first wake cannot know of the herd. Its hydration uses the link until a
 and the backlog then lasts as long as the herd. A wide hydration is overdue late, because its expected
 time grows with its own concurrency. Each cancelled request also closes a connection. The pause, measured
 together with the copy, lowered the bytes of the 5 s herd from 9.2 to 6.7 MB a wake.
+
+The copy's requests therefore wait 4 ms, in which the node detects a simultaneous herd. The tables above
+were measured without that delay. One run each, with a spread of 0 s:
+
+| | p50; p90; maximum | Requests | New connections |
+|---|---|---|---|
+| Off | 347; 435; 469 | 10.8 | 3.6 |
+| On, no delay | 462; 623; 706 | 14.4 | 6.9 |
+| On, with the delay | 359; 450; 523 | 11.5 | 4.3 |

@@ -184,7 +184,7 @@ class HydrationCopyTest : public HydrationTest {
 
   int64_t CountRoundsAfterRoundOne(const std::string& name = kTenant) {
     const auto snapshot = WakeWithCopy(StartProcess(), name);
-    runtime_.SleepFor(1ms);
+    runtime_.SleepFor(kStoreDelay / 10);
     snapshot->Hydrate(false);
     return CountReadRounds(*snapshot);
   }
@@ -226,7 +226,7 @@ TEST_F(HydrationCopyTest, NodeReplacesItOnceAfterItsFlushesAndNeverWithout) {
     EXPECT_EQ(node.CountRequests(StoreMethod::kPut, copy_key_), expected_put_count);
   }
   const auto snapshot = WakeWithCopy(StartProcess());
-  runtime_.SleepFor(1ms);
+  runtime_.SleepFor(kStoreDelay / 10);
   EXPECT_FALSE(snapshot->FindResidentPage(50).empty());
 }
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxStatementInterval = std::chrono::seconds(1);
 // A database that is never idle must leave the pinned memory to later wakes.
 constexpr Duration kMaxPinDuration = std::chrono::seconds(5);
+// A herd shows within this time. A request that is cancelled later costs its connection.
+constexpr Duration kCopyRequestDelay = std::chrono::milliseconds(4);
 constexpr Duration kUnpinCheckInterval = std::chrono::milliseconds(250);
 constexpr Duration kDiskWriteInterval = std::chrono::milliseconds(50);
 
@@ -32,8 +34,12 @@ void Hydrator::Stop() {
 
 void Hydrator::RequestCopy() {
   if (!is_enabled_ || !access_.scheduler.AllowsOptionalWork()) return;
+  runtime_.StartTimer(kCopyRequestDelay, [self = shared_from_this()] { self->SendCopyRequests(); });
+}
+
+void Hydrator::SendCopyRequests() {
   const MutexLock lock(mutex_);
-  if (next_request_number_ > 0 ||
+  if (is_stopped_ || !access_.scheduler.AllowsOptionalWork() || next_request_number_ > 0 ||
       kCopyStripeCount * kCopyStripeBytes >
           policy_.GetCompletionBudget(access_.scheduler.GetCostModel())) {
     return;

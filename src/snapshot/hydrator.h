@@ -53,6 +53,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
     std::function<void(Bytes)> callback;
   };
 
+  void SendCopyRequests();
   // Returns false if the memory for the reply is not available.
   bool SendRequest(std::string key, Request request) REQUIRES(mutex_);
   void HandleReply(uint64_t request_number, const Result<StoreResponse>& response);
