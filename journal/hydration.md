@@ -51,7 +51,8 @@ and this was not measured again.
 
 A `sessions` visit at 5 wakes a second took 25.9 MB and 52 requests, 5 of them PUTs. Later reads that
 needed a round were 3% of the later requests. At 25 wakes a second on 6 nodes the CPUs were saturated,
-and those figures were 19.1 MB, 67 and 28%.
+and those figures were 19.1 MB, 67 and 28%. Without hydration, at 5 wakes a second, they were 15.4 MB, 97
+and 60%, and the median later request took 111 ms instead of 3.
 
 Stored bytes are 0.84 to 0.86 times the file up to 30 MB, and 0.44 at 80 MB.
 
