@@ -1,30 +1,16 @@
 """A node preloads the planning metadata of its idle databases, which never changes an answer."""
 
-import re
 import shutil
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from support.cluster import Cluster, Node
 from support.hrana import send_request
-from support.node_limits import make_series
+from support.index_preload import (SHOP_SCRIPT, UPDATE_SQL, count_wake_rounds, get_preload_status,
+                                   wait_for_preload)
 from support.processes import wait_until
 from support.programs import Programs, create_sqlite_file
-
-ROW_COUNT = 300_000
-# The unpredictable keys make the join index section of orders.customer_id an external one.
-SHOP_SCRIPT = f"""
-    CREATE TABLE customers(id INTEGER PRIMARY KEY, name TEXT);
-    CREATE TABLE orders(id INTEGER PRIMARY KEY, customer_id INTEGER REFERENCES customers, note);
-    {make_series(ROW_COUNT)} INSERT INTO customers SELECT n, hex(randomblob(16)) FROM series;
-    {make_series(ROW_COUNT)} INSERT INTO orders
-        SELECT n, 1 + abs(random() % {ROW_COUNT}), hex(randomblob(16)) FROM series;"""
-JOIN_SQL = ("SELECT length(name) FROM orders JOIN customers ON customers.id = customer_id "
-            "WHERE orders.id = 150000")
-UPDATE_SQL = ("UPDATE customers SET name = name || '+' "
-              "WHERE id = (SELECT customer_id FROM orders WHERE id = 150000)")
 
 
 @pytest.fixture
@@ -42,23 +28,6 @@ def programs(build_directory: Path, store_environment: dict[str, str], shop_path
     created_programs = Programs(build_directory, store_environment)
     created_programs.run_command("import", shop_path, "shop")
     return created_programs
-
-
-def get_preload_status(node: Node) -> Any:
-    return send_request("GET", f"{node.url}/admin/preload").parse_json()
-
-
-def wait_for_preload(node: Node) -> None:
-    """Closes the databases of `node`, and waits until it has loaded all earlier changes."""
-    assert send_request("POST", f"{node.url}/admin/caches/drop?keep=disk").status == 200
-    assert send_request("POST", f"{node.url}/admin/preload/start").status == 200
-    wait_until(lambda: get_preload_status(node)["state"] == "complete")
-
-
-def count_wake_rounds(node: Node, database_name: str = "shop", expected_length: int = 32) -> int:
-    client = node.connect(database_name)
-    assert client.execute(JOIN_SQL) == [(expected_length,)]
-    return int(re.findall(r"rounds;desc=(\d+)", client.last_headers["Server-Timing"])[0])
 
 
 def list_preload_files(cluster: Cluster, node: Node) -> list[Path]:
@@ -89,8 +58,7 @@ def test_nodes_can_be_kept_cold(cluster: Cluster, programs: Programs) -> None:
     assert node.read_metric("coldpage_cache_disk_bytes") == 0
 
 
-def test_follows_commands_and_the_extension(cluster: Cluster, programs: Programs,
-                                            shop_path: Path) -> None:
+def test_follows_commands(cluster: Cluster, programs: Programs, shop_path: Path) -> None:
     node = cluster.start_node()
     programs.run_command("snapshot", "shop", "original")
     wait_for_preload(node)
@@ -98,7 +66,7 @@ def test_follows_commands_and_the_extension(cluster: Cluster, programs: Programs
     programs.run_command("import", shop_path, "imported")
     programs.run_command("fork", "shop", "forked")
     wait_until(lambda: get_preload_status(node)["loaded_databases"] == 4)
-    programs.run_python(f"connect('forked').execute({UPDATE_SQL!r})")
+    programs.run_sql("forked", UPDATE_SQL)
     for database_name in ("shop", "imported"):
         programs.run_sql(database_name, UPDATE_SQL)
         programs.run_command("compact", database_name)
