@@ -27,8 +27,9 @@ cause is probably the virtual disk or page faults; it is not confirmed. The appl
 12,000 pages, and statements that need a second round.
 
 Preload does not reach 300 wakes a second on one core. A node pinned to one CPU refused 573 of 1,200 wakes
-at that rate, and 206 of 800 at 150 a second while another benchmark ran. An answered wake cost it about
-8 ms of CPU time, and 5 ms on the other machine. There the profile is flat: kernel 26%, Coldpage 22%, libc
+at that rate. At 150 a second it answered all 800 with a p99 of 468 ms, but it refused 206 of them in a
+run that shared the machine with another benchmark. In these runs, an answered wake cost it from 6 to
+9 ms of CPU time, and 5 ms on the other machine. There the profile is flat: kernel 26%, Coldpage 22%, libc
 18%, TLS 12%, SQLite 9%, zstd 8% and checksums 1%.
 
 ## Time to load
