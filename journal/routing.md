@@ -34,6 +34,7 @@ members, relays, isolation and admin routing are new.
 | Fault test, run 1 | A read followed an unknown commit of its request, which was saved later (`script_order`) | Such rows are withheld. |
 | Fault test, run 1 | A write took 63 s. It waited 10 s on a node without a lease, and all nodes suspected each other, probably because each timeout opened a new connection through the slow proxy | The write leaves after 1 s. Timeouts are 5 times longer while many members are suspected. |
 | Simulator | A probe used a pooled connection that had probably been dropped in an earlier partition: 2.9 s instead of 0.6 s | Probes reuse a connection for only 10 s. |
+| A surviving mutant | The recovery check's partitions had no effect. With them, a write that cannot be resent waited 20 s on a node without the store | The check requires its takeover. The sender gives up after 2 s of stalled heartbeats. |
 
 ## Results
 
@@ -54,3 +55,8 @@ The runs include the polled lease and request ids, so they do not show the gain 
 A cold read starts the takeover when its manifest arrives, beside round 2. A request that will commit
 starts none, since its commit would queue behind it. The saved takeover completes the manifest reads in
 flight, and concurrent cold reads plan from one boot hint. A wake with one read costs one PUT more.
+
+A cold lookup and then an update of that row, on 150 tenants of 12 MB at 20 a second, took a median of 284,
+280 and 279 ms, against 437, 428 and 421 ms on a23bdae. The runs alternated on the same machine, with one
+node, the reference profile without TLS, and neither hydration nor index preload. The builds also differ
+in their transport and fetch policy.

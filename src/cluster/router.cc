@@ -191,6 +191,11 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
     // During an outage of the store, no other node would do better.
     copy.stops_at_stall = [this] { return !engine_.IsCutOffFromStore() || IsIsolated(engine_); };
   } else {
+    // The outcome will be unknown anyway, so the client need not wait for the commit timeout.
+    copy.stops_at_stall = [this, stall_time = Duration()]() mutable {
+      if (!engine_.IsCutOffFromStore()) stall_time += kHeartbeatInterval;
+      return stall_time >= kLongInactivityTimeout;
+    };
     copy.waits_for_continue = true;
     copy.connect_timeout = hop.inactivity_timeout;
     copy.acknowledgement_timeout = std::max(hop.acknowledgement_timeout, kContinueTimeout);

@@ -100,8 +100,8 @@ void Process::StartPeerPartition(Duration duration) {
 }
 
 bool Process::CanReachPeers() const {
-  return !is_crashed_ &&
-         (!world_.has_faults || world_.scheduler.GetTime() >= peer_partition_end_time_);
+  return !is_crashed_ && (!(world_.has_faults || world_.has_isolated_fault) ||
+                          world_.scheduler.GetTime() >= peer_partition_end_time_);
 }
 
 }  // namespace coldpage::simulator

@@ -69,10 +69,10 @@ StoreConnection::Delivery StoreConnection::DrawDelivery(const StoreRequest& requ
   const Duration latency = world_.config.store_latency;
   Delivery delivery{.apply_delay = world_.random.DrawUniform(latency)};
   delivery.reply_delay = *delivery.apply_delay + world_.random.DrawUniform(latency);
-  if (!world_.has_faults) return delivery;
+  if (!world_.has_faults && !world_.has_isolated_fault) return delivery;
   if (IsPartitioned(request)) {
     AddPartitionFault(delivery);
-  } else {
+  } else if (world_.has_faults) {
     AddStoreFault(delivery, IsWrite(request));
   }
   return delivery;

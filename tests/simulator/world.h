@@ -24,8 +24,9 @@ struct World {
   PageStates states{recorder};
   std::deque<DatabaseModel> databases = CreateModels();
   StoreChecker checker{bucket, states, databases, recorder};
-  bool has_faults = false;      // Whether new faults are injected.
-  Duration last_write_time{0};  // No write that has been sent applies later.
+  bool has_faults = false;          // Whether new faults are injected.
+  bool has_isolated_fault = false;  // Whether partitions apply without `has_faults`.
+  Duration last_write_time{0};      // No write that has been sent applies later.
 
  private:
   std::deque<DatabaseModel> CreateModels() {

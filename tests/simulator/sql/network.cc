@@ -126,6 +126,8 @@ void Network::SendSegment(Endpoint& sender, Segment segment) {
     world_.recorder.LogEvent("  p{} sends to p{}: {:.80}", sender.process->GetId(),
                              sender.peer->process->GetId(),
                              std::string_view(segment.bytes).substr(0, segment.bytes.find('\r')));
+    sender.loses_output |=
+        world_.has_isolated_fault && IsPartitioned(sender.process, sender.peer->process);
     if (world_.has_faults && !sender.loses_output) delay += InjectFault(sender);
   }
   if (sender.loses_output) return;

@@ -23,7 +23,8 @@ struct FaultCase {
 };
 
 constexpr FaultCase kFaultCases[] = {
-    {OwnerFault::kCrash, "crash", 50ms, 600ms},
+    // A simulated crash does not reset idle connections, so one acknowledgement can time out.
+    {OwnerFault::kCrash, "crash", 290ms, 840ms},
     {OwnerFault::kShutdown, "shutdown", 50ms, 600ms},
     {OwnerFault::kPause, "pause", 550ms, 1250ms},
     {OwnerFault::kPeerPartition, "peer partition", 550ms, 1250ms},
@@ -55,12 +56,18 @@ class RecoveryCheck {
   Manifest GetManifest() const { return world_.checker.GetManifest(config_.database_names[0]); }
 
   void RunFault(size_t host_index, uint64_t initial_epoch) {
+    // A running owner is revoked only with a third node's report, and in a finalized store.
+    if (case_.fault == OwnerFault::kPeerPartition &&
+        (cluster_.GetHostCount() == 2 || config_.has_previous_format)) {
+      return;
+    }
     const Duration request_time = 2 * config_.store_latency;
     // Without a third node or request records, the slower rules apply.
     const Duration extra_time = (cluster_.GetHostCount() == 2 ? 2500ms + 6 * request_time : 0s) +
                                 (config_.has_previous_format ? 9s : 0s);
     world_.recorder.LogEvent("isolated fault of host {}: {}", host_index, case_.name);
     world_.recorder.CountEvent(fmt::format("recovery: {}", case_.name));
+    world_.has_isolated_fault = true;
     client_.ExcludeHost(host_index);
     ApplyFault(cluster_.GetHostProcess(host_index));
     TaskGroup requests(world_.runtime);
@@ -74,7 +81,7 @@ class RecoveryCheck {
     }
     requests.WaitForTasks();
     if (const uint64_t count = GetManifest().epoch() - initial_epoch;
-        count > case_.takeover_count) {
+        count != case_.takeover_count) {
       world_.recorder.ReportViolation("recovery", "{} takeovers follow a {}", count, case_.name);
     }
   }
