@@ -39,6 +39,10 @@ were on disk, each plan kept 4 MiB of leaves, and with them their frames. The la
 within the noise. The floor is 2.9 GB, one pass for each tenant. Merging a request's waiting rounds
 could reach it without the disk, and was not tried.
 
+In three alternating pairs of 400 reference wakes over TLS, on 3 nodes and 8 cores, p99 was 247, 256
+and 252 ms before all changes on this page, and 247, 255 and 256 after. Warm reads were 10,500 to
+11,400 a second for each core before, and 14,100 to 15,600 after. Nothing here explains that gain.
+
 A request that ends normally lets its sent exact and whole-tree ranges finish, since cancelling a
 transfer closes its connection.
 
