@@ -201,3 +201,13 @@ machine with 8 cores, one run each:
 
 Wrong guess: that the estimated cost is always below the real one, so that pacing cannot limit throughput.
 The second row's CPUs were idle for a fifth of the time.
+
+### What remains
+
+One run each on the same machine:
+
+| Case | Result | Cause |
+|---|---|---|
+| 440 wakes a second for 40 s | 234 answers a second, but non-scans took 875 ms at p99 from 2 to 5 s after. Peak memory 1,943 MB | Not found. Scans get one slice in 20 ms, and may accumulate; the node was also above 85% of its memory limit |
+| 260 reference wakes a second on 2 CPUs | p50 411 ms and p99 1,094 ms | 7.2 ms of CPU time a wake, of the 7.7 available |
+| Cold lookups beside 40 concurrent imports, without TLS | p99 of about 1,170 ms | Not confirmed. Imports do not pass the controller |
