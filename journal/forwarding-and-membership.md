@@ -78,7 +78,8 @@ each transfer. Two were still there when the node was killed 2.4 s later, and th
 | Forward every write that reaches a node other than the placement node | Fix 11 of the fault test, which gained nothing. A failover can pay a second forwarding timeout. |
 | The release waits for those requests | Chosen. 3 s is about 30 commits, and leaves time for the 5 s lock timeout within the requester's 10 s. |
 
-The first three were not built. `src/vfs/hand_back_test.cc` reproduces the fault on virtual time: two
+The first three were not built. A test, deleted with this mechanism in c394b2a ([routing.md](routing.md)),
+reproduced the fault on virtual time: two
 takeovers before the change, and one after it. It showed the same for two other requests, which are
 now forwarded too: one that an entry node with an outdated placement sends just after the release, and
 one that was waiting for an earlier owner when the placement node took over.

@@ -84,7 +84,7 @@ No write got an error.
 - **Release requests.** Contenders overwrote one key, which released one database a second. They now
   append to the lease, and 24 concurrent processes all succeed. A node is still asked over HTTP first:
   the lease alone adds about 0.5 s to each command, by calculation.
-- **A reservation does not double.** The plan let a fenced command reserve up to 10 s. That cannot
+- **A reservation does not double.** One design let a fenced command reserve up to 10 s. That cannot
   protect a longer transaction, and the previous release ignores it, so the command keeps its lease.
 
 ### What went wrong

@@ -9,7 +9,7 @@ namespace coldpage::bench {
 namespace {
 
 constexpr size_t kWarmQueryCount = 200;  // For each tenant.
-// The second read of a database makes its placement node the owner, in the background.
+// A read makes the placement node the owner, in the background. Under load, only a second one does.
 constexpr size_t kWarmingPassCount = 3;
 // The search for the capacity raises the load by this factor, until the node falls behind.
 constexpr double kCapacitySearchFactor = 1.3;

@@ -1,0 +1,115 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and what
+failed. Entries describe the code of their time, and some of it has been replaced. [docs/](../docs/)
+describes the present.
+
+## The cold path
+
+- [round-one-hints.md](round-one-hints.md): What round 1 fetches
+- [section-prediction.md](section-prediction.md): Predicting sections
+- [section-parts.md](section-parts.md): Sections in parts
+- [index-preload.md](index-preload.md): Index preload
+- [hydration.md](hydration.md): Hydration
+- [extension-cold-path.md](extension-cold-path.md): The extension's cold path
+- [cold-path-cpu.md](cold-path-cpu.md): CPU of a cold wake
+- [wide-reads.md](wide-reads.md): Statements that read thousands of pages
+
+## Prefetch
+
+- [prefetch-interpreter.md](prefetch-interpreter.md): Predicting pages by interpreting bytecode
+- [plan-by-cost.md](plan-by-cost.md): Planning by cost
+- [fetch-policy.md](fetch-policy.md): One fetch policy, and the planner's own CPU time
+- [prefetch-fallbacks.md](prefetch-fallbacks.md): Scans, unknown keys, unknown statements and FTS5
+- [partial-knowledge.md](partial-knowledge.md): Rows that the join index knows only in part
+- [write-prediction.md](write-prediction.md): Two rounds for small writes in aged files
+- [virtual-tables.md](virtual-tables.md): Full-text search, R-trees and unplanned reads
+- [unseen-workloads.md](unseen-workloads.md): Two rounds on schemas that the prefetcher was not written for
+- [planner-schema.md](planner-schema.md): The planner's schema
+- [planner-limits.md](planner-limits.md): Bounding the planner and the join index builder
+- [index-advice.md](index-advice.md): A statement's bound, and index advice
+
+## Join index
+
+- [join-index-sections.md](join-index-sections.md): Which sections a join index has
+- [key-inference.md](key-inference.md): Finding join columns without their names
+- [join-index-encoding.md](join-index-encoding.md): Encoding of join index sections
+- [join-index-patches.md](join-index-patches.md): Keeping the join index exact after commits
+
+## Store requests
+
+- [cost-model.md](cost-model.md): One cost model for rounds, bytes and CPU time
+- [hedging.md](hedging.md): Hedging: where to spend duplicate requests
+- [fetch-priorities.md](fetch-priorities.md): Priorities, congestion and range merging
+- [store-transport.md](store-transport.md): The store transport
+- [connection-pool.md](connection-pool.md): The HTTP client and its connection pool
+- [s3-review.md](s3-review.md): Review of S3Store against the AWS documentation
+- [embedded-store.md](embedded-store.md): ETags in the embedded store
+
+## Storage
+
+- [frame-size.md](frame-size.md): Frame size and compression level
+- [boot-segment.md](boot-segment.md): Boot segment encoding
+- [overflow-layout.md](overflow-layout.md): Overflow pages and the order of trees
+- [wide-interior-levels.md](wide-interior-levels.md): Interior levels with wide rows
+- [commit-encoding.md](commit-encoding.md): Commit encoding
+- [flush-and-compaction.md](flush-and-compaction.md): Flush and compaction
+- [background-work.md](background-work.md): Background work: request depth and isolation
+- [bulk-paths.md](bulk-paths.md): Import, export and the other commands
+
+## Commits and the cluster
+
+- [commit-queue.md](commit-queue.md): Group commit and outcome resolution
+- [hot-tenant.md](hot-tenant.md): One hot tenant
+- [statement-outcomes.md](statement-outcomes.md): Statement outcomes
+- [request-ids.md](request-ids.md): Request ids and idempotency keys
+- [leases.md](leases.md): Leases and failover
+- [routing.md](routing.md): Routing by the recorded owner
+- [forwarding-and-membership.md](forwarding-and-membership.md): Forwarding and membership
+- [retention.md](retention.md): History, the reader grace period and cleanup markers
+- [deleted-databases.md](deleted-databases.md): Tokens and cached rows of a deleted database
+- [upgrades.md](upgrades.md): Upgrades
+
+## Load and isolation
+
+- [admission-control.md](admission-control.md): Admission control
+- [herd.md](herd.md): A herd of wakes
+- [http-threading.md](http-threading.md): HTTP threading
+- [caches.md](caches.md): Memory and disk caches
+- [fetch-memory.md](fetch-memory.md): Memory of fetches and of idle databases
+- [node-limits.md](node-limits.md): Node limits
+- [idle-streams.md](idle-streams.md): Idle streams
+- [sqlite-guard.md](sqlite-guard.md): Bounding SQLite's stack and CPU time
+- [crash-containment.md](crash-containment.md): Containing a request that crashes nodes
+- [cost-of-isolation.md](cost-of-isolation.md): What truthful replies, exact history and isolation cost
+
+## SQLite, clients and commands
+
+- [bundled-sqlite.md](bundled-sqlite.md): Bundling a current SQLite
+- [sqlite-versions.md](sqlite-versions.md): Sharing a database between versions of SQLite
+- [vfs-commit-hook.md](vfs-commit-hook.md): Where the VFS commits, and the modes that bypass it
+- [sqlite-cache-invalidation.md](sqlite-cache-invalidation.md): Invalidating SQLite's page cache and schema
+- [stream-semantics.md](stream-semantics.md): A stream as a new SQLite connection
+- [foreign-keys.md](foreign-keys.md): Foreign keys on nodes and in the CLI
+- [sql-tokenizer.md](sql-tokenizer.md): One SQL tokenizer
+- [misread-input.md](misread-input.md): Input that SQLite accepts with another meaning
+- [bulk-commands.md](bulk-commands.md): Resuming a migration across all databases
+
+## Tests and the build
+
+- [fault-test.md](fault-test.md): The black-box fault test
+- [simulator.md](simulator.md): The deterministic simulator
+- [simulated-replies.md](simulated-replies.md): Pipelines, sequences and forwarding in the simulator
+- [session-test.md](session-test.md): The session test
+- [sqlite-compatibility.md](sqlite-compatibility.md): Is it still SQLite?
+- [client-compatibility.md](client-compatibility.md): Checking clients, packages and operation
+- [fuzzing.md](fuzzing.md): Fuzzing and sanitizers
+- [build-time.md](build-time.md): Build time
+
+## Measurement
+
+- [test-rig.md](test-rig.md): The test rig
+- [benchmark-method.md](benchmark-method.md): How the benchmark measures
+- [baseline.md](baseline.md): The baseline commit
+- [mechanisms.md](mechanisms.md): What each mechanism gains, and the runs behind the benchmarks
+- [scale.md](scale.md): Running at 2 million tenants and 200 nodes
