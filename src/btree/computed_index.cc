@@ -159,8 +159,10 @@ IndexExpressions ParseIndexExpressions(std::string_view sql) {
   IndexExpressions expressions{.keys = ReadListItems(tokenizer)};
   for (std::string_view& key : expressions.keys) {
     SqlTokenizer key_tokenizer(std::exchange(key, {}));
+    bool follows_operand = false;  // Otherwise ASC or DESC is a column's name.
     while (const SqlToken token = key_tokenizer.ReadToken()) {
-      if (!key.empty() && token.MatchesAny({"ASC", "DESC"}) && !key_tokenizer.PeekToken()) break;
+      if (follows_operand && token.MatchesAny({"ASC", "DESC"}) && !key_tokenizer.PeekToken()) break;
+      follows_operand = token.kind != SqlTokenKind::kOperator || token.Matches(")");
       key = ExtendSpan(key, token);
     }
   }
@@ -181,7 +183,9 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
       while (const SqlToken token = tokenizer.ReadToken()) {
         if (!token.Matches("UNIQUE")) continue;
         for (const std::string_view key : ReadListItems(tokenizer)) {
-          unique_names.insert(ConvertToLowerCase(SqlTokenizer(key).ReadToken().GetUnquotedText()));
+          SqlTokenizer key_tokenizer(key);
+          while (key_tokenizer.SkipToken("(")) continue;
+          unique_names.insert(ConvertToLowerCase(key_tokenizer.ReadToken().GetUnquotedText()));
         }
       }
       continue;
