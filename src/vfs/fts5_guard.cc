@@ -18,6 +18,16 @@ constexpr std::string_view kDataTableSuffix = "_data";
 constexpr uint32_t kWrittenByNewerVersion = 1;
 constexpr uint32_t kMinStructureHash = 2;
 
+bool HasOlderWriter(std::string_view header) {
+  return LoadBigEndian32(&header[kWriterVersionOffset]) < kNewFts5MergeVersion;
+}
+
+Status WriteHashField(WriteBuffer& changes, uint32_t hash) {
+  std::string field(sizeof(hash), '\0');
+  StoreBigEndian32(field.data(), hash);
+  return changes.Write(kFts5HashFieldOffset, field);
+}
+
 Result<std::vector<SchemaEntry>> ListFts5DataTables(PageSource& pages,
                                                     const DatabaseHeader& header) {
   Result<std::vector<SchemaEntry>> entries = ReadSchema(pages, header);
@@ -76,23 +86,34 @@ Result<std::vector<Fts5Guard::Structure>> Fts5Guard::ReadStructures(PageSource& 
   return structures;
 }
 
+Status Fts5Guard::PreserveHash(PageSource& base_pages, std::string_view base_header,
+                               WriteBuffer& changes) {
+  uint32_t hash = LoadBigEndian32(&base_header[kFts5HashFieldOffset]);
+  if (hash == 0 && HasOlderWriter(base_header)) {
+    // After an error, the missing hash only makes an older SQLite refuse its writes.
+    const Result<std::vector<Structure>> structures = ReadStructures(base_pages);
+    if (structures.ok()) hash = HashStructures(*structures);
+  }
+  return hash == 0 ? Status() : WriteHashField(changes, hash);
+}
+
 Status Fts5Guard::CheckCommit(const DatabaseVersion& base, WriteBuffer& changes) {
-  if (std::cmp_greater_equal(sqlite3_libversion_number(), kNewFts5MergeVersion) ||
-      base.snapshot->GetPageCount() == 0 || changes.GetPageCount() == 0) {
+  if (!base.snapshot || base.snapshot->GetPageCount() == 0 || changes.GetPageCount() == 0) {
     return {};
   }
   if (std::exchange(lineage_id_, base.lineage_id) != base.lineage_id) schema_cookie_.reset();
   const std::unique_ptr<PageSource> base_pages = CreatePageSource(base.snapshot, {});
+  ASSIGN_OR_RETURN(const Bytes first_page, base_pages->ReadPage(1));
+  if (std::cmp_greater_equal(sqlite3_libversion_number(), kNewFts5MergeVersion)) {
+    return PreserveHash(*base_pages, first_page.view(), changes);
+  }
   ASSIGN_OR_RETURN(const std::vector<Structure> old_structures, ReadStructures(*base_pages));
   ASSIGN_OR_RETURN(const std::vector<Structure> new_structures, ReadStructures(changes));
   if (new_structures.empty()) return {};
 
-  ASSIGN_OR_RETURN(const Bytes first_page, base_pages->ReadPage(1));
   const uint32_t stored_hash = LoadBigEndian32(&first_page.view()[kFts5HashFieldOffset]);
-  const bool is_compatible =
-      stored_hash == 0
-          ? LoadBigEndian32(&first_page.view()[kWriterVersionOffset]) < kNewFts5MergeVersion
-          : stored_hash == HashStructures(old_structures);
+  const bool is_compatible = stored_hash == 0 ? HasOlderWriter(first_page.view())
+                                              : stored_hash == HashStructures(old_structures);
   uint32_t new_hash = HashStructures(new_structures);
   for (const Structure& before : old_structures) {
     if (is_compatible || before.segment_count <= 1) continue;
@@ -113,9 +134,7 @@ Status Fts5Guard::CheckCommit(const DatabaseVersion& base, WriteBuffer& changes)
                      "'optimize' command of each FTS5 table on a node or in the CLI",
                      sqlite3_libversion(), name);
   }
-  std::string field(sizeof(new_hash), '\0');
-  StoreBigEndian32(field.data(), new_hash);
-  return changes.Write(kFts5HashFieldOffset, field);
+  return WriteHashField(changes, new_hash);
 }
 
 }  // namespace coldpage

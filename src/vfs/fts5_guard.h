@@ -20,8 +20,8 @@ namespace coldpage {
 // One for each connection. Not thread-safe.
 class Fts5Guard {
  public:
-  // Refuses `changes`, which were made on `base`, or stores the hash in them. Does nothing in
-  // SQLite 3.44 and later. Requires WriteBuffer::Finish.
+  // Refuses `changes`, which were made on `base`, or stores the hash in them. Never refuses them
+  // in SQLite 3.44 and later. Requires WriteBuffer::Finish.
   Status CheckCommit(const DatabaseVersion& base, WriteBuffer& changes);
 
  private:
@@ -34,6 +34,9 @@ class Fts5Guard {
   // Returns zero if no index has several segments.
   static uint32_t HashStructures(const std::vector<Structure>& structures);
   Result<std::vector<Structure>> ReadStructures(PageSource& pages);
+  // For SQLite 3.44 and later. Keeps the hash of the indexes as an older SQLite left them: VACUUM
+  // clears it, and an imported file has none.
+  Status PreserveHash(PageSource& base_pages, std::string_view base_header, WriteBuffer& changes);
 
   // The key of `data_tables_`.
   uint64_t lineage_id_ = 0;

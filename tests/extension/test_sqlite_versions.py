@@ -32,6 +32,10 @@ CASES = {
                 "note IS NULL AND round(price, 1) = 2.7"),
     "virtual": (f"{TABLE_SQL}, g REAL AS (round(price, 2))); CREATE INDEX i ON t(g)", "g = 2.7"),
     "stored": (f"{TABLE_SQL}, g TEXT AS (round(price, 2)) STORED UNIQUE)", "g = '2.7'"),
+    "parenthesized_key": (f"{TABLE_SQL}, g AS (round(price, 2)), UNIQUE((g)))", "g = 2.7"),
+    "column_named_desc": (
+        f"{TABLE_SQL}, desc DEFAULT 'x'); CREATE INDEX i ON t(round(price, 2) || desc)",
+        "round(price, 1) || desc = '2.7x'"),
     "without_rowid_utf16": (
         f"PRAGMA encoding = 'UTF-16be'; {TABLE_SQL}) WITHOUT ROWID;"
         "CREATE INDEX i ON t('é' || round(price, 2), price)", "'é' || round(price, 1) = 'é2.7'"),
@@ -252,3 +256,27 @@ def test_host_writes_fts5_table_of_its_own_file(programs: Programs, tmp_path: Pa
         ["CREATE VIRTUAL TABLE notes USING fts5(body)", *statements]))
     programs.run_command("import", path, "tenant")
     assert set(run_in_host(programs, *statements)) == {"[]"}
+
+
+@pytest.mark.parametrize("source_sql, command_sql", [
+    ("", "INSERT INTO log VALUES (1); INSERT INTO log VALUES (2)"),
+    ("", "VACUUM; VACUUM"),
+    ("PRAGMA journal_mode = WAL; INSERT INTO notes VALUES ('red')", "SELECT 1"),
+    (CHANGE_ROUNDING_SQL, "SELECT 1"),
+    ("", "INSERT INTO notes VALUES ('red')")],
+    ids=["other_table", "vacuum", "open_wal", "rebuilt_index", "fts5_table"])
+def test_only_fts5_writes_restrict_host_after_import(programs: Programs, tmp_path: Path,
+                                                     source_sql: str, command_sql: str) -> None:
+    path = tmp_path / "source.db"
+    with closing(sqlite3.connect(path)) as source:
+        source.executescript(";".join([
+            "PRAGMA synchronous = OFF", EXPRESSION_SCHEMA + ROWS_SQL,
+            "UPDATE t SET price = id / 4.0", "CREATE VIRTUAL TABLE notes USING fts5(body)",
+            *make_replacements(random.Random(2)), source_sql]))
+        programs.run_command("import", path, "tenant")
+    programs.run_sql("tenant", command_sql)
+    [result] = run_in_host(programs, "INSERT INTO notes VALUES ('green')")
+    if "notes" in command_sql and sqlite3.sqlite_version_info < (3, 44):
+        assert 'can corrupt FTS5 table "notes"' in result
+    else:
+        assert result == "[]"
