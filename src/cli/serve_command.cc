@@ -98,7 +98,7 @@ void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {
       ->check(CLI::Range(1, 3));
   command
       .add_option("--request-budget", options.engine.fetch.query_request_budget,
-                  "Mean store reads of a cold query above which hedging is reduced. Default: 17")
+                  "Mean store reads of a cold query above which hedging is reduced. Default: 18")
       ->check(CLI::PositiveNumber);
   command.add_flag_callback(
       "--no-learning", [&options] { options.engine.cache.learns_hot_frames = false; },
