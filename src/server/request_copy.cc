@@ -21,9 +21,9 @@ Result<HttpResponse> RequestCopy::RunOnce(ReplyCache& replies,
   if (!lock.ok()) return Status(StatusCode::kCommitUnknown, lock.status().message());
 
   std::optional<ReplyCache::Reply> reply = replies.FindReply(id_key);
-  if (!reply && key) reply = replies.FindReply(shared_key);
-  // An older token can be for a deleted database of the same name.
-  if (reply && reply->body_hash == body_hash && reply->token_issue_time <= issue_time) {
+  if (!reply && key && query_.allows_writes) reply = replies.FindReply(shared_key);
+  // Another token can be for an earlier or later database of the same name.
+  if (reply && reply->body_hash == body_hash && reply->token_issue_time == issue_time) {
     return std::move(reply->response);
   }
   Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();

@@ -10,7 +10,7 @@ import pytest
 
 from support.certificates import create_certificate
 from support.cluster import Cluster, Node
-from support.hrana import HranaClient, Json, expect_error, send_request
+from support.hrana import HranaClient, Json, expect_error, make_execute_request, send_request
 from support.tokens import ADMIN_TOKEN, JWT_KEY, TOKEN_ENVIRONMENT, create_token, sign_token
 
 VALID_CLAIMS = {"db": "alpha", "access": "rw", "exp": int(time.time()) + 86400}
@@ -199,3 +199,22 @@ def test_peer_with_a_certificate_for_another_host_is_not_used(cluster: Cluster,
     response = subprocess.check_output(
         ["curl", "--silent", "--insecure", "--noproxy", "*", f"{tls_nodes[1].url}/admin/members"])
     assert [member["node_id"] for member in json.loads(response)["members"]] == ["node-1"]
+
+
+def test_cached_reply_goes_only_to_its_token(nodes: list[Node]) -> None:
+    def send_update(claims: Json) -> bytes:
+        update = make_execute_request("UPDATE items SET id = id + 1 RETURNING name")
+        body = json.dumps({"requests": [update, {"type": "close"}]}).encode()
+        return send_request("POST", f"{nodes[0].url}/db/reused/v3/pipeline", body,
+                            sign_token(claims), {"Idempotency-Key": "k"}).body
+
+    nodes[0].create_items_database("reused").execute("UPDATE items SET name = 'confidential'")
+    claims = VALID_CLAIMS | {"db": "reused", "iat": int(time.time())}
+    reply = send_update(claims)
+    assert b"confidential" in reply and send_update(claims) == reply
+    read_only_reply = send_update(claims | {"access": "ro"})
+
+    nodes[0].call_admin("DELETE", "reused")
+    nodes[0].create_items_database("reused")
+    assert b"confidential" not in send_update(claims | {"iat": int(time.time())})
+    assert b'"type":"error"' in read_only_reply
