@@ -24,6 +24,8 @@ inline constexpr std::string_view kOwnerField = "Coldpage-Owner";
 inline constexpr std::string_view kFailedNodesField = "Coldpage-Failed-Nodes";
 // Present in a heartbeat or the reply to a probe if its sender gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
+// Present in the reply to a resent request if it also covers the request's earlier copies.
+inline constexpr std::string_view kSettledField = "Coldpage-Settled";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.

@@ -57,6 +57,7 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
     reply.uptime = std::chrono::milliseconds(*uptime);
   }
   reply.is_stalled = !head->FindField(kStalledField).empty();
+  reply.is_settled = !head->FindField(kSettledField).empty();
   reply.build = ParseBuildFields(*head);
   HttpResponse& response = reply.response;
   response.status_code = head->status_code;

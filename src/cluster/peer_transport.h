@@ -50,6 +50,7 @@ struct PeerReply {
   // Until the first reply, interim or final.
   std::optional<Duration> acknowledgement_delay;
   bool is_stalled = false;         // The final reply has kStalledField.
+  bool is_settled = false;         // The final reply has kSettledField.
   std::optional<Duration> uptime;  // From kUptimeField, also if the peer is not serving.
   std::optional<BuildInfo> build;  // If the reply announces it.
 };

@@ -35,9 +35,14 @@ Status CheckResend(const RoutedRequest& request, const Member& peer, const PeerR
                    peer.node_id, reply.error.message());
 }
 
+// A node can refuse a request before it looks up the id, for example for lack of memory.
+bool IsUnsettledError(const RoutedRequest& request, const PeerReply& reply) {
+  return request.IsResent() && reply.response.status_code != 200 && !reply.is_settled;
+}
+
 // Every other code promises that nothing was saved.
 Status ConvertErrorAfterResend(const RoutedRequest& request, const Status& error) {
-  if (!request.resendable_identity || !request.resendable_identity->is_resent) return error;
+  if (!request.IsResent()) return error;
   return MakeError(StatusCode::kCommitUnknown,
                    "an earlier copy of the request may or may not be saved: {}", error.ToString());
 }
@@ -128,7 +133,9 @@ HttpResponse Router::RelayToOwner(RoutedRequest& request) {
   const KnownOwner& owner = request.history.owner;
   if (const std::optional<Member> member = membership_.FindMember(owner.node_id)) {
     PeerReply reply = transport_.Send(*member, CreateCopy({*member, owner}, request));
-    if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
+    if (reply.outcome == PeerOutcome::kReplied && !IsUnsettledError(request, reply)) {
+      return std::move(reply.response);
+    }
   }
   return {.status_code = kRelayFailedStatusCode};
 }
@@ -225,6 +232,10 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
       reply = {PeerOutcome::kNotRun, {StatusCode::kFenced, "it is not the owner"}};
     } else if (reply.response.status_code == kRelayFailedStatusCode && !hop.owner.node_id.empty()) {
       reply = {PeerOutcome::kNoReply, {StatusCode::kUnavailable, "it cannot reach the owner"}};
+    } else if (IsUnsettledError(request, reply)) {
+      reply = {PeerOutcome::kAbandoned,
+               MakeError(StatusCode::kUnavailable, "node {} refused a later copy with status {}",
+                         hop.peer.node_id, reply.response.status_code)};
     } else {
       return reply;
     }

@@ -6,7 +6,8 @@
 //  1. A hop leads to the owner that the sender knows, or to a member with a better rank. The
 //     receiver of the former runs the request or returns it, so there is no cycle.
 //  2. A request that may have committed is sent again only with an identity that is marked as
-//     resent. After that, each error of the router is kCommitUnknown.
+//     resent. After that, each error of the router is kCommitUnknown, and so is a peer's error
+//     without kSettledField.
 //  3. A read never waits for the verification of a failure.
 
 #include "cluster/acknowledgement_timer.h"
@@ -27,6 +28,8 @@ struct RoutingHistory {
 RoutingHistory ParseRoutingHistory(const HttpHead& head);
 
 struct RoutedRequest {
+  bool IsResent() const { return resendable_identity != nullptr && resendable_identity->is_resent; }
+
   const std::string& database_name;
   std::string_view method = "POST";
   std::string_view target;

@@ -94,6 +94,9 @@ class RoutedQuery {
     return response;
   }
 
+  // Returns whether the result of Run is for a resent copy, and covers the earlier copies.
+  bool IsResendSettled() const { return is_forwarded_ && was_dispatched_ && request_.IsResent(); }
+
  private:
   Status CheckMembersSaveKeys() const {
     if (CanResendWrites(node_.engine)) return {};
@@ -109,7 +112,10 @@ class RoutedQuery {
   void AttachIdentity() {
     if (query_.identity || !identity_) return;
     query_.identity = identity_;
-    if (CanResendWrites(node_.engine)) request_.resendable_identity = &*query_.identity;
+    // The sender of a resent copy can have seen the finalized format before this node.
+    if (CanResendWrites(node_.engine) || identity_->is_resent) {
+      request_.resendable_identity = &*query_.identity;
+    }
   }
 
   // Returns whether `response` refuses the request's id, which has then been replaced.
@@ -165,6 +171,7 @@ class RoutedQuery {
   }
 
   Result<HttpResponse> RouteToOwner() {
+    was_dispatched_ = true;
     for (;;) {
       Result<HttpResponse> response =
           node_.router.RouteRequest(request_, [this] { return RunLocally(); });
@@ -173,6 +180,7 @@ class RoutedQuery {
   }
 
   Result<HttpResponse> RunLocally() {
+    was_dispatched_ = true;
     was_last_copy_sent_ = false;
     query_.has_store_error = false;
     // A copy does not continue a new transaction, which would only keep the writer lock.
@@ -232,6 +240,7 @@ class RoutedQuery {
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
   bool has_grace_period_ = false;
   bool has_moved_stream_ = false;
+  bool was_dispatched_ = false;  // To the router or the query runner.
   bool was_last_copy_sent_ = false;
   std::atomic<TimePoint> cancel_time_ = kNoDeadline;
 };
@@ -269,12 +278,15 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
                 .start_time = GetSystemRuntime().GetTime(),
                 .start_cpu_time = GetThreadCpuTime(),
                 .account = &exchange.GetAccount()};
-    Result<HttpResponse> response =
-        RoutedQuery(node_, exchange, query,
-                    access.is_admin ? ParseRoutingHistory(head) : RoutingHistory())
-            .Run(is_cursor);
-    if (!response.ok()) return MakeQueryErrorResponse(response.status());
-    AdaptResponseToClient(head, *response);
+    RoutedQuery routed_query(node_, exchange, query,
+                             access.is_admin ? ParseRoutingHistory(head) : RoutingHistory());
+    Result<HttpResponse> response = routed_query.Run(is_cursor);
+    if (response.ok()) {
+      AdaptResponseToClient(head, *response);
+    } else {
+      response = MakeQueryErrorResponse(response.status());
+    }
+    if (routed_query.IsResendSettled()) response->fields.Add(kSettledField, "true");
     return *std::move(response);
   } catch (const std::exception& exception) {
     // An allocation can fail after a commit, and every other code promises that nothing was saved.

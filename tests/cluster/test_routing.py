@@ -1,7 +1,9 @@
 """Requests follow the owner that the manifest records, and only a confirmed failure replaces it."""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Iterator
 
 import pytest
@@ -154,3 +156,39 @@ def test_idempotency_key_is_applied_once_through_any_node(nodes: list[Node]) -> 
     nodes[0].kill()
     assert send_insert(nodes[1]) == 409
     assert nodes[2].connect("tenant").execute(COUNT_SQL) == [(2,)]
+
+
+def test_refusal_of_a_resent_write_is_not_retryable(nodes: list[Node],
+                                                    request: pytest.FixtureRequest) -> None:
+    """The owner's reply is lost, and the next node refuses the copy before it looks up its id."""
+    has_refused = threading.Event()
+
+    class PeerHandler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            if not self.path.startswith("/db/"):
+                return
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if self.headers["Coldpage-Request-Id"].startswith("0 "):
+                headers = {name: value for name, value in self.headers.items()
+                           if name.startswith("Coldpage-")}
+                send_request("POST", nodes[0].url + self.path, body, headers=headers)
+                return
+            has_refused.set()
+            error = b'{"code": "OVERLOADED"}'
+            self.wfile.write(b"HTTP/1.1 503 \r\nContent-Length: %d\r\n\r\n%b" % (len(error), error))
+
+    server = ThreadingHTTPServer(("127.0.0.1", 0), PeerHandler)
+    threading.Thread(target=server.serve_forever).start()
+    request.addfinalizer(server.server_close)
+    request.addfinalizer(server.shutdown)
+    body = f'{{"requests": [{{"type": "sequence", "sql": "{INSERT_SQL}"}}, {{"type": "close"}}]}}'
+    # Only the node with the worst rank resends to another node.
+    for entry_node in nodes[1:] * 3:
+        for peer in nodes:
+            if peer is not entry_node:
+                announce_url(entry_node, peer, f"http://127.0.0.1:{server.server_port}")
+        response = send_request("POST", f"{entry_node.url}/db/tenant/v3/pipeline", body.encode())
+        if has_refused.is_set():
+            break
+    assert nodes[0].connect("tenant").execute(COUNT_SQL) != [(1,)]
+    assert (response.status, response.parse_json().get("code")) == (500, "COMMIT_OUTCOME_UNKNOWN")
