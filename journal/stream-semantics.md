@@ -72,6 +72,7 @@ difference. The new build also has SQLite 3.54.1 and other fixes. Commits were n
 - In the extension, the one statement after a failed R-tree write reads the failed write's version. A
   local file in WAL mode does the same on 3.40.1. SQLite does not call the VFS to begin that read, and
   the extension runs no SQL between the host's statements. The CLI closes its connection at an error.
-- A reused connection keeps its statistics after another connection's `ANALYZE`, until the schema
-  changes. That can change a plan, and so the order of rows without `ORDER BY`.
+- A stream's `ANALYZE` closes the node's idle connections to that database. One that is in use then, or
+  in another process, keeps its statistics until the schema changes. That can change a plan, and so the
+  order of rows without `ORDER BY`.
 - The first value of `data_version` is arbitrary, as SQLite specifies.

@@ -147,6 +147,9 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
         resized_schema_names_.insert(schema_name != nullptr ? schema_name : "main");
       }
       return AuthorizePragma(first, second);
+    case SQLITE_ANALYZE:
+      has_prepared_analyze_ = true;
+      return SQLITE_OK;
     case SQLITE_FUNCTION:
       if (!ContainsName(kDeniedFunctions, second)) return SQLITE_OK;
       return Deny(fmt::format("function {} is not allowed on a node", second));

@@ -23,6 +23,8 @@ class Sandbox {
   void SetStepping(bool is_stepping) { is_stepping_ = is_stepping; }
   // Returns whether SQL has left state on the connection that is not in PortableStreamState.
   bool HasSessionState() const { return has_session_state_; }
+  // Returns whether SQL has prepared an ANALYZE, which PRAGMA optimize can do too.
+  bool HasPreparedAnalyze() const { return has_prepared_analyze_; }
   // Lowers to `max_bytes` each larger cache_size that SQL has set since the last call. SQLite lets
   // a page cache and each sorter grow to that size, and fails if it cannot allocate it.
   void LimitCacheSizes(sqlite3* connection, int64_t max_bytes);
@@ -41,6 +43,7 @@ class Sandbox {
   std::set<std::string> resized_schema_names_;
   bool is_stepping_ = false;
   bool has_session_state_ = false;
+  bool has_prepared_analyze_ = false;
   std::string denial_reason_;
 };
 

@@ -15,6 +15,11 @@ Result<std::unique_ptr<SqlSession>> SessionPool::OpenSession(const std::string& 
 }
 
 void SessionPool::ReleaseSession(std::unique_ptr<SqlSession> session) {
+  // Other connections keep their statistics after ANALYZE, which need not change the schema.
+  if (session->HasPreparedAnalyze()) {
+    CloseIdleSessions(session->GetDatabaseName());
+    return;
+  }
   if (!session->ResetForNextStream()) return;
   const std::string& database_name = session->GetDatabaseName();
   const uint64_t byte_count = session->GetMemoryBytes() + kSessionOverheadBytes;

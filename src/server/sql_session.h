@@ -92,6 +92,7 @@ class SqlSession {
   PortableStreamState GetPortableState() const;
   // Each stream starts with this call.
   Status SetPortableState(const PortableStreamState& state);
+  bool HasPreparedAnalyze() const { return sandbox_.HasPreparedAnalyze(); }
   // Releases memory. Returns false if the session cannot be reused.
   bool ResetForNextStream();
 

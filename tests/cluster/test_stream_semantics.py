@@ -172,3 +172,18 @@ def test_write_that_returns_invalid_utf8_is_rolled_back(client: HranaClient) -> 
     with expect_error("UNSUPPORTED"):
         client.execute("UPDATE items SET name = CAST(x'e9' AS TEXT) RETURNING name")
     assert client.execute("SELECT name FROM items") == [("first",)]
+
+
+@pytest.mark.parametrize("analyze_sql", ["ANALYZE", "PRAGMA optimize = 0x10002"])
+def test_new_stream_uses_current_statistics(client: HranaClient, analyze_sql: str) -> None:
+    insert_sql = ("WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {}) "
+                  "INSERT INTO pairs SELECT {} FROM n")
+    plan_sql = "EXPLAIN QUERY PLAN SELECT * FROM pairs WHERE a = 1 AND b = 1"
+    client.execute_script(f"""
+        CREATE TABLE pairs(a, b); CREATE INDEX by_a ON pairs(a); CREATE INDEX by_b ON pairs(b);
+        {insert_sql.format(100, "i, 1")}; ANALYZE""")
+    writer = HranaClient(client.node_url, client.database_name, client.token)
+    execute_each(writer, "BEGIN", insert_sql.format(5000, "1, i"))
+    assert "by_a" in str(client.execute(plan_sql))
+    execute_each(writer, analyze_sql, "COMMIT")
+    assert "by_b" in str(client.execute(plan_sql))
