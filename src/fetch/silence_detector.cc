@@ -1,5 +1,7 @@
 #include "fetch/silence_detector.h"
 
+#include <utility>
+
 namespace coldpage {
 namespace {
 
@@ -19,11 +21,23 @@ void SilenceDetector::RecordRequest(const StoreRequest& request, TimePoint now) 
   if (is_counted && ++unanswered_count_ == kMinUnansweredCount) start_time_ = now;
 }
 
-Duration SilenceDetector::GetSilenceDuration(const LatencyModel& latency_model,
-                                             TimePoint now) const {
+void SilenceDetector::RecordReply(TimePoint now) {
+  if (GetSilenceDuration(now) > Duration::zero()) {
+    end_time_ = now;
+    has_delayed_sample_ = false;
+  }
+  unanswered_count_ = 0;
+}
+
+void SilenceDetector::RecordLatency(TimePoint send_time, TimePoint now) {
+  if (send_time < end_time_ && std::exchange(has_delayed_sample_, true)) return;
+  latency_model_.AddSample(now - send_time);
+}
+
+Duration SilenceDetector::GetSilenceDuration(TimePoint now) const {
   if (unanswered_count_ < kMinUnansweredCount) return Duration::zero();
-  const double min_silence_ms = latency_model.HasEstimate()
-                                    ? kMinSilenceOfP90Latency * latency_model.GetQuantileMs(0.9)
+  const double min_silence_ms = latency_model_.HasEstimate()
+                                    ? kMinSilenceOfP90Latency * latency_model_.GetQuantileMs(0.9)
                                     : kMinSilenceWithoutEstimateMs;
   const Duration silence = now - start_time_;
   return ToMilliseconds(silence) < min_silence_ms ? Duration::zero() : silence;

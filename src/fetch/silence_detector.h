@@ -9,13 +9,19 @@ namespace coldpage {
 class SilenceDetector {
  public:
   void RecordRequest(const StoreRequest& request, TimePoint now);
-  void RecordReply() { unanswered_count_ = 0; }
+  void RecordReply(TimePoint now);
+  // Follows RecordReply. The requests that one silence delayed give one sample, so that an outage
+  // does not delay the detection of the next.
+  void RecordLatency(TimePoint send_time, TimePoint now);
   // See FetchScheduler.
-  Duration GetSilenceDuration(const LatencyModel& latency_model, TimePoint now) const;
+  Duration GetSilenceDuration(TimePoint now) const;
 
  private:
   uint64_t unanswered_count_ = 0;  // Requests that were sent since the last reply.
   TimePoint start_time_;
+  TimePoint end_time_;  // Of the last silence.
+  bool has_delayed_sample_ = false;
+  LatencyModel latency_model_;
 };
 
 }  // namespace coldpage

@@ -8,14 +8,13 @@ namespace {
 using std::chrono::milliseconds;
 
 TEST(SilenceDetectorTest, NeedsThreeSmallRequestsAndMoreThanTheUsualLatency) {
-  LatencyModel latency_model;
-  for (int index = 0; index < 64; ++index) {
-    latency_model.AddSample(milliseconds(index < 3 ? 3000 : 400));
-  }
   SilenceDetector detector;
   const TimePoint start_time;
+  for (int index = 0; index < 64; ++index) {
+    detector.RecordLatency(start_time, start_time + milliseconds(index < 3 ? 3000 : 400));
+  }
   const auto get_silence = [&](int elapsed_ms) {
-    return detector.GetSilenceDuration(latency_model, start_time + milliseconds(elapsed_ms));
+    return detector.GetSilenceDuration(start_time + milliseconds(elapsed_ms));
   };
   detector.RecordRequest({.method = StoreMethod::kGet}, start_time);
   detector.RecordRequest({.method = StoreMethod::kPut}, start_time);
@@ -26,8 +25,31 @@ TEST(SilenceDetectorTest, NeedsThreeSmallRequestsAndMoreThanTheUsualLatency) {
   detector.RecordRequest({.method = StoreMethod::kGet}, start_time + milliseconds(1000));
   EXPECT_EQ(get_silence(1500), Duration::zero());
   EXPECT_EQ(get_silence(1700), milliseconds(700));
-  detector.RecordReply();
+  detector.RecordReply(start_time + milliseconds(1700));
   EXPECT_EQ(get_silence(1700), Duration::zero());
+}
+
+TEST(SilenceDetectorTest, LearnsFromASlowStoreButNotFromOneOutage) {
+  SilenceDetector detector;
+  TimePoint now;
+  // Returns the silence just before the replies.
+  const auto run_requests = [&](Duration latency) {
+    const TimePoint send_time = now;
+    for (int index = 0; index < 16; ++index) detector.RecordRequest({}, send_time);
+    now += latency;
+    const Duration silence = detector.GetSilenceDuration(now);
+    for (int index = 0; index < 16; ++index) {
+      detector.RecordReply(now);
+      detector.RecordLatency(send_time, now);
+    }
+    return silence;
+  };
+  run_requests(milliseconds(50));
+  EXPECT_EQ(run_requests(milliseconds(5000)), milliseconds(5000));
+  run_requests(milliseconds(50));
+  EXPECT_EQ(run_requests(milliseconds(500)), milliseconds(500));
+  for (int index = 0; index < 16; ++index) run_requests(milliseconds(500));
+  EXPECT_EQ(run_requests(milliseconds(500)), Duration::zero());
 }
 
 }  // namespace
