@@ -95,6 +95,21 @@ TEST_F(CleanupTest, ReaderFinishesWithinTheGracePeriodAndExpiresAfterIt) {
   ExpectNoGarbage();
 }
 
+TEST_F(CleanupTest, RewriteOfRestoredContentStartsItsOwnGracePeriod) {
+  options_.retention.restore_window = 0s;
+  tool_ = &StartProcess();
+  RewriteAllPages(*tool_);
+  ASSERT_OK(CreateSnapshotLabel(*tool_->engine, kTenant, "first"));
+  RewriteAllPages(*tool_);
+  PassRetention();
+  ASSERT_OK(RestoreDatabase(*tool_->engine, kTenant, "first"));
+  ASSERT_OK(DeleteSnapshotLabel(*tool_->engine, kTenant, "first"));
+  const auto snapshot = GetValueOrThrow(StartProcess().Open()->BeginRead({})).snapshot;
+  RewriteAllPages(StartProcess());
+  Collect();
+  EXPECT_OK(snapshot->ReadPage(kLargePageCount, {}));
+}
+
 TEST_F(CleanupTest, ReplacedWriterIsRefusedAfterEveryRetentionPeriod) {
   TestProcess& writer = StartProcess();
   ASSERT_OK(writer.Increment());
