@@ -79,7 +79,6 @@ class RoutedQuery {
     std::string& body = exchange_.GetBody();
     ASSIGN_OR_RETURN(identity_, ReadRequestIdentity(exchange_.GetHead(), body, is_forwarded_,
                                                     node_.engine.GetScheduler()));
-    if (identity_ && identity_->key) RETURN_IF_ERROR(CheckMembersSaveKeys());
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     query_.pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline");
     query_.ResolveStatelessBaton();
@@ -99,7 +98,9 @@ class RoutedQuery {
 
  private:
   Status CheckMembersSaveKeys() const {
-    if (CanResendWrites(node_.engine)) return {};
+    if (!request_.can_commit || !identity_ || !identity_->key || CanResendWrites(node_.engine)) {
+      return {};
+    }
     for (const Member& member : node_.membership.GetActiveMembers()) {
       const std::optional<BuildInfo> build = node_.membership.FindBuild(member.node_id);
       if (!build || build->max_format >= kNewestStoreFormat) continue;
@@ -138,6 +139,7 @@ class RoutedQuery {
                              (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
                                                        MayLeaveTransactionOpen(query_.pipeline)));
     for (;;) {
+      RETURN_IF_ERROR(CheckMembersSaveKeys());
       if (request_.can_commit) AttachIdentity();
       ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
       // The classification is only a hint, which SQLite on the executing node can contradict.
@@ -154,6 +156,7 @@ class RoutedQuery {
     if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
     const bool is_local = *node_id == node_.membership.GetLocalMember().node_id;
     request_.can_commit = query_.allows_writes;
+    RETURN_IF_ERROR(CheckMembersSaveKeys());
     Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
     if (is_local || !is_forwarded_) {
       do {

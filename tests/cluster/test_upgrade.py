@@ -102,6 +102,17 @@ def test_previous_release_is_member_until_finalization(cluster: Cluster,
         assert get_health(node)["store_format"] == 3
 
 
+@pytest.mark.usefixtures("old_manifest")
+def test_only_writes_with_a_key_are_refused_beside_the_previous_release(cluster: Cluster) -> None:
+    node = cluster.start_node()
+    with run_old_member(node, 2):
+        wait_until(lambda: get_member_builds(node).get("old") == ("0.1.0", 2))
+        for sql, expected_status in (("CREATE TABLE added(a)", 400), ("SELECT 1", 200)):
+            body = json.dumps({"requests": [{"type": "sequence", "sql": sql}, {"type": "close"}]})
+            assert send_request("POST", f"{node.url}/db/tenant/v3/pipeline", body.encode(),
+                                headers={"Idempotency-Key": "k"}).status == expected_status
+
+
 def test_node_converts_nothing_beside_format_1(cluster: Cluster, old_manifest: Path) -> None:
     manifest_bytes = old_manifest.read_bytes()
     node = cluster.start_node()
