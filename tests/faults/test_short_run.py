@@ -21,7 +21,8 @@ def test_every_fault_kind_keeps_the_promises(build_directory: Path, tmp_path: Pa
     kinds = {*NODE_FAULTS, *STORE_FAULTS, "kill_extension", "pause_extension"}
     run_script("run", tmp_path, "--build-directory", build_directory, "--nodes", "4", "--clients",
                "16", "--tenants", "6", "--isolated-rounds", "0", "--faults", str(len(kinds)),
-               "--script-clients", "8", "--min-commits", "1")
+               "--script-clients", "8", "--min-commits", "1", "--idle-s", "0", "--burst-s", "1",
+               "--busy-machine")
     assert {fault.kind for fault in read_records([tmp_path])[1]} == {*kinds, "kill_all_nodes"}
 
 

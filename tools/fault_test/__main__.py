@@ -10,8 +10,8 @@ import threading
 from pathlib import Path
 from typing import Sequence
 
-from fault_test import (audit, availability, checker, history_reads, lifecycle, report,
-                        script_workload, workload)
+from fault_test import (audit, availability, checker, history_reads, keyed_workload, lifecycle,
+                        report, script_workload, workload)
 from fault_test.local_clients import CliClient
 from fault_test.local_run import LocalRun
 from fault_test.observations import Violation
@@ -36,6 +36,7 @@ def check_record(arguments: argparse.Namespace, other_violations: Sequence[Viola
                                                   f"--min-commits {arguments.min_commits}"))
     report.print_operations(operations)
     report.print_recoveries(recoveries)
+    report.print_exemptions(faults)
     print(f"\n{len(operations)} operations, {commit_count} commits, {len(faults)} faults")
     report.print_violations(violations)
     return 1 if violations else 0
@@ -66,6 +67,8 @@ def run_load(arguments: argparse.Namespace) -> int:
         workers = workload.make_node_workers(arguments.node, tenants, arguments.clients)
     elif arguments.role == "scripts":
         workers = script_workload.make_script_workers(arguments.node, tenants, arguments.clients)
+    elif arguments.role == "keyed":
+        workers = keyed_workload.make_keyed_workers(arguments.node, tenants)
     elif arguments.role == "history":
         workers = history_reads.make_history_workers(arguments.build_directory, arguments.node,
                                                      tenants)
@@ -82,8 +85,9 @@ def run_load(arguments: argparse.Namespace) -> int:
 
 
 def visit_tenants(arguments: argparse.Namespace) -> int:
+    tenants = Tenants(arguments.prefix, arguments.tenants)
     arguments.visit(CliClient(arguments.build_directory), Recorder(arguments.directory),
-                    Tenants(arguments.prefix, arguments.tenants).get_all())
+                    [*tenants.get_all(), *tenants.get_keyed()])
     return 0
 
 
@@ -107,6 +111,12 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--isolated-rounds", type=int, default=6,
                         help="pairs of one kill and one pause; 0 also omits the rolling restarts")
     parser.add_argument("--faults", type=int, default=280, help="overlapping faults")
+    parser.add_argument("--idle-s", type=float, default=32,
+                        help="minimum time without a request before the idle tenants wake")
+    parser.add_argument("--burst-s", type=float, default=8, help="duration of the overload")
+    parser.add_argument("--busy-machine", action="store_true",
+                        help="do not require that preload, hydration and refusals occur, or that "
+                             "nodes with a low memory limit serve")
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
     parser.add_argument("--previous-build-directory", type=Path,
                         help="start on this release; upgrade, roll back, upgrade and finalize")
@@ -116,11 +126,11 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
 
 def add_load_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--node", nargs="+", required=True, metavar="URL")
-    parser.add_argument("--role", choices=["nodes", "scripts", "history", "local", "lifecycle"],
-                        default="nodes",
-                        help="HTTP clients; those with several transactions in a request; reads "
-                             "by time; the CLI and the extension; or lifecycle commands, "
-                             "which only one process may run")
+    parser.add_argument("--role", default="nodes",
+                        choices=["nodes", "scripts", "keyed", "history", "local", "lifecycle"],
+                        help="HTTP clients; those with several transactions in a request; those "
+                             "with idempotency keys; reads by time; the CLI and the extension; "
+                             "or lifecycle commands, which only one process may run")
     parser.add_argument("--clients", type=int, default=80, help="for the roles nodes and scripts")
     parser.add_argument("--lease-node-id", help="for the role local: hold an embedded lease")
     parser.add_argument("--retention", default="", help="options for `gc` and `compact`")

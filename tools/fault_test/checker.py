@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass
 
-from fault_test import observations, schema, script_checks
+from fault_test import key_checks, observations, schema, script_checks
 from fault_test.observations import Head, ReplyError, Violation, make_violation
 from fault_test.record import OK, Operation, describe_operation, is_aborted, is_acknowledged_commit
 from fault_test.saved_state import TIME_RESOLUTION_SECONDS, SavedState
@@ -23,7 +23,8 @@ class CheckOptions:
 
 class TenantChecker:
     def __init__(self, operations: list[Operation], options: CheckOptions) -> None:
-        self.operations = operations
+        self.attempts = operations
+        self.operations = operations = key_checks.merge_attempts(operations)
         self.options = options
         self.violations: list[Violation] = []
         # A retry sends the same tokens again, and only the last attempt may save them.
@@ -70,7 +71,7 @@ class TenantChecker:
     def check_errors(self) -> None:
         # A delete retains nothing, so it can end the transactions that overlap it.
         deletes = [item for item in self.operations if item.new_state == schema.ABSENT_STATE]
-        for operation in self.operations:
+        for operation in self.attempts:
             duration = operation.end_time - operation.start_time
             if operation.error_code == "CRASH":
                 self.report("P5", operation, operation.error_message)
@@ -143,6 +144,7 @@ class TenantChecker:
                 self.report_conflict(conflict)
         self.check_errors()
         self.violations += script_checks.find_violations(self.operations)
+        self.violations += key_checks.find_violations(self.attempts, self.positions)
         audit = next((item for item in self.operations if item.kind == "audit"), None)
         if audit is None:
             self.report("P1", self.operations[0], "the record has no audit of this tenant")

@@ -77,6 +77,13 @@ class Injector:
         self.owners = read_owners(self.manifest_urls)
         time.sleep(max(0, end_time - time.monotonic()))
 
+    def select_probed_tenants(self, fault: Fault) -> set[str]:
+        """Returns tenants that the target owns, and tenants that are placed on it."""
+        node_ids = [node.node_id for node in self.testbed.nodes if node.url == fault.target]
+        placed = [tenant for tenant, node_id in self.placements.items() if node_id in node_ids]
+        return {*(fault.affected_tenants or self.tenants.get_plain())[:PROBED_TENANT_COUNT],
+                *placed[:PROBED_TENANT_COUNT]}
+
     def probe_tenant(self, fault: Fault, tenant: str, kind: str) -> None:
         client = NodeClient(self.balancer, excluded_url=fault.target)
         while (not run_transaction(self.recorder, client,
@@ -87,9 +94,9 @@ class Injector:
     def run_fault(self, fault: Fault, cause: ContextManager[None], duration_seconds: float,
                   release_target: Callable[[], None] = lambda: None,
                   settle_seconds: float = 0) -> None:
-        tenants = (fault.affected_tenants or self.tenants.get_plain())[:PROBED_TENANT_COUNT]
+        tenants = self.select_probed_tenants(fault)
         fault.start_time = time.time()
-        with ThreadPoolExecutor(2 * PROBED_TENANT_COUNT) as executor:
+        with ThreadPoolExecutor(2 * len(tenants)) as executor:
             with cause:
                 probes = [executor.submit(self.probe_tenant, fault, tenant, kind)
                           for tenant in tenants for kind in ("read", "write")]

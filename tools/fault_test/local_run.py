@@ -7,12 +7,15 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from fault_test import audit
+from fault_test.idle_phase import IdlePhase
 from fault_test.injector import Injector, LoadProcess
 from fault_test.local_clients import CliClient
 from fault_test.migrations import run_migrations
 from fault_test.observations import Violation
+from fault_test.overload import run_burst
 from fault_test.record import Recorder, RequestError
 from fault_test.schema import Tenants
 from fault_test.storage import check_storage
@@ -88,9 +91,31 @@ class LocalRun:
                             self.tenants.get_migrated()):
             if arguments.previous_build_directory:
                 self.run_upgrade(injector)
+            self.start_load("--role", "keyed")  # The previous release ignores the keys.
             injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
+
+    def prepare_idle_phase(self) -> IdlePhase:
+        phase = IdlePhase(self.testbed, self.cli, self.recorder, self.tenants.get_idle(),
+                          self.arguments.seed)
+        phase.write_and_wait(self.arguments.idle_s)
+        return phase
+
+    def run_idle_and_overload_phases(self, phase: IdlePhase) -> list[Violation]:
+        arguments, names = self.arguments, self.tenants.get_idle()
+        self.print_phase("idle tenants")
+        phase.run_rounds()
+        self.print_phase("overload")
+        counts, unavailable_tenants = run_burst(self.testbed, self.recorder, names,
+                                                arguments.burst_s, not arguments.busy_machine)
+        counts = {**phase.event_counts, **counts}
+        print("Coverage:", ", ".join(f"{name} {count}" for name, count in counts.items()))
+        return [*phase.violations,
+                *(Violation("recovery", name, "is not served after the burst")
+                  for name in unavailable_tenants),
+                *(Violation("coverage", "", f"{name} is 0") for name, count in counts.items()
+                  if count == 0 and not arguments.busy_machine)]
 
     def run_phases(self) -> list[Violation]:
         """Returns the violations that the record does not show."""
@@ -100,18 +125,23 @@ class LocalRun:
         for node in self.testbed.nodes:
             node.executable = setup_cli.executable
             self.testbed.start_node(node)
-        audit.create_tenants(setup_cli, self.recorder, self.tenants.get_all())
+        audit.create_tenants(setup_cli, self.recorder,
+                             [*self.tenants.get_all(), *self.tenants.get_keyed()])
         self.inject_faults()
         self.print_phase("cleanup")
+        executor = self.stack.enter_context(ThreadPoolExecutor(1))
+        idle_phase = executor.submit(self.prepare_idle_phase)  # Waiting would extend the cleanup.
         try:
             violations = check_storage(self.testbed, self.cli, self.tenants)
         except RequestError as error:
             violations = [Violation("storage", "", f"a command failed without a fault: {error}")]
+        violations += self.run_idle_and_overload_phases(idle_phase.result())
         self.stack.callback(self.print_phase, "check")
         self.print_phase("audit")
         for node in self.testbed.nodes:
             node.kill()
-        audit.audit_tenants(self.cli, self.recorder, self.tenants.get_all())
+        audit.audit_tenants(self.cli, self.recorder, [
+            *self.tenants.get_all(), *self.tenants.get_keyed(), *self.tenants.get_idle()])
         return violations + [Violation("crash", "", f"{node.node_id} exited with code {exit_code}")
                              for node in self.testbed.nodes
                              for exit_code in node.unexpected_exit_codes]

@@ -83,7 +83,8 @@ def decode_values(result: Json) -> Row:
 
 def convert_error(error: Json) -> RequestError:
     """Every error code but one promises that nothing was saved."""
-    return RequestError(error["code"], error["message"], error["code"] == UNKNOWN_OUTCOME_CODE)
+    return RequestError(error["code"], error["message"], error["code"] == UNKNOWN_OUTCOME_CODE,
+                        error.get("saved"))
 
 
 def convert_transport_error(error: Exception) -> RequestError:

@@ -26,10 +26,12 @@ Row = list[Any]
 class RequestError(Exception):
     """`is_unknown` says that the request may have taken effect."""
 
-    def __init__(self, code: str, message: str, is_unknown: bool = False) -> None:
+    def __init__(self, code: str, message: str, is_unknown: bool = False,
+                 saved_position: dict[str, int] | None = None) -> None:
         super().__init__(message)
         self.code = code
         self.is_unknown = is_unknown
+        self.saved_position = saved_position
 
 
 @dataclass
@@ -46,6 +48,8 @@ class Operation:
     selected_time: float | None = None  # The time whose version it reads.
     script_id: str | None = None  # Shared by the transactions of one request.
     script_index: int = 0  # Its index among those.
+    idempotency_key: str | None = None
+    saved_position: dict[str, int] | None = None  # The field `saved` of its error.
     id: str = field(default_factory=lambda: uuid.uuid4().hex)
     start_time: float = field(default_factory=time.time)
     end_time: float = math.inf
@@ -60,6 +64,7 @@ class Operation:
     def set_error(self, error: RequestError) -> None:
         self.outcome = UNKNOWN if error.is_unknown else FAILED
         self.error_code = error.code
+        self.saved_position = error.saved_position
         self.error_message = str(error)[:400]
 
 

@@ -4,14 +4,15 @@ import statistics
 from collections import Counter, defaultdict
 
 from fault_test.availability import Recovery
+from fault_test.key_checks import count_resolved_outcomes, merge_attempts
 from fault_test.observations import Violation
-from fault_test.record import FAILED, OK, UNKNOWN, Operation, is_acknowledged_commit
+from fault_test.record import FAILED, OK, UNKNOWN, Fault, Operation, is_acknowledged_commit
 
 MAX_PRINTED_VIOLATION_COUNT = 10  # For each promise and check name.
 
 
 def count_commits(operations: list[Operation]) -> int:
-    return sum(map(is_acknowledged_commit, operations))
+    return sum(map(is_acknowledged_commit, merge_attempts(operations)))
 
 
 def print_operations(operations: list[Operation]) -> None:
@@ -21,6 +22,7 @@ def print_operations(operations: list[Operation]) -> None:
         print(f"{kind:<26}" + "".join(f"{counts[kind, item]:>9}" for item in (OK, FAILED, UNKNOWN)))
     codes = Counter(operation.error_code for operation in operations if operation.error_code)
     print("Errors:", ", ".join(f"{code} {count}" for code, count in codes.most_common()))
+    print(f"Unknown outcomes that a repeated key resolved: {count_resolved_outcomes(operations)}")
 
 
 def print_recoveries(recoveries: list[Recovery]) -> None:
@@ -34,6 +36,12 @@ def print_recoveries(recoveries: list[Recovery]) -> None:
         print(f"{'overlapping' if is_overlapping else 'isolated':<12}{kind:<26}{len(group):>6}"
               f"{statistics.median(reads):>10.2f}{max(reads):>7.2f}"
               f"{statistics.median(writes):>11.2f}{max(writes):>7.2f}")
+
+
+def print_exemptions(faults: list[Fault]) -> None:
+    print("Tenants of the target of each isolated kill or pause:",
+          *(len(item.affected_tenants) for item in faults
+            if item.is_isolated and item.kind in ("kill", "pause")))
 
 
 def print_violations(violations: list[Violation]) -> None:

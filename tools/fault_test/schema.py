@@ -146,5 +146,13 @@ class Tenants:
         """Tenants in a second store, which only `sql --all` writes. Not part of `get_all`."""
         return self.make_names("migrated", 4)
 
+    def get_keyed(self) -> list[str]:
+        """Tenants whose writes have idempotency keys. Not part of `get_all`."""
+        return self.make_names("keyed", 2 + self.plain_count // 16)
+
+    def get_idle(self) -> list[str]:
+        """Tenants that wake after the faults, and then get the burst. Not part of `get_all`."""
+        return self.make_names("idle", 5 * (1 + self.plain_count // 25))
+
     def get_all(self) -> list[str]:
         return [*self.get_plain(), *self.get_hot(), *self.get_shared(), *self.get_replaced()]

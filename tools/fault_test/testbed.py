@@ -6,6 +6,7 @@ import math
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Iterator
 
@@ -35,6 +36,7 @@ class Node:
         self.host = host
         self.url = f"http://{host}:0"
         self.advertise_arguments: list[str] = []
+        self.limit_arguments: list[str] = []
         self.cache_directory = work_directory / "caches" / node_id
         self.log_path = work_directory / f"{node_id}.log"
         self.unexpected_exit_codes: list[int] = []
@@ -45,7 +47,7 @@ class Node:
         arguments = ["env", "--ignore-signal=XFSZ", str(self.executable), "serve", "--node-id",
                      self.node_id, "--listen", self.url.removeprefix("http://"), "--cache-dir",
                      str(self.cache_directory), *self.advertise_arguments, *RETENTION_ARGUMENTS,
-                     *CLEANUP_ARGUMENTS]
+                     *CLEANUP_ARGUMENTS, *self.limit_arguments]
         for attempt in range(1, MAX_START_ATTEMPT_COUNT + 1):
             try:
                 self.server = ServerProcess(arguments, os.environ, self.log_path)
@@ -55,6 +57,17 @@ class Node:
                 if attempt == MAX_START_ATTEMPT_COUNT:
                     raise
                 time.sleep(1)
+
+    def call_endpoint(self, method: str, path: str) -> bytes:
+        response = send_request(method, self.url + path)
+        if response.status != 200:
+            raise RuntimeError(f"{method} {path} failed on {self.node_id}: {response.body!r}")
+        return response.body
+
+    def read_metric(self, name: str) -> int:
+        samples = (line.rpartition(" ")
+                   for line in self.call_endpoint("GET", "/metrics").decode().splitlines())
+        return int(next(float(value) for key, _, value in samples if key == name))
 
     def send_kill_signal(self) -> None:
         if (exit_code := self.server.process.poll()) is not None:
@@ -92,6 +105,15 @@ class Testbed:
     def start_node(self, node: Node) -> None:
         node.start()
         self.stack.callback(node.kill)
+
+    @contextlib.contextmanager
+    def restart_nodes(self) -> Iterator[None]:
+        """Kills every node on entry, and starts them on exit."""
+        for node in self.nodes:
+            node.kill()
+        yield
+        with ThreadPoolExecutor(len(self.nodes)) as executor:
+            list(executor.map(Node.start, self.nodes))
 
     def wait_for_exit(self, node: Node, signal_time: float) -> None:
         """The hand-over may fail only if a store rule applied to `node` after `signal_time`."""
