@@ -1,6 +1,7 @@
 #include "tests/simulator/sql/recovery_check.h"
 
 #include "db/task_group.h"
+#include "tests/simulator/sql/network.h"
 
 namespace coldpage::simulator {
 namespace {
@@ -23,8 +24,7 @@ struct FaultCase {
 };
 
 constexpr FaultCase kFaultCases[] = {
-    // A simulated crash does not reset idle connections, so one acknowledgement can time out.
-    {OwnerFault::kCrash, "crash", 290ms, 840ms},
+    {OwnerFault::kCrash, "crash", 50ms, 600ms},
     {OwnerFault::kShutdown, "shutdown", 50ms, 600ms},
     {OwnerFault::kPause, "pause", 550ms, 1250ms},
     {OwnerFault::kPeerPartition, "peer partition", 550ms, 1250ms},
@@ -89,7 +89,8 @@ class RecoveryCheck {
   void ApplyFault(Process& process) const {
     switch (case_.fault) {
       case OwnerFault::kCrash:
-        return process.Crash();
+        process.Crash();
+        return Network::GetInstance().ResetSockets(process);  // As the kernel does.
       case OwnerFault::kShutdown:
         return process.Stop();
       case OwnerFault::kPause:
