@@ -298,7 +298,7 @@ write of over 60 s too.
 The logs show two causes. Writes that had not started stayed queued on a node that had lost its lease,
 or on an interim node, while another node committed: the first attempt missed two periods with 20 and 11
 commits. Such a write now moves to the placement node after waiting for 1 s
-(`src/vfs/hand_back_test.cc`). Unlike fix 11, the rule applies during the wait. The larger cause
+(`hand_back_test.cc`, removed in c394b2a). Unlike fix 11, the rule applies during the wait. The larger cause
 remains: each fault of an owner costs a lease duration, and about five faults overlap.
 
 | `--isolated-rounds 0`, first write after a fault, s | p50 | p90 | p99 | Worst |
@@ -332,7 +332,7 @@ node 3 to release the database. `Ownership::WaitForOwner` does not check placeme
 no other node extended the chain. The writes that reached node 3 just before that release finished by
 -1.17. The record does not show whether c548145 makes this more likely.
 
-`src/vfs/hand_back_test.cc` then reproduced it. A returning node announced itself up to 1 s after it
+`hand_back_test.cc` then reproduced it. A returning node announced itself up to 1 s after it
 began to serve, so its release request could arrive first. It now does so within 0.2 s, and for 1.5 s
 after a release, a write that can be forwarded does not request the database back.
 
@@ -462,6 +462,53 @@ A model that wrote none of them read the diff. The black-box test has no weaker 
 | The simulator's final check reads about 8 listed versions in every schedule, instead of every retained version in 20% | Weaker for one schedule | 16% of databases list more than 8, and none more than 40, so each version is still read with a probability of at least 20%. The list now comes from the product. A temporary copy that reads every listed and retained version passed 10,000 schedules. |
 | `HasAcknowledgedWriteAfter` ignores rows that are saved after the reply (03d6019) | Weaker than its first version; fd1fa6e had no such check | A write that succeeds after a failure is not reported if a later request commits it. A temporary copy with the first version passed 20,000 schedules. |
 | The tolerance of a commit's time grows with the schedule's duration, instead of the commit's (48ca648) | Weaker than its first version for a drifting clock; fd1fa6e had no such check | Its base of 2.2 s is above the 0.12 s and 1.1 s of [protocol.md](../docs/protocol.md#clocks). |
+
+## Keys, idle tenants and overload
+
+The record covered none of these new promises. Each check was written from the documents.
+
+| Promise | Document | Check |
+|---|---|---|
+| At most one request with a key commits, and repetitions get the documented replies | http-api.md | `keyed_workload.py`, `key_checks.py` |
+| A stale, damaged or missing preload file or hydration copy costs only rounds | preload.md, hydration.md | `idle_phase.py` |
+| A delete removes the copy, the preload files and the cached bytes | The same | `idle_phase.py` |
+| Overload causes refusals, but no wrong answer | guarantees.md | `overload.py` |
+| Keys survive a restore or a deletion, last 24 hours, and cover several commits | http-api.md | None |
+| Writes resume after about 1 s on idle nodes | failures.md | Only the limit of 6 s under load |
+| Upgrade, rollback and finalization lose nothing | upgrades.md | `--previous-build-directory`, not in the runs below |
+
+The new clients use their own tenants, and the new phases follow the old ones. A memory limit of 128 MiB
+for the burst failed, since a node requires 256 MiB. Two short runs then passed on f85fe80.
+
+Each full run used a virtual machine with 8 cores. Times are the worst of the isolated kills and pauses.
+
+| Code | Seed | Test | Commits | Read s | Write s | Worst storage | Violations |
+|---|---|---|---|---|---|---|---|
+| c19bf21 | 1 | Without the new checks | 278,888 | 0.41 | 2.09 | 1.06 | 2 failed requests in the second rolling restart (21, 22) |
+
+### Faults 21 and 22: a resend to a healthy node fails its request
+
+Neither involves the terminated node. At a load average of 37, behind the proxies, every node logged
+acknowledgement timeouts of healthy peers. The causes below are inferred from the logs and the code.
+
+- 21: a write got `COMMIT_OUTCOME_UNKNOWN` that named its own commit. Its entry node had abandoned the
+  first copy, which committed. The tenant then moved, so the resent copy found the record but no reply.
+- 22: a connected client got `CANCELLED`, "the client disconnected". An abandoned copy waited 3.2 s for
+  the writer lock and was cancelled. `RequestCopy::RunOnce` can cache that reply for the next copy.
+
+### Review of the test changes from a23bdae to 3c8e0aa
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 784da09 | An isolated fault exempts the tenants that its target owns, not those placed on it | The exemption is as strict: each tenant still belongs to one node, read from the store before the fault. The probes were weaker, since a placed tenant with another owner lost its time limit. Both sets are now probed, and the report prints the number of exempt tenants. |
+| 21ea65c | Upgrade phases | Stricter |
+| 6879788 | Barriers skip `CheckSuccession`; the grace period counts from the save; a time selects one version | Stricter. A barrier must equal its predecessor except for version and times, and excuses no fencing. The final cleanup also advances the tool's clock, which is as strict under the rule that expiry needs both clocks. The new time check accepts `NOT_FOUND`. |
+| 8c1e15c, fbf5bac, 92cf763 | The polled lease | Stricter: an ended lease must permit no read. `COUNT_FROM_RESEND` was removed with its loop, and five lease mutants were added. |
+| c4a7fe2, dcb889d, 757fd13 | Preload, hydration, damaged copies, and more schedules with disk caches | Stricter |
+| c394b2a | The recovery check | Stricter. About a fifth of the SQL schedules now have exact clocks and default limits, so equal coverage of those faults takes a quarter more schedules. |
+| 5222861 | Its partitions take effect, and the takeover count is exact | Stricter, except that the crash bounds rose by 240 ms, which was weaker. The crash now resets its sockets, and the bounds are 50 and 600 ms again. It skips peer partitions with two nodes or the previous format, which had no effect before. |
+| 6abe80e, a199756, 2c5daec | New interfaces; refusals come from the limit for a tenant | As strict |
+| Other edits of `mutants.toml` | Follow the code, or add mutants | As strict or stricter, by reading. The mutants were not run. |
 
 ## Following the manual
 
