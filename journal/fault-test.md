@@ -510,6 +510,10 @@ acknowledgement timeouts of healthy peers. The causes below are inferred from th
 | 6abe80e, a199756, 2c5daec | New interfaces; refusals come from the limit for a tenant | As strict |
 | Other edits of `mutants.toml` | Follow the code, or add mutants | As strict or stricter, by reading. The mutants were not run. |
 
+About 10,000 SQL schedules at 2faa98c keep the restored bounds, but two miss other recovery bounds. In seed
+4110 a write takes 1,858 ms of 1,740 after a store partition, which peers suspect only after 1.29 s. In
+seed 9097 a read takes 140 ms of 66 after a shutdown.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
