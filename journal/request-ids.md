@@ -27,6 +27,24 @@ Each has a mutant in `request.pml`.
 - Admission belongs to a queue, not to an epoch number. A fenced takeover and its repetition have the
   same number, and the second base can hold the record (`ADMISSION_OUTLIVES_QUEUE`).
 
+## Resends between healthy nodes
+
+The fault test (seed 1, a virtual machine with 8 cores) reported 18 failed operations in its rolling
+restart. Its peer proxies stalled for 240 ms and more, so healthy nodes resent each other's writes.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `CANCELLED` for a connected client | The first copy waited over 2 s for the writer lock, and was cancelled 2 s after its own connection closed. The second copy was waiting for that reply. | The 2 s count from the last time that any copy was connected. The classification of which requests get them is deleted. |
+| `COMMIT_OUTCOME_UNKNOWN`, with no failed node | The database moved between two copies, and the reply stayed on the previous owner. | The new owner fetches the reply. |
+| A needless move (found in the code) | A draining node requested a release in order to save an empty record. | It routes the copy to the owner. |
+
+The logs were at the level `warning`, so they do not show why each database moved, or what held the lock.
+The wait matches the 2 s after which an idle transaction expires, as one does whose baton was lost.
+
+Rejected without a measurement: never cancelling a forwarded write, which lets an abandoned statement
+hold the writer lock for 10 minutes; not caching a cancelled reply, which leaves a request that was
+cancelled between two commits without results; and replies in the manifest, which every commit would pay for.
+
 ## Not done
 
 A write whose node dies between its commit and its reply still gets an error, because the row count

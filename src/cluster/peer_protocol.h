@@ -26,6 +26,8 @@ inline constexpr std::string_view kFailedNodesField = "Coldpage-Failed-Nodes";
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
 // Present in the reply to a resent request if it also covers the request's earlier copies.
 inline constexpr std::string_view kSettledField = "Coldpage-Settled";
+// Present in a copy without a body, which only asks for the cached reply of an earlier copy.
+inline constexpr std::string_view kCachedReplyField = "Coldpage-Cached-Reply";
 // In the reply to a probe: the milliseconds since the node started.
 inline constexpr std::string_view kUptimeField = "Coldpage-Uptime";
 // In an announcement, and in the reply to one or to a probe: the fields of the sender's BuildInfo.

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "util/log.h"
+#include "util/runtime.h"
 
 namespace coldpage {
 namespace {
@@ -185,6 +186,35 @@ Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedReque
   }
   return MakeError(StatusCode::kNotFound, "node {} is unreachable: {}", node_id,
                    reply.error.message());
+}
+
+std::optional<HttpResponse> Router::FetchCachedReply(const RoutedRequest& request) {
+  PeerRequest copy{.method = request.method,
+                   .target = request.target,
+                   .connect_timeout = kLongInactivityTimeout,
+                   .inactivity_timeout = kLongInactivityTimeout,
+                   .is_repeatable = true};
+  request.prepare_copy(copy);
+  copy.fields.Add(kCachedReplyField, "true");
+  copy.body = {};
+  copy.check_progress = nullptr;  // It is not thread-safe, and a cached reply is small.
+  // A draining node is among the suspected ones.
+  std::vector<Member> peers = membership_.RankPeers(request.database_name, kMaxFailedNodeCount);
+  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(peers));
+  std::erase(peers, membership_.GetLocalMember());
+  std::vector<PeerReply> replies(std::min(peers.size(), kBroadcastConcurrency),
+                                 {.outcome = PeerOutcome::kNotRun});
+  std::ignore =
+      RunInParallel(GetSystemRuntime(), replies.size(), kBroadcastConcurrency, [&](size_t index) {
+        replies[index] = transport_.Send(peers[index], copy);
+        return Status();
+      });
+  for (PeerReply& reply : replies) {
+    if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {
+      return std::move(reply.response);
+    }
+  }
+  return std::nullopt;
 }
 
 PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) const {

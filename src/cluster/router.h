@@ -61,6 +61,8 @@ class Router {
   // Returns kNotFound if the node is unknown or unreachable, and the request either has no lasting
   // effect or is now marked as resent.
   Result<HttpResponse> ForwardToNode(std::string_view node_id, RoutedRequest& request);
+  // Asks the possible earlier owners of the database for their reply to another copy of `request`.
+  std::optional<HttpResponse> FetchCachedReply(const RoutedRequest& request);
   // Returns whether RouteRequest would now send `request` to another node that owns its database.
   // False while this node does not serve.
   bool IsOwnedRemotely(const RoutedRequest& request) const;

@@ -22,7 +22,9 @@ Status FenceRequest(Engine& engine, const std::string& database_name, TrackedReq
   WriterSession session;
   std::unique_ptr<WriteTransaction> transaction;
   if (!holds_writer_lock) {
-    ASSIGN_OR_RETURN(transaction, database->BeginWrite({}, session, lock_timeout));
+    // Any owner can save the record, so even a draining node must not request a release for it.
+    ASSIGN_OR_RETURN(transaction,
+                     database->BeginWrite({.is_restartable = true}, session, lock_timeout));
   }
   const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
   const PublishOutcome outcome = queue->Enqueue({.request = &request});

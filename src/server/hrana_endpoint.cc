@@ -15,9 +15,6 @@ namespace coldpage {
 namespace {
 
 constexpr std::string_view kPathPrefix = "/db/";
-// A sender also disconnects when it resends a write. The copy must then find a whole reply, and not
-// that of a request which was cancelled between two commits.
-constexpr Duration kResendGracePeriod = std::chrono::seconds(2);
 
 // An earlier request with the same baton may have committed, so the message claims no rollback.
 HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
@@ -65,7 +62,8 @@ class RoutedQuery {
                  .target = exchange.GetPath(),
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
                  .history = std::move(history)} {
-    query.is_client_disconnected = [this] { return IsCancelled(); };
+    query.is_client_disconnected = [this] { return exchange_.IsClientDisconnected(); };
+    query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
     query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
   }
 
@@ -79,6 +77,10 @@ class RoutedQuery {
     std::string& body = exchange_.GetBody();
     ASSIGN_OR_RETURN(identity_, ReadRequestIdentity(exchange_.GetHead(), body, is_forwarded_,
                                                     node_.engine.GetScheduler()));
+    if (is_forwarded_ && identity_ && !exchange_.GetHead().FindField(kCachedReplyField).empty()) {
+      AttachIdentity();
+      return node_.runner.WaitForCachedReply(query_);
+    }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     query_.pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline");
     query_.ResolveStatelessBaton();
@@ -186,10 +188,7 @@ class RoutedQuery {
     was_dispatched_ = true;
     was_last_copy_sent_ = false;
     query_.has_store_error = false;
-    // A copy does not continue a new transaction, which would only keep the writer lock.
-    has_grace_period_ = is_forwarded_ && request_.resendable_identity &&
-                        (query_.pipeline.baton || query_.is_detached_stream ||
-                         !request_.may_take_lock || ClosesStream(query_.pipeline));
+    query_.may_be_resent = is_forwarded_ && request_.resendable_identity != nullptr;
     Result<HttpResponse> response = node_.runner.RunQuery(query_);
     // The sender of a forwarded request has resent it after a stalled heartbeat.
     if (is_forwarded_ || !IsIsolated(node_.engine)) return response;
@@ -225,27 +224,15 @@ class RoutedQuery {
     };
   }
 
-  // Thread-safe.
-  bool IsCancelled() {
-    if (!exchange_.IsClientDisconnected()) return false;
-    if (!has_grace_period_) return true;
-    const TimePoint now = GetSystemRuntime().GetTime();
-    TimePoint cancel_time = kNoDeadline;
-    cancel_time_.compare_exchange_strong(cancel_time, now + kResendGracePeriod);
-    return now >= cancel_time;
-  }
-
   const HranaEndpoint::Dependencies& node_;
   HttpExchange& exchange_;
   Query& query_;
   const bool is_forwarded_;
   RoutedRequest request_;
   std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
-  bool has_grace_period_ = false;
   bool has_moved_stream_ = false;
   bool was_dispatched_ = false;  // To the router or the query runner.
   bool was_last_copy_sent_ = false;
-  std::atomic<TimePoint> cancel_time_ = kNoDeadline;
 };
 
 }  // namespace

@@ -84,8 +84,12 @@ QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const Query
 
 Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
   if (!query.identity) return RunPipeline(query, nullptr);
-  RequestCopy copy(engine_, query, options_.session.connection.writer_lock_timeout);
-  return copy.RunOnce(replies_, [&] { return RunPipeline(query, &copy); });
+  RequestCopy copy(engine_, replies_, query, options_.session.connection.writer_lock_timeout);
+  return copy.RunOnce([&] { return RunPipeline(query, &copy); });
+}
+
+Result<HttpResponse> QueryRunner::WaitForCachedReply(const Query& query) {
+  return RequestCopy(engine_, replies_, query, /*lock_timeout=*/{}).WaitForCachedReply();
 }
 
 Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
@@ -126,7 +130,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
     if (statement.error) metrics_.RecordStatementError(statement.error->code);
   }
 
-  ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome));
+  ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome, copy));
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
   const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
   RecordTiming(query, *trace, cpu_time, response);
@@ -185,19 +189,22 @@ Result<Stream> QueryRunner::OpenStream(Query& query) {
 }
 
 Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
-                                               const PipelineOutcome& outcome) {
+                                               const PipelineOutcome& outcome, RequestCopy* copy) {
   using Admission = StreamRegistry::Admission;
   const SqlSession& session = *stream.session;
   if (!query.pipeline.baton) stream.stored_sql = std::move(query.stored_sql);
-  if (outcome.has_failed_transaction) {
+  // If nobody receives the baton, a write transaction would only keep the writer lock.
+  const bool is_abandoned =
+      !outcome.is_stream_closed && session.IsInWriteTransaction() &&
+      (copy != nullptr && copy->IsReplyFinal() ? copy->IsCancelled()
+                                               : query.is_client_disconnected());
+  if (outcome.has_failed_transaction || is_abandoned) {
     // After a null baton, @libsql/client would send the rest of the transaction on a new stream.
     // No stream has this baton, so its next request gets STREAM_EXPIRED.
     sessions_.ReleaseSession(std::move(stream.session));
     return GenerateRandomBaton(node_id_, query.database_name);
   }
-  // A client that left while it waited for the writer lock never receives the baton.
-  const bool is_closed = outcome.is_stream_closed ||
-                         (session.IsInWriteTransaction() && query.is_client_disconnected());
+  const bool is_closed = outcome.is_stream_closed;
   if (is_closed ||
       (session.IsAutocommit() && session.IsStreamPortable() && stream.stored_sql.texts.empty())) {
     std::string baton =
@@ -224,7 +231,10 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   TimePoint next_check_time = query.start_time + kYieldInterval;
   // An index repair continues without its client, or else every retry would start it again.
   std::atomic<bool> is_checking_indexes = false;
-  const auto is_cancelled = [&] { return !is_checking_indexes && query.is_client_disconnected(); };
+  const auto is_cancelled = [&] {
+    return !is_checking_indexes &&
+           (copy != nullptr ? copy->IsCancelled() : query.is_client_disconnected());
+  };
   const auto check_progress = [&](bool is_stepping) -> Status {
     if (runtime.GetTime() < next_check_time) return {};
     if (is_cancelled()) return {StatusCode::kCancelled, "the client disconnected"};

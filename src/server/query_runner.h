@@ -38,11 +38,14 @@ struct Query {
   PortableStreamState stream_state;  // With which a new stream starts.
   bool is_detached_stream = false;   // See QueryRunner::DetachStream.
   bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
+  bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
   std::function<bool()> is_client_disconnected;
   std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
+  // Optional. See Router::FetchCachedReply.
+  std::function<std::optional<HttpResponse>()> fetch_remote_reply;
   // If set, at most one copy of the query commits. See server/request_copy.h.
   std::optional<RequestIdentity> identity;
 };
@@ -60,6 +63,8 @@ class QueryRunner {
   // the query changed nothing. An unknown baton is kNotFound. After kFenced or kCommitNotAllowed, a
   // query without a baton can run again.
   Result<HttpResponse> RunQuery(Query& query);
+  // See RequestCopy::WaitForCachedReply. Requires `query.identity`.
+  Result<HttpResponse> WaitForCachedReply(const Query& query);
 
   // Turns `query` into a new stream, which any node can run, if its baton names a stream on this
   // node that has only portable state and stored SQL.
@@ -80,7 +85,8 @@ class QueryRunner {
   Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
   Result<Stream> OpenStream(Query& query);
   // Returns the next baton, which is empty if the stream is closed.
-  Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome);
+  Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome,
+                                    RequestCopy* copy);
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
                                   AdmissionController::Ticket& ticket,
                                   const std::shared_ptr<QueryTrace>& trace, RequestCopy* copy);

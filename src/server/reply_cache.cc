@@ -17,20 +17,27 @@ Result<ReplyCache::KeyLock> ReplyCache::LockKey(const Key& key,
                                                 const std::function<bool()>& is_cancelled) {
   for (;;) {
     MutexLock lock(mutex_);
-    const auto insertion = unlock_events_.try_emplace(key, runtime_);
-    const Future<bool> unlock_event = insertion.first->second;
+    const auto insertion = locks_.try_emplace(key, LockState{Future<bool>(runtime_)});
+    const Future<bool> unlock_event = insertion.first->second.unlock_event;
+    if (!insertion.second) insertion.first->second.last_wait_time = runtime_.GetTime();
     lock.unlock();
     if (insertion.second) {
       return KeyLock(this, [entry = insertion.first](ReplyCache* self) {
         const MutexLock self_lock(self->mutex_);
-        entry->second.SetValue(true);
-        self->unlock_events_.erase(entry);
+        entry->second.unlock_event.SetValue(true);
+        self->locks_.erase(entry);
       });
     }
     if (!unlock_event.WaitUntil(runtime_.GetTime() + kLockCancellationInterval) && is_cancelled()) {
       return Status(StatusCode::kCancelled, "the client disconnected");
     }
   }
+}
+
+TimePoint ReplyCache::GetLastWaitTime(const Key& key) const {
+  const MutexLock lock(mutex_);
+  const auto entry = locks_.find(key);
+  return entry == locks_.end() ? TimePoint() : entry->second.last_wait_time;
 }
 
 std::optional<ReplyCache::Reply> ReplyCache::FindReply(const Key& key) const {

@@ -32,6 +32,8 @@ class ReplyCache {
 
   // Blocks while another lock of `key` exists, unless `is_cancelled` returns true.
   Result<KeyLock> LockKey(const Key& key, const std::function<bool()>& is_cancelled);
+  // Returns when a call of LockKey last found the current lock of `key`, or the clock's epoch.
+  TimePoint GetLastWaitTime(const Key& key) const;
   std::optional<Reply> FindReply(const Key& key) const;
   void AddReply(const Key& key, Reply reply);
   void RemoveExpiredReplies();
@@ -39,11 +41,16 @@ class ReplyCache {
  private:
   using ReplyMap = std::map<Key, Reply>;
 
+  struct LockState {
+    Future<bool> unlock_event;
+    TimePoint last_wait_time;
+  };
+
   void EvictReplies() REQUIRES(mutex_);
 
   Runtime& runtime_;
   mutable Mutex mutex_;
-  std::map<Key, Future<bool>> unlock_events_ GUARDED_BY(mutex_);
+  std::map<Key, LockState> locks_ GUARDED_BY(mutex_);
   ReplyMap replies_ GUARDED_BY(mutex_);
   std::deque<std::pair<TimePoint, ReplyMap::iterator>> expiry_order_ GUARDED_BY(mutex_);
   uint64_t byte_count_ GUARDED_BY(mutex_) = 0;

@@ -5,38 +5,84 @@
 #include "server/request_identity.h"
 
 namespace coldpage {
+namespace {
 
-RequestCopy::RequestCopy(Engine& engine, const Query& query, Duration lock_timeout)
-    : engine_(engine), query_(query), lock_timeout_(lock_timeout), request_{*query.identity} {}
+// A sender also disconnects when it resends a request. Its next copy normally arrives in this time.
+constexpr Duration kResendGracePeriod = std::chrono::seconds(2);
 
-Result<HttpResponse> RequestCopy::RunOnce(ReplyCache& replies,
-                                          const std::function<Result<HttpResponse>()>& run_query) {
-  const std::optional<IdempotencyKey>& key = request_.identity.key;
-  const ReplyCache::Key id_key{request_.identity.id.nonce, query_.database_name};
-  const ReplyCache::Key shared_key{key ? key->key_hash : id_key.first, query_.database_name};
-  const uint32_t body_hash = key ? key->body_hash : 0;
-  const uint64_t issue_time = query_.token_issue_time.value_or(UINT64_MAX);
-  const Result<ReplyCache::KeyLock> lock =
-      replies.LockKey(shared_key, query_.is_client_disconnected);
+uint32_t GetBodyHash(const RequestIdentity& identity) {
+  return identity.key ? identity.key->body_hash : 0;
+}
+
+uint64_t GetIssueTime(const Query& query) { return query.token_issue_time.value_or(UINT64_MAX); }
+
+}  // namespace
+
+RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, const Query& query,
+                         Duration lock_timeout)
+    : engine_(engine),
+      replies_(replies),
+      query_(query),
+      lock_timeout_(lock_timeout),
+      request_{*query.identity},
+      id_key_(request_.identity.id.nonce, query.database_name),
+      shared_key_(request_.identity.key ? request_.identity.key->key_hash : id_key_.first,
+                  query.database_name) {}
+
+Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpResponse>()>& run_query) {
+  Result<ReplyCache::KeyLock> lock = replies_.LockKey(shared_key_, query_.is_client_disconnected);
   if (!lock.ok()) return Status(StatusCode::kCommitUnknown, lock.status().message());
+  if (std::optional<HttpResponse> reply = FindCachedReply()) return *std::move(reply);
 
-  std::optional<ReplyCache::Reply> reply = replies.FindReply(id_key);
-  if (!reply && key && query_.allows_writes) reply = replies.FindReply(shared_key);
-  // Another token can be for an earlier or later database of the same name.
-  if (reply && reply->body_hash == body_hash && reply->token_issue_time == issue_time) {
-    return std::move(reply->response);
-  }
   Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();
-  // A later copy gets this reply only if no copy on another node can commit.
-  const bool is_final = request_.has_saved_commit || request_.identity.is_resent ||
-                        query_.pipeline.baton || query_.is_detached_stream;
-  if (is_final && response.ok() && response->status_code == 200 &&
-      response->body.size() <= ReplyCache::kMaxReplyBytes) {
+  const bool has_results = response.ok() && response->status_code == 200;
+  if (has_results && IsReplyFinal() && response->body.size() <= ReplyCache::kMaxReplyBytes) {
     // A key that has saved nothing can run again.
-    replies.AddReply(request_.is_last_commit_saved ? shared_key : id_key,
-                     {*response, body_hash, issue_time});
+    replies_.AddReply(request_.is_last_commit_saved ? shared_key_ : id_key_,
+                      {*response, GetBodyHash(request_.identity), GetIssueTime(query_)});
+  }
+  lock->reset();  // Two nodes can ask each other for the reply.
+  if (!has_results && response.status().code() != StatusCode::kFenced &&
+      request_.identity.is_resent && request_.lookup.kind == RequestLookup::Kind::kCommitted &&
+      query_.fetch_remote_reply) {
+    if (std::optional<HttpResponse> reply = query_.fetch_remote_reply()) return *std::move(reply);
   }
   return response;
+}
+
+Result<HttpResponse> RequestCopy::WaitForCachedReply() {
+  ASSIGN_OR_RETURN(const ReplyCache::KeyLock lock,
+                   replies_.LockKey(shared_key_, query_.is_client_disconnected));
+  if (std::optional<HttpResponse> reply = FindCachedReply()) return *std::move(reply);
+  return Status(StatusCode::kNotFound, "this node has no reply for the request's id");
+}
+
+std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
+  std::optional<ReplyCache::Reply> reply = replies_.FindReply(id_key_);
+  if (!reply && request_.identity.key && query_.allows_writes) {
+    reply = replies_.FindReply(shared_key_);
+  }
+  // Another token can be for an earlier or later database of the same name.
+  if (!reply || reply->body_hash != GetBodyHash(request_.identity) ||
+      reply->token_issue_time != GetIssueTime(query_)) {
+    return std::nullopt;
+  }
+  return std::move(reply->response);
+}
+
+bool RequestCopy::IsCancelled() {
+  if (!query_.is_client_disconnected()) return false;
+  if (!query_.may_be_resent) return true;
+  const TimePoint now = GetSystemRuntime().GetTime();
+  TimePoint disconnect_time = kNoDeadline;
+  disconnect_time_.compare_exchange_strong(disconnect_time, now);
+  return now - kResendGracePeriod >=
+         std::max(disconnect_time, replies_.GetLastWaitTime(shared_key_));
+}
+
+bool RequestCopy::IsReplyFinal() const {
+  return request_.has_saved_commit || request_.identity.is_resent || query_.pipeline.baton ||
+         query_.is_detached_stream;
 }
 
 Result<HttpResponse> RequestCopy::RunUnlessRecorded(
