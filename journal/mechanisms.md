@@ -147,3 +147,59 @@ Both baselines, on 300 of the first 1,000 wakes, as p50 / p99 ms:
 Warm reads reached 11,229 a second per core. On a shared machine, with seed 1: 10,000 commits took
 98 / 152 ms, with 1.10 PUTs and 39.8 kB each at 5 MB and 1.12 PUTs and 59.2 kB at 2 GB. An import of
 2 GB took 7.07, 6.90 and 7.48 s, and an export 4.88, 4.70 and 4.62 s.
+
+## The new transport, admission and hydration together
+
+Commit c19bf21 against a23bdae, over TLS on the reference profile, on 32 idle AMD EPYC cores. Seed 6,
+three alternating runs, and no wrong answer, error or refusal. The first three loads ran at once, on 14,
+14 and 4 separate cores; the herd ran alone.
+
+| Load | Build | p50 ms | p99 ms | Requests | MB | New connections | CPU ms |
+|---|---|---|---|---|---|---|---|
+| `steady`, 600 wakes on 8 nodes | a23bdae | 162, 169, 163 | 260, 256, 247 | 16.4 to 16.9 | 2.3 | 5.4 to 5.5 | 43, 45, 42 |
+| | c19bf21 | 149, 142, 138 | 241, 240, 243 | 27.1 to 29.7 | 15.6 to 19.3 | 0.5 to 0.8 | 39, 35, 39 |
+| The same without hydration | a23bdae | 167, 166, 164 | 265, 256, 258 | 16.5 to 17.1 | 2.3 | 5.1 to 5.6 | 43, 45, 40 |
+| | c19bf21 | 182, 182, 182 | 245, 255, 252 | 17.1 to 18.0 | 2.1 | 0.2 to 0.5 | 18, 15, 16 |
+| 130 wakes a second on one core, up to 200 MB | a23bdae | 241, 239, 239 | 346, 353, 344 | 8.1 | 0.6 | 0.08 | 6.6, 6.8, 6.6 |
+| | c19bf21 | 202, 191, 204 | 942, 286, 547 | 9.8 to 10.2 | 1.6 to 1.7 | 0.04 to 0.06 | 5.9, 5.2, 6.4 |
+| A herd on 16 nodes of 2 CPUs | a23bdae | 666, 730, 735 | 1,430, 1,423, 1,532 | 9.4 to 9.7 | 1.1 to 1.2 | 1.1 | 23, 22, 24 |
+| | c19bf21 | 540, 547, 547 | 960, 920, 956 | 6.7 | 1.3 | 1.7 to 1.8 | 21, 21, 22 |
+
+In the herd, the p99 of `point_id` fell from 1,027, 1,076 and 1,098 ms to 719, 609 and 637, and that of
+`point_email` from 1,117, 1,111 and 1,149 to 839, 662 and 694.
+
+The median without hydration is 16 ms higher. That matches the [hedging ablations](hedging.md#ablations):
+duplicates no longer count for the mean time, so round 2 of an early query has fewer. It was left so.
+
+### Profile
+
+On a virtual machine with 8 slower cores, with seed 3 and tenants of up to 200 MB. In each cell of
+the first two rows, a fourth run with `perf` is in brackets.
+
+| p99 ms | a23bdae | c19bf21 | Without hydration |
+|---|---|---|---|
+| 100 wakes a second on one core | 1,329, 10 refusals, 1,407 (1,161) | 983, 412, 857 (852) | 257, 272, 308 |
+| A herd of 280 on 3 nodes of 2 CPUs | 1,028, 974, 1,040 (1,035) | 709, 781, 774 (915) | 741, 675, 726 |
+| `steady`, 250 wakes on 4 nodes, simultaneous | 291, 296, 259, 310 | 251, alone with `perf` | 244, 238, 246, 250 |
+
+On `steady` with hydration, transfer threads took 63% of the CPU time, and handshakes 20% after a
+warm-up of only 15 wakes a node. Page faults took 16%. X25519 was not tried: setting a group list would
+replace the system's list, which may exclude that group.
+
+### Duplicates on a full CPU
+
+Wrong guess: that hydration ran at 100 wakes a second. The bytes were about equal with and without it;
+why those runs took 1 to 3 ms more CPU time a wake is unknown. The samples showed that wakes still sent
+10 to 13 requests while they took over 400 ms. The backlog was evidently in the transfer thread, which
+holds no slot, so the node counted as busy for another second. It is now saturated once the running
+wakes have reserved 170 ms of each CPU.
+
+100 wakes a second on one core of that machine, with two nodes measured at once. One result was lost to
+a shared output file.
+
+| Variant | p50 ms | p99 ms | Requests | CPU ms |
+|---|---|---|---|---|
+| Before | 303, 267, 316, 223 | 906, 799, 948, 588 | 8.8 to 9.8 | 9.2 to 9.9 |
+| A busy node's spare fraction is 0.25 instead of 0.67 | 239, 246, 223 | 573, 991, 607 | 8.0 to 8.9 | 9.0 to 9.4 |
+| It is 0.4, and saturation starts at 170 ms | 234, 241, 242, 231 | 350, 359, 358, 341 | 5.9 to 6.7 | 8.5 to 8.8 |
+| Saturation starts at 130 ms | 229, 241, 237, 234 | 324, 362, 338, 365 | 5.5 to 5.9 | 7.9 to 8.5 |

@@ -26,6 +26,9 @@ constexpr Duration kTargetDelay = milliseconds(20);
 constexpr Duration kMaxReservedTime = milliseconds(400);
 // A wake with its optional work takes about this many times the CPU time of the wake alone.
 constexpr int kOptionalWorkCostFactor = 6;
+// Wakes accumulate when the transfer threads lack CPU time, which no wait for a slot shows. Above
+// this reserved time, their duplicates only lengthen that backlog (journal/mechanisms.md).
+constexpr Duration kSaturatedReservedTime = milliseconds(170);
 // A burst may queue for long. The limit falls with the age of the backlog, to its minimum.
 constexpr Duration kMaxQueueDelay = milliseconds(1500);
 constexpr Duration kMinQueueDelay = milliseconds(100);
@@ -248,7 +251,10 @@ void AdmissionController::StartWakes(TimePoint now) {
     wake.reserved_cost_ = wake.expected_cost_.total;
     reserved_cost_ += wake.expected_cost_.total;
     ++wake_count_;
-    if (DivideAmongCpus(reserved_cost_) * kOptionalWorkCostFactor > kMaxReservedTime) {
+    const Duration reserved_time = DivideAmongCpus(reserved_cost_);
+    if (reserved_time > kSaturatedReservedTime) {
+      load_monitor_.ReportLoad(LoadState::kSaturated);
+    } else if (reserved_time * kOptionalWorkCostFactor > kMaxReservedTime) {
       load_monitor_.ReportLoad(LoadState::kBusy);
     }
     PushTicket(wake, kShortClass, now);

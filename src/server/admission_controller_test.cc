@@ -172,6 +172,22 @@ TEST_F(AdmissionControllerTest, QueuesABurstAndBoundsTheWakesOnAStalledStore) {
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kIdle);
 }
 
+TEST_F(AdmissionControllerTest, AccumulatingWakesSaturateTheNodeBeforeAnyWakeQueues) {
+  const auto start_periodic_wakes = [this](Duration store_time) {
+    for (int index = 0; index < 300; ++index) {
+      runtime_.SleepFor(10ms);
+      StartWakes(1, store_time);
+      ASSERT_EQ(controller_.GetStats().waiting_count, 0);
+    }
+  };
+  start_periodic_wakes(200ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
+  start_periodic_wakes(500ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kSaturated);
+  start_periodic_wakes(200ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
+}
+
 TEST_F(AdmissionControllerTest, NoWakeStartsWhileTheStoreThrottles) {
   load_monitor_.SetThrottled(true);
   StartWakes(1, 0ms);
