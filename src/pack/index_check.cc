@@ -101,36 +101,38 @@ class IndexChecker {
         connection_(std::move(connection)) {
     // A stored schema can have string literals in double quotes with any build of SQLite.
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
+    // An object that this SQLite cannot parse must not prevent the check of the others.
+    sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
   }
 
   Result<bool> IsMismatched(const ComputedIndex& index) {
     const SchemaEntry& table = schema_[index.table_entry_index];
     const IndexExpressions expressions = ParseIndexExpressions(schema_[index.entry_index].sql);
-    const StatementHandle columns = Prepare(
-        FormatSql("SELECT name, (SELECT name FROM pragma_index_list(%Q) WHERE origin = 'pk' AND "
-                  "name NOT IN (SELECT name FROM sqlite_schema)) FROM pragma_index_info(%Q)",
-                  table.name.c_str(), index.name.c_str()));
-    if (!columns) return HandleError(index, /*result_for_invalid_input=*/false);
+    // A table can shadow a table-valued pragma function, but not a PRAGMA statement.
+    const StatementHandle columns = Prepare(FormatSql("PRAGMA index_info(%Q)", index.name.c_str()));
+    if (!columns) return HandleError(index);
     std::string sql = "SELECT ";
     sql +=
         index.uses_stored_column ? FormatStaleRowCondition(ParseDeclaredColumns(table.sql)) : "0";
-    std::string access_path = "NOT INDEXED";
     size_t key_count = 0;
     for (; sqlite3_step(columns.get()) == SQLITE_ROW; ++key_count) {
-      const Value name = GetResultValue(columns.get(), 0);
+      const Value name = GetResultValue(columns.get(), /*column=*/2);
       const bool is_expression = !name.HasBytes() && key_count < expressions.keys.size();
       sql += ", " + (is_expression ? std::string(expressions.keys[key_count])
                                    : QuoteIdentifier(name.bytes));
-      // NOT INDEXED has no effect on a WITHOUT ROWID table.
-      if (const Value primary_key = GetResultValue(columns.get(), 1); primary_key.HasBytes()) {
-        access_path = "INDEXED BY " + QuoteIdentifier(primary_key.bytes);
-      }
     }
-    if (sqlite3_reset(columns.get()) != SQLITE_OK) return HandleError(index, false);
+    if (sqlite3_reset(columns.get()) != SQLITE_OK) return HandleError(index);
+    // This SQLite cannot parse the index, so its ordinary connections reject the whole schema.
+    if (key_count == 0) return false;
+    const StatementHandle indexes = Prepare(FormatSql("PRAGMA index_list(%Q)", table.name.c_str()));
+    if (!indexes) return HandleError(index);
+    const std::string access_path = FormatTableAccessPath(indexes.get());
+    if (sqlite3_reset(indexes.get()) != SQLITE_OK) return HandleError(index);
     const StatementHandle rows = Prepare(
         fmt::format("{} FROM {} {} WHERE CASE WHEN {} THEN 1 END", sql, QuoteIdentifier(table.name),
                     access_path, index.is_partial ? expressions.condition : "1"));
-    if (!rows) return HandleError(index, false);
+    if (!rows && IsUnknownFunctionError()) return false;
+    if (!rows) return HandleError(index);
     return CompareKeys(index, rows.get(), static_cast<int>(key_count));
   }
 
@@ -141,9 +143,29 @@ class IndexChecker {
     return StatementHandle(statement);
   }
 
-  Result<bool> HandleError(const ComputedIndex& index, bool result_for_invalid_input) {
+  // NOT INDEXED has no effect on a WITHOUT ROWID table, whose primary key has no schema entry.
+  std::string FormatTableAccessPath(sqlite3_stmt* index_list) const {
+    enum { kName = 1, kOrigin = 3 };
+    while (sqlite3_step(index_list) == SQLITE_ROW) {
+      const std::string_view name = GetResultValue(index_list, kName).bytes;
+      if (GetResultValue(index_list, kOrigin).bytes == "pk" &&
+          std::ranges::find(schema_, name, &SchemaEntry::name) == schema_.end()) {
+        return "INDEXED BY " + QuoteIdentifier(name);
+      }
+    }
+    return "NOT INDEXED";
+  }
+
+  // The second message is that for a function in a generated column.
+  bool IsUnknownFunctionError() const {
+    const std::string_view message = sqlite3_errmsg(connection_.get());
+    return message.starts_with("no such function: ") || message.starts_with("unknown function: ");
+  }
+
+  // An index counts as mismatched if the database's contents prevent its check.
+  Result<bool> HandleError(const ComputedIndex& index) {
     Status error = MakeIndexError(connection_.get(), "check", index);
-    if (error.code() == StatusCode::kInvalidArgument) return result_for_invalid_input;
+    if (error.code() == StatusCode::kInvalidArgument) return true;
     return error;
   }
 
@@ -158,7 +180,7 @@ class IndexChecker {
       }
       hash_sum += hash;
     }
-    if (sqlite3_reset(rows) != SQLITE_OK) return HandleError(index, true);
+    if (sqlite3_reset(rows) != SQLITE_OK) return HandleError(index);
     const Result<uint64_t> stored_sum = SumStoredKeyHashes(index.root_page, key_count);
     return !stored_sum.ok() || *stored_sum != hash_sum;
   }
