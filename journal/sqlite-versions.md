@@ -71,7 +71,8 @@ Two stock libraries took turns on a local file, with 400 `REPLACE` statements fo
 | Refuse all FTS5 writes before 3.44 | Breaks Debian 12's Python on tables that only it writes. |
 | Refuse only commits that merge | Writes would fail at an arbitrary later time. |
 | Nodes mark the tables that they write | Costs every commit of a node, and misses what is already stored. |
-| The old host stores a hash of the structure records, and refuses if it has changed | Chosen. |
+| The old host stores a hash of the structure records, and refuses if it has changed | Chosen first. Copies lost the refusal. |
+| The old host scans the index for the affected entries, and the hash only saves the next scan | Chosen. |
 
 An index with one segment has no shadowed entry, so `optimize` lifts the refusal. The 4 free header bytes
 hold one hash for all tables. Without a hash, the header's last writer decides. So a local file that a new
@@ -80,3 +81,9 @@ and then an old library wrote before its import is not noticed, and neither is e
 At first, nodes did nothing. An old host was then refused on its own imported table after a node's write
 to any other table, a `VACUUM`, or an import that copied the file. So a new library's first commit after
 an old one stores the hash of its base, later commits keep it, and an import keeps the last writer.
+
+That still trusted the header's last writer, which a backup, `VACUUM INTO` or a local write to another
+table replaces. No format marker shows the newer merge, but the entries do: one without the delete flag
+directly above a live one with the same term and rowid. An old host now looks for that in one merge pass
+over the segments, so new libraries and imports record nothing, and an index that a new library only
+appended to stays writable. The cost is a read of all FTS5 indexes at the old host's first write.

@@ -19,7 +19,6 @@ inline constexpr size_t kChangeCounterOffset = 24;
 inline constexpr size_t kPageCountOffset = 28;
 inline constexpr size_t kSchemaCookieOffset = 40;
 inline constexpr size_t kVersionValidForOffset = 92;
-inline constexpr size_t kWriterVersionOffset = 96;
 
 // Coldpage's own fields are in the header's reserved bytes. SQLite ignores those bytes, but its
 // file format requires zeros, so export clears them.

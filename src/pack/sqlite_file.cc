@@ -205,14 +205,6 @@ Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
   return {};
 }
 
-// A commit to `copy` records this SQLite's version in its header. Fts5Guard needs the version that
-// wrote the source's full-text indexes, which such a commit does not change.
-Status RestoreWriterVersion(const FileDescriptor& copy, std::string_view source_header) {
-  if (source_header.size() < kDatabaseHeaderSize) return {};
-  return WriteAt(copy, kWriterVersionOffset,
-                 source_header.substr(kWriterVersionOffset, sizeof(uint32_t)));
-}
-
 // Returns a value that changes when the database file is written or its WAL restarts.
 Result<std::string> GetFileFingerprint(const FileDescriptor& file, const std::string& path) {
   ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
@@ -238,11 +230,7 @@ Result<FileDescriptor> CreateRecoveredCopy(const FileDescriptor& file, const std
   ScratchDirectory directory;
   ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
   RETURN_IF_ERROR(BackUpDatabase(path, copy_path));
-  FileDescriptor copy(open(copy_path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!copy.IsOpen()) return MakeErrnoError(fmt::format("open {}", copy_path));
-  ASSIGN_OR_RETURN(const std::string header, ReadAt(file, 0, kDatabaseHeaderSize));
-  RETURN_IF_ERROR(RestoreWriterVersion(copy, header));
-  return copy;
+  return OpenRegularFile(copy_path);
 }
 
 // SQLite discards the WAL and the journal of an empty file, although they prove that it had pages.
@@ -310,8 +298,6 @@ Result<std::unique_ptr<PageSource>> CreateModifiedCopy(
   RETURN_IF_ERROR(run_sql("PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; BEGIN IMMEDIATE"));
   RETURN_IF_ERROR(modify(connection.get()));
   RETURN_IF_ERROR(run_sql("COMMIT"));
-  ASSIGN_OR_RETURN(const Bytes first_page, pages.ReadPage(1));
-  RETURN_IF_ERROR(RestoreWriterVersion(file, first_page.view()));
   return CreateFileSource(std::move(file));
 }
 

@@ -8,14 +8,15 @@
 
 namespace coldpage {
 
-// Keeps a SQLite before 3.44 from changing an FTS5 index that a later one has written.
+// Keeps a SQLite before 3.44 from changing an FTS5 index that it could corrupt.
 //
 // When the older one merges a delete marker with an entry that has no delete flag, it drops both.
 // The merges of later versions clear that flag even if a third segment has the same term and rowid,
 // whose entry then reappears. An index with at most one segment is safe.
 //
-// Each commit of an older SQLite stores a hash of the other indexes' structure records in the
-// database header, so the next one can tell whether anything else has changed them.
+// Before it changes an index, an older SQLite scans for such entries. If no index has any, it
+// stores a hash of the structure records in the database header, which saves the next commit that
+// scan.
 //
 // One for each connection. Not thread-safe.
 class Fts5Guard {
@@ -34,9 +35,8 @@ class Fts5Guard {
   // Returns zero if no index has several segments.
   static uint32_t HashStructures(const std::vector<Structure>& structures);
   Result<std::vector<Structure>> ReadStructures(PageSource& pages);
-  // For SQLite 3.44 and later. Keeps the hash of the indexes as an older SQLite left them: VACUUM
-  // clears it, and an imported file has none.
-  Status PreserveHash(PageSource& base_pages, std::string_view base_header, WriteBuffer& changes);
+  // Returns false for an index that was dropped or emptied.
+  static bool IsModified(const Structure& before, const std::vector<Structure>& new_structures);
 
   // The key of `data_tables_`.
   uint64_t lineage_id_ = 0;

@@ -36,6 +36,9 @@ CASES = {
     "column_named_desc": (
         f"{TABLE_SQL}, desc DEFAULT 'x'); CREATE INDEX i ON t(round(price, 2) || desc)",
         "round(price, 1) || desc = '2.7x'"),
+    "shadowed_pragmas": (
+        f"{EXPRESSION_SCHEMA}; CREATE TABLE pragma_index_info(name);"
+        "CREATE VIEW pragma_index_list AS SELECT 1", "round(price, 1) = 2.7"),
     "without_rowid_utf16": (
         f"PRAGMA encoding = 'UTF-16be'; {TABLE_SQL}) WITHOUT ROWID;"
         "CREATE INDEX i ON t('é' || round(price, 2), price)", "'é' || round(price, 1) = 'é2.7'"),
@@ -44,6 +47,7 @@ for_each_case = pytest.mark.parametrize("schema, condition", CASES.values(), ids
 DUPLICATE_KEY_SQL = f"""{TABLE_SQL}); CREATE UNIQUE INDEX i ON t(round(price, 2));
     CREATE INDEX other ON t(-round(price, 2));
     INSERT INTO t(price) VALUES (1.11), (1.12); {CHANGE_ROUNDING_SQL}"""
+FTS5_INSERT_SQL = "INSERT INTO notes(rowid, body) VALUES (1000, 'green')"
 needs_old_host = pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 43),
                                     reason="the host's SQLite agrees with the bundled one")
 
@@ -104,6 +108,26 @@ def test_upload_of_older_file(cluster: Cluster, tmp_path: Path, key: str) -> Non
     node = cluster.start_node()
     assert "rebuilt index" in json.dumps(node.call_admin("PUT", "tenant/file", path.read_bytes()))
     assert node.connect("tenant").execute("PRAGMA integrity_check") == [("ok",)]
+
+
+def test_import_rebuilds_index_whose_check_does_not_compile(programs: Programs,
+                                                            tmp_path: Path) -> None:
+    # The check selects one column more than the 2,000 keys, which exceeds SQLite's limit.
+    schema = EXPRESSION_SCHEMA.replace(", note)", ", note" * 1999 + ")")
+    path = create_sqlite_file(tmp_path / "source.db",
+                              f"{schema}; INSERT INTO t(price) VALUES (1.11);{CHANGE_ROUNDING_SQL}")
+    assert "rebuilt index" in programs.run_command("import", path, "tenant").stderr
+    assert programs.run_sql("tenant", "SELECT id FROM t WHERE round(price, 1) = 1.1") == "1"
+
+
+def test_import_skips_index_with_application_function(programs: Programs, tmp_path: Path) -> None:
+    path = tmp_path / "source.db"
+    with closing(sqlite3.connect(path)) as source:
+        source.create_function("slug", 1, str, deterministic=True)
+        source.executescript(f"""{TABLE_SQL}, g AS (slug(price)) UNIQUE);
+            CREATE INDEX i ON t(slug(price)) {ROWS_SQL}""")
+    warnings = programs.run_command("import", path, "tenant").stderr
+    assert "slug" in warnings and "rebuilt index" not in warnings
 
 
 def test_import_refuses_duplicate_keys(programs: Programs, tmp_path: Path) -> None:
@@ -226,57 +250,80 @@ def make_replacements(generator: random.Random) -> list[str]:
             for _ in range(23)]
 
 
+def make_unflagged_replacement_sql(options: str = "") -> str:
+    """Gives the index entries of a merge by SQLite 3.44 with any version, by a repeated rowid."""
+    return f"""CREATE VIRTUAL TABLE notes USING fts5(body, content = ''{options});
+        CREATE TABLE other(a); INSERT INTO notes(notes, rank) VALUES ('pgsz', 64);
+        WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200)
+        INSERT INTO notes(rowid, body) SELECT i, 'read red' FROM n;
+        INSERT INTO notes(rowid, body) VALUES (150, 'red');"""
+
+
+def assert_host_refuses_fts5_write(programs: Programs) -> None:
+    results = run_in_host(programs, "INSERT INTO other VALUES (2)", "VACUUM", FTS5_INSERT_SQL,
+                          "SELECT count(*) FROM notes('green')")
+    assert 'can corrupt FTS5 table "notes"' in results.pop(2)
+    assert results == ["[]", "[]", "[(0,)]"]
+
+
+@needs_old_host
+@pytest.mark.parametrize("detail", ["full", "column", "'none'"])
+def test_optimize_ends_fts5_refusal(programs: Programs, detail: str) -> None:
+    programs.run_command("create", "tenant")
+    programs.run_sql("tenant", make_unflagged_replacement_sql(f", detail = {detail}"))
+    assert_host_refuses_fts5_write(programs)
+    programs.run_sql("tenant", "INSERT INTO notes(notes) VALUES ('optimize')")
+    assert run_in_host(programs, FTS5_INSERT_SQL) == ["[]"]
+
+
+@needs_old_host
+@pytest.mark.parametrize("method", ["backup", "overwrite", "vacuum_into", "export"])
+def test_copy_keeps_fts5_refusal(programs: Programs, tmp_path: Path, method: str) -> None:
+    programs.run_command("create", "source")
+    programs.run_sql("source", make_unflagged_replacement_sql())
+    if method == "overwrite":
+        run_in_host(programs, "CREATE TABLE other(a)")
+    if method == "export":
+        path = tmp_path / "exported.db"
+        programs.run_command("export", "source", path)
+        with closing(sqlite3.connect(path)) as connection:
+            connection.executescript("INSERT INTO other VALUES (1); VACUUM")
+        programs.run_command("import", path, "tenant")
+    elif method == "vacuum_into":
+        programs.run_python(
+            "connect('source').execute('VACUUM INTO ?', ['file:tenant?vfs=coldpage'])")
+    else:
+        programs.run_python("connect('source').backup(connect('tenant'))")
+    assert_host_refuses_fts5_write(programs)
+
+
+@needs_old_host
 def test_fts5_write_after_node(cluster: Cluster, programs: Programs) -> None:
     client = cluster.start_node().create_items_database("tenant")
-    client.execute_script("CREATE VIRTUAL TABLE notes USING fts5(body); CREATE TABLE other(a)")
-    generator = random.Random(1)
-    # Writes of a node to other tables do not restrict the host.
-    for _ in range(2):
-        assert set(run_in_host(programs, *make_replacements(generator))) == {"[]"}
-        client.execute("INSERT INTO other VALUES (1)")
-
-    client.execute_script(";".join(make_replacements(generator)))
-    insert_sql = "INSERT INTO notes VALUES ('green')"
-    results = run_in_host(programs, "INSERT INTO other VALUES (2)", "VACUUM", insert_sql,
-                          "SELECT count(*) FROM notes('green')")
-    if sqlite3.sqlite_version_info < (3, 44):
-        assert 'can corrupt FTS5 table "notes"' in results.pop(2)
-        assert results == ["[]", "[]", "[(0,)]"]
-    else:
-        assert results == ["[]", "[]", "[]", "[(1,)]"]
-
-    client.execute("INSERT INTO notes(notes) VALUES ('optimize')")
-    assert set(run_in_host(programs, *make_replacements(generator))) == {"[]"}
-    assert client.execute("PRAGMA integrity_check") == [("ok",)]
+    client.execute_script("""CREATE VIRTUAL TABLE notes USING fts5(body); CREATE TABLE other(a);
+        INSERT INTO notes VALUES (replace(hex(zeroblob(20000)), '0', 'red '));
+        INSERT INTO notes(rowid, body) VALUES (0, 'blue');
+        INSERT INTO notes(notes) VALUES ('optimize')""")
+    assert run_in_host(programs, "DELETE FROM notes WHERE rowid = 1") == ["[]"]
+    # These reuse rowid 1. FTS5 merges the 16 small segments, but not the large optimized one.
+    client.execute_script("INSERT INTO notes VALUES ('red');" * 17)
+    assert_host_refuses_fts5_write(programs)
+    assert programs.run_sql("tenant", "PRAGMA integrity_check") == "ok"
 
 
-def test_host_writes_fts5_table_of_its_own_file(programs: Programs, tmp_path: Path) -> None:
-    statements = make_replacements(random.Random(2))
-    path = create_sqlite_file(tmp_path / "source.db", ";".join(
-        ["CREATE VIRTUAL TABLE notes USING fts5(body)", *statements]))
+@pytest.mark.parametrize("detail", ["full", "column", "none"])
+@pytest.mark.parametrize("command_sql", ["SELECT 1", "CREATE TABLE other(a); VACUUM",
+                                         "INSERT INTO notes VALUES ('red')"])
+def test_host_writes_fts5_table_of_its_own_file(programs: Programs, tmp_path: Path, detail: str,
+                                                command_sql: str) -> None:
+    generator = random.Random(2)
+    statements = [sql.replace("red", "red " * 100)
+                  for _ in range(30) for sql in make_replacements(generator)]
+    path = create_sqlite_file(tmp_path / "source.db", ";".join([
+        "PRAGMA synchronous = OFF",
+        f"CREATE VIRTUAL TABLE notes USING fts5(body, prefix = 2, detail = {detail})",
+        "INSERT INTO notes(notes, rank) VALUES ('pgsz', 64)", *statements]))
     programs.run_command("import", path, "tenant")
-    assert set(run_in_host(programs, *statements)) == {"[]"}
-
-
-@pytest.mark.parametrize("source_sql, command_sql", [
-    ("", "INSERT INTO log VALUES (1); INSERT INTO log VALUES (2)"),
-    ("", "VACUUM; VACUUM"),
-    ("PRAGMA journal_mode = WAL; INSERT INTO notes VALUES ('red')", "SELECT 1"),
-    (CHANGE_ROUNDING_SQL, "SELECT 1"),
-    ("", "INSERT INTO notes VALUES ('red')")],
-    ids=["other_table", "vacuum", "open_wal", "rebuilt_index", "fts5_table"])
-def test_only_fts5_writes_restrict_host_after_import(programs: Programs, tmp_path: Path,
-                                                     source_sql: str, command_sql: str) -> None:
-    path = tmp_path / "source.db"
-    with closing(sqlite3.connect(path)) as source:
-        source.executescript(";".join([
-            "PRAGMA synchronous = OFF", EXPRESSION_SCHEMA + ROWS_SQL,
-            "UPDATE t SET price = id / 4.0", "CREATE VIRTUAL TABLE notes USING fts5(body)",
-            *make_replacements(random.Random(2)), source_sql]))
-        programs.run_command("import", path, "tenant")
     programs.run_sql("tenant", command_sql)
-    [result] = run_in_host(programs, "INSERT INTO notes VALUES ('green')")
-    if "notes" in command_sql and sqlite3.sqlite_version_info < (3, 44):
-        assert 'can corrupt FTS5 table "notes"' in result
-    else:
-        assert result == "[]"
+    assert set(run_in_host(programs, *make_replacements(generator))) == {"[]"}
+    assert programs.run_sql("tenant", "PRAGMA integrity_check") == "ok"
