@@ -13,6 +13,12 @@ constexpr uint64_t kMinSampleBytes = 128 * kKiB;
 // Rates within this factor of an estimate are ordinary variation.
 constexpr double kRateTolerance = 2;
 constexpr int kRateWindowCount = 32;
+// Transfers that together are this late show congestion.
+constexpr Duration kMaxExcessTime = std::chrono::milliseconds(30);
+// IsOverdue is stricter, because a cancellation costs less than congestion. The node's rate is a
+// sum over connections, so it varies less than that of one connection.
+constexpr Duration kMaxProgressDelay = std::chrono::milliseconds(20);
+constexpr double kNodeRateTolerance = 1.25;
 
 }  // namespace
 
@@ -54,8 +60,12 @@ LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_co
   return excess_seconds_ > busy_seconds ? LoadState::kBusy : LoadState::kIdle;
 }
 
-bool BandwidthModel::IsOverdue(const Transfer& transfer, uint64_t byte_count, TimePoint now) const {
-  return GetExcessSeconds(transfer, byte_count, now) > ToSeconds(kMaxExcessTime);
+bool BandwidthModel::IsOverdue(const Transfer& transfer, uint64_t received_bytes,
+                               TimePoint now) const {
+  const double min_rate =
+      std::min(GetConnectionBytesPerSecond() / kRateTolerance,
+               GetNodeBytesPerSecond() / kNodeRateTolerance / GetMeanConcurrency(transfer, now));
+  return ToSeconds(now - transfer.start_time - kMaxProgressDelay) > received_bytes / min_rate;
 }
 
 double BandwidthModel::GetConnectionSeconds(TimePoint now) const {

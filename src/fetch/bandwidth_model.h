@@ -10,9 +10,6 @@ namespace coldpage {
 // Not thread-safe.
 class BandwidthModel {
  public:
-  // Transfers that together are this late show congestion.
-  static constexpr Duration kMaxExcessTime = std::chrono::milliseconds(30);
-
   // The body of a reply, from its headers onwards.
   struct Transfer {
     TimePoint start_time;
@@ -20,10 +17,10 @@ class BandwidthModel {
   };
 
   Transfer StartTransfer(TimePoint now);
-  // Returns the load that recent transfers show. `byte_count` is zero for a failed transfer.
+  // Returns the load that recent transfers show. `byte_count` is what is known to have arrived.
   LoadState EndTransfer(const Transfer& transfer, uint64_t byte_count, TimePoint now);
-  // Returns whether an unfinished transfer of `byte_count` shows congestion by itself.
-  bool IsOverdue(const Transfer& transfer, uint64_t byte_count, TimePoint now) const;
+  // Returns whether a transfer of which only `received_bytes` have arrived shows congestion.
+  bool IsOverdue(const Transfer& transfer, uint64_t received_bytes, TimePoint now) const;
 
   double GetConnectionBytesPerSecond() const { return connection_rate_.bytes_per_second; }
   double GetNodeBytesPerSecond() const { return node_rate_.bytes_per_second; }

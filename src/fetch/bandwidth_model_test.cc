@@ -56,6 +56,38 @@ TEST_F(BandwidthModelTest, LearnsNodeBandwidthFromWideRoundsWithoutReportingLoad
   }
 }
 
+TEST_F(BandwidthModelTest, SendsOptionalRequestsUpToTheBandwidthDelayProduct) {
+  for (const double bytes_per_second : {300e6, 150e6}) {
+    store_->SetBandwidth({.shared_bytes_per_second = bytes_per_second});
+    RunRounds(4, 200);
+    runtime_.SleepFor(2s);
+    const double expected_count = bytes_per_second * 0.15 / kMiB;
+    runtime_.StartTimer(1ms, [&] {
+      EXPECT_NEAR(scheduler_.GetStats().in_flight_count, expected_count, expected_count / 4);
+    });
+    EXPECT_EQ(RunRounds(1, 200, Priority::kOptional), 200);
+  }
+}
+
+TEST_F(BandwidthModelTest, LearnsSlowLinkFromCancelledOptionalTransfers) {
+  store_->SetBandwidth({.shared_bytes_per_second = 150e6});
+  for (int round = 0; round < 20; ++round) {
+    RunRounds(1, 100, Priority::kOptional);
+    runtime_.SleepFor(1s);
+  }
+  EXPECT_EQ(RunRounds(1, 100, Priority::kOptional), 100);
+}
+
+TEST_F(BandwidthModelTest, CancelsWideOptionalRoundOnCongestedLink) {
+  store_->SetBandwidth({.shared_bytes_per_second = 200e6});
+  RunRounds(4, 200);
+  runtime_.SleepFor(2s);
+  store_->SetBandwidth({.shared_bytes_per_second = 50e6});
+  const double start_bytes = store_->GetSentBytes();
+  RunRounds(1, 100, Priority::kOptional);
+  EXPECT_LT(store_->GetSentBytes() - start_bytes, 10e6);
+}
+
 TEST_F(BandwidthModelTest, YieldsToSustainedSlowdownAndRecovers) {
   RunRounds(30, 1);
   store_->SetBandwidth({.shared_bytes_per_second = 15e6});

@@ -13,7 +13,8 @@ struct Attempt {
   TimePoint start_time;
   std::optional<TimePoint> first_byte_time;
   std::optional<BandwidthModel::Transfer> transfer;
-  bool is_in_flight = true;  // False once it has ended or was cancelled.
+  uint64_t received_bytes = 0;  // Of an unfinished optional transfer.
+  bool is_in_flight = true;     // False once it has ended or was cancelled.
 };
 
 // One request that was submitted to FetchDispatcher, whose mutex guards it.
@@ -54,8 +55,7 @@ struct Fetch {
   Status last_error;
 
   TimePoint deadline = kNoDeadline;
-  // When a straggler gets another copy, or an optional transfer is next checked for congestion.
-  TimePoint check_time = kNoDeadline;
+  TimePoint hedge_time = kNoDeadline;      // When a straggler gets another copy.
   TimePoint state_end_time = kNoDeadline;  // Of a backoff, or of attempts that stall.
   std::optional<TimerId> timer;
   uint64_t timer_generation = 0;

@@ -208,7 +208,7 @@ void FetchDispatcher::HandleTimer(const FetchPointer& fetch, uint64_t timer_gene
     }
     return EnqueueFetch(fetch);
   }
-  if (now >= fetch->check_time) CheckProgress(fetch, now);
+  if (now >= fetch->hedge_time) HedgeStraggler(fetch, now);
   ScheduleTimer(fetch);
 }
 
@@ -219,7 +219,7 @@ void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_in
   const bool is_first_reply = !fetch->has_first_byte;
   RecordFirstByte(*fetch, attempt_index, body_size);
   if (!is_first_reply || fetch->state != Fetch::State::kActive) return;
-  fetch->check_time = kNoDeadline;
+  fetch->hedge_time = kNoDeadline;
   if (body_size != UINT64_MAX && body_size > fetch->byte_count) {
     fetch->deadline +=
         ComputeTimeoutExtension(body_size) - ComputeTimeoutExtension(fetch->byte_count);
@@ -228,9 +228,18 @@ void FetchDispatcher::HandleHeaders(const FetchPointer& fetch, size_t attempt_in
   }
   // Both times only move later, and the pending timer schedules the next one.
   StartStallTimeout(*fetch, fetch->byte_count);
-  if (!fetch->IsOptional()) return;
-  fetch->check_time = runtime_.GetTime() + BandwidthModel::kMaxExcessTime;
-  ScheduleTimer(fetch);
+}
+
+void FetchDispatcher::HandleProgress(const FetchPointer& fetch, size_t attempt_index,
+                                     uint64_t received_bytes) {
+  const TimePoint now = runtime_.GetTime();  // The wait for `mutex_` is no delay of the transfer.
+  const MutexLock lock(mutex_);
+  Attempt& attempt = fetch->attempts[attempt_index];
+  if (!attempt.is_in_flight || !attempt.transfer || is_shut_down_) return;
+  attempt.received_bytes = received_bytes;
+  if (bandwidth_model_.IsOverdue(*attempt.transfer, received_bytes, now)) {
+    load_monitor_.ReportLoad(LoadState::kBusy);
+  }
 }
 
 void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_index,
@@ -259,16 +268,11 @@ bool FetchDispatcher::CanHedge(const Fetch& fetch) const {
          fetch.CountAttemptsInFlight() < options_.max_copy_count && store_.GetTraits().is_remote;
 }
 
-void FetchDispatcher::CheckProgress(const FetchPointer& fetch, TimePoint now) {
-  fetch->check_time = kNoDeadline;
-  if (const auto& transfer = fetch->attempts.back().transfer; transfer && fetch->IsOptional()) {
-    if (bandwidth_model_.IsOverdue(*transfer, fetch->byte_count, now)) {
-      load_monitor_.ReportLoad(LoadState::kBusy);
-    }
-    fetch->check_time = now + BandwidthModel::kMaxExcessTime / 2;
-  } else if (CanHedge(*fetch) && !IsSaturated() && hedging_policy_.AdmitLateHedge()) {
+void FetchDispatcher::HedgeStraggler(const FetchPointer& fetch, TimePoint now) {
+  fetch->hedge_time = kNoDeadline;
+  if (CanHedge(*fetch) && !IsSaturated() && hedging_policy_.AdmitLateHedge()) {
     SendAttempt(fetch);
-    fetch->check_time = now + hedging_policy_.GetLateHedgeDelay();
+    fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
   }
 }
 
@@ -283,11 +287,20 @@ void FetchDispatcher::EnqueueFetch(const FetchPointer& fetch) {
   if (fetch->state == Fetch::State::kQueued) ScheduleTimer(fetch);
 }
 
+// Optional bytes beyond the bandwidth-delay product would only slow down the transfers of queries.
+bool FetchDispatcher::HasFreeSlot(const PriorityClass& priority_class) {
+  if (!priority_class.HasFreeSlot(load_monitor_.GetState())) return false;
+  if (priority_class.priority != Priority::kOptional) return true;
+  const CostModel model = MeasureCostModel();
+  return model.EstimateTransferTime(priority_class.active_bytes) <=
+         std::max(model.GetInputs().high_latency, model.EstimateRoundTime());
+}
+
 // A class with a queue has an attempt in flight, whose end calls this again.
 void FetchDispatcher::DispatchQueuedFetches() {
   for (PriorityClass& priority_class : classes_) {
     while (!is_shut_down_ && priority_class.queue.GetItemCount() > 0 &&
-           priority_class.HasFreeSlot(load_monitor_.GetState())) {
+           HasFreeSlot(priority_class)) {
       ActivateFetch(fetches_.at(priority_class.queue.PopItem()));
     }
   }
@@ -312,7 +325,7 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
     while (std::ssize(fetch->attempts) < copy_count) SendAttempt(fetch);
     fetch->initial_copy_count = fetch->attempts.size();
   }
-  if (CanHedge(*fetch)) fetch->check_time = now + hedging_policy_.GetLateHedgeDelay();
+  if (CanHedge(*fetch)) fetch->hedge_time = now + hedging_policy_.GetLateHedgeDelay();
   StartStallTimeout(*fetch, fetch->request.body.size());
   ScheduleTimer(fetch);
 }
@@ -335,6 +348,9 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
     request.on_headers = [self, fetch, index](uint64_t body_size) {
       self->HandleHeaders(fetch, index, body_size);
     };
+    if (fetch->IsOptional()) {
+      request.on_progress = std::bind_front(&FetchDispatcher::HandleProgress, self, fetch, index);
+    }
   }
   Attempt& attempt = fetch->attempts.emplace_back(Attempt{.start_time = runtime_.GetTime()});
   silence_detector_.RecordRequest(request, attempt.start_time);
@@ -399,7 +415,7 @@ void FetchDispatcher::CancelAttempts(Fetch& fetch, std::optional<size_t> kept_in
   for (size_t index = 0; index < fetch.attempts.size(); ++index) {
     Attempt& attempt = fetch.attempts[index];
     if (index == kept_index || !attempt.is_in_flight) continue;
-    EndAttempt(fetch, attempt);
+    EndAttempt(fetch, attempt, attempt.received_bytes);
     store_.Cancel(attempt.store_request_id);
   }
 }
@@ -445,14 +461,14 @@ void FetchDispatcher::LeaveState(Fetch& fetch) {
     throttled_fetch_counts_.erase(fetch.options.tenant);
     load_monitor_.SetThrottled(throttled_fetch_counts_.size() > kMaxThrottledTenantCount);
   }
-  fetch.check_time = fetch.state_end_time = kNoDeadline;
+  fetch.hedge_time = fetch.state_end_time = kNoDeadline;
 }
 
 void FetchDispatcher::ScheduleTimer(const FetchPointer& fetch) {
   if (fetch->timer) runtime_.CancelTimer(*fetch->timer);
   fetch->timer.reset();
   const uint64_t generation = ++fetch->timer_generation;
-  const TimePoint time = std::min({fetch->deadline, fetch->check_time, fetch->state_end_time});
+  const TimePoint time = std::min({fetch->deadline, fetch->hedge_time, fetch->state_end_time});
   if (time == kNoDeadline) return;
   fetch->timer = runtime_.StartTimer(
       std::max(time - runtime_.GetTime(), Duration::zero()),

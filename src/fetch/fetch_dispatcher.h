@@ -38,19 +38,21 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   // Entry points for timers and the store.
   void HandleTimer(const FetchPointer& fetch, uint64_t timer_generation);
   void HandleHeaders(const FetchPointer& fetch, size_t attempt_index, uint64_t body_size);
+  void HandleProgress(const FetchPointer& fetch, size_t attempt_index, uint64_t received_bytes);
   void HandleReply(const FetchPointer& fetch, size_t attempt_index, Result<StoreResponse> result);
 
   PriorityClass& GetClass(const Fetch& fetch) REQUIRES(mutex_);
   bool IsSaturated() const { return load_monitor_.GetState() >= LoadState::kSaturated; }
   CostModel MeasureCostModel() REQUIRES(mutex_);
   bool CanHedge(const Fetch& fetch) const REQUIRES(mutex_);
-  void CheckProgress(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
+  bool HasFreeSlot(const PriorityClass& priority_class) REQUIRES(mutex_);
+  void HedgeStraggler(const FetchPointer& fetch, TimePoint now) REQUIRES(mutex_);
   void EnqueueFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void DispatchQueuedFetches() REQUIRES(mutex_);
   void ActivateFetch(const FetchPointer& fetch) REQUIRES(mutex_);
   void SendAttempt(const FetchPointer& fetch) REQUIRES(mutex_);
   void RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64_t body_size) REQUIRES(mutex_);
-  void EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t body_size = 0) REQUIRES(mutex_);
+  void EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t body_size) REQUIRES(mutex_);
   void RecordReply(Fetch& fetch, size_t attempt_index, const Result<StoreResponse>& result)
       REQUIRES(mutex_);
   void CancelAttempts(Fetch& fetch, std::optional<size_t> kept_index = std::nullopt)

@@ -17,6 +17,8 @@ struct HttpClientRequest {
   std::chrono::milliseconds timeout{0};  // 0: none, while the transfer makes progress.
   // Called when the head of a 2xx response arrives, with UINT64_MAX if it declares no size.
   std::function<void(uint64_t body_size)> on_headers;
+  // Called whenever the incomplete body of a 2xx response has no further input to read.
+  std::function<void(uint64_t received_bytes)> on_progress;
 };
 
 struct HttpClientResponse {

@@ -192,6 +192,23 @@ TEST_F(HttpClientTest, CancelKeepsConnectionOnlyIfLittleRemains) {
   }
 }
 
+TEST_F(HttpClientTest, ReportsProgressOfSlowBody) {
+  constexpr uint64_t kBodyBytes = 250'000;
+  ConnectToRig();
+  FetchBody("/bucket/key", "PUT", std::string(kBodyBytes, 'x'));
+  FetchBody("/_rig/profile", "POST", R"({"name": "instant", "connection_mb_per_s": 0.25})");
+  std::vector<uint64_t> byte_counts;
+  const ResponseFuture future =
+      SubmitRequest({.url = "/bucket/key", .on_progress = [&](uint64_t received_bytes) {
+                       byte_counts.push_back(received_bytes);
+                     }});
+  ASSERT_OK(future.WaitForValue());
+  ASSERT_FALSE(byte_counts.empty());
+  EXPECT_TRUE(std::ranges::is_sorted(byte_counts));
+  EXPECT_GT(byte_counts.back(), 0);
+  EXPECT_LT(byte_counts.back(), kBodyBytes);
+}
+
 TEST_F(HttpClientTest, ReplacesConnectionAtRequestLimit) {
   ConnectToRig();
   FetchBody("/_rig/profile", "POST", R"({"name": "instant", "requests_per_connection": 5})");

@@ -9,6 +9,7 @@ namespace {
 
 // A transfer waits for this much input, and then lets the other transfers of its thread run.
 constexpr uint64_t kReceiveBatchBytes = 256 * kKiB;
+constexpr uint64_t kFirstProgressBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -61,7 +62,9 @@ Status HttpTransfer::ReceiveSizedBody(uint64_t body_size, bool should_keep_body)
             ? std::span(sized_body_.get() + received_bytes_, remaining_bytes)
             : std::span(discarded_bytes.data(), std::min(remaining_bytes, discarded_bytes.size())));
     if (!size.ok()) {
-      socket.SetReceiveThreshold(std::min(remaining_bytes, kReceiveBatchBytes));
+      const uint64_t progress_bytes =
+          reports_progress_ ? std::max(received_bytes_, kFirstProgressBytes) : UINT64_MAX;
+      socket.SetReceiveThreshold(std::min({remaining_bytes, kReceiveBatchBytes, progress_bytes}));
       return size.status();
     }
     received_bytes_ += *size;

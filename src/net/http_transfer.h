@@ -8,7 +8,9 @@ namespace coldpage {
 // method that returns kUnavailable waits for the socket, and continues when it is called again.
 class HttpTransfer {
  public:
-  explicit HttpTransfer(HttpConnection& connection) : connection_(connection) {}
+  // With `reports_progress`, the start of the body is read in small batches.
+  HttpTransfer(HttpConnection& connection, bool reports_progress)
+      : connection_(connection), reports_progress_(reports_progress) {}
 
   Status ReceiveHead();
   // Requires the head. Unless `should_keep_body`, the rest of the body is read and dropped.
@@ -20,6 +22,9 @@ class HttpTransfer {
   bool IsRequestSent() const { return is_request_sent_; }
   // Returns UINT64_MAX if the size of the body is not known.
   uint64_t GetRemainingBytes() const;
+  uint64_t GetReceivedBytes() const { return received_bytes_; }
+  // Returns whether the last ReceiveBody stopped for other transfers, so that input may remain.
+  bool HasYielded() const { return has_yielded_; }
   // Requires the whole body.
   bool IsConnectionReusable() const;
   HttpClientResponse& GetResponse() { return response_; }
@@ -28,6 +33,7 @@ class HttpTransfer {
   Status ReceiveSizedBody(uint64_t body_size, bool should_keep_body);
 
   HttpConnection& connection_;
+  const bool reports_progress_;
   HttpClientResponse response_;
   std::optional<uint64_t> body_size_;
   std::shared_ptr<char[]> sized_body_;

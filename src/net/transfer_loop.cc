@@ -47,6 +47,7 @@ void TransferLoop::CancelRequest(uint64_t request_id, uint64_t max_drain_bytes) 
   call.max_drain_bytes = max_drain_bytes;
   call.deadline = GetSystemRuntime().GetTime() + kDrainTimeout;
   call.request.on_headers = nullptr;
+  call.request.on_progress = nullptr;
   std::exchange(call.callback, nullptr)(MakeCancelledError());
 }
 
@@ -93,7 +94,7 @@ void TransferLoop::SendRequest(Call& call) {
   }
   HttpConnection& http = *call.connection->http;
   http.QueueRequest(call.request.method, target, fields, call.request.body.view());
-  call.transfer = std::make_unique<HttpTransfer>(http);
+  call.transfer = std::make_unique<HttpTransfer>(http, call.request.on_progress != nullptr);
   AdvanceCall(call);
 }
 
@@ -117,7 +118,12 @@ Status TransferLoop::ReceiveResponse(Call& call) {
       call.request.on_headers(transfer.GetRemainingBytes());
     }
   }
-  return transfer.ReceiveBody(call.callback != nullptr);
+  Status status = transfer.ReceiveBody(call.callback != nullptr);
+  if (call.request.on_progress && status.code() == StatusCode::kUnavailable &&
+      !transfer.HasYielded() && transfer.GetResponse().status_code < 300) {
+    call.request.on_progress(transfer.GetReceivedBytes());
+  }
+  return status;
 }
 
 void TransferLoop::AdvanceCall(Call& call) {

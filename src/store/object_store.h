@@ -39,6 +39,9 @@ struct StoreRequest {
   // kGet: called at most once, when the headers of a 2xx reply arrive, with the size of its body
   // (UINT64_MAX if it is not declared). Must not block. FetchScheduler replaces it with its own.
   std::function<void(uint64_t body_size)> on_headers;
+  // kGet: a remote store calls it after `on_headers` whenever it has read all of the body that has
+  // arrived, and waits for more. Must not block. FetchScheduler sets it.
+  std::function<void(uint64_t received_bytes)> on_progress;
 };
 
 // Returns kInvalidArgument for a request that the stores would treat differently: an empty range, a

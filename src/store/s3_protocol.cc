@@ -192,6 +192,7 @@ HttpClientRequest BuildS3Request(const S3Config& config, const StoreRequest& req
       http.expected_body_bytes = request.range->length;
     }
     http.on_headers = request.on_headers;
+    http.on_progress = request.on_progress;
   } else if (request.method == StoreMethod::kDelete) {
     http.method = "DELETE";
   } else {

@@ -28,7 +28,7 @@ class SharedBandwidthStore final : public ObjectStore {
       if (transfer_timer_ == 0) StartTransferTimer();
       request.on_headers(byte_count);
     });
-    delayed_replies_[request_id] = {std::move(callback), byte_count, timer};
+    delayed_replies_[request_id] = {std::move(callback), byte_count, timer, request.on_progress};
     return request_id;
   }
 
@@ -53,7 +53,9 @@ class SharedBandwidthStore final : public ObjectStore {
     StoreCallback callback;
     uint64_t byte_count = 0;
     TimerId timer = 0;
+    std::function<void(uint64_t)> on_progress;
     double sent_bytes = 0;
+    uint64_t next_progress_bytes = 32 * kKiB;  // The intervals are those of HttpTransfer.
   };
 
   void StartTransferTimer() {
@@ -66,15 +68,23 @@ class SharedBandwidthStore final : public ObjectStore {
         std::min(bandwidth_.connection_bytes_per_second,
                  bandwidth_.shared_bytes_per_second / std::max<size_t>(transfers_.size(), 1));
     std::vector<Reply> finished_replies;
+    std::vector<Task> progress_calls;
     for (auto entry = transfers_.begin(); entry != transfers_.end();) {
       auto& [request_id, reply] = *entry++;
       sent_bytes_ += std::min(byte_count, reply.byte_count - reply.sent_bytes);
       reply.sent_bytes += byte_count;
+      if (reply.on_progress && reply.sent_bytes < reply.byte_count &&
+          reply.sent_bytes >= reply.next_progress_bytes) {
+        const auto received_bytes = static_cast<uint64_t>(reply.sent_bytes);
+        reply.next_progress_bytes = received_bytes + std::min(received_bytes, 256 * kKiB);
+        progress_calls.emplace_back(std::bind_front(reply.on_progress, received_bytes));
+      }
       if (reply.sent_bytes < reply.byte_count) continue;
       finished_replies.push_back(std::move(transfers_.extract(request_id).mapped()));
     }
     transfer_timer_ = 0;
     if (!transfers_.empty()) StartTransferTimer();
+    for (const Task& call : progress_calls) call();
     for (const Reply& reply : finished_replies) {
       reply.callback(StoreResponse{.body = zeros_.Slice(0, reply.byte_count)});
     }
