@@ -81,8 +81,9 @@ bool RequestCopy::IsCancelled() {
 }
 
 bool RequestCopy::IsReplyFinal() const {
+  // After a store error, an isolated node sends a detached stream to another node.
   return request_.has_saved_commit || request_.identity.is_resent || query_.pipeline.baton ||
-         query_.is_detached_stream;
+         (query_.is_detached_stream && !query_.has_store_error);
 }
 
 Result<HttpResponse> RequestCopy::RunUnlessRecorded(
