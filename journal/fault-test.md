@@ -485,6 +485,19 @@ Each full run used a virtual machine with 8 cores. Times are the worst of the is
 | Code | Seed | Test | Commits | Read s | Write s | Worst storage | Violations |
 |---|---|---|---|---|---|---|---|
 | c19bf21 | 1 | Without the new checks | 278,888 | 0.41 | 2.09 | 1.06 | 2 failed requests in the second rolling restart (21, 22) |
+| 3c8e0aa | 2 | With them | 258,502 | 0.36 | 1.93 | 1.05 | 20 failed operations, of which the 10 printed ones are in the second rolling restart (23) |
+
+Both precede 35d9dae, which addresses faults 21 and 22. The runs took 634 and 738 s, of which the check
+took 78 and 76 s, so disabling garbage collection gained nothing measurable. The second counted 185 unknown
+outcomes that a key resolved, 15 preloaded wakes (4 stale), 95 reads of hydration copies, 35 MB of hydration
+and 8,207 refusals. A killed or paused node had 20 to 43 of the 113 tenants, where placement gives about 19.
+
+### Fault 23: a restarted node revokes three healthy nodes
+
+While requests through the proxies timed out, node-3 logged three of its five peers as unreachable, also
+for other members, within 90 ms. All three lost their leases, and running requests got `PARTIALLY_SAVED`.
+failures.md promises the slower rule when over a quarter of the members are suspected. The proxies share a
+Python process with the probes and the reads of the owners, which can add to their delays.
 
 ### Faults 21 and 22: a resend to a healthy node fails its request
 
@@ -500,7 +513,7 @@ acknowledgement timeouts of healthy peers. The causes below are inferred from th
 
 | Commit | Change | Verdict |
 |---|---|---|
-| 784da09 | An isolated fault exempts the tenants that its target owns, not those placed on it | The exemption is as strict: each tenant still belongs to one node, read from the store before the fault. The probes were weaker, since a placed tenant with another owner lost its time limit. Both sets are now probed, and the report prints the number of exempt tenants. |
+| 784da09 | An isolated fault exempts the tenants that its target owns, not those placed on it | The exemption is as strict in its rule, but covers more tenants: each tenant still belongs to one node, read from the store before the fault. The probes were weaker, since a placed tenant with another owner lost its time limit. Both sets are now probed, and the report prints the number of exempt tenants. |
 | 21ea65c | Upgrade phases | Stricter |
 | 6879788 | Barriers skip `CheckSuccession`; the grace period counts from the save; a time selects one version | Stricter. A barrier must equal its predecessor except for version and times, and excuses no fencing. The final cleanup also advances the tool's clock, which is as strict under the rule that expiry needs both clocks. The new time check accepts `NOT_FOUND`. |
 | 8c1e15c, fbf5bac, 92cf763 | The polled lease | Stricter: an ended lease must permit no read. `COUNT_FROM_RESEND` was removed with its loop, and five lease mutants were added. |

@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import gc
 import resource
 import shutil
 import signal
@@ -25,7 +24,6 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
 
 def check_record(arguments: argparse.Namespace, other_violations: Sequence[Violation] = ()) -> int:
-    gc.disable()  # Each collection would traverse the whole record, which has no cycles.
     operations, faults = read_records([arguments.directory])
     options = checker.CheckOptions(arguments.max_clock_skew_ms / 1000, arguments.reader_grace_s,
                                    arguments.restore_window_s)
