@@ -52,7 +52,7 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
     if (index == 0) {
       ASSIGN_OR_RETURN(holder, engine.revoker.ReadOwnerLease(owner));
     } else if (member && !is_local) {
-      probes = ProbeThroughMembers(engine.runtime, *member);
+      probes = ProbeThroughMembers(engine, *member);
     }
     return {};
   }));
@@ -61,7 +61,7 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
     return holder;
   }
   if (!member || member->url != holder->url) {
-    probes = ProbeThroughMembers(engine.runtime, {holder->node_id, holder->url});
+    probes = ProbeThroughMembers(engine, {holder->node_id, holder->url});
   }
   if (probes.next_hop) {
     const MutexLock lock(mutex_);
@@ -80,8 +80,9 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
   return std::nullopt;
 }
 
-OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(Runtime& runtime,
+OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(EngineContext& engine,
                                                              const Member& owner) {
+  Runtime& runtime = engine.runtime;
   // Suspected members count, or else the smaller side of a partition would revoke the larger one.
   std::vector<Member> probers = membership_.GetActiveMembers();
   std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(probers));
@@ -94,11 +95,20 @@ OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(Runtime& runtime,
   probers.resize(prober_count);
   probers.insert(probers.begin(), owner);
 
-  std::vector<ProbeResult> results(probers.size());
-  std::ignore = RunInParallel(runtime, probers.size(), probers.size(), [&](size_t index) {
-    results[index] = index == 0 ? ProbeDirectly(owner) : RequestProbe(probers[index], owner);
-    return Status();
-  });
+  std::vector<Future<ProbeResult>> reports;
+  for (size_t index = 1; index < probers.size(); ++index) {
+    engine.tasks.Spawn(
+        [this, owner, prober = probers[index], report = reports.emplace_back(runtime)] {
+          ProbeResult result = ProbeResult::kNoReport;
+          LogExceptions([&] { result = RequestProbe(prober, owner); });
+          report.SetValue(result);
+        });
+  }
+  std::vector<ProbeResult> results{ProbeDirectly(owner)};
+  // A failed prober must not delay the requests for an owner that replies.
+  if (results.front() == ProbeResult::kServing) return {.next_hop = owner};
+  results.reserve(probers.size());
+  for (const Future<ProbeResult>& report : reports) results.push_back(report.WaitForValue());
   if (const auto success = std::ranges::find(results, ProbeResult::kServing);
       success != results.end()) {
     return {.next_hop = probers[success - results.begin()]};

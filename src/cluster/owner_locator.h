@@ -46,7 +46,7 @@ class OwnerLocator {
   };
 
   Result<std::optional<LeaseRecord>> VerifyOwner(EngineContext& engine, const Owner& owner);
-  ProbeSummary ProbeThroughMembers(Runtime& runtime, const Member& owner);
+  ProbeSummary ProbeThroughMembers(EngineContext& engine, const Member& owner);
   ProbeResult ProbeDirectly(const Member& member);
   ProbeResult RequestProbe(const Member& prober, const Member& owner);
 
