@@ -201,6 +201,40 @@ writes were not enough: it survived 20,000. With a delayed read after each unkno
 failed at seed 39,058 of that commit. The first `DELETE_REVOKED_LEASE` only stopped progress, because
 the code does not take a missing lease for a revoked one; the mutant now does, as the model does.
 
+## Review of routing, request ids and the polled lease
+
+New seeds, in batches, on two virtual machines with 8 cores. A failure ends its batch, which is then
+not counted. No schedule violated P1 to P6 or the retry rules. Six exceeded a bound on recovery time.
+
+| Build | Workload | First seeds | Passed | Failed seeds |
+|---|---|---|---|---|
+| `5222861` | Engine | 71000000 | 110,000 | |
+| `5222861` | SQL | 72000000 | 42,000 | 72007635 |
+| `cc2f500` | Engine | 73000000 | 165,000 | |
+| `cc2f500` | SQL | 74000000 | 84,000 | 74034246, 74037195, 74063698, 74089984 |
+| `01a9b42`, before its rebase | SQL | 75000000, 76000000 | 24,000 | 76001075 |
+| `cbee2e1`, before its rebase | SQL | 77000000, 1 | 11,000 | |
+
+- **72007635, fixed.** Lease polls that waited through an earlier partition raised the p90 latency, so
+  the node reported the next partition after 3 s. One silence now gives one sample.
+- **76001075, fixed.** A node waited for all probers, although the owner had answered its own probe.
+- **The four seeds of `cc2f500`** come from the simulated network: an endpoint that an earlier fault has
+  reset drops data silently, where TCP answers with a reset. With that answer, all four pass. A real
+  network that silently drops a pooled connection would add the same delays: one write took 3.0 s.
+
+Reading the code found faults outside the simulator's reach, since it has no tokens, no `HttpServer`
+and 1 GiB of request memory. The first two were reproduced by tests, and all three are fixed.
+
+- A node that refused a resent write before it looked up the id gave the client `OVERLOADED`, although
+  the first copy was saved. An error without `Coldpage-Settled` is now `COMMIT_OUTCOME_UNKNOWN`.
+- The token of a re-created database got a cached reply of the deleted one, for the same key and body.
+- An isolated node could cache a detached stream's retryable error, and then resend that request.
+
+`GRACE_SHARED_AFTER_RESTORE` had survived for 330 s, but its rule is still needed: seed 1,758 of
+`5222861` detects it. In seven batches of up to 25,000 other seeds, it was detected 3 times in 149,000
+schedules, and at `a23bdae` 6 times in 76,000. The counts are small, but suggest that the simulator
+reaches the case less often. The cause was not isolated. `cleanup_test.cc` now tests the rule directly.
+
 ## Not covered
 
 - `S3Store`, join index sections and page size changes. These schedules have synthetic pages;
