@@ -203,3 +203,18 @@ a shared output file.
 | A busy node's spare fraction is 0.25 instead of 0.67 | 239, 246, 223 | 573, 991, 607 | 8.0 to 8.9 | 9.0 to 9.4 |
 | It is 0.4, and saturation starts at 170 ms | 234, 241, 242, 231 | 350, 359, 358, 341 | 5.9 to 6.7 | 8.5 to 8.8 |
 | Saturation starts at 130 ms | 229, 241, 237, 234 | 324, 362, 338, 365 | 5.5 to 5.9 | 7.9 to 8.5 |
+
+The threshold alone, as p99 ms. The runs of a row alternated, except those at 220 ms, which came last.
+
+| Wakes a second | None | 130 ms | **170 ms** | 220 ms |
+|---|---|---|---|---|
+| 60 | 263, 265, 255 | | 303, 290, 292 | 254, 305, 287 |
+| 80 | 275, 450, 329 | 315, 327, 327 | 312, 302, 298 | |
+| 100 | 1,065, 510, 635 | | 385, 344, 403 | 388, 415, 556 |
+| 110 | 1,045, 654, 827 | 352, 483, 329 | 431, 349, 393 | |
+| The herd of 280 | 900, 790, 860 | 858, 751, 962 | | |
+
+It is a trade-off: at 60 wakes a second, 60% of that core, p99 is about 30 ms higher, because each
+crossing ends duplicates for a whole second. Two rounds without duplicates take over 300 ms at p99, so
+the threshold limits the backlog but adds no capacity under 300 ms. All runs used one trace, and those on
+32 cores were not repeated.
