@@ -25,7 +25,7 @@ In a23bdae, with default settings:
 | `affected_row_count` inferred from `total_changes()` | Deleted. It is `sqlite3_changes64` after DML, and otherwise 0, as in sqld. |
 | U+FFFD for invalid UTF-8 in values | Deleted: the statement fails. Kept in messages and column names. |
 | A hidden `SELECT` before `describe` | Deleted. It fixed the snapshot of a deferred transaction. |
-| Connection pool | Kept. A connection is closed if it has session state, an open temporary database, a transaction by `sqlite3_txn_state`, or an earlier I/O error. |
+| Connection pool | Kept. A connection is closed if it has session state, an open temporary database, a transaction by `sqlite3_txn_state`, or an earlier I/O error. A stream that starts with an integrity check gets a new one, because FTS5 checks against the structure that its connection read last. |
 | Statement cache | Kept for queries, DML and transaction control, and cleared at each schema change. SQLite's recompilation is not enough: its failed first attempt resets `changes()`, and a query that opens no table is never recompiled. |
 | A hidden `SELECT` that reloads a changed schema | Kept, and extended to the first statement after a `BEGIN` of an earlier request. |
 | State in the baton, and a replayed empty `BEGIN` | Kept: [idle-streams.md](idle-streams.md). |

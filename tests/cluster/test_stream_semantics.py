@@ -187,3 +187,14 @@ def test_new_stream_uses_current_statistics(client: HranaClient, analyze_sql: st
     assert "by_a" in str(client.execute(plan_sql))
     execute_each(writer, analyze_sql, "COMMIT")
     assert "by_b" in str(client.execute(plan_sql))
+
+
+@pytest.mark.parametrize("sql", ["PRAGMA integrity_check", "SELECT * FROM PRAGMA_QUICK_CHECK"])
+def test_integrity_check_sees_fts5_writes_of_other_streams(node: Node, client: HranaClient,
+                                                           sql: str) -> None:
+    client.execute_script("CREATE VIRTUAL TABLE t USING fts5(body); INSERT INTO t VALUES ('a')")
+    writer = node.connect(client.database_name)
+    writer.execute("CREATE TEMP TABLE state(x)", keeps_open=True)  # It keeps its own connection.
+    assert client.execute("SELECT count(*) FROM t('a')") == [(1,)]
+    writer.execute_script("INSERT INTO t VALUES ('b'); INSERT INTO t(t) VALUES ('optimize')")
+    assert client.execute(sql) == [("ok",)]
