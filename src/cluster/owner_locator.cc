@@ -14,6 +14,8 @@ namespace {
 constexpr int kProbeFailedStatusCode = 504;
 constexpr int kProbeNotServingStatusCode = 410;
 constexpr int kProbeUnknownNodeStatusCode = 404;
+// A later report of a failed probe shows a network delay that can also explain that failure.
+constexpr Duration kFailureReportTimeout = kProbeTimeout * 3 / 2;
 
 Status MakeRoutableError(const Owner& owner) {
   return MakeError(StatusCode::kFenced, "node {:?} owns the database", owner.node_id());
@@ -137,6 +139,7 @@ OwnerLocator::ProbeResult OwnerLocator::RequestProbe(const Member& prober, const
                       .inactivity_timeout = kInactivityTimeout};
   if (membership_.HasManySuspects()) request.UseCongestionTimeouts();
   request.fields.Add(kNodeIdField, owner.node_id);
+  const TimePoint report_deadline = GetSystemRuntime().GetTime() + kFailureReportTimeout;
   const PeerReply reply = transport_.Send(prober, std::move(request));
   if (reply.outcome != PeerOutcome::kReplied) return ProbeResult::kNoReport;
   switch (reply.response.status_code) {
@@ -145,7 +148,8 @@ OwnerLocator::ProbeResult OwnerLocator::RequestProbe(const Member& prober, const
     case kProbeNotServingStatusCode:
       return ProbeResult::kNotServing;
     case kProbeFailedStatusCode:
-      return ProbeResult::kFailed;
+      return GetSystemRuntime().GetTime() <= report_deadline ? ProbeResult::kFailed
+                                                             : ProbeResult::kNoReport;
     default:
       return ProbeResult::kNoReport;
   }
