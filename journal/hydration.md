@@ -59,7 +59,7 @@ Stored bytes are 0.84 to 0.86 times the file up to 30 MB, and 0.44 at 80 MB.
 Learned frames still gain when the first query repeats: p50 92 and p99 153 with 18.7 requests, against
 142, 255 and 25.5 with `--no-learning`.
 
-## Herds on a shared link: not solved
+## Herds on a shared link, with a timer for overdue transfers
 
 60 wakes on 8 nodes that share 200 MB/s. The target was within 10% of `--no-hydration`.
 
@@ -85,3 +85,63 @@ were measured without that delay. One run each, with a spread of 0 s:
 | Off | 347; 435; 469 | 10.8 | 3.6 |
 | On, no delay | 462; 623; 706 | 14.4 | 6.9 |
 | On, with the delay | 359; 450; 523 | 11.5 | 4.3 |
+
+## Progress reports instead of the timer
+
+A log of every request and load report showed why the timer failed. Congestion had lowered a node's
+measured bandwidth to 70 MB/s, it still allowed 64 MiB in flight, and each transfer could take twice its
+share. Stripes of 1.5 MB then ran for a second without being overdue.
+
+A transfer now reports its progress whenever its socket is empty, and the optional bytes in flight are
+limited to the bandwidth-delay product. Cancelled transfers count as bandwidth samples. These three were
+not measured separately. Trace B contains a scan of 200 MB, which fills the link by itself.
+
+| A transfer is overdue | Herd of 1 s: p50; p90 | Result |
+|---|---|---|
+| By the timer | B: 546; 909 | |
+| 30 ms behind half the connection rate | B: 381; 703 | Rejected: on a simulated link of 300 MB/s or less, hydration cancels itself |
+| 10 ms behind a third of it | B: 218; 363 | Rejected with it |
+| 30 ms behind half its share of the node's rate | A: 266; 383 | One node never yielded |
+| 15 ms behind 0.8 of its share | A: 224; 315 | Reports connections of 25 MB/s as load |
+| **20 ms behind 0.8 of its share** | A: 221; 297 | Kept |
+
+One run each, with 60 wakes on 8 nodes that share 200 MB/s:
+
+| Spread, trace | Off: p50; p90 | Timer | Progress |
+|---|---|---|---|
+| 1 s, A | 211; 286 | | 221; 297 |
+| 1 s, B | 328; 598, and 306; 554 | 546; 909 | 361; 731 |
+| 1 s, C | 204; 337 | | 212; 352 |
+| 5 s, A | 181; 224 | | 171; 235 |
+| 5 s, B | 198; 328 | 191; 455 | 196; 411 |
+| 5 s, C | 183; 226 | | 168; 247 |
+
+A and C are within 10%, and B is not. At 25 wakes a second on 8 nodes (500 wakes), the first query's p99
+was 279, 296 and 278 with the timer, and 270, 272 and 260 with progress reports. The two builds also
+differ by some unrelated commits.
+
+## Where a page's time goes
+
+Wrong guess: that cancellations slow the pages down. In four logged runs on 2 nodes, one of them with
+the timer, no node reported load. The medians of 446 and 1,076 on 3 nodes remain unexplained.
+
+| CRM pages, 2 nodes | 30 MB: p50 | 300 MB: p50 | 300 MB: p90 |
+|---|---|---|---|
+| First 60 wakes, timer | 410, 440, 341 | 561, 725, 573 | 1,046, 1,207, 885 |
+| First 60 wakes, progress reports | 573, 353, 394 | 695, 594, 614 | 1,197, 894, 827 |
+| All 114 wakes, progress reports | 351 | 673 | 1,891 |
+
+Without the limit of 64 MiB, 96 MB arrive in about 200 ms instead of 270, but the pages gain less than
+the noise. The means of the last row:
+
+| | Store waits | Statement CPU time | HTTP and client |
+|---|---|---|---|
+| 30 MB | 165 | 79 | 110 |
+| 300 MB | 286 | 442 | 170 |
+
+At 30 MB a page waits for round 1, and then for the takeover or a second manifest read. Two causes remain
+at 300 MB. Hydrated frames are decompressed on the query's thread. And one or two pages in 17 wait about
+300 ms more, because two earlier databases still pin half of the memory cache. Shorter pins were not tried.
+
+Six dependent statements took 193, 340 and 929 at the median on 30 MB, 200 MB and 2 GB, and at most 359,
+960 and 1,131 (22, 15 and 23 pages on 2 nodes).
