@@ -49,7 +49,7 @@ class CleanupRun {
   CleanupRun(DatabaseHandle& database, bool is_dry_run)
       : database_(database), engine_(database.GetEngine()), is_dry_run_(is_dry_run) {}
 
-  Result<CleanupResult> Run();
+  Result<CleanupResult> Run(bool defers_to_owner);
 
  private:
   bool IsOlderThanGracePeriod(uint64_t time) const {
@@ -115,10 +115,14 @@ Status CleanupRun::ReadState() {
   return {};
 }
 
-Result<CleanupResult> CleanupRun::Run() {
+Result<CleanupResult> CleanupRun::Run(bool defers_to_owner) {
   // The embedded store reports its time only for a write, such as the probe's.
   if (!is_dry_run_) RETURN_IF_ERROR(engine_.probe.WaitForResult());
   RETURN_IF_ERROR(ReadState());
+  if (defers_to_owner && database_.GetOwnership().HasOtherLeasedOwner(manifest_) &&
+      HasRecentWrite(engine_, manifest_)) {
+    return Status(StatusCode::kBusy, "a cleanup would take the database from an owner that writes");
+  }
   // The last writer ended before it could compact the garbage inside the current version.
   const bool is_compaction_due = IsIdleCompactionDue(manifest_.content());
   const bool is_compaction_deferred =
@@ -331,8 +335,9 @@ Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& databas
       [&](const StoreResponse& page) { return visit(page.objects); });
 }
 
-Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run) {
-  return CleanupRun(database, is_dry_run).Run();
+Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
+                                    bool defers_to_owner) {
+  return CleanupRun(database, is_dry_run).Run(defers_to_owner);
 }
 
 Status CompactDatabase(Engine& engine, const std::string& database_name) {

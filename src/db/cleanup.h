@@ -25,6 +25,8 @@ struct CleanupResult {
 Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
                            const std::function<Status(const std::vector<ListedObject>&)>& visit);
 
-Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run);
+// With `defers_to_owner`, returns kBusy if another lease holder has recently written the database.
+Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
+                                    bool defers_to_owner = false);
 
 }  // namespace coldpage

@@ -117,8 +117,10 @@ Status ProcessCleanupMarkers(
               if (engine.shutdown.IsSet()) return Status(StatusCode::kCancelled, "shutdown");
               if (const Status marker_status = process_marker(markers[index]);
                   !marker_status.ok()) {
-                GetLogger().warn("cleanup of database {} failed: {}", markers[index].database_name,
-                                 marker_status.ToString());
+                const bool is_busy = marker_status.code() == StatusCode::kBusy;
+                GetLogger().log(is_busy ? spdlog::level::info : spdlog::level::warn,
+                                "cleanup of database {} failed: {}", markers[index].database_name,
+                                marker_status.ToString());
               }
               return Status();
             }));

@@ -236,6 +236,28 @@ TEST_F(CleanupTest, CompactionThatWasLeftToACrashedWriterIsRunLater) {
   ExpectNoGarbage();
 }
 
+TEST_F(CleanupTest, RestartedPlacementNodeLeavesTheDatabaseToAnOwnerThatWrites) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 1min, .cleanup_interval = 1h};
+  TestProcess& owner = StartNode("a");
+  ASSERT_OK(owner.Increment());
+  const uint64_t epoch = GetManifest().epoch();
+  // A cleanup must write the manifest to seal this abandoned upload.
+  ObjectName name;
+  name.set_epoch(epoch + 1);
+  name.set_sequence(1);
+  store_.PutObject(GetObjectKey(kTenant, name), "");
+  options_.retention.cleanup_interval = 5s;
+  for (int index = 0; index < 40; ++index) {
+    RewriteAllPages(owner);
+    // By now a marker is due.
+    if (index == 30) StartNode("b");
+    runtime_.SleepFor(7s);
+  }
+  EXPECT_EQ(GetManifest().epoch(), epoch);
+  runtime_.SleepFor(10min);
+  EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
+}
+
 TEST_F(CleanupTest, NoKeyIsWrittenTwiceAcrossEvictions) {
   TestProcess& node = StartNode("a");
   for (int index = 0; index < 4; ++index) {

@@ -141,24 +141,17 @@ void EngineImplementation::ReleaseOnRequest(const std::string& database_name) {
 }
 
 bool EngineImplementation::IsCleanupNode(const std::string& database_name) {
-  const bool is_placement_node = context_.IsPlacementNode(database_name);
+  if (context_.IsPlacementNode(database_name)) return true;
   const std::shared_ptr<DatabaseHandle> database = registry_.Find(database_name);
-  if (!database) return is_placement_node;
-  if (database->GetMaintenance().GetOwnedQueue()) return true;
-  if (!is_placement_node || database->GetOwnership().GetKnownOwner().node_id.empty()) {
-    return is_placement_node;
-  }
-  // A cleanup by this node would take the database from an owner that still writes.
-  const Result<ManifestPointer> latest = database->GetReader().GetTracker().Refresh();
-  return latest.ok() && !(database->GetOwnership().HasOtherLeasedOwner((*latest)->manifest) &&
-                          HasRecentWrite(context_, (*latest)->manifest));
+  return database && database->GetMaintenance().GetOwnedQueue();
 }
 
 Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selection) {
   return ProcessCleanupMarkers(
       context_, selection, [this](const std::string& name) -> Result<std::optional<uint64_t>> {
         ASSIGN_OR_RETURN(const auto database, OpenHandle(name));
-        const Result<CleanupResult> result = CleanDatabase(*database, false);
+        const Result<CleanupResult> result =
+            CleanDatabase(*database, /*is_dry_run=*/false, /*defers_to_owner=*/context_.IsNode());
         if (result.status().code() == StatusCode::kNoSuchDatabase) return std::nullopt;
         RETURN_IF_ERROR(result);
         return result->next_due_time;

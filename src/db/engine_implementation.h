@@ -48,7 +48,7 @@ class EngineImplementation final : public Engine {
   void OpenPreloadStore();
   void StartNodeTasks(const LeaseOptions& lease);
   void ReleaseOnRequest(const std::string& database_name);
-  // Returns whether this node runs the due cleanup of the database. May read the manifest.
+  // Returns whether this node runs the due cleanup of the database.
   bool IsCleanupNode(const std::string& database_name);
   Status CleanMarkedDatabases(const MarkerSelection& selection);
   // Calls `visit` for every open database, and returns the first error.
