@@ -45,6 +45,15 @@ Rejected without a measurement: never cancelling a forwarded write, which lets a
 hold the writer lock for 10 minutes; not caching a cancelled reply, which leaves a request that was
 cancelled between two commits without results; and replies in the manifest, which every commit would pay for.
 
+One run with the same seed then had no violation in 477,153 operations and 317 faults. The test had
+gained a workload with idempotency keys in between. The first write took at most 1.62 s after a kill,
+1.63 s after a pause (the target is 1.5 s), and 3.02 s after SIGTERM (2.03 s before).
+
+A likely cause of the moves was found later, and that run does not include its fix. A node's cleanup
+checked for a writing owner only if the node had opened the database, so a restarted node took busy
+databases. The check now uses the manifest that the cleanup reads anyway. Two first regression tests
+passed without the fix: a cleanup takes over only if it must write the manifest.
+
 ## Not done
 
 A write whose node dies between its commit and its reply still gets an error, because the row count
