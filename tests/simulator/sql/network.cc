@@ -161,7 +161,14 @@ Duration Network::InjectFault(Endpoint& sender) {
 }
 
 void Network::DeliverSegment(Endpoint& receiver, const Segment& segment) {
-  if (receiver.is_reset) return;
+  if (receiver.is_reset) {
+    // TCP answers data for a connection that no longer exists with a reset.
+    if (segment.type == Segment::Type::kData && !world_.has_faults &&
+        !IsPartitioned(receiver.process, receiver.peer->process)) {
+      DeliverSegment(*receiver.peer, {Segment::Type::kReset});
+    }
+    return;
+  }
   if (receiver.is_closed && segment.type == Segment::Type::kData) {
     return SendSegment(receiver, {Segment::Type::kReset});
   }
