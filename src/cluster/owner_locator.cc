@@ -14,8 +14,6 @@ namespace {
 constexpr int kProbeFailedStatusCode = 504;
 constexpr int kProbeNotServingStatusCode = 410;
 constexpr int kProbeUnknownNodeStatusCode = 404;
-// A later report of a failed probe shows a network delay that can also explain that failure.
-constexpr Duration kFailureReportTimeout = kProbeTimeout * 3 / 2;
 
 Status MakeRoutableError(const Owner& owner) {
   return MakeError(StatusCode::kFenced, "node {:?} owns the database", owner.node_id());
@@ -126,7 +124,7 @@ OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(EngineContext& engi
 }
 
 OwnerLocator::ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
-  const PeerReply reply = transport_.SendProbe(member, membership_.HasManySuspects());
+  const PeerReply reply = transport_.SendProbe(member);
   if (reply.is_stalled) return ProbeResult::kFailed;
   if (reply.outcome == PeerOutcome::kReplied) return ProbeResult::kServing;
   // A node that has taken over the member's address reports no uptime.
@@ -136,10 +134,9 @@ OwnerLocator::ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
 OwnerLocator::ProbeResult OwnerLocator::RequestProbe(const Member& prober, const Member& owner) {
   PeerRequest request{.target = kIndirectProbePath,
                       .connect_timeout = kProbeTimeout,
-                      .inactivity_timeout = kInactivityTimeout};
+                      .inactivity_timeout = kProbeTimeout + kHeartbeatInterval};
   if (membership_.HasManySuspects()) request.UseCongestionTimeouts();
   request.fields.Add(kNodeIdField, owner.node_id);
-  const TimePoint report_deadline = GetSystemRuntime().GetTime() + kFailureReportTimeout;
   const PeerReply reply = transport_.Send(prober, std::move(request));
   if (reply.outcome != PeerOutcome::kReplied) return ProbeResult::kNoReport;
   switch (reply.response.status_code) {
@@ -148,8 +145,7 @@ OwnerLocator::ProbeResult OwnerLocator::RequestProbe(const Member& prober, const
     case kProbeNotServingStatusCode:
       return ProbeResult::kNotServing;
     case kProbeFailedStatusCode:
-      return GetSystemRuntime().GetTime() <= report_deadline ? ProbeResult::kFailed
-                                                             : ProbeResult::kNoReport;
+      return ProbeResult::kFailed;
     default:
       return ProbeResult::kNoReport;
   }

@@ -113,10 +113,9 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   return reply;
 }
 
-PeerReply PeerTransport::SendProbe(const Member& peer, bool is_congested) {
+PeerReply PeerTransport::SendProbe(const Member& peer) {
   PeerRequest request{
       .target = kProbePath, .connect_timeout = kProbeTimeout, .inactivity_timeout = kProbeTimeout};
-  if (is_congested) request.UseCongestionTimeouts();
   return Send(peer, std::move(request));
 }
 

@@ -66,7 +66,7 @@ class PeerTransport {
 
   PeerReply Send(const Member& peer, PeerRequest request);
   // Checks whether `peer` serves, with kProbeTimeout.
-  PeerReply SendProbe(const Member& peer, bool is_congested = false);
+  PeerReply SendProbe(const Member& peer);
 
  private:
   Result<std::unique_ptr<HttpConnection>> Connect(const std::string& url, Duration timeout);

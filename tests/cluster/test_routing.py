@@ -192,3 +192,19 @@ def test_refusal_of_a_resent_write_is_not_retryable(nodes: list[Node],
             break
     assert nodes[0].connect("tenant").execute(COUNT_SQL) != [(1,)]
     assert (response.status, response.parse_json().get("code")) == (500, "COMMIT_OUTCOME_UNKNOWN")
+
+
+def test_slow_peer_network_revokes_no_lease(cluster: Cluster, proxy: TcpProxy) -> None:
+    owner = cluster.start_node("--advertise", proxy.url)
+    proxy.server_port = int(owner.url.rpartition(":")[2])
+    owner.create_items_database("tenant").execute("CREATE TEMP TABLE state(value)", keeps_open=True)
+    peers = cluster.start_nodes(2)
+    # Each request to the owner times out, so the other nodes probe it.
+    proxy.request_delay_seconds = 0.26
+    with ThreadPoolExecutor(1) as executor:
+        write = executor.submit(peers[0].connect("tenant").execute, INSERT_SQL)
+        time.sleep(1)
+        proxy.request_delay_seconds = 0
+        write.result()
+    assert owner.read_metric("coldpage_lost_leases_total") == 0
+    assert owner.connect("tenant").execute(COUNT_SQL) == [(2,)]

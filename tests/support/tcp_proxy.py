@@ -4,6 +4,7 @@ import select
 import socket
 import socketserver
 import threading
+import time
 from contextlib import suppress
 from typing import Any
 
@@ -21,6 +22,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
         self.url = f"http://127.0.0.1:{self.server_address[1]}"
         self.server_port = 0
         self.is_closing_connections = False
+        self.request_delay_seconds = 0.0
         threading.Thread(target=self.serve_forever, args=[POLL_INTERVAL_SECONDS]).start()
 
     def server_close(self) -> None:
@@ -34,4 +36,5 @@ class TcpProxy(socketserver.ThreadingTCPServer):
                 for source in select.select(list(destinations), [], [], POLL_INTERVAL_SECONDS)[0]:
                     if not (data := source.recv(1 << 16)):
                         return
+                    time.sleep(self.request_delay_seconds if source is request else 0)
                     destinations[source].sendall(data)
