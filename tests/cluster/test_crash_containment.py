@@ -73,8 +73,9 @@ def test_fatal_signal_quarantines_request(cluster: Cluster, placement_node: Node
 
 def test_request_is_not_resent_after_two_kills(cluster: Cluster, placement_node: Node) -> None:
     cluster.start_nodes(2)
-    entry_node = next(node for node in cluster.nodes
-                      if node is not cluster.find_placement_node("tenant", placement_node))
+    # The previous placement node owns the database until it has been idle.
+    possible_owners = [placement_node, cluster.find_placement_node("tenant", placement_node)]
+    entry_node = next(node for node in cluster.nodes if node not in possible_owners)
     retry_through_nodes([entry_node], READ_SQL, signal.SIGKILL)
     wait_until(lambda: len(list_live_nodes(cluster)) <= 4)
     assert len(list_live_nodes(cluster)) == 4
