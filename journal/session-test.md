@@ -66,6 +66,22 @@ sessions, with 640 replaced nodes. It took 143 s on 32 busy CPUs, with `TMPDIR` 
   The grammar sets it only next to `BEGIN`.
 - `/admin/caches/drop` took over 60 s beside an open write transaction. The test skips it then.
 
+## Runs of commit a99c0a7
+
+On a virtual machine with 8 cores:
+
+| First seed; store profile | Statements | Seconds | Differences |
+|---|---|---|---|
+| 0; `instant` | 1,004,250 | 194 | 0 |
+| 70000; `reference` | 66,512 | 84 | 0 |
+| 90000; `instant` | 910,718 | 237 | 2 |
+
+- Seed 90723 was a defect of the reference, now fixed. Its `IN` missed an orphan if a parent key was NULL,
+  and the node was right to refuse the commit.
+- Seed 90313 still fails. In a deferred transaction, `describe` connects an FTS5 table on a new connection,
+  which takes a snapshot. A pooled connection already has the table, so its later write succeeded on the
+  current version, where SQLite returned `SQLITE_BUSY`. The reference does not model that.
+
 ## Seen and left unchanged
 
 - While a draining node and its successor both have streams that write one database, several writes took

@@ -129,7 +129,7 @@ class AllowedDifferences:
             keys = f"SELECT {parent_column_name!s} FROM {parent_name}" if parent_column_name else ""
             rows += self.connection.query_rows(
                 f"SELECT {column_name!s} AS key, ? FROM main.{table_name!s}"
-                f" WHERE key NOT NULL AND (key IN ({keys})) = ?", action, has_parent)
+                f" WHERE key NOT NULL AND (key IN ({keys}) IS TRUE) = ?", action, has_parent)
         return rows
 
     def list_delete_actions(self, name: str) -> set[str]:
