@@ -475,7 +475,7 @@ The record covered none of these new promises. Each check was written from the d
 | Overload causes refusals, but no wrong answer | guarantees.md | `overload.py` |
 | Keys survive a restore or a deletion, last 24 hours, and cover several commits | http-api.md | None |
 | Writes resume after about 1 s on idle nodes | failures.md | Only the limit of 6 s under load |
-| Upgrade, rollback and finalization lose nothing | upgrades.md | `--previous-build-directory`, not in the runs below |
+| Upgrade, rollback and finalization lose nothing | upgrades.md | `--previous-build-directory`, in the last run below |
 
 The new clients use their own tenants, and the new phases follow the old ones. A memory limit of 128 MiB
 for the burst failed, since a node requires 256 MiB. Two short runs then passed on f85fe80.
@@ -486,8 +486,19 @@ Each full run used a virtual machine with 8 cores. Times are the worst of the is
 |---|---|---|---|---|---|---|---|
 | c19bf21 | 1 | Without the new checks | 278,888 | 0.41 | 2.09 | 1.06 | 2 failed requests in the second rolling restart (21, 22) |
 | 3c8e0aa | 2 | With them | 258,502 | 0.36 | 1.93 | 1.05 | 20 failed operations, of which the 10 printed ones are in the second rolling restart (23) |
+| 35d9dae | 1 | The same, [run by the author of that fix](request-ids.md) | 260,393 | | 1.63 | | None |
+| 855795e | 1 | The same | 280,872 | 0.36 | 1.59 | 1.03 | None |
+| 855795e | 2 | The same | 287,987 | 0.34 | 3.16 | 1.04 | None |
+| 855795e | 3 | The same | 267,411 | 0.35 | 2.11 | 1.05 | 1 failed read transaction of another node's tenant, after a kill (24) |
+| a99c0a7 | 1 | The same | 279,233 | 0.44 | 2.25 | 1.04 | None |
+| a99c0a7 | 2 | The same | 209,161 | 0.50 | 2.36 | 1.05 | None |
+| a99c0a7 | 3 | The same | 242,517 | 0.50 | 2.26 | 1.05 | None |
+| a99c0a7 | 4 | Upgrade from a23bdae, which runs the isolated faults. 200 overlapping faults instead of 280, to end within 15 minutes. | 300,736 | 0.48 | 4.85 | 1.08 | 1 failed write in the second rolling restart, before the upgrade (25) |
 
-Both precede 35d9dae, which addresses faults 21 and 22. The runs took 634 and 738 s, of which the check
+No run violated P1 to P6, and no seed was repeated on one commit. A model that wrote neither the product
+nor the test started the runs of a99c0a7. On that commit, 2,000 engine and 2,000 SQL schedules pass too.
+
+The first two runs precede 35d9dae. They took 634 and 738 s, of which the check
 took 78 and 76 s, so disabling garbage collection gained nothing measurable. The second counted 185 unknown
 outcomes that a key resolved, 15 preloaded wakes (4 stale), 95 reads of hydration copies, 35 MB of hydration
 and 8,207 refusals. A killed or paused node had 20 to 43 of the 113 tenants, where placement gives about 19.
@@ -499,6 +510,45 @@ for other members, within 90 ms. All three lost their leases, and running reques
 failures.md promises the slower rule when over a quarter of the members are suspected. The proxies share a
 Python process with the probes and the reads of the owners, which can add to their delays.
 
+| Attempt | Result |
+|---|---|
+| Ignore a failure report that is later than 225 ms (855795e) | A wrong guess: the timeout of a report was already 240 ms. a9ba0b0 removed it. |
+| A restarted node's cleanup took busy databases, since it checked the owner only of those that it had opened. It now checks the manifest (29961d9). | Kept, with a unit test. The fault test did not measure it alone. |
+| A probe timeout of 750 ms instead of 150 ms | It exceeded the simulator's bound for a pause: seed 36 took 1,499 of 1,490 ms. |
+| A probe timeout of 450 ms (a9ba0b0) | Kept. 2,000 SQL schedules pass with it and the simulator's TCP reset fix (7cd03f5), without which seed 1283 took 955 of 624 ms. |
+
+The three runs of a99c0a7 have no failed request in a rolling restart. Neither have the four runs of 35d9dae
+and 855795e, which lack both kept changes, so these runs do not prove a gain. They do show a cost: the median
+first write after a pause took 1.35, 1.42 and 1.37 s on 855795e, and 1.78, 1.77 and 1.69 s on a99c0a7,
+on other machines. That misses the goal of 1.5 s, and meets the test's limit of 6 s.
+
+### Fault 24: a busy database leaves its interim node, which is then killed
+
+| Seconds from the kill of node-4 | Event |
+|---|---|
+| -8.05 | Node-3, which has the tenant, is paused. |
+| -1.63 | Node-3 serves again. |
+| -1.19 | A read transaction is sent to node-3, and begins on node-4. |
+| -0.5 to 0 | The test reads the owners, and node-4 does not own the tenant. A write takes 0.39 s. |
+| 0.35 | The transaction's third request gets `STREAM_EXPIRED`, which is retryable. |
+
+The tenant was never idle for 5 s, so node-4 had no reason to release it. Probably a cleanup on node-3 took
+it: that node's log has failed cleanups of two other tenants just after the pause. A cleanup checks the owner
+once, also after 29961d9, and `PublishExpiry` then requests a release from whichever node owns the database
+by that time. The logs were at the level `warning`, so the move and its cause are inferred from the record
+and the source. It was not reproduced, and has no fix.
+
+### Fault 25: the previous release fails a write in its rolling restart
+
+At 233 s of the upgrade run, a write got a retryable `FENCED`, "has moved to another node". The upgrade began
+at 257 s, and only a23bdae has that error. Just before the write, five nodes logged timeouts of healthy peers
+within 65 ms, so they probably disagreed about the placement. The run counts as failed. It has no violation
+from the first upgrade on.
+
+Its slowest probe write, after the finalization, took 58.0 s of the allowed 60 s, in six attempts of up to
+17.5 s. One of them got `COMMIT_OUTCOME_UNKNOWN` with the cause "the client disconnected", although the client
+was connected. Overlapping faults permit that code, but the message is misleading.
+
 ### Faults 21 and 22: a resend to a healthy node fails its request
 
 Neither involves the terminated node. At a load average of 37, behind the proxies, every node logged
@@ -508,6 +558,8 @@ acknowledgement timeouts of healthy peers. The causes below are inferred from th
   first copy, which committed. The tenant then moved, so the resent copy found the record but no reply.
 - 22: a connected client got `CANCELLED`, "the client disconnected". An abandoned copy waited 3.2 s for
   the writer lock and was cancelled. `RequestCopy::RunOnce` can cache that reply for the next copy.
+
+35d9dae [fixes both](request-ids.md), with tests in `test_resent_requests.py`. No later rolling restart has either.
 
 ### Review of the test changes from a23bdae to 3c8e0aa
 
@@ -546,6 +598,8 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
+- Fault 24: a cleanup that is paused after its check of the owner can still take a busy database.
+- Fault 23 can recur if the peer network stalls for over 450 ms.
 - Fault 20, and the limits below that concern placement, returns and holds, ended with [routing.md](routing.md).
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
 - Fix 3 does not help a hot tenant above 64 MiB, and fix 7 does not apply above 4 MiB.
@@ -562,4 +616,5 @@ between tenants. 150 random transactions on a disk that filled and emptied match
   window of 5 s, it reads only recent history.
 - With about 5 faults at once, a probe write can take over 40 s, and took over 60 s in run 7. Fixes 11
   and 13 did not shorten that: run 11 had 7.3, 20.9 and 50.8 s (p50, p90, worst). Seed 2 on 4934131
-  missed the 60 s limit with 65.5 s (fault 17). The worst on 574f922 were 35.3, 39.6 and 50.2 s.
+  missed the 60 s limit with 65.5 s (fault 17). The worst on a99c0a7 were 34.3, 40.1 and 38.3 s, and
+  58.0 s in the upgrade run.
