@@ -75,12 +75,17 @@ On a virtual machine with 8 cores:
 | 0; `instant` | 1,004,250 | 194 | 0 |
 | 70000; `reference` | 66,512 | 84 | 0 |
 | 90000; `instant` | 910,718 | 237 | 2 |
+| 0; `instant`, with the fixed reference | 1,004,250 | 230 | 0 |
+| 200000; `instant`, with the fixed reference | 943,749 | 239 | 1 |
 
 - Seed 90723 was a defect of the reference, now fixed. Its `IN` missed an orphan if a parent key was NULL,
   and the node was right to refuse the commit.
 - Seed 90313 still fails. In a deferred transaction, `describe` connects an FTS5 table on a new connection,
   which takes a snapshot. A pooled connection already has the table, so its later write succeeded on the
   current version, where SQLite returned `SQLITE_BUSY`. The reference does not model that.
+- Seed 200059 still fails. A stream starts with `PRAGMA defer_foreign_keys = ON` outside a transaction, and
+  then inserts an orphan. Both refuse it, but `last_insert_rowid` differs afterwards. The inferred cause: only
+  a new connection loads the schema, which resets the pragma, so the pooled one fails at the commit.
 
 ## Seen and left unchanged
 
