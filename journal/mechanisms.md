@@ -218,3 +218,63 @@ It is a trade-off: at 60 wakes a second, 60% of that core, p99 is about 30 ms hi
 crossing ends duplicates for a whole second. Two rounds without duplicates take over 300 ms at p99, so
 the threshold limits the backlog but adds no capacity under 300 ms. All runs used one trace, and those on
 32 cores were not repeated.
+
+## Runs of commit a99c0a7
+
+Against a23bdae ("old"), alternating, over TLS, with traces of the new seed 7.
+[benchmarks.md](../docs/benchmarks.md) has the commands. Cells list the runs in order, and times are in ms.
+No answer was wrong and no request failed. Only the old build's capacity runs had refusals: 0, 81 and 4.
+
+On a virtual machine with 32 AMD EPYC cores, two cases ran at once on 16 cores each: cold beside
+`--no-hydration`, then preloaded beside capacity. The herd ran alone. The old build has neither option, so it
+ran cold twice, and capacity alone. The virtual CPUs waited for the host for 5, 44 and 85 s in the old runs,
+and 6, 49 and 53 s in the new ones, which probably explains the herd's spread.
+
+| Case | p50 | p75 | p99 | Requests | MB | CPU |
+|---|---|---|---|---|---|---|
+| Old | 162, 163, 167 | 192, 192, 193 | 244, 247, 260 | 16.0, 16.3, 16.6 | 2.6 | 38.9, 37.8, 43.9 |
+| Old, on the other 16 cores | 165, 162, 164 | 193, 190, 193 | 252, 246, 252 | 16.2, 16.4, 16.4 | 2.6 | 38.0, 38.3, 45.5 |
+| Cold | 142, 143, 141 | 165, 167, 167 | 245, 247, 248 | 27.1 | 17.8, 17.8, 17.7 | 33.5, 35.5, 35.6 |
+| `--no-hydration` | 185, 184, 183 | 205, 204, 203 | 250, 253, 249 | 15.8, 15.8, 16.1 | 2.3 | 15.7, 16.2, 16.3 |
+| Preloaded | 92, 93, 91 | 108, 111, 109 | 142, 144, 145 | 22.4, 22.5, 22.7 | 17.5, 17.3, 17.4 | 31.8, 33.5, 31.4 |
+| Capacity, old | 266, 246, 316 | 357, 299, 810 | 817, 1664, 1221 | 8.8, 8.6, 8.5 | 1.0, 1.0, 0.9 | 7.1, 6.8, 8.5 |
+| Capacity | 224, 222, 224 | 259, 258, 259 | 320, 327, 325 | 5.9, 6.4, 6.0 | 0.9, 1.0, 0.9 | 5.5, 5.5, 5.3 |
+| Herd, old | 643, 939, 926 | 816, 1167, 1196 | 1421, 1671, 1711 | 10.0, 11.6, 12.3 | 1.8 | 26.4, 31.6, 32.0 |
+| Herd | 505, 635, 788 | 623, 773, 921 | 950, 1173, 1333 | 7.4, 7.3, 7.3 | 1.7, 1.8, 1.9 | 25.1, 28.2, 30.7 |
+
+| Herd, p99 | Lookups | Other queries | Scans |
+|---|---|---|---|
+| Old | 843, 1376, 1452 | 1359, 1616, 1621 | 2457, 3097, 5703 |
+| New | 707, 890, 1170 | 929, 1107, 1282 | 3798, 3036, 3539 |
+
+| p99 by size | Old | Cold | `--no-hydration` | Preloaded |
+|---|---|---|---|---|
+| Up to 30 MB | 238, 233, 246 | 173, 173, 175 | 236, 236, 242 | 138, 142, 138 |
+| 5 MB | 232, 228, 236 | 171, 172, 175 | 235, 249, 244 | 136, 143, 138 |
+| 12 MB | 238, 230, 259 | 174, 174, 176 | 236, 229, 236 | 139, 136, 138 |
+| 30 MB | 244, 243, 246 | 179, 173, 176 | 238, 246, 250 | 139, 145, 137 |
+| 80 MB | 243, 252, 270 | 251, 247, 271 | 257, 247, 249 | 140, 148, 145 |
+| 200 MB | 263, 248, 280 | 258, 259, 256 | 265, 278, 259 | 158, 170, 156 |
+| 600 MB | 279, 261, 278 | 257, 265, 251 | 258, 264, 270 | 144, 134, 162 |
+| 2 GB | 274, 275, 278 | 281, 267, 288 | 269, 282, 271 | 159, 144, 145 |
+
+Each of the following workloads had its own virtual machine with 8 cores.
+
+| Case | p50 | p99 | Requests | MB downloaded | CPU |
+|---|---|---|---|---|---|
+| `correlated`, old | 208, 211, 211 | 299, 304, 300 | 8.2, 8.1, 8.2 | 0.9, 0.9, 0.8 | 43, 45, 44 |
+| Cold | 152, 148, 146 | 304, 302, 294 | 18.7, 19.6, 19.8 | 15.6, 17.5, 17.3 | 48, 42, 35 |
+| Preloaded | 128, 126, 127 | 172, 166, 164 | 13.3, 13.1, 14.8 | 15.2, 16.4, 17.3 | 45, 37, 36 |
+| Applications, old | 163, 162, 165 | 384, 397, 407 | 19.0, 19.0, 19.2 | 5.1 | 85, 84, 90 |
+| Cold | 152, 147, 152 | 396, 398, 395 | 30.4, 31.7, 30.9 | 32.1, 32.7, 31.6 | 110, 108, 105 |
+| Preloaded | 95, 95, 97 | 273, 291, 297 | 30.3, 29.8, 29.0 | 33.6, 33.3, 32.3 | 105, 101, 107 |
+
+| CRM pages | 30 MB median | 30 MB p90 | 300 MB median | 300 MB p90 | Requests | CPU |
+|---|---|---|---|---|---|---|
+| Old | 1266, 1317, 1359 | 2652, 2414, 2447 | 1612, 1526, 1682 | 5224, 5291, 5364 | 118.5, 114.2, 117.2 | 747, 741, 771 |
+| Cold | 419, 374, 356 | 533, 701, 484 | 702, 786, 692 | 1634, 1780, 1792 | 45.5, 44.3, 46.1 | 525, 493, 509 |
+| Preloaded | 338, 348, 336 | 635, 547, 482 | 845, 689, 615 | 1717, 1642, 1597 | 40.4, 38.7, 37.5 | 540, 516, 503 |
+
+The cold p99 over all sizes did not move: tenants above 32 MiB still take two rounds. Without hydration,
+the p50 is 20 ms higher than the old build's; the cause was not investigated. Preload's gain on pages at
+300 MB is within the noise.
