@@ -2,7 +2,7 @@
 
 #include <cstdio>
 
-#include "server/api_error.h"
+#include "server/api/api_error.h"
 #include "util/exceptions.h"
 #include "version/build_version.h"
 

@@ -8,7 +8,7 @@
 #include "cli/waterfall.h"
 #include "explain/index_advisor.h"
 #include "explain/statement_bound.h"
-#include "server/json_writer.h"
+#include "server/api/json_writer.h"
 #include "util/log.h"
 
 namespace coldpage {

@@ -4,8 +4,8 @@
 #include "cli/commands.h"
 #include "cli/terminal.h"
 #include "db/version_selector.h"
-#include "server/history_routes.h"
-#include "server/json_writer.h"
+#include "server/admin/history_routes.h"
+#include "server/api/json_writer.h"
 
 namespace coldpage {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
-#include "server/json_writer.h"
+#include "server/api/json_writer.h"
 
 namespace coldpage {
 namespace {

@@ -4,7 +4,7 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 #include "cli/serve_command.h"
-#include "server/crash_reporter.h"
+#include "server/monitoring/crash_reporter.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "util/linked_sqlite.h"
 

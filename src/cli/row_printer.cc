@@ -7,7 +7,7 @@
 #include <set>
 
 #include "cli/terminal.h"
-#include "server/json_writer.h"
+#include "server/api/json_writer.h"
 
 namespace coldpage {
 namespace {

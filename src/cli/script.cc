@@ -1,6 +1,6 @@
 #include "cli/script.h"
 
-#include "server/foreign_key_policy.h"
+#include "server/sessions/foreign_key_policy.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "vfs/migration_log.h"

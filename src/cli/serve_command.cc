@@ -7,9 +7,9 @@
 #include "cli/retention_options.h"
 #include "cli/terminal.h"
 #include "format/keys.h"
+#include "server/monitoring/structured_log.h"
 #include "server/node.h"
-#include "server/sqlite_account.h"
-#include "server/structured_log.h"
+#include "server/sessions/sqlite_account.h"
 #include "util/process_limits.h"
 
 namespace coldpage {

@@ -7,7 +7,7 @@
 #include "cli/script.h"
 #include "cli/script_validation.h"
 #include "db/lifecycle.h"
-#include "server/api_error.h"
+#include "server/api/api_error.h"
 
 namespace coldpage {
 namespace {

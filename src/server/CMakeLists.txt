@@ -3,6 +3,7 @@ find_package(prometheus-cpp REQUIRED)
 pkg_check_modules(libjwt REQUIRED IMPORTED_TARGET libjwt)
 
 coldpage_add_module(server
+  SUBDIRECTORIES admin admission api auth hrana http monitoring sessions
   DEPENDENCIES coldpage_cluster coldpage_vfs coldpage_sqlite_guard coldpage_version CURL::libcurl
                simdjson::simdjson nlohmann_json::nlohmann_json prometheus-cpp::core
                PkgConfig::libjwt)

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "server/slot_releasing_runtime.h"
+#include "server/admission/slot_releasing_runtime.h"
 #include "util/log.h"
 #include "version/build_version.h"
 #include "vfs/http_peer_client.h"

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "cluster/member_discovery.h"
-#include "server/admin_endpoint.h"
-#include "server/crash_reporter.h"
-#include "server/hrana_endpoint.h"
-#include "server/http_server.h"
+#include "server/admin/admin_endpoint.h"
+#include "server/hrana/hrana_endpoint.h"
+#include "server/http/http_server.h"
+#include "server/monitoring/crash_reporter.h"
 #include "server/node_options.h"
 #include "server/periodic_task.h"
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "format/keys.h"
-#include "server/limits.h"
+#include "server/admission/limits.h"
 #include "util/process_limits.h"
 
 namespace coldpage {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "db/engine.h"
-#include "server/authenticator.h"
-#include "server/http_server.h"
-#include "server/query_runner.h"
+#include "server/auth/authenticator.h"
+#include "server/hrana/query_runner.h"
+#include "server/http/http_server.h"
 
 namespace coldpage {
 

@@ -5,7 +5,7 @@
 #include <sched.h>
 
 #include "fetch/fetch_scheduler.h"
-#include "server/admission_controller.h"
+#include "server/admission/admission_controller.h"
 #include "tests/support/shared_bandwidth_store.h"
 #include "tests/support/virtual_time_runtime.h"
 #include "util/future.h"

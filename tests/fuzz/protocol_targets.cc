@@ -3,7 +3,7 @@
 #include "db/lease_store.h"
 #include "fleet/column_references.h"
 #include "prefetch/analysis/statement_keys.h"
-#include "server/pipeline_parser.h"
+#include "server/api/pipeline_parser.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"

@@ -2,7 +2,7 @@
 
 #include "cluster/member_discovery.h"
 #include "cluster/peer_protocol.h"
-#include "server/hrana_endpoint.h"
+#include "server/hrana/hrana_endpoint.h"
 
 namespace coldpage::simulator {
 namespace {

@@ -1,0 +1,244 @@
+#include "server/admin/admin_endpoint.h"
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "db/lifecycle.h"
+#include "format/keys.h"
+#include "server/admin/history_routes.h"
+#include "server/admin/upload_file.h"
+#include "server/admission/limits.h"
+#include "server/api/api_error.h"
+#include "server/api/json_writer.h"
+#include "util/cancellation.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+
+// NOLINTBEGIN(readability-identifier-naming): the macros name their parameters.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleSummary, role, object_count, stored_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatabaseInfo, format_version, version, epoch, owner, page_size,
+                                   page_count, manifest_bytes, retained_version_count, roles,
+                                   stored_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CleanupReport, deleted_object_count, deleted_bytes,
+                                   expired_version_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerifyReport, version_count, object_count, checked_bytes,
+                                   problems)
+// NOLINTEND(readability-identifier-naming)
+
+static void to_json(nlohmann::json& json, const VersionInfo& version) {
+  json = ConvertToJson(version);
+}
+
+static void to_json(nlohmann::json& json, const RestoreReport& report) {
+  json = report.published;
+  json["source"] = report.source;
+}
+
+namespace {
+
+constexpr size_t kReadBufferBytes = 64 * kKiB;
+
+Result<HttpResponse> MakeJsonResponse(const nlohmann::json& json) {
+  return HttpResponse{.body = FormatJson(json)};
+}
+
+Result<HttpResponse> MakeResponse(const Status& status) {
+  RETURN_IF_ERROR(status);
+  return HttpResponse{.body = "{}"};
+}
+
+template <typename T>
+Result<HttpResponse> MakeResponse(const Result<T>& result) {
+  RETURN_IF_ERROR(result);
+  return MakeJsonResponse(*result);
+}
+
+Result<bool> ParseFlag(const HttpExchange& exchange, std::string_view name) {
+  const std::string value = exchange.GetQueryParameter(name);
+  if (value.empty() || value == "false" || value == "true") return value == "true";
+  return MakeError(StatusCode::kInvalidArgument, "{} is {:?}, not true or false", name, value);
+}
+
+// An ignored parameter, such as dry_run on a deletion, would destroy what its sender meant to keep.
+std::vector<std::string_view> GetParameterNames(std::string_view route) {
+  if (route == "PUT NAME/file") return {"force"};
+  if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
+  if (route == "POST NAME/fork") return {"source", "version", "force"};
+  if (route == "GET NAME/versions") return {"from", "limit"};
+  if (route == "POST NAME/gc") return {"dry_run"};
+  if (route.ends_with(" NAME/snapshot")) return {"label"};
+  return {};
+}
+
+// An import runs where its file arrives, and requests a release as a command does.
+bool NeedsOwner(std::string_view route) {
+  return route.starts_with("DELETE ") || route == "PUT NAME/snapshot" ||
+         (route.starts_with("POST ") && route != "POST NAME/verify");
+}
+
+Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
+  return exchange.StreamResponse("application/x-ndjson", [&](const BodyConsumer& send) {
+    return ListDatabases(engine, [&](const std::string& name) {
+      return send(nlohmann::json({{"name", name}}).dump() + "\n");
+    });
+  });
+}
+
+// The sum over a file does not depend on the order of its parts, or on whether zeros were written.
+uint64_t SumBlockChecksums(uint64_t offset, std::string_view bytes) {
+  constexpr size_t kBlockBytes = 512;  // The smallest page size.
+  uint64_t sum = 0;
+  for (size_t position = 0; position < bytes.size(); position += kBlockBytes) {
+    const std::string_view block = bytes.substr(position, kBlockBytes);
+    if (block.find_first_not_of('\0') != std::string_view::npos)
+      sum += ComputeChecksum(block, offset + position);
+  }
+  return sum;
+}
+
+}  // namespace
+
+HttpResponse AdminEndpoint::HandleRequest(HttpExchange& exchange) {
+  const CancellationCheck is_cancelled = [&] { return exchange.IsClientDisconnected(); };
+  const CancellationScope cancellation_scope(&is_cancelled);
+  Result<HttpResponse> response = RouteRequest(exchange);
+  return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
+}
+
+Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
+  const std::string& method = exchange.GetHead().method;
+  std::string_view path = exchange.GetPath().substr(kPathPrefix.size());
+  if (method == "GET" && path.empty()) return MakeResponse(StreamDatabaseNames(engine_, exchange));
+  if (!path.starts_with('/')) return Status(StatusCode::kNotFound, "no such endpoint");
+  path.remove_prefix(1);
+  const std::string name(path.substr(0, path.find('/')));
+  RETURN_IF_ERROR(ValidateDatabaseName(name));
+  const std::string route = fmt::format("{} NAME{}", method, path.substr(name.size()));
+  RETURN_IF_ERROR(exchange.CheckQueryParameters(GetParameterNames(route)));
+  RoutingHistory history = ParseRoutingHistory(exchange.GetHead());
+  if (route != "PUT NAME/file") {
+    // A file that is sent to PUT NAME by mistake would otherwise create an empty database.
+    RETURN_IF_ERROR(exchange.ReadBody(kMaxRequestBodyBytes, [&](std::string_view) {
+      if (history.is_forwarded) return Status();
+      return MakeError(StatusCode::kInvalidArgument, "{:.200} takes no request body", route);
+    }));
+  }
+  if (NeedsOwner(route)) return RunOnOwner(exchange, name, route, std::move(history));
+  return RunOperation(exchange, name, route);
+}
+
+Result<HttpResponse> AdminEndpoint::RunOnOwner(HttpExchange& exchange, const std::string& name,
+                                               const std::string& route, RoutingHistory history) {
+  std::optional<HeartbeatSender::Registration> heartbeat;
+  if (history.is_forwarded) {
+    heartbeat.emplace(heartbeats_, exchange.GetConnection(), /*acknowledges_at_once=*/false);
+  }
+  const auto prepare_copy = [&exchange](PeerRequest& copy) {
+    copy.body = "{}";  // A paused peer never receives it, and so cannot run the request later.
+    copy.check_progress = [&exchange](uint64_t) {
+      return exchange.IsClientDisconnected()
+                 ? Status(StatusCode::kCancelled, "the client disconnected")
+                 : Status();
+    };
+  };
+  RoutedRequest request{.database_name = name,
+                        .method = exchange.GetHead().method,
+                        .target = exchange.GetHead().target,
+                        .prepare_copy = prepare_copy,
+                        .needs_current_build = true,
+                        .history = std::move(history)};
+  return router_.RouteRequest(request, [&]() -> Result<HttpResponse> {
+    RETURN_IF_ERROR(CheckNoRoutableOwner(engine_, name));
+    return RunOperation(exchange, name, route);
+  });
+}
+
+Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const std::string& name,
+                                                 const std::string& route) {
+  const std::string label = exchange.GetQueryParameter("label");
+  ASSIGN_OR_RETURN(const bool is_dry_run, ParseFlag(exchange, "dry_run"));
+  TransferOptions transfer{.version_selector = exchange.GetQueryParameter("version")};
+  ASSIGN_OR_RETURN(transfer.should_overwrite, ParseFlag(exchange, "force"));
+
+  if (route == "PUT NAME") return MakeResponse(CreateDatabase(engine_, name));
+  if (route == "DELETE NAME") return MakeResponse(DeleteDatabase(engine_, name));
+  if (route == "GET NAME") return MakeResponse(InspectDatabase(engine_, name));
+  if (route == "PUT NAME/file") return ImportFile(exchange, name, transfer);
+  if (route == "GET NAME/file") return MakeResponse(ExportFile(exchange, name, transfer));
+  if (route == "GET NAME/versions") return MakeResponse(StreamVersions(engine_, name, exchange));
+  if (route == "PUT NAME/snapshot") return MakeResponse(CreateSnapshotLabel(engine_, name, label));
+  if (route == "DELETE NAME/snapshot") {
+    return MakeResponse(DeleteSnapshotLabel(engine_, name, label));
+  }
+  if (route == "POST NAME/fork") {
+    return MakeResponse(ForkVersion(engine_, exchange.GetQueryParameter("source"), name, transfer));
+  }
+  if (route == "POST NAME/restore") {
+    return MakeResponse(RestoreDatabase(engine_, name, transfer.version_selector));
+  }
+  if (route == "POST NAME/compact") return MakeResponse(CompactDatabase(engine_, name));
+  if (route == "POST NAME/gc") return MakeResponse(CollectGarbage(engine_, name, is_dry_run));
+  if (route == "POST NAME/verify") return MakeResponse(VerifyDatabase(engine_, name));
+  if (route == "GET NAME/placement") {
+    const Member member =
+        membership_.FindRemotePlacement(name).value_or(membership_.GetLocalMember());
+    return MakeJsonResponse({{"node_id", member.node_id}, {"url", member.url}});
+  }
+  return MakeError(StatusCode::kNotFound, "no such endpoint: {:.200}", route);
+}
+
+Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
+                                               const std::string& database_name,
+                                               const TransferOptions& options) {
+  // Import reads pages in B-tree order, so the body is written to a file first.
+  TransferDirectory directory(temporary_directory_);
+  UploadFile file(directory.GetFilePath());
+  RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, [&](std::string_view bytes) {
+    RETURN_IF_ERROR(directory.ReserveBytes(bytes.size()));
+    return file.Append(bytes);
+  }));
+  RETURN_IF_ERROR(file.Finish());
+  TransferOptions import_options = options;
+  import_options.verify_file = [&file] { return file.Verify(); };
+  nlohmann::json reply = nlohmann::json::object();
+  import_options.report_warning = [&](const std::string& text) {
+    reply["warnings"].push_back(text);
+  };
+  RETURN_IF_ERROR(ImportDatabase(engine_, directory.GetFilePath(), database_name, import_options));
+  return MakeJsonResponse(reply);
+}
+
+Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& database_name,
+                                 const TransferOptions& options) {
+  TransferDirectory directory(temporary_directory_);
+  std::atomic<uint64_t> written_checksum = 0;
+  TransferOptions export_options = options;
+  ASSIGN_OR_RETURN(const HttpFields fields,
+                   ResolveVersionFields(engine_, database_name, export_options.version_selector));
+  export_options.observe_write = [&](uint64_t offset, std::string_view page) {
+    written_checksum += SumBlockChecksums(offset, page);
+    return directory.ReserveBytes(page.size());
+  };
+  RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), export_options));
+  return exchange.StreamResponse(
+      "application/vnd.sqlite3",
+      [&](const BodyConsumer& send) {
+        std::ifstream file(directory.GetFilePath(), std::ios::binary);
+        std::string buffer(kReadBufferBytes, '\0');
+        uint64_t read_checksum = 0;
+        for (uint64_t offset = 0; file.read(buffer.data(), kReadBufferBytes).gcount() > 0;
+             offset += file.gcount()) {
+          const std::string_view bytes(buffer.data(), file.gcount());
+          read_checksum += SumBlockChecksums(offset, bytes);
+          RETURN_IF_ERROR(send(bytes));
+        }
+        if (!file.eof()) return MakeErrnoError("read the exported file");
+        // An error leaves the reply without its last chunk, so the client's transfer fails.
+        if (read_checksum == written_checksum) return Status();
+        return Status(StatusCode::kIoError, "the exported file was damaged on this node's disk");
+      },
+      fields);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/router.h"
+#include "db/lifecycle.h"
+#include "server/admin/temporary_directory.h"
+#include "server/http/heartbeat_sender.h"
+#include "server/http/http_exchange.h"
+
+namespace coldpage {
+
+// Handles /admin/databases: the lifecycle operations. The caller has authenticated an admin.
+// Thread-safe.
+class AdminEndpoint {
+ public:
+  static constexpr std::string_view kPathPrefix = "/admin/databases";
+
+  // Imported and exported files pass through `temporary_directory`.
+  AdminEndpoint(Engine& engine, Membership& membership, Router& router, HeartbeatSender& heartbeats,
+                const NodeTemporaryDirectory& temporary_directory)
+      : engine_(engine),
+        membership_(membership),
+        router_(router),
+        heartbeats_(heartbeats),
+        temporary_directory_(temporary_directory) {}
+
+  HttpResponse HandleRequest(HttpExchange& exchange);
+
+ private:
+  Result<HttpResponse> RouteRequest(HttpExchange& exchange);
+  // `route` is the method and the path, with "NAME" for the database's name.
+  Result<HttpResponse> RunOnOwner(HttpExchange& exchange, const std::string& name,
+                                  const std::string& route, RoutingHistory history);
+  Result<HttpResponse> RunOperation(HttpExchange& exchange, const std::string& name,
+                                    const std::string& route);
+  Result<HttpResponse> ImportFile(HttpExchange& exchange, const std::string& database_name,
+                                  const TransferOptions& options);
+  Status ExportFile(HttpExchange& exchange, const std::string& database_name,
+                    const TransferOptions& options);
+
+  Engine& engine_;
+  Membership& membership_;
+  Router& router_;
+  HeartbeatSender& heartbeats_;
+  const NodeTemporaryDirectory& temporary_directory_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,202 @@
+#include "server/admission/admission_controller.h"
+
+#include "tests/support/assertions.h"
+#include "tests/support/virtual_time_runtime.h"
+
+namespace coldpage {
+namespace {
+
+using namespace std::chrono_literals;
+
+class AdmissionControllerTest : public testing::Test {
+ protected:
+  using Ticket = AdmissionController::Ticket;
+
+  ~AdmissionControllerTest() override {
+    extra_ticket_.reset();
+    WaitForRequests();
+  }
+
+  static AdmissionRequest MakeRequest(const std::string& tenant_name, Duration cost = 1ms) {
+    return {.tenant_name = tenant_name, .measure_cost = [cost] {
+              return RequestCost{cost, cost / 2};
+            }};
+  }
+  // Wakes of equal cost have equal statements.
+  static AdmissionRequest MakeWake(const std::string& tenant_name, Duration cost = 4ms) {
+    AdmissionRequest request = MakeRequest(tenant_name, cost);
+    request.cold_statement_hash = cost / 1ms;
+    return request;
+  }
+
+  // Returns when the request has blocked. Once admitted, it waits for `store_time`.
+  void StartRequest(const AdmissionRequest& request, Duration store_time = 0ms) {
+    runtime_.Spawn([=, this] {
+      Ticket ticket(controller_, request);
+      if (!ticket.Admit().ok()) {
+        ++refusal_count_;
+        return;
+      }
+      run_order_ += request.tenant_name;
+      ++start_count_;
+      ticket.Suspend();
+      runtime_.SleepFor(store_time);
+    });
+    runtime_.SleepFor(1ns);
+  }
+  // Takes the slot that the controller has beyond its one CPU.
+  void OccupyExtraSlot() {
+    ASSERT_OK(extra_ticket_.emplace(controller_, MakeRequest("y")).Admit());
+  }
+  void StartWakes(int wake_count, Duration store_time) {
+    for (int index = 0; index < wake_count; ++index) {
+      StartRequest(MakeWake(std::to_string(next_tenant_index_++)), store_time);
+    }
+  }
+  void RunRepeatedly(const AdmissionRequest& request) {
+    for (int index = 0; index < 40; ++index) {
+      ASSERT_OK(Ticket(controller_, request).Admit());
+      runtime_.SleepFor(2s);
+    }
+  }
+  void WaitForRequests() {
+    while (controller_.GetStats().request_count > 0) runtime_.SleepFor(10ms);
+  }
+
+  VirtualTimeRuntime runtime_;
+  LoadMonitor load_monitor_{runtime_};
+  AdmissionController controller_{runtime_, load_monitor_, {.max_tenant_request_count = 300}};
+  std::optional<Ticket> extra_ticket_;
+  std::string run_order_;
+  int start_count_ = 0;
+  int refusal_count_ = 0;
+  int next_tenant_index_ = 0;
+};
+
+TEST_F(AdmissionControllerTest, TenantsTakeTurnsWhileARequestIsSuspended) {
+  OccupyExtraSlot();
+  Ticket ticket(controller_, MakeRequest("x"));
+  ASSERT_OK(ticket.Admit());
+  for (const char* name : {"a", "a", "a", "b", "c", "b"}) StartRequest(MakeRequest(name));
+  ticket.Suspend();
+  runtime_.SleepFor(1ms);
+  EXPECT_EQ(run_order_, "abcaba");
+}
+
+TEST_F(AdmissionControllerTest, RunningRequestYieldsToACheaperOne) {
+  OccupyExtraSlot();
+  Ticket ticket(controller_, MakeRequest("x", 10ms));
+  ASSERT_OK(ticket.Admit());
+  StartRequest(MakeRequest("a"));
+  EXPECT_EQ(run_order_, "");
+  ticket.AcquireSlot();
+  EXPECT_EQ(run_order_, "a");
+}
+
+TEST_F(AdmissionControllerTest, ScansDelayNoWake) {
+  std::list<Ticket> scans;
+  for (int index = 0; index < 200; ++index) {
+    if (!scans.empty()) scans.back().Suspend();
+    ASSERT_OK(scans.emplace_back(controller_, MakeWake(fmt::format("s{}", index), 1s)).Admit());
+    scans.back().AcquireSlot();
+    runtime_.SleepFor(1s);
+  }
+  StartWakes(1, 0ms);
+  EXPECT_EQ(start_count_, 1);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kIdle);
+}
+
+TEST_F(AdmissionControllerTest, RequestThatNeverYieldsLosesItsSlot) {
+  OccupyExtraSlot();
+  Ticket ticket(controller_, MakeRequest("x"));
+  ASSERT_OK(ticket.Admit());
+  StartRequest(MakeRequest("a"));
+  EXPECT_EQ(run_order_, "");
+  runtime_.SleepFor(30ms);
+  EXPECT_EQ(run_order_, "a");
+}
+
+TEST_F(AdmissionControllerTest, VeryCheapRequestsHaveMoreSlots) {
+  RunRepeatedly(MakeRequest("x", 30us));
+  std::list<Ticket> tickets;
+  const auto admit_requests = [&](const std::string& name, int request_count) {
+    for (int index = 0; index < request_count; ++index) {
+      ASSERT_OK(tickets.emplace_back(controller_, MakeRequest(name)).Admit());
+    }
+  };
+  const TimePoint start_time = runtime_.GetTime();
+  admit_requests("a", 65);
+  StartRequest(MakeRequest("a"));
+  admit_requests("b", 63);
+  StartRequest(MakeRequest("c"));
+  EXPECT_EQ(controller_.GetStats().waiting_count, 2);
+  EXPECT_LT(runtime_.GetTime() - start_time, 1ms);
+}
+
+TEST_F(AdmissionControllerTest, SustainedBacklogRefusesOnlyTheTenantThatCausesIt) {
+  std::list<Ticket> tickets;
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_OK(tickets.emplace_back(controller_, MakeRequest("a")).Admit());
+  }
+  for (int index = 0; index < 250; ++index) StartRequest(MakeRequest("a"));
+  runtime_.SleepFor(3s);
+  EXPECT_STATUS(Ticket(controller_, MakeRequest("a")).Admit(), kOverloaded);
+  AdmissionRequest continuation = MakeRequest("a");
+  continuation.can_be_refused = false;
+  StartRequest(continuation);
+  StartRequest(MakeRequest("b"));
+  EXPECT_EQ(run_order_, "b");
+  EXPECT_EQ(refusal_count_, 0);
+}
+
+TEST_F(AdmissionControllerTest, WakesOfABurstStartInOrderOfTheirLearnedCost) {
+  for (const Duration cost : {1ms, 10ms, 30ms}) RunRepeatedly(MakeWake("x", cost));
+  StartRequest(MakeWake("a", 30ms));
+  StartRequest(MakeWake("e", 30ms));
+  StartRequest(MakeWake("d", 10ms));
+  StartRequest(MakeWake("b", 999ms));  // Its statement is unknown.
+  StartRequest(MakeWake("c", 1ms));
+  WaitForRequests();
+  EXPECT_EQ(run_order_, "abcde");
+}
+
+TEST_F(AdmissionControllerTest, QueuesABurstAndBoundsTheWakesOnAStalledStore) {
+  StartWakes(200, 10s);
+  EXPECT_EQ(refusal_count_, 0);
+  runtime_.SleepFor(5s);
+  EXPECT_EQ(start_count_, 80);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kSaturated);
+  EXPECT_STATUS(Ticket(controller_, MakeWake("cold")).Admit(), kOverloaded);
+  EXPECT_OK(Ticket(controller_, MakeRequest("warm")).Admit());
+  WaitForRequests();
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kIdle);
+}
+
+TEST_F(AdmissionControllerTest, AccumulatingWakesSaturateTheNodeBeforeAnyWakeQueues) {
+  const auto start_periodic_wakes = [this](Duration store_time) {
+    for (int index = 0; index < 300; ++index) {
+      runtime_.SleepFor(10ms);
+      StartWakes(1, store_time);
+      ASSERT_EQ(controller_.GetStats().waiting_count, 0);
+    }
+  };
+  start_periodic_wakes(200ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
+  start_periodic_wakes(500ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kSaturated);
+  start_periodic_wakes(200ms);
+  EXPECT_EQ(load_monitor_.GetState(), LoadState::kBusy);
+}
+
+TEST_F(AdmissionControllerTest, NoWakeStartsWhileTheStoreThrottles) {
+  load_monitor_.SetThrottled(true);
+  StartWakes(1, 0ms);
+  runtime_.SleepFor(1s);
+  EXPECT_EQ(start_count_, 0);
+  load_monitor_.SetThrottled(false);
+  runtime_.SleepFor(10ms);
+  EXPECT_EQ(start_count_, 1);
+}
+
+}  // namespace
+}  // namespace coldpage

@@ -1,0 +1,36 @@
+#include "server/admission/memory_budget.h"
+
+#include "tests/support/assertions.h"
+
+namespace coldpage {
+namespace {
+
+TEST(MemoryBudgetTest, AccountsOfOneDatabaseHaveOneShare) {
+  MemoryBudget budget(50 * kMiB);
+  {
+    MemoryAccount large(budget, "a");
+    ASSERT_OK(large.Add(29 * kMiB));
+    MemoryAccount small(budget, "a");
+    ASSERT_OK(small.Add(kMiB));
+    EXPECT_STATUS(small.Add(kMiB), kOverloaded);
+    EXPECT_STATUS(large.Add(2 * kMiB), kLimitExceeded);  // A retry could never succeed.
+    MemoryAccount other(budget, "b");
+    EXPECT_OK(other.Add(5 * kMiB));
+    EXPECT_TRUE(budget.IsMajorConsumer("a"));
+    EXPECT_FALSE(budget.IsMajorConsumer("b"));
+  }
+  EXPECT_EQ(budget.GetUsage(), 0);
+}
+
+TEST(MemoryBudgetTest, FreedMemoryCanBeUsedAgain) {
+  MemoryBudget budget(kGiB);
+  MemoryAccount account(budget, "a", 8 * kMiB);
+  ASSERT_OK(account.Add(8 * kMiB));
+  EXPECT_STATUS(account.Add(1), kLimitExceeded);
+  EXPECT_TRUE(account.TryAdd(-static_cast<int64_t>(8 * kMiB)));
+  EXPECT_EQ(budget.GetUsage(), 0);
+  EXPECT_OK(account.Add(8 * kMiB));
+}
+
+}  // namespace
+}  // namespace coldpage

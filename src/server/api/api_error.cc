@@ -1,0 +1,99 @@
+#include "server/api/api_error.h"
+
+#include "cluster/peer_protocol.h"
+#include "server/api/json_writer.h"
+
+namespace coldpage {
+namespace {
+
+int GetHttpStatusCode(StatusCode code) {
+  switch (code) {
+    case StatusCode::kInvalidArgument:
+    case StatusCode::kUnsupported:
+      return 400;
+    case StatusCode::kTokenRevoked:
+      return 401;
+    case StatusCode::kNotFound:
+    case StatusCode::kNoSuchDatabase:
+      return 404;
+    case StatusCode::kAlreadyExists:
+    case StatusCode::kBusy:
+    case StatusCode::kFenced:
+      return 409;
+    case StatusCode::kCommitNotAllowed:
+      return kCommitNotAllowedStatusCode;
+    case StatusCode::kSnapshotExpired:
+      return 410;
+    case StatusCode::kLimitExceeded:
+      return 413;
+    case StatusCode::kQuarantined:
+      return 422;
+    case StatusCode::kOverloaded:
+    case StatusCode::kThrottled:
+    case StatusCode::kUnavailable:
+      return 503;
+    default:  // Includes kCommitUnknown, because proxies commonly repeat 502, 503 and 504.
+      return 500;
+  }
+}
+
+}  // namespace
+
+bool IsRetryableByClient(StatusCode code) {
+  switch (code) {
+    case StatusCode::kBusy:
+    case StatusCode::kStaleSnapshot:
+    case StatusCode::kFenced:
+    case StatusCode::kCommitNotAllowed:
+    case StatusCode::kSnapshotExpired:
+    case StatusCode::kOverloaded:
+    case StatusCode::kThrottled:
+    case StatusCode::kUnavailable:
+      return true;
+    default:
+      return false;
+  }
+}
+
+ApiError ToApiError(const Status& status) {
+  return {GetStatusCodeName(status.code()), status.message(), status.code()};
+}
+
+ApiError ToStatementError(const Status& status) {
+  if (status.code() == StatusCode::kBusy || status.code() == StatusCode::kStaleSnapshot) {
+    return {"SQLITE_BUSY", status.message(), StatusCode::kBusy};
+  }
+  return ToApiError(status);
+}
+
+void AppendApiError(std::string& output, const ApiError& error) {
+  output += R"({"message":)";
+  AppendJsonString(output, error.message);
+  if (const std::optional<SavedPosition>& saved = error.saved_position) {
+    output += fmt::format(R"(,"saved":{{"request_index":{},"statement_count":{}}})",
+                          saved->request_index, saved->statement_count);
+  }
+  output.append(R"(,"code":")").append(error.code).append(R"("})");
+}
+
+HttpResponse MakeErrorResponse(int status_code, const ApiError& error) {
+  HttpResponse response{.status_code = status_code};
+  if (status_code == 401) response.fields.Add("WWW-Authenticate", "Bearer");
+  if (status_code == 503) response.fields.Add("Retry-After", "1");
+  AppendApiError(response.body, error);
+  // sqld puts the message of an HTTP error in "error", and libSQL's Go client reads only that.
+  response.body.back() = ',';
+  AppendJsonString(response.body += R"("error":)", error.message);
+  response.body += '}';
+  return response;
+}
+
+HttpResponse MakeQueryErrorResponse(const Status& status) {
+  return MakeErrorResponse(GetHttpStatusCode(status.code()), ToStatementError(status));
+}
+
+HttpResponse MakeErrorResponse(const Status& status) {
+  return MakeErrorResponse(GetHttpStatusCode(status.code()), ToApiError(status));
+}
+
+}  // namespace coldpage

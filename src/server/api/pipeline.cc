@@ -1,0 +1,117 @@
+#include "server/api/pipeline.h"
+
+#include <algorithm>
+#include <array>
+
+#include "server/admission/limits.h"
+
+namespace coldpage {
+namespace {
+
+// The node and the bucket of the hash table, and the allocator's headers.
+constexpr uint64_t kStoredSqlOverheadBytes = 96;
+
+std::optional<ApiError> StoreSqlText(StreamRequest& request, StoredSql& stored_sql) {
+  if (stored_sql.texts.contains(request.sql_id)) {
+    return ToApiError(
+        MakeError(StatusCode::kInvalidArgument, "sql_id {} is already in use", request.sql_id));
+  }
+  if (stored_sql.texts.size() >= kMaxStoredSqlCount ||
+      stored_sql.byte_count + request.sql.size() > kMaxStoredSqlBytes) {
+    return ToApiError(MakeError(StatusCode::kLimitExceeded,
+                                "a stream stores at most {} SQL texts and {} bytes",
+                                kMaxStoredSqlCount, kMaxStoredSqlBytes));
+  }
+  stored_sql.byte_count += request.sql.size();
+  stored_sql.texts.emplace(request.sql_id, std::move(request.sql));
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string_view GetRequestTypeName(RequestType type) {
+  constexpr std::array<std::string_view, 8> kNames = {"close",     "execute",       "batch",
+                                                      "sequence",  "describe",      "store_sql",
+                                                      "close_sql", "get_autocommit"};
+  return kNames.at(static_cast<size_t>(type));
+}
+
+uint64_t StoredSql::GetMemoryBytes() const {
+  return byte_count + texts.size() * kStoredSqlOverheadBytes;
+}
+
+Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount& account) {
+  for (StreamRequest& request : pipeline.moved_sql) {
+    if (const auto error = StoreSqlText(request, stored_sql)) return error->ToStatus();
+  }
+  uint64_t copied_bytes = 0;
+  for (StreamRequest& request : pipeline.requests) {
+    if (request.type == RequestType::kStoreSql) request.error = StoreSqlText(request, stored_sql);
+    if (request.type == RequestType::kCloseSql) {
+      auto closed = stored_sql.texts.extract(request.sql_id);
+      request.has_closed_sql = !closed.empty();
+      request.sql = closed ? std::move(closed.mapped()) : "";
+      stored_sql.byte_count -= request.sql.size();
+    }
+    for (size_t step = 0; step < request.statement_count; ++step) {
+      const size_t index = request.first_statement_index + step;
+      StatementSettings& settings = pipeline.settings[index];
+      const auto text =
+          settings.sql_id ? stored_sql.texts.find(*settings.sql_id) : stored_sql.texts.end();
+      if (text == stored_sql.texts.end()) continue;
+      copied_bytes += text->second.size();
+      if (copied_bytes > kMaxPipelineSqlBytes) {
+        return MakeError(StatusCode::kLimitExceeded, "the pipeline's stored SQL exceeds {} bytes",
+                         kMaxPipelineSqlBytes);
+      }
+      RETURN_IF_ERROR(account.Add(text->second.size()));
+      pipeline.statements[index].sql = text->second;
+      settings.is_resolved = true;
+    }
+  }
+  for (const StreamRequest& request : pipeline.requests) {
+    if (request.type == RequestType::kDescribe) continue;  // Its statement does not run.
+    for (size_t step = 0; step < request.statement_count; ++step) {
+      const size_t index = request.first_statement_index + step;
+      pipeline.settings[index].analysis = AnalyzeSql(pipeline.statements[index].sql);
+    }
+  }
+  return {};
+}
+
+Status ChargeStoredSql(StoredSql& stored_sql, MemoryBudget& budget,
+                       const std::string& database_name) {
+  std::unique_ptr<MemoryAccount>& account = stored_sql.account;
+  if (stored_sql.texts.empty()) {
+    account.reset();
+    return {};
+  }
+  if (!account) account = std::make_unique<MemoryAccount>(budget, database_name);
+  const auto byte_count = static_cast<int64_t>(stored_sql.GetMemoryBytes());
+  return account->TryAdd(byte_count - account->GetUsedBytes()) ? Status() : account->GetLastError();
+}
+
+PipelineEffect ClassifyPipeline(const Pipeline& pipeline) {
+  PipelineEffect effect = PipelineEffect::kReads;
+  for (const StatementSettings& settings : pipeline.settings) {
+    const SqlAnalysis& analysis = settings.analysis;
+    if (!analysis.is_repeatable) return PipelineEffect::kCanCommit;
+    if (analysis.begins_with_lock) effect = PipelineEffect::kLocks;
+  }
+  return effect;
+}
+
+bool ClosesStream(const Pipeline& pipeline) {
+  return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
+}
+
+bool MayLeaveTransactionOpen(const Pipeline& pipeline) {
+  bool is_open = false;
+  for (const StatementSettings& settings : pipeline.settings) {
+    const SqlAnalysis& analysis = settings.analysis;
+    is_open = analysis.may_leave_transaction_open || (is_open && !analysis.ends_transaction);
+  }
+  return is_open;
+}
+
+}  // namespace coldpage

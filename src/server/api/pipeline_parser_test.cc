@@ -1,0 +1,88 @@
+#include "server/api/pipeline_parser.h"
+
+#include <random>
+
+#include "server/admission/limits.h"
+#include "tests/support/assertions.h"
+
+namespace coldpage {
+namespace {
+
+Result<Pipeline> Parse(std::string body) { return ParsePipeline(body, false); }
+
+std::string WrapRequests(const std::string& requests) {
+  return R"({"requests":[)" + requests + "]}";
+}
+
+std::string WrapValue(const std::string& value) {
+  return WrapRequests(R"({"stmt":{"args":[)" + value + R"(],"sql":"SELECT ?"},"type":"execute"})");
+}
+
+std::string WrapCondition(const std::string& condition) {
+  return WrapRequests(R"({"type":"batch","batch":{"steps":[{"stmt":{"sql":""},"condition":)" +
+                      condition + "}]}}");
+}
+
+SqlValue ParseValue(const std::string& value) {
+  return GetValueOrThrow(Parse(WrapValue(value))).statements.at(0).arguments.at(0);
+}
+
+TEST(PipelineParserTest, ParsesValuesWithFieldsInAnyOrder) {
+  EXPECT_EQ(ParseValue(R"({"value":"-7","other":[{}],"type":"integer"})"), SqlValue(int64_t{-7}));
+  EXPECT_EQ(ParseValue(R"({"type":"float","value":100000000000000000000})"), SqlValue(1e20));
+  EXPECT_EQ(ParseValue(R"({"type":"blob","base64":"YWI"})"), SqlValue(Blob{"ab"}));
+  EXPECT_EQ(ParseValue(R"({"type":"blob","base64":"YQ=="})"), SqlValue(Blob{"a"}));
+}
+
+TEST(PipelineParserTest, RefusesMalformedBodies) {
+  for (const std::string& body :
+       {std::string("{}"), WrapRequests("") + "{}", WrapRequests(R"({"type":"execute"})"),
+        WrapRequests(R"({"type":"sequence","sql":"","sql_id":1})"),
+        WrapRequests(R"({"type":"sequence","sql":"a\u0000b"})"),
+        std::string(R"({"requests":[],"moved_stream":{"baton":"b",)"
+                    R"("stored_sql":[{"sql_id":1,"sql":"a\u0000b"}]}})"),
+        WrapValue(R"({"type":"integer","value":"9223372036854775808"})"),
+        WrapValue(R"({"type":"blob","base64":"Y*I="})"), WrapValue(R"({"type":"text"})"),
+        WrapCondition(R"({"type":"ok","step":0})"), WrapCondition(R"({"type":"not"})")}) {
+    EXPECT_STATUS(Parse(body), kInvalidArgument) << body;
+  }
+}
+
+TEST(PipelineParserTest, LimitsNestingAndStatementCount) {
+  std::string condition;
+  for (int depth = 0; depth < 10'000; ++depth) condition += R"({"type":"not","cond":)";
+  condition += R"({"type":"is_autocommit"})" + std::string(10'000, '}');
+  EXPECT_STATUS(Parse(WrapCondition(condition)), kLimitExceeded);
+
+  std::string requests;
+  for (size_t index = 0; index <= kMaxStatementCount; ++index) {
+    requests += R"({"type":"sequence","sql":""},)";
+  }
+  EXPECT_STATUS(Parse(WrapRequests(requests + R"({"type":"close"})")), kLimitExceeded);
+}
+
+TEST(PipelineParserTest, LimitsExpansionOfStoredSql) {
+  std::string requests =
+      R"({"type":"store_sql","sql_id":1,"sql":")" + std::string(kMiB, ' ') + "\"}";
+  for (int index = 0; index < 100; ++index) requests += R"(,{"type":"sequence","sql_id":1})";
+  Pipeline pipeline = GetValueOrThrow(Parse(WrapRequests(requests)));
+  StoredSql stored_sql;
+  MemoryBudget budget(1024 * kMiB);
+  MemoryAccount account(budget, "tenant");
+  EXPECT_STATUS(ResolveStoredSql(pipeline, stored_sql, account), kLimitExceeded);
+}
+
+TEST(PipelineParserTest, MutatedBodyIsParsedOrRefused) {
+  const std::string original = WrapCondition(R"({"type":"or","conds":[{"type":"is_autocommit"}]})");
+  std::mt19937 random(1);
+  for (int iteration = 0; iteration < 5000; ++iteration) {
+    std::string body = original;
+    for (int count = 0; count < 2; ++count)
+      body[random() % body.size()] = "{}[]\",:n1 "[random() % 10];
+    const Result<Pipeline> pipeline = Parse(body);
+    ASSERT_TRUE(pipeline.ok() || pipeline.status().code() == StatusCode::kInvalidArgument) << body;
+  }
+}
+
+}  // namespace
+}  // namespace coldpage

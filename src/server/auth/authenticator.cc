@@ -1,0 +1,186 @@
+#include "server/auth/authenticator.h"
+
+#include <arpa/inet.h>
+#include <jwt.h>
+#include <openssl/crypto.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMinJwtKeyBytes = 32;  // RFC 7518, section 3.2.
+constexpr size_t kMaxCachedTokenCount = 16'384;
+constexpr size_t kMaxCachedTokenBytes = 1024;
+constexpr std::string_view kBearerPrefix = "Bearer ";
+constexpr const char* kAudience = "coldpage";
+constexpr double kMaxClaimSeconds = 1e15;
+constexpr std::chrono::milliseconds kMaxIssuerClockLead = std::chrono::seconds(5);
+
+using JwtHandle = std::unique_ptr<jwt_t, void (*)(jwt_t*)>;
+
+std::string_view ToView(const char* text) { return text == nullptr ? "" : text; }
+
+const unsigned char* GetKeyBytes(const std::string& key) {
+  return reinterpret_cast<const unsigned char*>(key.data());
+}
+
+Status CheckJwtKey(const std::string& key) {
+  // An environment file can leave these in the value, which then differs from the issuer's key.
+  if (key != boost::trim_copy(key) || key.find(" #") != std::string::npos ||
+      key.find("\t#") != std::string::npos) {
+    return {StatusCode::kInvalidArgument,
+            "COLDPAGE_JWT_KEY has a # comment, or starts or ends with white space or a line end"};
+  }
+  if (key.size() >= kMinJwtKeyBytes) return {};
+  return MakeError(StatusCode::kInvalidArgument, "COLDPAGE_JWT_KEY has {} bytes, and needs {}",
+                   key.size(), kMinJwtKeyBytes);
+}
+
+// RFC 7519, section 4.1.3: a token that names its recipients is not valid for any other.
+bool IsForThisService(const nlohmann::json& audience) {
+  if (!audience.is_array()) return audience.is_null() || audience == kAudience;
+  return std::find(audience.begin(), audience.end(), kAudience) != audience.end();
+}
+
+// Times can have a fraction, which is rounded toward the shorter validity.
+Result<DatabaseGrant> ParseClaims(nlohmann::json claims) {
+  if (!claims.is_object()) claims = nlohmann::json::object();
+  if (!claims.contains("nbf")) claims["nbf"] = 0;
+  if (!claims["iat"].is_number()) claims["iat"] = 0;
+  if (!claims["db"].is_string() || (claims["access"] != "ro" && claims["access"] != "rw") ||
+      !claims["exp"].is_number() || !claims["nbf"].is_number()) {
+    return Status(StatusCode::kPermissionDenied,
+                  R"(the token needs the claims "db", "access" ("ro" or "rw") and "exp"; )"
+                  R"("exp" and "nbf" are numbers)");
+  }
+  if (!IsForThisService(claims["aud"])) {
+    return MakeError(StatusCode::kPermissionDenied, R"(the token's "aud" is not "{}")", kAudience);
+  }
+  const auto get_seconds = [&](const char* name) {
+    return std::clamp(claims[name].get<double>(), 0.0, kMaxClaimSeconds);
+  };
+  return DatabaseGrant{
+      .database_name = claims["db"],
+      .allows_writes = claims["access"] == "rw",
+      .expiry_seconds = static_cast<int64_t>(get_seconds("exp")),
+      .start_seconds = static_cast<int64_t>(std::ceil(get_seconds("nbf"))),
+      .issue_milliseconds = static_cast<uint64_t>(std::llround(get_seconds("iat") * 1000))};
+}
+
+Result<DatabaseGrant> DecodeToken(const std::string& token, const std::string& key) {
+  jwt_t* decoded = nullptr;
+  const int error = key.empty() ? EINVAL
+                                : jwt_decode(&decoded, token.c_str(), GetKeyBytes(key),
+                                             static_cast<int>(key.size()));
+  const JwtHandle jwt(decoded, jwt_free);
+  if (error != 0 || jwt_get_alg(decoded) != JWT_ALG_HS256) {
+    return Status(StatusCode::kPermissionDenied, "the bearer token is not valid");
+  }
+  const std::unique_ptr<char, void (*)(void*)> claims(jwt_get_grants_json(decoded, nullptr), free);
+  return ParseClaims(nlohmann::json::parse(ToView(claims.get()), nullptr, false));
+}
+
+}  // namespace
+
+Credentials GetCredentialsFromEnvironment() {
+  return {std::string(ToView(std::getenv("COLDPAGE_TOKEN"))),
+          std::string(ToView(std::getenv("COLDPAGE_JWT_KEY")))};
+}
+
+Status ValidateCredentials(const Credentials& credentials) {
+  const std::string& token = credentials.admin_token;
+  if (!std::all_of(token.begin(), token.end(),
+                   [](char byte) { return byte > ' ' && byte < 127; })) {
+    return {StatusCode::kInvalidArgument, "COLDPAGE_TOKEN must be printable ASCII without spaces"};
+  }
+  if (credentials.jwt_key.empty()) return {};
+  if (token.empty()) {
+    return {StatusCode::kInvalidArgument,
+            "COLDPAGE_JWT_KEY also needs COLDPAGE_TOKEN, the credential of admins and peers"};
+  }
+  return CheckJwtKey(credentials.jwt_key);
+}
+
+bool IsLocalHostField(std::string_view host_field, std::span<const std::string> own_urls) {
+  const auto remove_port = [](std::string_view authority) {
+    return std::string(authority.substr(0, authority.find(':')));
+  };
+  const std::string host = remove_port(host_field);
+  in_addr address{};
+  if (host.empty() || host.starts_with('[') || inet_pton(AF_INET, host.c_str(), &address) == 1 ||
+      strcasecmp(host.c_str(), "localhost") == 0 || host.ends_with(".localhost")) {
+    return true;
+  }
+  return std::ranges::any_of(own_urls, [&](std::string_view url) {
+    return strcasecmp(host.c_str(), remove_port(url.substr(url.rfind('/') + 1)).c_str()) == 0;
+  });
+}
+
+Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant) {
+  RETURN_IF_ERROR(CheckJwtKey(jwt_key));
+  jwt_t* created = nullptr;
+  COLDPAGE_CHECK(jwt_new(&created) == 0);
+  const JwtHandle jwt(created, jwt_free);
+  const nlohmann::json claims = {{"db", grant.database_name},
+                                 {"access", grant.allows_writes ? "rw" : "ro"},
+                                 {"exp", grant.expiry_seconds},
+                                 {"iat", static_cast<double>(grant.issue_milliseconds) / 1000}};
+  const bool is_complete = jwt_add_grants_json(created, claims.dump().c_str()) == 0 &&
+                           jwt_set_alg(created, JWT_ALG_HS256, GetKeyBytes(jwt_key),
+                                       static_cast<int>(jwt_key.size())) == 0;
+  const std::unique_ptr<char, void (*)(char*)> text(is_complete ? jwt_encode_str(created) : nullptr,
+                                                    [](char* encoded) { free(encoded); });
+  if (!text) return Status(StatusCode::kInternal, "the token could not be encoded");
+  return std::string(text.get());
+}
+
+Result<Duration> GetDelayUntilIssueTime(const DatabaseGrant& grant, WallTime now) {
+  using std::chrono::milliseconds;
+  const milliseconds delay = milliseconds(grant.issue_milliseconds) -
+                             std::chrono::floor<milliseconds>(now.time_since_epoch());
+  if (delay <= kMaxIssuerClockLead) return Duration(std::max(delay, milliseconds::zero()));
+  return MakeError(StatusCode::kPermissionDenied,
+                   R"(the token's "iat" of {} is in the future; it counts seconds since 1970, )"
+                   "and the time is {}",
+                   grant.issue_milliseconds / 1000, std::chrono::system_clock::to_time_t(now));
+}
+
+Result<DatabaseGrant> Authenticator::VerifyToken(std::string_view token) {
+  std::string key(token);
+  {
+    const MutexLock lock(mutex_);
+    const auto cached = verified_tokens_.find(key);
+    if (cached != verified_tokens_.end()) return cached->second;
+  }
+  ASSIGN_OR_RETURN(DatabaseGrant grant, DecodeToken(key, credentials_.jwt_key));
+  const MutexLock lock(mutex_);
+  if (verified_tokens_.size() >= kMaxCachedTokenCount) verified_tokens_.clear();
+  if (key.size() <= kMaxCachedTokenBytes) verified_tokens_.emplace(std::move(key), grant);
+  return grant;
+}
+
+Result<Access> Authenticator::Authenticate(std::string_view authorization, WallTime now) {
+  if (!IsEnabled()) return Access{.is_admin = true};
+  if (authorization.size() <= kBearerPrefix.size() ||
+      strncasecmp(authorization.data(), kBearerPrefix.data(), kBearerPrefix.size()) != 0) {
+    return Status(StatusCode::kPermissionDenied, "the request has no bearer token");
+  }
+  const std::string_view token = authorization.substr(kBearerPrefix.size());
+  if (token.size() == credentials_.admin_token.size() &&
+      CRYPTO_memcmp(token.data(), credentials_.admin_token.data(), token.size()) == 0) {
+    return Access{.is_admin = true};
+  }
+  ASSIGN_OR_RETURN(DatabaseGrant grant, VerifyToken(token));
+  const int64_t now_seconds = std::chrono::system_clock::to_time_t(now);
+  if (now_seconds >= grant.expiry_seconds || now_seconds < grant.start_seconds) {
+    return Status(StatusCode::kPermissionDenied, "the token has expired, or is not yet valid");
+  }
+  return Access{.grant = std::move(grant)};
+}
+
+}  // namespace coldpage

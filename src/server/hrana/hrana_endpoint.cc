@@ -1,0 +1,288 @@
+#include "server/hrana/hrana_endpoint.h"
+
+#include <charconv>
+
+#include "cluster/peer_protocol.h"
+#include "format/keys.h"
+#include "server/admission/limits.h"
+#include "server/api/pipeline_parser.h"
+#include "server/hrana/moved_stream.h"
+#include "server/hrana/pipeline_encoder.h"
+#include "server/hrana/request_identity.h"
+#include "util/exceptions.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::string_view kPathPrefix = "/db/";
+
+// An earlier request with the same baton may have committed, so the message claims no rollback.
+HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
+  return MakeErrorResponse(
+      400,
+      {"STREAM_EXPIRED",
+       fmt::format("the stream cannot be continued, and this request did not run: {}", reason)});
+}
+
+std::optional<uint64_t> GetTokenIssueTime(const HttpHead& head, const Access& access) {
+  if (!access.is_admin) return access.grant.issue_milliseconds;
+  const std::string_view text = head.FindField(kTokenIssueTimeField);
+  if (text.empty()) return std::nullopt;
+  uint64_t issue_time = 0;
+  std::from_chars(text.begin(), text.end(), issue_time);
+  return issue_time;
+}
+
+bool IsCommitAllowedBySender(const HttpHead& head) {
+  return !head.FindField(kCanCommitField).empty() || !head.FindField("Expect").empty();
+}
+
+HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
+  // A client resolves "v2/pipeline" against its base URL, which drops a last segment.
+  if (endpoint == "/pipeline" || endpoint == "/cursor" || endpoint.empty()) {
+    return MakeErrorResponse(404, {"NOT_FOUND",
+                                   "the path names no database; a database URL needs "
+                                   "its trailing slash, as in /db/NAME/"});
+  }
+  return MakeErrorResponse(404, {"NOT_FOUND",
+                                 "the endpoints of a database are /db/NAME/v2/pipeline,"
+                                 " /db/NAME/v3/pipeline and /db/NAME/v3/cursor"});
+}
+
+// One pipeline or cursor request on its way through this node.
+class RoutedQuery {
+ public:
+  RoutedQuery(const HranaEndpoint::Dependencies& node, HttpExchange& exchange, Query& query,
+              RoutingHistory history)
+      : node_(node),
+        exchange_(exchange),
+        query_(query),
+        is_forwarded_(history.is_forwarded),
+        request_{.database_name = query.database_name,
+                 .target = exchange.GetPath(),
+                 .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
+                 .history = std::move(history)} {
+    query.is_client_disconnected = [this] { return exchange_.IsClientDisconnected(); };
+    query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
+    query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
+  }
+
+  Result<HttpResponse> Run(bool is_cursor) {
+    RETURN_IF_ERROR(ValidateDatabaseName(query_.database_name));
+    std::optional<HeartbeatSender::Registration> heartbeat;
+    if (is_forwarded_) {
+      heartbeat.emplace(node_.heartbeats, exchange_.GetConnection(),
+                        !request_.history.failed_node_ids.empty());
+    }
+    std::string& body = exchange_.GetBody();
+    ASSIGN_OR_RETURN(identity_, ReadRequestIdentity(exchange_.GetHead(), body, is_forwarded_,
+                                                    node_.engine.GetScheduler()));
+    if (is_forwarded_ && identity_ && !exchange_.GetHead().FindField(kCachedReplyField).empty()) {
+      AttachIdentity();
+      return node_.runner.WaitForCachedReply(query_);
+    }
+    ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
+    query_.pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline");
+    query_.ResolveStatelessBaton();
+    if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
+    node_.runner.DetachStream(query_, body.size());
+
+    Result<HttpResponse> response = query_.pipeline.baton ? ContinueStream() : StartStream();
+    if (was_last_copy_sent_) {
+      node_.metrics.RecordQuery(QueryPath::kForwarded,
+                                GetSystemRuntime().GetTime() - query_.start_time, 0);
+    }
+    return response;
+  }
+
+  // Returns whether the result of Run is for a resent copy, and covers the earlier copies.
+  bool IsResendSettled() const { return is_forwarded_ && was_dispatched_ && request_.IsResent(); }
+
+ private:
+  Status CheckMembersSaveKeys() const {
+    if (!request_.can_commit || !identity_ || !identity_->key || CanResendWrites(node_.engine)) {
+      return {};
+    }
+    for (const Member& member : node_.membership.GetActiveMembers()) {
+      const std::optional<BuildInfo> build = node_.membership.FindBuild(member.node_id);
+      if (!build || build->max_format >= kNewestStoreFormat) continue;
+      return MakeError(StatusCode::kUnsupported, "node {} must be upgraded for Idempotency-Key",
+                       member.node_id);
+    }
+    return {};
+  }
+
+  void AttachIdentity() {
+    if (query_.identity || !identity_) return;
+    query_.identity = identity_;
+    // The sender of a resent copy can have seen the finalized format before this node.
+    if (CanResendWrites(node_.engine) || identity_->is_resent) {
+      request_.resendable_identity = &*query_.identity;
+    }
+  }
+
+  // Returns whether `response` refuses the request's id, which has then been replaced.
+  bool RenewId(const Result<HttpResponse>& response) {
+    return !is_forwarded_ && query_.identity && response.ok() &&
+           RenewRefusedId(*response, *query_.identity);
+  }
+
+  Result<HttpResponse> StartStream() {
+    RETURN_IF_ERROR(ResolveStoredSql(query_.pipeline, query_.stored_sql, *query_.account));
+    const PipelineEffect effect =
+        query_.allows_writes ? ClassifyPipeline(query_.pipeline) : PipelineEffect::kReads;
+    // A baton has led a detached stream here, so no other node can route it.
+    if (query_.is_detached_stream) request_.history = {};
+    query_.allows_commit = !is_forwarded_ || IsCommitAllowedBySender(exchange_.GetHead());
+    request_.can_commit = query_.allows_commit &&
+                          (effect == PipelineEffect::kCanCommit || request_.history.is_forwarded);
+    // An open transaction cannot move to another node, and its next request may write.
+    request_.may_take_lock = effect == PipelineEffect::kLocks ||
+                             (query_.allows_writes && (query_.stream_state.has_empty_transaction ||
+                                                       MayLeaveTransactionOpen(query_.pipeline)));
+    for (;;) {
+      RETURN_IF_ERROR(CheckMembersSaveKeys());
+      if (request_.can_commit) AttachIdentity();
+      ASSIGN_OR_RETURN(HttpResponse response, RouteToOwner());
+      // The classification is only a hint, which SQLite on the executing node can contradict.
+      if (response.status_code != kCommitNotAllowedStatusCode || !query_.allows_commit ||
+          std::exchange(request_.can_commit, true)) {
+        return response;
+      }
+    }
+  }
+
+  Result<HttpResponse> ContinueStream() {
+    const std::optional<std::string_view> node_id =
+        FindBatonNode(*query_.pipeline.baton, query_.database_name);
+    if (!node_id) return MakeStreamExpiredResponse("the baton is not for this database");
+    const bool is_local = *node_id == node_.membership.GetLocalMember().node_id;
+    request_.can_commit = query_.allows_writes;
+    RETURN_IF_ERROR(CheckMembersSaveKeys());
+    Result<HttpResponse> response = Status(StatusCode::kNotFound, "its node is unreachable");
+    if (is_local || !is_forwarded_) {
+      do {
+        response = is_local ? RunLocally() : node_.router.ForwardToNode(*node_id, request_);
+      } while (RenewId(response));
+    }
+    // Only the owner can tell whether another copy has committed.
+    if (response.status().code() == (is_local ? StatusCode::kFenced : StatusCode::kNotFound) &&
+        query_.allows_writes && query_.identity &&
+        (query_.identity->is_resent || query_.identity->key)) {
+      response = RouteToOwner();
+    }
+    if (response.status().code() != StatusCode::kNotFound) return response;
+    return MakeStreamExpiredResponse(response.status().message());
+  }
+
+  Result<HttpResponse> RouteToOwner() {
+    was_dispatched_ = true;
+    for (;;) {
+      Result<HttpResponse> response =
+          node_.router.RouteRequest(request_, [this] { return RunLocally(); });
+      if (!RenewId(response)) return response;
+    }
+  }
+
+  Result<HttpResponse> RunLocally() {
+    was_dispatched_ = true;
+    was_last_copy_sent_ = false;
+    query_.has_store_error = false;
+    query_.may_be_resent = is_forwarded_ && request_.resendable_identity != nullptr;
+    Result<HttpResponse> response = node_.runner.RunQuery(query_);
+    // The sender of a forwarded request has resent it after a stalled heartbeat.
+    if (is_forwarded_ || !IsIsolated(node_.engine)) return response;
+    const StatusCode code = response.status().code();
+    const bool has_failed = code == StatusCode::kUnavailable ||
+                            (request_.resendable_identity &&
+                             (code == StatusCode::kCommitUnknown || query_.has_store_error));
+    if (!has_failed) return response;
+    if (request_.resendable_identity) request_.resendable_identity->is_resent = true;
+    return Status(StatusCode::kFenced, "this node is cut off from the store");
+  }
+
+  void PrepareCopy(PeerRequest& copy) {
+    was_last_copy_sent_ = true;
+    if (query_.is_detached_stream && !std::exchange(has_moved_stream_, true)) {
+      AppendMovedStream(exchange_.GetBody(), query_.pipeline, query_.stored_sql,
+                        EncodeStatelessBaton(node_.membership.GetLocalMember().node_id,
+                                             query_.database_name, query_.stream_state));
+    }
+    copy.body = exchange_.GetBody();
+    if (!query_.allows_writes) copy.fields.Add(kReadOnlyField, "true");
+    if (query_.token_issue_time) {
+      copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
+    }
+    if (query_.identity) AddIdentityField(*query_.identity, copy.fields);
+    copy.check_progress = [this](uint64_t body_bytes) -> Status {
+      if (body_bytes == 0 && exchange_.IsClientDisconnected()) {
+        return {StatusCode::kCancelled, "the client disconnected"};
+      }
+      // The reply to a write is accepted regardless, or else its outcome would become unknown.
+      const Status charged = query_.account->Add(body_bytes);
+      return request_.can_commit ? Status() : charged;
+    };
+  }
+
+  const HranaEndpoint::Dependencies& node_;
+  HttpExchange& exchange_;
+  Query& query_;
+  const bool is_forwarded_;
+  RoutedRequest request_;
+  std::optional<RequestIdentity> identity_;  // A read of a new stream does not use it.
+  bool has_moved_stream_ = false;
+  bool was_dispatched_ = false;  // To the router or the query runner.
+  bool was_last_copy_sent_ = false;
+};
+
+}  // namespace
+
+std::string_view HranaEndpoint::GetDatabaseName(std::string_view path) {
+  path.remove_prefix(kPathPrefix.size());
+  return path.substr(0, path.find('/'));
+}
+
+HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& access) {
+  const HttpHead& head = exchange.GetHead();
+  const std::string_view path = exchange.GetPath();
+  const std::string_view database_name = GetDatabaseName(path);
+  const std::string_view endpoint = path.substr(kPathPrefix.size() + database_name.size());
+  const bool is_cursor = endpoint == "/v3/cursor";
+  const bool is_query = head.method == "POST" &&
+                        (endpoint == "/v2/pipeline" || endpoint == "/v3/pipeline" || is_cursor);
+  const bool is_version_probe = head.method == "GET" && (endpoint == "/v2" || endpoint == "/v3");
+  if (!is_query && !is_version_probe) return MakeUnknownPathResponse(endpoint);
+  if (!access.is_admin && access.grant.database_name != database_name) {
+    return MakeErrorResponse(403, {"FORBIDDEN", "the token is for another database"});
+  }
+  if (is_version_probe) return {.body = "{}"};
+
+  if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
+    return MakeErrorResponse(status);
+  }
+  try {
+    Query query{.database_name = std::string(database_name),
+                .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
+                                                 : access.grant.allows_writes,
+                .token_issue_time = GetTokenIssueTime(head, access),
+                .start_time = GetSystemRuntime().GetTime(),
+                .start_cpu_time = GetThreadCpuTime(),
+                .account = &exchange.GetAccount()};
+    RoutedQuery routed_query(node_, exchange, query,
+                             access.is_admin ? ParseRoutingHistory(head) : RoutingHistory());
+    Result<HttpResponse> response = routed_query.Run(is_cursor);
+    if (response.ok()) {
+      AdaptResponseToClient(head, *response);
+    } else {
+      response = MakeQueryErrorResponse(response.status());
+    }
+    if (routed_query.IsResendSettled()) response->fields.Add(kSettledField, "true");
+    return *std::move(response);
+  } catch (const std::exception& exception) {
+    // An allocation can fail after a commit, and every other code promises that nothing was saved.
+    return MakeErrorResponse(
+        Status(StatusCode::kCommitUnknown, ReportException(exception).message()));
+  }
+}
+
+}  // namespace coldpage

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/router.h"
+#include "server/auth/authenticator.h"
+#include "server/hrana/query_runner.h"
+#include "server/http/heartbeat_sender.h"
+#include "server/http/http_exchange.h"
+
+namespace coldpage {
+
+// Handles the paths below /db/: decides which node runs a request, and runs or forwards it.
+// Thread-safe.
+class HranaEndpoint {
+ public:
+  struct Dependencies {
+    Engine& engine;
+    Membership& membership;
+    Router& router;
+    HeartbeatSender& heartbeats;
+    QueryRunner& runner;
+    MemoryBudget& budget;
+    Metrics& metrics;
+  };
+
+  explicit HranaEndpoint(Dependencies dependencies) : node_(dependencies) {}
+
+  // Requires that `path` starts with /db/.
+  static std::string_view GetDatabaseName(std::string_view path);
+  HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
+
+ private:
+  const Dependencies node_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "server/hrana/pipeline_executor.h"
+
+namespace coldpage {
+
+// Returns Hrana's PipelineRespBody, or the lines of a cursor. `baton` is empty for a closed stream.
+HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutcome& outcome,
+                                    const std::string& baton);
+
+// The JSON parsers of libSQL's Go and Rust clients reject a whole response that holds 1e999, and
+// accept no other number as an infinity. For those clients, this replaces each infinite float by
+// SQLite's text for it, "Inf" or "-Inf", which both languages convert back.
+void AdaptResponseToClient(const HttpHead& request_head, HttpResponse& response);
+
+}  // namespace coldpage

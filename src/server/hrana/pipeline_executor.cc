@@ -1,0 +1,314 @@
+#include "server/hrana/pipeline_executor.h"
+
+#include <algorithm>
+
+#include "server/admission/limits.h"
+#include "server/api/statement_codec.h"
+
+namespace coldpage {
+namespace {
+
+// A result is in memory twice: in its outcome, and in the response.
+constexpr uint64_t kResultCopyCount = 2;
+
+// Returns, for each statement and for the end of the pipeline, whether that statement or a later
+// one writes before the transaction ends.
+std::vector<bool> FindStatementsThatPrecedeWrites(const Pipeline& pipeline) {
+  std::vector<bool> precedes_write(pipeline.statements.size() + 1);
+  for (size_t index = pipeline.statements.size(); index-- > 0;) {
+    const SqlAnalysis& analysis = pipeline.settings[index].analysis;
+    precedes_write[index] = analysis.writes_before_transaction_end ||
+                            (!analysis.ends_transaction && precedes_write[index + 1]);
+  }
+  return precedes_write;
+}
+
+bool EvaluateCondition(const BatchCondition& condition, std::span<const StatementOutcome> steps,
+                       bool is_autocommit) {
+  using Type = BatchCondition::Type;
+  const auto evaluate = [&](const BatchCondition& operand) {
+    return EvaluateCondition(operand, steps, is_autocommit);
+  };
+  if (condition.type == Type::kAnd) return std::ranges::all_of(condition.operands, evaluate);
+  if (condition.type == Type::kOr) return std::ranges::any_of(condition.operands, evaluate);
+  if (condition.type == Type::kNot) return !evaluate(condition.operands.front());
+  if (condition.type == Type::kIsAutocommit) return is_autocommit;
+  const StatementOutcome& step = steps[condition.step];
+  return !step.is_skipped && step.error.has_value() == (condition.type == Type::kError);
+}
+
+class PipelineRun {
+ public:
+  PipelineRun(const Pipeline& pipeline, SqlSession& session, const ExecutionOptions& options)
+      : pipeline_(pipeline),
+        session_(session),
+        options_(options),
+        precedes_write_(FindStatementsThatPrecedeWrites(pipeline)) {
+    outcome_.statements.resize(pipeline.statements.size());
+  }
+
+  Result<PipelineOutcome> Run() {
+    if (pipeline_.statements.empty()) {
+      RunRequests();
+      return std::move(outcome_);
+    }
+    const RequestOptions request{.statements = pipeline_.statements,
+                                 .trace = options_.trace,
+                                 .allows_writes = options_.allows_writes,
+                                 .allows_commit = options_.allows_commit,
+                                 .token_issue_time = options_.token_issue_time,
+                                 .is_restartable = !pipeline_.baton,
+                                 .expects_commit = ExpectsCommit(),
+                                 .check_index_progress = options_.check_index_progress,
+                                 .tracked_request = options_.tracked_request};
+    const Status begun = session_.BeginRequest(request, options_.check_progress);
+    if (begun.ok()) RunRequests();
+    const Status ended = session_.EndRequest();
+    RETURN_IF_ERROR(begun);
+    // The client must not continue a transaction that has lost a statement or was rolled back.
+    const bool has_failed_transaction = is_transaction_failed_ && !outcome_.is_stream_closed;
+    if (!ended.ok() && failure_.code() != StatusCode::kCommitUnknown) failure_ = ended;
+    // Unlike a null baton, which @libsql/client ignores, an HTTP error ends a stream in every
+    // client.
+    if (!saved_position_ && (!ended.ok() || has_failed_transaction || ShouldRestart())) {
+      return failure_;
+    }
+    if (!ended.ok()) DiscardUnpublishedResults(failure_);
+    ReplaceRetryableErrors();
+    outcome_.has_failed_transaction = has_failed_transaction;
+    outcome_.is_stream_closed |= !ended.ok() || has_failed_transaction || session_.IsInterrupted();
+    return std::move(outcome_);
+  }
+
+ private:
+  bool ExpectsCommit() const {
+    return options_.allows_writes && ClassifyPipeline(pipeline_) == PipelineEffect::kCanCommit &&
+           !MayLeaveTransactionOpen(pipeline_);
+  }
+
+  // Returns whether the entry node or the client should send this new stream again as a whole.
+  bool ShouldRestart() const {
+    return !pipeline_.baton &&
+           (failure_.code() == StatusCode::kFenced || failure_.code() == StatusCode::kOverloaded);
+  }
+
+  void RunRequests() {
+    for (const StreamRequest& request : pipeline_.requests) {
+      for (size_t step = 0; step < request.statement_count; ++step) {
+        const size_t index = request.first_statement_index + step;
+        outcome_.statements[index].was_autocommit = session_.IsAutocommit();
+        if (IsConditionTrue(request, index)) RunStatement(request, index);
+      }
+      outcome_.autocommit_states.push_back(session_.IsAutocommit());
+      ++outcome_.executed_request_count;
+      outcome_.is_stream_closed = request.type == RequestType::kClose;
+      if (outcome_.is_stream_closed) return;
+    }
+  }
+
+  bool IsConditionTrue(const StreamRequest& request, size_t index) const {
+    return EvaluateCondition(pipeline_.settings[index].condition,
+                             std::span(outcome_.statements).subspan(request.first_statement_index),
+                             outcome_.statements[index].was_autocommit);
+  }
+
+  void RunStatement(const StreamRequest& request, size_t index) {
+    const StatementSettings& settings = pipeline_.settings[index];
+    StatementOutcome& outcome = outcome_.statements[index];
+    outcome.is_skipped = false;
+    const TimePoint start_time = GetSystemRuntime().GetTime();
+    StatementCall call{.index = index,
+                       .precedes_write = precedes_write_[index],
+                       .client_detects_rollback = pipeline_.client_detects_rollback};
+    const auto record_result = [&](StatementResult result) {
+      RecordResult(std::move(result), index, index - request.first_statement_index + 1,
+                   outcome.was_autocommit);
+    };
+    SetCommitPosition(index - request.first_statement_index + 1);
+    if (!settings.is_resolved) {
+      record_result({ToApiError(MakeError(StatusCode::kInvalidArgument, "sql_id {} is not stored",
+                                          settings.sql_id.value_or(0)))});
+    } else if (Status status = ChargeResultBytes(0); !status.ok()) {
+      record_result({ToApiError(status)});  // Columns and messages of earlier statements count too.
+    } else if (request.type == RequestType::kSequence) {
+      RunSequence(call);
+    } else if (request.type == RequestType::kDescribe) {
+      record_result({session_.Describe(index, outcome.json)});
+      result_bytes_ += outcome.json.size();
+    } else {
+      if (settings.wants_rows) {
+        call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
+      }
+      record_result(session_.Execute(call, outcome.summary));
+      // These rows could lack an earlier write of the request, which is saved later.
+      if (failure_.code() == StatusCode::kCommitUnknown && !outcome.error &&
+          outcome.summary.columns_json.find('{') != std::string::npos) {
+        outcome.error = ToApiError(failure_.AddContext("after the error of an earlier statement"));
+      }
+      result_bytes_ += outcome.summary.columns_json.size();
+    }
+    outcome.duration = GetSystemRuntime().GetTime() - start_time;
+    if (outcome.error) {
+      result_bytes_ -= outcome.json.size();
+      std::string().swap(outcome.json);
+      result_bytes_ += outcome.error->message.size();
+    }
+  }
+
+  void RunSequence(StatementCall call) {
+    std::string_view sql = pipeline_.statements[call.index].sql;
+    StatementOutcome& outcome = outcome_.statements[call.index];
+    for (size_t number = 1; !outcome.error; ++number) {
+      const bool was_autocommit = session_.IsAutocommit();
+      SetCommitPosition(number);
+      std::optional<StatementResult> result = session_.ExecuteNext(call, sql);
+      if (!result) return;
+      if (result->includes_next_statement) ++number;
+      RecordResult(*std::move(result), call.index, number, was_autocommit);
+      // The rest of the script is classified once for each transaction that it begins.
+      if (was_autocommit && !session_.IsAutocommit()) {
+        const SqlAnalysis rest = AnalyzeSql(sql, /*stops_at_transaction_end=*/true);
+        call.precedes_write = rest.writes_before_transaction_end ||
+                              (!rest.ends_transaction && precedes_write_[call.index + 1]);
+      }
+    }
+    if (outcome.commit == CommitOutcome::kSaved) AddSavedPosition(*outcome.error);
+  }
+
+  void SetCommitPosition(size_t number) const {
+    if (options_.tracked_request == nullptr) return;
+    options_.tracked_request->position = {outcome_.executed_request_count, number};
+  }
+
+  // Records one SQL statement of `pipeline_.statements[index]`. `number` counts from 1 within its
+  // batch or sequence.
+  void RecordResult(StatementResult result, size_t index, size_t number, bool was_autocommit) {
+    StatementOutcome& outcome = outcome_.statements[index];
+    outcome.commit = std::max(outcome.commit, result.commit);
+    outcome_.may_have_committed |= result.commit != CommitOutcome::kNotSaved;
+    if (result.commit == CommitOutcome::kSaved) {
+      saved_position_ = {outcome_.executed_request_count, number};
+      published_count_ = index + 1;
+    } else {
+      published_count_ = std::min(published_count_, index);  // A sequence has read again.
+    }
+    if (result.error) RecordError(*result.error, was_autocommit);
+    // An interrupted session prepares nothing, and its stream closes with either form of reply.
+    if (session_.IsInterrupted() ? pipeline_.settings[index].analysis.ends_transaction
+                                 : result.ends_transaction && session_.IsAutocommit()) {
+      is_transaction_failed_ = false;
+    }
+    outcome.error = std::move(result.error);
+  }
+
+  void RecordError(const ApiError& error, bool was_autocommit) {
+    const StatusCode code = error.status_code;
+    // A rollback that the SQL asked for, as with OR ROLLBACK, has SQLite's usual consequences.
+    const bool is_rolled_back = !was_autocommit && code != StatusCode::kInvalidArgument &&
+                                (session_.IsAutocommit() || session_.IsInterrupted());
+    if (!IsRetryableByClient(code) && code != StatusCode::kCommitUnknown && !is_rolled_back) return;
+    // A transaction that could not take the writer lock has no changes, and continues as in SQLite.
+    is_transaction_failed_ |= is_rolled_back || (!was_autocommit && code != StatusCode::kBusy);
+    if (!failure_.ok()) return;
+    failure_ = error.ToStatus();
+    session_.RefuseWrites(failure_.AddContext("refused after the error of an earlier statement"));
+  }
+
+  Status AddRow(sqlite3_stmt* row, StatementOutcome& outcome) {
+    std::string& json = outcome.json;
+    const size_t earlier_size = json.size();
+    const auto reserve_size = [&](size_t size) {
+      return ReserveResultBytes(result_bytes_ + size - earlier_size);
+    };
+    if (pipeline_.is_cursor) json += R"({"type":"row","row":)";
+    if (!pipeline_.is_cursor && outcome.row_count != 0) json += ',';
+    Status status = AppendRow(json, row, std::cref(reserve_size));
+    if (pipeline_.is_cursor) json += "}\n";
+    ++outcome.row_count;
+    RETURN_IF_ERROR(ChargeResultBytes(json.size() - earlier_size));
+    return status;
+  }
+
+  Status ChargeResultBytes(uint64_t byte_count) {
+    result_bytes_ += byte_count;
+    return ReserveResultBytes(result_bytes_);
+  }
+
+  Status ReserveResultBytes(uint64_t total_bytes) {
+    if (total_bytes > kMaxResultBytes) {
+      return MakeError(StatusCode::kLimitExceeded, "the results exceed {} bytes of JSON",
+                       kMaxResultBytes);
+    }
+    if (total_bytes <= charged_bytes_) return {};
+    RETURN_IF_ERROR(
+        options_.result_account->Add(kResultCopyCount * (total_bytes - charged_bytes_)));
+    charged_bytes_ = total_bytes;
+    return {};
+  }
+
+  // A saved commit proves that everything before it was published. Later results, errors included,
+  // may derive from commits that were never saved, and so may the conditions that depend on them.
+  void DiscardUnpublishedResults(const Status& cause) {
+    for (const StreamRequest& request :
+         std::span(pipeline_.requests).first(outcome_.executed_request_count)) {
+      const size_t end_index = request.first_statement_index + request.statement_count;
+      for (size_t index = std::max(request.first_statement_index, published_count_);
+           index < end_index; ++index) {
+        StatementOutcome& outcome = outcome_.statements[index];
+        if (outcome.commit == CommitOutcome::kUnknown) continue;
+        // A step that ran can still be saved by a commit of unknown outcome.
+        const bool may_be_saved = !outcome.is_skipped && cause.code() == StatusCode::kCommitUnknown;
+        outcome = {.is_skipped = !may_be_saved && !IsConditionTrue(request, index),
+                   .commit = outcome.commit};
+        if (!outcome.is_skipped) AddSavedPosition(outcome.error.emplace(ToApiError(cause)));
+      }
+    }
+  }
+
+  // Keeps a client from repeating what is saved, and tells it how much that is.
+  void ReplaceRetryableErrors() {
+    if (!outcome_.may_have_committed) return;
+    const bool is_unknown = failure_.code() == StatusCode::kCommitUnknown;
+    for (StatementOutcome& outcome : outcome_.statements) {
+      if (!outcome.error) continue;
+      ApiError& error = *outcome.error;
+      if (IsRetryableByClient(error.status_code)) {
+        error.status_code = is_unknown ? StatusCode::kCommitUnknown : StatusCode::kPartiallySaved;
+        error.code = GetStatusCodeName(error.status_code);
+      }
+      if (error.status_code == StatusCode::kCommitUnknown ||
+          error.status_code == StatusCode::kPartiallySaved) {
+        AddSavedPosition(error);
+      }
+    }
+  }
+
+  void AddSavedPosition(ApiError& error) const {
+    if (!saved_position_ || error.saved_position) return;
+    error.saved_position = saved_position_;
+    error.message +=
+        fmt::format("; the last saved commit before this error is statement {} of requests[{}]",
+                    saved_position_->statement_count, saved_position_->request_index);
+  }
+
+  const Pipeline& pipeline_;
+  SqlSession& session_;
+  const ExecutionOptions& options_;
+  const std::vector<bool> precedes_write_;
+  PipelineOutcome outcome_;
+  size_t published_count_ = 0;  // The statements that end at or before the last saved commit.
+  std::optional<SavedPosition> saved_position_;
+  Status failure_;                      // The error after which the pipeline saves nothing more.
+  bool is_transaction_failed_ = false;  // Until the client's COMMIT or ROLLBACK.
+  uint64_t result_bytes_ = 0;
+  uint64_t charged_bytes_ = 0;
+};
+
+}  // namespace
+
+Result<PipelineOutcome> ExecutePipeline(const Pipeline& pipeline, SqlSession& session,
+                                        const ExecutionOptions& options) {
+  return PipelineRun(pipeline, session, options).Run();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "server/sessions/sql_session.h"
+
+namespace coldpage {
+
+struct StatementOutcome {
+  bool is_skipped = true;
+  bool was_autocommit = true;                       // Before the statement.
+  CommitOutcome commit = CommitOutcome::kNotSaved;  // For a sequence, of all its statements.
+  std::optional<ApiError> error;
+  StatementSummary summary;
+  // The rows, separated by commas, or for a cursor as lines. For describe, its result.
+  std::string json;
+  int64_t row_count = 0;
+  Duration duration{0};
+};
+
+struct PipelineOutcome {
+  std::vector<StatementOutcome> statements;  // Parallel to Pipeline::statements.
+  std::vector<bool> autocommit_states;       // After each request.
+  size_t executed_request_count = 0;         // The other requests follow a close.
+  bool is_stream_closed = false;
+  bool has_failed_transaction = false;  // The client has not ended it, so the stream is closed.
+  // A commit was saved or has an unknown outcome, so the pipeline must not run again.
+  bool may_have_committed = false;
+};
+
+struct ExecutionOptions {
+  bool allows_writes = true;
+  bool allows_commit = true;                 // See RequestOptions.
+  std::optional<uint64_t> token_issue_time;  // See RequestOptions.
+  std::shared_ptr<QueryTrace> trace;
+  ProgressCheck check_progress;                  // See SqlSession::BeginRequest.
+  std::function<Status()> check_index_progress;  // See RequestOptions.
+  MemoryAccount* result_account = nullptr;
+  TrackedRequest* tracked_request = nullptr;  // Optional.
+};
+
+// Runs the requests of a resolved pipeline. See journal/statement-outcomes.md.
+//
+// Invariants:
+//  1. Every result and SQL error in the outcome derives only from saved commits.
+//  2. After a retryable error or a commit of unknown outcome, the pipeline saves nothing more.
+//  3. No error is retryable if a commit of the pipeline is saved, or may be.
+//
+// After an error the caller must close the session. Nothing was saved, unless it is kCommitUnknown.
+Result<PipelineOutcome> ExecutePipeline(const Pipeline& pipeline, SqlSession& session,
+                                        const ExecutionOptions& options);
+
+}  // namespace coldpage

@@ -1,0 +1,304 @@
+#include "server/hrana/query_runner.h"
+
+#include <fmt/compile.h>
+
+#include <algorithm>
+#include <cstring>
+#include <ctime>
+
+#include "db/routing_state.h"
+#include "fleet/statement_fingerprint.h"
+#include "server/hrana/moved_stream.h"
+#include "server/hrana/pipeline_encoder.h"
+#include "server/hrana/request_fingerprint.h"
+#include "server/monitoring/structured_log.h"
+#include "sqlite_guard/statement_watch.h"
+
+namespace coldpage {
+namespace {
+
+constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
+
+uint64_t HashStatements(const Pipeline& pipeline) {
+  uint64_t hash = 0;
+  for (const BoundStatement& statement : pipeline.statements) {
+    hash = hash * 31 + ComputeStatementFingerprint(statement.sql);
+  }
+  return hash;
+}
+
+// FTS5's integrity check uses the index structure that its connection read last, and reports
+// corruption if another connection has changed it since.
+bool MayCheckIntegrity(const BoundStatement& statement) {
+  return strcasestr(statement.sql.c_str(), "integrity_check") != nullptr ||
+         strcasestr(statement.sql.c_str(), "quick_check") != nullptr;
+}
+
+bool MayNeedWriterLock(const Query& query) {
+  return query.allows_writes && ClassifyPipeline(query.pipeline) != PipelineEffect::kReads;
+}
+
+bool HasError(const PipelineOutcome& outcome, StatusCode code) {
+  return std::ranges::any_of(outcome.statements, [code](const StatementOutcome& statement) {
+    return statement.error && statement.error->status_code == code;
+  });
+}
+
+// A stream never takes its database from another node. So one that cannot move starts on the owner,
+// and expires if it later writes on another node.
+Status CheckStreamCanStay(const Query& query, const SqlSession& session,
+                          const PipelineOutcome& outcome) {
+  if (!query.is_owned_remotely || !query.allows_writes || outcome.may_have_committed) return {};
+  if (!query.pipeline.baton) {
+    const bool is_held = !outcome.is_stream_closed && !session.IsStreamPortable();
+    if (!is_held || !query.is_owned_remotely()) return {};
+    return {StatusCode::kFenced, "another node owns the database"};
+  }
+  const bool has_refused_write =
+      HasError(outcome, StatusCode::kFenced) ||
+      (session.HasSessionState() && HasError(outcome, StatusCode::kBusy));
+  if (!has_refused_write || !query.is_owned_remotely()) return {};
+  return {StatusCode::kNotFound, "its database has moved to another node"};
+}
+
+}  // namespace
+
+void Query::ResolveStatelessBaton() {
+  if (!pipeline.baton) return;
+  if (const auto state = DecodeStatelessBaton(*pipeline.baton, database_name)) {
+    stream_state = *state;
+    pipeline.baton.reset();
+  }
+}
+
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+QueryRunner::QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
+                         MemoryBudget& budget, Metrics& metrics, RequestQuarantine& quarantine)
+    : engine_(engine),
+      node_id_(node_id),
+      options_(options),
+      budget_(budget),
+      metrics_(metrics),
+      quarantine_(quarantine),
+      admission_(GetSystemRuntime(), engine.GetScheduler().GetLoadMonitor(), options.admission),
+      sessions_(engine, options.session, budget, options.max_idle_session_bytes),
+      // One database cannot reach this size, and the rest is always left for running requests.
+      streams_(node_id, options.transaction_idle_timeout, budget.GetLimit() / 4 * 3) {}
+
+Result<HttpResponse> QueryRunner::RunQuery(Query& query) {
+  if (!query.identity) return RunPipeline(query, nullptr);
+  RequestCopy copy(engine_, replies_, query, options_.session.connection.writer_lock_timeout);
+  return copy.RunOnce([&] { return RunPipeline(query, &copy); });
+}
+
+Result<HttpResponse> QueryRunner::WaitForCachedReply(const Query& query) {
+  return RequestCopy(engine_, replies_, query, /*lock_timeout=*/{}).WaitForCachedReply();
+}
+
+Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
+  const bool is_new_stream = !query.pipeline.baton && !query.is_detached_stream;
+  if (is_new_stream && has_memory_pressure_ && budget_.IsMajorConsumer(query.database_name)) {
+    return Status(
+        StatusCode::kOverloaded,
+        "the node is near its memory limit, and the database holds much of its request memory");
+  }
+  const auto trace = std::make_shared<QueryTrace>(query.start_time);
+  const bool is_cold = is_new_stream && !sessions_.HasIdleSession(query.database_name);
+  AdmissionController::Ticket ticket(
+      admission_,
+      {.tenant_name = query.database_name,
+       .can_be_refused = is_new_stream,  // A stream that is under way may hold a writer lock.
+       .cold_statement_hash =
+           is_cold ? std::optional(HashStatements(query.pipeline)) : std::nullopt,
+       .measure_cost = [&query, &trace] {
+         return RequestCost{GetThreadCpuTime() - query.start_cpu_time +
+                                EstimateFetchCpuTime(trace->GetFetchedSize()),
+                            EstimateFetchCpuTime(trace->GetPlannedSize())};
+       }});
+  RETURN_IF_ERROR(ticket.Admit());
+  ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
+  query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
+  ASSIGN_OR_RETURN(const CrashRecord crash_record, quarantine_.CheckRequest(query.fingerprint));
+  const RequestQuarantine::Execution execution(quarantine_, crash_record);
+
+  std::optional<StreamRegistry::LockWaiter> lock_waiter;
+  if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
+  ASSIGN_OR_RETURN(const PipelineOutcome outcome,
+                   Execute(query, *stream.session, ticket, trace, copy));
+  RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
+  query.has_store_error =
+      HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);
+  if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(stream.session->HoldsWriterLock()));
+  for (const StatementOutcome& statement : outcome.statements) {
+    if (statement.error) metrics_.RecordStatementError(statement.error->code);
+  }
+
+  ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome, copy));
+  HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
+  const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
+  RecordTiming(query, *trace, cpu_time, response);
+  quarantine_.ReportCompletedRequest(query.fingerprint);
+  return response;
+}
+
+void QueryRunner::CloseExpiredStreams() {
+  streams_.CloseExpiredStreams(std::bind_front(IsReleasing, std::ref(engine_)));
+}
+
+bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {
+  return admission_.HasRequests(database_name) || streams_.HasNonPortableStream(database_name);
+}
+
+void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
+  if (!query.pipeline.baton) return;
+  std::optional<Stream> stream =
+      streams_.TakeStream(*query.pipeline.baton, [&](const Stream& held) {
+        return held.session->GetDatabaseName() == query.database_name &&
+               held.session->IsStreamPortable() && CanMoveStoredSql(held.stored_sql, body_bytes);
+      });
+  if (!stream) return;
+  query.is_detached_stream = true;
+  query.pipeline.baton.reset();
+  query.stored_sql = std::move(stream->stored_sql);
+  query.stream_state = stream->session->GetPortableState();
+  sessions_.ReleaseSession(std::move(stream->session));
+}
+
+void QueryRunner::SetMemoryPressure(bool has_pressure) {
+  has_memory_pressure_ = has_pressure;
+  if (has_pressure) engine_.GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
+}
+
+Result<Stream> QueryRunner::OpenStream(Query& query) {
+  // This precedes the statements, since a request that has committed can no longer be refused.
+  const auto charge_stored_sql = [&](StoredSql& stored_sql) {
+    return ClosesStream(query.pipeline) ? Status()
+                                        : ChargeStoredSql(stored_sql, budget_, query.database_name);
+  };
+  if (query.pipeline.baton) {
+    std::optional<Stream> stream = streams_.TakeStream(*query.pipeline.baton);
+    if (!stream) return Status(StatusCode::kNotFound, "the baton has expired or was already used");
+    RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, stream->stored_sql, *query.account));
+    RETURN_IF_ERROR(charge_stored_sql(stream->stored_sql));
+    return *std::move(stream);
+  }
+  RETURN_IF_ERROR(charge_stored_sql(query.stored_sql));
+  std::unique_ptr<SqlSession> session;
+  if (std::ranges::none_of(query.pipeline.statements, MayCheckIntegrity)) {
+    session = sessions_.TakeIdleSession(query.database_name);
+  }
+  if (!session) {
+    ASSIGN_OR_RETURN(session, sessions_.OpenSession(query.database_name));
+  }
+  RETURN_IF_ERROR(session->SetPortableState(query.stream_state));
+  return Stream{std::move(session)};
+}
+
+Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
+                                               const PipelineOutcome& outcome, RequestCopy* copy) {
+  using Admission = StreamRegistry::Admission;
+  const SqlSession& session = *stream.session;
+  if (!query.pipeline.baton) stream.stored_sql = std::move(query.stored_sql);
+  // If nobody receives the baton, a write transaction would only keep the writer lock.
+  const bool is_abandoned =
+      !outcome.is_stream_closed && session.IsInWriteTransaction() &&
+      (copy != nullptr && copy->IsReplyFinal() ? copy->IsCancelled()
+                                               : query.is_client_disconnected());
+  if (outcome.has_failed_transaction || is_abandoned) {
+    // After a null baton, @libsql/client would send the rest of the transaction on a new stream.
+    // No stream has this baton, so its next request gets STREAM_EXPIRED.
+    sessions_.ReleaseSession(std::move(stream.session));
+    return GenerateRandomBaton(node_id_, query.database_name);
+  }
+  const bool is_closed = outcome.is_stream_closed;
+  if (is_closed ||
+      (session.IsAutocommit() && session.IsStreamPortable() && stream.stored_sql.texts.empty())) {
+    std::string baton =
+        is_closed ? ""
+                  : EncodeStatelessBaton(node_id_, query.database_name, session.GetPortableState());
+    sessions_.ReleaseSession(std::move(stream.session));
+    return baton;
+  }
+  stream.transaction_fingerprint =
+      session.IsAutocommit() ? 0 : stream.transaction_fingerprint + query.fingerprint;
+  if (query.pipeline.baton || query.is_detached_stream) {
+    return streams_.AddStream(std::move(stream), Admission::kContinued);
+  }
+  return streams_.AddStream(
+      std::move(stream), outcome.may_have_committed ? Admission::kRequired : Admission::kOptional);
+}
+
+Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& session,
+                                             AdmissionController::Ticket& ticket,
+                                             const std::shared_ptr<QueryTrace>& trace,
+                                             RequestCopy* copy) {
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = query.start_time + options_.query_timeout;
+  TimePoint next_check_time = query.start_time + kYieldInterval;
+  // An index repair continues without its client, or else every retry would start it again.
+  std::atomic<bool> is_checking_indexes = false;
+  const auto is_cancelled = [&] {
+    return !is_checking_indexes &&
+           (copy != nullptr ? copy->IsCancelled() : query.is_client_disconnected());
+  };
+  const auto check_progress = [&](bool is_stepping) -> Status {
+    if (runtime.GetTime() < next_check_time) return {};
+    if (is_cancelled()) return {StatusCode::kCancelled, "the client disconnected"};
+    if (runtime.GetTime() > deadline) {
+      return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
+                       ToMilliseconds(options_.query_timeout));
+    }
+    if (!is_stepping) return {};
+    ticket.AcquireSlot();
+    next_check_time = runtime.GetTime() + kYieldInterval;
+    return {};
+  };
+  RETURN_IF_ERROR(check_progress(false));  // The client may have given up while the request waited.
+  const auto check_index_progress = [&] {
+    is_checking_indexes.store(true, std::memory_order_relaxed);
+    return check_progress(true);
+  };
+  const auto check_statement_progress = [&](bool is_stepping) {
+    is_checking_indexes.store(false, std::memory_order_relaxed);
+    return check_progress(is_stepping);
+  };
+  const StatementWatch watch([&is_cancelled, deadline] {
+    return GetSystemRuntime().GetTime() > deadline || is_cancelled();
+  });
+  return ExecutePipeline(query.pipeline, session,
+                         {.allows_writes = query.allows_writes,
+                          .allows_commit = query.allows_commit,
+                          .token_issue_time = query.token_issue_time,
+                          .trace = trace,
+                          .check_progress = std::cref(check_statement_progress),
+                          .check_index_progress = std::cref(check_index_progress),
+                          .result_account = query.account,
+                          .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr});
+}
+
+void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
+                               HttpResponse& response) {
+  const Duration duration = GetSystemRuntime().GetTime() - query.start_time;
+  const TraceTotals totals = trace.GetTotals();
+  const int64_t total_microseconds = duration.count() / 1000;
+  const int64_t cpu_microseconds = cpu_time.count() / 1000;
+  response.fields.Add(
+      "Server-Timing",
+      fmt::format(FMT_COMPILE("total;dur={}.{:03}, cpu;dur={}.{:03}, rounds;desc={}, "
+                              "requests;desc={}, bytes;desc={}"),
+                  total_microseconds / 1000, total_microseconds % 1000, cpu_microseconds / 1000,
+                  cpu_microseconds % 1000, totals.round_count, totals.request_count,
+                  totals.byte_count));
+  metrics_.RecordQuery(totals.round_count == 0 ? QueryPath::kWarm : QueryPath::kStore, duration,
+                       totals.round_count);
+  if (duration >= options_.slow_query_threshold) {
+    LogSlowQuery(query.database_name, query.pipeline, trace, duration, cpu_time);
+  }
+}
+
+}  // namespace coldpage

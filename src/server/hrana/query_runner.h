@@ -1,0 +1,110 @@
+#pragma once
+
+#include <atomic>
+
+#include "cluster/request_quarantine.h"
+#include "server/admission/admission_controller.h"
+#include "server/hrana/pipeline_executor.h"
+#include "server/hrana/request_copy.h"
+#include "server/monitoring/metrics.h"
+#include "server/sessions/session_pool.h"
+#include "server/sessions/stream_registry.h"
+
+namespace coldpage {
+
+struct QueryOptions {
+  SessionOptions session;
+  AdmissionOptions admission;
+  uint64_t max_idle_session_bytes = 512 * kMiB;
+  Duration query_timeout = std::chrono::minutes(10);
+  Duration transaction_idle_timeout = std::chrono::seconds(10);
+  Duration slow_query_threshold = std::chrono::milliseconds(500);
+};
+
+// A client's request, as far as it has been checked.
+struct Query {
+  // Replaces a stateless baton by `stream_state`, after which the query is a new stream.
+  void ResolveStatelessBaton();
+
+  std::string database_name;
+  bool allows_writes = true;
+  // False for a new stream that its sender may resend. The VFS then refuses every commit with
+  // changes, and RunQuery returns kCommitNotAllowed.
+  bool allows_commit = true;
+  std::optional<uint64_t> token_issue_time;  // See RequestOptions.
+  Pipeline pipeline;
+  uint64_t fingerprint = 0;          // See ComputeRequestFingerprint.
+  StoredSql stored_sql;              // Of a new stream, whose pipeline is already resolved.
+  PortableStreamState stream_state;  // With which a new stream starts.
+  bool is_detached_stream = false;   // See QueryRunner::DetachStream.
+  bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
+  bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
+  TimePoint start_time;
+  Duration start_cpu_time{0};
+  MemoryAccount* account = nullptr;
+  std::function<bool()> is_client_disconnected;
+  std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
+  // Optional. See Router::FetchCachedReply.
+  std::function<std::optional<HttpResponse>()> fetch_remote_reply;
+  // If set, at most one copy of the query commits. See server/hrana/request_copy.h.
+  std::optional<RequestIdentity> identity;
+};
+
+// Returns the CPU time that the calling thread has used.
+Duration GetThreadCpuTime();
+
+// Runs Hrana pipelines on this node. Thread-safe.
+class QueryRunner {
+ public:
+  QueryRunner(Engine& engine, const std::string& node_id, const QueryOptions& options,
+              MemoryBudget& budget, Metrics& metrics, RequestQuarantine& quarantine);
+
+  // An error means that the query's stream, if any, is closed, and, except for kCommitUnknown, that
+  // the query changed nothing. An unknown baton is kNotFound. After kFenced or kCommitNotAllowed, a
+  // query without a baton can run again.
+  Result<HttpResponse> RunQuery(Query& query);
+  // See RequestCopy::WaitForCachedReply. Requires `query.identity`.
+  Result<HttpResponse> WaitForCachedReply(const Query& query);
+
+  // Turns `query` into a new stream, which any node can run, if its baton names a stream on this
+  // node that has only portable state and stored SQL.
+  void DetachStream(Query& query, size_t body_bytes);
+
+  // While true, optional work is dropped, and databases that hold much memory get no new stream.
+  void SetMemoryPressure(bool has_pressure);
+  void CloseExpiredStreams();
+  // Returns whether the database has a running request, or a stream that cannot move.
+  bool IsDatabaseInUse(const std::string& database_name) const;
+  SessionPool& GetSessions() { return sessions_; }
+  StreamRegistry& GetStreams() { return streams_; }
+  ReplyCache& GetReplies() { return replies_; }
+  AdmissionStats GetAdmissionStats() const { return admission_.GetStats(); }
+
+ private:
+  // `copy` is null for a query without an identity.
+  Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
+  Result<Stream> OpenStream(Query& query);
+  // Returns the next baton, which is empty if the stream is closed.
+  Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome,
+                                    RequestCopy* copy);
+  Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
+                                  AdmissionController::Ticket& ticket,
+                                  const std::shared_ptr<QueryTrace>& trace, RequestCopy* copy);
+  // Adds the Server-Timing field, and updates the metrics and the slow-query log.
+  void RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
+                    HttpResponse& response);
+
+  Engine& engine_;
+  const std::string node_id_;
+  const QueryOptions options_;
+  MemoryBudget& budget_;
+  Metrics& metrics_;
+  RequestQuarantine& quarantine_;
+  AdmissionController admission_;
+  SessionPool sessions_;
+  StreamRegistry streams_;
+  ReplyCache replies_{GetSystemRuntime()};
+  std::atomic<bool> has_memory_pressure_ = false;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <atomic>
+#include <variant>
+
+#include "server/http/http_exchange.h"
+
+namespace coldpage {
+
+// How to serve an authenticated request.
+struct HttpRoute {
+  std::string tenant;  // The request counts against the shares of this tenant.
+  // If false, `handle` starts before the body has arrived, and reads it with ReadBody.
+  bool buffers_body = true;
+  std::function<HttpResponse(HttpExchange&)> handle;  // May block.
+};
+
+using HttpRouteOrResponse = std::variant<HttpRoute, HttpResponse>;
+
+// What the connections of a server share. The functions are called on many threads at once.
+struct HttpService {
+  // Receives each request whose head has arrived. Must not block.
+  std::function<HttpRouteOrResponse(const HttpExchange&)> route_request;
+  std::function<void(int status_code)> record_error_response;
+  MemoryBudget* memory_budget = nullptr;
+  ResourceBudget* request_budget = nullptr;  // Counts running handlers, each of which has a thread.
+};
+
+// The server's side of one HTTP connection, as a state machine. It stops wherever the socket is not
+// ready, so it needs no thread while it waits for the client. Not thread-safe.
+class ClientConnection {
+ public:
+  enum class Event { kWouldBlock, kRequestReceived, kResponseSent, kClosed };
+
+  // `request_count` counts routed requests until their response is sent.
+  ClientConnection(std::unique_ptr<Socket> socket, const HttpService& service,
+                   const std::atomic<bool>& allows_keep_alive, std::atomic<size_t>& request_count);
+  ClientConnection(const ClientConnection&) = delete;
+  ClientConnection& operator=(const ClientConnection&) = delete;
+  ~ClientConnection() { EndRequest(); }
+
+  // Transfers bytes up to the next event. After kRequestReceived, call RunHandler.
+  Event Advance();
+  // Produces the response. May block.
+  void RunHandler();
+  // Lets Advance wait briefly for the socket, which is cheaper than epoll for a busy connection.
+  void AllowBlocking() { GetSocket().SetBlocking(true); }
+  // Prepares a wait without a thread: ends AllowBlocking, and frees unused buffers.
+  void Suspend();
+
+  Socket& GetSocket() { return connection_.GetSocket(); }
+  // Returns whether Advance can continue even if the socket reports no event.
+  bool HasBufferedRequest() const;
+  bool IsWaitingToSend();
+  // Returns the time at which a connection that is still waiting must be closed.
+  TimePoint GetDeadline();
+  // Returns when the current request, or the wait for the next one, was first suspended.
+  TimePoint GetWaitStartTime() const { return wait_start_time_.value_or(kNoDeadline); }
+  // Returns the tenant of the last routed request, or an empty string.
+  const std::string& GetTenant() const { return route_.tenant; }
+  // Estimates the memory of a suspended connection that no MemoryAccount counts.
+  uint64_t EstimateMemoryBytes();
+
+ private:
+  enum class State { kIdle, kHead, kBody, kSkippedBody, kResponse, kLingering };
+
+  // One function for each state. Each returns nullopt if the next state can run at once.
+  std::optional<Event> RunState();
+  std::optional<Event> WaitForRequest();
+  std::optional<Event> ReceiveHead();
+  std::optional<Event> ReceiveBody();
+  std::optional<Event> SkipBody();
+  std::optional<Event> SendResponse();
+  std::optional<Event> DiscardInput();
+
+  void SetResponse(HttpResponse response);
+  void StartResponse(bool is_request_read);
+  void EndRequest();
+
+  HttpConnection connection_;
+  const HttpService& service_;
+  const std::atomic<bool>& allows_keep_alive_;
+  std::atomic<size_t>& request_count_;
+  State state_ = State::kIdle;
+  std::optional<TimePoint> wait_start_time_;
+  std::optional<HttpExchange> exchange_;
+  HttpRoute route_;  // `handle` is set from routing until the response is sent.
+  HttpResponse response_;
+  bool is_request_read_ = false;
+  bool is_keep_alive_ = false;
+};
+
+}  // namespace coldpage

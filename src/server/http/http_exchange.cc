@@ -1,0 +1,127 @@
+#include "server/http/http_exchange.h"
+
+#include <curl/curl.h>
+#include <poll.h>
+
+#include <algorithm>
+
+#include "server/admission/limits.h"
+#include "server/api/pipeline_parser.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kChunkBytes = 64 * kKiB;
+
+std::string DecodePercentEscapes(const std::string& text) {
+  int size = 0;
+  const std::unique_ptr<char, void (*)(void*)> decoded(
+      curl_easy_unescape(nullptr, text.c_str(), 0, &size), curl_free);
+  COLDPAGE_CHECK(decoded != nullptr);
+  return {decoded.get(), static_cast<size_t>(size)};
+}
+
+}  // namespace
+
+std::string_view HttpExchange::GetPath() const {
+  return std::string_view(head_.target).substr(0, head_.target.find('?'));
+}
+
+std::string HttpExchange::GetQueryParameter(std::string_view name) const {
+  std::string_view query = std::string_view(head_.target).substr(GetPath().size());
+  while (!query.empty()) {
+    query.remove_prefix(1);
+    const std::string_view parameter = query.substr(0, query.find('&'));
+    if (parameter.starts_with(name) && parameter.substr(name.size()).starts_with('=')) {
+      return DecodePercentEscapes(std::string(parameter.substr(name.size() + 1)));
+    }
+    query.remove_prefix(parameter.size());
+  }
+  return {};
+}
+
+Status HttpExchange::CheckQueryParameters(std::span<const std::string_view> names) const {
+  std::string_view query = std::string_view(head_.target).substr(GetPath().size());
+  while (!query.empty()) {
+    query.remove_prefix(1);
+    const std::string_view parameter = query.substr(0, query.find('&'));
+    query.remove_prefix(parameter.size());
+    const std::string_view name = parameter.substr(0, parameter.find('='));
+    if (parameter.empty()) continue;
+    if (std::ranges::find(names, name) == names.end()) {
+      return MakeError(StatusCode::kInvalidArgument, "this endpoint has no parameter {:?}", name);
+    }
+    if (parameter.size() <= name.size() + 1) {
+      return MakeError(StatusCode::kInvalidArgument, "the parameter {} has no value", name);
+    }
+  }
+  return {};
+}
+
+Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
+  if (!std::exchange(has_started_body_, true) && !head_.FindField("Expect").empty() &&
+      head_.content_length.value_or(0) <= max_bytes) {
+    // A partly sent interim response cannot be continued, so no failure of it is kUnavailable.
+    const Status status = connection_.WriteInterimResponse(100);
+    if (!status.ok()) return {StatusCode::kIoError, status.message()};
+  }
+  return connection_.ReadBody(max_bytes, consume);
+}
+
+Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {
+  if (account_ && connection_.IsBodyRead()) return {};
+  if (!account_) account_.emplace(budget, std::string(tenant));
+  return ReadBody(kMaxRequestBodyBytes, [this](std::string_view bytes) -> Status {
+    // The capacity follows the received bytes, since a client can declare any Content-Length.
+    const size_t size = body_.size() + bytes.size();
+    if (size + kJsonPaddingBytes > body_.capacity()) {
+      const size_t capacity =
+          std::min(2 * size, head_.content_length.value_or(kMaxRequestBodyBytes)) +
+          kJsonPaddingBytes;
+      RETURN_IF_ERROR(account_->Add(capacity - body_.capacity()));
+      std::string resized_body;  // On `body_`, reserve would round up to twice the old capacity.
+      resized_body.reserve(capacity);
+      resized_body.append(body_).swap(body_);
+    }
+    body_.append(bytes);
+    return {};
+  });
+}
+
+void HttpExchange::ReleaseMemory(uint64_t kept_bytes) {
+  if (!account_) return;
+  std::string().swap(body_);
+  const uint64_t used_bytes = account_->GetUsedBytes();
+  if (used_bytes > kept_bytes) account_->Subtract(used_bytes - kept_bytes);
+}
+
+bool HttpExchange::CanSkipBody(uint64_t max_bytes) const {
+  return !has_started_body_ && head_.FindField("Expect").empty() &&
+         head_.content_length.value_or(UINT64_MAX) <= max_bytes;
+}
+
+bool HttpExchange::IsClientDisconnected() const {
+  return connection_.GetSocket().HasEvents(POLLRDHUP);
+}
+
+Status HttpExchange::StreamResponse(const std::string& content_type,
+                                    const std::function<Status(const BodyConsumer&)>& produce,
+                                    const HttpFields& fields) {
+  std::string chunk;
+  const auto flush_chunk = [&]() -> Status {
+    if (!std::exchange(is_streamed_, true)) {
+      RETURN_IF_ERROR(connection_.WriteChunkedResponseHead(
+          {.content_type = content_type, .fields = fields}, false));
+    }
+    return chunk.empty() ? Status() : connection_.WriteChunk(std::exchange(chunk, {}));
+  };
+  Status status = produce([&](std::string_view bytes) {
+    chunk.append(bytes);
+    return chunk.size() < kChunkBytes ? Status() : flush_chunk();
+  });
+  if (status.ok()) status = flush_chunk();
+  if (status.ok()) status = connection_.WriteChunk({});
+  return status;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "net/http_connection.h"
+#include "server/admission/memory_budget.h"
+
+namespace coldpage {
+
+// One received request, whose body has not been read yet. Not thread-safe.
+class HttpExchange {
+ public:
+  HttpExchange(HttpConnection& connection, const HttpHead& head)
+      : connection_(connection), head_(head) {}
+
+  HttpConnection& GetConnection() { return connection_; }
+  const HttpHead& GetHead() const { return head_; }
+  std::string_view GetPath() const;
+  // Returns the decoded value of a query parameter, or an empty string.
+  std::string GetQueryParameter(std::string_view name) const;
+  // Returns an error unless each query parameter is one of `names`, and has a value.
+  Status CheckQueryParameters(std::span<const std::string_view> names) const;
+
+  // Passes the body to `consume`, in pieces. After kUnavailable, another call continues.
+  Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
+  // Reads the rest of the body into memory. The first call opens the request's account for
+  // `tenant`.
+  Status BufferBody(MemoryBudget& budget, std::string_view tenant);
+  // These require BufferBody.
+  std::string& GetBody() { return body_; }
+  MemoryAccount& GetAccount() { return *account_; }
+  // Frees the body, and shrinks the account to at most `kept_bytes`.
+  void ReleaseMemory(uint64_t kept_bytes);
+  // Returns whether the body is unread, has at most `max_bytes`, and needs no "100 Continue".
+  bool CanSkipBody(uint64_t max_bytes) const;
+  // Costs one system call.
+  bool IsClientDisconnected() const;
+
+  // Sends a 200 response with the body that `produce` passes to its argument. After an early
+  // failure, an error can still be sent. A later failure truncates the response.
+  Status StreamResponse(const std::string& content_type,
+                        const std::function<Status(const BodyConsumer&)>& produce,
+                        const HttpFields& fields = {});
+  bool IsResponseStreamed() const { return is_streamed_; }
+
+ private:
+  HttpConnection& connection_;
+  const HttpHead& head_;
+  std::optional<MemoryAccount> account_;
+  std::string body_;
+  bool has_started_body_ = false;
+  bool is_streamed_ = false;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,102 @@
+#include "server/monitoring/structured_log.h"
+
+#include <fmt/chrono.h>
+#include <spdlog/formatter.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "server/api/json_writer.h"
+#include "sql/analysis.h"
+#include "util/log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxLoggedStatementCount = 8;
+constexpr size_t kMaxLoggedSqlBytes = 1024;
+constexpr size_t kMaxLoggedRoundCount = 16;
+// A record from this function name holds a JSON object in place of a text.
+constexpr std::string_view kObjectRecordMarker = "LogSlowQuery";
+
+class JsonFormatter final : public spdlog::formatter {
+ public:
+  explicit JsonFormatter(std::string node_id) : node_id_(std::move(node_id)) {}
+
+  void format(const spdlog::details::log_msg& record, spdlog::memory_buf_t& output) override {
+    const auto since_epoch = record.time.time_since_epoch();
+    std::string line = fmt::format(
+        R"({{"time":"{:%FT%T}.{:03}Z","level":"{}","node_id":)",
+        fmt::gmtime(std::chrono::system_clock::to_time_t(record.time)),
+        std::chrono::duration_cast<std::chrono::milliseconds>(since_epoch).count() % 1000,
+        spdlog::level::to_string_view(record.level));
+    AppendJsonString(line, node_id_);
+    const std::string_view payload(record.payload.data(), record.payload.size());
+    if (record.source.funcname != nullptr && record.source.funcname == kObjectRecordMarker) {
+      line.append(",").append(payload.substr(1));
+    } else {
+      AppendJsonString(line += R"(,"message":)", payload);
+      line += '}';
+    }
+    output.append(line += '\n');
+  }
+
+  std::unique_ptr<formatter> clone() const override {
+    return std::make_unique<JsonFormatter>(node_id_);
+  }
+
+ private:
+  const std::string node_id_;
+};
+
+nlohmann::ordered_json DescribeRounds(const QueryTrace& trace, TimePoint end_time) {
+  std::map<int, FetchEvent> rounds;
+  for (const FetchEvent& event : trace.GetEvents()) {
+    const auto [entry, is_first] = rounds.try_emplace(event.round, event);
+    if (is_first) continue;
+    entry->second.request_count += event.request_count;
+    entry->second.byte_count += event.byte_count;
+    entry->second.end_time = std::max(entry->second.end_time, event.end_time);
+  }
+  auto described = nlohmann::ordered_json::array();
+  for (const auto& [number, round] : rounds) {
+    if (described.size() == kMaxLoggedRoundCount) break;
+    described.push_back(
+        {{"round", number},
+         {"start_ms", ToMilliseconds(round.start_time - trace.GetStartTime())},
+         {"end_ms", ToMilliseconds(std::min(round.end_time, end_time) - trace.GetStartTime())},
+         {"requests", round.request_count},
+         {"bytes", round.byte_count},
+         {"first_reason", round.reason}});
+  }
+  return described;
+}
+
+}  // namespace
+
+void EnableStructuredLog(const std::string& node_id, spdlog::level::level_enum level) {
+  GetLogger().set_formatter(std::make_unique<JsonFormatter>(node_id));
+  GetLogger().set_level(level);
+}
+
+void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
+                  const QueryTrace& trace, Duration duration, Duration cpu_time) {
+  std::vector<std::string> statements;
+  for (const BoundStatement& statement : pipeline.statements) {
+    if (statements.size() == kMaxLoggedStatementCount) break;
+    statements.push_back(RedactLiterals(statement.sql, kMaxLoggedSqlBytes));
+  }
+  const nlohmann::ordered_json record = {
+      {"message", "slow query"},
+      {"database", database_name},
+      {"duration_ms", ToMilliseconds(duration)},
+      {"cpu_ms", ToMilliseconds(cpu_time)},
+      {"statement_count", pipeline.statements.size()},
+      {"statements", statements},
+      {"round_count", trace.GetTotals().round_count},
+      {"rounds", DescribeRounds(trace, trace.GetStartTime() + duration)}};
+  GetLogger().log(spdlog::source_loc(__FILE__, __LINE__, kObjectRecordMarker.data()),
+                  spdlog::level::warn, "{}", FormatJson(record));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,38 @@
+#pragma once
+
+// A baton is "<node id>:<database name>:<payload>", and there are two kinds.
+//
+// The payload of a stream that the node holds is 128 random bits and the fingerprint of its open
+// transaction (request_fingerprint.h). Such a baton is valid once, and only if it equals the issued
+// one entirely, so it can be neither guessed nor changed to name another database.
+//
+// The payload of a stateless baton is the stream's whole state, with a checksum. Any node continues
+// it as a new stream. It needs no signature, since it grants nothing that SQL could not set.
+
+#include "server/sessions/change_counters.h"
+#include "server/sessions/foreign_key_policy.h"
+
+namespace coldpage {
+
+// The part of a stream that can move to another connection.
+struct PortableStreamState {
+  ChangeCounts counts;
+  ForeignKeySetting foreign_keys_setting = ForeignKeySetting::kDefault;
+  bool has_empty_transaction = false;  // The last statement was a deferred BEGIN.
+};
+
+std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
+                                uint64_t transaction_fingerprint = 0);
+// Returns zero unless `baton` is of a stream in a transaction.
+uint64_t GetTransactionFingerprint(std::string_view baton);
+std::string EncodeStatelessBaton(std::string_view node_id, std::string_view database_name,
+                                 const PortableStreamState& state);
+
+// Returns the id of the node that issued `baton`, or nullopt if it is no baton for the database.
+std::optional<std::string_view> FindBatonNode(std::string_view baton,
+                                              std::string_view database_name);
+// Returns nullopt if `baton` is no stateless baton for the database.
+std::optional<PortableStreamState> DecodeStatelessBaton(std::string_view baton,
+                                                        std::string_view database_name);
+
+}  // namespace coldpage

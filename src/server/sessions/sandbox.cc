@@ -1,0 +1,177 @@
+#include "server/sessions/sandbox.h"
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "server/admission/limits.h"
+#include "server/sessions/foreign_key_policy.h"
+
+namespace coldpage {
+namespace {
+
+using NameList = std::initializer_list<const char*>;
+
+// Pragmas whose argument leaves nothing on the connection.
+constexpr NameList kStatelessPragmas = {
+    "application_id", "foreign_key_check", "foreign_key_list", "incremental_vacuum",
+    "index_info",     "index_list",        "index_xinfo",      "integrity_check",
+    "optimize",       "quick_check",       "table_info",       "table_list",
+    "table_xinfo",    "user_version",      "wal_checkpoint"};
+
+// Settings of one connection.
+constexpr NameList kSessionPragmas = {"analysis_limit",
+                                      "auto_vacuum",
+                                      "automatic_index",
+                                      "cache_size",
+
+                                      "case_sensitive_like",
+                                      "cell_size_check",
+                                      "count_changes",
+                                      "defer_foreign_keys",
+                                      "encoding",
+                                      "full_column_names",
+                                      "ignore_check_constraints",
+                                      "journal_mode",
+                                      "legacy_alter_table",
+                                      "max_page_count",
+                                      "page_size",
+                                      "query_only",
+                                      "recursive_triggers",
+                                      "reverse_unordered_selects",
+                                      "secure_delete",
+                                      "short_column_names"};
+
+// Tuning of local files and locks. Applications set these at start-up, so they succeed and do
+// nothing. cache_spill and temp_store could keep a whole database in memory.
+constexpr NameList kIgnoredPragmas = {
+    "busy_timeout", "cache_spill",    "checkpoint_fullfsync", "fullfsync",   "journal_size_limit",
+    "locking_mode", "mmap_size",      "read_uncommitted",     "synchronous", "temp_store",
+    "threads",      "trusted_schema", "wal_autocheckpoint"};
+
+// Pragmas that are allowed only without an argument.
+constexpr NameList kReadOnlyPragmas = {"collation_list", "compile_options", "data_version",
+                                       "database_list",  "freelist_count",  "function_list",
+                                       "module_list",    "page_count",      "pragma_list",
+                                       "schema_version", "shrink_memory",   "writable_schema"};
+
+constexpr NameList kDeniedFunctions = {"load_extension", "fts3_tokenizer"};
+
+bool ContainsName(NameList names, const char* name) {
+  return std::any_of(names.begin(), names.end(),
+                     [&](const char* listed) { return sqlite3_stricmp(listed, name) == 0; });
+}
+
+bool IsTemporarySchema(const char* schema_name) {
+  return schema_name != nullptr && sqlite3_stricmp(schema_name, "temp") == 0;
+}
+
+// Returns zero after an error.
+int64_t QueryIntegerPragma(sqlite3* connection, const std::string& sql) {
+  int64_t value = 0;
+  const auto read_row = [](void* output, int, char** texts, char**) {
+    *static_cast<int64_t*>(output) = std::strtoll(texts[0], nullptr, 10);
+    return SQLITE_OK;
+  };
+  sqlite3_exec(connection, sql.c_str(), read_row, &value, nullptr);
+  return value;
+}
+
+}  // namespace
+
+Status Sandbox::Install(sqlite3* connection) {
+  connection_ = connection;
+  sqlite3_limit(connection, SQLITE_LIMIT_LENGTH, kMaxResultBytes);
+  sqlite3_limit(connection, SQLITE_LIMIT_WORKER_THREADS, 0);
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_DEFENSIVE, 1, nullptr);
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0, nullptr);
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, 0, nullptr);
+
+  // SQLite does not authorize the expressions that it reads from a schema, such as a CHECK that
+  // ALTER TABLE added to a temporary table. So the denied functions are also replaced.
+  const auto deny_call = [](sqlite3_context* context, int, sqlite3_value**) {
+    sqlite3_result_error_code(context, SQLITE_AUTH);
+  };
+  for (const char* name : kDeniedFunctions) {
+    for (const int argument_count : {1, 2}) {
+      if (sqlite3_create_function(connection, name, argument_count, SQLITE_UTF8, nullptr, deny_call,
+                                  nullptr, nullptr) != SQLITE_OK) {
+        return MakeError(StatusCode::kInternal, "replace function {}: {}", name,
+                         sqlite3_errmsg(connection));
+      }
+    }
+  }
+  const auto authorize = [](void* self, int action, const char* first, const char* second,
+                            const char* schema_name, const char*) {
+    return static_cast<Sandbox*>(self)->Authorize(action, first, second, schema_name);
+  };
+  // The virtual table sqlite_stmt would show the cached statements of earlier streams.
+  if (sqlite3_create_module(connection, "sqlite_stmt", nullptr, nullptr) != SQLITE_OK ||
+      sqlite3_set_authorizer(connection, authorize, this) != SQLITE_OK) {
+    return MakeError(StatusCode::kInternal, "install sandbox: {}", sqlite3_errmsg(connection));
+  }
+  return {};
+}
+
+void Sandbox::LimitCacheSizes(sqlite3* connection, int64_t max_bytes) {
+  for (const std::string& schema_name : resized_schema_names_) {
+    const std::string prefix = FormatSql("PRAGMA \"%w\".", schema_name.c_str());
+    const int64_t size = QueryIntegerPragma(connection, prefix + "cache_size");
+    const int64_t byte_count =
+        size < 0 ? -size * 1024 : size * QueryIntegerPragma(connection, prefix + "page_size");
+    if (byte_count > max_bytes) {
+      QueryIntegerPragma(connection, fmt::format("{}cache_size = {}", prefix, -max_bytes / 1024));
+    }
+  }
+  resized_schema_names_.clear();
+}
+
+int Sandbox::Deny(std::string reason) {
+  denial_reason_ = std::move(reason);
+  return SQLITE_DENY;
+}
+
+int Sandbox::Authorize(int action, const char* first, const char* second, const char* schema_name) {
+  actions_.RecordAction(action, first, second);
+  if (DiscardsDeferredViolations(connection_, action, first, second)) return SQLITE_IGNORE;
+  switch (action) {
+    case SQLITE_ATTACH:
+      if (is_stepping_ && first != nullptr && *first == '\0') return SQLITE_OK;
+      return Deny("ATTACH and VACUUM INTO are not allowed on a node");
+    case SQLITE_PRAGMA:
+      has_session_state_ |= IsTemporarySchema(schema_name);  // Such as temp.user_version.
+      // Two values of data_version are comparable only on one connection. FTS5 reads it while
+      // stepping too, but names the schema, which the table pragma_data_version does not.
+      has_session_state_ |=
+          ContainsName({"data_version"}, first) && (!is_stepping_ || schema_name == nullptr);
+      if (second != nullptr && ContainsName({"cache_size"}, first)) {
+        resized_schema_names_.insert(schema_name != nullptr ? schema_name : "main");
+      }
+      return AuthorizePragma(first, second);
+    case SQLITE_ANALYZE:
+      has_prepared_analyze_ = true;
+      return SQLITE_OK;
+    case SQLITE_FUNCTION:
+      if (!ContainsName(kDeniedFunctions, second)) return SQLITE_OK;
+      return Deny(fmt::format("function {} is not allowed on a node", second));
+    case SQLITE_INSERT:  // Every temporary object is a row of the temporary schema table.
+      has_session_state_ |= IsTemporarySchema(schema_name);
+      return SQLITE_OK;
+    default:
+      return SQLITE_OK;
+  }
+}
+
+int Sandbox::AuthorizePragma(const char* name, const char* argument) {
+  // The value of foreign_keys is part of PortableStreamState.
+  if (ContainsName(kStatelessPragmas, name) || ContainsName({"foreign_keys"}, name))
+    return SQLITE_OK;
+  if (ContainsName(kSessionPragmas, name)) {
+    has_session_state_ |= argument != nullptr;
+    return SQLITE_OK;
+  }
+  if (ContainsName(kIgnoredPragmas, name)) return argument == nullptr ? SQLITE_OK : SQLITE_IGNORE;
+  if (argument == nullptr && ContainsName(kReadOnlyPragmas, name)) return SQLITE_OK;
+  return Deny(fmt::format("PRAGMA {:.64} is not allowed on a node", name));
+}
+
+}  // namespace coldpage

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "server/sessions/statement_actions.h"
+#include "util/sqlite_api.h"
+#include "util/status.h"
+
+namespace coldpage {
+
+// Confines the SQL of one SQLite connection to its own database, and notices the state that SQL
+// leaves on the connection. It must outlive the connection's statements. Not thread-safe.
+class Sandbox {
+ public:
+  Sandbox() = default;
+  Sandbox(const Sandbox&) = delete;
+  Sandbox& operator=(const Sandbox&) = delete;
+
+  Status Install(sqlite3* connection);
+
+  // VACUUM attaches a temporary database while it steps. An ATTACH statement is refused before
+  // that, when it is prepared.
+  void SetStepping(bool is_stepping) { is_stepping_ = is_stepping; }
+  // Returns whether SQL has left state on the connection that is not in PortableStreamState.
+  bool HasSessionState() const { return has_session_state_; }
+  // Returns whether SQL has prepared an ANALYZE, which PRAGMA optimize can do too.
+  bool HasPreparedAnalyze() const { return has_prepared_analyze_; }
+  // Lowers to `max_bytes` each larger cache_size that SQL has set since the last call. SQLite lets
+  // a page cache and each sorter grow to that size, and fails if it cannot allocate it.
+  void LimitCacheSizes(sqlite3* connection, int64_t max_bytes);
+  // Returns the actions since the last call.
+  StatementActions TakeActions() { return std::exchange(actions_, {}); }
+  // Returns and clears the reason for the last refusal.
+  std::string TakeDenialReason() { return std::exchange(denial_reason_, {}); }
+
+ private:
+  int Authorize(int action, const char* first, const char* second, const char* schema_name);
+  int AuthorizePragma(const char* name, const char* argument);
+  int Deny(std::string reason);
+
+  sqlite3* connection_ = nullptr;
+  StatementActions actions_;
+  std::set<std::string> resized_schema_names_;
+  bool is_stepping_ = false;
+  bool has_session_state_ = false;
+  bool has_prepared_analyze_ = false;
+  std::string denial_reason_;
+};
+
+}  // namespace coldpage

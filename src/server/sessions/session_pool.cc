@@ -1,0 +1,34 @@
+#include "server/sessions/session_pool.h"
+
+namespace coldpage {
+namespace {
+
+// A session takes about 200 kB, and under a millisecond to open again.
+constexpr Duration kSessionIdleTimeout = std::chrono::seconds(30);
+// An estimate for the VFS file and the prefetcher, which SQLite's allocator does not see.
+constexpr uint64_t kSessionOverheadBytes = 8 * kKiB;
+
+}  // namespace
+
+Result<std::unique_ptr<SqlSession>> SessionPool::OpenSession(const std::string& database_name) {
+  return SqlSession::Open(engine_, database_name, options_, budget_);
+}
+
+void SessionPool::ReleaseSession(std::unique_ptr<SqlSession> session) {
+  // Other connections keep their statistics after ANALYZE, which need not change the schema.
+  if (session->HasPreparedAnalyze()) {
+    CloseIdleSessions(session->GetDatabaseName());
+    return;
+  }
+  if (!session->ResetForNextStream()) return;
+  const std::string& database_name = session->GetDatabaseName();
+  const uint64_t byte_count = session->GetMemoryBytes() + kSessionOverheadBytes;
+  sessions_.Add(database_name, std::move(session), byte_count);
+  sessions_.Trim(max_bytes_, kSessionIdleTimeout);
+}
+
+void SessionPool::CloseExpiredSessions() { sessions_.Trim(max_bytes_, kSessionIdleTimeout); }
+
+void SessionPool::CloseAllSessions() { sessions_.Trim(0, kSessionIdleTimeout); }
+
+}  // namespace coldpage

@@ -1,0 +1,440 @@
+#include "server/sessions/sql_session.h"
+
+#include "server/api/statement_codec.h"
+#include "sql/prepare.h"
+#include "sql/tokenizer.h"
+#include "sqlite_guard/sqlite_guard.h"
+#include "util/text.h"
+#include "vfs/database_file.h"
+#include "vfs/migration_log.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kProgressInstructionCount = 500;
+// An idle SQLite connection above this size is not kept for later requests.
+constexpr int64_t kMaxReusedSessionBytes = 4 * kMiB;
+// Of a stream's memory. A statement can have several page caches and sorters of this size.
+constexpr int64_t kMaxCacheSizeDivisor = 16;
+
+// SQLite parses the READONLY of libSQL's BEGIN TRANSACTION READONLY as the transaction's name, and
+// reports it nowhere. A reserved word in its place is a syntax error exactly if it is a token, and
+// not part of a comment or of a longer name.
+bool HasReadOnlyToken(sqlite3* connection, std::string_view begin_sql) {
+  constexpr std::string_view kKeyword = "readonly";
+  std::string sql = ConvertToLowerCase(begin_sql);
+  size_t offset = sql.find(kKeyword);
+  if (offset == std::string::npos) return false;
+  for (; offset != std::string::npos; offset = sql.find(kKeyword, offset)) {
+    sql.replace(offset, kKeyword.size(), "distinct");
+  }
+  sqlite3_stmt* statement = nullptr;
+  const int result = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  sqlite3_finalize(statement);
+  return result != SQLITE_OK;
+}
+
+}  // namespace
+
+SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
+                       MemoryBudget& budget)
+    : engine_(engine),
+      database_name_(std::move(database_name)),
+      connection_options_(options.connection),
+      account_(budget, database_name_, options.max_memory_bytes),
+      foreign_keys_(options.enforces_foreign_keys) {}
+
+Result<std::unique_ptr<SqlSession>> SqlSession::Open(Engine& engine,
+                                                     const std::string& database_name,
+                                                     const SessionOptions& options,
+                                                     MemoryBudget& budget) {
+  RETURN_IF_ERROR(CheckChangeCountsAreSettable());
+  std::unique_ptr<SqlSession> session(new SqlSession(engine, database_name, options, budget));
+  const ScopedSqliteAccount account_scope(session->account_);
+  RETURN_IF_ERROR(session->OpenConnection());
+  return session;
+}
+
+Status SqlSession::OpenConnection() {
+  ASSIGN_OR_RETURN(auto connection, Connection::Open(engine_, database_name_, connection_options_));
+  sqlite3* const handle = connection->GetHandle();
+  RETURN_IF_ERROR(sandbox_.Install(handle));
+  sqlite3_progress_handler(
+      handle, kProgressInstructionCount,
+      [](void* self) { return static_cast<SqlSession*>(self)->HandleProgress() ? 1 : 0; }, this);
+  statement_cache_ = {};
+  connection_ = std::move(connection);
+  handle_ = handle;
+  vfs_session_ = &FindDatabaseFile(handle, "main")->GetSession();
+  return {};
+}
+
+Status SqlSession::BeginRequest(const RequestOptions& options,
+                                const ProgressCheck& check_progress) {
+  account_scope_.emplace(account_);
+  request_ = &options;
+  has_stepped_ = false;
+  write_refusal_ = {};
+  check_progress_ = &check_progress;
+  // The connection refreshes its schema only outside a transaction, so an empty one begins again.
+  const bool has_empty_transaction = HasEmptyTransaction() && IsStreamPortable();
+  if (has_empty_transaction) RETURN_IF_ERROR(RunInternalSql("ROLLBACK"));
+  RETURN_IF_ERROR(connection_->BeginRequest(options));
+  if (connection_->IsDatabaseReplaced() && IsStreamPortable()) {
+    const PortableStreamState state = GetPortableState();
+    RETURN_IF_ERROR(OpenConnection());
+    RETURN_IF_ERROR(SetPortableState(state));
+    RETURN_IF_ERROR(connection_->BeginRequest(options));
+  }
+  // This follows the repair of indexes, which continues without its client.
+  vfs_session_->SetCancellationCheck([this] {
+    // Unlike HandleProgress, this must not wait for a CPU slot.
+    if (interruption_.ok() && check_progress_ != nullptr) interruption_ = (*check_progress_)(false);
+    return IsInterrupted();
+  });
+  was_last_statement_begin_ |= has_empty_transaction;
+  return has_empty_transaction ? RunInternalSql("BEGIN") : Status();
+}
+
+Status SqlSession::EndRequest() {
+  check_progress_ = nullptr;
+  request_ = nullptr;
+  ValidateStatementCache();  // A request that continues this transaction selects no version.
+  Status status = connection_->EndRequest();
+  has_had_io_error_ |= !status.ok();
+  is_read_only_transaction_ &= !IsAutocommit();
+  account_scope_.reset();
+  return status;
+}
+
+void SqlSession::RefuseWrites(const Status& reason) {
+  write_refusal_ = reason;
+  connection_->RefuseCommits(reason);
+}
+
+bool SqlSession::HandleProgress() {
+  // SQLite also calls the handler after a statement has committed, and would report it as failed.
+  const bool has_halted = running_statement_ != nullptr && !sqlite3_stmt_busy(running_statement_);
+  if (check_progress_ == nullptr || has_halted) return false;
+  if (interruption_.ok()) interruption_ = (*check_progress_)(has_stepped_);
+  return !interruption_.ok();
+}
+
+Status SqlSession::RunInternalSql(const char* sql) {
+  const int result_code = sqlite3_exec(handle_, sql, nullptr, nullptr, nullptr);
+  return result_code == SQLITE_OK ? Status() : MakeSqliteError(result_code).ToStatus();
+}
+
+ApiError SqlSession::MakeSqliteError(int result_code) {
+  const int primary_code = result_code & 0xff;
+  const std::string_view code_name = GetSqliteCodeName(primary_code);
+  const Status vfs_error = connection_->TakeVfsError();
+  std::string denial_reason = sandbox_.TakeDenialReason();
+  if (primary_code == SQLITE_IOERR || primary_code == SQLITE_FULL) {
+    has_had_io_error_ = true;
+    statement_cache_.InvalidateStatements();
+  }
+  // HandleProgress records why a statement was stopped. Any other abandonment also ends the stream.
+  if (Status status = CheckNotAbandoned(handle_);
+      !status.ok() && !HandleProgress() && !IsInterrupted()) {
+    interruption_ = primary_code == SQLITE_NOMEM ? account_.GetLastError() : std::move(status);
+  }
+  // The outcome of a commit takes precedence over everything that happened after it.
+  if (vfs_error.code() == StatusCode::kCommitUnknown) return ToApiError(vfs_error);
+  if ((primary_code == SQLITE_INTERRUPT || primary_code == SQLITE_TOOBIG ||
+       vfs_error.code() == StatusCode::kCancelled) &&
+      IsInterrupted()) {
+    return ToApiError(interruption_);
+  }
+  if (primary_code == SQLITE_NOMEM) return ToApiError(account_.GetLastError());
+  if (!vfs_error.ok()) return ToStatementError(vfs_error);
+  if (primary_code == SQLITE_BUSY) {
+    return ToStatementError({StatusCode::kBusy, sqlite3_errmsg(handle_)});
+  }
+  if (!denial_reason.empty()) return {"SQLITE_AUTH", std::move(denial_reason)};
+  return {code_name, sqlite3_errmsg(handle_)};
+}
+
+std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
+                                                 PreparedStatement& prepared) {
+  if (HandleProgress()) return ToApiError(interruption_);
+  was_last_statement_begin_ = false;  // A pragma takes effect when it is prepared.
+  const char* const text_start = sql.data();
+  sandbox_.TakeActions();
+  PrepareResult result = PrepareFirstStatement(handle_, sql);
+  if (result.result_code != SQLITE_OK) return MakeSqliteError(result.result_code);
+  prepared.handle = std::move(result.statement);
+  prepared.actions = sandbox_.TakeActions();
+  const std::string_view text(text_start, sql.data());
+  prepared.begins_read_only_transaction =
+      prepared.actions.begins_transaction && HasReadOnlyToken(handle_, text);
+  const SqlToken keyword = TokenizeFirstStatement(text).ReadToken();
+  prepared.is_dml = !sqlite3_stmt_readonly(prepared.handle.get()) &&
+                    keyword.MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"});
+  // Many pragmas take effect while they are prepared, and the actions of DDL depend on the schema.
+  prepared.is_cacheable =
+      !result.is_rewritten &&
+      (prepared.is_dml || keyword.MatchesAny({"SELECT", "VALUES", "WITH", "BEGIN", "COMMIT", "END",
+                                              "ROLLBACK", "SAVEPOINT", "RELEASE"}));
+  return std::nullopt;
+}
+
+std::optional<ApiError> SqlSession::PrepareSingle(size_t statement_index,
+                                                  PreparedStatement& prepared) {
+  std::string_view sql = request_->statements[statement_index].sql;
+  if (auto error = PrepareFirst(sql, prepared)) return error;
+  if (!prepared.handle) return ApiError{"SQL_NO_STATEMENT", "the SQL text holds no statement"};
+  if (HasStatement(sql)) {
+    return ApiError{"SQL_MANY_STATEMENTS", "the SQL text holds more than one statement"};
+  }
+  return std::nullopt;
+}
+
+void SqlSession::ValidateStatementCache() {
+  const auto& version = vfs_session_->GetRequestVersion();
+  if (version) statement_cache_.SelectVersion(*version);
+}
+
+StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary& summary) {
+  const BoundStatement& source = request_->statements[call.index];
+  ValidateStatementCache();
+  PreparedStatement* const cached = statement_cache_.FindStatement(source.sql);
+  const bool is_cached = cached != nullptr;
+  PreparedStatement uncached;
+  if (!is_cached) {
+    SelectStatement(call, /*is_write=*/false);
+    if (auto error = PrepareSingle(call.index, uncached)) return {std::move(error)};
+  } else if (HandleProgress()) {
+    return {ToApiError(interruption_)};
+  }
+  PreparedStatement& prepared = is_cached ? *cached : uncached;
+
+  const Status bound = BindArguments(prepared.handle.get(), source);
+  std::string_view remaining_sql;
+  StatementResult result = bound.ok() ? RunStatement(call, prepared, &summary, remaining_sql)
+                                      : StatementResult{ApiError{"ARGS_INVALID", bound.message()}};
+  if (bound.code() == StatusCode::kLimitExceeded) {
+    result.error = ToApiError(HandleProgress() ? interruption_ : bound);
+  }
+  sqlite3_clear_bindings(prepared.handle.get());
+  if (!is_cached) statement_cache_.AddStatement(source.sql, std::move(uncached));
+  return result;
+}
+
+std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call,
+                                                       std::string_view& sql) {
+  SelectStatement(call, /*is_write=*/false);
+  while (!sql.empty()) {
+    PreparedStatement prepared;
+    if (auto error = PrepareFirst(sql, prepared)) return StatementResult{std::move(error)};
+    if (prepared.handle) return RunStatement(call, prepared, nullptr, sql);
+  }
+  return std::nullopt;
+}
+
+std::optional<ApiError> SqlSession::Describe(size_t statement_index,
+                                             std::string& description_json) {
+  SelectStatement({.index = statement_index}, /*is_write=*/false);
+  PreparedStatement prepared;
+  // SQLite applies PRAGMA foreign_keys when it prepares it.
+  const ForeignKeySetting setting = foreign_keys_.GetStreamSetting();
+  std::optional<ApiError> error = PrepareSingle(statement_index, prepared);
+  if (IsAutocommit()) foreign_keys_.SetStreamSetting(handle_, setting);
+  if (error) return error;
+  const Status described = AppendDescription(description_json, prepared.handle.get());
+  if (described.ok()) return std::nullopt;
+  return ToApiError(HandleProgress() ? interruption_ : described);
+}
+
+std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
+  if (is_read_only_transaction_) {
+    return ApiError{"SQLITE_READONLY", "attempt to write in a READONLY transaction"};
+  }
+  if (!request_->allows_writes) {
+    return ApiError{"SQLITE_READONLY", "attempt to write with a read-only token"};
+  }
+  if (!write_refusal_.ok()) return ToStatementError(write_refusal_);
+  if (has_undetected_rollback_) {
+    return ApiError{"TRANSACTION_CLOSED",
+                    "an earlier error rolled the transaction back; send ROLLBACK or BEGIN before "
+                    "the next write"};
+  }
+  return std::nullopt;
+}
+
+StatementResult SqlSession::PreserveMigrationIds(sqlite3_stmt* statement) {
+  const ChangeCounts counts = GetChangeCounts(handle_);
+  TrackedRequest* const tracked = request_->tracked_request;
+  const SavedPosition position = tracked ? std::exchange(tracked->position, {}) : SavedPosition();
+  const int result_code = ProtectMigrationIds(statement);
+  if (tracked) tracked->position = position;
+  SetChangeCounts(handle_, counts);
+  // That commit is harmless to repeat, so it does not count as one of the request.
+  const bool is_unknown = connection_->TakeCommitOutcome() == CommitOutcome::kUnknown;
+  if (result_code == SQLITE_OK) return {};
+  return {MakeSqliteError(result_code),
+          is_unknown ? CommitOutcome::kUnknown : CommitOutcome::kNotSaved};
+}
+
+// Also called before a statement is prepared: a virtual table reads the database when it connects,
+// which starts a deferred transaction.
+void SqlSession::SelectStatement(const StatementCall& call, bool is_write) {
+  connection_->SetCurrentStatement(
+      call.index, is_write || (call.precedes_write && !IsAutocommit() && !CheckWriteIsAllowed()));
+}
+
+StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStatement& prepared,
+                                         StatementSummary* summary,
+                                         std::string_view& remaining_sql) {
+  sqlite3_stmt* const statement = prepared.handle.get();
+  const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
+  const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain;
+  const bool was_autocommit = IsAutocommit();
+  if (!is_explain && (prepared.actions.begins_transaction || prepared.actions.ends_transaction)) {
+    has_undetected_rollback_ = false;
+  }
+  if (is_write) {
+    if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
+  }
+  SelectStatement(call, is_write);
+  connection_->SetReadOnly(is_read_only_transaction_);
+  if (is_write) {
+    if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;
+  }
+
+  StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
+  has_uncommitted_ddl_ |= is_write && !prepared.is_dml && !prepared.is_cacheable;
+  // The schema changes again if a ROLLBACK or an error undoes the DDL.
+  if (has_uncommitted_ddl_ && (result.error || !prepared.is_dml)) {
+    statement_cache_.InvalidateStatements();
+  }
+  has_uncommitted_ddl_ &= !IsAutocommit();
+  result.ends_transaction = prepared.actions.ends_transaction && !is_explain;
+  has_undetected_rollback_ |= !call.client_detects_rollback && result.error &&
+                              !result.ends_transaction && !was_autocommit && IsAutocommit();
+  is_read_only_transaction_ |=
+      prepared.begins_read_only_transaction && !result.error && !is_explain;
+  is_read_only_transaction_ &= !IsAutocommit();
+  was_last_statement_begin_ = prepared.actions.begins_transaction && !result.error && !is_explain;
+  if (result.error || summary == nullptr) return result;
+
+  const int prepare_count = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_REPREPARE, 0);
+  if (std::exchange(prepared.columns_prepare_count, prepare_count) != prepare_count) {
+    prepared.columns_json.clear();
+    AppendColumns(prepared.columns_json, statement);
+  }
+  summary->columns_json = prepared.columns_json;
+  if (is_write) summary->last_insert_rowid = sqlite3_last_insert_rowid(handle_);
+  if (prepared.is_dml) summary->affected_row_count = sqlite3_changes64(handle_);
+  return result;
+}
+
+StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
+                                                     const PreparedStatement& prepared,
+                                                     std::string_view& remaining_sql) {
+  StatementResult result;
+  const size_t remaining_size = remaining_sql.size();
+  TrackedRequest* const tracked = request_->tracked_request;
+  const size_t next_number = tracked ? tracked->position.statement_count + 1 : 0;
+  const StatementCallbacks callbacks{
+      [&](sqlite3_stmt* statement) {
+        if (tracked && remaining_sql.size() != remaining_size) {
+          tracked->position.statement_count = next_number;
+        }
+        result = StepToEnd(statement, call.consume_row);
+        return !result.error;
+      },
+      [&] { result.error = MakeSqliteError(sqlite3_errcode(handle_)); },
+      [&](std::string message) {
+        result.error = ApiError{"SQLITE_CONSTRAINT", std::move(message)};
+      }};
+  foreign_keys_.RunStatement(prepared.handle.get(), prepared.actions, remaining_sql, callbacks);
+  result.includes_next_statement = remaining_sql.size() != remaining_size;
+  return result;
+}
+
+StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row) {
+  sandbox_.LimitCacheSizes(handle_, account_.GetLimitBytes() / kMaxCacheSizeDivisor);
+  // An earlier error that SQLite ignored must not become the cause of this statement's error.
+  std::ignore = connection_->TakeVfsError();
+  std::ignore = sandbox_.TakeDenialReason();
+  const bool was_in_write_transaction = IsInWriteTransaction();
+  sandbox_.SetStepping(true);
+  running_statement_ = statement;
+  has_stepped_ = true;
+  Status consumed;
+  int result = SQLITE_OK;
+  while (consumed.ok() && (result = sqlite3_step(statement)) == SQLITE_ROW) {
+    if (consume_row) consumed = consume_row(statement);
+  }
+  std::optional<ApiError> error;
+  if (!consumed.ok()) {
+    error = ToApiError(consumed);
+    // A reset alone would commit the changes of a statement with RETURNING.
+    if (!sqlite3_stmt_readonly(statement)) {
+      sqlite3_interrupt(handle_);
+      sqlite3_step(statement);
+    }
+  } else if (result != SQLITE_DONE) {
+    error = MakeSqliteError(result);
+  }
+  sqlite3_reset(statement);
+  running_statement_ = nullptr;
+  sandbox_.SetStepping(false);
+  if (error) CompleteRollback(was_in_write_transaction);
+
+  const CommitOutcome commit = connection_->TakeCommitOutcome();
+  // OR FAIL and RAISE(FAIL) report a constraint error and keep earlier changes by definition.
+  if (commit == CommitOutcome::kSaved && consumed.ok() && (result & 0xff) != SQLITE_CONSTRAINT) {
+    error.reset();
+  }
+  if (commit == CommitOutcome::kUnknown &&
+      (!error || error->status_code != StatusCode::kCommitUnknown)) {
+    error = ToApiError({StatusCode::kCommitUnknown, "the commit may or may not be saved"});
+  }
+  return {std::move(error), commit};
+}
+
+// SQLite leaves two rollbacks incomplete. If an R-tree had a blob open, the read transaction stays
+// open in autocommit mode. If the commit of a RELEASE failed, autocommit mode stays off.
+void SqlSession::CompleteRollback(bool was_in_write_transaction) {
+  const bool is_incomplete = IsAutocommit() ? sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_NONE
+                                            : was_in_write_transaction && !IsInWriteTransaction();
+  if (!is_incomplete || IsInterrupted()) return;
+  interruption_ = RunInternalSql(IsAutocommit() ? "BEGIN; ROLLBACK" : "ROLLBACK");
+}
+
+bool SqlSession::HoldsWriterLock() const { return vfs_session_->HoldsWriterLock(); }
+
+bool SqlSession::HasEmptyTransaction() const {
+  return was_last_statement_begin_ && !IsAutocommit() && !is_read_only_transaction_ &&
+         sqlite3_txn_state(handle_, nullptr) == SQLITE_TXN_NONE;
+}
+
+PortableStreamState SqlSession::GetPortableState() const {
+  return {GetChangeCounts(handle_), foreign_keys_.GetStreamSetting(), HasEmptyTransaction()};
+}
+
+Status SqlSession::SetPortableState(const PortableStreamState& state) {
+  SetChangeCounts(handle_, state.counts);
+  foreign_keys_.SetStreamSetting(handle_, state.foreign_keys_setting);
+  was_last_statement_begin_ = state.has_empty_transaction;
+  if (!state.has_empty_transaction) return {};
+  const ScopedSqliteAccount account_scope(account_);
+  return RunInternalSql("BEGIN");
+}
+
+bool SqlSession::ResetForNextStream() {
+  if (!CheckNotAbandoned(handle_).ok()) return false;
+  if (IsInterrupted() || has_had_io_error_ || !IsStreamPortable()) return false;
+  // Once SQLite has opened the temporary database, PRAGMA database_list shows it.
+  if (sqlite3_db_readonly(handle_, "temp") != -1) return false;
+  const ScopedSqliteAccount account_scope(account_);
+  if (!IsAutocommit() && !RunInternalSql("ROLLBACK").ok()) return false;
+  if (sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_NONE) return false;
+  if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
+  sqlite3_db_release_memory(handle_);
+  return account_.GetUsedBytes() <= kMaxReusedSessionBytes;
+}
+
+}  // namespace coldpage

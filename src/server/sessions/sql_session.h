@@ -1,0 +1,156 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "server/admission/memory_budget.h"
+#include "server/api/pipeline.h"
+#include "server/sessions/baton.h"
+#include "server/sessions/foreign_key_policy.h"
+#include "server/sessions/sandbox.h"
+#include "server/sessions/sqlite_account.h"
+#include "server/sessions/statement_cache.h"
+#include "sql/analysis.h"
+#include "vfs/connection.h"
+
+namespace coldpage {
+
+class Session;
+
+struct SessionOptions {
+  ConnectionOptions connection;
+  uint64_t max_memory_bytes = 256 * kMiB;  // Of SQLite's allocations for one connection.
+  bool enforces_foreign_keys = true;       // The setting with which each stream starts.
+};
+
+// Called for each row. After an error the statement is aborted, and its changes are rolled back.
+using RowConsumer = std::function<Status(sqlite3_stmt*)>;
+
+// `is_stepping` is false before the first statement of a request has started.
+using ProgressCheck = std::function<Status(bool is_stepping)>;
+
+struct StatementCall {
+  size_t index = 0;                     // In RequestOptions::statements.
+  bool precedes_write = false;          // This or a later statement of the transaction writes.
+  bool client_detects_rollback = true;  // See Pipeline.
+  RowConsumer consume_row;              // Optional.
+};
+
+struct StatementSummary {
+  std::string columns_json;
+  int64_t affected_row_count = 0;
+  std::optional<int64_t> last_insert_rowid;
+};
+
+// The outcome of one SQL statement.
+struct StatementResult {
+  // With kSaved, it can only be the constraint error of OR FAIL or RAISE(FAIL). With kUnknown, it
+  // is kCommitUnknown.
+  std::optional<ApiError> error;
+  CommitOutcome commit = CommitOutcome::kNotSaved;
+  bool ends_transaction = false;         // See StatementActions.
+  bool includes_next_statement = false;  // See ForeignKeyPolicy::RunStatement.
+};
+
+// A sandboxed connection with a cache of prepared statements. Not thread-safe. Between
+// BeginRequest and EndRequest it stays on one thread.
+class SqlSession {
+ public:
+  static Result<std::unique_ptr<SqlSession>> Open(Engine& engine, const std::string& database_name,
+                                                  const SessionOptions& options,
+                                                  MemoryBudget& budget);
+
+  // `check_progress` is called periodically while SQL runs, and may block. After its first error,
+  // the running statement and all later ones fail. Both arguments must be valid until EndRequest.
+  Status BeginRequest(const RequestOptions& options, const ProgressCheck& check_progress);
+  // Required after every BeginRequest, also a failed one. See Connection::EndRequest.
+  Status EndRequest();
+
+  StatementResult Execute(const StatementCall& call, StatementSummary& summary);
+  // Runs the first statement of `sql`, a suffix of the call's text, and removes it from `sql`.
+  // Returns nullopt if there is none.
+  std::optional<StatementResult> ExecuteNext(const StatementCall& call, std::string_view& sql);
+  std::optional<ApiError> Describe(size_t statement_index, std::string& description_json);
+  // Makes every later write and commit of this request fail with `reason`.
+  void RefuseWrites(const Status& reason);
+
+  bool IsAutocommit() const { return sqlite3_get_autocommit(handle_) != 0; }
+  bool IsInWriteTransaction() const {
+    return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
+  }
+  bool HoldsWriterLock() const;
+  bool IsInterrupted() const { return !interruption_.ok(); }
+  const std::string& GetDatabaseName() const { return database_name_; }
+  uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
+
+  bool HasSessionState() const { return sandbox_.HasSessionState(); }
+  // Returns whether the stream has no state other than GetPortableState.
+  bool IsStreamPortable() const {
+    return (IsAutocommit() || HasEmptyTransaction()) && !sandbox_.HasSessionState() &&
+           !has_undetected_rollback_;
+  }
+  PortableStreamState GetPortableState() const;
+  // Each stream starts with this call.
+  Status SetPortableState(const PortableStreamState& state);
+  bool HasPreparedAnalyze() const { return sandbox_.HasPreparedAnalyze(); }
+  // Releases memory. Returns false if the session cannot be reused.
+  bool ResetForNextStream();
+
+ private:
+  SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
+             MemoryBudget& budget);
+
+  bool HasEmptyTransaction() const;
+  // Replaces `connection_`, which stays as it is after an error.
+  Status OpenConnection();
+  // Prepares the first statement of `sql`, which must end in a NUL byte, and removes it from `sql`.
+  std::optional<ApiError> PrepareFirst(std::string_view& sql, PreparedStatement& prepared);
+  std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
+  void ValidateStatementCache();
+  std::optional<ApiError> CheckWriteIsAllowed() const;
+  void SelectStatement(const StatementCall& call, bool is_write);
+  // Calls ProtectMigrationIds, and hides its writes from the stream.
+  StatementResult PreserveMigrationIds(sqlite3_stmt* statement);
+  StatementResult RunStatement(const StatementCall& call, PreparedStatement& prepared,
+                               StatementSummary* summary, std::string_view& remaining_sql);
+  StatementResult StepWithForeignKeyPolicy(const StatementCall& call,
+                                           const PreparedStatement& prepared,
+                                           std::string_view& remaining_sql);
+  StatementResult StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);
+  // Call it after a statement has failed.
+  void CompleteRollback(bool was_in_write_transaction);
+  // Runs SQL that is not the client's.
+  Status RunInternalSql(const char* sql);
+  ApiError MakeSqliteError(int result_code);
+  // Returns whether SQLite should interrupt the running statement.
+  bool HandleProgress();
+
+  Engine& engine_;
+  const std::string database_name_;
+  const ConnectionOptions connection_options_;
+  MemoryAccount account_;
+  Sandbox sandbox_;
+  ForeignKeyPolicy foreign_keys_;
+  std::unique_ptr<Connection> connection_;
+  sqlite3* handle_ = nullptr;
+  Session* vfs_session_ = nullptr;  // Owned by `connection_`.
+  StatementCache statement_cache_;
+  bool has_uncommitted_ddl_ = false;
+  bool is_read_only_transaction_ = false;
+  bool was_last_statement_begin_ = false;
+  // SQLite has rolled back a transaction that the client still considers open.
+  bool has_undetected_rollback_ = false;
+  // After a failed commit, the VFS changes the schema cookie that this connection sees.
+  bool has_had_io_error_ = false;
+
+  // The state of the current request.
+  std::optional<ScopedSqliteAccount> account_scope_;
+  const RequestOptions* request_ = nullptr;
+  const ProgressCheck* check_progress_ = nullptr;
+  sqlite3_stmt* running_statement_ = nullptr;
+  bool has_stepped_ = false;
+  Status interruption_;
+  Status write_refusal_;
+};
+
+}  // namespace coldpage

@@ -1,0 +1,33 @@
+#include "server/sessions/statement_actions.h"
+
+#include <string_view>
+
+#include "util/sqlite_api.h"
+#include "util/text.h"
+
+namespace coldpage {
+
+void StatementActions::RecordAction(int action, const char* first, const char* second) {
+  switch (action) {
+    case SQLITE_PRAGMA:
+      if (second != nullptr && sqlite3_stricmp(first, "foreign_keys") == 0) {
+        foreign_keys_value = ParsePragmaBoolean(second);
+      }
+      break;
+    case SQLITE_TRANSACTION:
+      begins_transaction = std::string_view(first) == "BEGIN";
+      ends_transaction = !begins_transaction;
+      break;
+    case SQLITE_DROP_TABLE:
+    case SQLITE_DROP_TEMP_TABLE:
+    case SQLITE_DROP_VIEW:
+    case SQLITE_DROP_TEMP_VIEW:
+    case SQLITE_DROP_VTABLE:
+      drops_table = true;
+      break;
+    default:
+      break;
+  }
+}
+
+}  // namespace coldpage

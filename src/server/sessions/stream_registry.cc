@@ -1,0 +1,129 @@
+#include "server/sessions/stream_registry.h"
+
+#include <algorithm>
+
+#include "server/admission/limits.h"
+
+namespace coldpage {
+
+StreamRegistry::LockWaiter::LockWaiter(StreamRegistry& registry, const std::string& database_name)
+    : registry_(registry) {
+  const MutexLock lock(registry_.mutex_);
+  entry_ = registry_.awaited_database_names_.insert(database_name);
+}
+
+StreamRegistry::LockWaiter::~LockWaiter() {
+  const MutexLock lock(registry_.mutex_);
+  registry_.awaited_database_names_.erase(entry_);
+}
+
+Result<Stream> StreamRegistry::EvictStream(const std::string& database_name, Admission admission) {
+  const auto own_entry = usages_.find(database_name);
+  const size_t own_count = own_entry == usages_.end() ? 0 : own_entry->second.stream_count;
+  const bool is_database_full = own_count >= kMaxOpenStreamCountPerDatabase;
+  if (!is_database_full && entries_.size() < kMaxOpenStreamCount) return Stream();
+
+  // The lowest rank is a stream that may be closed, of the database with the most streams, without
+  // a transaction, and idle for the longest time.
+  const auto get_rank = [&](const EntryMap::value_type& item) REQUIRES(mutex_) {
+    const Entry& entry = item.second;
+    const std::string& name = entry.stream.session->GetDatabaseName();
+    const size_t count = usages_.at(name).stream_count;
+    const bool is_excluded = is_database_full && name != database_name;
+    const bool is_protected = entry.has_transaction && count <= own_count + 1;
+    return std::tuple(is_excluded, is_protected, SIZE_MAX - count, entry.has_transaction,
+                      entry.expiry_time);
+  };
+  const auto evicted = std::ranges::min_element(entries_, {}, get_rank);
+  const bool is_protected = std::get<1>(get_rank(*evicted));
+  if (is_protected && admission == Admission::kOptional) {
+    return MakeError(StatusCode::kOverloaded,
+                     "the database has {} open transactions, and the node has {} open streams",
+                     own_count, entries_.size());
+  }
+  return RemoveEntry(evicted);
+}
+
+Stream StreamRegistry::EvictStreamForMemory() {
+  const auto get_rank = [this](const EntryMap::value_type& item) REQUIRES(mutex_) {
+    const Entry& entry = item.second;
+    return std::tuple(UINT64_MAX - usages_.at(entry.stream.session->GetDatabaseName()).byte_count,
+                      entry.has_transaction, entry.expiry_time);
+  };
+  return RemoveEntry(std::ranges::min_element(entries_, {}, get_rank));
+}
+
+Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission) {
+  const std::string& database_name = stream.session->GetDatabaseName();
+  std::string baton = GenerateRandomBaton(node_id_, database_name, stream.transaction_fingerprint);
+  const bool has_transaction = !stream.session->IsAutocommit();
+  const Duration timeout = has_transaction ? transaction_idle_timeout_ : kStreamIdleTimeout;
+  const Duration contended_timeout =
+      stream.session->IsInWriteTransaction() ? std::min(timeout, kContendedIdleTimeout) : timeout;
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const uint64_t byte_count = stream.session->GetMemoryBytes() + stream.stored_sql.GetMemoryBytes();
+  std::vector<Stream> evicted;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  if (admission != Admission::kContinued) {
+    ASSIGN_OR_RETURN(evicted.emplace_back(), EvictStream(database_name, admission));
+  }
+  while (!entries_.empty() && byte_count_ + byte_count > max_bytes_) {
+    evicted.push_back(EvictStreamForMemory());
+  }
+  Usage& usage = usages_[database_name];
+  ++usage.stream_count;
+  usage.byte_count += byte_count;
+  byte_count_ += byte_count;
+  entries_.emplace(baton, Entry{std::move(stream), has_transaction, now + timeout,
+                                now + contended_timeout, byte_count});
+  return baton;
+}
+
+Stream StreamRegistry::RemoveEntry(EntryMap::iterator entry) {
+  Stream stream = std::move(entry->second.stream);
+  const auto usage = usages_.find(stream.session->GetDatabaseName());
+  usage->second.byte_count -= entry->second.byte_count;
+  byte_count_ -= entry->second.byte_count;
+  if (--usage->second.stream_count == 0) usages_.erase(usage);
+  entries_.erase(entry);
+  return stream;
+}
+
+std::optional<Stream> StreamRegistry::TakeStream(
+    const std::string& baton, const std::function<bool(const Stream&)>& condition) {
+  const MutexLock lock(mutex_);
+  const auto entry = entries_.find(baton);
+  if (entry == entries_.end()) return std::nullopt;
+  if (condition && !condition(entry->second.stream)) return std::nullopt;
+  return RemoveEntry(entry);
+}
+
+void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck& is_releasing) {
+  std::vector<Stream> expired;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto entry = next++;
+    const Entry& state = entry->second;
+    const std::string& name = state.stream.session->GetDatabaseName();
+    if (state.expiry_time <= max_expiry_time ||
+        (state.contended_expiry_time <= max_expiry_time &&
+         (awaited_database_names_.contains(name) || is_releasing(name)))) {
+      expired.push_back(RemoveEntry(entry));
+    }
+  }
+}
+
+bool StreamRegistry::HasNonPortableStream(const std::string& database_name) const {
+  const MutexLock lock(mutex_);
+  return usages_.contains(database_name) && std::ranges::any_of(entries_, [&](const auto& entry) {
+           const SqlSession& session = *entry.second.stream.session;
+           return session.GetDatabaseName() == database_name && !session.IsStreamPortable();
+         });
+}
+
+size_t StreamRegistry::GetStreamCount() const {
+  const MutexLock lock(mutex_);
+  return entries_.size();
+}
+
+}  // namespace coldpage
