@@ -46,10 +46,13 @@ struct PendingUploads {
 
 class CleanupRun {
  public:
-  CleanupRun(DatabaseHandle& database, bool is_dry_run)
-      : database_(database), engine_(database.GetEngine()), is_dry_run_(is_dry_run) {}
+  CleanupRun(DatabaseHandle& database, bool is_dry_run, LiveOwnerAction live_owner_action)
+      : database_(database),
+        engine_(database.GetEngine()),
+        is_dry_run_(is_dry_run),
+        live_owner_action_(live_owner_action) {}
 
-  Result<CleanupResult> Run(bool defers_to_owner);
+  Result<CleanupResult> Run();
 
  private:
   bool IsOlderThanGracePeriod(uint64_t time) const {
@@ -73,6 +76,7 @@ class CleanupRun {
   DatabaseHandle& database_;
   EngineContext& engine_;
   const bool is_dry_run_;
+  const LiveOwnerAction live_owner_action_;
   const FetchContext context_{.priority = Priority::kBackground, .reason = "cleanup"};
   ArchiveReader archive_{engine_.scheduler, context_, /*caches_nodes=*/true};
   std::vector<ListedObject> objects_;  // Includes every hint and every unsealed object.
@@ -115,20 +119,16 @@ Status CleanupRun::ReadState() {
   return {};
 }
 
-Result<CleanupResult> CleanupRun::Run(bool defers_to_owner) {
+Result<CleanupResult> CleanupRun::Run() {
   // The embedded store reports its time only for a write, such as the probe's.
   if (!is_dry_run_) RETURN_IF_ERROR(engine_.probe.WaitForResult());
   RETURN_IF_ERROR(ReadState());
-  if (defers_to_owner && database_.GetOwnership().HasOtherLeasedOwner(manifest_) &&
-      HasRecentWrite(engine_, manifest_)) {
-    return Status(StatusCode::kBusy, "a cleanup would take the database from an owner that writes");
-  }
   // The last writer ended before it could compact the garbage inside the current version.
   const bool is_compaction_due = IsIdleCompactionDue(manifest_.content());
   const bool is_compaction_deferred =
       is_compaction_due && !IsOlderThanGracePeriod(manifest_.write_time());
   if (!is_dry_run_ && is_compaction_due && !is_compaction_deferred) {
-    RETURN_IF_ERROR(RunCompaction(database_));
+    RETURN_IF_ERROR(RunCompaction(database_, live_owner_action_));
     RETURN_IF_ERROR(ReadState());
   }
   const PendingUploads pending = FindPendingUploads();
@@ -234,7 +234,8 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
     return {};
   };
   do {
-    RETURN_IF_ERROR(RunExclusiveWrite(database_, pending.has_later_epoch, nullptr, publish));
+    RETURN_IF_ERROR(RunExclusiveWrite(database_, pending.has_later_epoch, nullptr, publish,
+                                      live_owner_action_));
   } while (manifest_.epoch() < min_epoch);
   return {};
 }
@@ -336,13 +337,13 @@ Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& databas
 }
 
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
-                                    bool defers_to_owner) {
-  return CleanupRun(database, is_dry_run).Run(defers_to_owner);
+                                    LiveOwnerAction live_owner_action) {
+  return CleanupRun(database, is_dry_run, live_owner_action).Run();
 }
 
 Status CompactDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  RETURN_IF_ERROR(RunCompaction(*database));
+  RETURN_IF_ERROR(RunCompaction(*database, LiveOwnerAction::kRequestRelease));
   database->GetMaintenance().UpdateHydrationCopy();
   return {};
 }
@@ -350,7 +351,8 @@ Status CompactDatabase(Engine& engine, const std::string& database_name) {
 Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,
                                      bool is_dry_run) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  ASSIGN_OR_RETURN(const CleanupResult result, CleanDatabase(*database, is_dry_run));
+  ASSIGN_OR_RETURN(const CleanupResult result,
+                   CleanDatabase(*database, is_dry_run, LiveOwnerAction::kRequestRelease));
   return result.report;
 }
 

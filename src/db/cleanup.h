@@ -25,8 +25,8 @@ struct CleanupResult {
 Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
                            const std::function<Status(const std::vector<ListedObject>&)>& visit);
 
-// With `defers_to_owner`, returns kBusy if another lease holder has recently written the database.
+// `live_owner_action` applies if the cleanup has to write the manifest.
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
-                                    bool defers_to_owner = false);
+                                    LiveOwnerAction live_owner_action);
 
 }  // namespace coldpage

@@ -23,6 +23,14 @@ class CleanupTest : public EngineFixture {
     EXPECT_THAT(GetValueOrThrow(VerifyDatabase(*tool_->engine, kTenant)).problems,
                 testing::IsEmpty());
   }
+  // A cleanup must write the manifest to seal this upload. Its marker is due.
+  void AddAbandonedUpload() {
+    ObjectName name;
+    name.set_epoch(GetManifest().epoch() + 1);
+    name.set_sequence(1000);
+    store_.PutObject(GetObjectKey(kTenant, name), "");
+    store_.PutObject("cleanup/000000000000001/" + kTenant, "");
+  }
   void ExpectNoGarbage() {
     EXPECT_EQ(ListObjects().size(), GetManifest().content().objects_size());
     ExpectIntact();
@@ -254,7 +262,59 @@ TEST_F(CleanupTest, RestartedPlacementNodeLeavesTheDatabaseToAnOwnerThatWrites) 
     runtime_.SleepFor(7s);
   }
   EXPECT_EQ(GetManifest().epoch(), epoch);
-  runtime_.SleepFor(10min);
+  owner.connections.clear();
+  runtime_.SleepFor(options_.limits.idle_timeout + 5min);
+  EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
+}
+
+TEST_F(CleanupTest, PausedCleanupLeavesTheDatabaseToItsNewOwner) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 1s, .cleanup_interval = 1h};
+  TestProcess& owner = StartNode("a");
+  options_.retention.cleanup_interval = 5s;
+  const TestProcess& cleaner = StartNode("b");
+  cleaner.FailManifestWrites(StoreFault::HoldRequest());
+  AddAbandonedUpload();
+  ASSERT_TRUE(cleaner.store->WaitForHeldRequests(1));
+  ASSERT_OK(owner.Increment());
+  const uint64_t version = GetManifest().version();
+  cleaner.store->ReleaseHeldRequests();
+  runtime_.SleepFor(1min);
+  EXPECT_EQ(GetManifest().owner().node_id(), "a");
+  EXPECT_EQ(GetManifest().version(), version);
+}
+
+TEST_F(CleanupTest, OverdueCleanupByAProgramLeavesTheDatabaseToANode) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 1s, .cleanup_interval = 1h};
+  ASSERT_OK(StartNode("a").Increment());
+  AddAbandonedUpload();
+  options_.retention.cleanup_interval = 5s;
+  ASSERT_OK(CreateDatabase(*StartProcess().engine, "other"));
+  runtime_.SleepFor(1min);
+  EXPECT_EQ(GetManifest().owner().node_id(), "a");
+}
+
+TEST_F(CleanupTest, CleanupByANodeFencesNoActiveUnleasedWriter) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 1s, .cleanup_interval = 1h};
+  is_short_lived_ = false;
+  TestProcess& writer = StartProcess();
+  ASSERT_OK(writer.Increment());
+  AddAbandonedUpload();
+  options_.retention.cleanup_interval = 5s;
+  StartNode("a");
+  runtime_.SleepFor(30s);
+  EXPECT_OK(writer.Increment());
+  runtime_.SleepFor(2min);
+  EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
+}
+
+TEST_F(CleanupTest, CleanupRevokesAFailedOwner) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 1s, .cleanup_interval = 5s};
+  TestProcess& owner = StartNode("a");
+  ASSERT_OK(owner.Increment());
+  owner.Disconnect();
+  AddAbandonedUpload();
+  StartNode("b");
+  runtime_.SleepFor(1min);
   EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
 }
 

@@ -271,15 +271,10 @@ void DatabaseHandle::StartTakeoverIfDue() {
 }
 
 Status DatabaseHandle::TakeOver() {
-  const auto check_manifest = [&](const Manifest& manifest) {
-    return engine_.GetUnixMilliseconds() >= manifest.read_takeover_time()
-               ? CheckIsLive(manifest)
-               : Status(StatusCode::kBusy, "an unleased writer is active");
-  };
   ASSIGN_OR_RETURN(WriteAccess access,
                    ownership_.Acquire({.is_background = true,
                                        .live_owner_action = LiveOwnerAction::kFail,
-                                       .check_manifest = check_manifest}));
+                                       .check_manifest = CheckIsLive}));
   if (access.queue->IsOwner() || access.queue->HasUnresolvedWrite()) return {};
   const PublishOutcome outcome = access.queue->Enqueue({});
   access.writer_lock.Release();

@@ -128,7 +128,7 @@ class Engine {
   // other reference are evicted.
   virtual Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name) = 0;
   // Stops lease reads of the database, finishes its queued commits, and writes `owner = none`.
-  virtual Status ReleaseDatabase(const std::string& database_name) = 0;
+  virtual Status ReleaseDatabase(const std::string& database_name, ReleaseCondition condition) = 0;
   // Returns whether lease reads have stopped and the store sends no replies. A slow reply, or a
   // slow store, does not cause that.
   virtual bool IsCutOffFromStore() const = 0;

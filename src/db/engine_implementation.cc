@@ -136,14 +136,16 @@ void EngineImplementation::StartNodeTasks(const LeaseOptions& lease) {
 }
 
 void EngineImplementation::ReleaseOnRequest(const std::string& database_name) {
-  const Status status = ReleaseDatabase(database_name);
+  const Status status = ReleaseDatabase(database_name, ReleaseCondition::kAlways);
   if (!status.ok()) GetLogger().warn("requested release failed: {}", status.ToString());
 }
 
 bool EngineImplementation::IsCleanupNode(const std::string& database_name) {
   if (context_.IsPlacementNode(database_name)) return true;
   const std::shared_ptr<DatabaseHandle> database = registry_.Find(database_name);
-  return database && database->GetMaintenance().GetOwnedQueue();
+  const ManifestPointer latest =
+      database ? database->GetReader().GetTracker().GetLatest() : nullptr;
+  return latest && database->GetOwnership().IsOwner(latest->manifest);
 }
 
 Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selection) {
@@ -151,7 +153,7 @@ Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selecti
       context_, selection, [this](const std::string& name) -> Result<std::optional<uint64_t>> {
         ASSIGN_OR_RETURN(const auto database, OpenHandle(name));
         const Result<CleanupResult> result =
-            CleanDatabase(*database, /*is_dry_run=*/false, /*defers_to_owner=*/context_.IsNode());
+            CleanDatabase(*database, /*is_dry_run=*/false, LiveOwnerAction::kRequestIfClosed);
         if (result.status().code() == StatusCode::kNoSuchDatabase) return std::nullopt;
         RETURN_IF_ERROR(result);
         return result->next_due_time;
@@ -172,7 +174,7 @@ void EngineImplementation::RunDueCleanups(bool is_background) {
       return false;
     }
     if (database && database->GetMaintenance().GetOwnedQueue()) return true;
-    // Cleanup fences another owner. A node, or an owner that still runs, is never this late.
+    // A node, or an owner that still runs, is never this late.
     return overdue_time > 2 * interval && (is_background || ++other_count <= kMaxOtherCleanupCount);
   };
   const Status status =
@@ -198,10 +200,12 @@ Result<std::shared_ptr<Database>> EngineImplementation::OpenDatabase(
   return database;
 }
 
-Status EngineImplementation::ReleaseDatabase(const std::string& database_name) {
+Status EngineImplementation::ReleaseDatabase(const std::string& database_name,
+                                             ReleaseCondition condition) {
+  if (condition == ReleaseCondition::kIfClosed && registry_.Find(database_name)) return {};
   ASSIGN_OR_RETURN(const auto database, OpenHandle(database_name));
   database->RecordUse();
-  return database->GetOwnership().Release(/*is_requested=*/true);
+  return database->GetOwnership().Release(/*is_requested=*/condition == ReleaseCondition::kAlways);
 }
 
 Status EngineImplementation::VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit) {

@@ -21,7 +21,7 @@ class EngineImplementation final : public Engine {
   }
 
   Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name) override;
-  Status ReleaseDatabase(const std::string& database_name) override;
+  Status ReleaseDatabase(const std::string& database_name, ReleaseCondition condition) override;
   bool IsCutOffFromStore() const override { return context_.lease && context_.lease->IsCutOff(); }
   Status DropCaches(bool keeps_disk_cache) override;
   Status PurgeDeletedDatabases(

@@ -37,22 +37,27 @@ Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
 
 Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                          const ManifestCheck& check_manifest,
-                         const std::function<Status(WriteAccess&)>& write) {
+                         const std::function<Status(WriteAccess&)>& write,
+                         LiveOwnerAction live_owner_action) {
   database.GetEngine().probe.Start();
   RETURN_IF_ERROR(database.GetReader().GetTracker().Refresh());
-  return RunValidatedExclusiveWrite(database, starts_new_epoch, check_manifest, write);
+  return RunValidatedExclusiveWrite(database, starts_new_epoch, check_manifest, write,
+                                    live_owner_action);
 }
 
 Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                                   const ManifestCheck& check_manifest,
-                                  const std::function<Status(WriteAccess&)>& write) {
+                                  const std::function<Status(WriteAccess&)>& write,
+                                  LiveOwnerAction live_owner_action) {
   for (int attempt_count = 1;; ++attempt_count) {
-    // The owner's cleanup, compaction or label must not make a transaction fail as busy.
-    const bool is_background = !starts_new_epoch && database.GetMaintenance().GetOwnedQueue();
+    // Background work, or the owner's compaction or label, must not fail a transaction as busy.
+    const bool is_background = live_owner_action != LiveOwnerAction::kRequestRelease ||
+                               (!starts_new_epoch && database.GetMaintenance().GetOwnedQueue());
     ASSIGN_OR_RETURN(WriteAccess access,
                      database.GetOwnership().Acquire({.is_background = is_background,
                                                       .is_exclusive = true,
                                                       .starts_new_epoch = starts_new_epoch,
+                                                      .live_owner_action = live_owner_action,
                                                       .check_manifest = check_manifest}));
     Status status = write(access);
     if (status.code() != StatusCode::kFenced || attempt_count == kMaxAttemptCount) return status;
@@ -104,23 +109,26 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
        .is_final = true});
 }
 
-Status RunCompaction(DatabaseHandle& database, const ManifestCheck& check_manifest) {
-  return RunExclusiveWrite(database, false, check_manifest, [&](WriteAccess& access) -> Status {
+Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action,
+                     const ManifestCheck& check_manifest) {
+  const auto compact = [&](WriteAccess& access) -> Status {
     if (!access.queue->IsOwner()) RETURN_IF_ERROR(PublishTakeover(database, *access.queue));
     access.writer_lock.Release();
     return database.GetMaintenance().Compact(access.queue);
-  });
+  };
+  return RunExclusiveWrite(database, false, check_manifest, compact, live_owner_action);
 }
 
 void CompactReplayedLog(DatabaseHandle& database) {
   const ManifestPointer latest = database.GetReader().GetTracker().GetLatest();
   const PackLimits& limits = database.GetEngine().options.pack_limits;
   if (GetDueRewrite(latest->manifest.content(), limits) == RewriteKind::kNone) return;
-  const Status status = RunCompaction(database, [](const Manifest& manifest) {
-    return manifest.owner().id() == 0
-               ? CheckIsLive(manifest)
-               : Status(StatusCode::kCancelled, "the new owner finds the same work due");
-  });
+  const Status status =
+      RunCompaction(database, LiveOwnerAction::kRequestRelease, [](const Manifest& manifest) {
+        return manifest.owner().id() == 0
+                   ? CheckIsLive(manifest)
+                   : Status(StatusCode::kCancelled, "the new owner finds the same work due");
+      });
   if (status.ok() || status.code() == StatusCode::kCancelled) return;
   GetLogger().warn(
       "cannot compact database {}, so its cold queries are slower until its next write: {}",

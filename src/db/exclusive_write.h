@@ -15,12 +15,14 @@ Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
 // kFenced, which means that it saved nothing.
 Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                          const ManifestCheck& check_manifest,
-                         const std::function<Status(WriteAccess&)>& write);
+                         const std::function<Status(WriteAccess&)>& write,
+                         LiveOwnerAction live_owner_action = LiveOwnerAction::kRequestRelease);
 
 // As RunExclusiveWrite, for a caller that has just read the manifest.
-Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
-                                  const ManifestCheck& check_manifest,
-                                  const std::function<Status(WriteAccess&)>& write);
+Status RunValidatedExclusiveWrite(
+    DatabaseHandle& database, bool starts_new_epoch, const ManifestCheck& check_manifest,
+    const std::function<Status(WriteAccess&)>& write,
+    LiveOwnerAction live_owner_action = LiveOwnerAction::kRequestRelease);
 
 // Publishes the takeover of `queue` before a long operation, so that reads do not make a node take
 // the database back. A database that does not exist becomes CREATING.
@@ -33,7 +35,8 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
                                            const std::optional<ImportSource>& import_source = {});
 
 // Takes the database over if necessary, and compacts it. Commits continue meanwhile.
-Status RunCompaction(DatabaseHandle& database, const ManifestCheck& check_manifest = CheckIsLive);
+Status RunCompaction(DatabaseHandle& database, LiveOwnerAction live_owner_action,
+                     const ManifestCheck& check_manifest = CheckIsLive);
 // A restore or fork of an archived version publishes all logs of its replay chain, which every cold
 // query would have to read. Compacts them, and logs a failure: the operation itself has succeeded.
 void CompactReplayedLog(DatabaseHandle& database);

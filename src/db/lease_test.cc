@@ -45,7 +45,8 @@ TEST_F(LeaseTest, UnreachableOwnerReleasesThroughTheStore) {
 
 TEST_F(LeaseTest, LeaseReadsStopBeforeTheReleaseIsWritten) {
   owner_.FailManifestWrites({.reply_delay = 3s}, 2);  // Longer than the reservation.
-  const auto release = StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant); });
+  const auto release =
+      StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant, ReleaseCondition::kAlways); });
   runtime_.SleepFor(kStoreDelay);
   ASSERT_OK(contender_.Increment());
   ASSERT_FALSE(release.IsReady());
@@ -55,7 +56,8 @@ TEST_F(LeaseTest, LeaseReadsStopBeforeTheReleaseIsWritten) {
 
 TEST_F(LeaseTest, UpgradeWaitsForReleaseInProgress) {
   const DatabaseVersion version = GetValueOrThrow(owner_.Open()->BeginRead({}));
-  const auto release = StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant); });
+  const auto release =
+      StartTask([&] { return owner_.engine->ReleaseDatabase(kTenant, ReleaseCondition::kAlways); });
   runtime_.SleepFor(kStoreDelay / 4);
   ASSERT_FALSE(release.IsReady());
   WriterSession session;

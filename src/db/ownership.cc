@@ -199,6 +199,10 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
 
   const Owner& owner = manifest.owner();
   const bool is_owner = owner.id() == identity.id();
+  if (!is_owner && request.live_owner_action >= LiveOwnerAction::kRequestIfClosed &&
+      engine_.GetUnixMilliseconds() < manifest.read_takeover_time()) {
+    return Status(StatusCode::kBusy, "an unleased writer is active");
+  }
   StartAcquiring(manifest);
   if (!is_owner && !owner.node_id().empty() && !engine_.revoker.HasEnded(owner.id())) {
     return nullptr;
@@ -252,8 +256,9 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
   }
   Result<std::optional<LeaseRecord>> result = location.WaitForValue();
   const StatusCode code = result.status().code();
+  const bool is_conditional = request.live_owner_action == LiveOwnerAction::kRequestIfClosed;
   if (code == StatusCode::kFenced &&
-      request.live_owner_action == LiveOwnerAction::kRequestRelease) {
+      (is_conditional || request.live_owner_action == LiveOwnerAction::kRequestRelease)) {
     result = engine_.revoker.ReadOwnerLease(owner);
   } else if (engine_.IsNode() && (code == StatusCode::kBusy || code == StatusCode::kUnavailable)) {
     return poll_manifest(result.status());
@@ -264,7 +269,8 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
     if (!is_repeated && (engine_.IsNode() || !HasRecentWrite(engine_, manifest))) return {};
     return reader_->GetTracker().Refresh().status();
   }
-  if (request.live_owner_action == LiveOwnerAction::kFail || has_wait_ended()) {
+  if (request.live_owner_action == LiveOwnerAction::kFail || (is_conditional && is_repeated) ||
+      has_wait_ended()) {
     return make_busy_error({});
   }
   if (is_repeated) {
@@ -273,7 +279,9 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
     if (latest->manifest.owner().id() != owner.id()) return {};
   }
   requested_epoch_ = manifest.epoch();
-  const Status status = RequestRelease(engine_, *holder, manifest.database_name(), has_wait_ended);
+  const Status status = RequestRelease(
+      engine_, *holder, manifest.database_name(),
+      is_conditional ? ReleaseCondition::kIfClosed : ReleaseCondition::kAlways, has_wait_ended);
   // Not kBusy, which callers retry.
   if (status.code() == StatusCode::kPermissionDenied) {
     return {status.code(), make_busy_error(status).message()};

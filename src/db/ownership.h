@@ -8,8 +8,9 @@
 //  2. A queue is replaced only under the writer lock, and only when it has no unresolved write.
 //  3. A node writes as an incarnation only after that incarnation's first lease write succeeded.
 //  4. Transactions wait in one FIFO queue, that of the writer lock. Only the first waits for
-//  another
-//     owner, and it does not block background work meanwhile.
+//     another owner, and it does not block background work meanwhile.
+//  5. Background work takes no database from a running owner that uses it. That is decided from the
+//     manifest on which the takeover is conditional, so it holds after any pause.
 
 #include <atomic>
 
@@ -34,10 +35,12 @@ struct WriterLock {
   FifoSemaphore::Permit head;
 };
 
-// What to do about a lease holder that owns the database and is running.
+// What to do about a lease holder that owns the database and is running. The last two are for
+// background work, and also return kBusy before the manifest's `read_takeover_time`.
 enum class LiveOwnerAction {
   kRequestRelease,
-  kRouteToNode,  // Returns kFenced if a request can be sent to it, and else requests a release.
+  kRouteToNode,      // Returns kFenced if a request can be sent to it, and else requests a release.
+  kRequestIfClosed,  // Returns kBusy unless a request with ReleaseCondition::kIfClosed frees it.
   kFail,
 };
 

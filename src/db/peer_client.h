@@ -7,6 +7,15 @@
 
 namespace coldpage {
 
+// Background work requests only the release of a database that its owner does not have open.
+enum class ReleaseCondition { kAlways, kIfClosed };
+
+// Returns the path of a release request, without the database's name.
+constexpr std::string_view GetReleasePathPrefix(ReleaseCondition condition) {
+  return condition == ReleaseCondition::kAlways ? "/internal/release/"
+                                                : "/internal/release-closed/";
+}
+
 // Requests to other nodes. Thread-safe.
 class PeerClient {
  public:
@@ -15,7 +24,7 @@ class PeerClient {
   // Asks the node at `node_url` to run Engine::ReleaseDatabase. Blocks for at most `timeout`. The
   // reply proves nothing: the caller reads the manifest again.
   virtual Status RequestRelease(const std::string& node_url, const std::string& database_name,
-                                Duration timeout) = 0;
+                                ReleaseCondition condition, Duration timeout) = 0;
   // Returns true if the node at `node_url` replies within `timeout` as one that reads only store
   // format 1.
   virtual bool IsObsoleteNode(const std::string& /*node_url*/, Duration /*timeout*/) {

@@ -14,7 +14,7 @@ FetchOptions GetFetchOptions() {
 }
 
 Status SendDirectRequest(EngineContext& engine, const LeaseRecord& holder,
-                         const std::string& database_name) {
+                         const std::string& database_name, ReleaseCondition condition) {
   if (holder.url.empty()) {
     // The nonce gives a repeated request a new ETag.
     Bytes body(fmt::format("{}\n{:016x}", database_name, engine.runtime.GenerateRandom()));
@@ -28,25 +28,30 @@ Status SendDirectRequest(EngineContext& engine, const LeaseRecord& holder,
   if (!engine.options.peer_client) {
     return {StatusCode::kUnsupported, "this process has no peer client to request a release"};
   }
-  return engine.options.peer_client->RequestRelease(holder.url, database_name, kRequestTimeout);
+  return engine.options.peer_client->RequestRelease(holder.url, database_name, condition,
+                                                    kRequestTimeout);
 }
 
 }  // namespace
 
 Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
-                      const std::string& database_name, const std::function<bool()>& should_stop) {
+                      const std::string& database_name, ReleaseCondition condition,
+                      const std::function<bool()>& should_stop) {
   std::optional<Future<Status>> request;
   // A holder that does not poll is revoked only after its lease duration, so that wait starts
   // first.
   if (!holder.IsPolled()) request = engine.revoker.StartRequest(GetHolder(holder), "");
   Status send_status;
-  if (!database_name.empty() && (!holder.IsPolled() || !holder.url.empty())) {
-    send_status = SendDirectRequest(engine, holder, database_name);
+  // A request in the store has no condition.
+  const bool is_unconditional = condition == ReleaseCondition::kAlways;
+  if (!holder.url.empty() || (is_unconditional && !holder.IsPolled())) {
+    send_status = SendDirectRequest(engine, holder, database_name, condition);
     if (send_status.ok()) return {};
   }
   RETURN_IF_ERROR(engine.probe.WaitForResult());
   // A process without the nodes' token takes no database from a running node.
-  const bool uses_lease = holder.IsPolled() && send_status.code() != StatusCode::kPermissionDenied;
+  const bool uses_lease =
+      is_unconditional && holder.IsPolled() && send_status.code() != StatusCode::kPermissionDenied;
   const Future<Status> result =
       request ? *request
               : engine.revoker.StartRequest(GetHolder(holder), uses_lease ? database_name : "");

@@ -10,10 +10,10 @@
 
 namespace coldpage {
 
-// Succeeds once the holder has the request, or has ended. Revokes a holder that is not running. An
-// empty `database_name` releases nothing. Blocks for a few seconds, or until `should_stop` is true.
+// Succeeds once the holder has the request, or has ended. Revokes a holder that is not running.
+// Blocks for a few seconds, or until `should_stop` is true.
 Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
-                      const std::string& database_name,
+                      const std::string& database_name, ReleaseCondition condition,
                       const std::function<bool()>& should_stop = nullptr);
 
 // Calls `release_database` for each request of the previous release to this process, which has no

@@ -43,7 +43,7 @@ class UpgradeTest : public EngineFixture {
 class ObsoletePeerClient final : public PeerClient {
  public:
   Status RequestRelease(const std::string& /*node_url*/, const std::string& /*database_name*/,
-                        Duration /*timeout*/) override {
+                        ReleaseCondition /*condition*/, Duration /*timeout*/) override {
     return {};
   }
   bool IsObsoleteNode(const std::string& node_url, Duration /*timeout*/) override {

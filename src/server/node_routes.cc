@@ -11,8 +11,6 @@
 namespace coldpage {
 namespace {
 
-constexpr std::string_view kReleasePathPrefix = "/internal/release/";
-
 HttpResponse MakeStatusResponse(const Status& status) {
   return status.ok() ? HttpResponse{.body = "{}"} : MakeErrorResponse(status);
 }
@@ -154,10 +152,12 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
     }));
     return quarantine_.HandleReport(body);
   }
-  if (path.starts_with(kReleasePathPrefix)) {
-    const std::string database_name(path.substr(kReleasePathPrefix.size()));
+  for (const auto condition : {ReleaseCondition::kAlways, ReleaseCondition::kIfClosed}) {
+    const std::string_view prefix = GetReleasePathPrefix(condition);
+    if (!path.starts_with(prefix)) continue;
+    const std::string database_name(path.substr(prefix.size()));
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-    return engine_->ReleaseDatabase(database_name);
+    return engine_->ReleaseDatabase(database_name, condition);
   }
   if (path != kJoinPath && path != kLeavePath) return {StatusCode::kNotFound, "no such endpoint"};
   const Member sender{std::string(exchange.GetHead().FindField(kNodeIdField)),

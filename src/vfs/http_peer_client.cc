@@ -29,9 +29,10 @@ class HttpPeerClient final : public PeerClient {
   explicit HttpPeerClient(PeerCredentials credentials) : credentials_(std::move(credentials)) {}
 
   Status RequestRelease(const std::string& node_url, const std::string& database_name,
-                        Duration timeout) override {
+                        ReleaseCondition condition, Duration timeout) override {
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-    return SendPost(node_url, "/internal/release/" + database_name, timeout).status();
+    const std::string path = std::string(GetReleasePathPrefix(condition)) + database_name;
+    return SendPost(node_url, path, timeout).status();
   }
 
   bool IsObsoleteNode(const std::string& node_url, Duration timeout) override {

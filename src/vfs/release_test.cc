@@ -68,7 +68,7 @@ TEST_F(ReleaseTest, RequestsWithSavedCommitsFinishBeforeTheRelease) {
 TEST_F(ReleaseTest, ReleaseWaitsForRequestWhoseFirstCommitIsUnresolved) {
   const auto script = StartRequest(owner_, 2);
   runtime_.SleepFor(kStoreDelay / 4);
-  EXPECT_OK(owner_.engine->ReleaseDatabase(kTenant));
+  EXPECT_OK(owner_.engine->ReleaseDatabase(kTenant, ReleaseCondition::kAlways));
   ExpectSuccess(script);
   EXPECT_EQ(CountTakeovers(), 0);
   EXPECT_EQ(GetManifest().owner().id(), 0);
@@ -89,7 +89,8 @@ TEST_F(ReleaseTest, NewRequestDoesNotDelayAPendingRelease) {
   ExpectSuccess(StartRequest(contender_, 1));
   const auto running_script = StartRequest(contender_, 4);
   runtime_.SleepFor(kStoreDelay / 4);
-  const auto release = StartTask([&] { return contender_.engine->ReleaseDatabase(kTenant); });
+  const auto release = StartTask(
+      [&] { return contender_.engine->ReleaseDatabase(kTenant, ReleaseCondition::kAlways); });
   runtime_.SleepFor(kStoreDelay);
   const auto new_script = StartRequest(contender_, 10);
   EXPECT_OK(release.WaitForValue());

@@ -96,7 +96,9 @@ Status Client::VerifyDatabase() {
   return {};
 }
 
-Status Client::ReleaseDatabase() { return GetEngine().ReleaseDatabase(model_.GetName()); }
+Status Client::ReleaseDatabase() {
+  return GetEngine().ReleaseDatabase(model_.GetName(), ReleaseCondition::kAlways);
+}
 
 Status Client::DropCaches() { return GetEngine().DropCaches(world_.random.DrawChance(0.5)); }
 

@@ -17,9 +17,9 @@ class Cluster::SimulatedPeerClient final : public PeerClient {
   SimulatedPeerClient(Cluster& cluster, ProcessId sender) : cluster_(cluster), sender_(sender) {}
 
   Status RequestRelease(const std::string& node_url, const std::string& database_name,
-                        Duration timeout) override {
+                        ReleaseCondition condition, Duration timeout) override {
     return cluster_.RequestRelease(cluster_.processes_[sender_], node_url.back() - '0',
-                                   database_name, timeout);
+                                   database_name, condition, timeout);
   }
 
  private:
@@ -119,14 +119,14 @@ std::string Cluster::PrepareCacheDirectory(size_t host_index) {
 }
 
 Status Cluster::RequestRelease(Process& sender, size_t host_index, const std::string& database_name,
-                               Duration timeout) {
+                               ReleaseCondition condition, Duration timeout) {
   Runtime& runtime = sender.GetRuntime();
   const Future<Status> reply(runtime);
-  const auto deliver_request = [this, host_index, database_name, reply] {
+  const auto deliver_request = [this, host_index, database_name, condition, reply] {
     Process& receiver = GetHostProcess(host_index);
     if (!receiver.CanReachPeers()) return;
-    receiver.StartOperation([this, &receiver, database_name, reply] {
-      Status status = receiver.GetEngine().ReleaseDatabase(database_name);
+    receiver.StartOperation([this, &receiver, database_name, condition, reply] {
+      Status status = receiver.GetEngine().ReleaseDatabase(database_name, condition);
       if (!receiver.CanReachPeers()) return;
       world_.recorder.LogEvent("p{} releases {} on request: {}", receiver.GetId(), database_name,
                                status.ToString());

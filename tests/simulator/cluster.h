@@ -39,7 +39,7 @@ class Cluster {
   // Returns a new directory that is empty, or has the files of any earlier process of the host.
   std::string PrepareCacheDirectory(size_t host_index);
   Status RequestRelease(Process& sender, size_t host_index, const std::string& database_name,
-                        Duration timeout);
+                        ReleaseCondition condition, Duration timeout);
 
   World& world_;
   std::function<void(Process&)> inject_fault_;

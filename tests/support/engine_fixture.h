@@ -180,10 +180,10 @@ class EngineFixture : public testing::Test {
     explicit LocalPeerClient(EngineFixture& fixture) : fixture_(fixture) {}
 
     Status RequestRelease(const std::string& node_url, const std::string& database_name,
-                          Duration timeout) override {
+                          ReleaseCondition condition, Duration timeout) override {
       const int index = std::stoi(node_url.substr(node_url.rfind('/') + 1));
       const TestProcess& node = *std::next(fixture_.processes_.begin(), index);
-      if (node.is_reachable) return node.engine->ReleaseDatabase(database_name);
+      if (node.is_reachable) return node.engine->ReleaseDatabase(database_name, condition);
       fixture_.runtime_.SleepFor(timeout);
       return {StatusCode::kUnavailable, "timeout"};
     }
