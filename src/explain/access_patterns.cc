@@ -147,19 +147,21 @@ Status CompileWithRecorder(sqlite3* schema_copy, const std::string& table_name,
 
 Result<std::vector<TableColumn>> ListTableColumns(sqlite3* connection,
                                                   const std::string& table_name) {
+  enum { kIndexOrigin = 3 };
+  enum { kColumnName = 1, kColumnType = 2, kPrimaryKeyPosition = 5 };
+  ASSIGN_OR_RETURN(const TextRows indexes, QueryPragmaRows(connection, "index_list", table_name));
   // A primary key without an index is the rowid.
-  const std::string query = FormatSql(R"(
-      SELECT name, type, pk AND 'pk' NOT IN (SELECT origin FROM pragma_index_list(%Q))
-      FROM pragma_table_xinfo(%Q))",
-                                      table_name.c_str(), table_name.c_str());
-  ASSIGN_OR_RETURN(const TextRows rows, QueryTextRows(connection, query));
+  const bool is_rowid_key =
+      std::ranges::none_of(indexes, [](const auto& index) { return index[kIndexOrigin] == "pk"; });
+  ASSIGN_OR_RETURN(const TextRows rows, QueryPragmaRows(connection, "table_xinfo", table_name));
   std::vector<TableColumn> columns;
   for (const auto& row : rows) {
     const char* collation = nullptr;
-    sqlite3_table_column_metadata(connection, "main", table_name.c_str(), row[0].c_str(), nullptr,
-                                  &collation, nullptr, nullptr, nullptr);
-    columns.push_back(
-        {row[0], row[1], collation ? ConvertToLowerCase(collation) : "binary", row[2] == "1"});
+    sqlite3_table_column_metadata(connection, "main", table_name.c_str(), row[kColumnName].c_str(),
+                                  nullptr, &collation, nullptr, nullptr, nullptr);
+    columns.push_back({row[kColumnName], row[kColumnType],
+                       collation ? ConvertToLowerCase(collation) : "binary",
+                       is_rowid_key && row[kPrimaryKeyPosition] != "0"});
   }
   return columns;
 }

@@ -164,21 +164,21 @@ class TableAdvisor {
   }
 
   Status ReadPresentIndexes() {
-    const std::string query = FormatSql(R"(
-        SELECT list.name, info.seqno, info.cid, lower(info.coll), info.desc, list.partial
-        FROM pragma_index_list(%Q) AS list, pragma_index_xinfo(list.name) AS info
-        ORDER BY 1, 2)",
-                                        reads_.table_name.c_str());
-    ASSIGN_OR_RETURN(const TextRows rows, QueryTextRows(input_.schema_copy, query));
+    enum { kIndexName = 1, kIsPartial = 4 };
+    enum { kColumnNumber = 1, kIsDescending = 3, kCollation = 4 };
+    ASSIGN_OR_RETURN(const TextRows indexes,
+                     QueryPragmaRows(input_.schema_copy, "index_list", reads_.table_name));
     present_plan_ = ExplainQuery();
-    for (const auto& row : rows) {
-      if (row[1] == "0") {
-        present_index_lines_ += FindIndexLines(present_plan_, row[0]);
-        present_indexes_.emplace_back();
+    for (const auto& index : indexes) {
+      present_index_lines_ += FindIndexLines(present_plan_, index[kIndexName]);
+      IndexTerms& terms = present_indexes_.emplace_back();
+      if (index[kIsPartial] == "1") continue;  // A partial index does not replace a complete one.
+      ASSIGN_OR_RETURN(const TextRows rows,
+                       QueryPragmaRows(input_.schema_copy, "index_xinfo", index[kIndexName]));
+      for (const auto& row : rows) {
+        terms.push_back({ParseNumber<int>(row[kColumnNumber]).value_or(-1),
+                         ConvertToLowerCase(row[kCollation]), row[kIsDescending] == "1"});
       }
-      if (row[5] == "1") continue;  // A partial index does not replace a complete one.
-      present_indexes_.back().push_back(
-          {ParseNumber<int>(row[2]).value_or(-1), row[3], row[4] == "1"});
     }
     for (const std::string& line : present_plan_) {
       const bool uses_primary_key = line.find(" USING PRIMARY KEY ") != std::string::npos;

@@ -68,6 +68,14 @@ class IndexAdvisorTest : public testing::Test {
   const std::string path_ = directory_.GetPath("db");
 };
 
+TEST_F(IndexAdvisorTest, IgnoresTablesWithTheNamesOfPragmaFunctions) {
+  for (const char* name : {"table_list", "table_xinfo", "index_list", "index_xinfo"}) {
+    RunSql(fmt::format("CREATE TABLE pragma_{}(value)", name));
+  }
+  EXPECT_THAT(ApplyAdvice("SELECT review FROM book WHERE shelf = 7"),
+              ElementsAre(EndsWith(R"(("shelf");)")));
+}
+
 TEST_F(IndexAdvisorTest, IndexesASelectiveFilter) {
   EXPECT_THAT(ApplyAdvice("SELECT review FROM book WHERE shelf = 7"),
               ElementsAre(R"(CREATE INDEX idx_book_shelf ON "book"("shelf");)"));

@@ -1,7 +1,10 @@
 #include "explain/schema_copy.h"
 
+#include <set>
+
 #include "sql/analysis.h"
 #include "sql/prepare.h"
+#include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
@@ -10,6 +13,23 @@ namespace {
 Status RunGeneratedSql(sqlite3* source, const std::string& query, sqlite3* target) {
   ASSIGN_OR_RETURN(const TextRows rows, QueryTextRows(source, query));
   for (const auto& row : rows) std::ignore = QueryTextRows(target, row[0]);
+  return {};
+}
+
+// A virtual table creates its own shadow tables, and can need its content table to exist.
+Status CopyDefinitions(sqlite3* source, sqlite3* target) {
+  enum { kTableName = 1, kTableType = 2 };
+  ASSIGN_OR_RETURN(const TextRows tables, QueryTextRows(source, "PRAGMA table_list"));
+  std::set<std::string_view> shadow_table_names;
+  for (const auto& table : tables) {
+    if (table[kTableType] == "shadow") shadow_table_names.insert(table[kTableName]);
+  }
+  ASSIGN_OR_RETURN(const TextRows definitions, QueryTextRows(source, R"(
+      SELECT name, sql FROM sqlite_schema WHERE type != 'trigger' AND sql LIKE 'CREATE %'
+      ORDER BY type != 'table', rootpage = 0, rowid)"));
+  for (const auto& row : definitions) {
+    if (!shadow_table_names.contains(row[0])) std::ignore = QueryTextRows(target, row[1]);
+  }
   return {};
 }
 
@@ -44,18 +64,18 @@ Result<TextRows> QueryTextRows(sqlite3* connection, const std::string& sql) {
   return Status(StatusCode::kInvalidArgument, sqlite3_errmsg(connection));
 }
 
+Result<TextRows> QueryPragmaRows(sqlite3* connection, std::string_view pragma_name,
+                                 std::string_view object_name) {
+  return QueryTextRows(connection,
+                       fmt::format("PRAGMA {}({})", pragma_name, QuoteIdentifier(object_name)));
+}
+
 Result<SqliteHandle> CopySchema(sqlite3* source) {
   sqlite3* target = nullptr;
   const int result_code = sqlite3_open_v2(":memory:", &target, SQLITE_OPEN_READWRITE, nullptr);
   SqliteHandle copy(target);
   if (result_code != SQLITE_OK) return Status(StatusCode::kInternal, sqlite3_errstr(result_code));
-  // A virtual table creates its own shadow tables, and can need its content table to exist.
-  RETURN_IF_ERROR(RunGeneratedSql(source, R"(
-      SELECT sql FROM sqlite_schema
-      WHERE type != 'trigger' AND sql LIKE 'CREATE %'
-        AND name NOT IN (SELECT name FROM pragma_table_list WHERE type = 'shadow')
-      ORDER BY type != 'table', rootpage = 0, rowid)",
-                                  target));
+  RETURN_IF_ERROR(CopyDefinitions(source, target));
   RETURN_IF_ERROR(CopyStatistics(source, target));
   return copy;
 }
