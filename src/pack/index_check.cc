@@ -7,6 +7,7 @@
 #include <bit>
 #include <cmath>
 
+#include "btree/error_recording_source.h"
 #include "btree/page_source_connection.h"
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
@@ -16,28 +17,6 @@
 
 namespace coldpage {
 namespace {
-
-// Remembers a failed read, which SQLite and the tree walk report like a malformed index.
-class ErrorRecordingSource final : public PageSource {
- public:
-  explicit ErrorRecordingSource(PageSource& pages) : pages_(pages) {}
-
-  uint32_t GetPageSize() const override { return pages_.GetPageSize(); }
-  uint32_t GetPageCount() const override { return pages_.GetPageCount(); }
-  void PrefetchPages(std::span<const PageNumber> numbers) override {
-    pages_.PrefetchPages(numbers);
-  }
-  Result<Bytes> ReadPage(PageNumber page_number) override {
-    Result<Bytes> page = pages_.ReadPage(page_number);
-    if (!page.ok()) error_ = page.status();
-    return page;
-  }
-  const Status& GetError() const { return error_; }
-
- private:
-  PageSource& pages_;
-  Status error_;
-};
 
 // A record can store a whole real number as an integer, so the two have the same hash.
 uint64_t HashKeyValue(Value value, TextEncoding encoding, uint64_t seed) {
@@ -193,8 +172,7 @@ class IndexChecker {
     // Bounds the work if cells share an overflow chain.
     uint64_t remaining_bytes = uint64_t{pages_.GetPageCount()} * pages_.GetPageSize();
     uint64_t hash_sum = 0;
-    for (const PageNumber page_number : page_numbers) {
-      ASSIGN_OR_RETURN(const Bytes image, pages_.ReadPage(page_number));
+    const auto add_page_keys = [&](PageNumber page_number, const Bytes& image) -> Status {
       const auto page = BtreePage::Parse(image.view(), page_number, header_.usable_size);
       if (!page) return malformed_error;
       for (size_t cell_index = 0; cell_index < page->GetCellCount(); ++cell_index) {
@@ -209,7 +187,9 @@ class IndexChecker {
         }
         hash_sum += hash;
       }
-    }
+      return {};
+    };
+    RETURN_IF_ERROR(pages_.ReadPages(page_numbers, add_page_keys));
     return hash_sum;
   }
 
@@ -255,7 +235,7 @@ Result<std::vector<ComputedIndex>> ListMismatchedIndexes(PageSource& pages,
   std::vector<ComputedIndex> mismatched_indexes;
   for (const ComputedIndex& index : indexes) {
     const Result<bool> is_mismatched = checker.IsMismatched(index);
-    RETURN_IF_ERROR(source.GetError());
+    RETURN_IF_ERROR(source.GetReadStatus());
     RETURN_IF_ERROR(is_mismatched);
     if (*is_mismatched) mismatched_indexes.push_back(index);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "btree/error_recording_source.h"
 #include "join_index/builder/leaf_encoder.h"
 #include "join_index/builder/section_budget.h"
 #include "join_index/builder/section_plan.h"
@@ -10,7 +11,6 @@
 #include "join_index/reader/section_catalog.h"
 #include "util/checksum.h"
 #include "util/coding.h"
-#include "util/mutex.h"
 
 namespace coldpage {
 namespace {
@@ -27,43 +27,26 @@ constexpr uint64_t kReplanFactor = 2;
 // chain up to three times. Only trees or cells that share pages, in a malformed file, need more.
 constexpr uint64_t kMaxReadsPerPage = 16;
 
-// Tells failed reads, which fail the build, from malformed trees, which are left out.
-class ErrorRecordingSource : public PageSource {
+// A failed read fails the build. A tree whose reads exceed the limit is malformed, and is omitted.
+class ReadLimitedSource final : public ErrorRecordingSource {
  public:
-  explicit ErrorRecordingSource(PageSource& pages) : pages_(pages) {}
+  using ErrorRecordingSource::ErrorRecordingSource;
 
-  uint32_t GetPageSize() const override { return pages_.GetPageSize(); }
-  uint32_t GetPageCount() const override { return pages_.GetPageCount(); }
-  void PrefetchPages(std::span<const PageNumber> page_numbers) override {
-    pages_.PrefetchPages(page_numbers);
-  }
   Result<Bytes> ReadPage(PageNumber page_number) override {
     RETURN_IF_ERROR(CountReads(1));
-    Result<Bytes> page = pages_.ReadPage(page_number);
-    RecordStatus(page.status());
-    return page;
+    return ErrorRecordingSource::ReadPage(page_number);
   }
   Status ReadPages(std::span<const PageNumber> page_numbers,
                    const PageConsumer& consume_page) override {
     RETURN_IF_ERROR(CountReads(page_numbers.size()));
-    Status consumer_status;
-    Status status = pages_.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& page) {
-      return consumer_status = consume_page(page_number, page);
-    });
-    if (consumer_status.ok()) RecordStatus(status);
-    return status;
+    return ErrorRecordingSource::ReadPages(page_numbers, consume_page);
   }
   std::span<const PageNumber> ListAdjacentPages(PageNumber page_number, size_t preceding_count,
                                                 size_t following_count) override {
     const auto page_numbers =
-        pages_.ListAdjacentPages(page_number, preceding_count, following_count);
+        ErrorRecordingSource::ListAdjacentPages(page_number, preceding_count, following_count);
     speculative_count_ += page_numbers.size();
     return page_numbers;
-  }
-
-  Status GetReadStatus() {
-    const MutexLock lock(mutex_);
-    return read_status_;
   }
 
  private:
@@ -75,17 +58,8 @@ class ErrorRecordingSource : public PageSource {
     return {StatusCode::kCorrupt, "pages belong to several B-trees or overflow chains"};
   }
 
-  void RecordStatus(const Status& status) {
-    if (status.ok()) return;
-    const MutexLock lock(mutex_);
-    if (read_status_.ok()) read_status_ = status;
-  }
-
-  PageSource& pages_;
-  Mutex mutex_;
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<uint64_t> speculative_count_ = 0;
-  Status read_status_ GUARDED_BY(mutex_);
 };
 
 uint64_t ComputeLeafChecksum(std::span<const TreeLeaf> leaves) {
@@ -326,7 +300,7 @@ class JoinIndexBuilder {
   }
 
   Runtime& runtime_;
-  ErrorRecordingSource pages_;
+  ReadLimitedSource pages_;
   const JoinIndexBuildOptions& options_;
   SectionCatalog* previous_;  // Optional. Tasks use it only after PlanTrees parsed its directory.
   DatabaseHeader header_;
