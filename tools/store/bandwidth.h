@@ -28,6 +28,12 @@ class BandwidthAllocator {
     std::map<std::string, size_t>::iterator node_;
   };
 
+  // Returns the number of transfers, of which those of a node at its own limit count in proportion
+  // to their rate.
+  double GetWeightedTransferCount(const Profile& profile);
+  // Sets the weighted count of the other gateways' transfers, which use the same shared bandwidth.
+  void SetRemoteTransferCount(double transfer_count);
+
  private:
   // Returns the rate of a transfer that only the shared limit restricts. Requires `mutex_`.
   double ComputeSharedRate(double node_limit, double shared_limit) const;
@@ -35,6 +41,7 @@ class BandwidthAllocator {
   std::mutex mutex_;
   std::map<std::string, size_t> transfer_counts_;  // By User-Agent.
   size_t total_transfer_count_ = 0;
+  double remote_transfer_count_ = 0;
 };
 
 }  // namespace coldpage::rig

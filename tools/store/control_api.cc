@@ -10,8 +10,10 @@ using Json = nlohmann::json;
 constexpr size_t kMaxControlBodyBytes = 4096;
 
 Result<Json> GetStats(const RigState& state, std::string_view grouping) {
-  if (!grouping.empty() && grouping != "prefix" && grouping != "user_agent") {
-    return MakeError(StatusCode::kInvalidArgument, "by={} is not prefix or user_agent", grouping);
+  if (!grouping.empty() && grouping != "prefix" && grouping != "pattern" &&
+      grouping != "user_agent") {
+    return MakeError(StatusCode::kInvalidArgument, "by={} is not prefix, pattern or user_agent",
+                     grouping);
   }
   Json stats = state.counters.FormatStats(grouping);
   ASSIGN_OR_RETURN(const StorageStats storage,
@@ -46,6 +48,24 @@ Result<Json> RouteRequest(RigState& state, const Request& request) {
   if (route == "POST track") {
     state.counters.TrackPrefixes(std::string(request.GetParameter("parent")));
     return Json::object();
+  }
+  if (route == "POST patterns") {
+    if (!input.is_array() ||
+        !std::all_of(input.begin(), input.end(), std::mem_fn(&Json::is_string))) {
+      return Status(StatusCode::kInvalidArgument, "the body must be a JSON array of glob patterns");
+    }
+    state.counters.TrackPatterns(input.get<std::vector<std::string>>());
+    return Json::object();
+  }
+  if (route == "POST replicas" && state.shards) {
+    ASSIGN_OR_RETURN(const uint64_t byte_count, state.shards->LoadReplicas());
+    return Json{{"loaded_bytes", byte_count}};
+  }
+  if (route == "POST transfers") {
+    return Json(state.gateway_transfers.ExchangeTransferCount(
+        std::string(request.GetParameter("gateway")),
+        ParseNumber<double>(request.GetParameter("count")).value_or(0),
+        GetSystemRuntime().GetTime()));
   }
   if (route == "DELETE faults") {
     state.faults.RemoveAllRules();

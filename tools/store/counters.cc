@@ -1,5 +1,7 @@
 #include "tools/store/counters.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -46,11 +48,17 @@ RequestAccount Counters::CountRequest(const Request& request) {
   RequestAccount account;
   {
     const std::lock_guard lock(mutex_);
-    account.counters_ = {&totals_, FindOrAddGroup(by_user_agent_, user_agent), nullptr};
+    account.counters_ = {&totals_, FindOrAddGroup(by_user_agent_, user_agent), nullptr, nullptr};
     if (!tracked_parent_.empty() && resource.starts_with(tracked_parent_)) {
       const size_t begin = tracked_parent_.size();
-      account.counters_.back() =
+      account.counters_[2] =
           FindOrAddGroup(by_prefix_, resource.substr(begin, resource.find('/', begin) - begin));
+    }
+    const auto pattern = std::ranges::find_if(tracked_patterns_, [&](const std::string& glob) {
+      return fnmatch(glob.c_str(), resource.c_str(), 0) == 0;
+    });
+    if (pattern != tracked_patterns_.end()) {
+      account.counters_[3] = FindOrAddGroup(by_pattern_, *pattern);
     }
   }
   const size_t method_index =
@@ -70,20 +78,36 @@ void Counters::TrackPrefixes(const std::string& parent) {
   tracked_parent_ = parent;
 }
 
+void Counters::TrackPatterns(std::vector<std::string> patterns) {
+  const std::lock_guard lock(mutex_);
+  tracked_patterns_ = std::move(patterns);
+}
+
+void Counters::CountReplyLag(Duration lag) {
+  for (size_t index = 0; index < kReplyLagBoundsMs.size(); ++index) {
+    if (ToMilliseconds(lag) > kReplyLagBoundsMs[index]) ++late_reply_counts_[index];
+  }
+}
+
 nlohmann::json Counters::FormatStats(std::string_view grouping) const {
   nlohmann::json stats = FormatCounters(totals_);
   const uint64_t closed_count = closed_connection_count_;
   stats["connections_opened"] = opened_connection_count_.load();
   stats["open_connections"] = opened_connection_count_ - closed_count;
+  for (size_t index = 0; index < kReplyLagBoundsMs.size(); ++index) {
+    stats["replies_late_by_ms"][fmt::to_string(kReplyLagBoundsMs[index])] =
+        late_reply_counts_[index].load();
+  }
   if (grouping.empty()) return stats;
 
   // Formatting takes long, and requests wait for the mutex.
   std::vector<const CounterMap::value_type*> entries;
   {
     const std::lock_guard lock(mutex_);
-    for (const auto& entry : grouping == "prefix" ? by_prefix_ : by_user_agent_) {
-      entries.push_back(&entry);
-    }
+    const CounterMap& counters = grouping == "prefix"    ? by_prefix_
+                                 : grouping == "pattern" ? by_pattern_
+                                                         : by_user_agent_;
+    for (const auto& entry : counters) entries.push_back(&entry);
   }
   nlohmann::json& groups = stats["groups"] = nlohmann::json::object();
   for (const auto* entry : entries) groups[entry->first] = FormatCounters(entry->second);

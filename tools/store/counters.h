@@ -13,6 +13,8 @@ namespace coldpage::rig {
 inline constexpr std::array<std::string_view, 6> kCountedMethods = {"GET",    "HEAD", "PUT",
                                                                     "DELETE", "POST", "OTHER"};
 
+inline constexpr std::array kReplyLagBoundsMs = {2, 10, 50};
+
 // Byte counts are of bodies, without HTTP headers.
 struct TrafficCounters {
   std::array<std::atomic<uint64_t>, kCountedMethods.size()> request_counts{};
@@ -22,7 +24,7 @@ struct TrafficCounters {
   std::atomic<uint64_t> received_bytes = 0;
 };
 
-// The counters of one request: the totals, those of its User-Agent, and those of its key prefix.
+// The counters of one request: the totals, and those of its User-Agent, key prefix and pattern.
 class RequestAccount {
  public:
   void AddSentBytes(uint64_t byte_count) const;
@@ -31,7 +33,7 @@ class RequestAccount {
  private:
   friend class Counters;
 
-  std::array<TrafficCounters*, 3> counters_{};  // Elements can be null.
+  std::array<TrafficCounters*, 4> counters_{};  // Elements can be null.
 };
 
 // Thread-safe.
@@ -44,8 +46,12 @@ class Counters {
   // Also counts each later request for "`parent`NAME/..." under NAME. `parent` starts with a
   // bucket.
   void TrackPrefixes(const std::string& parent);
+  // Also counts each later request under the first glob pattern that matches its "BUCKET/KEY".
+  void TrackPatterns(std::vector<std::string> patterns);
+  // `lag` is the time by which the rig ended a reply later than its profile requires.
+  void CountReplyLag(Duration lag);
 
-  // `grouping` is "user_agent", "prefix" or empty.
+  // `grouping` is "user_agent", "prefix", "pattern" or empty.
   nlohmann::json FormatStats(std::string_view grouping) const;
 
  private:
@@ -54,11 +60,14 @@ class Counters {
   TrafficCounters totals_;
   std::atomic<uint64_t> opened_connection_count_ = 0;
   std::atomic<uint64_t> closed_connection_count_ = 0;
+  std::array<std::atomic<uint64_t>, kReplyLagBoundsMs.size()> late_reply_counts_{};
 
   mutable std::mutex mutex_;
   std::string tracked_parent_;
   CounterMap by_user_agent_;  // Entries are never erased.
   CounterMap by_prefix_;
+  std::vector<std::string> tracked_patterns_;
+  CounterMap by_pattern_;
 };
 
 }  // namespace coldpage::rig

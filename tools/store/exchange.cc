@@ -58,11 +58,15 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     timer_.async_wait([self = shared_from_this(), step](const auto&) { (*self.*step)(); });
   }
 
+  static void PostStep(std::shared_ptr<Exchange> self, Step step) {
+    const auto executor = self->timer_.get_executor();
+    asio::post(executor, [self = std::move(self), step] { (*self.*step)(); });
+  }
+
   void RunOnWorker(Step blocking_step, Step next_step) {
     asio::post(workers_, [self = shared_from_this(), blocking_step, next_step]() mutable {
       (*self.*blocking_step)();
-      const auto executor = self->timer_.get_executor();
-      asio::post(executor, [self = std::move(self), next_step] { (*self.*next_step)(); });
+      PostStep(std::move(self), next_step);
     });
   }
 
@@ -79,8 +83,10 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   void ScheduleTransfer(uint64_t byte_count, Duration min_time = {}) {
     if (!profile_.IsRateLimited() || byte_count == 0) return;
     if (!transfer_) transfer_.emplace(state_.bandwidth, request_.GetHeader("user-agent"));
+    const TimePoint start_time = std::max(schedule_time_, GetSteadyTime() - kMaxPacingLag);
+    skipped_time_ += start_time - schedule_time_;
     schedule_time_ =
-        std::max(schedule_time_, GetSteadyTime() - kMaxPacingLag) +
+        start_time +
         std::max(FromMilliseconds(byte_count / transfer_->GetRate(profile_) / 1000), min_time);
   }
 
@@ -144,11 +150,23 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
   void TakeEffect() {
     if (!request_.IsWrite() && !connection_->IsOpen()) return;
+    if (state_.shards && request_.method == "GET" && !request_.IsListing()) return StreamObject();
     if (request_.IsWrite() || request_.IsListing() || state_.shards) {
       return RunOnWorker(&Exchange::ExecuteRequest, &Exchange::ScheduleReply);
     }
     ExecuteRequest();
     ScheduleReply();
+  }
+
+  void StreamObject() {
+    asio::post(workers_, [self = shared_from_this()]() mutable {
+      self->state_.shards->StreamObject(self->request_, [&](Response response) {
+        self->response_ = std::move(response);
+        PostStep(self, &Exchange::ScheduleReply);
+      });
+      // The connection must be destroyed on its own thread.
+      PostStep(std::move(self), &Exchange::ReleaseUpload);
+    });
   }
 
   Response ApplyRequest() {
@@ -192,11 +210,20 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   // Writes what `buffer_` holds, followed by the next `slice_bytes_` of the content.
   void WriteSlice() {
     if (!connection_->IsOpen()) return;
+    const uint64_t offset = response_.blob_offset + sent_bytes_;
+    if (response_.stream &&
+        response_.stream->WaitForBytes(offset + slice_bytes_, [self = shared_from_this()] {
+          PostStep(self, &Exchange::WriteSlice);
+        })) {
+      return;
+    }
     buffer_.resize(buffer_.size() + slice_bytes_);
     const std::span<char> slice = std::span(buffer_).last(slice_bytes_);
-    if (!response_.blob) {
+    if (response_.stream) {
+      if (!response_.stream->ReadBytes(offset, slice)) return connection_->Close();
+    } else if (!response_.blob) {
       response_.body.copy(slice.data(), slice.size(), sent_bytes_);
-    } else if (!response_.blob->ReadBytes(response_.blob_offset + sent_bytes_, slice).ok()) {
+    } else if (!response_.blob->ReadBytes(offset, slice).ok()) {
       return connection_->Close();
     }
     if (damaged_offset_ - sent_bytes_ < slice.size()) slice[damaged_offset_ - sent_bytes_] ^= 0x55;
@@ -204,8 +231,14 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     remaining_bytes_ -= slice_bytes_;
     // Counted first, so that a client that has its reply sees it in the counters.
     received_.account.AddSentBytes(slice_bytes_);
-    if (remaining_bytes_ == 0) transfer_.reset();
+    if (remaining_bytes_ == 0) FinishTransfer();
     connection_->WriteBytes(buffer_, [self = shared_from_this()] { self->FinishSlice(); });
+  }
+
+  void FinishTransfer() {
+    transfer_.reset();
+    if (!profile_.IsRateLimited()) return;
+    state_.counters.CountReplyLag(GetSteadyTime() - schedule_time_ + skipped_time_);
   }
 
   void FinishSlice() {
@@ -224,6 +257,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   Profile profile_ = {.connection_mb_per_s = 0, .node_mb_per_s = 0, .shared_mb_per_s = 0};
   FaultPlan faults_;
   TimePoint schedule_time_;  // When the current step ends if no timer is late.
+  Duration skipped_time_{};  // The lag that the transfer could not catch up.
   TimePoint effect_time_;
   std::optional<BandwidthAllocator::Transfer> transfer_;
 

@@ -27,8 +27,12 @@ class HttpClient {
  public:
   HttpClient();
 
-  // Blocks. Returns kUnavailable without a whole reply.
-  Result<ClientResponse> SendRequest(const ClientRequest& request);
+  // Receives the status and headers of a reply, and the next bytes of its body.
+  using BodyCallback = std::function<void(const ClientResponse& head, std::string_view bytes)>;
+
+  // Blocks. Returns kUnavailable without a whole reply. With `on_body`, the result has no body.
+  Result<ClientResponse> SendRequest(const ClientRequest& request,
+                                     const BodyCallback& on_body = nullptr);
 
  private:
   const std::unique_ptr<void, void (*)(void*)> handle_;  // A libcurl easy handle.

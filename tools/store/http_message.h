@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "tools/store/object_storage.h"
+#include "tools/store/streamed_body.h"
 #include "util/text.h"
 
 namespace coldpage::rig {
@@ -48,7 +49,9 @@ struct Response {
   int status = 200;
   std::string header_lines;
   std::string body;
-  std::shared_ptr<Blob> blob;  // If set, the content is a range of it, and not `body`.
+  // If one of these is set, the content is its range from `blob_offset`, and not `body`.
+  std::shared_ptr<Blob> blob;
+  std::shared_ptr<StreamedBody> stream;
   uint64_t blob_offset = 0;
   std::optional<uint64_t> content_length;  // Default: the size of `body`.
 };

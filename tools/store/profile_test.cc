@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "tests/support/assertions.h"
-#include "tools/store/bandwidth.h"
+#include "tools/store/bandwidth_sharing.h"
 
 namespace coldpage::rig {
 namespace {
@@ -75,6 +75,25 @@ TEST(BandwidthTest, AppliesConnectionNodeAndSharedLimits) {
   double total_rate = 0;
   for (const auto& transfer : transfers) total_rate += transfer.GetRate(profile);
   EXPECT_NEAR(total_rate, 5000, 0.01);
+}
+
+TEST(BandwidthTest, GatewaysConvergeToTheRatesOfOneRig) {
+  const Profile profile;
+  std::array<BandwidthAllocator, 2> allocators;
+  std::deque<BandwidthAllocator::Transfer> transfers;
+  for (int index = 0; index < 1000; ++index) transfers.emplace_back(allocators[0], "busy");
+  for (int index = 0; index < 100; ++index) {
+    transfers.emplace_back(allocators[1], std::to_string(index % 10));
+  }
+  GatewayTransferTable table;
+  for (int index = 0; index < 20; ++index) {
+    BandwidthAllocator& allocator = allocators[index % 2];
+    allocator.SetRemoteTransferCount(table.ExchangeTransferCount(
+        std::to_string(index % 2), allocator.GetWeightedTransferCount(profile), {}));
+  }
+  EXPECT_EQ(transfers.front().GetRate(profile), 1.25);
+  EXPECT_NEAR(transfers.back().GetRate(profile), 37.5, 0.01);
+  EXPECT_EQ(table.ExchangeTransferCount("0", 1, TimePoint() + 1s), 0);
 }
 
 TEST(ProfileTest, RealisticProfileDoublesWindowEachRoundTrip) {

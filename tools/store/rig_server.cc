@@ -52,6 +52,10 @@ class AsioRigServer final : public RigServer {
     }
     url_ = fmt::format("{}://{}:{}", tls_context_ ? "https" : "http", host, endpoint.port());
     threads_.emplace_back([this] { accept_loop_.run(); });
+    if (!options.bandwidth_coordinator_url.empty()) {
+      threads_.emplace_back(ShareBandwidth, options.bandwidth_coordinator_url,
+                            std::ref(state_.bandwidth), [this] { return state_.GetProfile(); });
+    }
     for (asio::io_context& loop : loops_) {
       threads_.emplace_back([&loop] {
         const auto work_guard = asio::make_work_guard(loop);

@@ -11,7 +11,8 @@ namespace coldpage::rig {
 struct RigOptions {
   std::string listen_address = "127.0.0.1:0";  // Port 0 selects a free port.
   std::string data_directory;
-  std::vector<std::string> shard_urls;  // In place of `data_directory`, for a gateway.
+  std::vector<std::string> shard_urls;    // In place of `data_directory`, for a gateway.
+  std::string bandwidth_coordinator_url;  // Optional; see bandwidth_sharing.h.
   Profile profile;
   Credentials credentials;
   std::string tls_certificate_path;  // Empty for plain HTTP.

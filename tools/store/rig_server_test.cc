@@ -8,6 +8,7 @@
 
 #include "tests/support/assertions.h"
 #include "tests/support/test_files.h"
+#include "tools/store/bandwidth_sharing.h"
 #include "tools/store/http_client.h"
 
 namespace coldpage::rig {
@@ -171,6 +172,75 @@ TEST_P(RigServerTest, CountsPacedTransfers) {
   EXPECT_EQ(stats["groups"]["one"]["requests"]["PUT"], 1);
   EXPECT_EQ(stats["groups"]["two"]["requests"]["HEAD"], 1);
   EXPECT_EQ(CallControl("GET", "stats?by=user_agent")["groups"]["writer"]["bytes_sent"], 0);
+}
+
+TEST_P(RigServerTest, CountsByFirstMatchingPattern) {
+  CallControl("POST", "patterns", R"(["b/*/manifest", "b/*"])");
+  Send("PUT", "/b/one/manifest", "body");
+  Send("GET", "/b/two/manifest");
+  Send("GET", "/b/one/boot");
+  const Json groups = CallControl("GET", "stats?by=pattern")["groups"];
+  EXPECT_EQ(groups["b/*/manifest"]["requests"]["GET"], 1);
+  EXPECT_EQ(groups["b/*/manifest"]["bytes_received"], 4);
+  EXPECT_EQ(groups["b/*"]["requests"]["GET"], 1);
+  EXPECT_EQ(Send("POST", "/_rig/patterns", "[1]").status, 400);
+}
+
+using GatewayTest = RigServerTest;
+INSTANTIATE_TEST_SUITE_P(ShardCount, GatewayTest, testing::Values(1));
+
+TEST_P(GatewayTest, ServesLoadedReplicasOnlyWhileTheShardHasTheSameBytes) {
+  const auto get_shard_sent_bytes = [&]() -> uint64_t {
+    return GetValueOrThrow(
+        CallJsonApi({.url = shards_[0]->GetUrl() + "/_rig/stats"}))["bytes_sent"];
+  };
+  Send("PUT", "/b/source", "0123456789");
+  Send("PUT", "/b/copy", "", {"x-amz-copy-source: /b/source"});
+  EXPECT_EQ(CallControl("POST", "replicas")["loaded_bytes"], 10);
+  const uint64_t initial_bytes = get_shard_sent_bytes();
+  EXPECT_EQ(Send("GET", "/b/copy").body, "0123456789");
+  EXPECT_EQ(Send("GET", "/b/copy", "", {"Range: bytes=2-4"}).body, "234");
+  EXPECT_EQ(get_shard_sent_bytes(), initial_bytes);
+
+  Send("PUT", "/b/source", "replaced");
+  EXPECT_EQ(Send("GET", "/b/source").body, "replaced");
+  Send("PUT", "/b/copy", "", {"x-amz-copy-source: /b/source"});
+  EXPECT_EQ(Send("GET", "/b/copy").body, "replaced");
+  Send("DELETE", "/b/copy");
+  EXPECT_EQ(Send("GET", "/b/copy").status, 404);
+}
+
+TEST_P(GatewayTest, SendsBytesBeforeTheShardHasSentAll) {
+  Send("PUT", "/b/key", std::string(8'000'000, 'a'));
+  ASSERT_OK(CallJsonApi({.method = "POST",
+                         .url = shards_[0]->GetUrl() + "/_rig/profile",
+                         .body = R"({"name": "instant", "connection_mb_per_s": 0.3})"}));
+  size_t received_bytes = 0;
+  const auto stop_shard = [&](const ClientResponse& head, std::string_view bytes) {
+    EXPECT_EQ(head.status, 200);
+    received_bytes += bytes.size();
+    shards_.clear();
+  };
+  EXPECT_STATUS(HttpClient().SendRequest({.url = server_->GetUrl() + "/b/key"}, stop_shard),
+                kUnavailable);
+  EXPECT_GT(received_bytes, 0);
+}
+
+TEST_P(GatewayTest, SharesBandwidthThroughCoordinator) {
+  Profile profile{.shared_mb_per_s = 60};
+  std::array<BandwidthAllocator, 2> allocators;
+  const BandwidthAllocator::Transfer transfer(allocators[0], "node-0");
+  std::optional<BandwidthAllocator::Transfer> remote_transfer(std::in_place, allocators[1],
+                                                              "node-1");
+  const auto start_sharing = [&](BandwidthAllocator& allocator) {
+    return std::jthread(ShareBandwidth, shards_[0]->GetUrl(), std::ref(allocator),
+                        [&] { return profile; });
+  };
+  const std::array threads = {start_sharing(allocators[0]), start_sharing(allocators[1])};
+  while (transfer.GetRate(profile) != 30) std::this_thread::yield();
+  remote_transfer.reset();
+  while (transfer.GetRate(profile) == 30) std::this_thread::yield();
+  EXPECT_EQ(transfer.GetRate(profile), 60);
 }
 
 TEST_P(RigServerTest, CancelledRequestCountsAndSendsNoBytes) {

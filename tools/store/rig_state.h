@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tools/store/bandwidth.h"
+#include "tools/store/bandwidth_sharing.h"
 #include "tools/store/counters.h"
 #include "tools/store/faults.h"
 #include "tools/store/shard_router.h"
@@ -26,6 +26,7 @@ class RigState {
   std::unique_ptr<ShardRouter> shards;
   Credentials credentials;
   BandwidthAllocator bandwidth;
+  GatewayTransferTable gateway_transfers;
   Counters counters;
   FaultInjector faults;
 

@@ -81,6 +81,12 @@ Response GetObject(const ObjectStorage& storage, const Request& request) {
     response.AddHeader("Content-Range",
                        fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, size));
   }
+  if (request.headers.contains(kOmittedBodyHeader) &&
+      storage.FindObject(GetReplicaResource(etag)).blob) {
+    response.AddHeader(kOmittedBodyHeader,
+                       fmt::format("{} {}", response.blob_offset, response.GetContentLength()));
+    response.content_length = 0;
+  }
   return response;
 }
 

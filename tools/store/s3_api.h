@@ -4,6 +4,16 @@
 
 namespace coldpage::rig {
 
+// In a shard, holds one replica of each object that was copied to it, named by its ETag.
+inline constexpr std::string_view kReplicaBucket = "rig-replicas";
+// A gateway adds this header to a GET. If the object equals a replica, the reply has no body, and
+// this header with its offset and length.
+inline constexpr std::string_view kOmittedBodyHeader = "x-rig-omitted-body";
+
+inline std::string GetReplicaResource(std::string_view etag) {
+  return fmt::format("{}/{}", kReplicaBucket, etag);
+}
+
 // Deviations from S3 that a fault rule can select.
 struct S3Behavior {
   bool ignores_conditions = false;  // Of writes.
