@@ -161,6 +161,8 @@ class CommandLine {
                       "Take those commits from here");
     replay.add_flag("--crash-after-aging", replay_.crashes_after_aging, "Kill the node after them")
         ->excludes("--node");
+    replay.add_flag("--no-reference-costs", replay_.omits_reference_costs,
+                    "Omit the pages and warm time of stock SQLite, which is slow for a long trace");
     replay.add_option("--shards", replay_.shard_count, "Load machines")->needs("--run-name");
     replay.add_option("--shard", replay_.shard_index, "Index of this load machine");
     replay.add_option("--start-at", replay_.start_unix_time, "Unix time of the trace's time zero");
@@ -238,7 +240,8 @@ class CommandLine {
     // The steps of a named run leave the preload of running nodes as the next step needs it.
     const Testbed& testbed = benchmark->GetTestbed();
     const bool is_step = !options_[name].run_name.empty();
-    if (!is_step || !replay_.is_preloaded) RETURN_IF_ERROR(testbed.StopPreload());
+    const bool keeps_preload_state = replay_.is_preloaded || replay_.start_unix_time != 0;
+    if (!is_step || !keeps_preload_state) RETURN_IF_ERROR(testbed.StopPreload());
     const Status status = experiment(*benchmark);
     const Status restart_status =
         is_step || testbed.OwnsNodes() ? Status() : testbed.StartPreload();

@@ -206,7 +206,7 @@ Status Replay::MeasureTrace() {
   ASSIGN_OR_RETURN(const Measurement measurement,
                    benchmark_.Measure(sessions, load_options, finish_background_work));
   ReportSessions(sessions, measurement);
-  RETURN_IF_ERROR(AddReferenceCosts(sessions));
+  if (!options_.omits_reference_costs) RETURN_IF_ERROR(AddReferenceCosts(sessions));
   for (Sample& sample : benchmark_.GetReport().samples) {
     const std::optional<Member> member = membership->FindRemotePlacement(sample.database_name);
     if (member) sample.placement_node_id = member->node_id;

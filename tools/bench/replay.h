@@ -14,6 +14,7 @@ struct ReplayOptions {
   double history_speed = 1;
   bool repeats_first_requests = false;  // Whether they also run once as history.
   bool keeps_disk_cache = false;
+  bool omits_reference_costs = false;
   bool is_preloaded = false;  // Whether the index preload finishes before the measurement.
 
   size_t aging_commit_count = 0;
