@@ -148,6 +148,8 @@ Status CheckPathIsUnused(const std::string& path) {
 struct ReplacedFile {
   FileDescriptor lock;  // Not open if there is no such file.
   mode_t mode = kDefaultFileMode;
+  uid_t user_id = 0;
+  gid_t group_id = 0;
 };
 
 Result<ReplacedFile> LockReplacedFile(const std::string& path) {
@@ -157,7 +159,15 @@ Result<ReplacedFile> LockReplacedFile(const std::string& path) {
   FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file.IsOpen()) return MakeErrnoError("open file");
   RETURN_IF_ERROR(AcquireExclusiveLock(file));
-  return ReplacedFile{std::move(file), status.st_mode & ACCESSPERMS};
+  return ReplacedFile{std::move(file), status.st_mode & ACCESSPERMS, status.st_uid, status.st_gid};
+}
+
+Status CopyOwnerAndMode(const ReplacedFile& replaced, const FileDescriptor& file) {
+  if (!replaced.lock.IsOpen()) return {};
+  // Only root can set the user, but any member of the group can set that.
+  std::ignore = fchown(file.get(), -1, replaced.group_id);
+  std::ignore = fchown(file.get(), replaced.user_id, -1);
+  return fchmod(file.get(), replaced.mode) == 0 ? Status() : MakeErrnoError("set file mode");
 }
 
 Status PublishFile(const std::string& temporary_path, const std::string& path,
@@ -203,6 +213,7 @@ Status ExportToResolvedPath(Runtime& runtime, const std::shared_ptr<Snapshot>& s
   }
   if (!file.IsOpen()) return MakeErrnoError("create file");
   Status status = PageWriter(snapshot, file, options).WritePages(runtime);
+  if (status.ok()) status = CopyOwnerAndMode(replaced, file);
   if (status.ok() && fsync(file.get()) != 0) status = MakeErrnoError("sync file");
   if (status.ok() && is_unnamed) status = LinkFile(file, temporary_path);
   if (status.ok()) status = PublishFile(temporary_path, path, options.should_overwrite);

@@ -218,10 +218,11 @@ TEST_F(SqliteFileTest, ExportReplacesAFileAndItsWalOnlyOnRequest) {
   EXPECT_STATUS(Export(input_path_, true), kBusy);
   const std::string path = CopyInput("-wal");
   EXPECT_STATUS(Export(path), kAlreadyExists);
-  fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
+  const auto mode = fs::perms::owner_read | fs::perms::owner_write | fs::perms::group_write;
+  fs::permissions(path, mode);
   ASSERT_OK(Export(path, true));
   EXPECT_EQ(ReadCopies().size(), 1);
-  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(fs::status(path).permissions(), mode);
   EXPECT_EQ(RunSql(OpenConnection(path), "SELECT count(*) FROM item"), "1500");
 }
 
