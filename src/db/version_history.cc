@@ -71,6 +71,12 @@ Result<FoundVersion> FindVersion(ArchiveReader& reader, const Manifest& manifest
     return FoundVersion{std::move(labelled)};
   }
   ASSIGN_OR_RETURN(const HistoryPosition position, ParseHistoryPosition(selector, true));
+  if (!position.time && position.version > manifest.version()) {
+    return MakeError(StatusCode::kNotFound,
+                     "database {:?} has not reached version {}; a number is never a Unix time, so "
+                     "write a time in RFC 3339 form, such as 2030-01-31T12:00:00Z",
+                     manifest.database_name(), position.version);
+  }
   ASSIGN_OR_RETURN(const auto found, FindPrecedingVersion(reader, manifest, position));
   if (found && !IsReplacedAt(manifest, found->retained, position)) return *found;
   return MakeGapError(reader, manifest, selector, found);

@@ -86,3 +86,9 @@ def test_stray_text_after_jwt_key_is_refused(programs: Programs, tmp_path: Path,
     programs.environment |= {"COLDPAGE_TOKEN": "admin", "COLDPAGE_JWT_KEY": "k" * 32 + suffix}
     for arguments in (["token", "tenant"], [*SERVE_ARGUMENTS, "--cache-dir", str(tmp_path)]):
         assert "COLDPAGE_JWT_KEY has" in programs.run_command(*arguments, exit_code=1).stderr
+
+
+def test_unix_time_is_not_taken_for_a_nearby_version(programs: Programs) -> None:
+    programs.run_command("create", "recent")
+    error = programs.run_command("sql", "recent", "SELECT 1", "--at", "1800000000", exit_code=3)
+    assert "RFC 3339" in error.stderr and "nearest" not in error.stderr
