@@ -1,5 +1,8 @@
 #include "sql/analysis.h"
 
+#include <set>
+#include <vector>
+
 #include "sql/tokenizer.h"
 
 namespace coldpage {
@@ -38,6 +41,27 @@ bool StartsTriggerDefinition(SqlToken token, SqlTokenizer tokenizer) {
   token = tokenizer.ReadToken();
   if (token.MatchesAny({"TEMP", "TEMPORARY"})) token = tokenizer.ReadToken();
   return token.Matches("TRIGGER");
+}
+
+// Returns the texts of the tokens that are qualified, or stand where no expression can.
+std::set<std::string_view> ListCertainNames(const std::vector<SqlToken>& tokens) {
+  const auto get_token = [&](size_t index) {
+    return index < tokens.size() ? tokens[index] : SqlToken();
+  };
+  std::set<std::string_view> names;
+  bool is_in_column_list = false;
+  for (size_t index = 0; index < tokens.size(); ++index) {
+    const SqlToken previous = get_token(index - 1);
+    if (previous.MatchesAny({"(", ")"})) {
+      is_in_column_list = previous.Matches("(") && get_token(index - 3).Matches("INTO");
+    }
+    if (is_in_column_list || get_token(index + 1).Matches(".") ||
+        previous.MatchesAny({".", "AS", "INDEX", "JOIN", "SET", "TABLE", "UPDATE"}) ||
+        (previous.MatchesAny({"FROM", "INTO"}) && !get_token(index - 2).Matches("DISTINCT"))) {
+      names.insert(tokens[index].text);
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -89,15 +113,21 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
 }
 
 std::string RedactLiterals(std::string_view sql, size_t max_length) {
+  std::vector<SqlToken> tokens;
+  SqlTokenizer tokenizer(sql);
+  for (SqlToken token = tokenizer.ReadToken(); token && tokens.size() < max_length;
+       token = tokenizer.ReadToken()) {
+    tokens.push_back(token);
+  }
+  const std::set<std::string_view> names = ListCertainNames(tokens);
   std::string redacted;
   const char* previous_end = nullptr;
-  SqlTokenizer tokenizer(sql);
-  for (SqlToken token = tokenizer.ReadToken(); token && redacted.size() < max_length;
-       token = tokenizer.ReadToken()) {
+  for (const SqlToken& token : tokens) {
+    if (redacted.size() >= max_length) break;
     if (previous_end != nullptr && previous_end != token.text.begin()) redacted += ' ';
     previous_end = token.text.end();
-    const bool can_hold_data =
-        token.IsLiteral() || token.kind == SqlTokenKind::kIllegal || token.text[0] == '"';
+    const bool can_hold_data = token.IsLiteral() || token.kind == SqlTokenKind::kIllegal ||
+                               (token.text[0] == '"' && !names.contains(token.text));
     redacted += can_hold_data ? "?" : token.text.substr(0, max_length);
   }
   return redacted;

@@ -48,7 +48,7 @@ struct SqlAnalysis {
 SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end = false);
 
 // Returns about the first `max_length` bytes of `sql`, without comments, and with `?` in place of
-// every literal, malformed token and double-quoted name.
+// every literal, malformed token and double-quoted token that SQLite could take as a string.
 std::string RedactLiterals(std::string_view sql, size_t max_length);
 
 }  // namespace coldpage

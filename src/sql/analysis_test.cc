@@ -60,6 +60,14 @@ TEST(SqlAnalysisTest, RecognizesTransactionsThatBeginWithLock) {
   EXPECT_FALSE(AnalyzeSql("BEGIN; SELECT immediate").begins_with_lock);
 }
 
+TEST(SqlAnalysisTest, RedactsDoubleQuotedTokensThatCanBeStrings) {
+  EXPECT_EQ(
+      RedactLiterals(R"(UPDATE "t" SET "a" = "x" WHERE "t"."b" IS DISTINCT FROM "y" OR "a")", 100),
+      R"(UPDATE "t" SET "a" = ? WHERE "t"."b" IS DISTINCT FROM ? OR "a")");
+  EXPECT_EQ(RedactLiterals(R"(INSERT INTO "t" ("a", "b") VALUES ("x", "y");)", 100),
+            R"(INSERT INTO "t" ("a", "b") VALUES (?, ?);)");
+}
+
 TEST(SqlAnalysisTest, RedactsLiteralsAndComments) {
   EXPECT_EQ(RedactLiterals("SELECT a1,\n 'x', x'ff', 4e2 /* y */ FROM t WHERE b=\"z\"", 100),
             "SELECT a1, ?, ?, ? FROM t WHERE b=?");
