@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "server/admission/limits.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -286,6 +287,27 @@ ParserMemory EstimateParserMemory(std::string_view body) {
           .result_bytes = body.size() + kParsedBytesPerObject * byte_counts['{']};
 }
 
+// JavaScript produces an unpaired surrogate when it truncates a string inside a character. Replaces
+// the escape of each with that of U+FFFD, and returns whether there was one.
+bool ReplaceUnpairedSurrogates(std::string& body) {
+  constexpr size_t kEscapeLength = 6;
+  const auto is_surrogate = [&](size_t offset, std::string_view second_digits) {
+    return offset + kEscapeLength <= body.size() && body.compare(offset, 2, "\\u") == 0 &&
+           FoldCase(body[offset + 2]) == FoldCase('d') &&
+           second_digits.find(body[offset + 3]) != std::string_view::npos;
+  };
+  bool has_replaced = false;
+  for (size_t offset = 0; (offset = body.find('\\', offset)) != std::string::npos; offset += 2) {
+    if (is_surrogate(offset, "89abAB") && is_surrogate(offset + kEscapeLength, "cdefCDEF")) {
+      offset += kEscapeLength;
+    } else if (is_surrogate(offset, "89abcdefABCDEF")) {
+      body.replace(offset, kEscapeLength, "\\ufffd");
+      has_replaced = true;
+    }
+  }
+  return has_replaced;
+}
+
 }  // namespace
 
 Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor) {
@@ -300,6 +322,9 @@ Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor) {
     Require(document.current_location().error() == simdjson::OUT_OF_BOUNDS,
             "the body has text after its JSON object");
   } catch (const simdjson::simdjson_error& error) {
+    if (error.error() == simdjson::STRING_ERROR && ReplaceUnpairedSurrogates(body)) {
+      return ParsePipeline(body, is_cursor);
+    }
     return MakeError(StatusCode::kInvalidArgument, "the body is not Hrana JSON: {}", error.what());
   } catch (const ParseError& error) {
     return error.status;

@@ -34,6 +34,11 @@ TEST(PipelineParserTest, ParsesValuesWithFieldsInAnyOrder) {
   EXPECT_EQ(ParseValue(R"({"type":"blob","base64":"YQ=="})"), SqlValue(Blob{"a"}));
 }
 
+TEST(PipelineParserTest, ReplacesUnpairedSurrogates) {
+  EXPECT_EQ(ParseValue(R"({"type":"text","value":"\ud83d\ud83d\ude00\uDE00\\ud83d"})"),
+            SqlValue(std::string("\uFFFD\U0001F600\uFFFD\\ud83d")));
+}
+
 TEST(PipelineParserTest, RefusesMalformedBodies) {
   for (const std::string& body :
        {std::string("{}"), WrapRequests("") + "{}", WrapRequests(R"({"type":"execute"})"),
