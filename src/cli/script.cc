@@ -1,5 +1,6 @@
 #include "cli/script.h"
 
+#include "cli/script_validation.h"
 #include "server/sessions/foreign_key_policy.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
@@ -9,6 +10,18 @@ namespace coldpage {
 namespace {
 
 constexpr int kBusyTimeoutMilliseconds = 1000;
+
+// `statement_sql` is the suffix of `sql` whose first statement failed. `error_offset` is relative
+// to it, or -1.
+Status AddLineNumber(const Status& error, std::string_view sql, std::string_view statement_sql,
+                     int error_offset = -1) {
+  if (sql.find_first_of("\r\n") > sql.find_last_not_of("\r\n")) return error;
+  const ptrdiff_t offset = statement_sql.data() - sql.data() + error_offset;
+  const std::string_view text = ConsumeStatement(statement_sql).text;
+  const size_t line_number =
+      GetLineNumber(sql, std::clamp(offset, text.begin() - sql.begin(), text.end() - sql.begin()));
+  return error.AddContext(fmt::format("line {}", line_number));
+}
 
 // Runs a script. It replaces the connection's authorizer while it exists.
 class ScriptRunner {
@@ -35,11 +48,18 @@ class ScriptRunner {
       // A transaction that reads first, as a virtual table does, could not wait for another writer.
       connection_.SetCurrentStatement(0, options_.takes_writer_lock || is_in_write_transaction);
       actions_ = {};
+      const std::string_view statement_sql = remaining_sql;
       const PrepareResult result = PrepareFirstStatement(handle_, remaining_sql);
-      if (result.result_code != SQLITE_OK) return GetConnectionError(connection_);
+      if (result.result_code != SQLITE_OK) {
+        return AddLineNumber(GetConnectionError(connection_), sql, statement_sql,
+                             sqlite3_error_offset(handle_));
+      }
       if (!result.statement) continue;
       has_statement = true;
-      RETURN_IF_ERROR(RunStatement(result.statement.get(), actions_, remaining_sql, callbacks));
+      const Status status =
+          RunStatement(result.statement.get(), actions_, remaining_sql, callbacks);
+      if (!status.ok()) return AddLineNumber(status, sql, statement_sql);
+      if (options_.finish_statement) options_.finish_statement();
       if (is_autocommit && sqlite3_get_autocommit(handle_) == 0) {
         is_in_write_transaction = AnalyzeSql(remaining_sql, /*stops_at_transaction_end=*/true)
                                       .writes_before_transaction_end;
@@ -85,13 +105,15 @@ class ScriptRunner {
     if (ProtectMigrationIds(statement) != SQLITE_OK) return GetConnectionError(connection_);
     // The policy reads before DROP TABLE writes, and SQLite cannot retry a write after a read.
     if (actions.drops_table) connection_.SetCurrentStatement(0, /*takes_writer_lock=*/true);
+    connection_.SetDefersNextCommit(options_.defers_commits);
     foreign_keys_.RunStatement(statement, actions, remaining_sql, callbacks);
+    connection_.SetDefersNextCommit(false);
     return error_;
   }
 
   Connection& connection_;
   sqlite3* const handle_;
-  const ScriptOptions options_;
+  const ScriptOptions& options_;
   ForeignKeyPolicy foreign_keys_;
   StatementActions actions_;
   Status error_;
@@ -140,8 +162,9 @@ Status RunRequest(Connection& connection, const std::string& sql, RequestOptions
       status = {StatusCode::kInvalidArgument, "the SQL ended without COMMIT; it was rolled back"};
     }
   }
-  const Status end_status = connection.EndRequest();
-  return status.ok() ? end_status : status;
+  // After this error, `status` can derive from a commit that was not saved.
+  RETURN_IF_ERROR(connection.EndRequest());
+  return status;
 }
 
 }  // namespace coldpage

@@ -11,14 +11,17 @@ using RowVisitor = std::function<void(sqlite3_stmt*)>;
 
 struct ScriptOptions {
   bool takes_writer_lock = false;
-  bool is_transaction_implicit = false;  // The caller has begun one, and the SQL must not end it.
+  bool is_transaction_implicit = false;    // The caller has begun one, and the SQL must not end it.
+  bool defers_commits = false;             // See Connection::SetDefersNextCommit.
+  std::function<void()> finish_statement;  // Optional. Called after each successful statement.
 };
 
 // Returns the error of the last SQLite call: the VFS's cause if there is one, and kInvalidArgument
 // for an error in the SQL.
 Status GetConnectionError(Connection& connection);
 
-// Runs the statements of `sql` inside a request, and stops at the first error.
+// Runs the statements of `sql` inside a request, and stops at the first error. If `sql` has several
+// lines, the error names its line.
 Status RunStatements(Connection& connection, std::string_view sql, const RowVisitor& visit_row = {},
                      const ScriptOptions& options = {});
 

@@ -93,11 +93,8 @@ class ScriptValidator {
 
   // `location` points into `sql_`.
   Status MakeLineError(std::string_view location, std::string_view cause) const {
-    size_t line_number = 1;
-    for (std::string_view text = sql_; text.begin() != location.begin(); text.remove_prefix(1)) {
-      if (text[0] == '\n' || (text[0] == '\r' && !text.starts_with("\r\n"))) ++line_number;
-    }
-    return MakeError(StatusCode::kInvalidArgument, "line {} of the SQL has {}", line_number, cause);
+    return MakeError(StatusCode::kInvalidArgument, "line {} of the SQL has {}",
+                     GetLineNumber(sql_, location.data() - sql_.data()), cause);
   }
 
   const std::string_view sql_;
@@ -106,5 +103,13 @@ class ScriptValidator {
 }  // namespace
 
 Status ValidateScript(std::string_view sql) { return ScriptValidator(sql).ValidateTokens(); }
+
+size_t GetLineNumber(std::string_view sql, size_t offset) {
+  size_t line_number = 1;
+  for (; offset > 0; --offset, sql.remove_prefix(1)) {
+    if (sql[0] == '\n' || (sql[0] == '\r' && !sql.starts_with("\r\n"))) ++line_number;
+  }
+  return line_number;
+}
 
 }  // namespace coldpage

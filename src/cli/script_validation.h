@@ -11,4 +11,7 @@ namespace coldpage {
 // typographic quote or non-ASCII space that would become part of a name.
 Status ValidateScript(std::string_view sql);
 
+// Returns the number, from 1, of the line of `sql` that holds the byte at `offset`.
+size_t GetLineNumber(std::string_view sql, size_t offset);
+
 }  // namespace coldpage

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "cli/migration.h"
 #include "cli/script.h"
+#include "cli/script_output.h"
 #include "cli/script_validation.h"
 #include "db/lifecycle.h"
 #include "server/api/api_error.h"
@@ -37,14 +38,15 @@ ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const 
                         RowPrinter& printer) {
   const auto connection = Connection::Open(engine, database_name, options);
   if (!connection.ok()) return {connection.status()};
-  bool has_rows = false;
-  const auto print_row = [&](sqlite3_stmt* row) {
-    has_rows = true;
-    printer.PrintRow(printer.FormatRow(row));
-  };
+  ScriptOutput output(**connection, printer);
   const Status status = RunRequest(**connection, sql, {}, [&] {
-    return RunStatements(**connection, sql, print_row, {.takes_writer_lock = takes_writer_lock});
+    return RunStatements(**connection, sql, [&](sqlite3_stmt* row) { output.AddRow(row); },
+                         {.takes_writer_lock = takes_writer_lock,
+                          .defers_commits = true,
+                          .finish_statement = [&] { output.FinishStatement(); }});
   });
+  output.PrintSavedRows();
+  const bool has_rows = output.HasPrintedRows();
   const auto commit_count = (*connection)->GetSavedCommitCount();
   if (status.ok() || commit_count == 0) return {status, has_rows};
   if (!IsRetryableByClient(status.code())) {

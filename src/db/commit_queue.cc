@@ -4,6 +4,7 @@
 
 #include "db/manifest_times.h"
 #include "db/manifest_writer.h"
+#include "format/keys.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -153,7 +154,9 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
   group.state_id = head_.version.state_id;
   if (change.edit) group.edits.push_back(std::move(change.edit));
   if (change.uploads) group.uploads.push_back(std::move(change.uploads));
-  if (!group.trace) group.trace = std::move(change.trace);
+  if (change.trace && std::ranges::count(group.traces, change.trace) == 0) {
+    group.traces.push_back(std::move(change.trace));
+  }
   group.is_final = change.is_final;
   if (change.is_final) close_reason_ = MakeReplacedError(database_name_);
   if (!change.is_deferred) StartPublisherLocked();
@@ -173,14 +176,15 @@ void CommitQueue::StartPublisherLocked() {
   engine_.tasks.Spawn([self = shared_from_this()] { self->RunPublisher(); });
 }
 
-Result<ManifestPointer> CommitQueue::WaitForOutcome(const PublishOutcome& outcome) const {
+Result<ManifestPointer> CommitQueue::WaitForOutcome(const PublishOutcome& outcome,
+                                                    std::optional<TimePoint> start_time) const {
   const Duration timeout = engine_.options.limits.commit_timeout;
-  const TimePoint start_time = engine_.runtime.GetTime();
+  if (!start_time) start_time = engine_.runtime.GetTime();
   Duration waited_time{0};
   do {
     waited_time =
-        std::min(timeout, engine_.runtime.GetTime() - start_time + kIsolationPollInterval);
-    if (outcome.WaitUntil(start_time + waited_time)) return outcome.WaitForValue();
+        std::min(timeout, engine_.runtime.GetTime() - *start_time + kIsolationPollInterval);
+    if (outcome.WaitUntil(*start_time + waited_time)) return outcome.WaitForValue();
   } while (waited_time < timeout && !engine_.is_isolated);
   return MakeError(StatusCode::kCommitUnknown,
                    "the store gave no definite reply to a write of database {:?} within {:.0f} ms; "
@@ -290,7 +294,19 @@ Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t c
 
 Result<ManifestPointer> CommitQueue::WriteAndInstallManifest(const StoredManifest& base,
                                                              Manifest next, const Group& group) {
-  WriteOutcome outcome = WriteManifest(engine_, base, std::move(next), group.trace);
+  const TimePoint start_time = engine_.runtime.GetTime();
+  WriteOutcome outcome = WriteManifest(engine_, base, std::move(next),
+                                       group.traces.empty() ? nullptr : group.traces.front());
+  // The scheduler records the write in one trace, but every request of the group waited for it.
+  for (size_t index = 1; index < group.traces.size(); ++index) {
+    QueryTrace& trace = *group.traces[index];
+    const size_t event_index = trace.StartEvent({.method = StoreMethod::kPut,
+                                                 .key = GetManifestKey(database_name_),
+                                                 .reason = "shared commit",
+                                                 .start_time = start_time});
+    trace.FinishEvent(event_index, engine_.runtime.GetTime(), /*request_count=*/1,
+                      outcome.saved.ok() ? (*outcome.saved)->size : 0);
+  }
   if (outcome.other_manifest) {
     reader_->InstallVersion(outcome.other_manifest, nullptr);
   } else if (outcome.saved.ok()) {

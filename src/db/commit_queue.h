@@ -72,8 +72,10 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   // Does not block.
   PublishOutcome Enqueue(ManifestChange change);
   void RequestPublish();
-  // Blocks for at most the commit timeout, after which the result is kCommitUnknown.
-  Result<ManifestPointer> WaitForOutcome(const PublishOutcome& outcome) const;
+  // Blocks for at most the commit timeout from `start_time` (default: now), after which the result
+  // is kCommitUnknown.
+  Result<ManifestPointer> WaitForOutcome(const PublishOutcome& outcome,
+                                         std::optional<TimePoint> start_time = {}) const;
   Result<ManifestPointer> Publish(ManifestChange change);
   // Publishes what is queued, and blocks until no write is unresolved, whatever the outcomes.
   Status Drain();
@@ -92,7 +94,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     std::vector<PageChange> page_changes;
     std::vector<std::function<void(Manifest&)>> edits;
     std::vector<std::shared_ptr<UploadBatch>> uploads;
-    std::shared_ptr<QueryTrace> trace;
+    std::vector<std::shared_ptr<QueryTrace>> traces;
     std::shared_ptr<Snapshot> snapshot;  // Null if the content is that of the base.
     uint64_t state_id = 0;
     bool is_requested = false;

@@ -57,6 +57,36 @@ struct WriterSession {
   TrackedRequest* request = nullptr;  // Optional. The request whose record its commits carry.
 };
 
+class WriteTransaction;
+
+// A commit that is queued for a manifest write. It requires one call of WaitUntilSaved or Abandon,
+// while its WriterSession and TrackedRequest exist. Not thread-safe.
+class PendingCommit {
+ public:
+  struct SavedVersion {
+    uint64_t number = 0;
+    WallTime time;
+  };
+
+  virtual ~PendingCommit() = default;
+
+  // Returns whether the outcome is set, so that WaitUntilSaved does not block.
+  virtual bool IsResolved() const = 0;
+  // Returns whether the commit of `later`, which began after this one was queued, can be saved only
+  // if this one is.
+  virtual bool IsPrerequisiteOf(const WriteTransaction& later) const = 0;
+  // Blocks until the commit timeout at most, which started with QueueCommit. kCommitUnknown means
+  // unknown. Every other error means that the commit never appears.
+  virtual Result<SavedVersion> WaitUntilSaved() = 0;
+  // Ends the commit with `cause`, the error of one of its prerequisites.
+  virtual void Abandon(const Status& cause) = 0;
+};
+
+struct QueuedCommit {
+  DatabaseVersion version;  // Its number and time are those of the base.
+  std::unique_ptr<PendingCommit> pending;
+};
+
 // Holds the writer lock of a database until Commit or destruction. Not thread-safe.
 class WriteTransaction {
  public:
@@ -73,8 +103,10 @@ class WriteTransaction {
   virtual bool DependsOnBaseOf(const WriteTransaction& earlier) const = 0;
   // Ends the transaction without changes, and lets the next writer start.
   virtual void ReleaseLock() = 0;
-  // Queues `changes`, releases the writer lock, and blocks until the outcome. Success means saved.
-  // kCommitUnknown means unknown. Every other error means that the commit never appears.
+  // Queues `changes` and releases the writer lock. After an error, the commit never appears.
+  // `context` is that of the committing request, which need not have begun the transaction.
+  virtual Result<QueuedCommit> QueueCommit(PageChanges& changes, const FetchContext& context) = 0;
+  // Calls QueueCommit and PendingCommit::WaitUntilSaved.
   virtual Result<DatabaseVersion> Commit(PageChanges& changes) = 0;
 };
 

@@ -1,6 +1,78 @@
 #include "db/queued_transaction.h"
 
 namespace coldpage {
+namespace {
+
+// `has_uploads` says that the commit has stored objects, which are garbage unless it is saved.
+void RecordFailedCommit(DatabaseHandle& database, WriterSession& session, StatusCode code,
+                        bool has_uploads) {
+  EngineContext& engine = database.GetEngine();
+  ++(code == StatusCode::kCommitUnknown ? engine.counters.unknown_commit_count
+                                        : engine.counters.refused_commit_count);
+  if (code == StatusCode::kFenced && !engine.lease) session.is_fenced = true;
+  if (has_uploads) database.SpawnTask([&database] { database.GetMaintenance().ScheduleCleanup(); });
+}
+
+}  // namespace
+
+// Holds no snapshot, since a request can have thousands of these.
+class QueuedTransaction::Pending final : public PendingCommit {
+ public:
+  // Queues `change`.
+  Pending(const QueuedTransaction& transaction, ManifestChange change)
+      : database_(transaction.database_),
+        queue_(transaction.access_.queue),
+        session_(transaction.session_),
+        request_(change.request),
+        commit_number_(change.snapshot->GetContent().commit_number()),
+        has_uploads_(change.uploads != nullptr),
+        enqueue_time_(database_->GetEngine().runtime.GetTime()),
+        outcome_(queue_->Enqueue(std::move(change))),
+        has_earlier_commit_(request_ != nullptr &&
+                            std::exchange(request_->may_have_committed, true)) {}
+
+  bool IsResolved() const override { return outcome_.IsReady(); }
+
+  bool IsPrerequisiteOf(const WriteTransaction& later) const override {
+    return queue_ == static_cast<const QueuedTransaction&>(later).access_.queue;
+  }
+
+  Result<SavedVersion> WaitUntilSaved() override {
+    const Result<ManifestPointer> saved = queue_->WaitForOutcome(outcome_, enqueue_time_);
+    if (request_ != nullptr) {
+      request_->is_last_commit_saved = saved.ok();
+      request_->has_saved_commit |= saved.ok();
+      // The commits that the request has queued since are refused too.
+      if (!saved.ok() && saved.status().code() != StatusCode::kCommitUnknown) {
+        request_->may_have_committed = has_earlier_commit_;
+      }
+    }
+    if (!saved.ok()) {
+      Abandon(saved.status());
+      return saved.status();
+    }
+    ++database_->GetEngine().counters.saved_commit_count;
+    session_.owned_epoch = queue_->GetEpoch();
+    database_->RecordWrite();
+    const RetainedVersion published = FindCommit((*saved)->manifest, commit_number_);
+    return SavedVersion{published.version(), ToWallTime(published.time())};
+  }
+
+  void Abandon(const Status& cause) override {
+    RecordFailedCommit(*database_, session_, cause.code(), has_uploads_);
+  }
+
+ private:
+  const std::shared_ptr<DatabaseHandle> database_;
+  const std::shared_ptr<CommitQueue> queue_;
+  WriterSession& session_;
+  TrackedRequest* const request_;
+  const uint64_t commit_number_;
+  const bool has_uploads_;
+  const TimePoint enqueue_time_;
+  const PublishOutcome outcome_;
+  const bool has_earlier_commit_;  // Of `request_`.
+};
 
 QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access,
                                      QueueHead base, bool is_validated, FetchContext context,
@@ -42,70 +114,55 @@ bool QueuedTransaction::DependsOnBaseOf(const WriteTransaction& earlier) const {
 }
 
 Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
-  COLDPAGE_CHECK(access_.writer_lock.head != nullptr);
-  EngineContext& engine = database_->GetEngine();
-  // The marker makes cleanup find the uploads of a large commit after a crash.
-  const std::shared_ptr<UploadBatch> uploads = access_.queue->StartUploads(
-      {Priority::kLarge, context_.trace, "commit"},
-      [&maintenance = database_->GetMaintenance()] { maintenance.ScheduleCleanup(); });
-  Result<DatabaseVersion> version = PublishChanges(changes, uploads);
-  ReleaseLock();
-  if (version.ok()) {
-    ++engine.counters.saved_commit_count;
-    is_validated_ = true;
-    session_.owned_epoch = access_.queue->GetEpoch();
-    database_->RecordWrite();
-    return version;
-  }
-  const StatusCode code = version.status().code();
-  ++(code == StatusCode::kCommitUnknown ? engine.counters.unknown_commit_count
-                                        : engine.counters.refused_commit_count);
-  if (code == StatusCode::kFenced && !engine.lease) session_.is_fenced = true;
-  if (uploads->HasUploads()) {
-    database_->SpawnTask([&database = *database_] { database.GetMaintenance().ScheduleCleanup(); });
-  }
-  return version;
+  ASSIGN_OR_RETURN(QueuedCommit commit, QueueCommit(changes, context_));
+  ASSIGN_OR_RETURN(const auto saved, commit.pending->WaitUntilSaved());
+  is_validated_ = true;
+  commit.version.version = saved.number;
+  commit.version.time = saved.time;
+  return std::move(commit.version);
 }
 
-Result<DatabaseVersion> QueuedTransaction::PublishChanges(
-    PageChanges& changes, const std::shared_ptr<UploadBatch>& uploads) {
+Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
+                                                    const FetchContext& context) {
+  COLDPAGE_CHECK(access_.writer_lock.head != nullptr);
+  // The marker makes cleanup find the uploads of a large commit after a crash.
+  const std::shared_ptr<UploadBatch> uploads = access_.queue->StartUploads(
+      {Priority::kLarge, context.trace, "commit"},
+      [&maintenance = database_->GetMaintenance()] { maintenance.ScheduleCleanup(); });
+  Result<std::shared_ptr<Snapshot>> snapshot = BuildSnapshot(changes, *uploads, context);
+  if (!snapshot.ok()) {
+    ReleaseLock();
+    RecordFailedCommit(*database_, session_, snapshot.status().code(), uploads->HasUploads());
+    return snapshot.status();
+  }
+  QueuedCommit commit{base_.version};
+  commit.version.snapshot = *std::move(snapshot);
+  commit.version.state_id = database_->GetEngine().runtime.GenerateRandom();
+  TrackedRequest* request = session_.request;
+  if (request != nullptr && request->position.statement_count == 0) request = nullptr;
+  commit.pending = std::make_unique<Pending>(
+      *this, ManifestChange{.snapshot = commit.version.snapshot,
+                            .state_id = commit.version.state_id,
+                            .uploads = uploads->HasUploads() ? uploads : nullptr,
+                            .trace = context.trace,
+                            .request = request});
+  ReleaseLock();
+  return commit;
+}
+
+Result<std::shared_ptr<Snapshot>> QueuedTransaction::BuildSnapshot(PageChanges& changes,
+                                                                   UploadBatch& uploads,
+                                                                   const FetchContext& context) {
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
   ASSIGN_OR_RETURN(
-      MemoryPool::Grant memory,
+      const MemoryPool::Grant memory,
       engine.commit_memory.Reserve(changes.ListChangedPages().size() * changes.GetPageSize(),
                                    engine.options.transfer_concurrency));
   ASSIGN_OR_RETURN(Content commit,
                    EncodeCommit(*base_.version.snapshot, changes, engine.options.pack_limits,
-                                {engine.runtime, *uploads, loader, memory.concurrency}));
-  DatabaseVersion version{.state_id = engine.runtime.GenerateRandom(),
-                          .lineage_id = base_.version.lineage_id,
-                          .deletion_time = base_.version.deletion_time};
-  ASSIGN_OR_RETURN(version.snapshot, loader.ExtendSnapshot(*base_.version.snapshot,
-                                                           std::move(commit), changes, context_));
-  memory.reservation.reset();
-  TrackedRequest* request = session_.request;
-  if (request != nullptr && request->position.statement_count == 0) request = nullptr;
-  const PublishOutcome outcome =
-      access_.queue->Enqueue({.snapshot = version.snapshot,
-                              .state_id = version.state_id,
-                              .uploads = uploads->HasUploads() ? uploads : nullptr,
-                              .trace = context_.trace,
-                              .request = request});
-  ReleaseLock();
-  Result<ManifestPointer> result = access_.queue->WaitForOutcome(outcome);
-  if (request != nullptr) {
-    request->is_last_commit_saved = result.ok();
-    request->has_saved_commit |= result.ok();
-    request->may_have_committed |=
-        result.ok() || result.status().code() == StatusCode::kCommitUnknown;
-  }
-  ASSIGN_OR_RETURN(const ManifestPointer saved, std::move(result));
-  const RetainedVersion published =
-      FindCommit(saved->manifest, version.snapshot->GetContent().commit_number());
-  version.version = published.version();
-  version.time = ToWallTime(published.time());
-  return version;
+                                {engine.runtime, uploads, loader, memory.concurrency}));
+  return loader.ExtendSnapshot(*base_.version.snapshot, std::move(commit), changes, context);
 }
 
 }  // namespace coldpage

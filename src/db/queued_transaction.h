@@ -22,11 +22,14 @@ class QueuedTransaction final : public WriteTransaction {
   Status WaitUntilBaseIsPublished() override;
   bool DependsOnBaseOf(const WriteTransaction& earlier) const override;
   void ReleaseLock() override { access_.writer_lock.Release(); }
+  Result<QueuedCommit> QueueCommit(PageChanges& changes, const FetchContext& context) override;
   Result<DatabaseVersion> Commit(PageChanges& changes) override;
 
  private:
-  Result<DatabaseVersion> PublishChanges(PageChanges& changes,
-                                         const std::shared_ptr<UploadBatch>& uploads);
+  class Pending;
+
+  Result<std::shared_ptr<Snapshot>> BuildSnapshot(PageChanges& changes, UploadBatch& uploads,
+                                                  const FetchContext& context);
 
   const std::shared_ptr<DatabaseHandle> database_;
   WriteAccess access_;

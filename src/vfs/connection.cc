@@ -75,6 +75,10 @@ class SqliteConnection final : public Connection {
 
   void RefuseCommits(Status reason) override { session_.RefuseCommits(std::move(reason)); }
 
+  void SetDefersNextCommit(bool is_deferred) override { session_.SetDefersNextCommit(is_deferred); }
+  Status WaitForDeferredCommits() override { return session_.WaitForDeferredCommits(); }
+  uint64_t GetUnsavedCommitCount() const override { return session_.GetUnsavedCommitCount(); }
+
   Status EndRequest() override {
     Status status = file_.EndRequest();
     if (!status.ok()) {

@@ -40,8 +40,18 @@ class Connection {
   virtual void SetReadOnly(bool is_read_only) = 0;
   // Makes every later commit with changes of this request fail with `reason`.
   virtual void RefuseCommits(Status reason) = 0;
-  // Blocks until everything that the request read is published. After an error, no result that
-  // follows the last saved commit may reach the client, and an open transaction is rolled back.
+  // A deferred commit succeeds for SQLite and TakeCommitOutcome once it is queued, so that later
+  // commits of the request share a manifest write. No result from then on may reach the client
+  // before it is saved. If it fails, so do all later writes and EndRequest.
+  virtual void SetDefersNextCommit(bool is_deferred) = 0;
+  // Blocks until all deferred commits are saved, or returns the error of the first that is not.
+  virtual Status WaitForDeferredCommits() = 0;
+  // Counts the deferred commits of the current or last request that are queued, refused or of
+  // unknown outcome. They are the last of its commits.
+  virtual uint64_t GetUnsavedCommitCount() const = 0;
+  // Blocks until everything that the request read or committed is published. After an error, no
+  // result that follows the last saved commit may reach the client, and an open transaction is
+  // rolled back.
   virtual Status EndRequest() = 0;
 
   // Returns and clears the cause of the last SQLITE_IOERR or SQLITE_BUSY that the VFS returned.

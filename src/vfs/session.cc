@@ -43,6 +43,7 @@ Status Session::BeginRequest(const RequestOptions& options) {
   writer_session_.request = options.tracked_request;
   context_.trace = options.trace;
   statement_index_ = 0;
+  failed_commit_count_ = 0;
   request_version_.reset();
   if (version_) return CheckToken(*version_);
   ASSIGN_OR_RETURN(request_version_, ReadCurrentVersion());
@@ -66,6 +67,7 @@ Status Session::EndRequest() {
   request_.reset();
   writer_session_.request = nullptr;
   commit_refusal_ = {};
+  defers_next_commit_ = false;
   if (request_version_ && request_version_->snapshot) request_version_->snapshot->Hydrate(true);
   request_version_.reset();
   context_.trace.reset();
@@ -155,14 +157,19 @@ Status Session::BeginRead() {
 
 Status Session::BeginWrite(Duration lock_timeout) {
   if (may_create_database_) return BeginRead();
+  RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
   ReadOptions options = MakeReadOptions();
   options.is_already_validated = request_version_.has_value();
   options.is_restartable = request_ && request_->is_restartable && !running_request_;
-  options.load_pages = [this](const std::shared_ptr<Snapshot>& snapshot) {
-    is_prefetcher_used_ = true;
-    prefetcher_->LoadStatementPages(snapshot, GetRemainingStatements(), context_);
-  };
+  // The request's own queued commits would count as another writer's.
+  if (deferred_commits_.empty()) {
+    options.load_pages = [this](const std::shared_ptr<Snapshot>& snapshot) {
+      is_prefetcher_used_ = true;
+      prefetcher_->LoadStatementPages(snapshot, GetRemainingStatements(), context_);
+    };
+  }
   ASSIGN_OR_RETURN(auto writer, database_->BeginWrite(options, writer_session_, lock_timeout));
+  RETURN_IF_ERROR(CheckDeferredCommits(*writer));
   RETURN_IF_ERROR(CheckToken(writer->GetBase()));
   // Outside a request, rows reach the application as SQLite reads them.
   if (!request_) RETURN_IF_ERROR(writer->WaitUntilBaseIsPublished());
@@ -176,12 +183,14 @@ Status Session::BeginWrite(Duration lock_timeout) {
 
 Status Session::UpgradeToWrite(Duration lock_timeout) {
   if (!version_->snapshot) return CreateMissingDatabase(lock_timeout);
+  RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
   Result<std::unique_ptr<WriteTransaction>> writer =
       database_->UpgradeToWrite(*version_, context_, writer_session_, lock_timeout);
   if (!writer.ok()) {
     request_version_.reset();  // A retry must select a newer version.
     return writer.status();
   }
+  RETURN_IF_ERROR(CheckDeferredCommits(**writer));
   writer_ = *std::move(writer);
   is_base_confirmed_ = true;
   return {};
@@ -220,9 +229,10 @@ Status Session::CheckCommitIsAllowed() {
 Status Session::Commit(PageChanges& changes) {
   RETURN_IF_ERROR(CheckCommitIsAllowed());
   RunningRequest running_request = request_ ? database_->RegisterRunningRequest() : nullptr;
-  Result<DatabaseVersion> committed = writer_->Commit(changes);
+  Result<DatabaseVersion> committed = PublishChanges(changes);
   if (!committed.ok()) {
-    if (committed.status().code() == StatusCode::kCommitUnknown) {
+    // EndRequest reports the failure of a deferred commit, which also applies to this one.
+    if (committed.status().code() == StatusCode::kCommitUnknown && failed_commit_count_ == 0) {
       commit_outcome_ = CommitOutcome::kUnknown;
     }
     RetireWriter();
@@ -232,11 +242,56 @@ Status Session::Commit(PageChanges& changes) {
   writer_.reset();
   unconfirmed_writers_.clear();
   commit_outcome_ = std::max(commit_outcome_, CommitOutcome::kSaved);
-  ++saved_commit_count_;
   running_request_ = std::move(running_request);
   SetVersion(*std::move(committed));
   if (request_) request_version_ = version_;
   return {};
+}
+
+Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) {
+  ASSIGN_OR_RETURN(QueuedCommit commit, writer_->QueueCommit(changes, context_));
+  // A commit that the queue refuses at once is no prerequisite of later ones, so it must fail here.
+  if (std::exchange(defers_next_commit_, false) && !commit.pending->IsResolved()) {
+    deferred_commits_.push_back(std::move(commit.pending));
+    return std::move(commit.version);
+  }
+  if (Status status = WaitForDeferredCommits(); !status.ok()) {
+    commit.pending->Abandon(status);
+    return status;
+  }
+  ASSIGN_OR_RETURN(const auto saved, commit.pending->WaitUntilSaved());
+  ++saved_commit_count_;
+  commit.version.version = saved.number;
+  commit.version.time = saved.time;
+  return std::move(commit.version);
+}
+
+Status Session::CheckDeferredCommits(const WriteTransaction& writer) {
+  return ResolveDeferredCommits(/*blocks=*/!deferred_commits_.empty() &&
+                                !deferred_commits_.back()->IsPrerequisiteOf(writer));
+}
+
+Status Session::ResolveDeferredCommits(bool blocks) {
+  while (!deferred_commits_.empty() && (blocks || deferred_commits_.front()->IsResolved())) {
+    const auto saved = deferred_commits_.front()->WaitUntilSaved();
+    deferred_commits_.pop_front();
+    if (!saved.ok()) {
+      for (const auto& commit : deferred_commits_) commit->Abandon(saved.status());
+      failed_commit_count_ = 1 + deferred_commits_.size();
+      deferred_commits_.clear();
+      confirmation_status_ = saved.status();
+      break;
+    }
+    ++saved_commit_count_;
+    // Every state that the request has read since includes this commit.
+    const auto raise_version = [&](uint64_t& number, WallTime& time) {
+      if (number < saved->number) std::tie(number, time) = std::tie(saved->number, saved->time);
+    };
+    raise_version(version_number_, version_time_);
+    if (version_) raise_version(version_->version, version_->time);
+    if (request_version_) raise_version(request_version_->version, request_version_->time);
+  }
+  return failed_commit_count_ == 0 ? Status() : confirmation_status_;
 }
 
 void Session::EndWrite() {
@@ -252,6 +307,7 @@ void Session::RetireWriter() {
 }
 
 void Session::ConfirmBases() {
+  std::ignore = WaitForDeferredCommits();  // An error becomes `confirmation_status_`.
   for (const std::unique_ptr<WriteTransaction>& writer : unconfirmed_writers_) {
     if (confirmation_status_.ok()) confirmation_status_ = writer->WaitUntilBaseIsPublished();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -19,6 +20,7 @@ namespace coldpage {
 //     a request, each transaction validates its own version.
 //  3. An unpublished state is read only inside a request, and EndRequest waits for its publication.
 //  4. A commit is saved only if every state that its request read before it is published.
+//  5. The commits of a request that are saved are a prefix of those that SQLite saw succeed.
 class Session {
  public:
   // Returns the running statement. It is used outside requests.
@@ -42,6 +44,9 @@ class Session {
   void BeginRequestAt(DatabaseVersion version);
   void SetStatementIndex(size_t statement_index) { statement_index_ = statement_index; }
   void RefuseCommits(Status reason) { commit_refusal_ = std::move(reason); }
+  void SetDefersNextCommit(bool is_deferred) { defers_next_commit_ = is_deferred; }
+  Status WaitForDeferredCommits() { return ResolveDeferredCommits(/*blocks=*/true); }
+  uint64_t GetUnsavedCommitCount() const { return deferred_commits_.size() + failed_commit_count_; }
   CommitOutcome TakeCommitOutcome() { return std::exchange(commit_outcome_, {}); }
   Status EndRequest();
   // Empty if the request continues a transaction that has already read.
@@ -81,6 +86,12 @@ class Session {
   void SetVersion(DatabaseVersion version);
   Status CreateMissingDatabase(Duration lock_timeout);
   Status CheckCommitIsAllowed();
+  Result<DatabaseVersion> PublishChanges(PageChanges& changes);
+  // Returns the error of the request's first deferred commit that was not saved. Unless `blocks`,
+  // it stops at the first unresolved one.
+  Status ResolveDeferredCommits(bool blocks);
+  // Returns an error unless the base of `writer` includes all deferred commits.
+  Status CheckDeferredCommits(const WriteTransaction& writer);
   void RetireWriter();
   void ConfirmBases();
   Result<Bytes> ReadObservedPage(PageNumber page_number);
@@ -100,7 +111,7 @@ class Session {
   CancellationCheck is_cancelled_;
 
   std::optional<RequestOptions> request_;
-  RunningRequest running_request_;  // From the first saved commit until the request ends.
+  RunningRequest running_request_;  // From the first commit until the request ends.
   size_t statement_index_ = 0;
   std::optional<BoundStatement> running_statement_;
   std::optional<DatabaseVersion> request_version_;
@@ -113,7 +124,10 @@ class Session {
   bool is_base_confirmed_ = true;
   // Ended write transactions whose bases were read, and may not be published yet.
   std::vector<std::unique_ptr<WriteTransaction>> unconfirmed_writers_;
-  Status confirmation_status_;  // The result of EndRequest.
+  bool defers_next_commit_ = false;
+  std::deque<std::unique_ptr<PendingCommit>> deferred_commits_;  // All are in one commit queue.
+  uint64_t failed_commit_count_ = 0;  // Deferred commits of the request, refused or unknown.
+  Status confirmation_status_;        // The result of EndRequest.
   Status commit_refusal_;
   CommitOutcome commit_outcome_ = CommitOutcome::kNotSaved;
 

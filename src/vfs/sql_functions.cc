@@ -31,14 +31,23 @@ Session* FindSession(sqlite3_context* context, int argument_count, sqlite3_value
   return nullptr;
 }
 
+// As FindSession. A commit gets its version when it is saved, so this waits for deferred ones.
+Session* FindVersionedSession(sqlite3_context* context, int argument_count,
+                              sqlite3_value** arguments) {
+  Session* session = FindSession(context, argument_count, arguments);
+  // After an error, EndRequest fails, and the result is discarded.
+  if (session != nullptr) std::ignore = session->WaitForDeferredCommits();
+  return session;
+}
+
 void ReturnVersion(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
-  if (const Session* session = FindSession(context, argument_count, arguments)) {
+  if (const Session* session = FindVersionedSession(context, argument_count, arguments)) {
     sqlite3_result_int64(context, static_cast<sqlite3_int64>(session->GetVersionNumber()));
   }
 }
 
 void ReturnVersionTime(sqlite3_context* context, int argument_count, sqlite3_value** arguments) {
-  const Session* session = FindSession(context, argument_count, arguments);
+  const Session* session = FindVersionedSession(context, argument_count, arguments);
   if (session != nullptr && session->GetVersionNumber() != 0) {
     SetTextResult(context, FormatWallTime(session->GetVersionTime()));
   }

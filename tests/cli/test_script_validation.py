@@ -58,3 +58,18 @@ def test_migration_with_other_string_is_not_skipped(
 
 def test_empty_migration_id_is_refused(programs: Programs) -> None:
     programs.run_command("sql", "--all", UPDATE_SQL, "--migration-id", "", exit_code=2)
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n"])
+@pytest.mark.parametrize("lines, expected_text", [
+    (["INSERT INTO t", "VALUES (2,", ");"], 'line 6: near ")"'),
+    (["INSERT INTO t", "VALUES (1);"], "line 4: UNIQUE constraint failed"),
+    (["SELECT 1", "FROM missing;"], "line 4: no such table"),
+    (["SELECT 1;", "SELECT (", ""], "line 5: incomplete input")])
+def test_sql_error_names_its_line(programs: Programs, line_end: str, lines: list[str],
+                                  expected_text: str) -> None:
+    programs.run_command("create", "lines")
+    script = line_end.join(["CREATE TABLE t(x UNIQUE); INSERT INTO t VALUES (1);", "",
+                            "-- A comment.", *lines])
+    failed = programs.run_command("sql", "lines", "-", input_text=script, exit_code=1)
+    assert expected_text in failed.stderr

@@ -23,6 +23,27 @@ std::vector<bool> FindStatementsThatPrecedeWrites(const Pipeline& pipeline) {
   return precedes_write;
 }
 
+// Returns the index of the last statement that can write, or zero.
+size_t FindLastWriteIndex(const Pipeline& pipeline) {
+  size_t index = pipeline.settings.size();
+  while (index > 0 && pipeline.settings[--index].analysis.is_repeatable) {
+  }
+  return index;
+}
+
+// Returns the size of the suffix of `sql` that starts with its last statement that can write.
+size_t MeasureSuffixFromLastWrite(std::string_view sql) {
+  size_t suffix_size = sql.size();
+  for (;;) {
+    const size_t remaining_size = sql.size();
+    const StatementKind kind = ConsumeStatement(sql).kind;
+    if (kind == StatementKind::kNone) return suffix_size;
+    if (kind == StatementKind::kWrite || kind == StatementKind::kConfiguration) {
+      suffix_size = remaining_size;
+    }
+  }
+}
+
 bool EvaluateCondition(const BatchCondition& condition, std::span<const StatementOutcome> steps,
                        bool is_autocommit) {
   using Type = BatchCondition::Type;
@@ -43,7 +64,8 @@ class PipelineRun {
       : pipeline_(pipeline),
         session_(session),
         options_(options),
-        precedes_write_(FindStatementsThatPrecedeWrites(pipeline)) {
+        precedes_write_(FindStatementsThatPrecedeWrites(pipeline)),
+        last_write_index_(FindLastWriteIndex(pipeline)) {
     outcome_.statements.resize(pipeline.statements.size());
   }
 
@@ -65,12 +87,14 @@ class PipelineRun {
     if (begun.ok()) RunRequests();
     const Status ended = session_.EndRequest();
     RETURN_IF_ERROR(begun);
+    COLDPAGE_CHECK(session_.GetUnsavedCommitCount() <= commits_.size());
+    commits_.resize(commits_.size() - session_.GetUnsavedCommitCount());
     // The client must not continue a transaction that has lost a statement or was rolled back.
     const bool has_failed_transaction = is_transaction_failed_ && !outcome_.is_stream_closed;
     if (!ended.ok() && failure_.code() != StatusCode::kCommitUnknown) failure_ = ended;
     // Unlike a null baton, which @libsql/client ignores, an HTTP error ends a stream in every
     // client.
-    if (!saved_position_ && (!ended.ok() || has_failed_transaction || ShouldRestart())) {
+    if (commits_.empty() && (!ended.ok() || has_failed_transaction || ShouldRestart())) {
       return failure_;
     }
     if (!ended.ok()) DiscardUnpublishedResults(failure_);
@@ -81,6 +105,11 @@ class PipelineRun {
   }
 
  private:
+  struct CommitPoint {
+    SavedPosition position;
+    size_t finished_count = 0;  // The statements of the pipeline that end at or before it.
+  };
+
   bool ExpectsCommit() const {
     return options_.allows_writes && ClassifyPipeline(pipeline_) == PipelineEffect::kCanCommit &&
            !MayLeaveTransactionOpen(pipeline_);
@@ -119,7 +148,8 @@ class PipelineRun {
     const TimePoint start_time = GetSystemRuntime().GetTime();
     StatementCall call{.index = index,
                        .precedes_write = precedes_write_[index],
-                       .client_detects_rollback = pipeline_.client_detects_rollback};
+                       .client_detects_rollback = pipeline_.client_detects_rollback,
+                       .defers_commit = index < last_write_index_};
     const auto record_result = [&](StatementResult result) {
       RecordResult(std::move(result), index, index - request.first_statement_index + 1,
                    outcome.was_autocommit);
@@ -158,7 +188,9 @@ class PipelineRun {
   void RunSequence(StatementCall call) {
     std::string_view sql = pipeline_.statements[call.index].sql;
     StatementOutcome& outcome = outcome_.statements[call.index];
+    const size_t undeferred_size = call.defers_commit ? 0 : MeasureSuffixFromLastWrite(sql);
     for (size_t number = 1; !outcome.error; ++number) {
+      call.defers_commit = sql.size() > undeferred_size;
       const bool was_autocommit = session_.IsAutocommit();
       SetCommitPosition(number);
       std::optional<StatementResult> result = session_.ExecuteNext(call, sql);
@@ -186,11 +218,11 @@ class PipelineRun {
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.commit = std::max(outcome.commit, result.commit);
     outcome_.may_have_committed |= result.commit != CommitOutcome::kNotSaved;
+    // A sequence has continued after its commit.
+    if (!commits_.empty() && commits_.back().finished_count > index)
+      --commits_.back().finished_count;
     if (result.commit == CommitOutcome::kSaved) {
-      saved_position_ = {outcome_.executed_request_count, number};
-      published_count_ = index + 1;
-    } else {
-      published_count_ = std::min(published_count_, index);  // A sequence has read again.
+      commits_.push_back({{outcome_.executed_request_count, number}, index + 1});
     }
     if (result.error) RecordError(*result.error, was_autocommit);
     // An interrupted session prepares nothing, and its stream closes with either form of reply.
@@ -252,7 +284,7 @@ class PipelineRun {
     for (const StreamRequest& request :
          std::span(pipeline_.requests).first(outcome_.executed_request_count)) {
       const size_t end_index = request.first_statement_index + request.statement_count;
-      for (size_t index = std::max(request.first_statement_index, published_count_);
+      for (size_t index = std::max(request.first_statement_index, commits_.back().finished_count);
            index < end_index; ++index) {
         StatementOutcome& outcome = outcome_.statements[index];
         if (outcome.commit == CommitOutcome::kUnknown) continue;
@@ -284,20 +316,20 @@ class PipelineRun {
   }
 
   void AddSavedPosition(ApiError& error) const {
-    if (!saved_position_ || error.saved_position) return;
-    error.saved_position = saved_position_;
+    if (commits_.empty() || error.saved_position) return;
+    const SavedPosition& position = error.saved_position.emplace(commits_.back().position);
     error.message +=
         fmt::format("; the last saved commit before this error is statement {} of requests[{}]",
-                    saved_position_->statement_count, saved_position_->request_index);
+                    position.statement_count, position.request_index);
   }
 
   const Pipeline& pipeline_;
   SqlSession& session_;
   const ExecutionOptions& options_;
   const std::vector<bool> precedes_write_;
+  const size_t last_write_index_;
   PipelineOutcome outcome_;
-  size_t published_count_ = 0;  // The statements that end at or before the last saved commit.
-  std::optional<SavedPosition> saved_position_;
+  std::vector<CommitPoint> commits_;    // Saved or deferred. After EndRequest, only the saved ones.
   Status failure_;                      // The error after which the pipeline saves nothing more.
   bool is_transaction_failed_ = false;  // Until the client's COMMIT or ROLLBACK.
   uint64_t result_bytes_ = 0;

@@ -37,7 +37,8 @@ struct ExecutionOptions {
   TrackedRequest* tracked_request = nullptr;  // Optional.
 };
 
-// Runs the requests of a resolved pipeline. See journal/statement-outcomes.md.
+// Runs the requests of a resolved pipeline. A commit that another write follows is deferred, so
+// they share manifest writes. See journal/statement-outcomes.md and journal/deferred-commits.md.
 //
 // Invariants:
 //  1. Every result and SQL error in the outcome derives only from saved commits.

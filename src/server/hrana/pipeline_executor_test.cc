@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "db/request_tracking.h"
 #include "server/api/pipeline_parser.h"
 #include "tests/support/vfs_fixture.h"
 
@@ -46,12 +47,27 @@ class PipelineExecutorTest : public VfsTest {
         SqlSession::Open(*node_, kName, {.connection = {.writer_lock_timeout = {}}}, budget_));
   }
 
+  void ReplaceNode(const EngineOptions& options) {
+    session_.reset();
+    ASSERT_OK(node_->Shutdown());
+    node_ = &CreateEngine(options);
+    session_ = OpenSession();
+    ASSERT_OK(RunPipeline({MakeExecute("PRAGMA user_version = 2")}));
+  }
+
+  // Blocks until the deferred commits of the running pipeline are saved.
+  void WaitForQueuedCommits() {
+    ASSERT_OK(GetValueOrThrow(node_->OpenDatabase(kName))->FinishBackgroundWork());
+  }
+
   // Returns the code of each statement, followed by its saved position if it has one.
   Result<Summaries> RunPipeline(const std::vector<Json>& requests, SqlSession& session,
                                 ExecutionOptions options) {
     std::string body = Json{{"requests", requests}}.dump();
-    ASSIGN_OR_RETURN(const Pipeline pipeline, ParsePipeline(body, false));
+    ASSIGN_OR_RETURN(Pipeline pipeline, ParsePipeline(body, false));
     MemoryAccount account(budget_, kName);
+    StoredSql stored_sql;
+    RETURN_IF_ERROR(ResolveStoredSql(pipeline, stored_sql, account));
     options.result_account = &account;
     if (!options.check_progress) options.check_progress = [](bool) { return Status(); };
     ASSIGN_OR_RETURN(const PipelineOutcome outcome, ExecutePipeline(pipeline, session, options));
@@ -84,6 +100,7 @@ class PipelineExecutorTest : public VfsTest {
 
   // Queues the insert of row 7 by another client. It is refused when RefuseQueuedCommit is called.
   void QueueCommit() {
+    WaitForQueuedCommits();
     StoreFault fault = StoreFault::Fail(StatusCode::kPermissionDenied);
     fault.hold = StoreFault::Hold::kBeforeReply;
     SetManifestWriteFault(fault);
@@ -184,11 +201,11 @@ TEST_F(PipelineExecutorTest, TransactionEndsWithOverloadedStatement) {
 TEST_F(PipelineExecutorTest, NoErrorIsRetryableAfterUnknownOutcome) {
   EngineOptions options{.lease = LeaseOptions{.node_id = "other-node"}};
   options.limits.commit_timeout = std::chrono::seconds(2);
-  session_.reset();
-  ASSERT_OK(node_->Shutdown());
-  node_ = &CreateEngine(options);
-  session_ = OpenSession();
-  const auto hold_writes = [this] { SetManifestWriteFault(StoreFault::HoldRequest()); };
+  ReplaceNode(options);
+  const auto hold_writes = [this] {
+    WaitForQueuedCommits();
+    SetManifestWriteFault(StoreFault::HoldRequest());
+  };
   EXPECT_THAT(
       GetSummaries({MakeSequence(MakeInsert("a") + MakeInsert("b")), MakeExecute(MakeInsert("c"))},
                    MakeHooks({{1, hold_writes}})),
@@ -203,6 +220,128 @@ TEST_F(PipelineExecutorTest, SqlErrorInSequenceNamesSavedStatements) {
   EXPECT_THAT(GetSummaries({sequence, MakeExecute(MakeInsert("b"))}),
               ElementsAre("SQLITE_ERROR 0:3", "OK"));
   EXPECT_EQ(ReadSavedRows(), "a b");
+}
+
+// The first manifest write of each script is held until its last statement starts.
+class DeferredCommitTest : public PipelineExecutorTest {
+ protected:
+  // `faults` apply to the manifest writes in order, and the last one to all later writes.
+  ExecutionOptions HoldFirstWrite(int last_statement_index, std::vector<StoreFault> faults = {{}}) {
+    store_->SetFaultHook([this, faults = std::move(faults)](const StoreRequest& request) {
+      if (request.method != StoreMethod::kPut || request.key != GetManifestKey(kName)) {
+        return StoreFault();
+      }
+      const size_t index = write_count_++;
+      StoreFault fault = faults[std::min(index, faults.size() - 1)];
+      if (index == 0) fault.hold = StoreFault::Hold::kBeforeApply;
+      return fault;
+    });
+    write_count_ = 0;
+    ExecutionOptions options =
+        MakeHooks({{1, [this] { EXPECT_TRUE(store_->WaitForHeldRequests(1)); }},
+                   {last_statement_index, [this] {
+                      if (before_release_) std::jthread(before_release_).join();
+                      store_->ReleaseHeldRequests();
+                    }}});
+    request_ = {.identity = {.id = {kFutureRequestTime, GetSystemRuntime().GenerateRandom()}}};
+    options.tracked_request = &request_;
+    return options;
+  }
+
+  // Returns the statement count in the saved record of `request_`, or zero.
+  size_t ReadRecordedStatementCount() {
+    Engine& engine = CreateEngine();
+    const auto database = GetValueOrThrow(engine.OpenDatabase(kName));
+    EXPECT_OK(database->BeginRead({}));
+    TrackedRequest copy{request_.identity};
+    EXPECT_OK(AdmitRequest(engine, kName, copy));
+    return copy.lookup.position.statement_count;
+  }
+
+  static constexpr uint64_t kFutureRequestTime = uint64_t{1} << 50;
+  const StoreFault refusal_ = StoreFault::Fail(StatusCode::kPermissionDenied);
+  std::atomic<size_t> write_count_ = 0;
+  std::function<void()> before_release_;
+  TrackedRequest request_;
+
+ private:
+  void TearDown() override { store_->SetFaultHook(nullptr); }
+};
+
+TEST_F(DeferredCommitTest, EachRequestTypeSharesManifestWrites) {
+  constexpr int kInsertCount = 30;
+  std::vector<std::string> statements(kInsertCount, MakeInsert("a"));
+  statements.emplace_back("DELETE FROM t WHERE 0");
+  std::vector<Json> executes;
+  std::ranges::transform(statements, std::back_inserter(executes), MakeExecute);
+  const Json sequence = MakeSequence(fmt::format("{}", fmt::join(statements, "")));
+  for (const auto& requests :
+       {executes, std::vector(1, MakeBatch(statements)), std::vector(1, sequence)}) {
+    EXPECT_THAT(GetSummaries(requests, HoldFirstWrite(kInsertCount)), testing::Each("OK"));
+    EXPECT_EQ(write_count_, 2);
+    EXPECT_TRUE(request_.is_last_commit_saved);
+  }
+  EXPECT_EQ(ReadRecordedStatementCount(), kInsertCount);
+  EXPECT_EQ(QueryCold("SELECT count(*) FROM t"), std::to_string(3 * kInsertCount));
+}
+
+TEST_F(DeferredCommitTest, OtherClientReadsNoDeferredCommit) {
+  before_release_ = [this] {
+    EXPECT_THAT(GetValueOrThrow(RunPipeline({MakeExecute("SELECT * FROM u")}, *OpenSession(), {})),
+                ElementsAre("SQLITE_ERROR"));
+  };
+  const Json batch = MakeBatch({"CREATE TABLE u(x)", "SELECT * FROM u", MakeInsert("a")});
+  EXPECT_THAT(GetSummaries({batch}, HoldFirstWrite(2)), testing::Each("OK"));
+}
+
+TEST_F(DeferredCommitTest, RefusedSharedWriteReplacesResultsAndConditions) {
+  const Json batch = MakeBatch({MakeInsert("a"), MakeInsert("b"), MakeInsert("c"), "SELECT 1"});
+  EXPECT_THAT(
+      GetSummaries({batch, MakeExecute(MakeInsert("d"))}, HoldFirstWrite(4, {{}, refusal_, {}})),
+      ElementsAre("OK", "PERMISSION_DENIED 0:1", "skipped", "skipped", "PERMISSION_DENIED 0:1"));
+  EXPECT_EQ(ReadSavedRows(), "a");
+  EXPECT_EQ(ReadRecordedStatementCount(), 1);
+  EXPECT_TRUE(request_.may_have_committed);
+  EXPECT_FALSE(request_.is_last_commit_saved);
+}
+
+TEST_F(DeferredCommitTest, SqlErrorNamesOnlySavedCommits) {
+  const Json sequence =
+      MakeSequence(MakeInsert("a") + MakeInsert("b") + "INSERT INTO t VALUES (2, 'conflict')");
+  EXPECT_THAT(GetSummaries({sequence}, HoldFirstWrite(2, {{}, refusal_, {}})),
+              ElementsAre("PERMISSION_DENIED 0:1"));
+  EXPECT_EQ(ReadSavedRows(), "a");
+}
+
+TEST_F(DeferredCommitTest, RefusedFirstWriteFailsTheWholeRequest) {
+  const Json sequence = MakeSequence("CREATE TABLE u(x);" + MakeInsert("a") + MakeInsert("b"));
+  EXPECT_STATUS(RunPipeline({sequence}, HoldFirstWrite(2, {refusal_, {}})), kPermissionDenied);
+  EXPECT_FALSE(request_.may_have_committed);
+  EXPECT_EQ(ReadRecordedStatementCount(), 0);
+  session_ = OpenSession();
+  EXPECT_THAT(GetSummaries({sequence}, {.tracked_request = &request_}), ElementsAre("OK"));
+  EXPECT_EQ(ReadSavedRows(), "a b");
+}
+
+TEST_F(DeferredCommitTest, TakeoverFencesAllDeferredCommits) {
+  ReplaceNode({});  // Without a lease, a takeover need not wait for the held write.
+  before_release_ = [this] { RunSql(Open().get(), MakeInsert("other")); };
+  const Json sequence = MakeSequence(MakeInsert("a") + MakeInsert("b") + MakeInsert("c"));
+  EXPECT_STATUS(RunPipeline({sequence}, HoldFirstWrite(2)), kFenced);
+  EXPECT_FALSE(request_.may_have_committed);
+  EXPECT_EQ(ReadSavedRows(), "other");
+}
+
+TEST_F(DeferredCommitTest, UnresolvedSharedWriteMakesItsStatementsUnknown) {
+  EngineOptions options{.lease = LeaseOptions{.node_id = "other-node"}};
+  options.limits.commit_timeout = std::chrono::seconds(2);
+  ReplaceNode(options);
+  const Json batch = MakeBatch({MakeInsert("a"), MakeInsert("b"), "SELECT 1", MakeInsert("c")});
+  const std::string unknown = "COMMIT_OUTCOME_UNKNOWN 0:1";
+  EXPECT_THAT(GetSummaries({batch}, HoldFirstWrite(3, {{}, StoreFault::HoldRequest()})),
+              ElementsAre("OK", unknown, unknown, unknown));
+  store_->SetFaultHook(nullptr);
+  store_->ReleaseHeldRequests();
 }
 
 TEST_F(PipelineExecutorTest, RequestThatMayBeResentCannotCommit) {

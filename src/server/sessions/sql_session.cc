@@ -302,7 +302,9 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
     if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;
   }
 
+  connection_->SetDefersNextCommit(call.defers_commit);
   StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
+  connection_->SetDefersNextCommit(false);
   has_uncommitted_ddl_ |= is_write && !prepared.is_dml && !prepared.is_cacheable;
   // The schema changes again if a ROLLBACK or an error undoes the DDL.
   if (has_uncommitted_ddl_ && (result.error || !prepared.is_dml)) {

@@ -33,6 +33,7 @@ struct StatementCall {
   size_t index = 0;                     // In RequestOptions::statements.
   bool precedes_write = false;          // This or a later statement of the transaction writes.
   bool client_detects_rollback = true;  // See Pipeline.
+  bool defers_commit = false;           // See Connection::SetDefersNextCommit.
   RowConsumer consume_row;              // Optional.
 };
 
@@ -79,6 +80,7 @@ class SqlSession {
     return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
   }
   bool HoldsWriterLock() const;
+  uint64_t GetUnsavedCommitCount() const { return connection_->GetUnsavedCommitCount(); }
   bool IsInterrupted() const { return !interruption_.ok(); }
   const std::string& GetDatabaseName() const { return database_name_; }
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
