@@ -9,6 +9,9 @@ namespace {
 // The target of a two-round query is the sum of these quantiles of a single request.
 constexpr double kFirstRoundQuantile = 0.25;
 constexpr double kLastRoundQuantile = 0.95;
+// The weight of a round's mean time, relative to its time past the target.
+constexpr double kMeanTimeWeight = 0.2;
+constexpr double kMaxMeanTimeExcessRequestCount = 200;
 // Of the price of a first copy. A duplicate is not decoded, and a large one is cancelled.
 constexpr double kDuplicatePriceFraction = 0.9;
 constexpr double kExcessRequestsPerPriceDoubling = 200;
@@ -94,6 +97,9 @@ double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
   // For a query that has already missed it, the target is now.
   const double convexity = 1 / std::max(latency_model_.GetQuantileMs(0.5), 1.0);
   slack_ms = std::max(slack_ms, 0.0);
+  // The mean gets only the part of the request budget that the tail leaves.
+  const double mean_time_weight =
+      kMeanTimeWeight * std::max(1 - excess_request_count_ / kMaxMeanTimeExcessRequestCount, 0.0);
   double cost_ms = 0;
   double step_start = 0;
   double previous_end_probability = 0;
@@ -103,8 +109,8 @@ double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
     const double end_probability = std::pow(1 - std::pow(1 - step_end, copy_count), request_count);
     const double time_ms = latency_model_.GetQuantileMs((step_start + step_end) / 2);
     const double excess_ms = std::max(time_ms - slack_ms, 0.0);
-    cost_ms +=
-        (end_probability - previous_end_probability) * excess_ms * (1 + convexity * excess_ms);
+    cost_ms += (end_probability - previous_end_probability) *
+               (excess_ms * (1 + convexity * excess_ms) + mean_time_weight * time_ms);
     step_start = step_end;
     previous_end_probability = end_probability;
   }
