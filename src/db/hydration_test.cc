@@ -178,7 +178,7 @@ class HydrationCopyTest : public HydrationTest {
   static std::shared_ptr<Snapshot> WakeWithCopy(const TestProcess& process,
                                                 const std::string& name = kTenant) {
     const ReadOptions options{
-        .get_cold_start_hint = [] { return ColdStartHint{.reads_hydration_copy = true}; }};
+        .get_cold_start_hint = [] { return ColdStartHint{.copy_stripe_count = 4}; }};
     return GetValueOrThrow(process.Open(name)->BeginRead(options)).snapshot;
   }
 

@@ -296,8 +296,12 @@ void Maintenance::UpdateHydrationCopy() {
 
 Status Maintenance::ReplaceHydrationCopy(const Manifest& manifest) {
   ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
-                   engine_.bulk_memory.ReserveBytes(2 * GetObjectBytes(manifest.content())));
-  Status status = StoreHydrationCopy(engine_.scheduler, database_name_, manifest.content());
+                   engine_.bulk_memory.ReserveBytes(2 * CountCopyStripes(manifest.content()) *
+                                                    kCopyStripeBytes));
+  ASSIGN_OR_RETURN(
+      const auto snapshot,
+      reader_->GetLoader().LoadSnapshot(manifest.content(), {.priority = Priority::kBackground}));
+  Status status = StoreHydrationCopy(engine_.scheduler, database_name_, snapshot->GetView());
   // The cleanup of a concurrent delete can have ended before the copy was stored.
   ASSIGN_OR_RETURN(const ManifestPointer current,
                    reader_->GetTracker().Refresh({.priority = Priority::kBackground}));

@@ -188,7 +188,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
       }));
   LogHintError(*database, RunInParallel(context.runtime, 3, 3, [&](size_t index) {
     if (index == 2)
-      return StoreHydrationCopy(context.scheduler, database_name, snapshot->GetContent());
+      return StoreHydrationCopy(context.scheduler, database_name, snapshot->GetView());
     return index == 0 ? loader.StoreBootHint(*snapshot) : loader.UpdateSectionBundle(*snapshot);
   }));
   if (options.report_warning) {

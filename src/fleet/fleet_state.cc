@@ -7,7 +7,6 @@
 #include "fleet/section_table.h"
 #include "fleet/size_table.h"
 #include "fleet/statement_table.h"
-#include "snapshot/hydration_copy.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -19,6 +18,8 @@ constexpr size_t kStatementShardCount = 16;
 constexpr size_t kStoreConcurrency = 32;
 constexpr size_t kMaxPredictedStatementCount = 64;
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
+// Round 1 requests this many stripes of an unlisted database. Fewer would list most databases.
+constexpr size_t kUnlistedCopyStripeCount = 4;
 
 std::string GetShardName(size_t shard_index) { return fmt::format("sizes-{:02}", shard_index); }
 
@@ -28,6 +29,17 @@ SizeEntry MakeSizeEntry(const SizeClass& size_class) {
   if (!has_boot_section && size_class.external_sections.empty()) return {};
   return {EncodeSize(size_class.database_bytes),
           has_boot_section ? EncodeSize(size_class.boot_segment_bytes) : SizeCode{0}};
+}
+
+// The stripe count of a hydration copy is the `database_size` of a second entry in the same shard.
+// Releases that do not know it preserve it as the entry of another database.
+uint64_t GetCopyEntryHash(uint64_t name_hash) { return name_hash ^ ~(kSizeShardCount - 1); }
+
+SizeEntry MakeCopyEntry(const SizeClass& size_class) {
+  const bool is_unlisted = MakeSizeEntry(size_class) == SizeEntry() &&
+                           size_class.copy_stripe_count <= kUnlistedCopyStripeCount;
+  return {static_cast<uint8_t>(
+      is_unlisted ? 0 : std::min<size_t>(size_class.copy_stripe_count, UINT8_MAX))};
 }
 
 std::vector<std::string> SelectKeys(std::span<const std::string> keys, uint32_t value_mask) {
@@ -108,8 +120,12 @@ class StoredFleetState final : public FleetState {
 
   ColdStartHint PredictColdStart(const std::string& database_name,
                                  std::span<const StatementKeys> statements) const override {
-    const SizeEntry entry = FindSizeEntry(database_name);
-    if (entry == SizeEntry()) return {.reads_hydration_copy = true};
+    const uint64_t name_hash = ComputeChecksum(database_name);
+    const SizeEntry entry = FindSizeEntry(name_hash);
+    const size_t stripe_count = FindSizeEntry(GetCopyEntryHash(name_hash)).database_size;
+    if (entry == SizeEntry()) {
+      return {.copy_stripe_count = std::max(stripe_count, kUnlistedCopyStripeCount)};
+    }
     ObjectSizes objects;
     GuessedSections guessed_sections;
     for (const StatementKeys& statement :
@@ -120,8 +136,7 @@ class StoredFleetState final : public FleetState {
     }
     if (!guessed_sections.empty())
       AddGuessedObjects(guessed_sections, scheduler_.GetCostModel(), objects);
-    ColdStartHint hint{.reads_hydration_copy =
-                           entry.database_size <= EncodeSize(kMaxCopiedDatabaseBytes)};
+    ColdStartHint hint{.copy_stripe_count = stripe_count};
     if (entry.boot_segment_size != 0) {
       hint.boot_segment_bytes =
           std::max(DecodeSize(entry.boot_segment_size), kMaxHintedBootSegmentBytes + 1);
@@ -156,6 +171,10 @@ class StoredFleetState final : public FleetState {
     Shard& shard = shards_[name_hash % kSizeShardCount];
     if (!is_loaded_ || shard.FindEntry(name_hash) != entry)
       shard.unstored_entries[name_hash] = entry;
+    const uint64_t copy_hash = GetCopyEntryHash(name_hash);
+    const SizeEntry copy_entry = MakeCopyEntry(size_class);
+    if (!is_loaded_ || shard.FindEntry(copy_hash) != copy_entry)
+      shard.unstored_entries[copy_hash] = copy_entry;
     sections_.has_unstored_changes |=
         sections_.table.RecordSections(size_class.external_sections, entry.database_size, GetDay());
   }
@@ -205,8 +224,7 @@ class StoredFleetState final : public FleetState {
     return std::chrono::floor<std::chrono::days>(runtime_.GetWallTime().time_since_epoch()).count();
   }
 
-  SizeEntry FindSizeEntry(const std::string& database_name) const {
-    const uint64_t name_hash = ComputeChecksum(database_name);
+  SizeEntry FindSizeEntry(uint64_t name_hash) const {
     const MutexLock lock(mutex_);
     return shards_[name_hash % kSizeShardCount].FindEntry(name_hash);
   }

@@ -181,6 +181,21 @@ TEST_F(FleetStateTest, UnchangedStateCostsOneConditionalRead) {
   EXPECT_EQ(store_->GetCounters().get_bytes, 0);
 }
 
+TEST_F(FleetStateTest, PredictsTheStripesOfEachHydrationCopy) {
+  const auto predict_stripe_count = [this](SizeClass size_class, size_t stripe_count) {
+    size_class.copy_stripe_count = stripe_count;
+    const auto writer = StartNode();
+    writer->RecordSizeClass("tenant", size_class);
+    EXPECT_OK(writer->StoreChanges());
+    return Predict(*StartNode(), "tenant").copy_stripe_count;
+  };
+  EXPECT_EQ(predict_stripe_count({.database_bytes = 30 * kMiB}, 9), 9);
+  EXPECT_EQ(predict_stripe_count({.database_bytes = kMiB}, 1), 4);
+  EXPECT_EQ(predict_stripe_count(kLargeSize, 0), 0);
+  EXPECT_EQ(predict_stripe_count(MakeSizeClass(100 * kMiB), 21), 21);
+  EXPECT_EQ(predict_stripe_count({}, 0), 4);
+}
+
 TEST_F(FleetStateTest, ConcurrentWritersLoseNoEntry) {
   constexpr size_t kWriterCount = 4;
   constexpr size_t kDatabaseCount = 400;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "snapshot/copied_blocks.h"
+
 namespace coldpage {
 namespace {
 
@@ -86,7 +88,8 @@ SizeClass GetSizeClass(Snapshot& snapshot) {
   std::erase_if(sections, [](const SectionInfo& section) { return section.is_embedded; });
   return {.database_bytes = uint64_t{snapshot.GetPageSize()} * snapshot.GetPageCount(),
           .boot_segment_bytes = snapshot.GetContent().boot().length(),
-          .external_sections = std::move(sections)};
+          .external_sections = std::move(sections),
+          .copy_stripe_count = CountCopyStripes(snapshot.GetContent())};
 }
 
 Result<Bytes> ReadObjectRange(Snapshot& snapshot, uint64_t object_identity, ByteRange range,

@@ -13,15 +13,30 @@ constexpr size_t kCopiedObjectReadConcurrency = 16;
 constexpr double kMaxCopySizeRatio = 1.1;
 
 uint64_t GetCopiedFrameBytes(const Content& content) {
-  if (uint64_t{content.page_size()} * content.page_count() > kMaxCopiedDatabaseBytes) return 0;
   uint64_t byte_count = 0;
   for (const ObjectRef& object : content.objects()) byte_count += GetObjectFrameBytes(object);
-  return byte_count;
+  return std::min(byte_count, CountCopyStripes(content) * kCopyStripeBytes);
 }
 
 FetchOptions MakeCopyOptions(const std::string& database_name) {
   return {.context = {.priority = Priority::kBackground, .reason = "hydration copy"},
           .tenant = database_name};
+}
+
+// Only a whole object has a checksum. Readers of the copy verify each frame in any case.
+Result<Bytes> ReadCopiedRange(FetchScheduler& scheduler, const std::string& database_name,
+                              const ObjectRef& object, ByteRange range) {
+  const std::string key = GetObjectKey(database_name, object.name());
+  const bool is_whole = range.length == GetObjectFrameBytes(object);
+  ASSIGN_OR_RETURN(
+      const StoreResponse response,
+      scheduler.Execute({.key = key, .range = is_whole ? ByteRange{0, object.size()} : range},
+                        MakeCopyOptions(database_name)));
+  if (response.body.size() < range.length ||
+      (is_whole && ComputeChecksum(response.body.view()) != object.checksum())) {
+    return MakeError(StatusCode::kCorrupt, "object {} does not match its size or checksum", key);
+  }
+  return response.body.Slice(0, range.length);
 }
 
 // Moves the blocks that fit below `end_offset` from `object` to `copy`.
@@ -61,8 +76,10 @@ bool IsHydrationCopySizeUseful(const Content& content, uint64_t copy_bytes) {
 
 std::string EncodeHydrationCopy(uint64_t objects_checksum, std::vector<ObjectExtent> objects) {
   std::string copy;
-  auto object = objects.begin();
-  for (size_t index = 0; index < kCopyStripeCount && object != objects.end(); ++index) {
+  uint64_t byte_count = 0;
+  for (const ObjectExtent& object : objects) byte_count += object.bytes.size();
+  copy.reserve(byte_count + byte_count / (kBlocksPerCopyStripe - 2) + kKiB);  // With the padding.
+  for (auto object = objects.begin(); object != objects.end();) {
     const size_t start_offset = copy.size();
     const size_t end_offset = start_offset + kCopyStripeBytes - sizeof(uint64_t);
     AppendFixed(copy, objects_checksum);
@@ -92,28 +109,22 @@ CopyStripe DecodeCopyStripe(std::string_view bytes) {
 }
 
 Status StoreHydrationCopy(FetchScheduler& scheduler, const std::string& database_name,
-                          const Content& content) {
+                          const ContentView& view) {
+  const Content& content = view.GetContent();
   const uint64_t objects_checksum = ComputeCopiedObjectsChecksum(content);
   if (objects_checksum == 0) return DeleteHydrationCopy(scheduler, database_name);
-  std::vector<const ObjectRef*> objects = HydrationPolicy().RankObjects(content);
-  std::erase_if(objects, [](const ObjectRef* object) { return GetObjectFrameBytes(*object) == 0; });
-  std::vector<Bytes> bodies(objects.size());
-  std::vector<ObjectExtent> extents(objects.size());
-  const auto read_object = [&](size_t index) -> Status {
-    const ObjectRef& object = *objects[index];
-    const std::string key = GetObjectKey(database_name, object.name());
-    ASSIGN_OR_RETURN(const StoreResponse response,
-                     scheduler.Execute({.key = key, .range = ByteRange{0, object.size()}},
-                                       MakeCopyOptions(database_name)));
-    if (ComputeChecksum(response.body.view()) != object.checksum()) {
-      return MakeError(StatusCode::kCorrupt, "object {} does not match its checksum", key);
-    }
-    bodies[index] = response.body.Slice(0, GetObjectFrameBytes(object));
-    extents[index] = {object.identity(), 0, bodies[index].view()};
+  const std::vector<ObjectRange> ranges = ListCopiedRanges(view);
+  std::vector<Bytes> bodies(ranges.size());
+  std::vector<ObjectExtent> extents(ranges.size());
+  const auto read_range = [&](size_t index) -> Status {
+    const auto& [identity, range] = ranges[index];
+    const ObjectRef& object = *std::ranges::find(content.objects(), identity, &ObjectRef::identity);
+    ASSIGN_OR_RETURN(bodies[index], ReadCopiedRange(scheduler, database_name, object, range));
+    extents[index] = {identity, range.offset, bodies[index].view()};
     return {};
   };
-  RETURN_IF_ERROR(RunInParallel(scheduler.GetRuntime(), objects.size(),
-                                kCopiedObjectReadConcurrency, read_object));
+  RETURN_IF_ERROR(RunInParallel(scheduler.GetRuntime(), ranges.size(), kCopiedObjectReadConcurrency,
+                                read_range));
   return scheduler
       .Execute({.method = StoreMethod::kPut,
                 .key = GetHydrationCopyKey(database_name),

@@ -1,17 +1,14 @@
 #pragma once
 
-// The hydration copy: the frames of a small database under one fixed key, which a cold node reads
-// in round 1. Each stripe names its own objects and has a checksum, so a stale or damaged copy
-// costs only time. docs/hydration.md specifies the format.
+// The hydration copy: frames of a database under one fixed key, which a cold node reads in
+// round 1. Each stripe names its own objects and has a checksum, so a stale or damaged copy
+// costs only time. docs/first-round.md specifies the format.
 
-#include "snapshot/hydrated_blocks.h"
+#include "snapshot/copied_blocks.h"
 
 namespace coldpage {
 
-// Round 1 does not know the size of the copy, so its readers and writers must agree on these.
-inline constexpr uint64_t kCopyStripeBytes = 24 * kHydrationBlockBytes + kKiB;
-inline constexpr size_t kCopyStripeCount = 9;
-inline constexpr uint64_t kMaxCopiedDatabaseBytes = 32 * kMiB;
+inline constexpr uint64_t kCopyStripeBytes = kBlocksPerCopyStripe * kHydrationBlockBytes + kKiB;
 
 struct CopyStripe {
   uint64_t objects_checksum = 0;  // Of the version that was copied.
@@ -25,14 +22,13 @@ uint64_t ComputeCopiedObjectsChecksum(const Content& content);
 // stale.
 bool IsHydrationCopySizeUseful(const Content& content, uint64_t copy_bytes);
 
-// Omits the blocks of `objects` that do not fit.
 std::string EncodeHydrationCopy(uint64_t objects_checksum, std::vector<ObjectExtent> objects);
 // Returns a default CopyStripe for damaged `bytes`. The extents refer to `bytes`.
 CopyStripe DecodeCopyStripe(std::string_view bytes);
 
 // These replace the copy of `database_name`, or delete it if there is nothing to copy. They block.
 Status StoreHydrationCopy(FetchScheduler& scheduler, const std::string& database_name,
-                          const Content& content);
+                          const ContentView& view);
 Status ForkHydrationCopy(FetchScheduler& scheduler, const std::string& source_name,
                          const std::string& database_name);
 Status DeleteHydrationCopy(FetchScheduler& scheduler, const std::string& database_name);

@@ -21,6 +21,8 @@ bool HasSmallTreesOrRecentWrites(const ObjectRef& object) {
   return object.role() == GROUP_ROLE_MIXED || object.role() == GROUP_ROLE_DELTA;
 }
 
+}  // namespace
+
 void AppendBlock(std::vector<ObjectRange>& requests, const ObjectRange& block,
                  uint64_t max_request_bytes) {
   if (!requests.empty() && requests.back().object_id == block.object_id) {
@@ -32,8 +34,6 @@ void AppendBlock(std::vector<ObjectRange>& requests, const ObjectRange& block,
   }
   requests.push_back(block);
 }
-
-}  // namespace
 
 void HydrationPolicy::RecordMissedObject(uint64_t object_identity) {
   std::vector<uint64_t>& identities = missed_object_identities_;

@@ -12,6 +12,10 @@ inline uint64_t GetObjectFrameBytes(const ObjectRef& object) {
   return object.size() - std::min(object.size(), object.segment_bytes());
 }
 
+// Adds `block` to the last of `requests` if it is adjacent and that is below `max_request_bytes`.
+void AppendBlock(std::vector<ObjectRange>& requests, const ObjectRange& block,
+                 uint64_t max_request_bytes);
+
 // Decides which bytes of one database are worth hydrating. Its unit is the round: each round that a
 // statement waits for earns the bytes that the cost model equates with one round. See
 // docs/hydration.md. Not thread-safe.

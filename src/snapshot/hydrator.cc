@@ -32,15 +32,17 @@ void Hydrator::Stop() {
   access_.cache->ReleaseHydrationBytes(blocks_.UnpinReplies(kNoDeadline));
 }
 
-void Hydrator::RequestCopy() {
+void Hydrator::RequestCopy(size_t stripe_count) {
   if (!is_enabled_ || !access_.scheduler.AllowsOptionalWork()) return;
-  runtime_.StartTimer(kCopyRequestDelay, [self = shared_from_this()] { self->SendCopyRequests(); });
+  runtime_.StartTimer(kCopyRequestDelay, [self = shared_from_this(), stripe_count] {
+    self->SendCopyRequests(stripe_count);
+  });
 }
 
-void Hydrator::SendCopyRequests() {
+void Hydrator::SendCopyRequests(size_t stripe_count) {
   const MutexLock lock(mutex_);
   if (is_stopped_ || !access_.scheduler.AllowsOptionalWork() || next_request_number_ > 0 ||
-      kCopyStripeCount * kCopyStripeBytes >
+      stripe_count * kCopyStripeBytes >
           policy_.GetCompletionBudget(access_.scheduler.GetCostModel())) {
     return;
   }
@@ -48,7 +50,7 @@ void Hydrator::SendCopyRequests() {
     next_plan_time_ = kNoDeadline;
     return;
   }
-  for (size_t index = 0; index < kCopyStripeCount; ++index) {
+  for (size_t index = 0; index < stripe_count; ++index) {
     SendRequest(GetHydrationCopyKey(access_.database_name),
                 {.range = {index * kCopyStripeBytes, kCopyStripeBytes}});
   }
@@ -84,11 +86,26 @@ void Hydrator::RecordTransactionEnd() {
 void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
   if (!is_enabled_) return;
   const MutexLock lock(mutex_);
-  if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ || ExpectsBlocks() ||
+  if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ ||
       !access_.scheduler.AllowsOptionalWork() ||
       (has_wide_round && first_transaction_end_time_ == kNoDeadline)) {
     return;
   }
+  // The blocks that a partial copy omits do not wait for it.
+  std::vector<ObjectRange> copied_ranges;
+  if (ExpectsBlocks()) {
+    if (requests_.rbegin()->second.object_identity || !IsCopyPartial(view.GetContent())) return;
+    const uint64_t checksum = ComputeCopiedObjectsChecksum(view.GetContent());
+    if (copy_checksum_.value_or(checksum) != checksum) return;
+    copied_ranges = ListCopiedRanges(view);
+  }
+  const auto is_missing = [&](const ObjectRange& block) NO_THREAD_SAFETY_ANALYSIS {
+    return !blocks_.Contains(block) &&
+           std::ranges::none_of(copied_ranges, [&](const ObjectRange& copied) {
+             return copied.object_id == block.object_id &&
+                    block.range.offset - copied.range.offset < copied.range.length;
+           });
+  };
   next_plan_time_ = kNoDeadline;
   last_use_time_ = runtime_.GetTime();
   const bool has_later_miss = next_credit_time_ != TimePoint::min();
@@ -98,8 +115,7 @@ void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
       policy_.ChooseRequests(content, access_.scheduler.GetCostModel(),
                              {.database_bytes = access_.cache->GetMaxHydratedDatabaseBytes(),
                               .request_bytes = access_.cache->GetOptions().memory_bytes / 8},
-                             [this](const ObjectRange& block)
-                                 NO_THREAD_SAFETY_ANALYSIS { return !blocks_.Contains(block); });
+                             is_missing);
   for (const ObjectRange& range : plan.requests) {
     const ObjectName name = *FindObjectName(content, range.object_id);
     if (!SendRequest(GetObjectKey(access_.database_name, name),

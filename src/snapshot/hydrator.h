@@ -18,8 +18,8 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   // Cancels the requests. Nothing is added to a cache afterwards.
   void Stop();
 
-  // Requests the hydration copy, which needs no knowledge of the database.
-  void RequestCopy();
+  // Requests the hydration copy, which needs no byte of the database.
+  void RequestCopy(size_t stripe_count);
   // Returns the CopyStripe::objects_checksum that RequestCopy found, and forgets it. It is zero for
   // a missing or damaged copy.
   std::optional<uint64_t> TakeCopyChecksum();
@@ -53,7 +53,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
     std::function<void(Bytes)> callback;
   };
 
-  void SendCopyRequests();
+  void SendCopyRequests(size_t stripe_count);
   // Returns false if the memory for the reply is not available.
   bool SendRequest(std::string key, Request request) REQUIRES(mutex_);
   void HandleReply(uint64_t request_number, const Result<StoreResponse>& response);

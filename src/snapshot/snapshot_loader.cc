@@ -28,7 +28,8 @@ class CachingSnapshotLoader final : public SnapshotLoader {
                      std::function<void(std::optional<Content>)> on_content) override {
     // A disk cache that has the boot hint also has the sections of an earlier bundle.
     if (hints_->StartColdLoad(hint, context, std::move(on_content))) return;
-    if (hint.reads_hydration_copy) stores_.frames->GetHydrator().RequestCopy();
+    if (hint.copy_stripe_count > 0)
+      stores_.frames->GetHydrator().RequestCopy(hint.copy_stripe_count);
     if (!hint.reads_section_bundle) return;
     SectionBundleRead bundle_read(access_, context);
     const MutexLock lock(mutex_);

@@ -62,7 +62,7 @@ struct ColdStartHint {
   uint64_t boot_segment_bytes = 0;  // Zero if unknown or small.
   std::vector<SectionEstimate> sections;
   bool reads_section_bundle = false;  // See section_bundle.h.
-  bool reads_hydration_copy = false;  // See hydration_copy.h.
+  size_t copy_stripe_count = 0;       // See hydration_copy.h.
 };
 
 // What fleet-wide state records for a database.
@@ -70,6 +70,7 @@ struct SizeClass {
   uint64_t database_bytes = 0;
   uint64_t boot_segment_bytes = 0;
   std::vector<SectionInfo> external_sections;
+  size_t copy_stripe_count = 0;
 };
 
 SizeClass GetSizeClass(Snapshot& snapshot);

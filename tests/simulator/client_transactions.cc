@@ -10,7 +10,7 @@ constexpr Duration kMaxIdleDuration = 2s;
 
 ReadOptions Client::DrawReadOptions() {
   if (world_.random.DrawChance(0.5)) return {};
-  return {.get_cold_start_hint = [] { return ColdStartHint{.reads_hydration_copy = true}; },
+  return {.get_cold_start_hint = [] { return ColdStartHint{.copy_stripe_count = 4}; },
           .prefetch =
               [this](const std::shared_ptr<Snapshot>& snapshot) {
                 // An outdated snapshot is still one complete state.
