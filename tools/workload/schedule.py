@@ -12,7 +12,6 @@ from crm import CRM
 from generate import SIZE_WEIGHTS, build_active_trace, build_trace, sample_key, write_jsonl
 
 SCENARIOS = ("steady", "sessions", "herd", "active")
-AGING_INTERVAL_MS = 0.5
 
 
 class Part(NamedTuple):
@@ -64,6 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--trace-seed", default="")
     parser.add_argument("--max-aging-writes", type=int, default=0,
                         help="the history gives each tenant a uniform number of writes up to this")
+    parser.add_argument("--aging-writes-per-s", type=float, default=500)
     parser.add_argument("--warm-up-reads", type=int, default=0,
                         help="of each active tenant, before START_S")
     return parser.parse_args()
@@ -87,7 +87,7 @@ def main() -> None:
                     for _ in range(rng.randint(0, args.max_aging_writes))]
     write_jsonl(args.directory / "history.jsonl",
                 [make_request(tenant, samplers[all_sizes[tenant]], "write",
-                              index * AGING_INTERVAL_MS)
+                              1000 * index / args.aging_writes_per_s)
                  for index, tenant in enumerate(aged_tenants)])
     write_jsonl(args.directory / "tenants.jsonl",
                 [{"tenant": tenant, "template": template_names[size]}
