@@ -12,8 +12,6 @@ namespace {
 constexpr std::string_view kMarkerPrefix = "cleanup/";
 constexpr size_t kTimeDigitCount = 15;
 constexpr size_t kCleanupConcurrency = 4;
-// A distant due time is rounded by this fraction of the restore window.
-constexpr uint64_t kDistantBucketCount = 8;
 constexpr Duration kBriefRequestTimeout = std::chrono::seconds(1);
 
 struct Marker {

@@ -9,6 +9,9 @@
 
 namespace coldpage {
 
+// A distant due time is rounded by this fraction of the restore window.
+inline constexpr uint64_t kDistantBucketCount = 8;
+
 // Returns when the garbage of a write that happens now is past its grace period.
 uint64_t GetGarbageDueTime(const EngineContext& engine);
 

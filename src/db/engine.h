@@ -58,7 +58,7 @@ struct ProtocolLimits {
   // How long a finished flush or compaction waits for a commit to carry it.
   Duration rewrite_publish_delay = std::chrono::seconds(1);
   Duration boot_hint_delay = std::chrono::seconds(3);  // Idle time before the hint is stored.
-  Duration idle_timeout = std::chrono::minutes(5);     // Idle time before eviction.
+  Duration idle_timeout = std::chrono::minutes(15);    // Idle time before eviction.
   size_t max_open_database_count = 10'000;
   uint64_t max_open_database_bytes = kGiB;  // Manifests and views of open databases.
   int history_epoch_count = 32;

@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
+// A change costs every node a listing, so a large fleet waits several intervals between refreshes.
+constexpr size_t kMembersPerFleetStateInterval = 20;
+constexpr size_t kMaxFleetStateIntervalCount = 10;
 // Each stored change makes a node update a file, and a program can flush several times a second.
 constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
 // Dropped caches stay cold for this long.
@@ -85,10 +88,19 @@ Status EngineImplementation::Start() {
   if (context_.options.loads_fleet_state) {
     const Status status = context_.fleet_state->Refresh();
     if (!status.ok()) GetLogger().warn("cannot load fleet state: {}", status.ToString());
-    StartPeriodicTask("fleet state", kFleetStateInterval, [this]() -> Status {
-      RETURN_IF_ERROR(context_.StoreFleetChanges());
-      return context_.fleet_state->Refresh();
-    });
+    StartPeriodicTask(
+        "fleet state", kFleetStateInterval, [this, interval_count = size_t{0}]() mutable -> Status {
+          RETURN_IF_ERROR(context_.StoreFleetChanges());
+          const auto& lease = context_.options.lease;
+          const size_t member_count =
+              lease && lease->list_member_ids ? lease->list_member_ids().size() : 0;
+          if (++interval_count <
+              std::min(member_count / kMembersPerFleetStateInterval, kMaxFleetStateIntervalCount)) {
+            return {};
+          }
+          interval_count = 0;
+          return context_.fleet_state->Refresh();
+        });
   }
   if (context_.options.lease) {
     RETURN_IF_ERROR(context_.probe.WaitForResult());
@@ -110,7 +122,7 @@ Status EngineImplementation::Start() {
     if (const auto lock = idle_work_lock_.Acquire(Duration::zero())) {
       const TimePoint now = context_.runtime.GetTime();
       registry_.RunIdleWork(now - limits.boot_hint_delay, now - limits.idle_timeout * 4 / 5);
-      registry_.ReleaseSnapshots(now - limits.idle_timeout / 10);
+      registry_.ReleaseSnapshots(now - limits.idle_timeout / 30);
       registry_.Evict(now - limits.idle_timeout);
       if (now >= next_change_store_time_) {
         next_change_store_time_ = now + kProgramChangeInterval;

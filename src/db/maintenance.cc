@@ -1,6 +1,7 @@
 #include "db/maintenance.h"
 
 #include "db/cleanup_markers.h"
+#include "db/references.h"
 #include "pack/rewrite_policy.h"
 #include "snapshot/hydration_copy.h"
 #include "util/log.h"
@@ -36,6 +37,13 @@ Result<MemoryPool::Grant> ReserveRewriteMemory(const EngineContext& engine, Memo
     flushed_bytes += uint64_t{record.inline_page_count()} * record.page_size();
   }
   return pool.Reserve(std::min(flushed_bytes, database_bytes), concurrency);
+}
+
+// Returns whether the flush of `source` into `flushed` gives cleanup work before its versions
+// expire.
+bool LeavesGarbage(const Content& source, const Content& flushed) {
+  return IsIdleCompactionDue(flushed) ||
+         !std::ranges::includes(ListContentObjects(flushed), ListContentObjects(source));
 }
 
 }  // namespace
@@ -194,7 +202,10 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
     engine_.change_log.RecordChange(database_name_);
   }
   if (kind == RewriteKind::kCompaction) UpdateSectionBundle();
-  ScheduleCleanup();
+  if (kind == RewriteKind::kCompaction ||
+      LeavesGarbage(content, queue.GetBase()->manifest.content())) {
+    ScheduleCleanup();
+  }
   if (kind == RewriteKind::kCompaction && !engine_.options.loads_fleet_state) {
     const Status status = engine_.StoreFleetChanges();
     if (!status.ok()) GetLogger().warn("cannot store fleet state: {}", status.ToString());
@@ -214,7 +225,12 @@ Result<PublishOutcome> Maintenance::EnqueueRewrite(CommitQueue& queue,
                                           source->manifest.content(), admission.kind));
   }
   ASSIGN_OR_RETURN(const auto snapshot, reader_->LoadSnapshot(source, context));
-  std::shared_ptr<UploadBatch> uploads = queue.StartUploads(context, [this] { ScheduleCleanup(); });
+  // If a small flush is abandoned, its uploads can stay until the cleanup of expired versions.
+  const bool is_small_flush = admission.kind == RewriteKind::kFlush && !admission.blocks_commit;
+  std::shared_ptr<UploadBatch> uploads =
+      queue.StartUploads(context, [this, is_small_flush, source] {
+        is_small_flush ? ScheduleExpiry(source->manifest) : ScheduleCleanup();
+      });
   Content rewritten;
   ArchiveUploads archived;
   RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
@@ -319,13 +335,34 @@ void Maintenance::ScheduleCleanup() {
   // The run of a pending marker schedules another for whatever is still in its grace period.
   if (engine_.GetUnixMilliseconds() < cleanup_due_time_) return;
   const uint64_t due_time = GetGarbageDueTime(engine_);
+  if (TryWriteMarker(due_time)) cleanup_due_time_ = due_time;
+}
+
+void Maintenance::ScheduleExpiry(const Manifest& source) {
+  const uint64_t now = engine_.GetUnixMilliseconds();
+  const RetentionOptions& retention = engine_.options.retention;
+  const uint64_t window = ToWholeMilliseconds(retention.restore_window);
+  const uint64_t period = window / kDistantBucketCount;
+  if (period <= 2 * ToWholeMilliseconds(retention.reader_grace_period)) return ScheduleCleanup();
+  // The rewrite that archived the newest leaf wrote a marker, and each run schedules the next.
+  if (!source.archive().empty() &&
+      source.archive().rbegin()->replaced_time() / period == now / period) {
+    return;
+  }
+  const FifoSemaphore::Permit marker_lock =
+      marker_lock_.Acquire(engine_.options.limits.commit_timeout);
+  if (!marker_lock || now < cleanup_due_time_ || expiry_marker_time_ / period == now / period)
+    return;
+  if (TryWriteMarker(now + window)) expiry_marker_time_ = now;
+}
+
+bool Maintenance::TryWriteMarker(uint64_t due_time) {
   const Status status = WriteCleanupMarker(engine_, database_name_, due_time);
-  if (status.ok()) {
-    cleanup_due_time_ = due_time;
-  } else if (status.code() != StatusCode::kCancelled) {
+  if (!status.ok() && status.code() != StatusCode::kCancelled) {
     GetLogger().warn("cannot schedule the cleanup of database {}: {}", database_name_,
                      status.ToString());
   }
+  return status.ok();
 }
 
 }  // namespace coldpage

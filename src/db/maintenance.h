@@ -59,6 +59,10 @@ class Maintenance {
   Result<PublishOutcome> EnqueueRewrite(CommitQueue& queue, const ManifestPointer& source,
                                         Admission admission);
 
+  // Writes a cleanup marker for the expiry of the versions that a flush of `source` archives.
+  // Blocks.
+  void ScheduleExpiry(const Manifest& source);
+  bool TryWriteMarker(uint64_t due_time);
   Result<WriterLock> LockWriter();
   void UpdateSectionBundle();
   Status ReplaceHydrationCopy(const Manifest& manifest);
@@ -78,7 +82,8 @@ class Maintenance {
   std::atomic<TimePoint> next_attempt_time_ = TimePoint::min();
   std::atomic<TimePoint> next_repair_time_ = TimePoint::min();
   FifoSemaphore marker_lock_;
-  uint64_t cleanup_due_time_ = 0;  // Guarded by `marker_lock_`.
+  uint64_t cleanup_due_time_ = 0;    // Guarded by `marker_lock_`.
+  uint64_t expiry_marker_time_ = 0;  // When ScheduleExpiry last wrote. Guarded by `marker_lock_`.
 };
 
 }  // namespace coldpage

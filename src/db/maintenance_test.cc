@@ -156,7 +156,7 @@ TEST_F(RewriteIsolationTest, FullLogNeedsNoPermitOrMemoryOfBackgroundWork) {
 }
 
 TEST_F(RewriteIsolationTest, CompactionAfterVeryLargeCommitStaysDueAcrossFlushes) {
-  options_.pack_limits = {};
+  options_.pack_limits = {.flush_log_bytes = 32 * kKiB};
   node_ = &StartNode("default-limits");
   RunCommits(1, 0);
   ASSERT_OK(CompactDatabase(*node_->engine, kTenant));
@@ -183,6 +183,51 @@ TEST_F(RewriteIsolationTest, HeldFlushLeavesMemoryForLargeCommits) {
   ASSERT_OK(GetValueOrThrow(node_->BeginWrite("held"))->Commit(changes));
   ASSERT_TRUE(node_->store->WaitForHeldRequests(1));
   EXPECT_LE(RunCommits(1, kPageCount), 6);
+}
+
+class FlushCostTest : public EngineFixture {
+ protected:
+  FlushCostTest() {
+    options_.retention = {
+        .restore_window = 16min, .reader_grace_period = 2s, .cleanup_interval = 2s};
+    options_.limits.idle_timeout = 10s;
+  }
+
+  // Makes a flush due, and waits for it and for the eviction of the database.
+  void ReplacePages(TestProcess& node, size_t first_page_index) {
+    const std::string old_file =
+        ReadAllPages(GetValueOrThrow(node.Open(kTenant)->BeginRead({})).snapshot);
+    std::string new_file = old_file;
+    std::generate_n(new_file.begin() + first_page_index * kTestPageSize,
+                    options_.pack_limits.flush_log_bytes + kTestPageSize,
+                    [this] { return static_cast<char>(runtime_.GenerateRandom()); });
+    MemoryPageChanges changes = MemoryPageChanges::CompareFiles(old_file, new_file, kTestPageSize);
+    ASSERT_OK(GetValueOrThrow(node.BeginWrite())->Commit(changes));
+    node.connections.clear();
+    runtime_.SleepFor(20s);
+  }
+};
+
+TEST_F(FlushCostTest, FlushesWithoutGarbageShareOneCleanupAtTheirExpiry) {
+  TestProcess& node = StartNode("node");
+  ASSERT_OK(node.Increment(4 * kMiB / kTestPageSize));
+  ASSERT_OK(CompactDatabase(*node.engine, kTenant));
+  runtime_.SleepFor(20min);
+  // The flushes start with a new eighth of the restore window.
+  runtime_.SleepFor(2min + 1s - runtime_.GetWallTime().time_since_epoch() % 2min);
+  ASSERT_TRUE(GetManifest().archive().empty());
+  const auto count_cleanups = [&] {
+    return node.CountRequests(StoreMethod::kList, GetDatabasePrefix(kTenant));
+  };
+  const size_t initial_cleanup_count = count_cleanups();
+  const size_t initial_marker_count = node.CountRequests(StoreMethod::kPut, "cleanup/");
+  for (size_t index = 1; index <= 4; ++index)
+    ReplacePages(node, index * 512 * kKiB / kTestPageSize);
+  ASSERT_EQ(node.engine->GetStats().flush_count, 4);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kPut, "cleanup/"), initial_marker_count + 1);
+  EXPECT_EQ(count_cleanups(), initial_cleanup_count);
+  runtime_.SleepFor(20min);
+  EXPECT_TRUE(GetManifest().archive().empty());
 }
 
 }  // namespace
