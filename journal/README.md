@@ -94,6 +94,7 @@ describes the present.
 - [foreign-keys.md](foreign-keys.md): Foreign keys on nodes and in the CLI
 - [sql-tokenizer.md](sql-tokenizer.md): One SQL tokenizer
 - [misread-input.md](misread-input.md): Input that SQLite accepts with another meaning
+- [migration-directories.md](migration-directories.md): Ordered migrations from a directory
 - [bulk-commands.md](bulk-commands.md): Resuming a migration across all databases
 
 ## Tests and the build

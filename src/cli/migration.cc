@@ -5,27 +5,14 @@
 #include <set>
 #include <sstream>
 
-#include "cli/script.h"
 #include "cli/script_validation.h"
 #include "sql/tokenizer.h"
-#include "util/backoff.h"
 #include "util/checksum.h"
 #include "util/text.h"
 #include "vfs/migration_log.h"
 
 namespace coldpage {
 namespace {
-
-constexpr int kMaxAttemptCount = 5;
-constexpr Backoff kMigrationBackoff{std::chrono::milliseconds(200), std::chrono::seconds(30)};
-// Rows are held back until the commit, so that a retry cannot print them twice.
-constexpr uint64_t kMaxResultBytes = 64 * kMiB;
-
-bool IsRetryable(StatusCode code) {
-  return code == StatusCode::kBusy || code == StatusCode::kStaleSnapshot ||
-         code == StatusCode::kFenced || code == StatusCode::kCommitUnknown ||
-         code == StatusCode::kOverloaded;
-}
 
 std::string HashSql(std::string_view sql) { return fmt::format("{:016x}", ComputeChecksum(sql)); }
 
@@ -86,74 +73,6 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
   return hashes;
 }
 
-// One attempt, on a connection of its own, because a fenced connection stays fenced.
-class MigrationAttempt {
- public:
-  MigrationAttempt(Connection& connection, const Migration& migration)
-      : connection_(connection), migration_(migration) {}
-
-  Result<ItemOutcome> Run(bool takes_writer_lock, const RowVisitor& visit_row) {
-    RETURN_IF_ERROR(
-        RunStatements(connection_, "BEGIN", {}, {.takes_writer_lock = takes_writer_lock}));
-    ASSIGN_OR_RETURN(const bool is_applied, IsApplied());
-    if (is_applied) return ItemOutcome::kSkipped;
-
-    RETURN_IF_ERROR(
-        RunStatements(connection_, migration_.sql, visit_row, {.is_transaction_implicit = true}));
-    if (sqlite3_txn_state(connection_.GetHandle(), "main") == SQLITE_TXN_WRITE) {
-      RETURN_IF_ERROR(RecordId());
-    }
-    return ItemOutcome::kDone;
-  }
-
- private:
-  Result<bool> IsApplied() {
-    const std::vector<std::string>& hashes = migration_.sql_hashes;
-    for (const std::string& id : migration_.ids) {
-      std::optional<std::string> recorded_hash;
-      if (FindMigration(connection_.GetHandle(), id, recorded_hash) != SQLITE_OK) {
-        return GetConnectionError(connection_);
-      }
-      if (!recorded_hash) continue;
-      if (std::ranges::count(hashes, *recorded_hash) != 0) return true;
-      return MakeError(StatusCode::kAlreadyExists, "migration {} was applied with other SQL", id);
-    }
-    return false;
-  }
-
-  Status RecordId() {
-    const int result_code = RecordMigration(connection_.GetHandle(), migration_.ids.front(),
-                                            migration_.sql_hashes.front());
-    if (result_code != SQLITE_OK) return GetConnectionError(connection_);
-    return CheckMigrationIdsAreComplete(connection_.GetHandle());
-  }
-
-  Connection& connection_;
-  const Migration& migration_;
-};
-
-Result<ItemOutcome> AttemptMigration(Engine& engine, const std::string& database_name,
-                                     const Migration& migration, bool takes_writer_lock,
-                                     RowPrinter& printer) {
-  ASSIGN_OR_RETURN(const auto connection, Connection::Open(engine, database_name));
-  std::vector<std::string> rows;
-  uint64_t result_bytes = 0;
-  const auto add_row = [&](sqlite3_stmt* statement) {
-    if (result_bytes > kMaxResultBytes) return;
-    rows.push_back(printer.FormatRow(statement, database_name));
-    result_bytes += sizeof(std::string) + rows.back().size();
-  };
-  ItemOutcome outcome = ItemOutcome::kDone;
-  RETURN_IF_ERROR(RunRequest(*connection, migration.sql, {}, [&]() -> Status {
-    ASSIGN_OR_RETURN(outcome,
-                     MigrationAttempt(*connection, migration).Run(takes_writer_lock, add_row));
-    if (result_bytes <= kMaxResultBytes) return RunStatements(*connection, "COMMIT");
-    return MakeError(StatusCode::kLimitExceeded, "the result exceeds {} bytes", kMaxResultBytes);
-  }));
-  for (const std::string& row : rows) printer.PrintRow(row);
-  return outcome;
-}
-
 }  // namespace
 
 Migration::Migration(std::string sql_text, const std::string& id)
@@ -161,29 +80,21 @@ Migration::Migration(std::string sql_text, const std::string& id)
       sql_hashes(ListSqlHashes(sql)),
       ids(id.empty() ? ListTextHashes(sql, /*includes_invalid_forms=*/true) : std::vector{id}) {}
 
-Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
-                                   const std::string& database_name, const Migration& migration,
-                                   RowPrinter& printer) {
-  Result<Engine*> attempt_engine = &engine;
-  Status unknown_outcome;
-  for (int attempt = 1;; ++attempt) {
-    // The first attempt reads first, so that a query or a finished migration takes no ownership.
-    Result<ItemOutcome> outcome =
-        attempt_engine.ok()
-            ? AttemptMigration(**attempt_engine, database_name, migration, attempt > 1, printer)
-            : attempt_engine.status();
-    const StatusCode code = outcome.status().code();
-    if (code == StatusCode::kCommitUnknown) unknown_outcome = outcome.status();
-    if (attempt == kMaxAttemptCount || !IsRetryable(code)) {
-      if (unknown_outcome.ok()) return outcome;
-      // Only a successful attempt resolves the outcome of an earlier one.
-      if (outcome.ok()) return ItemOutcome::kDone;
-      return unknown_outcome;
-    }
-    if (code == StatusCode::kFenced) attempt_engine = leased_engine.GetEngine();
-    Runtime& runtime = engine.GetRuntime();
-    runtime.SleepFor(kMigrationBackoff.ComputeDelay(attempt, runtime.GenerateRandom()));
+Result<StepOutcome> ApplyMigration(const Migration& migration,
+                                   const MigrationTransaction& transaction) {
+  for (const std::string& id : migration.ids) {
+    const auto record = transaction.records.find(id);
+    if (record == transaction.records.end()) continue;
+    if (std::ranges::count(migration.sql_hashes, record->second) != 0) return StepOutcome::kSkipped;
+    return MakeError(StatusCode::kAlreadyExists, "migration {} was applied with other SQL", id);
   }
+  RETURN_IF_ERROR(transaction.RunSql(migration.sql));
+  sqlite3* const handle = transaction.connection.GetHandle();
+  if (sqlite3_txn_state(handle, "main") == SQLITE_TXN_WRITE) {
+    RETURN_IF_ERROR(transaction.RecordId(migration.ids.front(), migration.sql_hashes.front()));
+    RETURN_IF_ERROR(CheckMigrationIdsAreComplete(handle));
+  }
+  return StepOutcome::kDone;
 }
 
 }  // namespace coldpage

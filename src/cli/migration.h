@@ -9,9 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/bulk_job.h"
-#include "cli/leased_engine.h"
-#include "cli/row_printer.h"
+#include "cli/migration_runner.h"
 
 namespace coldpage {
 
@@ -25,10 +23,8 @@ struct Migration {
   std::vector<std::string> ids;
 };
 
-// Prints the rows of the SQL after its commit. Retries conflicts and unknown outcomes, with
-// `leased_engine` once an attempt was fenced.
-Result<ItemOutcome> ApplyMigration(Engine& engine, LeasedEngine& leased_engine,
-                                   const std::string& database_name, const Migration& migration,
-                                   RowPrinter& printer);
+// The MigrationStep of `migration`.
+Result<StepOutcome> ApplyMigration(const Migration& migration,
+                                   const MigrationTransaction& transaction);
 
 }  // namespace coldpage

@@ -5,7 +5,11 @@
 namespace coldpage {
 namespace {
 
-class MigrationTest : public VfsTest, public testing::WithParamInterface<StoreFault> {};
+class MigrationTest : public VfsTest, public testing::WithParamInterface<StoreFault> {
+ protected:
+  const MigrationStep increment_ =
+      std::bind_front(ApplyMigration, Migration("UPDATE counter SET value = value + 1"));
+};
 
 TEST_P(MigrationTest, IsAppliedOnceAfterUnknownOutcome) {
   ImportSql("CREATE TABLE counter(value); INSERT INTO counter VALUES (0)");
@@ -23,8 +27,7 @@ TEST_P(MigrationTest, IsAppliedOnceAfterUnknownOutcome) {
   RowPrinter printer(/*prints_json=*/false);
   options.store = store_;
   LeasedEngine leased_engine(engine, options);
-  EXPECT_OK(ApplyMigration(engine, leased_engine, kName,
-                           Migration("UPDATE counter SET value = value + 1"), printer));
+  EXPECT_OK(RunMigrationSteps(engine, leased_engine, kName, increment_, printer));
   store_->SetFaultHook(nullptr);
   EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");
 }
@@ -43,8 +46,7 @@ TEST_F(MigrationTest, OutcomeStaysUnknownIfLaterAttemptsFail) {
   RowPrinter printer(/*prints_json=*/false);
   options.store = store_;
   LeasedEngine leased_engine(engine, options);
-  const auto outcome = ApplyMigration(engine, leased_engine, kName,
-                                      Migration("UPDATE counter SET value = value + 1"), printer);
+  const auto outcome = RunMigrationSteps(engine, leased_engine, kName, increment_, printer);
   store_->SetFaultHook(nullptr);
   EXPECT_EQ(outcome.status().code(), StatusCode::kCommitUnknown);
   EXPECT_EQ(QueryCold("SELECT value FROM counter"), "1");

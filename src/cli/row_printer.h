@@ -13,6 +13,7 @@ class RowPrinter {
  public:
   explicit RowPrinter(bool prints_json) : prints_json_(prints_json) {}
 
+  bool PrintsJson() const { return prints_json_; }
   // Formats the current row of `statement`. A `database_name` becomes its first column.
   std::string FormatRow(sqlite3_stmt* statement, std::string_view database_name = {}) const;
   void PrintRow(std::string_view row);

@@ -149,11 +149,16 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
 
 Status RunRequest(Connection& connection, const std::string& sql, RequestOptions options,
                   const std::function<Status()>& run) {
+  const BoundStatement statement{.sql = sql};
+  options.statements = {&statement, 1};
+  return RunRequest(connection, options, run);
+}
+
+Status RunRequest(Connection& connection, const RequestOptions& options,
+                  const std::function<Status()>& run) {
   sqlite3* handle = connection.GetHandle();
   // Lets SQLite retry a write whose version was replaced while it waited for ownership.
   sqlite3_busy_timeout(handle, kBusyTimeoutMilliseconds);
-  const BoundStatement statement{.sql = sql};
-  options.statements = {&statement, 1};
   Status status = connection.BeginRequest(options);
   if (status.ok()) status = run();
   if (sqlite3_get_autocommit(handle) == 0) {

@@ -29,5 +29,8 @@ Status RunStatements(Connection& connection, std::string_view sql, const RowVisi
 // back, and is an error.
 Status RunRequest(Connection& connection, const std::string& sql, RequestOptions options,
                   const std::function<Status()>& run);
+// The same for a request that announces `options.statements`.
+Status RunRequest(Connection& connection, const RequestOptions& options,
+                  const std::function<Status()>& run);
 
 }  // namespace coldpage

@@ -1,14 +1,15 @@
+#include <filesystem>
 #include <iostream>
 #include <iterator>
 
 #include "cli/command_engine.h"
 #include "cli/commands.h"
-#include "cli/migration.h"
+#include "cli/migration_job.h"
 #include "cli/script.h"
 #include "cli/script_output.h"
 #include "cli/script_validation.h"
-#include "db/lifecycle.h"
 #include "server/api/api_error.h"
+#include "sql/analysis.h"
 
 namespace coldpage {
 namespace {
@@ -18,9 +19,8 @@ struct SqlArguments {
   std::optional<std::string> second_positional;
   bool prints_json = false;
   bool selects_all = false;
-  std::string migration_id;
   ConnectionOptions connection{.reads_section_bundle = true};
-  BulkOptions bulk;
+  MigrationJob job;
 };
 
 std::string ReadSql(const std::string& argument) {
@@ -69,34 +69,42 @@ Status RunOnDatabase(Engine& engine, LeasedEngine& leased_engine, const std::str
   return RunScript(*retry_engine, database_name, sql, options, true, printer).status;
 }
 
-Status RunOnAllDatabases(Engine& engine, LeasedEngine& leased_engine, const Migration& migration,
-                         const BulkOptions& options, RowPrinter& printer) {
-  std::vector<std::string> names;
-  RETURN_IF_ERROR(ListDatabases(engine, [&](const std::string& name) {
-    names.push_back(name);
-    return Status();
-  }));
-  return RunBulkJob(names, options, {"sql", "this migration id is already applied"},
-                    [&](const std::string& name) {
-                      return ApplyMigration(engine, leased_engine, name, migration, printer);
-                    });
+// Sets the database name and the SQL of `arguments.job`.
+Status ResolvePositionals(SqlArguments& arguments) {
+  MigrationJob& job = arguments.job;
+  const auto& [first, second] = std::tie(arguments.first_positional, arguments.second_positional);
+  const bool takes_sql = job.directory.empty() && !job.prints_status;
+  if (first.has_value() != (takes_sql || !arguments.selects_all) ||
+      second.has_value() != (takes_sql && !arguments.selects_all)) {
+    return {StatusCode::kInvalidArgument,
+            takes_sql ? "expected 'sql NAME SQL' or 'sql --all SQL'"
+                      : "--migrations and --status take either NAME or --all, and no SQL"};
+  }
+  if (!arguments.selects_all) job.database_name = first;
+  if (!takes_sql) return {};
+  job.sql = ReadSql(second ? *second : *first);
+  std::error_code error;
+  if (std::string_view sql = job.sql; ConsumeStatement(sql).kind == StatementKind::kInvalid &&
+                                      std::filesystem::exists(job.sql, error)) {
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{:?} is a path, not SQL; pass '--migrations DIRECTORY' or '- < FILE'",
+                     job.sql);
+  }
+  return ValidateScript(job.sql);
 }
 
 Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& arguments) {
-  const auto& [first, second] = std::tie(arguments.first_positional, arguments.second_positional);
-  if (!first || arguments.selects_all == second.has_value()) {
-    return {StatusCode::kInvalidArgument, "expected 'sql NAME SQL' or 'sql --all SQL'"};
-  }
-  const std::string sql = ReadSql(second ? *second : *first);
-  RETURN_IF_ERROR(ValidateScript(sql));
+  RETURN_IF_ERROR(ResolvePositionals(arguments));
+  const MigrationJob& job = arguments.job;
+  const bool is_script =
+      job.database_name && job.migration_id.empty() && job.directory.empty() && !job.prints_status;
   // Standard output holds rows only.
-  RETURN_IF_ERROR(
-      ReportSelectedVersion(engine, *first, arguments.connection.version_selector, stderr));
+  RETURN_IF_ERROR(ReportSelectedVersion(engine, job.database_name.value_or(""),
+                                        arguments.connection.version_selector, stderr));
   RowPrinter printer(arguments.prints_json);
-  Status status =
-      second ? RunOnDatabase(engine, leased_engine, *first, sql, arguments.connection, printer)
-             : RunOnAllDatabases(engine, leased_engine, Migration(sql, arguments.migration_id),
-                                 arguments.bulk, printer);
+  Status status = is_script ? RunOnDatabase(engine, leased_engine, *job.database_name, job.sql,
+                                            arguments.connection, printer)
+                            : RunMigrationJob(engine, leased_engine, job, printer);
   printer.Finish(status.ok());
   return status;
 }
@@ -106,7 +114,8 @@ Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& argumen
 void AddSqlCommand(CommandLine& command_line) {
   const auto arguments = std::make_shared<SqlArguments>();
   CLI::App& command = command_line.AddCommand(
-      "sql", "Run SQL on one database, or on all of them", [&command_line, arguments] {
+      "sql", "Run SQL or migrations on one database, or on all of them",
+      [&command_line, arguments] {
         return RunWithEngines(command_line, {}, [&](Engine& engine, LeasedEngine& leased_engine) {
           return RunSql(engine, leased_engine, *arguments);
         });
@@ -116,14 +125,10 @@ void AddSqlCommand(CommandLine& command_line) {
   command.add_flag("--json", arguments->prints_json, "Print one array of row objects");
   AddVersionOption(command, arguments->connection.version_selector);
   CLI::Option* all =
-      command.add_flag("--all", arguments->selects_all, "Run one transaction on each database")
+      command
+          .add_flag("--all", arguments->selects_all, "Run on each database, SQL as one transaction")
           ->excludes("--at");
-  command
-      .add_option("--migration-id", arguments->migration_id,
-                  "Writes are applied to each database once for each id. Default: a hash of SQL")
-      ->check(RefuseEmptyValue)
-      ->needs(all);
-  AddBulkOptions(command, arguments->bulk);
+  AddMigrationOptions(command, all, arguments->job);
 }
 
 }  // namespace coldpage

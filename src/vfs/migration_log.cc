@@ -1,5 +1,7 @@
 #include "vfs/migration_log.h"
 
+#include <optional>
+
 #include "sql/tokenizer.h"
 #include "util/text.h"
 #include "vfs/database_file.h"
@@ -10,6 +12,9 @@ namespace {
 constexpr const char* kCreateMigrationTableSql =
     "CREATE TABLE IF NOT EXISTS main._coldpage_migrations"
     "(id TEXT PRIMARY KEY, sql_hash TEXT NOT NULL, applied_at TEXT NOT NULL) WITHOUT ROWID";
+constexpr const char* kSelectMigrationCopiesSql =
+    "SELECT substr(name, instr(name, ':') + 1), seq, '' FROM main.sqlite_sequence "
+    "WHERE name GLOB '_coldpage_migrations:*'";
 // After its first keyword, a statement names its table within "TABLE IF EXISTS main . name".
 constexpr int kMaxTargetTokenCount = 6;
 
@@ -20,16 +25,20 @@ class StatementRunner {
 
   int GetResultCode() const { return result_code_; }
 
-  // Returns the first value of the last row, if any.
-  std::optional<std::string> RunSql(const std::string& sql) {
-    std::optional<std::string> value;
-    const auto store_value = [](void* output, int, char** values, char**) {
-      *static_cast<std::optional<std::string>*>(output) = values[0] == nullptr ? "" : values[0];
+  void VisitRows(const std::string& sql, std::function<void(char** values)> visit_row) {
+    const auto call_visitor = [](void* visitor, int, char** values, char**) {
+      (*static_cast<decltype(visit_row)*>(visitor))(values);
       return SQLITE_OK;
     };
     if (result_code_ == SQLITE_OK) {
-      result_code_ = sqlite3_exec(connection_, sql.c_str(), store_value, &value, nullptr);
+      result_code_ = sqlite3_exec(connection_, sql.c_str(), call_visitor, &visit_row, nullptr);
     }
+  }
+
+  // Returns the first value of the last row, if any.
+  std::optional<std::string> RunSql(const std::string& sql) {
+    std::optional<std::string> value;
+    VisitRows(sql, [&](char** values) { value = values[0] == nullptr ? "" : values[0]; });
     return value;
   }
 
@@ -60,29 +69,25 @@ int CopyMigrationIds(sqlite3* connection) {
 
 int RestoreMigrationTable(sqlite3* connection) {
   StatementRunner runner(connection);
-  const std::string select_copies_sql =
-      "SELECT substr(name, instr(name, ':') + 1), seq, '' FROM main.sqlite_sequence "
-      "WHERE name GLOB '_coldpage_migrations:*'";
-  if (runner.HasTable("sqlite_sequence") && runner.RunSql(select_copies_sql)) {
+  if (runner.HasTable("sqlite_sequence") && runner.RunSql(kSelectMigrationCopiesSql)) {
     runner.RunSql(kCreateMigrationTableSql);
-    runner.RunSql("INSERT OR IGNORE INTO main._coldpage_migrations " + select_copies_sql);
+    runner.RunSql("INSERT OR IGNORE INTO main._coldpage_migrations " +
+                  std::string(kSelectMigrationCopiesSql));
   }
   return runner.GetResultCode();
 }
 
 }  // namespace
 
-int FindMigration(sqlite3* connection, const std::string& id,
-                  std::optional<std::string>& sql_hash) {
+int ReadMigrationRecords(sqlite3* connection, MigrationRecords& records) {
   StatementRunner runner(connection);
+  const auto add_record = [&](char** values) {
+    if (values[0] != nullptr) records.emplace(values[0], values[1] == nullptr ? "" : values[1]);
+  };
   if (runner.HasTable(kMigrationTableName)) {
-    sql_hash = runner.RunSql(
-        FormatSql("SELECT sql_hash FROM main._coldpage_migrations WHERE id = %Q", id.c_str()));
+    runner.VisitRows("SELECT id, sql_hash FROM main._coldpage_migrations", add_record);
   }
-  if (!sql_hash && runner.HasTable("sqlite_sequence")) {
-    sql_hash = runner.RunSql(FormatSql(
-        "SELECT seq FROM main.sqlite_sequence WHERE name = '_coldpage_migrations:%q'", id.c_str()));
-  }
+  if (runner.HasTable("sqlite_sequence")) runner.VisitRows(kSelectMigrationCopiesSql, add_record);
   return runner.GetResultCode();
 }
 
@@ -107,8 +112,14 @@ int RecordMigration(sqlite3* connection, const std::string& id, const std::strin
   if (const int code = RestoreMigrationTable(connection); code != SQLITE_OK) return code;
   StatementRunner runner(connection);
   runner.RunSql(kCreateMigrationTableSql);
-  runner.RunSql(FormatSql("INSERT INTO main._coldpage_migrations VALUES (%Q, %Q, datetime())",
-                          id.c_str(), sql_hash.c_str()));
+  runner.RunSql(
+      FormatSql("INSERT INTO main._coldpage_migrations VALUES (%Q, %Q, datetime()) "
+                "ON CONFLICT DO UPDATE SET sql_hash = excluded.sql_hash",
+                id.c_str(), sql_hash.c_str()));
+  if (runner.HasTable("sqlite_sequence")) {
+    runner.RunSql(FormatSql(
+        "DELETE FROM main.sqlite_sequence WHERE name = '_coldpage_migrations:%q'", id.c_str()));
+  }
   return runner.GetResultCode() == SQLITE_OK ? CopyMigrationIds(connection)
                                              : runner.GetResultCode();
 }

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "util/status.h"
+
+namespace coldpage {
+
+struct MigrationFile {
+  std::string id;      // The name of the file without its suffix, or that of its directory.
+  std::string number;  // The start of `id`, such as "0042" or "2030-01-31". Can be empty.
+  std::filesystem::path path;
+};
+
+// Returns the up migrations of `directory`, in order. Fails if an entry may be a migration that
+// would be omitted, or if the order is ambiguous.
+Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory);
+
+}  // namespace coldpage
