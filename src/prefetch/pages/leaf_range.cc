@@ -17,8 +17,11 @@ constexpr double kContiguousRequestBytes = kMiB;
 
 void AddPageSize(Prediction& prediction, PageNumber page_number, RangeSize& size) {
   Snapshot& snapshot = prediction.GetReader().GetSnapshot();
-  if (prediction.GetPredictedPages().contains(page_number) || snapshot.IsPageRequested(page_number))
+  if (prediction.GetPredictedPages().contains(page_number)) return;
+  if (snapshot.IsPageRequested(page_number)) {
+    size.is_assumed_absent = false;
     return;
+  }
   ++size.page_count;
   size.byte_count += static_cast<double>(snapshot.GetView().EstimateStoredBytes({&page_number, 1}));
 }
@@ -32,8 +35,9 @@ void AddLeafSize(Prediction& prediction, const LeafAddress& leaf, int max_column
     prediction.GetBudget().AddSteps(1 + chain.pages.size() / Prediction::kDecodedPagesPerStep);
     if (chain.first_column > max_column || chain.pages.empty()) continue;
     size.step_count += kStepsPerPage * static_cast<double>(chain.pages.size());
-    RangeSize first_page;
+    RangeSize first_page{.is_assumed_absent = size.is_assumed_absent};
     AddPageSize(prediction, chain.pages.front(), first_page);
+    size.is_assumed_absent = first_page.is_assumed_absent;
     size.page_count += first_page.page_count * static_cast<double>(chain.pages.size());
     size.byte_count += first_page.byte_count * static_cast<double>(chain.pages.size());
   }
@@ -58,7 +62,7 @@ RangeSize EstimateRangeSize(Prediction& prediction, const LeafRange& range, int 
   const bool is_sampled = leaf_count > kSampleRunCount * kSampleRunLeafCount;
   // The distance is itself an estimate, so a short range can have more leaves than expected.
   const size_t run_leaf_count = kSampleRunLeafCount * (is_sampled ? 1 : 2 * kSampleRunCount);
-  RangeSize size;
+  RangeSize size{.is_assumed_absent = is_sampled};
   double sampled_count = 0;
   for (size_t run = 0; run < (is_sampled ? kSampleRunCount : 1); ++run) {
     TreePath path = *range.first;
@@ -74,7 +78,8 @@ RangeSize EstimateRangeSize(Prediction& prediction, const LeafRange& range, int 
   const double scale = is_sampled ? leaf_count / sampled_count : 1;
   return {size.page_count * scale, size.byte_count * scale,
           size.step_count * scale +
-              leaf_count * (kStepsPerPage + range.first->EstimateAdvanceStepCount())};
+              leaf_count * (kStepsPerPage + range.first->EstimateAdvanceStepCount()),
+          size.is_assumed_absent && size.page_count > 0};
 }
 
 bool PredictLeafRange(Prediction& prediction, const ReachableRange& range) {
@@ -90,9 +95,11 @@ bool PredictLeafRange(Prediction& prediction, const ReachableRange& range) {
         static_cast<double>(prediction.GetBudget().GetStepCount()) > max_step_count) {
       return false;
     }
-    prediction.PredictPage(path.GetLeaf().root_page, path.GetLeaf().leaf_page);
+    prediction.PredictPage(path.GetLeaf().root_page, path.GetLeaf().leaf_page,
+                           range.size.is_assumed_absent);
     if (range.max_column >= 0)
-      prediction.PredictOverflow(path.GetLeaf(), std::nullopt, range.max_column);
+      prediction.PredictOverflow(path.GetLeaf(), std::nullopt, range.max_column,
+                                 range.size.is_assumed_absent);
   } while (AdvanceInRange(path, range.leaves));
   return true;
 }

@@ -11,6 +11,9 @@ struct RangeSize {
   double page_count = 0;
   double byte_count = 0;  // Stored bytes.
   double step_count = 0;  // Of PredictLeafRange, which also visits the resident pages.
+  // The range is long, and no page of its sample is requested. PredictLeafRange then assumes that
+  // for all pages: testing one takes longer than listing it, and FetchPages tests it anyway.
+  bool is_assumed_absent = false;
 
   FetchSize GetFetchSize() const;
 };

@@ -13,16 +13,17 @@ constexpr uint32_t kMaxGuessedOverflowPageCount = 4096;
 
 }  // namespace
 
-void Prediction::PredictPage(PageNumber root_page, PageNumber page_number) {
+void Prediction::PredictPage(PageNumber root_page, PageNumber page_number, bool is_assumed_absent) {
   if (page_number == 0 || page_number > reader_.GetSnapshot().GetPageCount()) return;
   if (!predicted_pages_.insert(page_number).second) return;
   budget_.AddSteps(4);
   budget_.AddPageEntry(0);
-  if (reader_.GetSnapshot().IsPageRequested(page_number)) return;
+  if (!is_assumed_absent && reader_.GetSnapshot().IsPageRequested(page_number)) return;
   absent_pages_.push_back({root_page, page_number, read_probability_});
 }
 
-int Prediction::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column) {
+int Prediction::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column,
+                                bool is_assumed_absent) {
   budget_.AddSteps(2);
   int covered_column = INT_MAX;
   if (budget_.IsExhausted() || !reader_.GetJoinIndex().MayHaveOverflowChains(leaf))
@@ -34,7 +35,8 @@ int Prediction::PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> 
       continue;
     }
     budget_.AddSteps(chain.pages.size());
-    for (const PageNumber page_number : chain.pages) PredictPage(leaf.root_page, page_number);
+    for (const PageNumber page_number : chain.pages)
+      PredictPage(leaf.root_page, page_number, is_assumed_absent);
     overflow_page_count_ += chain.pages.size();
     if (!reader_.GetHeader().is_auto_vacuum || column == chain.first_column) continue;
     // To skip or to free an overflow page, SQLite asks the pointer map whether the next page of the

@@ -43,11 +43,12 @@ class Prediction {
   bool DefersReads() const { return defers_reads_; }
   bool IsReadDeferred() const { return defers_reads_ && read_probability_ < 1; }
 
-  // Records that SQLite will read the page.
-  void PredictPage(PageNumber root_page, PageNumber page_number);
+  // Records that SQLite will read the page. With `is_assumed_absent`, it counts as not requested.
+  void PredictPage(PageNumber root_page, PageNumber page_number, bool is_assumed_absent = false);
   // Records the overflow pages that a read of `column` follows, in one row or in all rows.
   // Returns the last column whose read follows no other pages.
-  int PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column);
+  int PredictOverflow(const LeafAddress& leaf, std::optional<int64_t> rowid, int column,
+                      bool is_assumed_absent = false);
   // Records the overflow pages of a resident cell. Absent ones are taken to be consecutive.
   void PredictCellOverflow(PageNumber root_page, const Cell& cell);
   // Records the page that has the pointer map entry of `page_number`, if there is one.
