@@ -18,10 +18,8 @@ bool IsSectionNeeded(const SectionInfo& section, ColumnRole role) {
       .IsWorthwhile({{.fetch = {1, section.size}}, {kUnlikelyProbability}});
 }
 
-std::vector<SectionUse> FindSections(const ColumnUses& uses,
-
-                                     PlannerConnection& connection, PageReader& reader,
-                                     FleetState* fleet_state) {
+std::vector<SectionUse> FindSections(const ColumnUses& uses, PlannerConnection& connection,
+                                     PageReader& reader, FleetState* fleet_state) {
   std::vector<SectionUse> sections;
   for (const auto& [tree_column, role] : uses) {
     const auto [root_page, column] = tree_column;
@@ -49,6 +47,7 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& 
   CompiledStatements compiled;
   std::vector<Program>& programs = compiled.programs;
   std::set<std::string> section_names;
+  std::set<std::string> predicted_names;
   CompileBudget budget;
   for (const BoundStatement& statement :
        statements.first(std::min<size_t>(statements.size(), budget.statement_count))) {
@@ -69,9 +68,14 @@ CompiledStatements CompileStatements(PlannerConnection& connection, PageReader& 
       compiled.recorders.back().RecordSections(*fleet_state);
     }
     for (const SectionUse& use : section_uses) {
-      if (use.is_needed && !use.section.is_embedded &&
-          section_names.insert(use.section.name).second) {
+      if (!use.is_needed || use.section.is_embedded) continue;
+      if (section_names.insert(use.section.name).second) {
         std::ranges::move(ListSectionObjects(use.section), std::back_inserter(compiled.sections));
+      }
+      if (fleet_state == nullptr) continue;
+      for (SectionInfo& object : compiled.recorders.back().ListPredictedObjects(use.section)) {
+        if (predicted_names.insert(object.name).second)
+          compiled.predicted_sections.push_back(std::move(object));
       }
     }
   }

@@ -13,6 +13,8 @@ struct CompiledStatements {
   std::vector<Program> programs;
   // The objects of the external sections that the programs use. Some of the parts can suffice.
   std::vector<SectionInfo> sections;
+  // Those of them that the keys of the recorded statements select.
+  std::vector<SectionInfo> predicted_sections;
   std::vector<SectionRecorder> recorders;  // Of the statements that were recorded.
 };
 

@@ -115,6 +115,8 @@ class PlanningPrefetcher final : public Prefetcher {
                const FetchContext& context);
   // Returns whether the last pass started a round.
   bool WaitForRound();
+  bool AreSectionsWorthARound(std::span<const SectionInfo> sections,
+                              const Speculation& speculation) const;
   // Waits for the join index sections if they are in flight, or if they are worth a round.
   Pass PlanRound(std::span<const BoundStatement> statements, bool has_missed_page,
                  const FetchContext& context);
@@ -195,6 +197,18 @@ PlanOptions PlanningPrefetcher::GetPlanOptions() const {
           .may_defer_reads = request_.unpredicted_miss_count == 0}};
 }
 
+// Sections that are not yet requested cost a round of their own, as one dependent hop does.
+bool PlanningPrefetcher::AreSectionsWorthARound(std::span<const SectionInfo> sections,
+                                                const Speculation& speculation) const {
+  if (speculation.further_round_count == 0) return false;
+  uint64_t byte_count = 0;
+  for (const SectionInfo& section : sections) {
+    if (!snapshot_->IsSectionRequested(section)) byte_count += section.size;
+  }
+  return byte_count > 0 && byte_count <= kMaxSectionBytes &&
+         (speculation.further_round_count >= 2 || byte_count < speculation.size.byte_count);
+}
+
 PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStatement> statements,
                                                        bool has_missed_page,
                                                        const FetchContext& context) {
@@ -204,16 +218,10 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
       CompileStatements(connection_, pass.plan->GetState().reader, statements,
                         request_.pass_count == 0 ? &fleet_state_ : nullptr);
   *programs = std::move(compiled.programs);
-  std::vector<SectionInfo>& sections = compiled.sections;
+  if (!options_.uses_join_index) compiled.sections = compiled.predicted_sections = {};
   std::vector<SectionInfo> requested_sections;
-  uint64_t unrequested_bytes = 0;
-  if (!options_.uses_join_index) sections.clear();
-  for (const SectionInfo& section : sections) {
-    if (snapshot_->IsSectionRequested(section)) {
-      requested_sections.push_back(section);
-    } else {
-      unrequested_bytes += section.size;
-    }
+  for (const SectionInfo& section : compiled.sections) {
+    if (snapshot_->IsSectionRequested(section)) requested_sections.push_back(section);
   }
   const FetchContext section_context{context.priority, context.trace, "join index"};
   // The request for a missed page overlaps the rest of a long plan.
@@ -238,12 +246,10 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     recorder.RecordOverruns(pass.plan->GetState().reader, fleet_state_);
   }
   pass.speculation = pass.plan->ChooseSpeculation();
-  // The other sections cost a round of their own, as one dependent hop does.
-  const bool saves_rounds = pass.speculation.further_round_count >= 2;
-  const bool saves_bytes = pass.speculation.further_round_count == 1 &&
-                           unrequested_bytes < pass.speculation.size.byte_count;
-  if (unrequested_bytes > 0 && unrequested_bytes <= kMaxSectionBytes &&
-      (saves_rounds || saves_bytes)) {
+  // The other parts of a section are needed only if the plan reads past the predicted one.
+  for (const std::span<const SectionInfo> sections :
+       {std::span(compiled.predicted_sections), std::span(compiled.sections)}) {
+    if (!AreSectionsWorthARound(sections, pass.speculation)) continue;
     const Future<Status> late_arrival = snapshot_->FetchSections(sections, section_context);
     if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kLarge, false, context);
     late_arrival.WaitUntil(kNoDeadline);

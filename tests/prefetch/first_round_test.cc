@@ -5,6 +5,7 @@
 #include "prefetch/analysis/statement_keys.h"
 #include "prefetch/prefetcher.h"
 #include "tests/prefetch/page_trace.h"
+#include "tests/prefetch/replay.h"
 #include "tests/support/assertions.h"
 #include "tests/support/packed_database.h"
 #include "tests/support/test_files.h"
@@ -29,7 +30,9 @@ constexpr const char* kEventJoinSql =
     "SELECT body, profile FROM events e JOIN accounts a ON a.id = e.account_id ";
 
 struct WakeResult {
-  std::vector<std::string> object_names;  // Of round 1.
+  std::vector<std::string> object_names;          // Of round 1.
+  std::vector<std::string> late_section_reasons;  // Of the requests for sections after round 1.
+  bool has_all_pages = false;
   bool has_two_rounds = false;
 
   ptrdiff_t CountObjects(std::string_view section_name) const {
@@ -48,21 +51,32 @@ class FirstRoundTest : public testing::Test {
 
   WakeResult RunWake(const BoundStatement& statement) {
     const StatementKeys keys{statement.sql, ListStatementKeys(statement)};
-    const ColdStartHint hint = fleet_state_->PredictColdStart(database_.GetName(), {&keys, 1});
+    return RunWakeWithHint(statement,
+                           fleet_state_->PredictColdStart(database_.GetName(), {&keys, 1}),
+                           database_.GetScheduler());
+  }
+
+  // `scheduler` supplies the planner's cost model.
+  WakeResult RunWakeWithHint(const BoundStatement& statement, const ColdStartHint& hint,
+                             FetchScheduler& scheduler) {
     const auto loader = database_.CreateColdLoader();
     loader->StartColdLoad(hint, {}, [](const std::optional<Content>&) {});
     const auto snapshot = GetValueOrThrow(loader->LoadSnapshot(database_.GetContent(), {}));
     const auto trace = std::make_shared<QueryTrace>(GetSystemRuntime().GetTime());
-    Prefetcher::Create(database_.GetScheduler(), *fleet_state_, {})
+    Prefetcher::Create(scheduler, *fleet_state_, {})
         ->PrefetchStatements(snapshot, {&statement, 1}, {.trace = trace});
     WakeResult result;
     for (const SectionEstimate& object : hint.sections) result.object_names.push_back(object.name);
+    for (const FetchEvent& event : trace->GetEvents()) {
+      if (event.reason.starts_with("section ")) result.late_section_reasons.push_back(event.reason);
+    }
+    result.has_all_pages = std::ranges::all_of(
+        TracePageReads(path_, snapshot->GetPageSize(), {&statement, 1}),
+        [&](auto& read) { return snapshot->IsPageRequested(read.page_number); });
     result.has_two_rounds =
-        std::ranges::all_of(trace->GetEvents(),
-                            [](auto& event) { return event.reason.ends_with("exact leaves"); }) &&
-        std::ranges::all_of(
-            TracePageReads(path_, snapshot->GetPageSize(), {&statement, 1}),
-            [&](auto& read) { return snapshot->IsPageRequested(read.page_number); });
+        result.has_all_pages && std::ranges::all_of(trace->GetEvents(), [](auto& event) {
+          return event.reason.ends_with("exact leaves");
+        });
     return result;
   }
 
@@ -117,6 +131,16 @@ TEST_F(FirstRoundTest, RequestsAllPartsIfOneDoesNotSuffice) {
   RunWake(statement);
   EXPECT_FALSE(RunWake(statement).has_two_rounds);
   EXPECT_TRUE(RunWake(statement).has_two_rounds);
+}
+
+TEST_F(FirstRoundTest, PlanWithoutPredictedSectionsRequestsOnlyThePartOfTheSeekKey) {
+  const std::string join_sql = kEventJoinSql + std::string("WHERE time = ");
+  FetchScheduler scheduler(GetSystemRuntime(), std::make_shared<MemoryStore>(),
+                           {.fixed_cost_inputs = kSaturatedNodeCosts});
+  const auto is_event_part = testing::StartsWith("section events-2-p");
+  const WakeResult result = RunWakeWithHint({join_sql + "7000000"}, {}, scheduler);
+  EXPECT_THAT(result.late_section_reasons, testing::Contains(is_event_part).Times(1));
+  EXPECT_TRUE(result.has_all_pages);
 }
 
 TEST(StatementKeysTest, NumbersParametersAsSqliteDoes) {

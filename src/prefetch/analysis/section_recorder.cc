@@ -58,6 +58,17 @@ void SectionRecorder::RecordSections(FleetState& fleet_state) const {
   fleet_state.RecordStatement(sql_text_, database_bytes_, uses_);
 }
 
+std::vector<SectionInfo> SectionRecorder::ListPredictedObjects(const SectionInfo& section) const {
+  std::vector<SectionInfo> objects = ListSectionObjects(section);
+  for (const KeyedSection& keyed : keyed_sections_) {
+    if (!section.parts.empty() && uses_[keyed.use_index].section.name == section.name &&
+        uses_[keyed.use_index].access.key_tree_id == section.layout.key_tree_id) {
+      return {objects[section.layout.GetPartIndex(keyed.access.key.value_or(""))]};
+    }
+  }
+  return objects;
+}
+
 void SectionRecorder::RecordOverruns(PageReader& reader, FleetState& fleet_state) const {
   std::set<PageNumber> key_root_pages;
   for (const KeyedSection& section : keyed_sections_) {
