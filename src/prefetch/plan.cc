@@ -11,9 +11,6 @@ namespace {
 // plan has few batches, whose ranges merge well, up to a small fraction of a round.
 constexpr uint64_t kMinIntervalStepCount = 60'000;
 constexpr uint64_t kMaxIntervalStepCount = 8 * kMinIntervalStepCount;
-// Each batch over the same tree fetches the gaps between its pages again, so a plan of a few
-// milliseconds has only one.
-constexpr uint64_t kMinBatchStepCount = 4 * kMinIntervalStepCount;
 // Beyond this many steps a plan must keep naming pages, whose number the read-ahead window bounds.
 // That ends its use of the CPU soon after the statement's timeout.
 constexpr uint64_t kMaxUnproductiveStepCount = 15'000'000;

@@ -63,6 +63,54 @@ TEST(PlanCostTest, KeepsNamingPagesIfTheTreeTakesLongerToFetch) {
   EXPECT_GE(result.GetPrecision(), 0.99) << result;
 }
 
+TEST(PlanCostTest, KeepsNamingScatteredPagesWhoseRequestsMergeIntoTheTree) {
+  TestDatabase database(R"(
+    CREATE TABLE parts(id INTEGER PRIMARY KEY, drawing BLOB);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 6000)
+    INSERT INTO parts SELECT n, randomblob(3900) FROM series;
+    CREATE TABLE picks(id INTEGER PRIMARY KEY);
+    INSERT INTO picks SELECT id FROM parts;)");
+  const ReplayResult result =
+      database.Replay({{"SELECT drawing FROM picks a CROSS JOIN picks b CROSS JOIN parts p "
+                        "WHERE a.id <= 6 AND b.id % 20 = a.id AND p.id = b.id * b.id * 7 % 5987"}},
+                      {});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_GE(result.GetPrecision(), 0.99) << result;
+}
+
+TEST(PlanCostTest, OnlyAnIdleNodeSpendsMoreThanARoundToSaveOne) {
+  const auto count_rounds = [](double spare_fraction, double node_bytes_per_second) {
+    return GetSensorDatabase()
+        .Replay({{"SELECT data FROM sensors s JOIN readings r ON r.id = length(memo) * 97 WHERE "
+                  "s.id = 9"}},
+                {.costs = {.node_bytes_per_second = node_bytes_per_second,
+                           .spare_fraction = spare_fraction}})
+        .round_count;
+  };
+  // At a spare bandwidth of 25 MB/s, the readings cost between one and two rounds.
+  EXPECT_EQ(count_rounds(1, 25e6), 2);
+  EXPECT_EQ(count_rounds(0.25, 100e6), 3);
+  EXPECT_EQ(count_rounds(1, 10e6), 3);
+}
+
+TEST(PlanCostTest, JoinThatOnlyFiltersRowsLimitsTheLaterSeeks) {
+  TestDatabase database(R"(
+    CREATE TABLE threads(id INTEGER PRIMARY KEY, forum INTEGER);
+    CREATE TABLE posts(id INTEGER PRIMARY KEY, thread_id INTEGER REFERENCES threads);
+    CREATE TABLE uploads(post_id INTEGER PRIMARY KEY, content BLOB);
+    WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 2000)
+    INSERT INTO posts SELECT n, n % 100 FROM series;
+    INSERT INTO threads SELECT id, id FROM posts LIMIT 100;
+    INSERT INTO uploads SELECT id, randomblob(3000) FROM posts;
+    CREATE INDEX threads_forum ON threads(forum);)");
+  const ReplayResult result = database.Replay(
+      {{"SELECT content FROM posts p CROSS JOIN threads t INDEXED BY threads_forum "
+        "CROSS JOIN uploads WHERE t.id = thread_id AND forum = 7 AND post_id = p.id"}},
+      {});
+  EXPECT_EQ(result.round_count, 2) << result;
+  EXPECT_GE(result.GetPrecision(), 0.99) << result;
+}
+
 TEST(PlanCostTest, CoversTheRangeOfAnExistenceTestWithoutAMatch) {
   const ReplayResult result = GetSensorDatabase().Replay(
       {{"SELECT EXISTS (SELECT 1 FROM sensors WHERE site = 1 AND length(memo) < 5)"}}, {});

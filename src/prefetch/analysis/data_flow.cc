@@ -88,6 +88,7 @@ void DataFlowGraph::VisitRoutine(size_t routine_index) {
     const size_t first_condition = conditions_.size();
     const size_t guarding_count = guarding_condition_count_;
     expression_end_ = 0;
+    filtering_positions_.clear();
     for (address_ = 0; address_ < std::ssize(routine.instructions) && !IsExhausted(); ++address_) {
       Instruction& instruction = routine.instructions[address_];
       if ((instruction.operand_uses & kCursorInP1) != 0) {

@@ -114,6 +114,8 @@ void DataFlowGraph::VisitKeyedSeek(const Instruction& instruction, CursorState& 
                       : ReadRange(instruction.p3, std::max(instruction.count, 1)));
   // The key of a top-N sorter decides for which rows the result columns are read.
   if (opcode >= kIdxLE && cursor.root_page == 0) sinks_.push_back({cursor.position, kRelevantMark});
+  if (opcode <= kSeekGT && cursor.is_index && !scanned_trees_.empty())
+    filtering_positions_.push_back(cursor.position);
   if (opcode > kSeekGT || instruction.loop_end == 0 || cursor.root_page == 0) return;
   const bool fixes_leading_column = instruction.count > 1 || cursor.has_equality_seeks;
   if (!fixes_leading_column || HasLargeKeyGroups(reader_, cursor.root_page))

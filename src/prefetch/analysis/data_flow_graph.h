@@ -100,6 +100,8 @@ class DataFlowGraph {
     return cursor.columns[index];
   }
   void RecordPageRead() {
+    for (const int node : std::exchange(filtering_positions_, {}))
+      sinks_.push_back({node, kRelevantMark});
     guarding_condition_count_ = conditions_.size();
     last_read_address_ = std::max(last_read_address_, address_);
   }
@@ -146,6 +148,8 @@ class DataFlowGraph {
   // The nodes of the callers' registers, by trigger and offset.
   std::map<std::pair<size_t, int>, int> parameters_;
   std::vector<Sink> sinks_;
+  // The index seeks since the last page read. One that finds no row skips the following reads.
+  std::vector<int> filtering_positions_;
   std::vector<int> conditions_;
   std::vector<int> written_values_;
   std::vector<int> sought_positions_;    // Since the start of the last subquery.

@@ -58,6 +58,14 @@ FetchLoad PlanCosts::EstimateExactLoad(const ReachableRange& range,
   const RangeSize contiguous_size{.byte_count = static_cast<double>(load.fetch.byte_count)};
   load.fetch.request_count =
       std::max(load.fetch.request_count, contiguous_size.GetFetchSize().request_count);
+  // Dense seeks merge, so a batch fetches the range at most once. Its gaps are not decompressed.
+  const auto batch_step_count =
+      static_cast<double>(prediction_.GetBudget().GetStepCount() % kMinBatchStepCount);
+  const double batch_count =
+      std::clamp((batch_step_count + work_.step_count) / kMinBatchStepCount, 1.0, kMaxScaleFactor);
+  const FetchLoad merged_load = FetchLoad{range.size.GetFetchSize()}.ScaleBy(batch_count);
+  if (policy_.EstimateCost(merged_load) < policy_.EstimateCost({load.fetch}))
+    load.fetch = merged_load.fetch;
   if (range.scanned_share == 0) return load;
   // A scan reads every leaf, but a filter can skip most overflow pages.
   const FetchLoad leaves =

@@ -6,6 +6,10 @@
 
 namespace coldpage {
 
+// Each batch over the same tree fetches the gaps between its pages again, so a plan of a few
+// milliseconds has only one.
+inline constexpr uint64_t kMinBatchStepCount = 240'000;
+
 // The pages that the interpreter has named in a number of steps, as a sample of those to come.
 struct PlanSample {
   std::span<const PredictedPage> pages;

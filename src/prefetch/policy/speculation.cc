@@ -56,6 +56,9 @@ Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy) {
   const CostModel& model = policy.GetCostModel();
   const double round_length = ToSeconds(model.EstimateRoundTime(kDependentRoundRequestCount)) /
                               ToSeconds(model.EstimateRoundTime());
+  // A dependent round lies past the target of two rounds, where a delay counts double. Under load,
+  // more bytes would take other queries past that target.
+  const double round_weight = 1 + model.GetInputs().spare_fraction;
   Speculation speculation;
   std::set<RangeKey> chosen_keys;
   for (RoundCandidate& candidate : ListRoundCandidates(prediction)) {
@@ -64,7 +67,8 @@ Speculation ChooseSpeculation(Prediction& prediction, FetchPolicy& policy) {
         policy.GetHistory().pass_count, std::sqrt(candidate.round_count), candidate.round_count);
     std::erase_if(candidate.ranges,
                   [&](const auto& entry) { return chosen_keys.contains(entry.first); });
-    FetchCandidate fetch{.benefit = {.saved_round_count = saved_round_count * round_length}};
+    FetchCandidate fetch{
+        .benefit = {.saved_round_count = saved_round_count * round_length * round_weight}};
     // Sizing stops at the first range that makes the candidate too expensive.
     const bool is_worthwhile = std::ranges::all_of(candidate.ranges, [&](auto& entry) {
       ReachableRange& range = entry.second;
