@@ -27,7 +27,7 @@ first failure, so the saved commits are a prefix, and a count of unsaved ones id
   Otherwise each could wait for 20 s.
 - A version number is assigned by the write, so `coldpage_version()` waits for it.
 
-## Measured
+## Measured without pacing
 
 Seconds for single-row inserts into a small table, on the `reference` profile and a shared 32-core machine
 with a load average of 35. Median and range of 7 runs, and of 3 for `a23bdae`, which ran at the same time.
@@ -43,3 +43,22 @@ with a load average of 35. Median and range of 7 runs, and of 3 for `a23bdae`, w
 
 A node takes two rounds and 9 to 11 ms of CPU. A command also runs any flush or compaction that its
 commits made due before it exits.
+
+## Commit times
+
+The wrong guess was that a request's commits may share a millisecond, as concurrent ones do. A test then
+selected the listed time of an `INSERT`, and got the `DELETE` that followed it in the script. Times are
+stored in milliseconds, so a request now sleeps for 1 ms after each deferred commit, without the writer
+lock, and a write keeps the times of commits of different ages apart.
+
+That limits one request to 1,000 commits a second. With a load average of 70 to 90, a commit took 2 ms:
+
+| Form | Seconds for 200, 7 runs | 10,000, one run |
+|---|---|---|
+| `sequence` | 0.51 (0.45 to 0.93) | 21.9 |
+| `batch` | 0.56 (0.40 to 0.83) | |
+| `execute` requests | 0.59 (0.45 to 0.67) | |
+| Cursor | 0.49 (0.43 to 0.57) | |
+| `coldpage sql`, whole process | 0.95 (0.86 to 1.68) | 20.3 |
+
+Times in microseconds would remove the limit, but change the manifest and the archive. Not built.

@@ -323,22 +323,37 @@ std::vector<RetainedVersion> CommitQueue::AssignTimes(const std::vector<PageChan
                                                       Manifest& next) const {
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
   CorrectTimes(next, base_save_time, clocks);
-  uint64_t previous_time = GetSettledTime(next);
-  const uint64_t min_time = previous_time + (page_changes.empty() ? 0 : 1);
-  if (const uint64_t time = clocks.ChooseTime(previous_time);
-      time < min_time && !page_changes.empty()) {
-    engine_.runtime.SleepFor(std::chrono::milliseconds(min_time - time));
+  const uint64_t settled_time = GetSettledTime(next);
+  uint64_t min_time = settled_time;
+  if (!page_changes.empty()) {
+    // Each millisecond in which a change was queued needs a time. The span can overlap two more.
+    const uint64_t span =
+        ToWholeMilliseconds(page_changes.back().enqueue_time - page_changes.front().enqueue_time);
+    min_time += std::min({uint64_t{page_changes.size()}, span + 2, kMaxBackdating});
+    if (const uint64_t time = clocks.ChooseTime(settled_time); time < min_time) {
+      engine_.runtime.SleepFor(std::chrono::milliseconds(min_time - time));
+    }
   }
   // In this order, a pause between the two clocks cannot date a commit before its Enqueue.
   const TimePoint monotonic_now = engine_.runtime.GetTime();
-  const uint64_t now = std::max(ReadClocks(engine_.scheduler).ChooseTime(previous_time), min_time);
+  const uint64_t now = std::max(ReadClocks(engine_.scheduler).ChooseTime(settled_time), min_time);
   next.set_write_time(now);
+  const auto get_age = [&](size_t index) {
+    return ToWholeMilliseconds(monotonic_now - page_changes[index].enqueue_time);
+  };
   std::vector<RetainedVersion> changes;
-  for (const PageChange& change : page_changes) {
-    const uint64_t age =
-        std::min(ToWholeMilliseconds(monotonic_now - change.enqueue_time), kMaxBackdating);
-    previous_time = std::min(std::max(now - age, previous_time + 1), now);
-    changes.emplace_back(change.dimensions).set_time(previous_time);
+  uint64_t time = settled_time;
+  for (size_t index = 0; index < page_changes.size(); ++index) {
+    time = std::min(std::max(now - std::min(get_age(index), kMaxBackdating), time + 1), now);
+    changes.emplace_back(page_changes[index].dimensions).set_time(time);
+  }
+  // The limit of `now` can have given one time to changes of different ages.
+  const uint64_t earliest_time = std::max(settled_time + 1, now - kMaxBackdating);
+  for (size_t index = changes.size(); index-- > 1;) {
+    const uint64_t latest_time =
+        changes[index].time() - (get_age(index - 1) > get_age(index) ? 1 : 0);
+    changes[index - 1].set_time(
+        std::max(std::min(changes[index - 1].time(), latest_time), earliest_time));
   }
   return changes;
 }

@@ -11,7 +11,8 @@
 //  4. A saved manifest is installed in the reader before its outcome is reported.
 //  5. Changes are queued only under the database's writer lock.
 //  6. Each commit has its own version, and a time between its Enqueue and the start of its write.
-//     Only commits of one write can have the same time.
+//     Only commits of one write can have the same time, if they were queued within a millisecond or
+//     the write has more than kMaxBackdating of them.
 
 #include "db/request_records.h"
 #include "db/upload_batch.h"
