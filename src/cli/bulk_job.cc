@@ -1,11 +1,15 @@
 #include "cli/bulk_job.h"
 
+#include <charconv>
+
 #include "cli/terminal.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
 
 constexpr size_t kMaxJobCount = 1024;
+constexpr Duration kProgressLineInterval = std::chrono::seconds(5);
 
 // Spaces calls evenly, and does not catch up after a slow period. Thread-safe.
 class RateLimiter {
@@ -32,6 +36,28 @@ class RateLimiter {
 
 }  // namespace
 
+bool BulkShard::ContainsDatabase(std::string_view database_name) const {
+  return ComputeChecksum(database_name) % count == index;
+}
+
+CLI::Option* AddShardOption(CLI::App& command, BulkShard& shard) {
+  const auto parse_shard = [&shard](const std::string& text) {
+    const char* const end = text.data() + text.size();
+    uint64_t number = 0;
+    const char* const separator = std::from_chars(text.data(), end, number).ptr;
+    if (separator != end) std::from_chars(separator + 1, end, shard.count);
+    if (number == 0 || number > shard.count || text != fmt::format("{}/{}", number, shard.count)) {
+      throw CLI::ValidationError(
+          "--shard", fmt::format("expected K/N with K from 1 to N, but got {:?}", text));
+    }
+    shard.index = number - 1;
+  };
+  return command
+      .add_option_function<std::string>("--shard", parse_shard,
+                                        "Process only part K, from 1 to N, of the databases")
+      ->type_name("K/N");
+}
+
 void AddBulkOptions(CLI::App& command, BulkOptions& options) {
   command.add_option("--jobs", options.job_count, "Databases that are processed at the same time")
       ->check(CLI::Range(size_t{1}, kMaxJobCount))
@@ -51,6 +77,26 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
   size_t skipped_count = 0;
   size_t failed_count = 0;
   StatusCode error_code = StatusCode::kOk;
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint start_time = runtime.GetTime();
+  TimePoint line_time = start_time;
+  const auto format_throughput = [&](double seconds) {
+    if (labels.byte_count == nullptr) return std::string();
+    const uint64_t byte_count = *labels.byte_count;
+    return fmt::format(", {} at {}/s", FormatByteCount(byte_count),
+                       FormatByteCount(static_cast<uint64_t>(byte_count / seconds)));
+  };
+  const auto report_progress = [&](size_t finished_count) {
+    progress.Update(finished_count, names.size());
+    const TimePoint now = runtime.GetTime();
+    if (now < line_time + kProgressLineInterval) return;
+    line_time = now;
+    const double seconds = ToSeconds(now - start_time);
+    progress.Erase();
+    fmt::print(stderr, "{}: {} of {}{}, {} failed, {:.0f} s remaining\n", labels.action,
+               finished_count, names.size(), format_throughput(seconds), failed_count,
+               seconds / finished_count * (names.size() - finished_count));
+  };
   const auto run_and_count = [&](size_t index) {
     rate_limiter.WaitForTurn();
     const Result<ItemOutcome> outcome = run_item(names[index]);
@@ -64,14 +110,14 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
       progress.Erase();
       fmt::print(stderr, "coldpage: {}: {}\n", names[index], outcome.status().ToString());
     }
-    progress.Update(done_count + skipped_count + failed_count, names.size());
+    report_progress(done_count + skipped_count + failed_count);
     return Status();
   };
-  RETURN_IF_ERROR(
-      RunInParallel(GetSystemRuntime(), names.size(), options.job_count, run_and_count));
+  RETURN_IF_ERROR(RunInParallel(runtime, names.size(), options.job_count, run_and_count));
   progress.Erase();
-  fmt::print(stderr, "{}: {} done, {} skipped ({}), {} failed\n", labels.action, done_count,
-             skipped_count, labels.skipped, failed_count);
+  fmt::print(stderr, "{}: {} done, {} skipped ({}), {} failed{}\n", labels.action, done_count,
+             skipped_count, labels.skipped, failed_count,
+             format_throughput(ToSeconds(runtime.GetTime() - start_time)));
   if (failed_count == 0) return {};
   return MakeError(error_code, "{} of {} databases failed; run the command again to resume",
                    failed_count, names.size());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <functional>
 #include <span>
 #include <string>
@@ -9,23 +10,36 @@
 
 namespace coldpage {
 
+// One of `count` disjoint parts of all database names. Every build computes the same parts.
+struct BulkShard {
+  uint64_t index = 0;
+  uint64_t count = 1;
+
+  bool ContainsDatabase(std::string_view database_name) const;
+};
+
 struct BulkOptions {
   size_t job_count = 8;
   double max_items_per_second = 100;
+  BulkShard shard;  // The caller of RunBulkJob applies it.
 };
 
 // Adds --jobs and --rate.
 void AddBulkOptions(CLI::App& command, BulkOptions& options);
+// Adds --shard.
+CLI::Option* AddShardOption(CLI::App& command, BulkShard& shard);
 
 enum class ItemOutcome { kDone, kSkipped };
 
 struct BulkLabels {
   std::string_view action;   // Such as "import".
   std::string_view skipped;  // Why items are skipped, such as "already exist".
+  // Optional. The size of the items that are done, which `run_item` increases.
+  const std::atomic<uint64_t>* byte_count = nullptr;
 };
 
 // Calls `run_item` for each name, in parallel and at a limited rate. It prints each failure and
-// continues, prints a summary, and returns an error if any item failed.
+// continues, prints its progress and a summary, and returns an error if any item failed.
 Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options,
                   const BulkLabels& labels,
                   const std::function<Result<ItemOutcome>(const std::string&)>& run_item);

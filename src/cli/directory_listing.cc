@@ -45,20 +45,26 @@ bool IsEmptyWithoutJournal(const fs::directory_entry& entry) {
 // Its methods throw fs::filesystem_error.
 class DirectoryLister {
  public:
-  DirectoryLister(fs::path directory, bool includes_subdirectories)
-      : directory_(std::move(directory)), includes_subdirectories_(includes_subdirectories) {}
+  DirectoryLister(fs::path directory, bool includes_subdirectories, const BulkShard& shard)
+      : directory_(std::move(directory)),
+        includes_subdirectories_(includes_subdirectories),
+        shard_(shard) {}
 
   Result<std::map<std::string, std::string>> ListFiles() {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_)) {
       RETURN_IF_ERROR(entry.is_directory() ? VisitSubdirectory(entry) : VisitFile(entry));
     }
-    if (paths_by_name_.empty() && omitted_count_ > 0) {
+    if (!has_database_file_ && omitted_count_ > 0) {
       return MakeError(StatusCode::kInvalidArgument,
                        "directory {} has no database file, only the {} omitted entries above",
                        directory_.string(), omitted_count_);
     }
     std::map<std::string, std::string> names_by_path;
-    for (const auto& [name, path] : paths_by_name_) names_by_path.emplace(path, name);
+    while (!paths_by_name_.empty()) {
+      auto node = paths_by_name_.extract(paths_by_name_.begin());
+      std::swap(node.key(), node.mapped());
+      names_by_path.insert(std::move(node));
+    }
     return names_by_path;
   }
 
@@ -127,6 +133,8 @@ class DirectoryLister {
   }
 
   Status AddFile(const std::string& name, const std::string& path) {
+    has_database_file_ = true;
+    if (!shard_.ContainsDatabase(name)) return {};
     const auto [entry, is_new] = paths_by_name_.emplace(name, path);
     if (is_new) return {};
     return MakeError(StatusCode::kInvalidArgument, "{} and {} would both be database {}",
@@ -140,6 +148,8 @@ class DirectoryLister {
 
   const fs::path directory_;
   const bool includes_subdirectories_;
+  const BulkShard shard_;
+  bool has_database_file_ = false;  // In any shard.
   std::map<std::string, std::string> paths_by_name_;
   size_t omitted_count_ = 0;
 };
@@ -147,9 +157,10 @@ class DirectoryLister {
 }  // namespace
 
 Result<std::map<std::string, std::string>> ListDatabaseFiles(const std::string& directory,
-                                                             bool includes_subdirectories) {
+                                                             bool includes_subdirectories,
+                                                             const BulkShard& shard) {
   try {
-    return DirectoryLister(directory, includes_subdirectories).ListFiles();
+    return DirectoryLister(directory, includes_subdirectories, shard).ListFiles();
   } catch (const fs::filesystem_error& error) {
     return MakeError(StatusCode::kIoError, "list {}: {}", directory, error.what());
   }

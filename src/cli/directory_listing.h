@@ -3,17 +3,18 @@
 #include <map>
 #include <string>
 
-#include "util/status.h"
+#include "cli/bulk_job.h"
 
 namespace coldpage {
 
-// Returns the database name of each file to import, by the file's path relative to `directory`.
+// Returns the database name of each file of `shard`, by the file's path relative to `directory`.
 // With `includes_subdirectories`, a subdirectory's only SQLite file is named after the
 // subdirectory.
 //
 // Prints a warning for every entry that may hold rows and is omitted, and for every file that may
 // not be a tenant. Fails if two files have the same name, or if nothing but omitted rows is found.
 Result<std::map<std::string, std::string>> ListDatabaseFiles(const std::string& directory,
-                                                             bool includes_subdirectories);
+                                                             bool includes_subdirectories,
+                                                             const BulkShard& shard);
 
 }  // namespace coldpage

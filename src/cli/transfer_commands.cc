@@ -2,24 +2,39 @@
 
 #include "cli/command_engine.h"
 #include "cli/commands.h"
+#include "cli/directory_export.h"
 #include "cli/directory_import.h"
 #include "cli/terminal.h"
+#include "db/import_source.h"
+#include "db/memory_pool.h"
 
 namespace coldpage {
 namespace {
 
-// The tasks of all concurrent imports together, which bound their memory.
-constexpr size_t kBulkImportTaskCount = 32;
+// A small database spends most of its transfer waiting for the store, so many run at a time. These
+// memory limits make large ones wait. See journal/cutover.md.
+constexpr BulkOptions kBulkTransferDefaults{.job_count = 128, .max_items_per_second = 2000};
+constexpr uint64_t kBulkTransferMemoryBytes = kGiB;
+constexpr uint64_t kFileCopyMemoryBytes = 384 * kMiB;
 
 struct TransferArguments {
   std::string path;
   std::string database_name;
   TransferOptions options;
-  BulkOptions bulk;
-  bool includes_subdirectories = false;
+  BulkOptions bulk = kBulkTransferDefaults;
+  DirectoryImportOptions directory;
+  bool selects_all = false;
 };
 
-Status RunImport(const CommandLine& command_line, TransferArguments& arguments) {
+EngineOptions MakeBulkTransferOptions(const BulkOptions& bulk) {
+  EngineOptions options;
+  options.transfer_concurrency = 8;
+  options.bulk_memory_bytes = kBulkTransferMemoryBytes;
+  options.limits.max_open_database_count = 4 * bulk.job_count;
+  return options;
+}
+
+Status RunImport(const CommandLine& command_line, const TransferArguments& arguments) {
   std::error_code error;
   const bool is_directory = std::filesystem::is_directory(arguments.path, error);
   if (is_directory != arguments.database_name.empty()) {
@@ -27,23 +42,45 @@ Status RunImport(const CommandLine& command_line, TransferArguments& arguments) 
                      "expected 'import FILE NAME' or 'import DIRECTORY', but {} is {} directory",
                      arguments.path, is_directory ? "a" : "not a");
   }
-  EngineOptions engine_options;
+  MemoryPool file_copy_memory(GetSystemRuntime(), kFileCopyMemoryBytes);
+  TransferOptions options = arguments.options;
+  options.file_copy_memory = &file_copy_memory;
   if (is_directory) {
-    engine_options.transfer_concurrency =
-        std::max<size_t>(kBulkImportTaskCount / arguments.bulk.job_count, 2);
+    return RunWithEngine(command_line, MakeBulkTransferOptions(arguments.bulk),
+                         [&](Engine& engine) {
+                           return ImportDirectory(engine, arguments.path, arguments.directory,
+                                                  options, arguments.bulk);
+                         });
   }
-  return RunWithEngine(command_line, engine_options, [&](Engine& engine) {
-    if (is_directory) {
-      return ImportDirectory(engine, arguments.path, arguments.options.should_overwrite,
-                             arguments.includes_subdirectories, arguments.bulk);
-    }
+  return RunWithEngine(command_line, {}, [&](Engine& engine) {
     ProgressBar progress("import", ProgressBar::Unit::kBytes);
-    arguments.options.report_progress = progress.GetCallback();
-    arguments.options.report_warning = [&](const std::string& message) {
+    options.file_metadata_hash = HashFileMetadata(arguments.path);
+    options.report_progress = progress.GetCallback();
+    options.report_warning = [&](const std::string& message) {
       progress.Erase();
       PrintWarning(arguments.database_name, message);
     };
-    return ImportDatabase(engine, arguments.path, arguments.database_name, arguments.options);
+    return arguments.directory.should_update
+               ? UpdateDatabase(engine, arguments.path, arguments.database_name, options).status()
+               : ImportDatabase(engine, arguments.path, arguments.database_name, options);
+  });
+}
+
+Status RunExport(const CommandLine& command_line, TransferArguments& arguments) {
+  if (arguments.selects_all) {
+    const std::string& directory = arguments.database_name;  // The only positional argument.
+    return RunWithEngine(
+        command_line, MakeBulkTransferOptions(arguments.bulk), [&](Engine& engine) {
+          return ExportDirectory(engine, directory, arguments.options.should_overwrite,
+                                 arguments.bulk);
+        });
+  }
+  return RunWithEngine(command_line, {}, [&](Engine& engine) -> Status {
+    RETURN_IF_ERROR(ReportSelectedVersion(engine, arguments.database_name,
+                                          arguments.options.version_selector, stdout));
+    ProgressBar progress("export", ProgressBar::Unit::kBytes);
+    arguments.options.report_progress = progress.GetCallback();
+    return ExportDatabase(engine, arguments.database_name, arguments.path, arguments.options);
   });
 }
 
@@ -55,29 +92,35 @@ void AddImportCommand(CommandLine& command_line) {
   command.add_option("FILE", arguments->path, "A SQLite file, or a directory of them")->required();
   command.add_option("NAME", arguments->database_name, "The database. Omit it for a directory");
   command.add_flag("--force", arguments->options.should_overwrite, "Replace an existing database");
+  command.add_flag("--update", arguments->directory.should_update,
+                   "Upload only the pages that changed since the last import");
   command
-      .add_flag("--subdirectories", arguments->includes_subdirectories,
+      .add_flag("--subdirectories", arguments->directory.includes_subdirectories,
                 "Also store the SQLite file of each subdirectory, under the subdirectory's name")
       ->excludes("NAME");
   AddBulkOptions(command, arguments->bulk);
+  AddShardOption(command, arguments->bulk.shard)->excludes("NAME");
 }
 
 void AddExportCommand(CommandLine& command_line) {
   const auto arguments = std::make_shared<TransferArguments>();
-  CLI::App& command = AddEngineCommand(
-      command_line, "export", "Write a database to a SQLite file",
-      [arguments](Engine& engine) -> Status {
-        RETURN_IF_ERROR(ReportSelectedVersion(engine, arguments->database_name,
-                                              arguments->options.version_selector, stdout));
-        ProgressBar progress("export", ProgressBar::Unit::kBytes);
-        arguments->options.report_progress = progress.GetCallback();
-        return ExportDatabase(engine, arguments->database_name, arguments->path,
-                              arguments->options);
-      });
-  AddDatabaseArgument(command, arguments->database_name);
-  command.add_option("FILE", arguments->path, "The file to write")->required();
+  CLI::App& command = command_line.AddCommand(
+      "export", "Write a database to a SQLite file, or all of them to a directory",
+      [&command_line, arguments] { return RunExport(command_line, *arguments); });
+  command.add_option("NAME", arguments->database_name, "The database, or with --all the directory")
+      ->required();
+  CLI::Option* file = command.add_option("FILE", arguments->path, "The file to write");
   command.add_flag("--force", arguments->options.should_overwrite, "Replace an existing file");
   AddVersionOption(command, arguments->options.version_selector);
+  CLI::Option* all =
+      command.add_flag("--all", arguments->selects_all, "Write each database to NAME.db")
+          ->excludes(file)
+          ->excludes("--at");
+  AddBulkOptions(command, arguments->bulk);
+  AddShardOption(command, arguments->bulk.shard)->needs(all);
+  command.parse_complete_callback([file, all] {
+    if (file->empty() && all->empty()) throw CLI::RequiredError("FILE");
+  });
 }
 
 }  // namespace

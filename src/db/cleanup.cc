@@ -7,6 +7,7 @@
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
 #include "db/manifest_times.h"
+#include "db/page_checksums.h"
 #include "db/references.h"
 #include "db/version_history.h"
 #include "format/keys.h"
@@ -296,6 +297,7 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
                    database_.GetReader().GetLoader().LoadSnapshot(
                        manifest_.content(), {.priority = Priority::kBackground}));
   std::set<std::string> used_keys;
+  if (IsUnchangedSinceImport(manifest_)) used_keys.insert(GetPageChecksumKey(name));
   for (const SectionInfo& section : snapshot->OpenJoinIndex()->ListSections()) {
     if (!section.is_embedded) used_keys.insert(GetSectionKey(name, section.name));
   }

@@ -11,6 +11,8 @@
 
 namespace coldpage {
 
+class MemoryPool;
+
 using ProgressCallback = std::function<void(uint64_t finished_count, uint64_t total_count)>;
 
 Status CreateDatabase(Engine& engine, const std::string& database_name);
@@ -25,6 +27,9 @@ struct TransferOptions {
   bool stores_size_class = true;
   // Import: the result of HashFileMetadata before the call, or zero.
   uint64_t file_metadata_hash = 0;
+  // Optional. An import copies its file into this memory, and then neither locks it nor uses
+  // TMPDIR.
+  MemoryPool* file_copy_memory = nullptr;
   ProgressCallback report_progress;  // Optional. Counts bytes.
   // Optional. An import passes it each result of ListSchemaProblems.
   std::function<void(const std::string&)> report_warning;
@@ -37,6 +42,11 @@ struct TransferOptions {
 
 Status ImportDatabase(Engine& engine, const std::string& file_path,
                       const std::string& database_name, const TransferOptions& options = {});
+// As ImportDatabase, but uploads only the pages that differ from an existing database. Returns
+// whether any did. Unless `should_overwrite`, returns kAlreadyExists if anything but an update has
+// changed the database's pages since its import.
+Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
+                            const std::string& database_name, const TransferOptions& options = {});
 Status ExportDatabase(Engine& engine, const std::string& database_name,
                       const std::string& file_path, const TransferOptions& options = {});
 Status ForkDatabase(Engine& engine, const std::string& source_name,

@@ -7,17 +7,13 @@
 //  3. A fork copies every object, so databases never share one.
 //  4. A cleanup marker exists from before the first upload until the uploads are published.
 
+#include "db/transfer.h"
+
 #include "db/cleanup_markers.h"
-#include "db/exclusive_write.h"
-#include "db/import_source.h"
-#include "db/lifecycle.h"
 #include "db/references.h"
 #include "db/replay_memory.h"
 #include "format/keys.h"
 #include "pack/export_file.h"
-#include "pack/index_import.h"
-#include "pack/schema_check.h"
-#include "pack/sqlite_file.h"
 #include "snapshot/hydration_copy.h"
 
 namespace coldpage {
@@ -25,27 +21,13 @@ namespace {
 
 constexpr size_t kCopyConcurrency = 32;
 
-const FetchContext& GetTransferContext() {
-  static const FetchContext context{.priority = Priority::kLarge, .reason = "transfer"};
-  return context;
-}
-
 Status PrepareDestination(DatabaseHandle& database) {
   database.GetEngine().probe.Start();
   return database.GetReader().GetTracker().Refresh().status();
 }
 
-// A failed copy or download leaves an empty file, which SQLite reads as an empty database.
-Status CheckHasNoPages(const Manifest& manifest) {
-  if (manifest.content().page_count() == 0) return {};
-  return MakeError(
-      StatusCode::kInvalidArgument,
-      "the file is empty, and database {:?} is not; to empty the database, delete and create it",
-      manifest.database_name());
-}
-
 // Publishes the Content that `upload_content` stores. Requires PrepareDestination.
-Status ReplaceDatabase(
+Result<ManifestPointer> ReplaceDatabase(
     DatabaseHandle& database, const ManifestCheck& check_manifest,
     const std::optional<ImportSource>& import_source,
     const std::function<Result<Content>(CommitQueue&, UploadBatch&)>& upload_content) {
@@ -68,11 +50,12 @@ Status ReplaceDatabase(
       }));
   const std::shared_ptr<UploadBatch> uploads = access.queue->StartUploads(GetTransferContext());
   ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
-  RETURN_IF_ERROR(
+  ASSIGN_OR_RETURN(
+      ManifestPointer saved,
       PublishReplacement(database, *access.queue, std::move(content), uploads, import_source));
   if (follows_unfinished_attempt) database.GetMaintenance().ScheduleCleanup();
   StartMarkerDeletion(engine, std::move(marker_key));
-  return {};
+  return saved;
 }
 
 // `replay_memory` must outlive the result.
@@ -148,57 +131,83 @@ Status CopyContent(DatabaseHandle& source, Snapshot& snapshot, DatabaseHandle& d
 
 }  // namespace
 
+const FetchContext& GetTransferContext() {
+  static const FetchContext context{.priority = Priority::kLarge, .reason = "transfer"};
+  return context;
+}
+
+Status CheckHasNoPages(const Manifest& manifest) {
+  if (manifest.content().page_count() == 0) return {};
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "the file is empty, and database {:?} is not; to empty the database, delete and create it",
+      manifest.database_name());
+}
+
+Result<PageChecksums> DownloadPageChecksums(EngineContext& engine,
+                                            const std::shared_ptr<Snapshot>& snapshot) {
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   engine.bulk_memory.ReserveWithLowPriority(
+                       uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize(),
+                       engine.options.transfer_concurrency));
+  return ComputePageChecksums(engine.runtime, *CreatePageSource(snapshot, GetTransferContext()),
+                              memory.concurrency);
+}
+
+Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_manifest,
+                       const ImportFile& file, const TransferOptions& options) {
+  EngineContext& context = database.GetEngine();
+  PageSource& pages = *file.pages;
+  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
+                   context.bulk_memory.ReserveWithLowPriority(
+                       uint64_t{pages.GetPageCount()} * pages.GetPageSize(),
+                       context.options.transfer_concurrency));
+  SnapshotLoader& loader = database.GetReader().GetLoader();
+  std::shared_ptr<Snapshot> snapshot;
+  const auto upload_content = [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
+    ASSIGN_OR_RETURN(Content content,
+                     PackDatabase(pages, {context.runtime, uploads, loader, memory.concurrency,
+                                          context.fleet_state->GetObservedJoinColumns(),
+                                          options.report_progress}));
+    if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
+    ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
+    return content;
+  };
+  ASSIGN_OR_RETURN(const ManifestPointer saved,
+                   ReplaceDatabase(database, check_manifest, file.source, upload_content));
+  LogHintError(
+      database, RunInParallel(context.runtime, 4, 4, [&](size_t index) {
+        if (index == 3)
+          return StorePageChecksums(context.scheduler, saved->manifest, file.page_checksums);
+        if (index == 2)
+          return StoreHydrationCopy(context.scheduler, database.GetName(), snapshot->GetView());
+        return index == 0 ? loader.StoreBootHint(*snapshot) : loader.UpdateSectionBundle(*snapshot);
+      }));
+  file.ReportWarnings(options);
+  RecordSizeClass(database, GetSizeClass(*snapshot), options.stores_size_class);
+  return {};
+}
+
 Status ImportDatabase(Engine& engine, const std::string& file_path,
                       const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
   RETURN_IF_ERROR(PrepareDestination(*database));
+  const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
   ManifestCheck check_manifest;
   if (!options.should_overwrite) {
     check_manifest = CheckIsNotLive;
     // Opening the file can copy all of it.
-    RETURN_IF_ERROR(check_manifest(database->GetReader().GetTracker().GetLatest()->manifest));
+    RETURN_IF_ERROR(check_manifest(latest->manifest));
   }
-  ASSIGN_OR_RETURN(std::unique_ptr<PageSource> pages, OpenSqliteFile(file_path));
-  if (options.should_overwrite && pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
-  EngineContext& context = database->GetEngine();
-  ASSIGN_OR_RETURN(
-      const uint64_t page_checksum,
-      ComputePageChecksum(context.runtime, *pages, context.options.transfer_concurrency));
-  ImportSource import_source;
-  import_source.set_page_checksum(page_checksum);
-  import_source.set_metadata_hash(options.file_metadata_hash);
-  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
-                   context.bulk_memory.ReserveWithLowPriority(
-                       uint64_t{pages->GetPageCount()} * pages->GetPageSize(),
-                       context.options.transfer_concurrency));
-  std::vector<std::string> index_warnings;
-  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), index_warnings));
-  SnapshotLoader& loader = database->GetReader().GetLoader();
-  std::shared_ptr<Snapshot> snapshot;
-  RETURN_IF_ERROR(ReplaceDatabase(
-      *database, check_manifest, import_source,
-      [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
-        ASSIGN_OR_RETURN(Content content,
-                         PackDatabase(*pages, {context.runtime, uploads, loader, memory.concurrency,
-                                               context.fleet_state->GetObservedJoinColumns(),
-                                               options.report_progress}));
-        if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
-        ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
-        return content;
-      }));
-  LogHintError(*database, RunInParallel(context.runtime, 3, 3, [&](size_t index) {
-    if (index == 2)
-      return StoreHydrationCopy(context.scheduler, database_name, snapshot->GetView());
-    return index == 0 ? loader.StoreBootHint(*snapshot) : loader.UpdateSectionBundle(*snapshot);
-  }));
-  if (options.report_warning) {
-    if (pages->GetPageCount() == 0)
-      options.report_warning("the file is empty, so the database is too");
-    std::ranges::for_each(index_warnings, options.report_warning);
-    std::ranges::for_each(ListSchemaProblems(*pages), options.report_warning);
+  const EngineContext& context = database->GetEngine();
+  ASSIGN_OR_RETURN(ImportFile file,
+                   ImportFile::Open(context, file_path, options, /*can_block_writers=*/true));
+  if (options.should_overwrite && file.pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
+  if (latest->manifest.state() == Manifest::LIVE || latest->manifest.deletion_time() != 0) {
+    file.source.set_required_path_hash(HashFilePath(file_path));
   }
-  RecordSizeClass(*database, GetSizeClass(*snapshot), options.stores_size_class);
-  return {};
+  RETURN_IF_ERROR(file.PrepareIndexes(database->GetEngine()));
+  return ReplaceWithFile(*database, check_manifest, file, options);
 }
 
 Status ForkDatabase(Engine& engine, const std::string& source_name,

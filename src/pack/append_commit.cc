@@ -12,8 +12,6 @@
 namespace coldpage {
 namespace {
 
-// The pages of a commit up to this size are held in memory, diffed and described by a patch.
-constexpr uint64_t kMaxDescribedCommitBytes = 16 * kMiB;
 // A diff up to this fraction of its page is not compared with the whole page.
 constexpr size_t kSmallDiffDivisor = 16;
 

@@ -31,10 +31,37 @@ class IndexVersionSource final : public PageSource {
   const std::unique_ptr<PageSource> pages_;
 };
 
-Status RepairFileIndexes(std::unique_ptr<PageSource>& pages, std::span<const ComputedIndex> indexes,
+Status RunWithIndexCpuLimit(const PageSource& pages, const std::function<Status()>& run) {
+  const auto size_mib =
+      static_cast<int64_t>(uint64_t{pages.GetPageCount()} * pages.GetPageSize() / kMiB);
+  Status status;
+  RETURN_IF_ERROR(RunWithSqliteCpuLimit(kMaxSchemaCpuTime + size_mib * kMaxIndexCpuTimePerMiB,
+                                        [&] { status = run(); }));
+  return status;
+}
+
+Result<std::vector<ComputedIndex>> CheckFileIndexes(PageSource& pages,
+                                                    std::span<const ComputedIndex> indexes,
+                                                    size_t concurrency) {
+  const size_t task_count = std::min(concurrency, indexes.size());
+  std::vector<std::vector<ComputedIndex>> results(task_count);
+  RETURN_IF_ERROR(RunInParallel(GetSystemRuntime(), task_count, task_count, [&](size_t task_index) {
+    const size_t begin = indexes.size() * task_index / task_count;
+    const size_t end = indexes.size() * (task_index + 1) / task_count;
+    return RunWithIndexCpuLimit(pages, [&]() -> Status {
+      ASSIGN_OR_RETURN(results[task_index],
+                       ListMismatchedIndexes(pages, indexes.subspan(begin, end - begin)));
+      return {};
+    });
+  }));
+  std::vector<ComputedIndex> mismatched_indexes;
+  for (auto& result : results) std::ranges::move(result, std::back_inserter(mismatched_indexes));
+  return mismatched_indexes;
+}
+
+Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
+                         std::span<const ComputedIndex> mismatched_indexes,
                          std::vector<std::string>& warnings) {
-  ASSIGN_OR_RETURN(const auto mismatched_indexes, ListMismatchedIndexes(*pages, indexes));
-  if (mismatched_indexes.empty()) return {};
   const auto rebuild_indexes = [&](sqlite3* connection) -> Status {
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
                      RebuildIndexes(connection, *pages, mismatched_indexes));
@@ -57,16 +84,15 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages, std::span<const Com
 }  // namespace
 
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
-                                                            std::vector<std::string>& warnings) {
+                                                            std::vector<std::string>& warnings,
+                                                            size_t concurrency) {
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   if (indexes.empty()) return pages;
-  const auto size_mib =
-      static_cast<int64_t>(uint64_t{pages->GetPageCount()} * pages->GetPageSize() / kMiB);
-  Status status;
-  RETURN_IF_ERROR(RunWithSqliteCpuLimit(kMaxSchemaCpuTime + size_mib * kMaxIndexCpuTimePerMiB, [&] {
-    status = RepairFileIndexes(pages, indexes, warnings);
-  }));
-  RETURN_IF_ERROR(status);
+  ASSIGN_OR_RETURN(const auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
+  if (!mismatched_indexes.empty()) {
+    RETURN_IF_ERROR(RunWithIndexCpuLimit(
+        *pages, [&] { return RepairFileIndexes(pages, mismatched_indexes, warnings); }));
+  }
   return std::make_unique<IndexVersionSource>(std::move(pages));
 }
 

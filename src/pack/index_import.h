@@ -12,6 +12,7 @@ namespace coldpage {
 // SQLite, and page 1 says so. Indexes are rebuilt in a copy of the file in TMPDIR, and each adds a
 // message to `warnings`. Returns kInvalidArgument if one cannot be rebuilt. Blocks.
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
-                                                            std::vector<std::string>& warnings);
+                                                            std::vector<std::string>& warnings,
+                                                            size_t concurrency = 1);
 
 }  // namespace coldpage

@@ -41,6 +41,9 @@ struct PackContext {
   Priority priority = Priority::kBackground;  // Of the reads of a rewrite.
 };
 
+// The pages of a commit up to this size are held in memory, diffed and described by a patch.
+inline constexpr uint64_t kMaxDescribedCommitBytes = 16 * kMiB;
+
 // When the log and the overlay are folded. The simulator lowers these.
 struct PackLimits {
   uint64_t max_inline_commit_bytes = 128 * kKiB;  // A larger encoded commit is uploaded.

@@ -1,6 +1,7 @@
-// A shared lock keeps a rollback-journal database unchanged, so it is read in place. A hot journal
-// or a WAL needs recovery, which writes, and a WAL database can be checkpointed despite the lock.
-// SQLite recovers those into a private copy.
+// A file that holds all committed pages by itself is copied between two writes, without a lock. If
+// writes never pause for long enough, a shared lock delays them for one pass over the file. A hot
+// journal or a WAL needs recovery, which writes, and a WAL database can be checkpointed despite the
+// lock. SQLite recovers those into a private copy.
 
 #include "pack/sqlite_file.h"
 
@@ -11,6 +12,9 @@
 
 #include "btree/database_header.h"
 #include "btree/page.h"
+#include "btree/sqlite_coding.h"
+#include "pack/file_copy.h"
+#include "pack/file_metadata.h"
 #include "pack/sqlite_locks.h"
 #include "util/file_io.h"
 #include "util/runtime.h"
@@ -25,27 +29,32 @@ constexpr size_t kWalHeaderSize = 32;
 constexpr size_t kJournalPageCountOffset = 16;
 constexpr std::chrono::milliseconds kLockTimeout(10'000);
 constexpr std::chrono::milliseconds kLockRetryInterval(1);
+// From the end of the first pass over a file that is being written, until it is locked.
+constexpr std::chrono::milliseconds kUnlockedCopyTimeout(1000);
+
+using RangeReader = std::function<Result<Bytes>(uint64_t offset, size_t length)>;
 
 class FilePageSource final : public PageSource {
  public:
-  FilePageSource(FileDescriptor file, uint32_t page_size, uint32_t page_count)
-      : file_(std::move(file)), page_size_(page_size), page_count_(page_count) {}
+  FilePageSource(RangeReader read_range, uint32_t page_size, uint32_t page_count)
+      : read_range_(std::move(read_range)), page_size_(page_size), page_count_(page_count) {}
 
   uint32_t GetPageSize() const override { return page_size_; }
   uint32_t GetPageCount() const override { return page_count_; }
 
   Result<Bytes> ReadPage(PageNumber page_number) override {
-    ASSIGN_OR_RETURN(std::string page,
-                     ReadAt(file_, uint64_t{page_number - 1} * page_size_, page_size_));
+    ASSIGN_OR_RETURN(Bytes page, read_range_(uint64_t{page_number - 1} * page_size_, page_size_));
     if (page.size() != page_size_) {
       return MakeError(StatusCode::kIoError, "the file ends before page {}", page_number);
     }
-    if (page_number == 1) ClearWalFlags(page);
-    return Bytes(std::move(page));
+    if (page_number != 1) return page;
+    std::string first_page(page.view());
+    ClearWalFlags(first_page);
+    return Bytes(std::move(first_page));
   }
 
  private:
-  FileDescriptor file_;
+  RangeReader read_range_;
   uint32_t page_size_;
   uint32_t page_count_;
 };
@@ -126,12 +135,13 @@ Result<DatabaseHeader> ValidateHeader(std::string_view start) {
   return MakeInputError("not a SQLite database, or encrypted: {}", header.status().message());
 }
 
-Result<std::unique_ptr<PageSource>> CreateFileSource(FileDescriptor file) {
-  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
-  const uint64_t file_size = status.st_size;
-  if (file_size == 0) return std::make_unique<FilePageSource>(std::move(file), kDefaultPageSize, 0);
-  ASSIGN_OR_RETURN(const std::string start, ReadAt(file, 0, kDatabaseHeaderSize));
-  ASSIGN_OR_RETURN(const DatabaseHeader header, ValidateHeader(start));
+Result<std::unique_ptr<PageSource>> CreateValidatedSource(RangeReader read_range,
+                                                          uint64_t file_size) {
+  if (file_size == 0) {
+    return std::make_unique<FilePageSource>(std::move(read_range), kDefaultPageSize, 0);
+  }
+  ASSIGN_OR_RETURN(const Bytes start, read_range(0, kDatabaseHeaderSize));
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ValidateHeader(start.view()));
   const uint64_t page_count = header.page_count != 0
                                   ? header.page_count
                                   : (file_size + header.page_size - 1) / header.page_size;
@@ -140,12 +150,27 @@ Result<std::unique_ptr<PageSource>> CreateFileSource(FileDescriptor file) {
                           file_size, page_count, header.page_size);
   }
   // Encryption extensions can leave the header readable. They keep a nonce in the reserved bytes.
-  ASSIGN_OR_RETURN(const std::string first_page, ReadAt(file, 0, header.page_size));
+  ASSIGN_OR_RETURN(const Bytes first_page, read_range(0, header.page_size));
   if (header.usable_size < header.page_size &&
-      !BtreePage::Parse(first_page, 1, header.usable_size)) {
+      !BtreePage::Parse(first_page.view(), 1, header.usable_size)) {
     return MakeInputError("encrypted or damaged: page 1 has reserved bytes and no valid schema");
   }
-  return std::make_unique<FilePageSource>(std::move(file), header.page_size, page_count);
+  return std::make_unique<FilePageSource>(std::move(read_range), header.page_size, page_count);
+}
+
+Result<std::unique_ptr<PageSource>> CreateFileSource(FileDescriptor file) {
+  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
+  return CreateValidatedSource(
+      [shared_file = std::make_shared<FileDescriptor>(std::move(file))](
+          uint64_t offset, size_t length) -> Result<Bytes> {
+        ASSIGN_OR_RETURN(std::string bytes, ReadAt(*shared_file, offset, length));
+        return Bytes(std::move(bytes));
+      },
+      status.st_size);
+}
+
+Result<std::unique_ptr<PageSource>> CreateCopySource(const std::shared_ptr<FileCopy>& copy) {
+  return CreateValidatedSource(std::bind_front(&FileCopy::ReadRange, copy), copy->GetSize());
 }
 
 Status MakeSqliteError(sqlite3* connection, std::string_view operation) {
@@ -192,9 +217,24 @@ Status RecoverCopy(const std::string& copy_path) {
   return {};
 }
 
-// Copies a WAL database inside one read transaction, which does not block its writers.
-Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
+// Starts a read transaction, and returns its schema cookie.
+Result<uint32_t> BeginReadTransaction(sqlite3* connection) {
+  uint32_t schema_cookie = 0;
+  const auto store_cookie = [](void* output, int, char** values, char**) {
+    *static_cast<uint32_t*>(output) = std::strtol(values[0], nullptr, 10);
+    return 0;
+  };
+  const int code = sqlite3_exec(connection, "BEGIN; PRAGMA schema_version", store_cookie,
+                                &schema_cookie, nullptr);
+  if (code != SQLITE_OK) return MakeSqliteError(connection, "read the WAL database");
+  return schema_cookie;
+}
+
+// Copies a WAL database inside one read transaction, which does not block its writers. Returns the
+// schema cookie, which SQLite does not copy.
+Result<uint32_t> BackUpDatabase(const std::string& path, const std::string& copy_path) {
   ASSIGN_OR_RETURN(const SqliteHandle source, OpenConnection(path, SQLITE_OPEN_READONLY));
+  ASSIGN_OR_RETURN(const uint32_t schema_cookie, BeginReadTransaction(source.get()));
   ASSIGN_OR_RETURN(const SqliteHandle copy,
                    OpenConnection(copy_path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
   sqlite3_exec(copy.get(), "PRAGMA synchronous=OFF", nullptr, nullptr, nullptr);
@@ -202,7 +242,7 @@ Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
   const int code = backup == nullptr ? SQLITE_ERROR : sqlite3_backup_step(backup, -1);
   sqlite3_backup_finish(backup);
   if (code != SQLITE_DONE) return MakeSqliteError(copy.get(), "copy the WAL database");
-  return {};
+  return schema_cookie;
 }
 
 // Returns a value that changes when the database file is written or its WAL restarts.
@@ -229,8 +269,13 @@ Result<FileDescriptor> CreateRecoveredCopy(const FileDescriptor& file, const std
   }
   ScratchDirectory directory;
   ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
-  RETURN_IF_ERROR(BackUpDatabase(path, copy_path));
-  return OpenRegularFile(copy_path);
+  ASSIGN_OR_RETURN(const uint32_t schema_cookie, BackUpDatabase(path, copy_path));
+  FileDescriptor copy(open(copy_path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!copy.IsOpen()) return MakeErrnoError(fmt::format("open {}", copy_path));
+  std::string field(sizeof(schema_cookie), '\0');
+  StoreBigEndian32(field.data(), schema_cookie);
+  RETURN_IF_ERROR(WriteAt(copy, kSchemaCookieOffset, field));
+  return copy;
 }
 
 // SQLite discards the WAL and the journal of an empty file, although they prove that it had pages.
@@ -246,36 +291,86 @@ Status CheckEmptyFileIsComplete(const std::string& path) {
                         wal_start.empty() ? "-journal" : "-wal");
 }
 
-Result<bool> NeedsRecovery(const FileDescriptor& file, const std::string& path) {
+enum class JournalState {
+  kNone,           // The file has every committed page, and a shared lock keeps it unchanged.
+  kEmptyWal,       // The file has every committed page, but a checkpoint can write it at any time.
+  kNeedsRecovery,  // A hot journal, or a WAL with content.
+};
+
+Result<JournalState> ReadJournalState(const FileDescriptor& file, const std::string& path) {
+  using enum JournalState;
   ASSIGN_OR_RETURN(const std::string start, ReadAt(file, 0, kDatabaseHeaderSize));
   if (start.empty()) {
     RETURN_IF_ERROR(CheckEmptyFileIsComplete(path));
-    return false;
+    return kNone;
   }
   ASSIGN_OR_RETURN(const std::string journal_start, ReadFilePrefix(path + "-journal", 1));
   ASSIGN_OR_RETURN(const bool has_writer, HasReservedLock(file));
-  if (!journal_start.empty() && journal_start.front() != 0 && !has_writer) return true;
+  if (!journal_start.empty() && journal_start.front() != 0 && !has_writer) return kNeedsRecovery;
   ASSIGN_OR_RETURN(const DatabaseHeader header, ValidateHeader(start));
   ASSIGN_OR_RETURN(const std::string wal_start, ReadFilePrefix(path + "-wal", 1));
-  return header.is_wal || !wal_start.empty();
+  if (!wal_start.empty()) return kNeedsRecovery;
+  return header.is_wal ? kEmptyWal : kNone;
 }
 
-Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path) {
+// Returns whether `copy` is a committed version: the file did not change during an interval in
+// which it had no exclusive lock and needed no recovery. A recent file's times can repeat, so two
+// passes must also read the same bytes.
+Result<bool> CopyWithoutLock(const FileDescriptor& file, const std::string& path, FileCopy& copy) {
+  Runtime& runtime = GetSystemRuntime();
+  std::optional<uint64_t> previous_hash;
+  for (TimePoint deadline = kNoDeadline; runtime.GetTime() < deadline;
+       deadline = std::min(deadline, runtime.GetTime() + kUnlockedCopyTimeout)) {
+    const FileMetadata metadata = ReadFileMetadata(path, {""});
+    const Result<JournalState> state = ReadJournalState(file, path);
+    ASSIGN_OR_RETURN(const bool is_locked, HasExclusiveLock(file));
+    if (is_locked) {
+      runtime.SleepFor(kLockRetryInterval);
+      continue;
+    }
+    bool is_confirmed = metadata.detects_next_write;
+    const bool is_complete = state.ok() && *state != JournalState::kNeedsRecovery;
+    if (is_complete) {
+      ASSIGN_OR_RETURN(const bool has_changed, copy.CopyChangedChunks(file));
+      is_confirmed |= std::exchange(previous_hash, metadata.hash) == metadata.hash && !has_changed;
+    }
+    if (ReadFileMetadata(path, {""}).hash != metadata.hash) continue;
+    if (is_confirmed || !is_complete) return is_complete;
+  }
+  return false;
+}
+
+Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path,
+                                                     const SqliteFileOptions& options) {
   ASSIGN_OR_RETURN(FileDescriptor file, OpenRegularFile(path));
+  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
+  std::shared_ptr<FileCopy> copy;
+  if (!options.can_block_writers || std::cmp_less_equal(status.st_size, options.max_memory_bytes)) {
+    copy = std::make_shared<FileCopy>(options.max_memory_bytes, options.concurrency);
+    ASSIGN_OR_RETURN(const bool is_copied, CopyWithoutLock(file, path, *copy));
+    if (is_copied) return CreateCopySource(copy);
+  }
   RETURN_IF_ERROR(WaitForSharedLock(file));
-  ASSIGN_OR_RETURN(const bool needs_recovery, NeedsRecovery(file, path));
-  if (!needs_recovery) return CreateFileSource(std::move(file));
-  ASSIGN_OR_RETURN(FileDescriptor copy, CreateRecoveredCopy(file, path));
-  return CreateFileSource(std::move(copy));
+  ASSIGN_OR_RETURN(const JournalState state, ReadJournalState(file, path));
+  if (state != JournalState::kNone) {
+    copy.reset();
+    ASSIGN_OR_RETURN(FileDescriptor recovered_file, CreateRecoveredCopy(file, path));
+    return CreateFileSource(std::move(recovered_file));
+  }
+  if (!copy) return CreateFileSource(std::move(file));
+  RETURN_IF_ERROR(copy->CopyChangedChunks(file));
+  return CreateCopySource(copy);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path) {
+Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path,
+                                                   const SqliteFileOptions& options) {
   // SQLite keeps the journal and the WAL beside the target of a symbolic link.
   std::error_code error;
   const std::string resolved_path = fs::canonical(path, error);
-  Result<std::unique_ptr<PageSource>> source = OpenResolvedPath(error ? path : resolved_path);
+  Result<std::unique_ptr<PageSource>> source =
+      OpenResolvedPath(error ? path : resolved_path, options);
   if (!source.ok()) return source.status().AddContext(path);
   return source;
 }

@@ -22,8 +22,9 @@ Status SetLock(const FileDescriptor& file, short type, off_t start, off_t length
   return {StatusCode::kBusy, "another connection has locked the file"};
 }
 
-Result<bool> IsByteLocked(const FileDescriptor& file, off_t offset) {
-  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+// Returns whether a lock on the byte conflicts with one of `type`.
+Result<bool> IsByteLocked(const FileDescriptor& file, off_t offset, short type = F_WRLCK) {
+  struct flock lock = {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
   if (fcntl(file.get(), F_OFD_GETLK, &lock) != 0) return MakeErrnoError("test file lock");
   return lock.l_type != F_UNLCK;
 }
@@ -44,6 +45,10 @@ Status AcquireExclusiveLock(const FileDescriptor& file) {
 
 Result<bool> HasReservedLock(const FileDescriptor& file) {
   return IsByteLocked(file, kReservedByte);
+}
+
+Result<bool> HasExclusiveLock(const FileDescriptor& file) {
+  return IsByteLocked(file, kFirstSharedByte, F_RDLCK);
 }
 
 Result<bool> IsWalIndexInUse(const std::string& path) {

@@ -15,6 +15,8 @@ Status AcquireSharedLock(const FileDescriptor& file);
 Status AcquireExclusiveLock(const FileDescriptor& file);
 // Returns whether another connection has started a rollback-journal write transaction.
 Result<bool> HasReservedLock(const FileDescriptor& file);
+// Returns whether another connection holds the lock that permits writes to a rollback-journal file.
+Result<bool> HasExclusiveLock(const FileDescriptor& file);
 // Returns whether a connection has the WAL index (-shm) of the database at `path` open.
 Result<bool> IsWalIndexInUse(const std::string& path);
 

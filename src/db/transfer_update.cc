@@ -1,0 +1,261 @@
+// `import --update`: makes a database equal to a file, and uploads only the pages that differ.
+// journal/cutover.md has the measurements.
+//
+// Invariants:
+//  1. The manifest is read before the file, and the result is published only over a manifest with
+//     the same `state_id`. So an update replaces no racing commit, and no later version of the
+//     file.
+//  2. The changed pages are one commit. It also starts a lineage, because a file's change counter
+//     and schema cookie can repeat for other pages, and its text encoding can change.
+//  3. An update of an unchanged file writes nothing, and does not disturb the database's owner.
+
+#include "db/transfer.h"
+#include "fleet/size_code.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kMaxUpdateAttemptCount = 5;
+
+Status CheckIsUpdatable(const Manifest& manifest, const std::string& file_path) {
+  const uint64_t path_hash = manifest.import_source().required_path_hash();
+  std::string_view cause;
+  if (!HasValidImportSource(manifest)) {
+    cause = "was created, forked or restored through Coldpage, or imported by an earlier release";
+  } else if (!IsUnchangedSinceImport(manifest)) {
+    cause = "has been written through Coldpage since its last import";
+  } else if (path_hash != 0 && path_hash != HashFilePath(file_path)) {
+    cause = "has been replaced by an import from another path";
+  }
+  if (cause.empty()) return {};
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "database {:?} {}, so it can have rows that the file lacks; --force discards them",
+      manifest.database_name(), cause);
+}
+
+// Updates leave flushes to the next owner, so that a small one takes a fixed number of rounds.
+// This bounds the log and the segments that every cold query reads until then.
+bool IsCompactionDueAfterUpdate(const Content& content, const PackLimits& limits) {
+  uint64_t log_bytes = 0;
+  for (const CommitRecord& record : content.log()) {
+    log_bytes += record.ByteSizeLong() + record.segment().length();
+  }
+  return log_bytes > 2 * limits.compaction_overlay_bytes || IsLogFull(content, limits) ||
+         GetDueRewrite(content, limits) == RewriteKind::kCompaction;
+}
+
+// One attempt. It fails with kStaleSnapshot or kFenced if the database's pages change meanwhile.
+class DatabaseUpdate {
+ public:
+  DatabaseUpdate(DatabaseHandle& database, const Manifest& base, const TransferOptions& options)
+      : database_(database), engine_(database.GetEngine()), base_(base), options_(options) {}
+
+  // Returns whether the database changed.
+  Result<bool> Run(const std::string& file_path) {
+    const bool is_live = base_.state() == Manifest::LIVE;
+    const Status updatable = CheckIsUpdatable(base_, file_path);
+    if (is_live && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
+    const ImportSource& source = base_.import_source();
+    if (updatable.ok() && source.metadata_hash() != 0 &&
+        source.metadata_hash() == options_.file_metadata_hash) {
+      return false;
+    }
+    RETURN_IF_ERROR(ReadFileAndBase(file_path));
+    if (updatable.ok() && source.page_checksum() == file_.source.page_checksum()) return false;
+    if (file_.pages->GetPageCount() == 0) RETURN_IF_ERROR(CheckHasNoPages(base_));
+    if (updatable.ok() && !options_.should_overwrite) {
+      file_.source.set_required_path_hash(source.required_path_hash());
+    }
+    RETURN_IF_ERROR(FindChangedPages());
+    if (!ShouldPackAllPages()) StartCommitRequests();
+    RETURN_IF_ERROR(file_.PrepareIndexes(engine_));
+    RETURN_IF_ERROR(FindChangedPages());
+    RETURN_IF_ERROR(ShouldPackAllPages() ? ReplaceWithFile(database_, check_base_, file_, options_)
+                                         : CommitChangedPages());
+    return true;
+  }
+
+ private:
+  class FileChanges final : public PageChanges {
+   public:
+    FileChanges(PageSource& pages, const std::vector<PageNumber>& changed_pages)
+        : pages_(pages), changed_pages_(changed_pages) {}
+
+    uint32_t GetPageSize() const override { return pages_.GetPageSize(); }
+    uint32_t GetPageCount() const override { return pages_.GetPageCount(); }
+    Result<Bytes> ReadPage(PageNumber page_number) override { return pages_.ReadPage(page_number); }
+    std::vector<PageNumber> ListChangedPages() const override { return changed_pages_; }
+
+   private:
+    PageSource& pages_;
+    const std::vector<PageNumber>& changed_pages_;
+  };
+
+  Status ReadFileAndBase(const std::string& file_path) {
+    const size_t task_count = base_.content().page_count() == 0 ? 1 : 3;
+    return RunInParallel(engine_.runtime, task_count, task_count, [&](size_t index) -> Status {
+      if (index == 0) {
+        ASSIGN_OR_RETURN(
+            file_, ImportFile::Open(engine_, file_path, options_, /*can_block_writers=*/false));
+      } else if (index == 1) {
+        loader_.StartColdLoad({.boot_segment_bytes = base_.content().boot().length()},
+                              GetTransferContext(), [](const std::optional<Content>&) {});
+        ASSIGN_OR_RETURN(snapshot_, loader_.LoadSnapshot(base_.content(), GetTransferContext()));
+      } else {
+        base_checksums_ = FetchPageChecksums(engine_.scheduler, base_);
+      }
+      return {};
+    });
+  }
+
+  bool HasComparablePages() const {
+    return snapshot_ && snapshot_->GetPageSize() == file_.pages->GetPageSize();
+  }
+
+  Status FindChangedPages() {
+    if (!HasComparablePages()) return {};
+    if (base_checksums_.status().code() == StatusCode::kNotFound) {
+      base_checksums_ = DownloadPageChecksums(engine_, snapshot_);
+    }
+    RETURN_IF_ERROR(base_checksums_);
+    changed_pages_ = {1};  // Its checksum omits parts of the header.
+    for (size_t index = 1; index < file_.page_checksums.size(); ++index) {
+      if (index >= base_checksums_->size() ||
+          (*base_checksums_)[index] != file_.page_checksums[index]) {
+        changed_pages_.push_back(index + 1);
+      }
+    }
+    return {};
+  }
+
+  uint64_t GetChangedBytes() const { return changed_pages_.size() * file_.pages->GetPageSize(); }
+
+  // The compaction after such a commit would upload the whole database again.
+  bool ShouldPackAllPages() const {
+    return !HasComparablePages() ||
+           (changed_pages_.size() > file_.pages->GetPageCount() / 2 &&
+            GetChangedBytes() > engine_.options.pack_limits.max_inline_commit_bytes);
+  }
+
+  // Starts the requests that can overlap the check of the indexes and the owner's release.
+  void StartCommitRequests() {
+    if (GetChangedBytes() > engine_.options.pack_limits.flush_log_bytes) {
+      database_.SpawnTask(std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
+    }
+    if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
+      snapshot_->FetchPages(changed_pages_, GetTransferContext());
+    }
+  }
+
+  Status CommitChangedPages() {
+    ASSIGN_OR_RETURN(MemoryPool::Grant memory,
+                     engine_.bulk_memory.ReserveWithLowPriority(
+                         GetChangedBytes(), engine_.options.transfer_concurrency));
+    const SizeCode previous_size = EncodeSize(GetSizeClass(*snapshot_).database_bytes);
+    ManifestPointer saved;
+    const auto publish = [&](WriteAccess& access) -> Status {
+      ASSIGN_OR_RETURN(saved, PublishCommit(*access.queue, memory.concurrency));
+      return {};
+    };
+    RETURN_IF_ERROR(
+        RunValidatedExclusiveWrite(database_, /*starts_new_epoch=*/true, check_base_, publish));
+    memory.reservation.reset();
+    StoreHints(saved->manifest, previous_size);
+    file_.ReportWarnings(options_);
+    if (IsCompactionDueAfterUpdate(saved->manifest.content(), engine_.options.pack_limits)) {
+      CompactReplayedLog(database_);
+      maintenance_.UpdateHydrationCopy();
+    }
+    return {};
+  }
+
+  Result<ManifestPointer> PublishCommit(CommitQueue& queue, size_t concurrency) {
+    const FetchContext& context = GetTransferContext();
+    // The previous owner can have flushed or compacted the same pages.
+    ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
+    Snapshot& base = *head.version.snapshot;
+    if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
+      // The diffs and the join index patch need the old images.
+      RETURN_IF_ERROR(Status(base.FetchPages(changed_pages_, context).WaitForValue()));
+    } else {
+      RETURN_IF_ERROR(PublishTakeover(database_, queue));
+    }
+    const std::shared_ptr<UploadBatch> uploads =
+        queue.StartUploads(context, std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
+    PackLimits limits = engine_.options.pack_limits;
+    limits.max_inline_commit_bytes =
+        std::min(limits.max_inline_commit_bytes, limits.flush_log_bytes);
+    FileChanges changes(*file_.pages, changed_pages_);
+    ASSIGN_OR_RETURN(
+        Content commit,
+        EncodeCommit(
+            base, changes, limits,
+            {engine_.runtime, *uploads, loader_, concurrency, {}, options_.report_progress}));
+    file_.source.set_lineage_id(queue.GetEpoch());
+    file_.source.set_commit_number(commit.commit_number());
+    ASSIGN_OR_RETURN(snapshot_, loader_.ExtendSnapshot(base, std::move(commit), changes, context));
+    return queue.Publish({.snapshot = snapshot_,
+                          .state_id = engine_.runtime.GenerateRandom(),
+                          .edit =
+                              [source = file_.source](Manifest& next) {
+                                next.set_lineage_id(source.lineage_id());
+                                *next.mutable_import_source() = source;
+                              },
+                          .uploads = uploads,
+                          .is_final = true});
+  }
+
+  void StoreHints(const Manifest& saved, SizeCode previous_size) {
+    std::vector<std::function<Status()>> steps = {
+        [&] { return StorePageChecksums(engine_.scheduler, saved, file_.page_checksums); }};
+    // Readers get an inline commit from the manifest.
+    if (saved.content().log().rbegin()->has_segment()) {
+      steps.emplace_back([&] { return loader_.StoreBootHint(*snapshot_); });
+      engine_.change_log.RecordChange(database_.GetName());
+    }
+    const SizeClass size_class = GetSizeClass(*snapshot_);
+    if (EncodeSize(size_class.database_bytes) != previous_size) {
+      RecordSizeClass(database_, size_class, /*should_store=*/false);
+    }
+    if (options_.stores_size_class) steps.emplace_back([&] { return engine_.StoreFleetChanges(); });
+    LogHintError(database_, RunInParallel(engine_.runtime, steps.size(), steps.size(),
+                                          [&](size_t index) { return steps[index](); }));
+  }
+
+  DatabaseHandle& database_;
+  EngineContext& engine_;
+  const Manifest& base_;
+  const TransferOptions& options_;
+  SnapshotLoader& loader_ = database_.GetReader().GetLoader();
+  Maintenance& maintenance_ = database_.GetMaintenance();
+  const ManifestCheck check_base_ = [this](const Manifest& manifest) {
+    if (manifest.state_id() == base_.state_id()) return Status();
+    return Status(StatusCode::kStaleSnapshot, "the database changed during the update");
+  };
+  ImportFile file_;
+  // The base, which is null without pages, and then the result.
+  std::shared_ptr<Snapshot> snapshot_;
+  Result<PageChecksums> base_checksums_ = PageChecksums();
+  std::vector<PageNumber> changed_pages_;
+};
+
+}  // namespace
+
+Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
+                            const std::string& database_name, const TransferOptions& options) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  database->GetEngine().probe.Start();
+  for (int attempt_count = 0; attempt_count < kMaxUpdateAttemptCount; ++attempt_count) {
+    ASSIGN_OR_RETURN(const ManifestPointer base, database->GetReader().GetTracker().Refresh());
+    Result<bool> result = DatabaseUpdate(*database, base->manifest, options).Run(file_path);
+    database->ReleaseSnapshots();
+    const StatusCode code = result.status().code();
+    if (code != StatusCode::kStaleSnapshot && code != StatusCode::kFenced) return result;
+  }
+  return MakeError(StatusCode::kFenced,
+                   "another writer changed database {:?} during each of {} attempts to update it",
+                   database_name, kMaxUpdateAttemptCount);
+}
+
+}  // namespace coldpage
