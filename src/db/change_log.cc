@@ -37,12 +37,17 @@ Status ChangeLog::StoreChanges() {
   return status;
 }
 
+Status ChangeLog::CheckLogExists() {
+  if (has_log_) return {};
+  RETURN_IF_ERROR(scheduler_.Execute({.key = kChangeLogKey, .range = ByteRange{0, 1}},
+                                     MakeChangeLogFetchOptions()));
+  has_log_ = true;
+  return {};
+}
+
 Status ChangeLog::StoreNames(const std::set<std::string>& database_names) {
   // A node creates the log before it lists the databases, so it finds these either way.
-  const Status status =
-      scheduler_
-          .Execute({.key = kChangeLogKey, .range = ByteRange{0, 1}}, MakeChangeLogFetchOptions())
-          .status();
+  const Status status = CheckLogExists();
   if (status.code() == StatusCode::kNotFound) return {};
   RETURN_IF_ERROR(status);
   std::string payload;

@@ -6,6 +6,7 @@
 // move those names to the NameLog preload/changes, which they all follow. A store in which no node
 // has created that log gets no pending objects.
 
+#include <atomic>
 #include <set>
 
 #include "db/name_log.h"
@@ -21,6 +22,9 @@ class ChangeLog {
   void RecordChange(const std::string& database_name);
   // Sends no request if nothing was recorded. After an error, the next call stores the names.
   Status StoreChanges();
+  // Returns kNotFound if no node has created the log. After a success, StoreChanges takes one
+  // round.
+  Status CheckLogExists();
 
   Status AppendPendingChanges();
   // As NameLog::RefreshList, but creates a missing log.
@@ -31,6 +35,7 @@ class ChangeLog {
 
   FetchScheduler& scheduler_;
   NameLog log_;
+  std::atomic<bool> has_log_ = false;
   Mutex mutex_;
   std::set<std::string> unstored_names_ GUARDED_BY(mutex_);
 };

@@ -8,7 +8,6 @@
 #include "db/version_history.h"
 #include "pack/file_metadata.h"
 #include "pack/page_reader.h"
-#include "pack/sqlite_locks.h"
 
 namespace coldpage {
 namespace {
@@ -20,13 +19,9 @@ constexpr uint32_t kComparedSamplePageCount = 8;
 FileMetadata ReadSourceFileMetadata(const std::string& path) {
   std::error_code ignored;
   const std::string resolved_path = std::filesystem::weakly_canonical(path, ignored);
-  FileMetadata metadata = ReadFileMetadata(resolved_path, {"", "-journal", "-wal"});
-  // A commit becomes visible through the WAL index, at any time after its frames were written.
-  if (ReadFileMetadata(resolved_path, {"-wal"}).hash != 0) {
-    const Result<bool> is_in_use = IsWalIndexInUse(resolved_path);
-    if (!is_in_use.ok() || *is_in_use) metadata.detects_next_write = false;
-  }
-  return metadata;
+  // A commit becomes visible through the WAL index's header, at any time after its frames are
+  // written.
+  return ReadFileMetadata(resolved_path, {"", "-journal", "-wal", "-shm"});
 }
 
 bool IsRollbackJournalFile(const std::string& path) {

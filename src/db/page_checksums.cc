@@ -20,9 +20,9 @@ uint64_t ComputePageChecksum(PageNumber page_number, std::string_view page) {
   return ComputeChecksum(first_page, page_number);
 }
 
-FetchOptions MakePageChecksumOptions(const Manifest& manifest) {
+FetchOptions MakePageChecksumOptions(const std::string& database_name) {
   return {.context = {.priority = Priority::kLarge, .reason = "page checksums"},
-          .tenant = manifest.database_name()};
+          .tenant = database_name};
 }
 
 }  // namespace
@@ -74,15 +74,21 @@ Status StorePageChecksums(FetchScheduler& scheduler, const Manifest& manifest,
       .Execute({.method = StoreMethod::kPut,
                 .key = GetPageChecksumKey(manifest.database_name()),
                 .body = Bytes(PrependChecksum(payload, manifest.state_id()))},
-               MakePageChecksumOptions(manifest))
+               MakePageChecksumOptions(manifest.database_name()))
       .status();
 }
 
-Result<PageChecksums> FetchPageChecksums(FetchScheduler& scheduler, const Manifest& manifest) {
-  ASSIGN_OR_RETURN(const StoreResponse response,
-                   scheduler.Execute({.key = GetPageChecksumKey(manifest.database_name())},
-                                     MakePageChecksumOptions(manifest)));
-  ByteReader reader = OpenChecksummedPayload(response.body.view(), manifest.state_id());
+void RequestPageChecksums(FetchScheduler& scheduler, const std::string& database_name,
+                          const Future<Result<StoreResponse>>& reply) {
+  scheduler.Submit(
+      {.key = GetPageChecksumKey(database_name)}, MakePageChecksumOptions(database_name),
+      [reply](Result<StoreResponse> response) { reply.SetValue(std::move(response)); });
+}
+
+Result<PageChecksums> DecodePageChecksums(const Result<StoreResponse>& reply,
+                                          const Manifest& manifest) {
+  RETURN_IF_ERROR(reply);
+  ByteReader reader = OpenChecksummedPayload(reply->body.view(), manifest.state_id());
   PageChecksums checksums;
   while (!reader.IsAtEnd()) checksums.push_back(reader.ReadFixed<uint64_t>());
   if (reader.ok() && checksums.size() == manifest.content().page_count()) return checksums;

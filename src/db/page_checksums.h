@@ -6,6 +6,7 @@
 #include "btree/page_source.h"
 #include "fetch/fetch_scheduler.h"
 #include "format/manifest.h"
+#include "util/future.h"
 
 namespace coldpage {
 
@@ -21,10 +22,14 @@ bool HasValidImportSource(const Manifest& manifest);
 bool IsUnchangedSinceImport(const Manifest& manifest);
 
 std::string GetPageChecksumKey(std::string_view database_name);
-// These block. The hint is valid only for the `state_id` of `manifest`.
+// Blocks. The hint is valid only for the `state_id` of `manifest`.
 Status StorePageChecksums(FetchScheduler& scheduler, const Manifest& manifest,
                           const PageChecksums& checksums);
+// Does not block.
+void RequestPageChecksums(FetchScheduler& scheduler, const std::string& database_name,
+                          const Future<Result<StoreResponse>>& reply);
 // Returns kNotFound if the hint is missing, outdated or damaged.
-Result<PageChecksums> FetchPageChecksums(FetchScheduler& scheduler, const Manifest& manifest);
+Result<PageChecksums> DecodePageChecksums(const Result<StoreResponse>& reply,
+                                          const Manifest& manifest);
 
 }  // namespace coldpage

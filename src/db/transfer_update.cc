@@ -48,11 +48,15 @@ bool IsCompactionDueAfterUpdate(const Content& content, const PackLimits& limits
 // One attempt. It fails with kStaleSnapshot or kFenced if the database's pages change meanwhile.
 class DatabaseUpdate {
  public:
-  DatabaseUpdate(DatabaseHandle& database, const Manifest& base, const TransferOptions& options)
-      : database_(database), engine_(database.GetEngine()), base_(base), options_(options) {}
+  DatabaseUpdate(DatabaseHandle& database, const TransferOptions& options)
+      : database_(database), engine_(database.GetEngine()), options_(options) {}
 
   // Returns whether the database changed.
   Result<bool> Run(const std::string& file_path) {
+    // Most files of a batch are unchanged, and need only the manifest.
+    if (options_.stores_size_class) RequestHints();
+    ASSIGN_OR_RETURN(const ManifestPointer stored, database_.GetReader().GetTracker().Refresh());
+    base_ = stored->manifest;
     const bool is_live = base_.state() == Manifest::LIVE;
     const Status updatable = CheckIsUpdatable(base_, file_path);
     if (is_live && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
@@ -64,6 +68,7 @@ class DatabaseUpdate {
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
     if (updatable.ok() && source.page_checksum() == file_.source.page_checksum()) return false;
     if (file_.pages->GetPageCount() == 0) RETURN_IF_ERROR(CheckHasNoPages(base_));
+    engine_.probe.Start();
     if (updatable.ok() && !options_.should_overwrite) {
       file_.source.set_required_path_hash(source.required_path_hash());
     }
@@ -92,31 +97,36 @@ class DatabaseUpdate {
     const std::vector<PageNumber>& changed_pages_;
   };
 
+  void RequestHints() {
+    if (std::exchange(has_requested_hints_, true)) return;
+    loader_.StartColdLoad({}, {}, [](const std::optional<Content>&) {});
+    RequestPageChecksums(engine_.scheduler, database_.GetName(), checksum_reply_);
+  }
+
   Status ReadFileAndBase(const std::string& file_path) {
-    const size_t task_count = base_.content().page_count() == 0 ? 1 : 3;
+    const size_t task_count = base_.content().page_count() == 0 ? 1 : 2;
+    if (task_count > 1) RequestHints();
     return RunInParallel(engine_.runtime, task_count, task_count, [&](size_t index) -> Status {
       if (index == 0) {
         ASSIGN_OR_RETURN(
             file_, ImportFile::Open(engine_, file_path, options_, /*can_block_writers=*/false));
-      } else if (index == 1) {
-        loader_.StartColdLoad({.boot_segment_bytes = base_.content().boot().length()},
-                              GetTransferContext(), [](const std::optional<Content>&) {});
-        ASSIGN_OR_RETURN(snapshot_, loader_.LoadSnapshot(base_.content(), GetTransferContext()));
       } else {
-        base_checksums_ = FetchPageChecksums(engine_.scheduler, base_);
+        ASSIGN_OR_RETURN(base_snapshot_,
+                         loader_.LoadSnapshot(base_.content(), GetTransferContext()));
+        base_checksums_ = DecodePageChecksums(checksum_reply_.WaitForValue(), base_);
       }
       return {};
     });
   }
 
   bool HasComparablePages() const {
-    return snapshot_ && snapshot_->GetPageSize() == file_.pages->GetPageSize();
+    return base_snapshot_ && base_snapshot_->GetPageSize() == file_.pages->GetPageSize();
   }
 
   Status FindChangedPages() {
     if (!HasComparablePages()) return {};
     if (base_checksums_.status().code() == StatusCode::kNotFound) {
-      base_checksums_ = DownloadPageChecksums(engine_, snapshot_);
+      base_checksums_ = DownloadPageChecksums(engine_, base_snapshot_);
     }
     RETURN_IF_ERROR(base_checksums_);
     changed_pages_ = {1};  // Its checksum omits parts of the header.
@@ -140,11 +150,14 @@ class DatabaseUpdate {
 
   // Starts the requests that can overlap the check of the indexes and the owner's release.
   void StartCommitRequests() {
+    if (options_.stores_size_class) {
+      database_.SpawnTask([&log = engine_.change_log] { std::ignore = log.CheckLogExists(); });
+    }
     if (GetChangedBytes() > engine_.options.pack_limits.flush_log_bytes) {
       database_.SpawnTask(std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
     }
     if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
-      snapshot_->FetchPages(changed_pages_, GetTransferContext());
+      base_snapshot_->FetchPages(changed_pages_, GetTransferContext());
     }
   }
 
@@ -152,7 +165,6 @@ class DatabaseUpdate {
     ASSIGN_OR_RETURN(MemoryPool::Grant memory,
                      engine_.bulk_memory.ReserveWithLowPriority(
                          GetChangedBytes(), engine_.options.transfer_concurrency));
-    const SizeCode previous_size = EncodeSize(GetSizeClass(*snapshot_).database_bytes);
     ManifestPointer saved;
     const auto publish = [&](WriteAccess& access) -> Status {
       ASSIGN_OR_RETURN(saved, PublishCommit(*access.queue, memory.concurrency));
@@ -161,7 +173,7 @@ class DatabaseUpdate {
     RETURN_IF_ERROR(
         RunValidatedExclusiveWrite(database_, /*starts_new_epoch=*/true, check_base_, publish));
     memory.reservation.reset();
-    StoreHints(saved->manifest, previous_size);
+    StoreHints(saved->manifest);
     file_.ReportWarnings(options_);
     if (IsCompactionDueAfterUpdate(saved->manifest.content(), engine_.options.pack_limits)) {
       CompactReplayedLog(database_);
@@ -170,32 +182,44 @@ class DatabaseUpdate {
     return {};
   }
 
-  Result<ManifestPointer> PublishCommit(CommitQueue& queue, size_t concurrency) {
-    const FetchContext& context = GetTransferContext();
-    // The previous owner can have flushed or compacted the same pages.
-    ASSIGN_OR_RETURN(const QueueHead head, queue.LoadHead(context));
-    Snapshot& base = *head.version.snapshot;
+  Result<Content> EncodeChanges(PageChanges& changes, UploadBatch& uploads, size_t concurrency) {
     if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
       // The diffs and the join index patch need the old images.
-      RETURN_IF_ERROR(Status(base.FetchPages(changed_pages_, context).WaitForValue()));
-    } else {
-      RETURN_IF_ERROR(PublishTakeover(database_, queue));
+      RETURN_IF_ERROR(
+          Status(base_snapshot_->FetchPages(changed_pages_, GetTransferContext()).WaitForValue()));
     }
-    const std::shared_ptr<UploadBatch> uploads =
-        queue.StartUploads(context, std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
     PackLimits limits = engine_.options.pack_limits;
     limits.max_inline_commit_bytes =
         std::min(limits.max_inline_commit_bytes, limits.flush_log_bytes);
+    return EncodeCommit(
+        *base_snapshot_, changes, limits,
+        {engine_.runtime, uploads, loader_, concurrency, {}, options_.report_progress});
+  }
+
+  Result<ManifestPointer> PublishCommit(CommitQueue& queue, size_t concurrency) {
+    const FetchContext& context = GetTransferContext();
+    if (GetChangedBytes() > kMaxDescribedCommitBytes)
+      RETURN_IF_ERROR(PublishTakeover(database_, queue));
+    const std::shared_ptr<UploadBatch> uploads =
+        queue.StartUploads(context, std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
     FileChanges changes(*file_.pages, changed_pages_);
-    ASSIGN_OR_RETURN(
-        Content commit,
-        EncodeCommit(
-            base, changes, limits,
-            {engine_.runtime, *uploads, loader_, concurrency, {}, options_.report_progress}));
+    Content commit;
+    QueueHead head;
+    // The previous owner can have flushed or compacted the base. A commit record stays valid.
+    RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
+      if (index == 0) {
+        ASSIGN_OR_RETURN(commit, EncodeChanges(changes, *uploads, concurrency));
+      } else {
+        ASSIGN_OR_RETURN(head, queue.LoadHead(context));
+      }
+      return {};
+    }));
     file_.source.set_lineage_id(queue.GetEpoch());
     file_.source.set_commit_number(commit.commit_number());
-    ASSIGN_OR_RETURN(snapshot_, loader_.ExtendSnapshot(base, std::move(commit), changes, context));
-    return queue.Publish({.snapshot = snapshot_,
+    ASSIGN_OR_RETURN(
+        updated_snapshot_,
+        loader_.ExtendSnapshot(*head.version.snapshot, std::move(commit), changes, context));
+    return queue.Publish({.snapshot = updated_snapshot_,
                           .state_id = engine_.runtime.GenerateRandom(),
                           .edit =
                               [source = file_.source](Manifest& next) {
@@ -206,16 +230,14 @@ class DatabaseUpdate {
                           .is_final = true});
   }
 
-  void StoreHints(const Manifest& saved, SizeCode previous_size) {
+  void StoreHints(const Manifest& saved) {
     std::vector<std::function<Status()>> steps = {
-        [&] { return StorePageChecksums(engine_.scheduler, saved, file_.page_checksums); }};
-    // Readers get an inline commit from the manifest.
-    if (saved.content().log().rbegin()->has_segment()) {
-      steps.emplace_back([&] { return loader_.StoreBootHint(*snapshot_); });
-      engine_.change_log.RecordChange(database_.GetName());
-    }
-    const SizeClass size_class = GetSizeClass(*snapshot_);
-    if (EncodeSize(size_class.database_bytes) != previous_size) {
+        [&] { return StorePageChecksums(engine_.scheduler, saved, file_.page_checksums); },
+        [&] { return loader_.StoreBootHint(*updated_snapshot_); }};
+    engine_.change_log.RecordChange(database_.GetName());
+    const SizeClass size_class = GetSizeClass(*updated_snapshot_);
+    if (EncodeSize(size_class.database_bytes) !=
+        EncodeSize(GetSizeClass(*base_snapshot_).database_bytes)) {
       RecordSizeClass(database_, size_class, /*should_store=*/false);
     }
     if (options_.stores_size_class) steps.emplace_back([&] { return engine_.StoreFleetChanges(); });
@@ -225,7 +247,6 @@ class DatabaseUpdate {
 
   DatabaseHandle& database_;
   EngineContext& engine_;
-  const Manifest& base_;
   const TransferOptions& options_;
   SnapshotLoader& loader_ = database_.GetReader().GetLoader();
   Maintenance& maintenance_ = database_.GetMaintenance();
@@ -233,9 +254,12 @@ class DatabaseUpdate {
     if (manifest.state_id() == base_.state_id()) return Status();
     return Status(StatusCode::kStaleSnapshot, "the database changed during the update");
   };
+  Manifest base_;
+  bool has_requested_hints_ = false;
+  const Future<Result<StoreResponse>> checksum_reply_{engine_.runtime};
   ImportFile file_;
-  // The base, which is null without pages, and then the result.
-  std::shared_ptr<Snapshot> snapshot_;
+  std::shared_ptr<Snapshot> base_snapshot_;  // Null if the base has no pages.
+  std::shared_ptr<Snapshot> updated_snapshot_;
   Result<PageChecksums> base_checksums_ = PageChecksums();
   std::vector<PageNumber> changed_pages_;
 };
@@ -245,10 +269,8 @@ class DatabaseUpdate {
 Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
                             const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  database->GetEngine().probe.Start();
   for (int attempt_count = 0; attempt_count < kMaxUpdateAttemptCount; ++attempt_count) {
-    ASSIGN_OR_RETURN(const ManifestPointer base, database->GetReader().GetTracker().Refresh());
-    Result<bool> result = DatabaseUpdate(*database, base->manifest, options).Run(file_path);
+    Result<bool> result = DatabaseUpdate(*database, options).Run(file_path);
     database->ReleaseSnapshots();
     const StatusCode code = result.status().code();
     if (code != StatusCode::kStaleSnapshot && code != StatusCode::kFenced) return result;

@@ -1,3 +1,5 @@
+#include <array>
+
 #include "fetch/fetch_scheduler.h"
 
 namespace coldpage {
@@ -50,11 +52,25 @@ Status CheckConditions(FetchScheduler& scheduler, const std::string& key) {
   ASSIGN_OR_RETURN(const std::string etag,
                    ConfirmWrite(scheduler, create_request, kCreatedBody, "If-None-Match"));
   if (etag.empty()) return {StatusCode::kUnsupported, "the store returns no ETag for a write"};
-  RETURN_IF_ERROR(ConfirmRefusal(scheduler, create_request, "If-None-Match"));
+  // Both false conditions are false before and after the replacement, so the order is irrelevant.
+  std::array<Status, 3> results;
   RETURN_IF_ERROR(
-      ConfirmRefusal(scheduler, {.key = key, .if_match = std::string(kUnusedEtag)}, "If-Match"));
-  Status status =
-      ConfirmWrite(scheduler, {.key = key, .if_match = etag}, "replaced", "If-Match").status();
+      RunInParallel(scheduler.GetRuntime(), results.size(), results.size(), [&](size_t index) {
+        if (index == 0) {
+          results[0] = ConfirmRefusal(scheduler, create_request, "If-None-Match");
+        } else if (index == 1) {
+          results[1] = ConfirmRefusal(scheduler, {.key = key, .if_match = std::string(kUnusedEtag)},
+                                      "If-Match");
+        } else {
+          results[2] =
+              ConfirmWrite(scheduler, {.key = key, .if_match = etag}, "replaced", "If-Match")
+                  .status();
+        }
+        return Status();
+      }));
+  RETURN_IF_ERROR(results[0]);
+  RETURN_IF_ERROR(results[1]);
+  Status status = std::move(results[2]);
   std::string bare_etag = etag;
   if (status.code() == StatusCode::kUnsupported && std::erase(bare_etag, '"') > 0 &&
       WriteProbe(scheduler, {.key = key, .if_match = bare_etag}, "replaced").ok()) {

@@ -137,7 +137,7 @@ def test_transfers_only_changes_and_keeps_two_rounds(
         report = delayed_programs.run_command("explain", "acme", """
             SELECT length(item.body || parent.body) FROM parent JOIN item ON parent_id = parent.id
             WHERE parent.id IN (1, 7)""").stdout
-        assert ": 2 rounds" in report
+        assert ": 2 rounds" in report, report
 
 
 @pytest.mark.parametrize("journal_mode", ["DELETE", "WAL"])
