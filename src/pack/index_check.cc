@@ -168,7 +168,7 @@ class IndexChecker {
     ASSIGN_OR_RETURN(TreePages tree, ListTreePages(pages_, header_.usable_size, root_page));
     std::vector<PageNumber> page_numbers = std::move(tree.interior_pages);
     for (const TreeLeaf& leaf : tree.leaves) page_numbers.push_back(leaf.page_number);
-    const Status malformed_error(StatusCode::kCorrupt, "malformed index page");
+    Status malformed_error(StatusCode::kCorrupt, "malformed index page");
     // Bounds the work if cells share an overflow chain.
     uint64_t remaining_bytes = uint64_t{pages_.GetPageCount()} * pages_.GetPageSize();
     uint64_t hash_sum = 0;
