@@ -14,6 +14,7 @@ from support.processes import wait_until
 
 INSERT = make_execute_request("INSERT INTO items(name) VALUES (random()) RETURNING name")
 CLOSE = {"type": "close"}
+ENDLESS_SQL = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r"
 RESEND_GRACE_SECONDS = 2
 
 
@@ -65,6 +66,36 @@ def test_copy_is_not_cancelled_while_a_later_copy_waits(
         client.baton = reply["baton"]
         client.execute("COMMIT")
     assert client.execute("SELECT count(*) FROM items") == [(2,)]
+
+
+@pytest.mark.parametrize("is_first_resent", [False, True])
+def test_copy_runs_after_an_earlier_copy_was_cancelled(
+        node: Node, client: HranaClient, is_first_resent: bool) -> None:
+    request_id = make_request_id()
+    client.execute("BEGIN IMMEDIATE", keeps_open=True)
+    with closing(start_copy(node, client.database_name, request_id, [INSERT, CLOSE],
+                            is_first_resent)):
+        wait_until(lambda: node.read_metric("coldpage_running_requests") == 1)
+    # An idle transaction would expire.
+    wait_until(lambda: client.execute("SELECT 1", keeps_open=True) == [(1,)]
+               and node.read_metric("coldpage_running_requests") == 0)
+    client.execute("COMMIT")
+    reply = read_reply(start_copy(node, client.database_name, request_id, [INSERT, CLOSE], True))
+    assert [result["type"] for result in reply["results"]] == ["ok", "ok"], reply
+    assert client.execute("SELECT count(*) FROM items") == [(2,)]
+
+
+def test_copy_that_was_cancelled_after_a_commit_is_partially_saved(
+        node: Node, client: HranaClient) -> None:
+    request_id = make_request_id()
+    requests = [INSERT, make_execute_request(ENDLESS_SQL), CLOSE]
+    with closing(start_copy(node, client.database_name, request_id, requests, False)):
+        wait_until(lambda: client.execute("SELECT count(*) FROM items") == [(2,)])
+    wait_until(lambda: node.read_metric("coldpage_running_requests") == 0)
+    reply = read_reply(start_copy(node, client.database_name, request_id, requests, True))
+    assert reply["results"][0]["type"] == "ok"
+    error = reply["results"][1]["error"]
+    assert error["code"] == "PARTIALLY_SAVED" and "client" not in error["message"], error
 
 
 def test_copy_gets_the_reply_of_the_previous_owner(cluster: Cluster) -> None:

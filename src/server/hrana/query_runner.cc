@@ -248,7 +248,10 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   };
   const auto check_progress = [&](bool is_stepping) -> Status {
     if (runtime.GetTime() < next_check_time) return {};
-    if (is_cancelled()) return {StatusCode::kCancelled, "the client disconnected"};
+    if (is_cancelled()) {
+      return copy != nullptr ? copy->MakeCancellationError()
+                             : Status(StatusCode::kCancelled, "the client disconnected");
+    }
     if (runtime.GetTime() > deadline) {
       return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
                        ToMilliseconds(options_.query_timeout));

@@ -71,13 +71,22 @@ std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
 }
 
 bool RequestCopy::IsCancelled() {
+  if (is_abandoned_) return true;
   if (!query_.is_client_disconnected()) return false;
   if (!query_.may_be_resent) return true;
   const TimePoint now = GetSystemRuntime().GetTime();
   TimePoint disconnect_time = kNoDeadline;
   disconnect_time_.compare_exchange_strong(disconnect_time, now);
-  return now - kResendGracePeriod >=
-         std::max(disconnect_time, replies_.GetLastWaitTime(shared_key_));
+  if (now - kResendGracePeriod < std::max(disconnect_time, replies_.GetLastWaitTime(shared_key_))) {
+    return false;
+  }
+  return is_abandoned_ = true;
+}
+
+Status RequestCopy::MakeCancellationError() const {
+  if (!is_abandoned_) return {StatusCode::kCancelled, "the client disconnected"};
+  // A later copy can deliver this error to a client that is still connected.
+  return {StatusCode::kUnavailable, "the node that forwarded the request disconnected"};
 }
 
 bool RequestCopy::IsReplyFinal() const {
@@ -104,6 +113,7 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
   }
   if (request_.may_have_committed || is_routed_again) return response;
 
+  if (!settlement_ && is_abandoned_) settlement_ = MakeCancellationError();
   if (!settlement_) settlement_ = SettleRecord(false, code == StatusCode::kNotFound);
   if (settlement_->ok()) return IsAbsent() ? std::move(response) : MakeLookupResponse();
   if (!request_.identity.is_resent || settlement_->code() == StatusCode::kFenced) {
@@ -116,6 +126,7 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
 
 Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
   if (request_.may_have_committed || !query_.allows_writes) return {};
+  if (is_abandoned_) return MakeCancellationError();
   settlement_ = SettleRecord(holds_writer_lock, /*is_stream_lost=*/false);
   RETURN_IF_ERROR(*settlement_);
   return IsAbsent() ? Status() : Status(StatusCode::kAlreadyExists, "the request has a record");

@@ -7,7 +7,8 @@
 //  2. A resent copy that commits nothing replies only once no other copy can commit. Any failure
 //     before that is kCommitUnknown, or kFenced for the sender to route it again.
 //  3. A reply names the last commit of an idempotency key only once its record is final.
-//  4. A forwarded copy is not cancelled while another copy waits for its reply.
+//  4. A forwarded copy is not cancelled while another copy waits for its reply. If it is cancelled
+//     before a commit, it leaves neither a reply nor a record, so a later copy runs the request.
 
 #include <atomic>
 
@@ -31,6 +32,7 @@ class RequestCopy {
 
   // The remaining functions are for `run_query`. IsCancelled is thread-safe.
   bool IsCancelled();
+  Status MakeCancellationError() const;
   // Returns whether a later copy gets the reply, because no copy on another node can commit.
   bool IsReplyFinal() const;
   TrackedRequest& GetTrackedRequest() { return request_; }
@@ -53,7 +55,8 @@ class RequestCopy {
   const ReplyCache::Key id_key_;
   const ReplyCache::Key shared_key_;  // Of the idempotency key, or else `id_key_`.
   std::atomic<TimePoint> disconnect_time_ = kNoDeadline;
-  std::optional<Status> settlement_;  // The result of SettleRecord.
+  std::atomic<bool> is_abandoned_ = false;  // Cancelled, although another copy can follow.
+  std::optional<Status> settlement_;        // The result of SettleRecord.
 };
 
 }  // namespace coldpage
