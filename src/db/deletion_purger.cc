@@ -6,10 +6,11 @@
 
 #include "util/checksum.h"
 #include "util/file_io.h"
+#include "util/log.h"
 
 namespace coldpage {
 
-Status DeletionPurger::PurgeDatabases(
+Result<std::vector<std::string>> DeletionPurger::PurgeDatabases(
     const std::function<void(const std::string&)>& close_connections) {
   RETURN_IF_ERROR(ReadDeletionLog());
   // A query of a deleted database fetches its hints before the manifest says that it is deleted.
@@ -17,9 +18,12 @@ Status DeletionPurger::PurgeDatabases(
     const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
     if (latest && latest->manifest.state() == Manifest::DELETED) SchedulePurge(database->GetName());
   }
-  AdvancePurges(close_connections);
+  std::vector<std::string> erased_names = AdvancePurges(close_connections);
   SaveSequence();
-  return engine_.deletion_log.StoreChanges();
+  if (const Status status = engine_.deletion_log.StoreChanges(); !status.ok()) {
+    GetLogger().warn("cannot store the names of deleted databases: {}", status.ToString());
+  }
+  return erased_names;
 }
 
 Status DeletionPurger::ReadDeletionLog() {
@@ -44,7 +48,7 @@ void DeletionPurger::SchedulePurge(const std::string& database_name) {
   purge.state = PendingPurge::State::kNew;
 }
 
-void DeletionPurger::AdvancePurges(
+std::vector<std::string> DeletionPurger::AdvancePurges(
     const std::function<void(const std::string&)>& close_connections) {
   using State = PendingPurge::State;
   std::vector<std::string> erased_names;
@@ -66,6 +70,7 @@ void DeletionPurger::AdvancePurges(
     if (engine_.preload_store) engine_.preload_store->EraseDatabases({ComputeChecksum(name)});
   }
   if (!erased_names.empty()) engine_.cache->EraseDatabases(erased_names);
+  return erased_names;
 }
 
 std::string DeletionPurger::GetSequencePath() const {

@@ -16,7 +16,8 @@ class DeletionPurger {
       : engine_(engine), registry_(registry) {}
 
   // See Engine::PurgeDeletedDatabases.
-  Status PurgeDatabases(const std::function<void(const std::string&)>& close_connections);
+  Result<std::vector<std::string>> PurgeDatabases(
+      const std::function<void(const std::string&)>& close_connections);
 
  private:
   // A transaction or a fetch that is under way can fill the caches again. They are therefore erased
@@ -32,7 +33,9 @@ class DeletionPurger {
 
   Status ReadDeletionLog();
   void SchedulePurge(const std::string& database_name);
-  void AdvancePurges(const std::function<void(const std::string&)>& close_connections);
+  // Returns the names of the erased databases.
+  std::vector<std::string> AdvancePurges(
+      const std::function<void(const std::string&)>& close_connections);
   std::string GetSequencePath() const;
   void SaveSequence();
 

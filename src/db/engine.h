@@ -137,8 +137,9 @@ class Engine {
   virtual Status DropCaches(bool keeps_disk_cache) = 0;
   // Removes the databases that any process has deleted from memory and from the disk cache.
   // `close_connections` should close the idle connections of the named database. Call it
-  // periodically, from one thread at a time. Each call sends one store request.
-  virtual Status PurgeDeletedDatabases(
+  // periodically, from one thread at a time. Each call sends one store request. Returns the names
+  // of the databases whose cached data it has erased.
+  virtual Result<std::vector<std::string>> PurgeDeletedDatabases(
       const std::function<void(const std::string&)>& close_connections) = 0;
   // Makes a process that has written and is not a node run the due cleanups, since the store may
   // have no node. A periodic task and Shutdown call it. Unless `is_background`, it does a bounded

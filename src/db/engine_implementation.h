@@ -24,7 +24,7 @@ class EngineImplementation final : public Engine {
   Status ReleaseDatabase(const std::string& database_name, ReleaseCondition condition) override;
   bool IsCutOffFromStore() const override { return context_.lease && context_.lease->IsCutOff(); }
   Status DropCaches(bool keeps_disk_cache) override;
-  Status PurgeDeletedDatabases(
+  Result<std::vector<std::string>> PurgeDeletedDatabases(
       const std::function<void(const std::string&)>& close_connections) override {
     return purger_.PurgeDatabases(close_connections);
   }

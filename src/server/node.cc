@@ -233,9 +233,12 @@ void Node::AnnounceIfNeeded() {
 }
 
 void Node::PurgeDeletedDatabases() {
-  const Status status = engine_->PurgeDeletedDatabases(
+  const Result<std::vector<std::string>> names = engine_->PurgeDeletedDatabases(
       std::bind_front(&SessionPool::CloseIdleSessions, &runner_.GetSessions()));
-  if (!status.ok()) GetLogger().warn("cannot purge deleted databases: {}", status.ToString());
+  if (!names.ok()) {
+    return GetLogger().warn("cannot purge deleted databases: {}", names.status().ToString());
+  }
+  for (const std::string& name : *names) runner_.GetReplies().RemoveReplies(name);
 }
 
 void Node::RunMaintenance() {

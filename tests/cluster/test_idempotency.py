@@ -7,6 +7,7 @@ import pytest
 
 from support.cluster import Cluster, Node
 from support.hrana import HttpResponse, Json, make_execute_request, send_request
+from support.processes import wait_until
 
 INSERT = make_execute_request("INSERT INTO items(name) VALUES (random()) RETURNING name")
 
@@ -61,6 +62,14 @@ def test_key_that_saved_nothing_runs_again(nodes: list[Node]) -> None:
     assert b"SQLITE_CONSTRAINT" in send_with_key(nodes[1], "k", insert).body
     nodes[1].connect("tenant").execute("DELETE FROM items")
     assert b"error" not in send_with_key(nodes[1], "k", insert).body
+    assert count_items(nodes[1]) == 1
+
+
+def test_deletion_removes_cached_replies(nodes: list[Node]) -> None:
+    assert send_with_key(nodes[1], "k", INSERT).status == 200
+    nodes[1].call_admin("DELETE", "tenant")
+    nodes[1].create_items_database("tenant")
+    wait_until(lambda: send_with_key(nodes[1], "k", INSERT).status == 409)
     assert count_items(nodes[1]) == 1
 
 

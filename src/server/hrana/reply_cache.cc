@@ -60,6 +60,16 @@ void ReplyCache::RemoveExpiredReplies() {
   EvictReplies();
 }
 
+void ReplyCache::RemoveReplies(const std::string& database_name) {
+  const MutexLock lock(mutex_);
+  std::erase_if(expiry_order_, [&](const auto& entry) REQUIRES(mutex_) {
+    if (entry.second->first.second != database_name) return false;
+    byte_count_ -= GetReplyBytes(entry.second->second);
+    replies_.erase(entry.second);
+    return true;
+  });
+}
+
 void ReplyCache::EvictReplies() {
   const TimePoint now = runtime_.GetTime();
   while (!expiry_order_.empty() && (byte_count_ > kMaxBytes || expiry_order_.front().first < now)) {

@@ -37,6 +37,7 @@ class ReplyCache {
   std::optional<Reply> FindReply(const Key& key) const;
   void AddReply(const Key& key, Reply reply);
   void RemoveExpiredReplies();
+  void RemoveReplies(const std::string& database_name);
 
  private:
   using ReplyMap = std::map<Key, Reply>;
