@@ -190,7 +190,7 @@ void MemberDiscovery::SendToMembers(
   Runtime& runtime = scheduler_.GetRuntime();
   const TimePoint deadline = runtime.GetTime() + kMaxAnnouncementTime;
   const Member& local_member = membership_.GetLocalMember();
-  request.keeps_connection = false;
+  request.keeps_connection = request.target == kProbePath;
   AddBuildFields(membership_.GetLocalBuild(), request.fields);
   request.fields.Add(kNodeIdField, local_member.node_id);
   request.fields.Add(kNodeUrlField, local_member.url);
@@ -215,15 +215,15 @@ void MemberDiscovery::ProbeSuspectedMembers() {
 void MemberDiscovery::ProbeActiveMembers() {
   SendToMembers(SampleMembers(membership_.GetActiveMembers(), kProbedActiveMemberCount),
                 {.target = kProbePath}, [this](const Member& member, const PeerReply& reply) {
-                  if (!IsServing(reply)) membership_.SetSuspected(member.node_id, true);
+                  // This node may have lost the store too, and a request is refused at once.
+                  if (IsServing(reply) || reply.is_stalled) return;
+                  membership_.SetSuspected(member.node_id, true);
                 });
 }
 
 void MemberDiscovery::IdentifyMembers() {
   SendToMembers(SampleMembers(membership_.GetMembersToIdentify(), kMaxIdentifiedMemberCount),
-                {.target = kProbePath,
-                 .connect_timeout = kInactivityTimeout,
-                 .inactivity_timeout = kInactivityTimeout});
+                MakeProbeRequest(kInactivityTimeout));
 }
 
 void MemberDiscovery::PostponeAnnouncements(size_t member_count) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/peer_protocol.h"
 #include "util/checksum.h"
 #include "util/rendezvous_hash.h"
 
@@ -50,8 +51,11 @@ void Membership::RemoveMember(std::string_view node_id) {
 bool Membership::SetSuspected(std::string_view node_id, bool is_suspected) {
   const MutexLock lock(mutex_);
   const auto entry = FindEntry(entries_, node_id);
-  return entry != entries_.end() &&
-         std::exchange(entry->is_suspected, is_suspected) != is_suspected;
+  if (entry == entries_.end() || std::exchange(entry->is_suspected, is_suspected) == is_suspected) {
+    return false;
+  }
+  if (!is_suspected) entry->suspicion_end_time = GetSystemRuntime().GetTime();
+  return true;
 }
 
 void Membership::SetStoreFormat(StoreFormat format) { store_format_ = format; }
@@ -110,9 +114,13 @@ std::optional<Member> Membership::FindActiveMember(std::string_view node_id) con
   return entry != entries_.end() && IsActive(*entry) ? std::optional(entry->member) : std::nullopt;
 }
 
-bool Membership::HasManySuspects() const {
+bool Membership::HasManySuspects(std::string_view ignored_node_id) const {
+  const TimePoint min_end_time = GetSystemRuntime().GetTime() - kRecentSuspicionTime;
   const MutexLock lock(mutex_);
-  const size_t suspect_count = std::ranges::count_if(entries_, &Entry::is_suspected);
+  const size_t suspect_count = std::ranges::count_if(entries_, [&](const Entry& entry) {
+    return (entry.is_suspected || entry.suspicion_end_time > min_end_time) &&
+           entry.member.node_id != ignored_node_id;
+  });
   return suspect_count > std::max<size_t>(1, entries_.size() / 4);
 }
 

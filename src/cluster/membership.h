@@ -43,9 +43,9 @@ class Membership {
   // Also finds a removed member, which can hold streams before this node sees it return.
   std::optional<Member> FindMember(std::string_view node_id) const;
   std::optional<Member> FindActiveMember(std::string_view node_id) const;
-  // Returns whether so many members are suspected that the network or this node is the likely
-  // cause.
-  bool HasManySuspects() const;
+  // Returns whether so many members are suspected, or just were, that the network or this node is
+  // the likely cause.
+  bool HasManySuspects(std::string_view ignored_node_id = {}) const;
   // Each is sorted by node id.
   std::vector<Member> GetActiveMembers() const;
   std::vector<Member> GetSuspectedMembers() const;
@@ -66,6 +66,7 @@ class Membership {
     Member member;
     std::optional<BuildInfo> build;
     bool is_identified = false;  // False if the member may have restarted since `build` was set.
+    TimePoint suspicion_end_time = TimePoint::min();
 
     bool IsOlderThan(StoreFormat format) const { return build && build->max_format < format; }
   };

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "cluster/peer_protocol.h"
-#include "db/engine_context.h"
+#include "db/engine_implementation.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -46,96 +46,117 @@ Result<std::optional<LeaseRecord>> OwnerLocator::VerifyOwner(EngineContext& engi
                                                              const Owner& owner) {
   const bool is_local = owner.node_id() == membership_.GetLocalMember().node_id;
   const std::optional<Member> member = membership_.FindMember(owner.node_id());
-  std::optional<LeaseRecord> holder;
-  ProbeSummary probes;
-  RETURN_IF_ERROR(RunInParallel(engine.runtime, 2, 2, [&](size_t index) -> Status {
-    if (index == 0) {
-      ASSIGN_OR_RETURN(holder, engine.revoker.ReadOwnerLease(owner));
-    } else if (member && !is_local) {
-      probes = ProbeThroughMembers(engine, *member);
-    }
-    return {};
-  }));
+  std::shared_ptr<ProbeRound> round =
+      member && !is_local ? JoinProbeRound(engine, *member) : nullptr;
+  ASSIGN_OR_RETURN(std::optional<LeaseRecord> holder, engine.revoker.ReadOwnerLease(owner));
   // A node of the previous release routes by placement, and would forward the request back.
   if (!holder || is_local || holder->url.empty() || holder->build.max_format < kNewestStoreFormat) {
     return holder;
   }
   if (!member || member->url != holder->url) {
-    probes = ProbeThroughMembers(engine, {holder->node_id, holder->url});
+    round = JoinProbeRound(engine, {holder->node_id, holder->url});
   }
-  if (probes.next_hop) {
+  // Later results can only show a route, so the slower check starts meanwhile.
+  if (!round->GetOutcome().WaitUntil(round->GetReportDeadline())) {
+    engine.revoker.StartRequest(owner, "");
+  }
+  const ProbeRound::Outcome& outcome = round->GetOutcome().WaitForValue();
+  if (outcome.result == ProbeResult::kServing) {
     const MutexLock lock(mutex_);
-    routes_[owner.node_id()] = {owner.id(), *probes.next_hop};
+    const bool is_direct = outcome.next_hop.node_id == owner.node_id();
+    routes_[owner.node_id()] = {
+        owner.id(), outcome.next_hop,
+        is_direct ? engine.runtime.GetTime() + kDirectRouteLifetime : kNoDeadline};
     return MakeRoutableError(owner);
   }
-  if (probes.is_draining) return holder;
-  // The probes prove nothing about the owner if they coincided with an outage of the store.
+  if (outcome.result == ProbeResult::kNotServing) return holder;
   const bool is_confirmed =
-      probes.has_failed && engine.runtime.GetTime() < probes.end_time + kMaxProbeAge;
+      round->JustifiesRevocation() && engine.lease->IsStoreStable() &&
+      (outcome.result == ProbeResult::kStalled || !membership_.HasManySuspects(owner.node_id()));
   GetLogger().warn("node {} is unreachable, {}", owner.node_id(),
                    is_confirmed ? "also for other members" : "but too few members confirm that");
-  const Future<Status> result =
-      is_confirmed ? engine.revoker.StartRevocation(owner) : engine.revoker.StartRequest(owner, "");
-  RETURN_IF_ERROR(result.WaitForValue());
-  return std::nullopt;
+  if (is_confirmed) {
+    RETURN_IF_ERROR(Status(engine.revoker.StartRevocation(owner).WaitForValue()));
+    return std::nullopt;
+  }
+  if (!round->HasProbers()) {
+    holder->url.clear();  // The release request travels in the lease.
+    return holder;
+  }
+  // The caller repeats the probes meanwhile, since the owner or the probers can return earlier.
+  engine.revoker.StartRequest(owner, "");
+  return Status(StatusCode::kBusy, "it is unreachable, and too few members confirm that");
 }
 
-OwnerLocator::ProbeSummary OwnerLocator::ProbeThroughMembers(EngineContext& engine,
-                                                             const Member& owner) {
-  Runtime& runtime = engine.runtime;
+void OwnerLocator::StartProbes(EngineContext& engine, const std::string& node_id) {
+  const std::optional<Member> member = membership_.FindMember(node_id);
+  if (member && member != membership_.GetLocalMember()) JoinProbeRound(engine, *member);
+}
+
+Future<ProbeResult> OwnerLocator::JoinDirectProbe(EngineContext& engine, const Member& member) {
+  const std::string key = member.node_id + ' ' + member.url;
+  const MutexLock lock(mutex_);
+  if (const auto entry = probes_.find(key); entry != probes_.end()) return entry->second;
+  Future<ProbeResult> probe(engine.runtime);
+  engine.tasks.Spawn([this, member, key, probe] {
+    ProbeResult result = ProbeResult::kNoReport;
+    LogExceptions([&] { result = ProbeDirectly(member); });
+    const MutexLock task_lock(mutex_);
+    probes_.erase(key);
+    probe.SetValue(result);
+  });
+  probes_.emplace(key, probe);
+  return probe;
+}
+
+std::shared_ptr<ProbeRound> OwnerLocator::JoinProbeRound(EngineContext& engine,
+                                                         const Member& owner) {
+  const MutexLock lock(mutex_);
+  const auto entry = rounds_.find(owner.node_id);
+  if (entry != rounds_.end() && entry->second->CanBeShared(owner)) return entry->second;
   // Suspected members count, or else the smaller side of a partition would revoke the larger one.
-  std::vector<Member> probers = membership_.GetActiveMembers();
-  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(probers));
-  std::erase_if(probers, [&](const Member& member) {
+  std::vector<Member> sources = membership_.GetActiveMembers();
+  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(sources));
+  std::erase_if(sources, [&](const Member& member) {
     return member.node_id == owner.node_id || member == membership_.GetLocalMember();
   });
-  std::ranges::shuffle(probers, std::mt19937_64(runtime.GenerateRandom()));
-  const size_t prober_count = std::min(probers.size(), kMaxProberCount);
-  const size_t max_suspect_count = std::max<size_t>(probers.size() / 4, 1);
-  probers.resize(prober_count);
-  probers.insert(probers.begin(), owner);
-
-  std::vector<Future<ProbeResult>> reports;
-  for (size_t index = 1; index < probers.size(); ++index) {
-    engine.tasks.Spawn(
-        [this, owner, prober = probers[index], report = reports.emplace_back(runtime)] {
-          ProbeResult result = ProbeResult::kNoReport;
-          LogExceptions([&] { result = RequestProbe(prober, owner); });
-          report.SetValue(result);
-        });
+  std::ranges::shuffle(sources, std::mt19937_64(engine.runtime.GenerateRandom()));
+  sources.resize(std::min(sources.size(), kMaxProberCount));
+  const auto round = std::make_shared<ProbeRound>(engine.runtime, owner, sources.size(),
+                                                  engine.lease->IsStoreStable());
+  sources.insert(sources.begin(), owner);
+  for (const Member& source : sources) {
+    engine.tasks.Spawn([this, &engine, owner, source, round] {
+      ProbeResult result = ProbeResult::kNoReport;
+      LogExceptions([&] {
+        if (source != owner) {
+          result = RequestProbe(source, owner);
+          return;
+        }
+        const Future<ProbeResult> probe = JoinDirectProbe(engine, owner);
+        if (!probe.WaitUntil(engine.runtime.GetTime() + kProbeTimeout)) round->AddDirectTimeout();
+        result = probe.WaitForValue();
+      });
+      round->AddResult(source, result);
+    });
   }
-  std::vector<ProbeResult> results{ProbeDirectly(owner)};
-  // A failed prober must not delay the requests for an owner that replies.
-  if (results.front() == ProbeResult::kServing) return {.next_hop = owner};
-  results.reserve(probers.size());
-  for (const Future<ProbeResult>& report : reports) results.push_back(report.WaitForValue());
-  if (const auto success = std::ranges::find(results, ProbeResult::kServing);
-      success != results.end()) {
-    return {.next_hop = probers[success - results.begin()]};
-  }
-  const size_t failure_count = std::count(results.begin() + 1, results.end(), ProbeResult::kFailed);
-  // Many suspects point to a congested network, on which probes of running nodes fail too.
-  std::vector<Member> suspects = membership_.GetSuspectedMembers();
-  std::erase_if(suspects, [&](const Member& member) { return member.node_id == owner.node_id; });
-  return {.is_draining = std::ranges::count(results, ProbeResult::kNotServing) > 0,
-          .has_failed = failure_count > 0 && 2 * failure_count >= prober_count &&
-                        suspects.size() <= max_suspect_count,
-          .end_time = runtime.GetTime()};
+  return rounds_[owner.node_id] = round;
 }
 
-OwnerLocator::ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
-  const PeerReply reply = transport_.SendProbe(member);
-  if (reply.is_stalled) return ProbeResult::kFailed;
-  if (reply.outcome == PeerOutcome::kReplied) return ProbeResult::kServing;
+ProbeResult OwnerLocator::ProbeDirectly(const Member& member) {
+  const PeerReply reply = transport_.Send(member, MakeProbeRequest(kLongInactivityTimeout));
+  if (reply.is_stalled) return ProbeResult::kStalled;
+  if (reply.outcome == PeerOutcome::kReplied) {
+    if (reply.response.status_code == 200) membership_.SetSuspected(member.node_id, false);
+    return ProbeResult::kServing;
+  }
   // A node that has taken over the member's address reports no uptime.
   return reply.uptime ? ProbeResult::kNotServing : ProbeResult::kFailed;
 }
 
-OwnerLocator::ProbeResult OwnerLocator::RequestProbe(const Member& prober, const Member& owner) {
-  PeerRequest request{.target = kIndirectProbePath,
-                      .connect_timeout = kProbeTimeout,
-                      .inactivity_timeout = kProbeTimeout + kHeartbeatInterval};
-  if (membership_.HasManySuspects()) request.UseCongestionTimeouts();
+ProbeResult OwnerLocator::RequestProbe(const Member& prober, const Member& owner) {
+  PeerRequest request = MakeProbeRequest(kLongInactivityTimeout);
+  request.target = kIndirectProbePath;
   request.fields.Add(kNodeIdField, owner.node_id);
   const PeerReply reply = transport_.Send(prober, std::move(request));
   if (reply.outcome != PeerOutcome::kReplied) return ProbeResult::kNoReport;
@@ -151,10 +172,14 @@ OwnerLocator::ProbeResult OwnerLocator::RequestProbe(const Member& prober, const
   }
 }
 
-int OwnerLocator::ProbeForPeer(std::string_view node_id) {
+int OwnerLocator::ProbeForPeer(Engine& engine, std::string_view node_id) {
   const std::optional<Member> member = membership_.FindMember(node_id);
   if (!member) return kProbeUnknownNodeStatusCode;
-  const ProbeResult result = ProbeDirectly(*member);
+  const Future<ProbeResult> probe = JoinDirectProbe(GetEngineContext(engine), *member);
+  if (!probe.WaitUntil(engine.GetRuntime().GetTime() + kProbeTimeout)) {
+    return kProbeFailedStatusCode;
+  }
+  const ProbeResult result = probe.WaitForValue();
   if (result == ProbeResult::kServing) return 200;
   return result == ProbeResult::kNotServing ? kProbeNotServingStatusCode : kProbeFailedStatusCode;
 }
@@ -163,7 +188,10 @@ std::optional<Member> OwnerLocator::FindNextHop(const std::string& node_id,
                                                 uint64_t incarnation) const {
   const MutexLock lock(mutex_);
   const auto entry = routes_.find(node_id);
-  if (entry == routes_.end() || entry->second.incarnation != incarnation) return std::nullopt;
+  if (entry == routes_.end() || entry->second.incarnation != incarnation ||
+      GetSystemRuntime().GetTime() >= entry->second.expiry_time) {
+    return std::nullopt;
+  }
   return entry->second.next_hop;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/membership.h"
+#include "cluster/probe_round.h"
 #include "db/engine.h"
 
 namespace coldpage {
@@ -20,41 +21,44 @@ class OwnerLocator {
   // Implements LeaseOptions::locate_owner.
   OwnerLocation LocateOwner(EngineContext& engine, const Owner& owner);
 
+  // Starts the probes that LocateOwner would send, so that they overlap the read of the manifest.
+  void StartProbes(EngineContext& engine, const std::string& node_id);
+  // Returns the probe of `member` that is in flight, or starts one. It waits for longer than
+  // kProbeTimeout, since a timeout closes its connection. Its success ends a suspicion.
+  Future<ProbeResult> JoinDirectProbe(EngineContext& engine, const Member& member);
+
   // Returns the member through which the last probe reached `incarnation`, which can be that node.
   std::optional<Member> FindNextHop(const std::string& node_id, uint64_t incarnation) const;
   void ForgetNextHop(const std::string& node_id);
 
   // Probes a member for another node, and returns the HTTP status code of the report. Blocks.
-  int ProbeForPeer(std::string_view node_id);
+  int ProbeForPeer(Engine& engine, std::string_view node_id);
 
  private:
   // The network may have silently dropped an older connection, which would fail a probe.
   static constexpr Duration kIdleConnectionTimeout = std::chrono::seconds(10);
-
-  enum class ProbeResult { kNoReport, kFailed, kNotServing, kServing };
+  // A direct probe ends the suspicion, so only the requests that waited for it need its route.
+  static constexpr Duration kDirectRouteLifetime = std::chrono::seconds(1);
 
   struct Route {
     uint64_t incarnation = 0;
     Member next_hop;
-  };
-
-  struct ProbeSummary {
-    std::optional<Member> next_hop;
-    bool is_draining = false;
-    bool has_failed = false;
-    TimePoint end_time;
+    TimePoint expiry_time;
   };
 
   Result<std::optional<LeaseRecord>> VerifyOwner(EngineContext& engine, const Owner& owner);
-  ProbeSummary ProbeThroughMembers(EngineContext& engine, const Member& owner);
+  // Returns the last round for `owner` if it is still valid, and else starts one.
+  std::shared_ptr<ProbeRound> JoinProbeRound(EngineContext& engine, const Member& owner);
   ProbeResult ProbeDirectly(const Member& member);
   ProbeResult RequestProbe(const Member& prober, const Member& owner);
 
   Membership& membership_;
   PeerTransport transport_;
   mutable Mutex mutex_;
-  std::map<std::string, Route> routes_ GUARDED_BY(mutex_);              // By node id.
-  std::map<uint64_t, OwnerLocation> verifications_ GUARDED_BY(mutex_);  // By incarnation.
+  std::map<std::string, Route> routes_ GUARDED_BY(mutex_);                        // By node id.
+  std::map<std::string, std::shared_ptr<ProbeRound>> rounds_ GUARDED_BY(mutex_);  // By node id.
+  std::map<std::string, Future<ProbeResult>> probes_ GUARDED_BY(mutex_);  // By node id and URL.
+  std::map<uint64_t, OwnerLocation> verifications_ GUARDED_BY(mutex_);    // By incarnation.
 };
 
 }  // namespace coldpage

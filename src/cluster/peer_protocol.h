@@ -76,8 +76,12 @@ inline constexpr Duration kContinueTimeout = 2 * kInactivityTimeout;
 inline constexpr Duration kLongInactivityTimeout = std::chrono::seconds(2);
 // Failed probes lead to a revocation, so this must outlast the stalls of a loaded network.
 inline constexpr Duration kProbeTimeout = std::chrono::milliseconds(450);
-// Applies to requests while Membership::HasManySuspects.
-inline constexpr int kCongestionTimeoutFactor = 5;
+// Also for a request on a route that a probe has found, since its link can be that slow.
+inline constexpr Duration kProbeReportTimeout = kProbeTimeout + kHeartbeatInterval;
+// Extends the timeouts of requests while Membership::HasManySuspects.
+inline constexpr Duration kCongestionTimeout = std::chrono::seconds(1);
+// An ended suspicion still counts for Membership::HasManySuspects for this long.
+inline constexpr Duration kRecentSuspicionTime = std::chrono::seconds(1);
 // An older failed probe does not justify a revocation.
 inline constexpr Duration kMaxProbeAge = std::chrono::milliseconds(400);
 // A node is isolated after it has lacked the store for this long while a peer had it. Nodes notice

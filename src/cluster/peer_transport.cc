@@ -11,6 +11,20 @@ namespace {
 constexpr size_t kMaxIdleConnectionCount = 2048;
 constexpr uint64_t kMaxResponseBytes = kGiB;
 
+bool IsCongested(const PeerRequest& request) {
+  return request.is_congested && request.is_congested();
+}
+
+Result<const HttpHead*> ReadNextHead(HttpConnection& connection, const PeerRequest& request) {
+  if (Status status = connection.WaitForMessage(); !status.ok()) {
+    if (status.code() != StatusCode::kUnavailable || !IsCongested(request)) return status;
+    connection.GetSocket().SetReceiveTimeout(kCongestionTimeout);
+    RETURN_IF_ERROR(connection.WaitForMessage());
+    connection.GetSocket().SetReceiveTimeout(request.inactivity_timeout);
+  }
+  return connection.ReadResponseHead();
+}
+
 // Sends the request, and returns the head of the first response to it. Sets `reply.outcome` to
 // kNoReply once the peer can run the request.
 Result<const HttpHead*> SendRequest(HttpConnection& connection, const PeerRequest& request,
@@ -27,13 +41,13 @@ Result<const HttpHead*> SendRequest(HttpConnection& connection, const PeerReques
         connection.WriteRequest(request.method, request.target, request.fields, request.body));
     reply.outcome = PeerOutcome::kNoReply;  // A node runs a request after its last byte.
   }
-  ASSIGN_OR_RETURN(const HttpHead* head, connection.ReadResponseHead());
+  ASSIGN_OR_RETURN(const HttpHead* head, ReadNextHead(connection, request));
   reply.acknowledgement_delay = GetSystemRuntime().GetTime() - start_time;
   socket.SetReceiveTimeout(request.inactivity_timeout);
   if (head->status_code != 100 || !request.waits_for_continue) return head;
   RETURN_IF_ERROR(socket.Send(request.body));
   reply.outcome = PeerOutcome::kNoReply;
-  return connection.ReadResponseHead();
+  return ReadNextHead(connection, request);
 }
 
 // Reads the final response into `reply`, and returns whether the connection can be used again.
@@ -48,9 +62,10 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
     if (head->status_code >= 200) break;
     if (request.stops_at_stall && !head->FindField(kStalledField).empty() &&
         request.stops_at_stall()) {
+      reply.is_stalled = true;
       return Status(StatusCode::kUnavailable, "the node gets no replies from the store");
     }
-    ASSIGN_OR_RETURN(head, connection.ReadResponseHead());
+    ASSIGN_OR_RETURN(head, ReadNextHead(connection, request));
   }
 
   if (const auto uptime = ParseUnsigned(head->FindField(kUptimeField))) {
@@ -75,11 +90,8 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
 
 }  // namespace
 
-void PeerRequest::UseCongestionTimeouts() {
-  inactivity_timeout =
-      std::min(kCongestionTimeoutFactor * inactivity_timeout, kLongInactivityTimeout);
-  connect_timeout = inactivity_timeout;
-  acknowledgement_timeout.reset();
+PeerRequest MakeProbeRequest(Duration timeout) {
+  return {.target = kProbePath, .connect_timeout = timeout, .inactivity_timeout = timeout};
 }
 
 PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context,
@@ -106,25 +118,21 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
     if (!can_repeat || reply.error.code() != StatusCode::kIoError) return reply;
     if (reply.outcome == PeerOutcome::kNoReply && !lost_reply) lost_reply = std::move(reply);
   }
-  auto connection = Connect(peer.url, request.connect_timeout);
+  auto connection = Connect(
+      peer.url, request.connect_timeout + (IsCongested(request) ? kCongestionTimeout : Duration()));
   PeerReply reply = connection.ok() ? SendOnConnection(*std::move(connection), peer, request)
                                     : PeerReply{PeerOutcome::kNotRun, connection.status()};
   if (lost_reply && reply.error.code() == StatusCode::kIoError) return *std::move(lost_reply);
   return reply;
 }
 
-PeerReply PeerTransport::SendProbe(const Member& peer) {
-  PeerRequest request{
-      .target = kProbePath, .connect_timeout = kProbeTimeout, .inactivity_timeout = kProbeTimeout};
-  return Send(peer, std::move(request));
-}
-
 PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                           const Member& peer, const PeerRequest& request) {
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
-  if (!is_reusable.ok())
-    return {reply.outcome, is_reusable.status(), {}, reply.acknowledgement_delay};
+  if (!is_reusable.ok()) {
+    return {reply.outcome, is_reusable.status(), {}, reply.acknowledgement_delay, reply.is_stalled};
+  }
   if (*is_reusable && request.keeps_connection) {
     idle_connections_.Add(peer.url, std::move(connection), 1);
   }

@@ -14,9 +14,6 @@ struct Member {
 };
 
 struct PeerRequest {
-  // Each timeout closes a connection, so short ones would prolong a congestion of the network.
-  void UseCongestionTimeouts();
-
   std::string_view method = "POST";
   std::string_view target;
   HttpFields fields;
@@ -29,12 +26,17 @@ struct PeerRequest {
   // If true, the body follows the peer's "100 Continue", so a peer that failed earlier is kNotRun.
   bool waits_for_continue = false;
   bool keeps_connection = true;
+  // Optional. Called before a connect and at a timeout. True adds kCongestionTimeout.
+  std::function<bool()> is_congested;
   // Optional. Called for each heartbeat with kStalledField. True abandons the request.
   std::function<bool()> stops_at_stall;
   // Optional. Called for each heartbeat, and with the size of the response body before it is read.
   // An error abandons the request.
   std::function<Status(uint64_t body_bytes)> check_progress;
 };
+
+// The request checks whether its receiver serves.
+PeerRequest MakeProbeRequest(Duration timeout);
 
 enum class PeerOutcome {
   kReplied,
@@ -49,7 +51,7 @@ struct PeerReply {
   HttpResponse response;  // If kReplied.
   // Until the first reply, interim or final.
   std::optional<Duration> acknowledgement_delay;
-  bool is_stalled = false;         // The final reply has kStalledField.
+  bool is_stalled = false;         // The last reply has kStalledField.
   bool is_settled = false;         // The final reply has kSettledField.
   std::optional<Duration> uptime;  // From kUptimeField, also if the peer is not serving.
   std::optional<BuildInfo> build;  // If the reply announces it.
@@ -65,8 +67,6 @@ class PeerTransport {
                 Duration idle_timeout = std::chrono::minutes(4));
 
   PeerReply Send(const Member& peer, PeerRequest request);
-  // Checks whether `peer` serves, with kProbeTimeout.
-  PeerReply SendProbe(const Member& peer);
 
  private:
   Result<std::unique_ptr<HttpConnection>> Connect(const std::string& url, Duration timeout);

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "db/engine_implementation.h"
 #include "util/log.h"
 #include "util/runtime.h"
 
@@ -20,6 +21,10 @@ bool HasFailed(const RoutedRequest& request, const std::string& node_id) {
 
 void AddFailedNode(RoutedRequest& request, const std::string& node_id) {
   if (!HasFailed(request, node_id)) request.history.failed_node_ids.push_back(node_id);
+}
+
+bool NeedsOwner(const RoutedRequest& request) {
+  return request.can_commit || request.may_take_lock;
 }
 
 bool CanResend(const RoutedRequest& request) {
@@ -71,16 +76,26 @@ bool Router::HasCurrentBuild(const Member& member) const {
              kNewestStoreFormat;
 }
 
+bool Router::IsResendCheap(const RoutedRequest& request) const {
+  return !NeedsOwner(request) && engine_.GetScheduler().AllowsOptionalWork();
+}
+
+Duration Router::GetAcknowledgementTimeout(const RoutedRequest& request) const {
+  const Duration timeout = acknowledgement_timer_.GetTimeout();
+  return IsResendCheap(request) ? std::max(timeout / 2, kMinAcknowledgementTimeout) : timeout;
+}
+
 std::optional<Router::Hop> Router::ChooseOwnerHop(const RoutedRequest& request,
                                                   const KnownOwner& owner) const {
   if (owner.node_id.empty() || owner.node_id == membership_.GetLocalMember().node_id) return {};
   if (const std::optional<Member> member = membership_.FindActiveMember(owner.node_id);
       member && !HasFailed(request, owner.node_id) && HasCurrentBuild(*member)) {
-    return Hop{*member, owner, acknowledgement_timer_.GetTimeout()};
+    return Hop{*member, owner, GetAcknowledgementTimeout(request)};
   }
-  if (!request.can_commit && !request.may_take_lock) return {};
+  if (!NeedsOwner(request)) return {};
   const std::optional<Member> next_hop = locator_.FindNextHop(owner.node_id, owner.incarnation);
-  return next_hop ? std::optional(Hop{*next_hop, owner}) : std::nullopt;
+  return next_hop ? std::optional(Hop{*next_hop, owner, kProbeReportTimeout, kProbeReportTimeout})
+                  : std::nullopt;
 }
 
 std::optional<Router::Hop> Router::ChooseHop(const RoutedRequest& request) const {
@@ -95,7 +110,7 @@ std::optional<Router::Hop> Router::ChooseHop(const RoutedRequest& request) const
   std::optional<Member> peer =
       membership_.FindRemotePlacement(request.database_name, failed_node_ids);
   if (!peer) return {};
-  if (HasCurrentBuild(*peer)) return Hop{*std::move(peer), {}, acknowledgement_timer_.GetTimeout()};
+  if (HasCurrentBuild(*peer)) return Hop{*std::move(peer), {}, GetAcknowledgementTimeout(request)};
   return request.needs_current_build ? std::nullopt : std::optional(Hop{*std::move(peer)});
 }
 
@@ -111,7 +126,9 @@ Result<HttpResponse> Router::RouteRequest(RoutedRequest& request, const LocalHan
     return RelayToOwner(request);
   }
   if (history.is_forwarded && !AcceptsRequests()) {
-    return HttpResponse{.status_code = kNotServingStatusCode};
+    HttpResponse response{.status_code = kNotServingStatusCode};
+    if (engine_.IsCutOffFromStore()) response.fields.Add(kStalledField, "true");
+    return response;
   }
   return is_for_owner ? RunAsOwner(request, run_locally) : RunOrForward(request, run_locally);
 }
@@ -133,7 +150,8 @@ Result<HttpResponse> Router::RunAsOwner(const RoutedRequest& request,
 HttpResponse Router::RelayToOwner(RoutedRequest& request) {
   const KnownOwner& owner = request.history.owner;
   if (const std::optional<Member> member = membership_.FindMember(owner.node_id)) {
-    PeerReply reply = transport_.Send(*member, CreateCopy({*member, owner}, request));
+    PeerReply reply = transport_.Send(
+        *member, CreateCopy({*member, owner, kProbeReportTimeout, kProbeReportTimeout}, request));
     if (reply.outcome == PeerOutcome::kReplied && !IsUnsettledError(request, reply)) {
       return std::move(reply.response);
     }
@@ -142,9 +160,14 @@ HttpResponse Router::RelayToOwner(RoutedRequest& request) {
 }
 
 Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHandler& run_locally) {
-  for (const std::string& node_id : request.history.failed_node_ids) {
-    locator_.ForgetNextHop(node_id);
-  }
+  size_t probed_count = 0;
+  const auto probe_failed_nodes = [&] {
+    const std::vector<std::string>& node_ids = request.history.failed_node_ids;
+    while (NeedsOwner(request) && probed_count < node_ids.size()) {
+      locator_.StartProbes(GetEngineContext(engine_), node_ids[probed_count++]);
+    }
+  };
+  probe_failed_nodes();
   const TimePoint deadline = GetSystemRuntime().GetTime() + kRoutingTimeout;
   int lost_connection_count = 0;
   Status error;
@@ -156,6 +179,7 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
     const std::optional<Hop> hop = ChooseHop(request);
     if (!hop) {
       if (error.code() == StatusCode::kFenced && GetSystemRuntime().GetTime() > deadline) break;
+      probe_failed_nodes();
       Result<HttpResponse> response = run_locally();
       error = response.status();
       if (error.code() != StatusCode::kFenced) return response;
@@ -198,23 +222,27 @@ std::optional<HttpResponse> Router::FetchCachedReply(const RoutedRequest& reques
   copy.fields.Add(kCachedReplyField, "true");
   copy.body = {};
   copy.check_progress = nullptr;  // It is not thread-safe, and a cached reply is small.
-  // A draining node is among the suspected ones.
-  std::vector<Member> peers = membership_.RankPeers(request.database_name, kMaxFailedNodeCount);
-  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(peers));
-  std::erase(peers, membership_.GetLocalMember());
-  std::vector<PeerReply> replies(std::min(peers.size(), kBroadcastConcurrency),
-                                 {.outcome = PeerOutcome::kNotRun});
-  std::ignore =
-      RunInParallel(GetSystemRuntime(), replies.size(), kBroadcastConcurrency, [&](size_t index) {
-        replies[index] = transport_.Send(peers[index], copy);
-        return Status();
-      });
-  for (PeerReply& reply : replies) {
+  for (PeerReply& reply : SendToPeers(request.database_name, kBroadcastConcurrency, copy)) {
     if (reply.outcome == PeerOutcome::kReplied && reply.response.status_code == 200) {
       return std::move(reply.response);
     }
   }
   return std::nullopt;
+}
+
+std::vector<PeerReply> Router::SendToPeers(std::string_view ranking_key, size_t max_count,
+                                           const PeerRequest& request) {
+  // A draining node is among the suspected ones.
+  std::vector<Member> peers = membership_.RankPeers(ranking_key, kMaxFailedNodeCount);
+  std::ranges::move(membership_.GetSuspectedMembers(), std::back_inserter(peers));
+  std::erase(peers, membership_.GetLocalMember());
+  std::vector<PeerReply> replies(std::min(peers.size(), max_count),
+                                 {.outcome = PeerOutcome::kNotRun});
+  std::ignore = RunInParallel(GetSystemRuntime(), replies.size(), max_count, [&](size_t index) {
+    replies[index] = transport_.Send(peers[index], request);
+    return Status();
+  });
+  return replies;
 }
 
 PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) const {
@@ -226,7 +254,7 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
                    .is_repeatable = !request.can_commit};
   if (CanResend(request)) {
     // During an outage of the store, no other node would do better.
-    copy.stops_at_stall = [this] { return !engine_.IsCutOffFromStore() || IsIsolated(engine_); };
+    copy.stops_at_stall = [this] { return IsStoreStable() || IsIsolated(engine_); };
   } else {
     // The outcome will be unknown anyway, so the client need not wait for the commit timeout.
     copy.stops_at_stall = [this, stall_time = Duration()]() mutable {
@@ -238,7 +266,8 @@ PeerRequest Router::CreateCopy(const Hop& hop, const RoutedRequest& request) con
     copy.acknowledgement_timeout = std::max(hop.acknowledgement_timeout, kContinueTimeout);
     copy.inactivity_timeout = kLongInactivityTimeout;
   }
-  if (membership_.HasManySuspects()) copy.UseCongestionTimeouts();
+  // Each timeout closes a connection, so short ones would prolong a congestion of the network.
+  copy.is_congested = [&] { return !IsResendCheap(request) && membership_.HasManySuspects(); };
   if (request.can_commit) copy.fields.Add(kCanCommitField, "true");
   if (const KnownOwner& owner = hop.owner; !owner.node_id.empty()) {
     copy.fields.Add(kOwnerField, fmt::format("{} {} {}", owner.incarnation, owner.manifest_version,
@@ -272,8 +301,11 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
   } else if (reply.outcome != PeerOutcome::kAbandoned) {
     AddFailedNode(request, hop.peer.node_id);
     locator_.ForgetNextHop(hop.peer.node_id);
-    if (membership_.SetSuspected(hop.peer.node_id, true)) {
+    // After an outage of the store, all nodes would otherwise suspect each other.
+    if ((!reply.is_stalled || IsStoreStable()) &&
+        membership_.SetSuspected(hop.peer.node_id, true)) {
       GetLogger().warn("suspecting node {}: {}", hop.peer.node_id, reply.error.message());
+      if (!reply.is_stalled) locator_.JoinDirectProbe(GetEngineContext(engine_), hop.peer);
     }
   }
   locator_.ForgetNextHop(hop.owner.node_id);
@@ -282,6 +314,8 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
   }
   return reply;
 }
+
+bool Router::IsStoreStable() const { return GetEngineContext(engine_).lease->IsStoreStable(); }
 
 bool Router::IsStalled() const {
   return engine_.IsCutOffFromStore() ||
@@ -298,19 +332,22 @@ HttpResponse Router::MakeProbeResponse() const {
   return response;
 }
 
-void Router::UpdateIsolation() {
-  const auto peer_has_store = [this] {
-    const std::vector<Member> peers =
-        membership_.RankPeers(membership_.GetLocalMember().node_id, kMaxProberCount);
-    return std::ranges::any_of(peers, [this](const Member& peer) {
-      return transport_.SendProbe(peer).outcome == PeerOutcome::kReplied;
-    });
+bool Router::IsOutageShared() {
+  const std::vector<PeerReply> replies = SendToPeers(
+      membership_.GetLocalMember().node_id, kMaxProberCount, MakeProbeRequest(kProbeTimeout));
+  const auto has_store = [](const PeerReply& reply) {
+    return reply.outcome == PeerOutcome::kReplied;
   };
+  return replies.empty() || (std::ranges::none_of(replies, has_store) &&
+                             std::ranges::any_of(replies, &PeerReply::is_stalled));
+}
+
+void Router::UpdateIsolation() {
   const TimePoint now = GetSystemRuntime().GetTime();
   // Without request records, a write that stopped waiting could not be resent.
   const bool has_lost_store_alone = engine_.IsCutOffFromStore() &&
                                     engine_.GetWritableFormat() == kNewestStoreFormat &&
-                                    peer_has_store();
+                                    !IsOutageShared();
   isolation_time_ =
       has_lost_store_alone ? std::min(isolation_time_, now + kIsolationDelay) : kNoDeadline;
   SetIsolated(engine_, now >= isolation_time_);

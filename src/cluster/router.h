@@ -83,7 +83,13 @@ class Router {
   };
 
   bool AcceptsRequests() const { return is_serving_() && !engine_.IsCutOffFromStore(); }
+  bool IsStoreStable() const;  // See NodeLease.
+  // Probes peers. Returns false if one has the store, or if none reports that it lacks the store.
+  bool IsOutageShared();
   bool HasCurrentBuild(const Member& member) const;
+  // True for a read, which can run anywhere, while this node is not under load.
+  bool IsResendCheap(const RoutedRequest& request) const;
+  Duration GetAcknowledgementTimeout(const RoutedRequest& request) const;
   // These return nullopt if this node should run the request.
   std::optional<Hop> ChooseHop(const RoutedRequest& request) const;
   std::optional<Hop> ChooseOwnerHop(const RoutedRequest& request, const KnownOwner& owner) const;
@@ -93,6 +99,9 @@ class Router {
   Result<HttpResponse> RunOrForward(RoutedRequest& request, const LocalHandler& run_locally);
   // Also records a failure, in this node's state and in `request`.
   PeerReply SendCopy(const Hop& hop, RoutedRequest& request);
+  // Sends `request` in parallel to the best-ranked members, and then the suspected ones.
+  std::vector<PeerReply> SendToPeers(std::string_view ranking_key, size_t max_count,
+                                     const PeerRequest& request);
   PeerRequest CreateCopy(const Hop& hop, const RoutedRequest& request) const;
 
   Engine& engine_;

@@ -152,7 +152,9 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
   };
   const auto load_pages = [&] {
     const std::shared_ptr<Snapshot> snapshot = reader_->GetLoadedSnapshot();
-    if (options.load_pages && snapshot) options.load_pages(snapshot);
+    if (!options.load_pages || !snapshot) return;
+    snapshot->Hydrate(false);
+    options.load_pages(snapshot);
   };
   const AccessRequest request{.lock_timeout = lock_timeout,
                               .is_restartable = options.is_restartable,

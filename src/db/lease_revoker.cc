@@ -201,8 +201,7 @@ void LeaseRevoker::RunRequestBatches(const Owner& owner) {
 }
 
 Status LeaseRevoker::SendRequests(const Owner& owner, const std::set<std::string>& database_names) {
-  const ReleaseRequest last_request{scheduler_.GetRuntime().GenerateRandom(),
-                                    *database_names.rbegin()};
+  ReleaseRequest last_request{scheduler_.GetRuntime().GenerateRandom(), *database_names.rbegin()};
   ASSIGN_OR_RETURN(ObservedLease lease, FindOrReadLease(owner));
   for (int write_count = 0; !HasRequest(lease, last_request); ++write_count) {
     if (RecordLease(owner, lease)) return {};
@@ -210,6 +209,11 @@ Status LeaseRevoker::SendRequests(const Owner& owner, const std::set<std::string
     if (!lease.IsHeldBy(owner.id())) return StartRevocation(owner).WaitForValue();
     if (write_count == kMaxLeaseWriteCount) return MakeRunningError(owner);
     LeaseRecord record = *lease.record;
+    // Any request shows whether the holder runs, and another write would extend every timeout.
+    if (last_request.database_name.empty() && !record.release_requests.empty()) {
+      last_request = record.release_requests.back();
+      break;
+    }
     for (const std::string& name : database_names) {
       record.release_requests.push_back({last_request.nonce, name});
     }

@@ -105,7 +105,10 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
   bool may_have_applied = false;
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<StoreResponse> response = engine.scheduler.Execute(*request, options);
-    if (response.ok()) return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
+    if (response.ok()) {
+      if (engine.lease) engine.lease->ReportSavedWrite();
+      return {DescribeSavedManifest(engine, std::move(next), *request, *response)};
+    }
     if (engine.lease && response.status().code() != StatusCode::kPreconditionFailed) {
       engine.lease->ReportFailedWrite();
     }
@@ -122,6 +125,8 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
     if (!engine.destruction.SleepFor(delay)) {
       return {MakeUnknownError(next, response.status().message())};
     }
+    // An outage is no sign of a slow store, and a longer timeout would outlast it.
+    if (engine.lease && engine.lease->IsCutOff()) continue;
     options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
   }
 }

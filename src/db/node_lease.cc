@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 // Until every node has seen the finalized format, some still find their members by the renewals.
 constexpr Duration kFormatAdoptionTime = std::chrono::seconds(30);
+// Every node has had a reply to a poll or a renewal this long after the end of an outage.
+constexpr Duration kOutageRecoveryTime = std::chrono::seconds(1);
+constexpr int kMaxFailedRenewalCount = 4;
 constexpr int kHedgeCopyCount = 2;
 constexpr int kMaxEndingFailureCount = 3;
 
@@ -69,7 +72,13 @@ bool NodeLease::IsHeld() const {
 }
 
 bool NodeLease::IsCutOff() const {
-  return !IsValid(incarnation_) && scheduler_.GetSilenceDuration() >= GetPollInterval(options_);
+  return failed_renewal_count_ >= kMaxFailedRenewalCount ||
+         (!IsValid(incarnation_) && scheduler_.GetSilenceDuration() >= GetPollInterval(options_));
+}
+
+bool NodeLease::IsStoreStable() const {
+  return scheduler_.GetSilenceDuration() == Duration::zero() &&
+         runtime_.GetTime() > cut_off_time_.load() + kOutageRecoveryTime;
 }
 
 Result<uint64_t> NodeLease::WaitForIncarnation(TimePoint deadline) {
@@ -97,6 +106,7 @@ void NodeLease::RunPolls() {
   bool was_reply_prompt = true;
   for (TimePoint time = runtime_.GetTime(); shutdown_.SleepUntil(time + interval);) {
     time = runtime_.GetTime();
+    if (IsCutOff()) cut_off_time_ = time;
     LogExceptions([this] { SendPoll(1); });
     shutdown_.SleepUntil(time + interval * 2 / 3);
     // One late reply is hedged. A store that is always this slow gets no more requests.
@@ -231,8 +241,10 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
     }
     if (etag.ok()) {
       next.etag = *etag;
+      ReportSavedWrite();
       break;
     }
+    ++failed_renewal_count_;
     if (etag.status().code() == StatusCode::kPermissionDenied)
       start_result_.SetValue(etag.status());
     if (!shutdown_.SleepFor(kRetryDelay)) return etag.status();

@@ -35,6 +35,9 @@ class NodeLease {
   // have failed for a lease duration. Unlike IsValid, it stays true during a slow poll.
   bool IsHeld() const;
   bool IsCutOff() const;  // See Engine::IsCutOffFromStore.
+  // Returns whether the store replies, and has done so for long enough that the other nodes have
+  // noticed the end of a shared outage.
+  bool IsStoreStable() const;
   // Returns zero while no incarnation is registered.
   uint64_t GetIncarnation() const { return incarnation_; }
   Result<uint64_t> WaitForIncarnation(TimePoint deadline);
@@ -43,6 +46,7 @@ class NodeLease {
 
   // Starts a renewal, so that a node that can read but not write stops serving.
   void ReportFailedWrite() { has_failed_write_ = true; }
+  void ReportSavedWrite() { failed_renewal_count_ = 0; }
   void StopLeaseReads() { is_stopped_ = true; }
   // Frees every database of this node. Requires that `shutdown` is set. Blocks.
   Status EndOwnLease();
@@ -76,9 +80,11 @@ class NodeLease {
   std::atomic<uint64_t> incarnation_ = 0;
   // The send time of the last request that found the lease live. Written under `mutex_`.
   std::atomic<TimePoint> confirmation_time_ = TimePoint::min();
-  std::atomic<TimePoint> expiry_time_ = TimePoint::min();  // By the lease duration.
-  std::atomic<TimePoint> write_deadline_ = kNoDeadline;    // Of a pending renewal, for IsHeld.
+  std::atomic<TimePoint> expiry_time_ = TimePoint::min();   // By the lease duration.
+  std::atomic<TimePoint> write_deadline_ = kNoDeadline;     // Of a pending renewal, for IsHeld.
+  std::atomic<TimePoint> cut_off_time_ = TimePoint::min();  // When a poll last found IsCutOff.
   std::atomic<bool> has_failed_write_ = false;
+  std::atomic<int> failed_renewal_count_ = 0;  // Attempts since any write last succeeded.
   std::atomic<bool> is_stopped_ = false;
   std::atomic<uint64_t> loss_count_ = 0;
   mutable Mutex mutex_;

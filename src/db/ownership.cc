@@ -187,6 +187,11 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
     return queue && !request.starts_new_epoch && queue->GetOwner().id() == identity.id() &&
            queue->IsOpen();
   };
+  // An unresolved write of this process must not delay a request that belongs to another node.
+  if (request.is_restartable && queue && !queue->IsOpen() && queue->HasUnresolvedWrite() &&
+      HasOtherLeasedOwner(reader_->GetTracker().GetLatest()->manifest)) {
+    return nullptr;
+  }
   if (queue && queue->IsStalled()) {
     return Status(StatusCode::kOverloaded, "an earlier write of the database is unresolved");
   }
@@ -253,6 +258,13 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
   }
   while (!location.WaitUntil(engine_.runtime.GetTime() + kManifestPollInterval)) {
     if (has_wait_ended()) return make_busy_error({});
+    ManifestTracker& tracker = reader_->GetTracker();
+    if (engine_.revoker.HasEnded(owner.id()) ||
+        tracker.GetLatest()->manifest.owner().id() != owner.id()) {
+      return {};
+    }
+    // The owner can commit until it learns of its revocation, which would fence the takeover.
+    if (!request.is_background) tracker.StartRead({}, [](const Result<ManifestPointer>&) {});
   }
   Result<std::optional<LeaseRecord>> result = location.WaitForValue();
   const StatusCode code = result.status().code();

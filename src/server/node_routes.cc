@@ -132,7 +132,8 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
     return MakePreloadResponse(preloader);
   }
   if (is_post && path == kIndirectProbePath) {
-    return {.status_code = locator_->ProbeForPeer(exchange.GetHead().FindField(kNodeIdField))};
+    return {.status_code =
+                locator_->ProbeForPeer(*engine_, exchange.GetHead().FindField(kNodeIdField))};
   }
   if (is_post && path.starts_with("/internal/")) {
     const Status status = HandlePeerRequest(exchange);

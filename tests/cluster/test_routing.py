@@ -1,20 +1,23 @@
 """Requests follow the owner that the manifest records, and only a confirmed failure replaces it."""
 
+import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import Iterator
+from typing import Callable, Iterator
 
 import pytest
 
 from support.cluster import Cluster, Node
-from support.hrana import expect_error, send_request
+from support.hrana import Json, expect_error, make_execute_request, send_request
 from support.processes import wait_until
 from support.tcp_proxy import TcpProxy
 
 INSERT_SQL = "INSERT INTO items(name) VALUES ('next')"
 COUNT_SQL = "SELECT count(*) FROM items"
+
+AddStoreFault = Callable[[Json], None]
 
 
 @pytest.fixture
@@ -30,6 +33,19 @@ def nodes(cluster: Cluster) -> list[Node]:
     entry_node.create_items_database("tenant")
     owner = cluster.find_placement_node("tenant", entry_node)
     return sorted(cluster.nodes, key=lambda node: node is not owner)
+
+
+@pytest.fixture
+def add_store_fault(cluster: Cluster) -> Iterator[AddStoreFault]:
+    if not cluster.environment["COLDPAGE_STORE"].startswith("s3://tests/"):
+        pytest.skip("needs the fault injection of coldpage-store")
+    faults_url = cluster.environment["AWS_ENDPOINT_URL"] + "/_rig/faults"
+
+    def add_rule(rule: Json) -> None:
+        assert send_request("POST", faults_url, json.dumps(rule).encode()).status == 200
+
+    yield add_rule
+    send_request("DELETE", faults_url)
 
 
 def get_epoch(node: Node, database_name: str = "tenant") -> int:
@@ -129,17 +145,46 @@ def test_owner_without_peers_is_revoked(cluster: Cluster, proxy: TcpProxy) -> No
     assert owner.connect("tenant").execute(COUNT_SQL) == [(3,)]
 
 
+def test_both_sides_of_a_two_node_partition_write(cluster: Cluster, proxy: TcpProxy) -> None:
+    with TcpProxy() as other_proxy:
+        for item in (proxy, other_proxy):
+            node = cluster.start_node("--advertise", item.url)
+            item.server_port = int(node.url.rpartition(":")[2])
+        node.create_items_database("tenant")
+        proxy.is_closing_connections = other_proxy.is_closing_connections = True
+        time.sleep(0.1)  # The proxy polls that flag.
+        for node in cluster.nodes * 2:
+            node.connect("tenant").execute(INSERT_SQL)
+        for node in cluster.nodes:
+            assert node.connect("tenant").execute(COUNT_SQL) == [(5,)]
+            assert node.read_metric("coldpage_lost_leases_total") == 0
+
+
+def test_owner_whose_writes_are_refused_is_revoked_at_once(
+        nodes: list[Node], add_store_fault: AddStoreFault) -> None:
+    add_store_fault({"action": "error", "method": "PUT",
+                     "user_agent": f"coldpage/{nodes[0].node_id}"})
+    nodes[1].connect("tenant").execute(INSERT_SQL)
+    assert nodes[2].connect("tenant").execute(COUNT_SQL) == [(2,)]
+    assert any("also for other members" in node.read_log() for node in nodes[1:])
+
+
+def test_node_without_store_and_peers_stops_waiting(
+        nodes: list[Node], add_store_fault: AddStoreFault) -> None:
+    for node in nodes[:2]:
+        node.kill()
+    add_store_fault({"action": "blackhole", "user_agent": f"coldpage/{nodes[2].node_id}"})
+    body = json.dumps({"requests": [make_execute_request(COUNT_SQL)]})
+    response = send_request("POST", f"{nodes[2].url}/db/tenant/v3/pipeline", body.encode())
+    assert b"this node is cut off from the store" in response.body
+
+
 @pytest.mark.parametrize("is_cold", [False, True])
 def test_write_in_flight_leaves_a_node_that_loses_the_store(
-        cluster: Cluster, nodes: list[Node], request: pytest.FixtureRequest, is_cold: bool) -> None:
-    if not cluster.environment["COLDPAGE_STORE"].startswith("s3://tests/"):
-        pytest.skip("needs the fault injection of coldpage-store")
+        nodes: list[Node], add_store_fault: AddStoreFault, is_cold: bool) -> None:
     if is_cold:
         assert send_request("POST", f"{nodes[0].url}/admin/caches/drop").status == 200
-    faults_url = cluster.environment["AWS_ENDPOINT_URL"] + "/_rig/faults"
-    request.addfinalizer(lambda: send_request("DELETE", faults_url))
-    fault = f'{{"action": "reset", "user_agent": "coldpage/{nodes[0].node_id}"}}'
-    assert send_request("POST", faults_url, fault.encode()).status == 200
+    add_store_fault({"action": "reset", "user_agent": f"coldpage/{nodes[0].node_id}"})
     with ThreadPoolExecutor() as executor:
         list(executor.map(lambda node: node.connect("tenant").execute(INSERT_SQL), nodes))
     assert nodes[1].connect("tenant").execute(COUNT_SQL) == [(4,)]
@@ -201,10 +246,6 @@ def test_slow_peer_network_revokes_no_lease(cluster: Cluster, proxy: TcpProxy) -
     peers = cluster.start_nodes(2)
     # Each request to the owner times out, so the other nodes probe it.
     proxy.request_delay_seconds = 0.26
-    with ThreadPoolExecutor(1) as executor:
-        write = executor.submit(peers[0].connect("tenant").execute, INSERT_SQL)
-        time.sleep(1)
-        proxy.request_delay_seconds = 0
-        write.result()
+    peers[0].connect("tenant").execute(INSERT_SQL)
     assert owner.read_metric("coldpage_lost_leases_total") == 0
     assert owner.connect("tenant").execute(COUNT_SQL) == [(2,)]

@@ -101,7 +101,8 @@ class NodeServer {
       return endpoint_.HandleRequest(exchange, {.is_admin = true});
     }
     if (exchange.GetPath() == kIndirectProbePath) {
-      return {.status_code = locator_.ProbeForPeer(exchange.GetHead().FindField(kNodeIdField))};
+      return {.status_code =
+                  locator_.ProbeForPeer(engine_, exchange.GetHead().FindField(kNodeIdField))};
     }
     return router_.MakeProbeResponse();
   }

@@ -56,11 +56,8 @@ class RecoveryCheck {
   Manifest GetManifest() const { return world_.checker.GetManifest(config_.database_names[0]); }
 
   void RunFault(size_t host_index, uint64_t initial_epoch) {
-    // A running owner is revoked only with a third node's report, and in a finalized store.
-    if (case_.fault == OwnerFault::kPeerPartition &&
-        (cluster_.GetHostCount() == 2 || config_.has_previous_format)) {
-      return;
-    }
+    // A running owner is revoked only in a finalized store.
+    if (case_.fault == OwnerFault::kPeerPartition && config_.has_previous_format) return;
     const Duration request_time = 2 * config_.store_latency;
     // Without a third node or request records, the slower rules apply.
     const Duration extra_time = (cluster_.GetHostCount() == 2 ? 2500ms + 6 * request_time : 0s) +

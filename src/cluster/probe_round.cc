@@ -1,0 +1,46 @@
+#include "cluster/probe_round.h"
+
+namespace coldpage {
+
+void ProbeRound::AddResult(const Member& source, ProbeResult result) {
+  const MutexLock lock(mutex_);
+  const TimePoint now = runtime_.GetTime();
+  ++result_count_;
+  if (result == ProbeResult::kFailed) {
+    has_direct_failure_ |= source == target_;
+    reported_failure_count_ += source != target_ && now <= GetReportDeadline() ? 1 : 0;
+  } else if (result != ProbeResult::kNoReport) {
+    outcome_.SetValue({result, source, now});
+  }
+  EndIfFailed();
+}
+
+void ProbeRound::AddDirectTimeout() {
+  const MutexLock lock(mutex_);
+  has_direct_failure_ = true;
+  EndIfFailed();
+}
+
+void ProbeRound::EndIfFailed() {
+  if (has_direct_failure_ && 2 * reported_failure_count_ >= prober_count_) {
+    outcome_.SetValue(
+        {HasProbers() ? ProbeResult::kFailed : ProbeResult::kNoReport, {}, runtime_.GetTime()});
+  } else if (result_count_ > prober_count_) {
+    outcome_.SetValue({ProbeResult::kNoReport, {}, runtime_.GetTime()});
+  }
+}
+
+bool ProbeRound::CanBeShared(const Member& target) const {
+  if (target != target_) return false;
+  if (!outcome_.IsReady()) return true;
+  // A node that refused connections can have been restarted since.
+  return JustifiesRevocation() && outcome_.WaitForValue().end_time >= start_time_ + kProbeTimeout;
+}
+
+bool ProbeRound::JustifiesRevocation() const {
+  const Outcome& outcome = outcome_.WaitForValue();
+  return permits_revocation_ && runtime_.GetTime() < outcome.end_time + kMaxProbeAge &&
+         (outcome.result == ProbeResult::kFailed || outcome.result == ProbeResult::kStalled);
+}
+
+}  // namespace coldpage
