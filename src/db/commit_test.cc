@@ -16,7 +16,9 @@ class CommitTest : public EngineFixture {
 
 TEST_F(CommitTest, WarmSmallCommitIsOneRequest) {
   TestProcess& owner = StartOwner();
-  ASSERT_OK(owner.Increment());
+  const auto transaction = GetValueOrThrow(owner.BeginWrite());
+  owner.store->ResetCounters();
+  ASSERT_OK(CommitIncrement(*transaction));
   EXPECT_EQ(owner.store->GetCounters().request_count, 1);
   EXPECT_EQ(ReadCold(), 2);
 }
@@ -61,7 +63,6 @@ TEST_F(CommitTest, SavedCommitIsFoundInHistoryAfterAnotherWriter) {
   ASSERT_OK(tool_->Increment());
   EXPECT_OK(result.WaitForValue());
   EXPECT_EQ(ReadCold(), 3);
-  EXPECT_STATUS(owner.Increment(), kFenced);
 }
 
 TEST_F(CommitTest, ShortHistoryGivesUnknown) {
@@ -117,26 +118,26 @@ TEST_F(CommitTest, DeletedDatabaseRefusesPausedWriter) {
 
 TEST_F(CommitTest, MissingManifestRefusesPausedWriter) {
   TestProcess& owner = StartOwner();
+  const auto transaction = GetValueOrThrow(owner.BeginWrite());
   store_.DeleteObject(GetManifestKey(kTenant));
-  EXPECT_STATUS(owner.Increment(), kFenced);
+  EXPECT_STATUS(CommitIncrement(*transaction), kFenced);
   EXPECT_FALSE(store_.GetObject(GetManifestKey(kTenant)));
 }
 
-TEST_F(CommitTest, ReplacedConnectionStaysFencedUntilReopened) {
+TEST_F(CommitTest, ReplacedTransactionIsRefusedAndTheNextSucceeds) {
   TestProcess& owner = StartOwner();
+  const auto transaction = GetValueOrThrow(owner.BeginWrite());
   ASSERT_OK(tool_->Increment());
-  EXPECT_STATUS(owner.Increment(), kFenced);
-  EXPECT_VALUE(owner.Read(), 2);
-  EXPECT_STATUS(owner.Increment(), kFenced);
-  owner.connections[kTenant].session = {};
+  EXPECT_STATUS(CommitIncrement(*transaction), kFenced);
   ASSERT_OK(owner.Increment());
   EXPECT_EQ(ReadCold(), 3);
 }
 
-TEST_F(CommitTest, UnvalidatedBaseOfReplacedOwnerIsRefused) {
+TEST_F(CommitTest, ReplacedOwnerBeginsOnTheNewestVersion) {
   TestProcess& owner = StartOwner();
   ASSERT_OK(tool_->Increment());
-  EXPECT_STATUS(GetValueOrThrow(owner.BeginWrite())->WaitUntilBaseIsPublished(), kFenced);
+  ASSERT_OK(owner.Increment());
+  EXPECT_EQ(ReadCold(), 3);
 }
 
 TEST_F(CommitTest, UpgradeNeedsTheNewestPages) {
@@ -260,8 +261,8 @@ TEST_F(CommitTest, FullLogRefusesWritersWhileFlushesFail) {
   options_.pack_limits = {.flush_log_bytes = 2 * kKiB, .max_log_bytes = 4 * kKiB};
   TestProcess& owner = StartOwner();
   owner.store->SetFaultHook([](const StoreRequest& request) {
-    return IsManifestWrite(request) ? StoreFault()
-                                    : StoreFault::Fail(StatusCode::kPermissionDenied);
+    return request.key == GetManifestKey(kTenant) ? StoreFault()
+                                                  : StoreFault::Fail(StatusCode::kPermissionDenied);
   });
   ASSERT_OK(owner.Increment(10));
   EXPECT_STATUS(owner.Increment(), kOverloaded);

@@ -49,18 +49,15 @@ struct ReadOptions {
   bool is_restartable = false;
 };
 
-// Remembers that a connection was fenced. An unleased connection that passes a fenced session is
-// refused until the application reopens it. It must outlive its transactions.
+// A connection, whose transaction can span several requests. It must outlive its transactions.
 struct WriterSession {
-  uint64_t owned_epoch = 0;  // The epoch of this connection's last write, or zero.
-  bool is_fenced = false;
   TrackedRequest* request = nullptr;  // Optional. The request whose record its commits carry.
 };
 
 class WriteTransaction;
 
 // A commit that is queued for a manifest write. It requires one call of WaitUntilSaved or Abandon,
-// while its WriterSession and TrackedRequest exist. Not thread-safe.
+// while its TrackedRequest exists. Not thread-safe.
 class PendingCommit {
  public:
   struct SavedVersion {
@@ -125,6 +122,8 @@ class Database {
   virtual Result<DatabaseVersion> BeginRead(const ReadOptions& options) = 0;
   // Returns whether BeginRead would now make no request. Does not block.
   virtual bool CanReadUnderLease() const = 0;
+  // Returns the epoch of the newest manifest that this process has seen. Does not block.
+  virtual uint64_t GetKnownEpoch() const = 0;
   // Returns a retained version. `selector` is a label, a version number or an RFC 3339 time.
   virtual Result<DatabaseVersion> BeginReadAt(const std::string& selector,
                                               const FetchContext& context) = 0;

@@ -99,13 +99,8 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
                                                                      Duration lock_timeout) {
   engine_.probe.Start();
   const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
-  // For a connection that owns the database, the conditional write is the validation.
-  const bool is_unleased_owner =
-      !engine_.lease && queue && queue->GetEpoch() == session.owned_epoch && queue->IsOpen();
-  bool is_validated = options.is_already_validated && reader_->GetTracker().GetLatest();
-  if (!is_validated && !is_unleased_owner) {
+  if (!options.is_already_validated || !reader_->GetTracker().GetLatest()) {
     RETURN_IF_ERROR(ReadCurrentVersion(options, /*starts_takeover=*/false));
-    is_validated = true;
   }
   // A miss under the writer lock delays every queued writer by one round trip. Planning
   // takes longer than the transaction, so it is skipped while the pages stay resident.
@@ -116,36 +111,26 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
       (was_idle || reader_->GetLoader().HasRecentMisses())) {
     if (const auto snapshot = reader_->GetLoadedSnapshot()) options.load_pages(snapshot);
   }
-  return StartTransaction(std::nullopt, is_validated, options, session, lock_timeout);
+  return StartTransaction(std::nullopt, options, session, lock_timeout);
 }
 
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
     const DatabaseVersion& current, const FetchContext& context, WriterSession& session,
     Duration lock_timeout) {
   auto transaction =
-      StartTransaction(current.state_id, true, {.context = context}, session, lock_timeout);
+      StartTransaction(current.state_id, {.context = context}, session, lock_timeout);
   if (!engine_.lease || transaction.status().code() != StatusCode::kFenced) return transaction;
   // As after any other writer, the client must repeat its transaction, which is then routed again.
   return Status(StatusCode::kBusy, transaction.status().message());
 }
 
-Status DatabaseHandle::CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const {
-  if (engine_.lease) return {};
-  if (session.owned_epoch != 0 && epoch != session.owned_epoch) session.is_fenced = true;
-  if (!session.is_fenced) return {};
-  return MakeError(StatusCode::kFenced,
-                   "another writer took database {:?} over; reopen the connection to write", name_);
-}
-
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
-    std::optional<uint64_t> expected_state_id, bool is_validated, const ReadOptions& options,
-    WriterSession& session, Duration lock_timeout) {
+    std::optional<uint64_t> expected_state_id, const ReadOptions& options, WriterSession& session,
+    Duration lock_timeout) {
   RecordUse();
   const FetchContext& context = options.context;
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     RETURN_IF_ERROR(CheckIsLive(manifest));
-    RETURN_IF_ERROR(CheckSession(
-        session, ownership_.IsOwner(manifest) ? std::optional(manifest.epoch()) : std::nullopt));
     return expected_state_id.value_or(manifest.state_id()) == manifest.state_id()
                ? Status()
                : MakeStaleError(name_);
@@ -166,7 +151,6 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
   const TimePoint deadline = engine_.runtime.GetTime() + engine_.options.limits.commit_timeout;
   for (;;) {
     ASSIGN_OR_RETURN(WriteAccess access, ownership_.Acquire(request));
-    RETURN_IF_ERROR(CheckSession(session, access.queue->GetEpoch()));
     ASSIGN_OR_RETURN(QueueHead head, access.queue->LoadHead(context));
     if (expected_state_id.value_or(head.version.state_id) != head.version.state_id) {
       return MakeStaleError(name_);
@@ -187,7 +171,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
       // one.
       head.version.snapshot->Hydrate(false);
       return std::make_unique<QueuedTransaction>(shared_from_this(), std::move(access),
-                                                 std::move(head), is_validated, context, session);
+                                                 std::move(head), context, session);
     }
     access.writer_lock.Release();
     const Status status = engine_.runtime.GetTime() < deadline
@@ -320,6 +304,11 @@ void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
       engine_.scheduler.AllowsOptionalWork()) {
     maintenance_.UpdateHydrationCopy();
   }
+}
+
+uint64_t DatabaseHandle::GetKnownEpoch() const {
+  const ManifestPointer latest = reader_->GetTracker().GetLatest();
+  return latest ? latest->manifest.epoch() : 0;
 }
 
 bool DatabaseHandle::HasUnresolvedWrite() const {

@@ -13,6 +13,7 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
 
   const std::string& GetName() const override { return name_; }
   Result<DatabaseVersion> BeginRead(const ReadOptions& options) override;
+  uint64_t GetKnownEpoch() const override;
   bool CanReadUnderLease() const override { return reader_->ReadUnderLease().has_value(); }
   Result<DatabaseVersion> BeginReadAt(const std::string& selector,
                                       const FetchContext& context) override;
@@ -59,10 +60,9 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   Result<DatabaseVersion> ReadCurrentVersion(const ReadOptions& options, bool starts_takeover);
   // `expected_state_id` is that of a transaction that already reads.
   Result<std::unique_ptr<WriteTransaction>> StartTransaction(
-      std::optional<uint64_t> expected_state_id, bool is_validated, const ReadOptions& options,
-      WriterSession& session, Duration lock_timeout);
+      std::optional<uint64_t> expected_state_id, const ReadOptions& options, WriterSession& session,
+      Duration lock_timeout);
   // Fences `session` if it has written, and `epoch` is not the epoch that it wrote in.
-  Status CheckSession(WriterSession& session, std::optional<uint64_t> epoch) const;
   void StartTakeoverIfDue();
   void StartPreloadedTakeover(const ManifestPointer& preloaded);
   Status FinishTakeover(const ManifestPointer& saved);

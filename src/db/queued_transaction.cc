@@ -4,12 +4,10 @@ namespace coldpage {
 namespace {
 
 // `has_uploads` says that the commit has stored objects, which are garbage unless it is saved.
-void RecordFailedCommit(DatabaseHandle& database, WriterSession& session, StatusCode code,
-                        bool has_uploads) {
+void RecordFailedCommit(DatabaseHandle& database, StatusCode code, bool has_uploads) {
   EngineContext& engine = database.GetEngine();
   ++(code == StatusCode::kCommitUnknown ? engine.counters.unknown_commit_count
                                         : engine.counters.refused_commit_count);
-  if (code == StatusCode::kFenced && !engine.lease) session.is_fenced = true;
   if (has_uploads) database.SpawnTask([&database] { database.GetMaintenance().ScheduleCleanup(); });
 }
 
@@ -22,7 +20,6 @@ class QueuedTransaction::Pending final : public PendingCommit {
   Pending(const QueuedTransaction& transaction, ManifestChange change)
       : database_(transaction.database_),
         queue_(transaction.access_.queue),
-        session_(transaction.session_),
         request_(change.request),
         commit_number_(change.snapshot->GetContent().commit_number()),
         has_uploads_(change.uploads != nullptr),
@@ -52,20 +49,18 @@ class QueuedTransaction::Pending final : public PendingCommit {
       return saved.status();
     }
     ++database_->GetEngine().counters.saved_commit_count;
-    session_.owned_epoch = queue_->GetEpoch();
     database_->RecordWrite();
     const RetainedVersion published = FindCommit((*saved)->manifest, commit_number_);
     return SavedVersion{published.version(), ToWallTime(published.time())};
   }
 
   void Abandon(const Status& cause) override {
-    RecordFailedCommit(*database_, session_, cause.code(), has_uploads_);
+    RecordFailedCommit(*database_, cause.code(), has_uploads_);
   }
 
  private:
   const std::shared_ptr<DatabaseHandle> database_;
   const std::shared_ptr<CommitQueue> queue_;
-  WriterSession& session_;
   TrackedRequest* const request_;
   const uint64_t commit_number_;
   const bool has_uploads_;
@@ -75,37 +70,20 @@ class QueuedTransaction::Pending final : public PendingCommit {
 };
 
 QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access,
-                                     QueueHead base, bool is_validated, FetchContext context,
-                                     WriterSession& session)
+                                     QueueHead base, FetchContext context, WriterSession& session)
     : database_(std::move(database)),
       access_(std::move(access)),
       base_(std::move(base)),
-      is_validated_(is_validated),
       context_(std::move(context)),
       session_(session) {}
 
 Status QueuedTransaction::WaitUntilBaseIsPublished() {
-  if (base_.outcome) {
-    const Status status = access_.queue->WaitForOutcome(*base_.outcome).status();
-    // The unknown outcome is that of another transaction.
-    if (status.code() == StatusCode::kCommitUnknown) {
-      return MakeError(StatusCode::kUnavailable, "this transaction read an unresolved commit: {}",
-                       status.message());
-    }
-    RETURN_IF_ERROR(status);
-  }
-  if (is_validated_) return {};
-  ASSIGN_OR_RETURN(const ManifestPointer latest,
-                   database_->GetReader().GetTracker().Refresh(context_));
-  // Within the queue's epoch, every commit that preceded the transaction is part of its base.
-  if (latest->manifest.epoch() != access_.queue->GetEpoch() &&
-      latest->manifest.state_id() != base_.version.state_id) {
-    session_.is_fenced = true;
-    return MakeError(StatusCode::kFenced, "another writer took database {:?} over",
-                     database_->GetName());
-  }
-  is_validated_ = true;
-  return {};
+  if (!base_.outcome) return {};
+  Status status = access_.queue->WaitForOutcome(*base_.outcome).status();
+  if (status.code() != StatusCode::kCommitUnknown) return status;
+  // The unknown outcome is that of another transaction.
+  return MakeError(StatusCode::kUnavailable, "this transaction read an unresolved commit: {}",
+                   status.message());
 }
 
 bool QueuedTransaction::DependsOnBaseOf(const WriteTransaction& earlier) const {
@@ -116,7 +94,6 @@ bool QueuedTransaction::DependsOnBaseOf(const WriteTransaction& earlier) const {
 Result<DatabaseVersion> QueuedTransaction::Commit(PageChanges& changes) {
   ASSIGN_OR_RETURN(QueuedCommit commit, QueueCommit(changes, context_));
   ASSIGN_OR_RETURN(const auto saved, commit.pending->WaitUntilSaved());
-  is_validated_ = true;
   commit.version.version = saved.number;
   commit.version.time = saved.time;
   return std::move(commit.version);
@@ -132,7 +109,7 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
   Result<std::shared_ptr<Snapshot>> snapshot = BuildSnapshot(changes, *uploads, context);
   if (!snapshot.ok()) {
     ReleaseLock();
-    RecordFailedCommit(*database_, session_, snapshot.status().code(), uploads->HasUploads());
+    RecordFailedCommit(*database_, snapshot.status().code(), uploads->HasUploads());
     return snapshot.status();
   }
   QueuedCommit commit{base_.version};

@@ -14,9 +14,9 @@ namespace coldpage {
 
 class QueuedTransaction final : public WriteTransaction {
  public:
-  // `is_validated` says that a lease read or validated read followed the transaction's start.
+  // A lease read or validated read must have followed the transaction's start.
   QueuedTransaction(std::shared_ptr<DatabaseHandle> database, WriteAccess access, QueueHead base,
-                    bool is_validated, FetchContext context, WriterSession& session);
+                    FetchContext context, WriterSession& session);
 
   const DatabaseVersion& GetBase() const override { return base_.version; }
   Status WaitUntilBaseIsPublished() override;
@@ -34,7 +34,6 @@ class QueuedTransaction final : public WriteTransaction {
   const std::shared_ptr<DatabaseHandle> database_;
   WriteAccess access_;
   const QueueHead base_;
-  bool is_validated_;
   const FetchContext context_;
   WriterSession& session_;
 };

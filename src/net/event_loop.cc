@@ -6,6 +6,7 @@
 #include <array>
 
 #include "util/exceptions.h"
+#include "util/fork_safety.h"
 #include "util/future.h"
 #include "util/signal_mask.h"
 
@@ -66,6 +67,7 @@ void EventLoop::SetEvents(int descriptor, uint64_t socket_id, uint32_t& current_
 void EventLoop::RunLoop() {
   std::array<epoll_event, 64> events{};
   for (std::vector<Task> tasks;; tasks.clear()) {
+    std::optional<ForkGuard> fork_guard(std::in_place);
     const TimePoint now = GetSystemRuntime().GetTime();
     TimePoint deadline = std::max(PrepareWait(now), now);
     {
@@ -78,8 +80,10 @@ void EventLoop::RunLoop() {
         deadline == kNoDeadline
             ? -1
             : std::chrono::ceil<std::chrono::milliseconds>(deadline - now).count();
+    fork_guard.reset();
     const int event_count =
         epoll_wait(epoll_descriptor_.get(), events.data(), events.size(), timeout_ms);
+    fork_guard.emplace();
     {
       const MutexLock lock(mutex_);
       is_waiting_ = false;

@@ -112,6 +112,8 @@ class ObjectStore {
   virtual void CloseConnections() {}
 
   virtual StoreTraits GetTraits() const { return {}; }
+  // Returns the URL of the bucket, or an empty string for a local store.
+  virtual std::string GetEndpoint() const { return {}; }
 };
 
 struct StoreOptions {

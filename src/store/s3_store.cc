@@ -61,6 +61,8 @@ class S3Store final : public ObjectStore {
 
   void CloseConnections() override { client_->Close(); }
 
+  std::string GetEndpoint() const override { return config_.bucket_url; }
+
   StoreTraits GetTraits() const override {
     StoreTraits traits{.is_remote = true, .has_replied = has_replied_};
     if (config_.UsesTls()) {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "util/exceptions.h"
+#include "util/fork_safety.h"
 #include "util/process_limits.h"
 #include "util/runtime.h"
 #include "util/thread_pool.h"
@@ -125,9 +126,6 @@ class SystemRuntime final : public Runtime {
 
 }  // namespace
 
-Runtime& GetSystemRuntime() {
-  static auto* const runtime = new SystemRuntime;
-  return *runtime;
-}
+Runtime& GetSystemRuntime() { return GetProcessInstance<SystemRuntime>(); }
 
 }  // namespace coldpage

@@ -4,10 +4,14 @@
 
 #include "util/log.h"
 #include "util/mutex.h"
+#include "vfs/closing_work.h"
 #include "vfs/last_error.h"
 
 namespace coldpage {
 namespace {
+
+// The previous owner can publish a flush, a compaction and an expiry of history.
+constexpr int kMaxRepeatedTakeoverCount = 3;
 
 // Adds `change` to the number of open files of `database`, and returns the new number.
 int ChangeOpenFileCount(const Database& database, int change) {
@@ -15,7 +19,7 @@ int ChangeOpenFileCount(const Database& database, int change) {
     Mutex mutex;
     std::unordered_map<const Database*, int> by_database GUARDED_BY(mutex);
   };
-  static auto* const counts = new Counts;  // Files can be closed while the process exits.
+  Counts* const counts = &GetProcessInstance<Counts>();
   const MutexLock lock(counts->mutex);
   const int count = counts->by_database[&database] += change;
   if (count == 0) counts->by_database.erase(&database);
@@ -24,11 +28,21 @@ int ChangeOpenFileCount(const Database& database, int change) {
 
 }  // namespace
 
-Result<std::unique_ptr<ApplicationFile>> ApplicationFile::Open(Engine& engine,
-                                                               const std::string& database_name,
-                                                               const ConnectionOptions& options) {
-  ASSIGN_OR_RETURN(std::shared_ptr<Database> database, engine.OpenDatabase(database_name));
-  auto file = std::make_unique<ApplicationFile>(engine, std::move(database), options);
+Result<std::unique_ptr<ApplicationFile>> ApplicationFile::Create(const Source& source) {
+  ASSIGN_OR_RETURN(Engine* const engine, source.get_engine());
+  ASSIGN_OR_RETURN(std::shared_ptr<Database> database, engine->OpenDatabase(source.database_name));
+  return std::make_unique<ApplicationFile>(*engine, std::move(database), source);
+}
+
+Result<std::unique_ptr<File>> ApplicationFile::ReopenAfterFork() const {
+  if (IsLocked()) return DatabaseFile::ReopenAfterFork();
+  ASSIGN_OR_RETURN(auto file, Create(source_));
+  file->AdoptConnection(*this);
+  return file;
+}
+
+Result<std::unique_ptr<ApplicationFile>> ApplicationFile::Open(const Source& source) {
+  ASSIGN_OR_RETURN(auto file, Create(source));
   ASSIGN_OR_RETURN(file->opening_version_, file->GetSession().ReadCurrentVersion());
   return file;
 }
@@ -46,22 +60,26 @@ void ApplicationFile::LoadSchema(sqlite3* connection) {
   sqlite3_exec(connection, "", nullptr, nullptr, nullptr);
 }
 
-ApplicationFile::ApplicationFile(Engine& engine, std::shared_ptr<Database> database,
-                                 const ConnectionOptions& options)
-    : DatabaseFile(engine, std::move(database), options) {
+ApplicationFile::ApplicationFile(Engine& engine, std::shared_ptr<Database> database, Source source)
+    : DatabaseFile(engine, std::move(database), source.options),
+      source_(std::move(source)),
+      machine_lock_(source_.store_location + "/" + source_.database_name) {
   ChangeOpenFileCount(GetSession().GetDatabase(), 1);
 }
 
 ApplicationFile::~ApplicationFile() {
   GetSession().EndTransaction();
+  machine_lock_.Release();
   // A flush would wait for the write transaction of another connection.
   if (ChangeOpenFileCount(GetSession().GetDatabase(), -1) > 0) return;
   if (GetSession().GetSavedCommitCount() == 0) return;
   // The process may end with _exit, and leave the next reader a long log.
-  if (const Status status = GetSession().GetDatabase().FinishBackgroundWork(); !status.ok()) {
-    GetLogger().info("background work at close: {}", status.ToString());
-  }
-  GetSession().GetEngine().RunDueCleanups(/*is_background=*/false);
+  Engine& engine = GetSession().GetEngine();
+  RunClosingWork(engine, [&engine, database = engine.OpenDatabase(source_.database_name)] {
+    const Status status = database.ok() ? (*database)->FinishBackgroundWork() : database.status();
+    if (!status.ok()) GetLogger().info("background work at close: {}", status.ToString());
+    engine.RunDueCleanups(/*is_background=*/false);
+  });
 }
 
 int ApplicationFile::Lock(int level) {
@@ -73,7 +91,54 @@ int ApplicationFile::Lock(int level) {
                                  GetSession().GetDatabase().GetName()));
   }
   opening_version_.reset();
-  return DatabaseFile::Lock(level);
+  if (!IsLocked()) transaction_start_time_ = GetSystemRuntime().GetTime();
+  const int result_code = DatabaseFile::Lock(level);
+  if (result_code != SQLITE_OK) machine_lock_.Release();
+  return result_code;
+}
+
+int ApplicationFile::Unlock(int level) {
+  const int result_code = DatabaseFile::Unlock(level);
+  machine_lock_.Release();
+  return result_code;
+}
+
+int ApplicationFile::Control(int opcode, void* argument) {
+  if (opcode == SQLITE_FCNTL_SYNC && argument == nullptr) return CommitInPhaseOne();
+  return DatabaseFile::Control(opcode, argument);
+}
+
+Status ApplicationFile::BeginWrite(Duration lock_timeout) {
+  RETURN_IF_ERROR(machine_lock_.Acquire(lock_timeout));
+  RETURN_IF_ERROR(DatabaseFile::BeginWrite(lock_timeout));
+  base_epoch_ = GetSession().GetDatabase().GetKnownEpoch();
+  return {};
+}
+
+Status ApplicationFile::UpgradeToWrite() {
+  RETURN_IF_ERROR(machine_lock_.Acquire(Duration()));
+  // SQLite's busy handler can repeat a stale upgrade, but not a refused commit.
+  if (machine_lock_.HasCommitSince(transaction_start_time_)) {
+    RETURN_IF_ERROR(GetSession().ReadCurrentVersion());
+  }
+  RETURN_IF_ERROR(DatabaseFile::UpgradeToWrite());
+  base_epoch_ = GetSession().GetDatabase().GetKnownEpoch();
+  return {};
+}
+
+Status ApplicationFile::SaveChanges(PageChanges& changes) {
+  Status status = DatabaseFile::SaveChanges(changes);
+  // In the same epoch, nobody has replaced this writer: its takeover lost to a write of the owner.
+  // The upgrade succeeds only if that has changed no page.
+  for (int count = 0; count < kMaxRepeatedTakeoverCount && status.code() == StatusCode::kFenced &&
+                      GetSession().GetDatabase().GetKnownEpoch() == base_epoch_ &&
+                      DatabaseFile::UpgradeToWrite().ok();
+       ++count) {
+    status = DatabaseFile::SaveChanges(changes);
+  }
+  machine_lock_.RecordCommit();
+  machine_lock_.Release();
+  return status;
 }
 
 }  // namespace coldpage

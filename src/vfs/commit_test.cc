@@ -53,21 +53,50 @@ TEST_P(CommitModeTest, PublishesOnlyWhatIsCommitted) {
   EXPECT_EQ(QueryCold(count_sql), "52 52");
 }
 
+TEST_P(CommitModeTest, ReplacedWriterIsBusyUntilItRollsBack) {
+  const std::string select_sql = "SELECT body FROM t WHERE length(body) < 10";
+  const StatementHandle cursor = PrepareSql(connection_, "SELECT id FROM t");
+  ASSERT_EQ(sqlite3_step(cursor.get()), SQLITE_ROW);
+  RunSql(connection_, "BEGIN; UPDATE t SET body = 'refused'");
+  RunSql(Open(CreateEngine()).get(), "UPDATE t SET body = 'winner' WHERE id = 1");
+  for (const char* sql : {"COMMIT", "COMMIT", "DELETE FROM t WHERE id = 9; COMMIT"}) {
+    EXPECT_EQ(TrySql(connection_, sql), SQLITE_BUSY);
+    EXPECT_STATUS(GetLastError(), kFenced);
+  }
+  RunSql(connection_, "ROLLBACK");
+  EXPECT_EQ(RunSql(connection_, select_sql), "");
+  EXPECT_EQ(TrySql(connection_, "DELETE FROM t"), SQLITE_BUSY_SNAPSHOT);
+
+  sqlite3_reset(cursor.get());
+  RunSql(connection_, "UPDATE t SET body = 'retried' WHERE id = 2");
+  EXPECT_EQ(QueryCold(select_sql + "; SELECT count(*) FROM t"), "winner retried 50");
+}
+
 INSTANTIATE_TEST_SUITE_P(Modes, CommitModeTest,
                          Combine(Values("off", "full"),
                                  Values("delete", "truncate", "persist", "memory", "off", "wal"),
                                  Values("normal", "exclusive"), Values(3, 1000)));
 
-TEST_F(CommitTest, ReplacedWriterStaysFencedUntilReopened) {
-  RunSql(connection_, "BEGIN; UPDATE t SET body = 'refused'");
+TEST_F(CommitTest, ReplacedWriterWithTemporaryTableIsRolledBack) {
+  RunSql(connection_, "BEGIN; CREATE TEMP TABLE u(x); UPDATE t SET body = 'refused'");
   RunSql(Open(CreateEngine()).get(), "UPDATE t SET body = 'winner' WHERE id = 1");
   EXPECT_EQ(TrySql(connection_, "COMMIT"), SQLITE_IOERR_LOCK);
-  EXPECT_STATUS(GetLastError(), kFenced);
-  EXPECT_EQ(RunSql(connection_, "SELECT body FROM t WHERE length(body) < 10"), "winner");
-  EXPECT_EQ(TrySql(connection_, "DELETE FROM t"), SQLITE_IOERR_LOCK);
+  RunSql(connection_, "UPDATE t SET body = 'retried' WHERE id = 2");
+  EXPECT_EQ(QueryCold("SELECT body FROM t WHERE length(body) < 10"), "winner retried");
+}
 
-  RunSql(Open().get(), "UPDATE t SET body = 'reopened' WHERE id = 2");
-  EXPECT_EQ(QueryCold("SELECT body FROM t WHERE length(body) < 10"), "winner reopened");
+TEST_F(CommitTest, TakeoverWithoutChangesReplacesWriter) {
+  RunSql(connection_, "BEGIN; DELETE FROM t");
+  ASSERT_OK(CompactDatabase(CreateEngine(), kName));
+  EXPECT_EQ(TrySql(connection_, "COMMIT"), SQLITE_BUSY);
+}
+
+TEST_F(CommitTest, CompactionByPreviousOwnerRefusesNoCommit) {
+  const SqliteHandle second = Open(CreateEngine());
+  RunSql(second.get(), "BEGIN; UPDATE t SET body = 'saved' WHERE id = 1");
+  ASSERT_OK(CompactDatabase(*engine_, kName));
+  RunSql(second.get(), "COMMIT");
+  EXPECT_EQ(QueryCold("SELECT body FROM t WHERE length(body) < 10"), "saved");
 }
 
 TEST_F(CommitTest, UnknownOutcomeHasItsOwnCode) {

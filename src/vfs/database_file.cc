@@ -1,7 +1,7 @@
 #include "vfs/database_file.h"
 
 #include "btree/database_header.h"
-#include "vfs/empty_database.h"
+#include "btree/sqlite_coding.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
 #include "vfs/running_statement.h"
@@ -51,33 +51,6 @@ int GetLockResultCode(StatusCode code, Duration wait_time) {
   }
 }
 
-Status MakeAttachError(std::string_view condition) {
-  return MakeError(StatusCode::kUnsupported,
-                   "a Coldpage database cannot be attached to a local database {}; open it as the "
-                   "main database",
-                   condition);
-}
-
-// In exclusive locking mode, the only call of a rollback can be the one that voids its journal.
-class Journal final : public PrivateFile {
- public:
-  Journal(std::shared_ptr<TemporarySpace> space, const HostConnection& host)
-      : PrivateFile(std::move(space)), host_(host) {}
-
-  int Write(uint64_t offset, std::string_view bytes) override {
-    if (offset == 0) host_.ResetLockingMode();
-    return PrivateFile::Write(offset, bytes);
-  }
-
-  int Truncate(uint64_t size) override {
-    host_.ResetLockingMode();
-    return PrivateFile::Truncate(size);
-  }
-
- private:
-  const HostConnection& host_;
-};
-
 std::shared_ptr<TemporarySpace> CreateTemporarySpace(const ConnectionOptions& options,
                                                      const std::string& database_name) {
   auto space = std::make_shared<TemporarySpace>();
@@ -107,8 +80,15 @@ DatabaseFile::DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
       host_(*this),
       session_(engine, std::move(database), options, [this] { return FindBoundStatement(); }) {}
 
+void DatabaseFile::AdoptConnection(const DatabaseFile& previous) {
+  host_.SetLocation(previous.host_.GetLocation());
+  invalidator_ = previous.invalidator_;
+  pragma_filter_ = previous.pragma_filter_;
+  exclusive_mode_guard_ = previous.exclusive_mode_guard_;
+}
+
 std::unique_ptr<File> DatabaseFile::CreateJournal() {
-  return std::make_unique<Journal>(temporary_space_, host_);
+  return ExclusiveModeGuard::CreateJournal(temporary_space_, host_);
 }
 
 std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
@@ -122,40 +102,23 @@ int DatabaseFile::Lock(int level) {
   if (level >= SQLITE_LOCK_RESERVED && !AllowsWrites()) return SQLITE_READONLY;
   Runtime& runtime = session_.GetEngine().GetRuntime();
   const TimePoint start_time = runtime.GetTime();
+  last_lock_timeout_ = {};
   Status status = RaiseLock(level);
   if (status.ok()) return SQLITE_OK;
-  const int result_code = GetLockResultCode(status.code(), runtime.GetTime() - start_time);
+  const int result_code =
+      GetLockResultCode(status.code(), runtime.GetTime() - start_time - last_lock_timeout_);
   return ReportError(result_code, std::move(status));
-}
-
-Status DatabaseFile::GuardAgainstExclusiveMode() {
-  if (is_running_guard_pragma_ || !host_.BypassesPragmaFilter()) return {};
-  if (sqlite3_compileoption_used("ENABLE_MEMORY_MANAGEMENT") != 0) {
-    return MakeAttachError("in a SQLite with SQLITE_ENABLE_MEMORY_MANAGEMENT");
-  }
-  pragma_filter_.IgnoreCacheSize();
-  if (host_.ResetLockingMode() != SQLITE_OK) {
-    return is_page_cache_disabled_ ? Status() : host_.ResetAllLockingModes();
-  }
-  // Either pragma can load the schema in a nested transaction, which calls Lock and Unlock. That is
-  // safe, because the pager changes none of its state before its first lock succeeds.
-  is_running_guard_pragma_ = true;
-  is_page_cache_disabled_ = is_page_cache_disabled_ || host_.DisablePageCache();
-  if (was_empty_) auto_vacuum_mode_ = host_.GetAutoVacuumMode();
-  is_running_guard_pragma_ = false;
-  if (is_page_cache_disabled_) return {};
-  return MakeAttachError("while the connection cannot load its schemas or set cache_size");
 }
 
 Status DatabaseFile::RaiseLock(int level) {
   if (lock_level_ < SQLITE_LOCK_RESERVED) host_.ResetLockingMode();
   if (lock_level_ == SQLITE_LOCK_NONE) {
-    RETURN_IF_ERROR(GuardAgainstExclusiveMode());
+    RETURN_IF_ERROR(exclusive_mode_guard_.PrepareTransaction(host_, pragma_filter_));
     RETURN_IF_ERROR(BeginTransaction());
     lock_level_ = SQLITE_LOCK_SHARED;
     expects_cache_check_ = true;
   }
-  if (level >= SQLITE_LOCK_RESERVED) RETURN_IF_ERROR(BeginWrite());
+  if (level >= SQLITE_LOCK_RESERVED) RETURN_IF_ERROR(EnsureWriterLock());
   lock_level_ = std::max(lock_level_, level);
   return {};
 }
@@ -176,25 +139,24 @@ std::optional<Duration> DatabaseFile::ChooseWriterLockTimeout() const {
 
 Status DatabaseFile::BeginTransaction() {
   const std::optional<Duration> lock_timeout = ChooseWriterLockTimeout();
-  Status status = lock_timeout ? session_.BeginWrite(*lock_timeout) : session_.BeginRead();
+  last_lock_timeout_ = lock_timeout.value_or(Duration());
+  Status status = lock_timeout ? BeginWrite(*lock_timeout) : session_.BeginRead();
   busy_count_ = IsContention(status) ? busy_count_ + 1 : 0;
   RETURN_IF_ERROR(status);
-  if (session_.GetFileSize() != 0 &&
-      session_.GetPageSize() < HostConnection::kMinUncachedPageSize &&
-      host_.BypassesPragmaFilter()) {
+  status =
+      exclusive_mode_guard_.SelectVersion(host_, session_.GetFileSize(), session_.GetPageSize());
+  if (!status.ok()) {
     session_.EndTransaction();
-    return MakeAttachError("with page_size=512");
+    return status;
   }
-  was_empty_ = session_.GetFileSize() == 0;
   invalidator_.SelectVersion(session_.GetVersion());
-  has_read_first_page_ = false;
   return {};
 }
 
-Status DatabaseFile::BeginWrite() {
+Status DatabaseFile::EnsureWriterLock() {
   if (session_.HoldsWriterLock()) return {};
   // As in SQLite, a reader does not wait for a writer: that writer's commit would make it stale.
-  Status status = session_.UpgradeToWrite(Duration());
+  Status status = UpgradeToWrite();
   busy_count_ = IsContention(status) ? 1 : 0;
   if (busy_count_ > 0) busy_sql_ = GetSqlText(FindRunningStatement(host_.GetHandle()));
   return status;
@@ -226,27 +188,9 @@ int DatabaseFile::RestartTransaction() {
   return SQLITE_OK;
 }
 
-// SQLite reads page 1 for a new transaction under the lock of an earlier one. If the page states
-// another page size, SQLite releases it, which now unlocks the file, and starts again.
-int DatabaseFile::ForceUnlock(std::span<char> first_page) {
-  const int result_code = host_.ResetLockingMode();
-  // A schema that is loaded from the old version is checked by the statement that uses it.
-  if (result_code == SQLITE_ERROR) return SQLITE_OK;
-  if (result_code != SQLITE_OK) {
-    return ReportError(SQLITE_IOERR_RDLOCK,
-                       MakeError(StatusCode::kUnsupported,
-                                 "cannot undo locking_mode=EXCLUSIVE on an attached database: {}",
-                                 sqlite3_errstr(result_code)));
-  }
-  const uint32_t other_page_size = first_page.size() == 2048 ? 4096 : 2048;
-  first_page[kPageSizeOffset] = static_cast<char>(other_page_size >> 8);
-  first_page[kPageSizeOffset + 1] = 0;
-  return SQLITE_OK;
-}
-
 bool DatabaseFile::EmulatesFirstPage() const {
-  return is_page_cache_disabled_ && lock_level_ != SQLITE_LOCK_NONE && !write_buffer_ &&
-         session_.GetFileSize() == 0;
+  return exclusive_mode_guard_.EmulatesFirstPage() && lock_level_ != SQLITE_LOCK_NONE &&
+         !write_buffer_ && session_.GetFileSize() == 0;
 }
 
 uint64_t DatabaseFile::GetSize() {
@@ -271,10 +215,7 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
   if (offset == 0 && output.size() >= kDatabaseHeaderSize && GetSize() != 0 &&
       (result_code == SQLITE_OK || result_code == SQLITE_IOERR_SHORT_READ)) {
     invalidator_.TranslateReadHeader(output);
-    if (std::exchange(has_read_first_page_, true) && is_page_cache_disabled_ &&
-        !host_.HasTransaction()) {
-      return ForceUnlock(output);
-    }
+    return exclusive_mode_guard_.CheckFirstPageRead(host_, output);
   }
   return result_code;
 }
@@ -282,7 +223,7 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
 // Without a lock the file reads as empty, so that an open makes no store request. SQLite reads the
 // header again in its first transaction.
 int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
-  if (EmulatesFirstPage()) return ReadEmulatedPage(offset, output);
+  if (EmulatesFirstPage()) return exclusive_mode_guard_.ReadEmulatedPage(offset, output);
   const std::span<char> part = ClipToFileSize(offset, output, GetSize());
   Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
   if (status.ok() && offset >= kDatabaseHeaderSize && !part.empty()) {
@@ -294,18 +235,6 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
     return ReportError(is_corrupt ? SQLITE_IOERR_DATA : SQLITE_IOERR_READ, std::move(status));
   }
   return part.size() == output.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
-}
-
-int DatabaseFile::ReadEmulatedPage(uint64_t offset, std::span<char> output) const {
-  if (offset != 0) {
-    std::ranges::fill(output, 0);
-    return SQLITE_IOERR_SHORT_READ;
-  }
-  if (output.size() < HostConnection::kMinUncachedPageSize) {
-    return ReportError(SQLITE_IOERR_RDLOCK, MakeAttachError("with page_size=512"));
-  }
-  FormatEmptyDatabase(output, auto_vacuum_mode_ != 0, auto_vacuum_mode_ == 2);
-  return SQLITE_OK;
 }
 
 int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
@@ -324,6 +253,7 @@ int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
   if (Status status = RaiseLock(SQLITE_LOCK_RESERVED); !status.ok()) {
     return ReportError(SQLITE_IOERR_WRITE, std::move(status));
   }
+  commit_error_ = {};
   const uint64_t base_size = session_.GetFileSize();
   write_buffer_.emplace(
       base_size == 0 ? write_length : session_.GetPageSize(), base_size,
@@ -350,19 +280,56 @@ int DatabaseFile::Truncate(uint64_t size) {
   return SQLITE_OK;
 }
 
-int DatabaseFile::Commit() {
-  host_.ResetLockingMode();
-  if (!write_buffer_) return SQLITE_OK;
-  Status status = PublishWriteBuffer();
-  write_buffer_.reset();
-  if (status.ok()) {
-    invalidator_.RecordOwnCommit(session_.GetVersion());
-    return SQLITE_OK;
+bool DatabaseFile::CommitOnce() {
+  if (!commit_error_.ok()) return false;
+  commit_error_ = PublishWriteBuffer();
+  if (!commit_error_.ok()) {
+    session_.EndWrite();
+    DiscardCachedState();
+    return false;
   }
-  session_.EndWrite();
-  DiscardCachedState();
-  const int result_code = GetCommitResultCode(status.code());
-  return ReportError(result_code, std::move(status));
+  write_buffer_.reset();
+  invalidator_.RecordOwnCommit(session_.GetVersion());
+  return true;
+}
+
+std::optional<uint64_t> DatabaseFile::FindCommittedSize() {
+  std::string header_bytes(kDatabaseHeaderSize, '\0');
+  if (!write_buffer_ || write_buffer_->GetSize() < kDatabaseHeaderSize ||
+      !write_buffer_->Read(0, header_bytes).ok()) {
+    return std::nullopt;
+  }
+  const Result<DatabaseHeader> header = ParseDatabaseHeader(header_bytes);
+  if (!header.ok() || header->page_count == 0) return std::nullopt;
+  if (session_.GetFileSize() != 0 &&
+      (!session_.Read(0, header_bytes).ok() ||
+       LoadBigEndian32(&header_bytes[kChangeCounterOffset]) == header->change_counter)) {
+    return std::nullopt;
+  }
+  return uint64_t{header->page_count} * header->page_size;
+}
+
+int DatabaseFile::CommitInPhaseOne() {
+  // The phase one of another file can still fail, and exclusive mode keeps the change counter.
+  if (host_.BypassesPragmaFilter() || host_.HasOtherWriteTransaction()) return SQLITE_OK;
+  const std::optional<uint64_t> size = FindCommittedSize();
+  if (!size) return SQLITE_OK;
+  if (*size < write_buffer_->GetSize()) write_buffer_->Truncate(*size);
+  if (CommitOnce()) return SQLITE_OK;
+  if (commit_error_.code() != StatusCode::kFenced) {
+    return ReportError(GetCommitResultCode(commit_error_.code()), commit_error_);
+  }
+  // SQLITE_BUSY keeps the transaction of a COMMIT open, so a driver cannot skip a repeated commit()
+  // as needless. A backup, which has no statement, would repeat that code without end.
+  const bool has_statement = FindRunningStatement(host_.GetHandle()) != nullptr;
+  return ReportError(has_statement ? SQLITE_BUSY : SQLITE_BUSY_SNAPSHOT, commit_error_);
+}
+
+int DatabaseFile::CommitInPhaseTwo() {
+  host_.ResetLockingMode();
+  if (!write_buffer_ || CommitOnce()) return SQLITE_OK;
+  write_buffer_.reset();
+  return ReportError(GetCommitResultCode(commit_error_.code()), commit_error_);
 }
 
 void DatabaseFile::DiscardCachedState() {
@@ -383,7 +350,7 @@ Status DatabaseFile::PublishWriteBuffer() {
   RETURN_IF_ERROR(migration_counter_.UpdateHeader(session_.GetVersion(), *write_buffer_));
   RETURN_IF_ERROR(index_guard_.UpdateHeader(session_, host_.GetHandle(), *write_buffer_));
   RETURN_IF_ERROR(fts5_guard_.CheckCommit(session_.GetVersion(), *write_buffer_));
-  return session_.Commit(*write_buffer_);
+  return SaveChanges(*write_buffer_);
 }
 
 int DatabaseFile::Control(int opcode, void* argument) {
@@ -396,9 +363,9 @@ int DatabaseFile::Control(int opcode, void* argument) {
       return argument == nullptr ? SQLITE_OK
                                  : ReportError(SQLITE_IOERR_WRITE, MakeMultipleFileError());
     case SQLITE_FCNTL_COMMIT_PHASETWO:
-      return Commit();
+      return CommitInPhaseTwo();
     case SQLITE_FCNTL_PRAGMA:
-      if (is_running_guard_pragma_) return SQLITE_NOTFOUND;
+      if (exclusive_mode_guard_.IsRunningPragma()) return SQLITE_NOTFOUND;
       return pragma_filter_.HandlePragma(static_cast<char**>(argument));
     case SQLITE_FCNTL_MMAP_SIZE:
       *static_cast<sqlite3_int64*>(argument) = 0;

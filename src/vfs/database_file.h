@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "vfs/cache_invalidator.h"
+#include "vfs/exclusive_mode_guard.h"
 #include "vfs/fts5_guard.h"
 #include "vfs/host_connection.h"
 #include "vfs/index_guard.h"
@@ -22,13 +23,8 @@ namespace coldpage {
 //   COMMIT_PHASETWO        Publishes the write buffer. It is the one call that a rollback omits.
 //   unlock                 Discards the write buffer, and releases the writer lock.
 //
-// In exclusive locking mode SQLite neither unlocks nor locks between transactions. Where
-// PragmaFilter cannot prevent that mode, SQLite's page cache is disabled, so that each transaction
-// starts with a read of page 1. An empty database then has an emulated page 1, because SQLite reads
-// nothing from an empty file. See journal/vfs-commit-hook.md.
-//
-// A failed commit returns SQLITE_IOERR or SQLITE_FULL. After any other code SQLite would keep the
-// refused pages in its cache, and merge them into its next commit.
+// A commit that fails in phase two returns SQLITE_IOERR or SQLITE_FULL. After any other code SQLite
+// would keep the refused pages in its cache, and merge them into its next commit.
 class DatabaseFile : public File {
  public:
   DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
@@ -60,22 +56,35 @@ class DatabaseFile : public File {
 
  protected:
   bool IsAttached() const { return host_.IsAttached(); }
+  bool IsLocked() const { return lock_level_ != SQLITE_LOCK_NONE; }
+  // Takes over the SQLite connection of `previous`, which must not be locked.
+  void AdoptConnection(const DatabaseFile& previous);
+  // Handles SQLITE_FCNTL_SYNC, the last call after which SQLite can recover from SQLITE_BUSY. Does
+  // nothing in a rollback, and leaves a commit to phase two if SQLite can still abandon it.
+  int CommitInPhaseOne();
+
+  // As in Session.
+  virtual Status BeginWrite(Duration lock_timeout) { return session_.BeginWrite(lock_timeout); }
+  virtual Status UpgradeToWrite() { return session_.UpgradeToWrite(Duration()); }
+  virtual Status SaveChanges(PageChanges& changes) { return session_.Commit(changes); }
 
  private:
   bool AllowsWrites() const { return !is_read_only_ && session_.AllowsWrites(); }
-  Status GuardAgainstExclusiveMode();
   Status RaiseLock(int level);
   // Returns nullopt unless the transaction takes the writer lock before it reads.
   std::optional<Duration> ChooseWriterLockTimeout() const;
   Status BeginTransaction();
-  Status BeginWrite();
+  Status EnsureWriterLock();
   int RestartTransaction();
-  int ForceUnlock(std::span<char> first_page);
   int ReadRange(uint64_t offset, std::span<char> output);
   bool EmulatesFirstPage() const;
-  int ReadEmulatedPage(uint64_t offset, std::span<char> output) const;
   int PrepareWriteBuffer(uint32_t write_length);
-  int Commit();
+  // Returns the size in the header that a commit has written. Such a header has a new change
+  // counter, and a rollback restores the old one.
+  std::optional<uint64_t> FindCommittedSize();
+  int CommitInPhaseTwo();
+  // Returns whether the write buffer was saved. After an error, it is never published again.
+  bool CommitOnce();
   Status PublishWriteBuffer();
   // Called when the connection has read or written a state that will never be published.
   void DiscardCachedState();
@@ -90,14 +99,12 @@ class DatabaseFile : public File {
   IndexGuard index_guard_;
   Fts5Guard fts5_guard_;
   PragmaFilter pragma_filter_;
+  ExclusiveModeGuard exclusive_mode_guard_;
   std::optional<WriteBuffer> write_buffer_;
+  Status commit_error_;           // Of `write_buffer_`.
+  Duration last_lock_timeout_{};  // The wait that the current call of Lock was allowed.
   int lock_level_ = SQLITE_LOCK_NONE;
   bool expects_cache_check_ = false;  // True between lock SHARED and the first read.
-  bool is_running_guard_pragma_ = false;
-  bool was_empty_ = true;     // In the last transaction.
-  int auto_vacuum_mode_ = 0;  // Of the emulated page 1.
-  bool is_page_cache_disabled_ = false;
-  bool has_read_first_page_ = false;  // Since the version was selected.
   bool is_read_only_ = false;
   bool takes_writer_lock_ = false;
   int busy_count_ = 0;    // Consecutive attempts to write that failed as busy or stale.

@@ -1,6 +1,5 @@
 #include "vfs/file.h"
 
-#include "vfs/fork_guard.h"
 #include "vfs/last_error.h"
 
 namespace coldpage {
@@ -14,8 +13,13 @@ File*& GetFilePointer(sqlite3_file* handle) { return reinterpret_cast<FileHandle
 template <typename Method>
 int CallMethod(sqlite3_file* handle, const Method& method) noexcept {
   try {
-    if (IsForkedChild()) return ReportError(SQLITE_IOERR, MakeForkError());
-    return method(*GetFilePointer(handle));
+    File*& file = GetFilePointer(handle);
+    if (file->IsInherited()) {
+      Result<std::unique_ptr<File>> replacement = file->ReopenAfterFork();
+      if (!replacement.ok()) return ReportError(SQLITE_IOERR, replacement.status());
+      file = replacement->release();
+    }
+    return method(*file);
   } catch (const std::bad_alloc&) {
     return SQLITE_IOERR_NOMEM;
   } catch (const std::exception& exception) {
@@ -25,7 +29,7 @@ int CallMethod(sqlite3_file* handle, const Method& method) noexcept {
 
 int CloseFile(sqlite3_file* handle) {
   // In a forked child the destructor could wait for threads that do not exist.
-  if (!IsForkedChild()) delete GetFilePointer(handle);
+  if (!GetFilePointer(handle)->IsInherited()) delete GetFilePointer(handle);
   return SQLITE_OK;
 }
 
@@ -55,7 +59,7 @@ int LockFile(sqlite3_file* handle, int level) {
 }
 
 int UnlockFile(sqlite3_file* handle, int level) {
-  if (IsForkedChild()) return SQLITE_OK;
+  if (GetFilePointer(handle)->IsInherited()) return SQLITE_OK;
   return CallMethod(handle, [&](File& file) { return file.Unlock(level); });
 }
 
@@ -87,6 +91,12 @@ constexpr sqlite3_io_methods kMethods = {
 };
 
 }  // namespace
+
+Result<std::unique_ptr<File>> File::ReopenAfterFork() const {
+  return Status(StatusCode::kUnsupported,
+                "this connection had an open transaction when the process was forked; open a new "
+                "connection in the child");
+}
 
 void InitializeFileHandle(sqlite3_file* handle, std::unique_ptr<File> file) {
   handle->pMethods = &kMethods;

@@ -4,7 +4,9 @@
 #include <span>
 #include <string_view>
 
+#include "util/fork_safety.h"
 #include "util/sqlite_api.h"
+#include "util/status.h"
 
 namespace coldpage {
 
@@ -20,6 +22,14 @@ class File {
   virtual int Lock(int /*level*/) { return SQLITE_OK; }
   virtual int Unlock(int /*level*/) { return SQLITE_OK; }
   virtual int Control(int /*opcode*/, void* /*argument*/) { return SQLITE_NOTFOUND; }
+
+  // Returns whether an ancestor of this process opened the file.
+  bool IsInherited() const { return fork_generation_ != GetForkGeneration(); }
+  // Returns the replacement of an inherited file. It must use no lock or thread of the parent.
+  virtual Result<std::unique_ptr<File>> ReopenAfterFork() const;
+
+ private:
+  const unsigned fork_generation_ = GetForkGeneration();
 };
 
 // The storage that SQLite allocates for a File.

@@ -86,6 +86,14 @@ bool HostConnection::HasTransaction() const {
          SQLITE_TXN_NONE;
 }
 
+bool HostConnection::HasOtherWriteTransaction() const {
+  const int own_index = FindSchemaIndex();
+  for (int index = 0; const char* name = sqlite3_db_name(GetHandle(), index); ++index) {
+    if (index != own_index && sqlite3_txn_state(GetHandle(), name) == SQLITE_TXN_WRITE) return true;
+  }
+  return false;
+}
+
 int HostConnection::GetAutoVacuumMode() const {
   return std::atoi(QueryPragma(FormatPragma("auto_vacuum").c_str()).c_str());
 }

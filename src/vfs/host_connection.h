@@ -23,6 +23,7 @@ class HostConnection {
 
   // Handles SQLITE_FCNTL_PDB. With a shared cache, `*location` changes between calls.
   void SetLocation(sqlite3** location) { location_ = location; }
+  sqlite3** GetLocation() const { return location_; }
   // Null while the file is being opened.
   sqlite3* GetHandle() const { return location_ == nullptr ? nullptr : *location_; }
 
@@ -39,6 +40,7 @@ class HostConnection {
   // Fails if that would also end the exclusive mode of a local file.
   Status ResetAllLockingModes() const;
   bool HasTransaction() const;
+  bool HasOtherWriteTransaction() const;
   // Returns the value of PRAGMA auto_vacuum. It can load a schema.
   int GetAutoVacuumMode() const;
   // Zero if the connection has no busy handler, or its own.

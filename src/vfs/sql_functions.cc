@@ -4,7 +4,6 @@
 
 #include "db/version_selector.h"
 #include "vfs/database_file.h"
-#include "vfs/fork_guard.h"
 #include "vfs/last_error.h"
 
 namespace coldpage {
@@ -21,10 +20,15 @@ Session* FindSession(sqlite3_context* context, int argument_count, sqlite3_value
   const char* schema_name = argument_count == 0
                                 ? "main"
                                 : reinterpret_cast<const char*>(sqlite3_value_text(arguments[0]));
-  DatabaseFile* file = FindDatabaseFile(sqlite3_context_db_handle(context), schema_name);
-  if (file != nullptr && !IsForkedChild()) return &file->GetSession();
+  sqlite3* const connection = sqlite3_context_db_handle(context);
+  DatabaseFile* file = FindDatabaseFile(connection, schema_name);
+  if (file != nullptr && file->IsInherited()) {
+    sqlite3_file_control(connection, schema_name, SQLITE_FCNTL_LOCKSTATE, nullptr);  // Reopens it.
+    file = FindDatabaseFile(connection, schema_name);
+  }
+  if (file != nullptr && !file->IsInherited()) return &file->GetSession();
   const std::string message = file != nullptr
-                                  ? MakeForkError().message()
+                                  ? GetLastError().message()
                                   : fmt::format("schema {} is not a Coldpage database",
                                                 schema_name == nullptr ? "main" : schema_name);
   sqlite3_result_error(context, message.c_str(), -1);

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "vfs/fork_guard.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
 
@@ -31,7 +30,6 @@ bool BelongsToDefaultVfs(const Vfs& vfs, const char* name, int flags) {
 }
 
 Result<std::unique_ptr<File>> CreateFile(const VfsOptions& options, const char* name, int& flags) {
-  if (IsForkedChild()) return MakeForkError();
   if (name == nullptr) return std::make_unique<PrivateFile>(options.get_temporary_space());
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
     return static_cast<DatabaseFile*>(GetFile(sqlite3_database_file_object(name)))->CreateJournal();

@@ -99,23 +99,6 @@ def test_past_version_is_read_only(programs: Programs) -> None:
     assert completed.stdout == "1\n" and "readonly" in completed.stderr
 
 
-def test_other_process_fences_writer(programs: Programs) -> None:
-    programs.run_python(f"""
-        import subprocess
-        connection = connect("tenant")
-        connection.execute("INSERT INTO t VALUES (2)")
-        subprocess.run(["{programs.executable}", "sql", "tenant", "INSERT INTO t VALUES (3)"])
-        assert connection.execute("SELECT max(x) FROM t").fetchone() == (3,)
-        try:
-            connection.execute("INSERT INTO t VALUES (4)")
-        except sqlite3.OperationalError as error:
-            assert error.sqlite_errorname == "SQLITE_IOERR_LOCK"
-        assert get_last_error().startswith("FENCED")
-        connect("tenant").execute("INSERT INTO t VALUES (5)")
-    """)
-    assert programs.run_sql("tenant", "SELECT group_concat(x) FROM t") == "1,2,3,5"
-
-
 def test_lease_holder_reads_without_validation_and_yields(programs: Programs) -> None:
     programs.run_python(f"""
         import json, subprocess
@@ -128,31 +111,6 @@ def test_lease_holder_reads_without_validation_and_yields(programs: Programs) ->
         subprocess.run(["{programs.executable}", "sql", "tenant", "DELETE FROM t"], check=True)
         assert connection.execute("SELECT * FROM t").fetchall() == []
     """)
-
-
-def test_fork_gives_error_in_child_and_leaves_parent_working(programs: Programs) -> None:
-    programs.run_python("""
-        def run_in_child(function):
-            if (process_id := os.fork()) == 0:
-                function()
-                sys.exit(0)
-            assert os.waitpid(process_id, 0)[1] == 0
-
-        def expect_errors():
-            for action in (lambda: connection.execute("SELECT * FROM t"), lambda: connect("other")):
-                try:
-                    action()
-                    sys.exit(1)
-                except sqlite3.OperationalError:
-                    assert "forked" in get_last_error()
-            connection.close()
-
-        run_in_child(lambda: connect("tenant").execute("INSERT INTO t VALUES (2)"))
-        connection = connect("tenant")
-        run_in_child(expect_errors)
-        connection.execute("INSERT INTO t VALUES (3)")
-    """)
-    assert programs.run_sql("tenant", "SELECT group_concat(x) FROM t") == "1,2,3"
 
 
 @pytest.mark.parametrize("exit_call", ["sys.exit(0)", "os._exit(0)", "ctypes.CDLL(None).exit(0)"])

@@ -60,7 +60,7 @@ class Client {
   Status CheckBeginStatus(Status status, ChangeCount min_count) const;
 
   Status UseConnection(const std::function<Status(Connection&)>& run_transaction);
-  Status CommitTransaction(WriteTransaction& transaction, Connection& connection);
+  Status CommitTransaction(WriteTransaction& transaction);
   Status RunReplacement(std::function<bool(StateId)> is_expected_state,
                         const std::function<Status()>& replace);
   // `start_time` is on the store's clock.

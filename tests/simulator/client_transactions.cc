@@ -84,7 +84,7 @@ Status Client::CommitChanges() {
     const auto transaction =
         connection.database->BeginWrite(DrawReadOptions(), connection.session, kLockTimeout);
     RETURN_IF_ERROR(CheckBeginStatus(transaction.status(), min_count));
-    return CommitTransaction(**transaction, connection);
+    return CommitTransaction(**transaction);
   });
 }
 
@@ -101,11 +101,11 @@ Status Client::UpgradeAndCommit() {
       world_.recorder.ReportViolation("P2", "a transaction on version {} continues on state {}",
                                       version.version, base);
     }
-    return CommitTransaction(*transaction, connection);
+    return CommitTransaction(*transaction);
   });
 }
 
-Status Client::CommitTransaction(WriteTransaction& transaction, Connection& connection) {
+Status Client::CommitTransaction(WriteTransaction& transaction) {
   const DatabaseVersion& base = transaction.GetBase();
   // A page that is not resident is logged whole, and any other as a diff.
   ASSIGN_OR_RETURN(const StateId parent, world_.random.DrawChance(0.5)
@@ -115,10 +115,8 @@ Status Client::CommitTransaction(WriteTransaction& transaction, Connection& conn
   const StateId state = world_.states.CreateSuccessor(parent, world_.random);
   world_.recorder.LogEvent("p{} commits state {} on state {}, version {}", process_.GetId(), state,
                            parent, base.version);
-  Change& change = model_.StartCommit(state, {.process = process_.GetId(),
-                                              .base_version = base.version,
-                                              .parent = parent,
-                                              .session_version = connection.last_commit_version});
+  Change& change = model_.StartCommit(
+      state, {.process = process_.GetId(), .base_version = base.version, .parent = parent});
   const WallTime start_time = world_.runtime.GetWallTime();
   const Result<DatabaseVersion> saved =
       transaction.Commit(*world_.states.CreateChanges(parent, state));
@@ -129,7 +127,6 @@ Status Client::CommitTransaction(WriteTransaction& transaction, Connection& conn
                                     state, saved->version, change.published_version);
   }
   CheckCommitTime(start_time, saved->time);
-  connection.last_commit_version = saved->version;
   return {};
 }
 

@@ -69,10 +69,6 @@ void DatabaseModel::PublishCommits(Publication& publication, StateId state,
       recorder_.ReportViolation("P3", "version {} of {} merges a commit of replaced writer p{}",
                                 version, name_, commit->process);
     }
-    if (commit->session_version != 0 && IsReplacedSince(commit->session_version, commit->process)) {
-      recorder_.ReportViolation("P3", "version {} of {} saves a commit of a fenced connection",
-                                version, name_);
-    }
     PublishChange(*commit, publication);
     // Each commit of a group is a version of its own.
     if (commit != group.front()) publications_.back().state = commit->parent;

@@ -23,7 +23,6 @@ struct Change {
   // Commits only.
   uint64_t base_version = 0;
   StateId parent = kEmptyState;
-  uint64_t session_version = 0;  // Of the last acknowledged commit of its unleased connection.
   // Other changes only.
   bool is_deletion = false;
   std::function<bool(StateId)> is_expected_state;

@@ -9,7 +9,6 @@ namespace coldpage::simulator {
 struct Connection {
   std::shared_ptr<Database> database;
   WriterSession session;
-  uint64_t last_commit_version = 0;
 };
 
 // One run of a program with an Engine, from its start to its exit or crash.

@@ -54,7 +54,7 @@ inline std::string MakeInsertSql(int row_count, std::string_view table = "t") {
 }
 
 // Opens the database "tenant" in a MemoryStore as the extension does. Each engine stands for one
-// process.
+// process on a machine of its own.
 class VfsTest : public testing::Test {
  protected:
   static constexpr const char* kName = "tenant";
@@ -129,8 +129,12 @@ class VfsTest : public testing::Test {
   static bool RegisterTestVfs() {
     const auto open_database = [](const char* file_name,
                                   int& /*flags*/) -> Result<std::unique_ptr<DatabaseFile>> {
-      ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(*GetOpeningEngine(), file_name,
-                                                        {.creates_database = true}));
+      Engine* const engine = GetOpeningEngine();
+      ASSIGN_OR_RETURN(auto file,
+                       ApplicationFile::Open({[engine] { return engine; },
+                                              fmt::format("{} {}", getpid(), fmt::ptr(engine)),
+                                              file_name,
+                                              {.creates_database = true}}));
       return file;
     };
     RegisterVfs({.name = "coldpage-test", .open_database = open_database});

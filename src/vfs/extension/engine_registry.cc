@@ -4,13 +4,16 @@
 #include <map>
 #include <thread>
 
+#include "util/fork_safety.h"
 #include "util/log.h"
 #include "util/mutex.h"
-#include "vfs/fork_guard.h"
+#include "vfs/closing_work.h"
 #include "vfs/http_peer_client.h"
 
 namespace coldpage {
 namespace {
+
+constexpr int kMaxCacheDirectoryCount = 1024;
 
 struct RegisteredEngine {
   StoreSettings settings;  // With every default filled in.
@@ -23,20 +26,18 @@ struct Registry {
   std::map<std::string, RegisteredEngine> engines GUARDED_BY(mutex);
 };
 
-Registry& GetRegistry() {
-  static auto* const registry = new Registry;
-  return *registry;
-}
+Registry& GetRegistry() { return GetProcessInstance<Registry>(); }
 
 void ShutDownEngines() {
-  if (IsForkedChild()) return;
   // The thread-local objects of the exiting thread are already destroyed.
   std::thread([] {
     const MutexLock lock(GetRegistry().mutex);
     for (const auto& [url, registered] : GetRegistry().engines) {
-      if (const Status status = registered.engine->Shutdown(); !status.ok()) {
-        GetLogger().warn("shutdown: {}", status.ToString());
-      }
+      RunClosingWork(*registered.engine, [&engine = *registered.engine] {
+        if (const Status status = engine.Shutdown(); !status.ok()) {
+          GetLogger().warn("shutdown: {}", status.ToString());
+        }
+      });
       registered.engine->GetScheduler().Shutdown();
       registered.store->CloseConnections();
     }
@@ -63,7 +64,15 @@ Result<std::unique_ptr<Engine>> CreateEngine(std::shared_ptr<ObjectStore> store,
         fmt::format("embedded-{:016x}", options.runtime->GenerateRandom());
     options.lease = LeaseOptions{.node_id = ApplyDefault(settings.node_id, random_id)};
   }
-  return Engine::Create(std::move(options));
+  // The workers of a server have the same URI, and a cache directory serves one process.
+  for (int index = 1;; ++index) {
+    Result<std::unique_ptr<Engine>> engine = Engine::Create(options);
+    if (engine.status().code() != StatusCode::kBusy || cache.disk_directory.empty() ||
+        index == kMaxCacheDirectoryCount) {
+      return engine;
+    }
+    cache.disk_directory = fmt::format("{}/process-{}", *settings.disk_cache_directory, index);
+  }
 }
 
 template <typename T>
@@ -88,11 +97,18 @@ Status CheckSettings(const StoreSettings& requested, const StoreSettings& curren
 
 }  // namespace
 
+std::string GetStoreLocation(const Engine& engine) {
+  Registry& registry = GetRegistry();
+  const MutexLock lock(registry.mutex);
+  const auto& [url, registered] = *std::ranges::find(
+      registry.engines, &engine, [](const auto& entry) { return entry.second.engine.get(); });
+  return registered.store->GetEndpoint() + url;
+}
+
 Result<Engine*> GetProcessEngine(StoreSettings settings) {
-  if (IsForkedChild()) return MakeForkError();
   ASSIGN_OR_RETURN(settings.url, ResolveStoreUrl(settings.url));
   const std::string key = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
-  EnableForkGuard();
+  EnableForkSafety();
   Registry& registry = GetRegistry();
   const MutexLock lock(registry.mutex);
   if (const auto found = registry.engines.find(key); found != registry.engines.end()) {

@@ -10,4 +10,7 @@ namespace coldpage {
 // exit and never destroyed. Returns kInvalidArgument if `settings` contradicts the first call.
 Result<Engine*> GetProcessEngine(StoreSettings settings);
 
+// Returns the endpoint and URL of the store of `engine`, a result of GetProcessEngine.
+std::string GetStoreLocation(const Engine& engine);
+
 }  // namespace coldpage

@@ -12,17 +12,22 @@ namespace coldpage {
 namespace {
 
 constexpr int kMinSqliteVersion = 3040001;
+constexpr Duration kMaxBusyTimeout = std::chrono::milliseconds(INT_MAX);
 
 Result<std::unique_ptr<DatabaseFile>> OpenDatabaseFile(const char* file_name, int& flags) {
   RETURN_IF_ERROR(ValidateDatabaseName(file_name));
   ASSIGN_OR_RETURN(OpenParameters parameters, ParseOpenParameters(file_name));
-  ASSIGN_OR_RETURN(Engine* const engine, GetProcessEngine(parameters.store));
+  ASSIGN_OR_RETURN(parameters.store.url, ResolveStoreUrl(parameters.store.url));
+  ASSIGN_OR_RETURN(const Engine* const engine, GetProcessEngine(parameters.store));
   if (!parameters.connection.version_selector.empty()) {
     flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
   }
   parameters.connection.creates_database = (flags & SQLITE_OPEN_CREATE) != 0;
   parameters.connection.reads_section_bundle = true;
-  ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(*engine, file_name, parameters.connection));
+  parameters.connection.writer_lock_timeout = kMaxBusyTimeout;
+  const ApplicationFile::Source source{std::bind_front(GetProcessEngine, parameters.store),
+                                       GetStoreLocation(*engine), file_name, parameters.connection};
+  ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(source));
   // ATTACH and VACUUM INTO inherit the main database's VFS, also for a name such as "backup.db".
   if (sqlite3_uri_parameter(file_name, "vfs") == nullptr) file->RefuseCreationByAttach();
   return file;

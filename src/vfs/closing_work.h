@@ -1,0 +1,12 @@
+#pragma once
+
+#include "db/engine.h"
+
+namespace coldpage {
+
+// Runs `task` on another thread, and waits for it unless the store stops replying. It is for the
+// work at a close or an exit, which the next writer would otherwise do. `task` can outlive the
+// call.
+void RunClosingWork(Engine& engine, Task task);
+
+}  // namespace coldpage

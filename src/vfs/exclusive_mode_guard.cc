@@ -1,0 +1,111 @@
+#include "vfs/exclusive_mode_guard.h"
+
+#include "btree/database_header.h"
+#include "vfs/empty_database.h"
+#include "vfs/last_error.h"
+#include "vfs/private_file.h"
+
+namespace coldpage {
+namespace {
+
+Status MakeAttachError(std::string_view condition) {
+  return MakeError(StatusCode::kUnsupported,
+                   "a Coldpage database cannot be attached to a local database {}; open it as the "
+                   "main database",
+                   condition);
+}
+
+// In exclusive locking mode, the only call of a rollback can be the one that voids its journal.
+class Journal final : public PrivateFile {
+ public:
+  Journal(std::shared_ptr<TemporarySpace> space, const HostConnection& host)
+      : PrivateFile(std::move(space)), host_(host) {}
+
+  int Write(uint64_t offset, std::string_view bytes) override {
+    if (offset == 0) host_.ResetLockingMode();
+    return PrivateFile::Write(offset, bytes);
+  }
+
+  int Truncate(uint64_t size) override {
+    host_.ResetLockingMode();
+    return PrivateFile::Truncate(size);
+  }
+
+ private:
+  const HostConnection& host_;
+};
+
+}  // namespace
+
+std::unique_ptr<File> ExclusiveModeGuard::CreateJournal(std::shared_ptr<TemporarySpace> space,
+                                                        const HostConnection& host) {
+  return std::make_unique<Journal>(std::move(space), host);
+}
+
+Status ExclusiveModeGuard::PrepareTransaction(const HostConnection& host,
+                                              PragmaFilter& pragma_filter) {
+  if (is_running_pragma_ || !host.BypassesPragmaFilter()) return {};
+  if (sqlite3_compileoption_used("ENABLE_MEMORY_MANAGEMENT") != 0) {
+    return MakeAttachError("in a SQLite with SQLITE_ENABLE_MEMORY_MANAGEMENT");
+  }
+  pragma_filter.IgnoreCacheSize();
+  if (host.ResetLockingMode() != SQLITE_OK) {
+    return state_ == State::kPageCacheEnabled ? host.ResetAllLockingModes() : Status();
+  }
+  // Either pragma can load the schema in a nested transaction, which calls Lock and Unlock. That is
+  // safe, because the pager changes none of its state before its first lock succeeds.
+  is_running_pragma_ = true;
+  if (state_ == State::kPageCacheEnabled && host.DisablePageCache())
+    state_ = State::kVersionSelected;
+  if (was_empty_) auto_vacuum_mode_ = host.GetAutoVacuumMode();
+  is_running_pragma_ = false;
+  if (state_ != State::kPageCacheEnabled) return {};
+  return MakeAttachError("while the connection cannot load its schemas or set cache_size");
+}
+
+Status ExclusiveModeGuard::SelectVersion(const HostConnection& host, uint64_t file_size,
+                                         uint32_t page_size) {
+  if (file_size != 0 && page_size < HostConnection::kMinUncachedPageSize &&
+      host.BypassesPragmaFilter()) {
+    return MakeAttachError("with page_size=512");
+  }
+  was_empty_ = file_size == 0;
+  if (state_ == State::kFirstPageRead) state_ = State::kVersionSelected;
+  return {};
+}
+
+int ExclusiveModeGuard::CheckFirstPageRead(const HostConnection& host, std::span<char> first_page) {
+  if (state_ == State::kPageCacheEnabled ||
+      std::exchange(state_, State::kFirstPageRead) == State::kVersionSelected ||
+      host.HasTransaction()) {
+    return SQLITE_OK;
+  }
+  const int result_code = host.ResetLockingMode();
+  // A schema that is loaded from the old version is checked by the statement that uses it.
+  if (result_code == SQLITE_ERROR) return SQLITE_OK;
+  if (result_code != SQLITE_OK) {
+    return ReportError(SQLITE_IOERR_RDLOCK,
+                       MakeError(StatusCode::kUnsupported,
+                                 "cannot undo locking_mode=EXCLUSIVE on an attached database: {}",
+                                 sqlite3_errstr(result_code)));
+  }
+  // If the page states another page size, SQLite releases it, which unlocks the file.
+  const uint32_t other_page_size = first_page.size() == 2048 ? 4096 : 2048;
+  first_page[kPageSizeOffset] = static_cast<char>(other_page_size >> 8);
+  first_page[kPageSizeOffset + 1] = 0;
+  return SQLITE_OK;
+}
+
+int ExclusiveModeGuard::ReadEmulatedPage(uint64_t offset, std::span<char> output) const {
+  if (offset != 0) {
+    std::ranges::fill(output, 0);
+    return SQLITE_IOERR_SHORT_READ;
+  }
+  if (output.size() < HostConnection::kMinUncachedPageSize) {
+    return ReportError(SQLITE_IOERR_RDLOCK, MakeAttachError("with page_size=512"));
+  }
+  FormatEmptyDatabase(output, auto_vacuum_mode_ != 0, auto_vacuum_mode_ == 2);
+  return SQLITE_OK;
+}
+
+}  // namespace coldpage

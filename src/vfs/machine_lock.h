@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string_view>
+
+#include "util/file_descriptor.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// An advisory FIFO lock among one user's connections to a database, in all processes of a machine.
+// It only avoids refused commits: the manifest's conditional write decides which commit is saved.
+//
+// It consists of byte-range locks on a shared memory object, so the kernel releases it when its
+// process ends. Each name has a range. The holder locks the first byte, and each waiter the byte
+// that stands for its arrival time. The object's content is a hash table of commit times.
+// Not thread-safe.
+class MachineLock {
+ public:
+  explicit MachineLock(std::string_view name);
+  ~MachineLock() { Release(); }
+
+  // Returns kBusy after `timeout`. Succeeds if it is already held, or the machine has no shared
+  // memory objects.
+  Status Acquire(Duration timeout);
+  void Release();
+
+  // These require the lock. HasCommitSince can also report a commit under another name.
+  void RecordCommit() const;
+  bool HasCommitSince(TimePoint time) const;
+
+ private:
+  // Returns false if another lock conflicts.
+  bool SetByteLock(short type, off_t offset, off_t length) const;
+  bool IsLockedByOthers(off_t offset, off_t length) const;
+
+  const off_t range_offset_;
+  const off_t commit_time_offset_;
+  FileDescriptor file_;  // Open while the lock is held.
+};
+
+}  // namespace coldpage
