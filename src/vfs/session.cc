@@ -253,6 +253,8 @@ Result<DatabaseVersion> Session::PublishChanges(PageChanges& changes) {
   // A commit that the queue refuses at once is no prerequisite of later ones, so it must fail here.
   if (std::exchange(defers_next_commit_, false) && !commit.pending->IsResolved()) {
     deferred_commits_.push_back(std::move(commit.pending));
+    // The next commit then gets a later time, so that a time can select this one.
+    engine_.GetRuntime().SleepFor(std::chrono::milliseconds(1));
     return std::move(commit.version);
   }
   if (Status status = WaitForDeferredCommits(); !status.ok()) {

@@ -73,6 +73,8 @@ def test_script_shares_writes_and_keeps_each_version(programs: Programs) -> None
     assert count_put_requests() - initial_put_count <= MAX_ROUND_COUNT
     version = int(rows.pop(INSERT_COUNT // 2))
     assert list(map(int, rows)) == list(range(1, INSERT_COUNT + 1))
+    times = [entry["time"] for entry in programs.query_json("versions", "tenant")]
+    assert len(set(times)) == len(times) > INSERT_COUNT
     for offset in (-1, 0, 1):
         assert programs.query_json("sql", "tenant", "SELECT count(*) AS count FROM items", "--at",
                                    str(version + offset)) == [{"count": INSERT_COUNT // 2 + offset}]
