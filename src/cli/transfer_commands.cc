@@ -26,8 +26,14 @@ struct TransferArguments {
   bool selects_all = false;
 };
 
-EngineOptions MakeBulkTransferOptions(const BulkOptions& bulk) {
+EngineOptions MakeTransferEngineOptions() {
   EngineOptions options;
+  options.cache.learns_hot_frames = false;  // The pages that an update reads predict no query.
+  return options;
+}
+
+EngineOptions MakeBulkTransferOptions(const BulkOptions& bulk) {
+  EngineOptions options = MakeTransferEngineOptions();
   options.transfer_concurrency = 8;
   options.bulk_memory_bytes = kBulkTransferMemoryBytes;
   options.limits.max_open_database_count = 4 * bulk.job_count;
@@ -52,7 +58,7 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
                                                   options, arguments.bulk);
                          });
   }
-  return RunWithEngine(command_line, {}, [&](Engine& engine) {
+  return RunWithEngine(command_line, MakeTransferEngineOptions(), [&](Engine& engine) {
     ProgressBar progress("import", ProgressBar::Unit::kBytes);
     options.file_metadata_hash = HashFileMetadata(arguments.path);
     options.report_progress = progress.GetCallback();

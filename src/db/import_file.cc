@@ -13,6 +13,7 @@ namespace coldpage {
 Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::string& path,
                                     const TransferOptions& options, bool can_block_writers) {
   constexpr uint64_t kMaxCopyMemoryBytes = 256 * kMiB;
+  constexpr uint64_t kMaxWalMemoryBytes = 64 * kMiB;
   ImportFile file;
   SqliteFileOptions file_options{.can_block_writers = can_block_writers,
                                  .concurrency = engine.options.transfer_concurrency};
@@ -21,8 +22,11 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
   if (options.file_copy_memory != nullptr && !error &&
       (!can_block_writers || file_bytes <= kMaxCopyMemoryBytes)) {
     file_options.max_memory_bytes = std::min(file_bytes, kMaxCopyMemoryBytes);
-    ASSIGN_OR_RETURN(file.memory,
-                     options.file_copy_memory->ReserveBytes(file_options.max_memory_bytes));
+    file_options.max_wal_bytes = kMaxWalMemoryBytes;
+    uint64_t wal_bytes = std::filesystem::file_size(path + "-wal", error);
+    wal_bytes = error ? 0 : std::min(wal_bytes, kMaxWalMemoryBytes);
+    ASSIGN_OR_RETURN(file.memory, options.file_copy_memory->ReserveBytes(
+                                      file_options.max_memory_bytes + wal_bytes));
   }
   ASSIGN_OR_RETURN(file.pages, OpenSqliteFile(path, file_options));
   ASSIGN_OR_RETURN(file.page_checksums,

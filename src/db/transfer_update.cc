@@ -8,6 +8,8 @@
 //  2. The changed pages are one commit. It also starts a lineage, because a file's change counter
 //     and schema cookie can repeat for other pages, and its text encoding can change.
 //  3. An update of an unchanged file writes nothing, and does not disturb the database's owner.
+//  4. A short upload overlaps the owner's release, which keeps the epoch. Its objects are named for
+//     the next epoch, and are published only by the takeover that starts that epoch.
 
 #include "db/transfer.h"
 #include "fleet/size_code.h"
@@ -165,15 +167,9 @@ class DatabaseUpdate {
     ASSIGN_OR_RETURN(MemoryPool::Grant memory,
                      engine_.bulk_memory.ReserveWithLowPriority(
                          GetChangedBytes(), engine_.options.transfer_concurrency));
-    ManifestPointer saved;
-    const auto publish = [&](WriteAccess& access) -> Status {
-      ASSIGN_OR_RETURN(saved, PublishCommit(*access.queue, memory.concurrency));
-      return {};
-    };
-    RETURN_IF_ERROR(
-        RunValidatedExclusiveWrite(database_, /*starts_new_epoch=*/true, check_base_, publish));
+    ASSIGN_OR_RETURN(const ManifestPointer saved, UploadAndPublish(memory.concurrency));
     memory.reservation.reset();
-    StoreHints(saved->manifest);
+    LogHintError(database_, StoreHints(saved->manifest));
     file_.ReportWarnings(options_);
     if (IsCompactionDueAfterUpdate(saved->manifest.content(), engine_.options.pack_limits)) {
       CompactReplayedLog(database_);
@@ -182,7 +178,11 @@ class DatabaseUpdate {
     return {};
   }
 
-  Result<Content> EncodeChanges(PageChanges& changes, UploadBatch& uploads, size_t concurrency) {
+  Result<Content> EncodeChanges(uint64_t epoch, size_t concurrency) {
+    FileChanges changes(*file_.pages, changed_pages_);
+    UploadBatch uploads(engine_, database_.GetName(), std::make_shared<UploadSequencer>(epoch, 0),
+                        GetTransferContext(),
+                        std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
     if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
       // The diffs and the join index patch need the old images.
       RETURN_IF_ERROR(
@@ -196,53 +196,62 @@ class DatabaseUpdate {
         {engine_.runtime, uploads, loader_, concurrency, {}, options_.report_progress});
   }
 
-  Result<ManifestPointer> PublishCommit(CommitQueue& queue, size_t concurrency) {
-    const FetchContext& context = GetTransferContext();
-    if (GetChangedBytes() > kMaxDescribedCommitBytes)
-      RETURN_IF_ERROR(PublishTakeover(database_, queue));
-    const std::shared_ptr<UploadBatch> uploads =
-        queue.StartUploads(context, std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
-    FileChanges changes(*file_.pages, changed_pages_);
-    Content commit;
-    QueueHead head;
-    // The previous owner can have flushed or compacted the base. A commit record stays valid.
-    RETURN_IF_ERROR(RunInParallel(engine_.runtime, 2, 2, [&](size_t index) -> Status {
-      if (index == 0) {
-        ASSIGN_OR_RETURN(commit, EncodeChanges(changes, *uploads, concurrency));
-      } else {
-        ASSIGN_OR_RETURN(head, queue.LoadHead(context));
-      }
+  Result<ManifestPointer> UploadAndPublish(size_t concurrency) {
+    const bool is_long_upload = GetChangedBytes() > kMaxDescribedCommitBytes;
+    WriteAccess access;
+    const auto keep_access = [&](WriteAccess& granted) -> Status {
+      if (is_long_upload) RETURN_IF_ERROR(PublishTakeover(database_, *granted.queue));
+      access = std::move(granted);
       return {};
-    }));
-    file_.source.set_lineage_id(queue.GetEpoch());
-    file_.source.set_commit_number(commit.commit_number());
-    ASSIGN_OR_RETURN(
-        updated_snapshot_,
-        loader_.ExtendSnapshot(*head.version.snapshot, std::move(commit), changes, context));
-    return queue.Publish({.snapshot = updated_snapshot_,
-                          .state_id = engine_.runtime.GenerateRandom(),
-                          .edit =
-                              [source = file_.source](Manifest& next) {
-                                next.set_lineage_id(source.lineage_id());
-                                *next.mutable_import_source() = source;
-                              },
-                          .uploads = uploads,
-                          .is_final = true});
+    };
+    Content commit;
+    RETURN_IF_ERROR(
+        RunInParallel(engine_.runtime, 2, is_long_upload ? 1 : 2, [&](size_t index) -> Status {
+          if (index == 0)
+            return RunValidatedExclusiveWrite(database_, true, check_base_, keep_access);
+          const uint64_t epoch = is_long_upload ? access.queue->GetEpoch() : base_.epoch() + 1;
+          ASSIGN_OR_RETURN(commit, EncodeChanges(epoch, concurrency));
+          return {};
+        }));
+    return PublishCommit(*access.queue, commit);
   }
 
-  void StoreHints(const Manifest& saved) {
-    std::vector<std::function<Status()>> steps = {
-        [&] { return StorePageChecksums(engine_.scheduler, saved, file_.page_checksums); },
-        [&] { return loader_.StoreBootHint(*updated_snapshot_); }};
+  Result<ManifestPointer> PublishCommit(CommitQueue& queue, const Content& commit) {
+    for (const ObjectRef& object : commit.objects()) {
+      if (object.name().epoch() != queue.GetEpoch()) {
+        return Status(StatusCode::kFenced, "another takeover preceded the update");
+      }
+      queue.GetSequencer().SkipSequences(object.name().sequence());
+    }
+    // The previous owner can have flushed or compacted the base. A commit record stays valid.
+    Content content = queue.GetBase()->manifest.content();
+    AppendLaterCommits(commit, content);
+    file_.source.set_lineage_id(queue.GetEpoch());
+    file_.source.set_commit_number(content.commit_number());
+    const auto edit = [content, source = file_.source](Manifest& next) {
+      *next.mutable_content() = content;
+      next.set_lineage_id(source.lineage_id());
+      *next.mutable_import_source() = source;
+    };
+    const PublishOutcome outcome = queue.Enqueue(
+        {.state_id = engine_.runtime.GenerateRandom(), .edit = edit, .is_final = true});
+    updated_snapshot_ = loader_.LoadSnapshot(content, GetTransferContext());
+    return queue.WaitForOutcome(outcome);
+  }
+
+  Status StoreHints(const Manifest& saved) {
     engine_.change_log.RecordChange(database_.GetName());
-    const SizeClass size_class = GetSizeClass(*updated_snapshot_);
+    ASSIGN_OR_RETURN(const std::shared_ptr<Snapshot> snapshot, updated_snapshot_);
+    const SizeClass size_class = GetSizeClass(*snapshot);
     if (EncodeSize(size_class.database_bytes) !=
         EncodeSize(GetSizeClass(*base_snapshot_).database_bytes)) {
       RecordSizeClass(database_, size_class, /*should_store=*/false);
     }
-    if (options_.stores_size_class) steps.emplace_back([&] { return engine_.StoreFleetChanges(); });
-    LogHintError(database_, RunInParallel(engine_.runtime, steps.size(), steps.size(),
-                                          [&](size_t index) { return steps[index](); }));
+    const size_t task_count = options_.stores_size_class ? 3 : 2;
+    return RunInParallel(engine_.runtime, task_count, task_count, [&](size_t index) {
+      if (index == 0) return StorePageChecksums(engine_.scheduler, saved, file_.page_checksums);
+      return index == 1 ? loader_.StoreBootHint(*snapshot) : engine_.StoreFleetChanges();
+    });
   }
 
   DatabaseHandle& database_;
@@ -259,7 +268,7 @@ class DatabaseUpdate {
   const Future<Result<StoreResponse>> checksum_reply_{engine_.runtime};
   ImportFile file_;
   std::shared_ptr<Snapshot> base_snapshot_;  // Null if the base has no pages.
-  std::shared_ptr<Snapshot> updated_snapshot_;
+  Result<std::shared_ptr<Snapshot>> updated_snapshot_ = nullptr;
   Result<PageChecksums> base_checksums_ = PageChecksums();
   std::vector<PageNumber> changed_pages_;
 };

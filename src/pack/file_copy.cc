@@ -15,7 +15,15 @@ namespace {
 
 constexpr uint64_t kFileChunkBytes = 256 * kKiB;  // A multiple of every page size.
 
+uint64_t CountFileChunks(uint64_t byte_count) {
+  return (byte_count + kFileChunkBytes - 1) / kFileChunkBytes;
+}
+
 }  // namespace
+
+FileCopy::FileCopy(uint64_t max_memory_bytes, size_t concurrency)
+    : max_memory_bytes_(CountFileChunks(max_memory_bytes) * kFileChunkBytes),
+      concurrency_(concurrency) {}
 
 Status FileCopy::CreateTemporaryFile() {
   std::error_code error;
@@ -31,7 +39,7 @@ Result<bool> FileCopy::CopyChangedChunks(const FileDescriptor& file) {
   if (fstat(file.get(), &status) != 0) return MakeErrnoError("stat file");
   const uint64_t previous_size = std::exchange(size_, status.st_size);
   std::atomic<bool> has_changed = size_ != previous_size;
-  chunks_.resize((size_ + kFileChunkBytes - 1) / kFileChunkBytes);
+  chunks_.resize(CountFileChunks(size_));
   if (size_ > max_memory_bytes_ && !temporary_file_.IsOpen()) {
     RETURN_IF_ERROR(CreateTemporaryFile());
   }

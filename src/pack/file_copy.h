@@ -14,8 +14,7 @@ namespace coldpage {
 class FileCopy {
  public:
   // The bytes after the first `max_memory_bytes` are kept in an unnamed file in TMPDIR.
-  FileCopy(uint64_t max_memory_bytes, size_t concurrency)
-      : max_memory_bytes_(max_memory_bytes), concurrency_(concurrency) {}
+  FileCopy(uint64_t max_memory_bytes, size_t concurrency);
 
   // Reads all of `file`, and stores the chunks that differ from the copy. Returns whether any did.
   Result<bool> CopyChangedChunks(const FileDescriptor& file);
@@ -32,7 +31,7 @@ class FileCopy {
 
   Status CreateTemporaryFile();
 
-  const uint64_t max_memory_bytes_;
+  const uint64_t max_memory_bytes_;  // Whole chunks.
   const size_t concurrency_;
   uint64_t size_ = 0;
   std::vector<Chunk> chunks_;

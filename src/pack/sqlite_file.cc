@@ -1,7 +1,7 @@
-// A file that holds all committed pages by itself is copied between two writes, without a lock. If
-// writes never pause for long enough, a shared lock delays them for one pass over the file. A hot
-// journal or a WAL needs recovery, which writes, and a WAL database can be checkpointed despite the
-// lock. SQLite recovers those into a private copy.
+// A file is copied without a lock if possible. Otherwise a shared lock keeps a rollback-journal
+// file unchanged while the copy is completed, or while it is read in place. A hot journal or a WAL
+// then needs recovery, which writes, and a WAL database can be checkpointed despite the lock.
+// SQLite recovers those into a private copy.
 
 #include "pack/sqlite_file.h"
 
@@ -11,11 +11,11 @@
 #include <filesystem>
 
 #include "btree/database_header.h"
-#include "btree/page.h"
 #include "btree/sqlite_coding.h"
-#include "pack/file_copy.h"
-#include "pack/file_metadata.h"
+#include "pack/sqlite_file_reader.h"
 #include "pack/sqlite_locks.h"
+#include "pack/unlocked_copy.h"
+#include "pack/wal_pages.h"
 #include "util/file_io.h"
 #include "util/runtime.h"
 #include "util/sqlite_api.h"
@@ -25,39 +25,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kWalHeaderSize = 32;
-constexpr size_t kJournalPageCountOffset = 16;
 constexpr std::chrono::milliseconds kLockTimeout(10'000);
-constexpr std::chrono::milliseconds kLockRetryInterval(1);
-// From the end of the first pass over a file that is being written, until it is locked.
-constexpr std::chrono::milliseconds kUnlockedCopyTimeout(1000);
-
-using RangeReader = std::function<Result<Bytes>(uint64_t offset, size_t length)>;
-
-class FilePageSource final : public PageSource {
- public:
-  FilePageSource(RangeReader read_range, uint32_t page_size, uint32_t page_count)
-      : read_range_(std::move(read_range)), page_size_(page_size), page_count_(page_count) {}
-
-  uint32_t GetPageSize() const override { return page_size_; }
-  uint32_t GetPageCount() const override { return page_count_; }
-
-  Result<Bytes> ReadPage(PageNumber page_number) override {
-    ASSIGN_OR_RETURN(Bytes page, read_range_(uint64_t{page_number - 1} * page_size_, page_size_));
-    if (page.size() != page_size_) {
-      return MakeError(StatusCode::kIoError, "the file ends before page {}", page_number);
-    }
-    if (page_number != 1) return page;
-    std::string first_page(page.view());
-    ClearWalFlags(first_page);
-    return Bytes(std::move(first_page));
-  }
-
- private:
-  RangeReader read_range_;
-  uint32_t page_size_;
-  uint32_t page_count_;
-};
 
 // A private directory that is removed on destruction. An open file outlives it.
 class ScratchDirectory {
@@ -84,35 +52,6 @@ class ScratchDirectory {
   std::string path_;
 };
 
-template <typename... Args>
-Status MakeInputError(fmt::format_string<Args...> format, Args&&... args) {
-  return MakeError(StatusCode::kInvalidArgument, format, std::forward<Args>(args)...);
-}
-
-Result<struct stat> GetFileStatus(const FileDescriptor& file) {
-  struct stat status = {};
-  if (fstat(file.get(), &status) != 0) return MakeErrnoError("stat file");
-  return status;
-}
-
-Result<FileDescriptor> OpenRegularFile(const std::string& path) {
-  // O_NONBLOCK keeps a FIFO from blocking the call.
-  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!file.IsOpen() && errno == ENOENT) return Status(StatusCode::kNotFound, "no such file");
-  if (!file.IsOpen()) return MakeErrnoError(fmt::format("open {}", path));
-  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
-  if (!S_ISREG(status.st_mode)) return MakeInputError("not a regular file");
-  return file;
-}
-
-// A missing file reads as empty.
-Result<std::string> ReadFilePrefix(const std::string& path, size_t length) {
-  const Result<FileDescriptor> file = OpenRegularFile(path);
-  if (file.status().code() == StatusCode::kNotFound) return std::string();
-  RETURN_IF_ERROR(file);
-  return ReadAt(*file, 0, length);
-}
-
 Status WaitForSharedLock(const FileDescriptor& file) {
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = runtime.GetTime() + kLockTimeout;
@@ -121,41 +60,6 @@ Status WaitForSharedLock(const FileDescriptor& file) {
     if (status.code() != StatusCode::kBusy || runtime.GetTime() > deadline) return status;
     runtime.SleepFor(kLockRetryInterval);
   }
-}
-
-Result<DatabaseHeader> ValidateHeader(std::string_view start) {
-  if (!kDatabaseMagic.starts_with(start.substr(0, kDatabaseMagic.size()))) {
-    return MakeInputError("not a SQLite database, or encrypted: the SQLite header is missing");
-  }
-  if (start.size() < kDatabaseHeaderSize) {
-    return MakeInputError("truncated: the file has {} bytes, less than a header", start.size());
-  }
-  Result<DatabaseHeader> header = ParseDatabaseHeader(start);
-  if (header.ok()) return header;
-  return MakeInputError("not a SQLite database, or encrypted: {}", header.status().message());
-}
-
-Result<std::unique_ptr<PageSource>> CreateValidatedSource(RangeReader read_range,
-                                                          uint64_t file_size) {
-  if (file_size == 0) {
-    return std::make_unique<FilePageSource>(std::move(read_range), kDefaultPageSize, 0);
-  }
-  ASSIGN_OR_RETURN(const Bytes start, read_range(0, kDatabaseHeaderSize));
-  ASSIGN_OR_RETURN(const DatabaseHeader header, ValidateHeader(start.view()));
-  const uint64_t page_count = header.page_count != 0
-                                  ? header.page_count
-                                  : (file_size + header.page_size - 1) / header.page_size;
-  if (page_count >= UINT32_MAX || file_size < page_count * header.page_size) {
-    return MakeInputError("truncated: the file has {} bytes, but {} pages of {} bytes are expected",
-                          file_size, page_count, header.page_size);
-  }
-  // Encryption extensions can leave the header readable. They keep a nonce in the reserved bytes.
-  ASSIGN_OR_RETURN(const Bytes first_page, read_range(0, header.page_size));
-  if (header.usable_size < header.page_size &&
-      !BtreePage::Parse(first_page.view(), 1, header.usable_size)) {
-    return MakeInputError("encrypted or damaged: page 1 has reserved bytes and no valid schema");
-  }
-  return std::make_unique<FilePageSource>(std::move(read_range), header.page_size, page_count);
 }
 
 Result<std::unique_ptr<PageSource>> CreateFileSource(FileDescriptor file) {
@@ -167,10 +71,6 @@ Result<std::unique_ptr<PageSource>> CreateFileSource(FileDescriptor file) {
         return Bytes(std::move(bytes));
       },
       status.st_size);
-}
-
-Result<std::unique_ptr<PageSource>> CreateCopySource(const std::shared_ptr<FileCopy>& copy) {
-  return CreateValidatedSource(std::bind_front(&FileCopy::ReadRange, copy), copy->GetSize());
 }
 
 Status MakeSqliteError(sqlite3* connection, std::string_view operation) {
@@ -278,68 +178,6 @@ Result<FileDescriptor> CreateRecoveredCopy(const FileDescriptor& file, const std
   return copy;
 }
 
-// SQLite discards the WAL and the journal of an empty file, although they prove that it had pages.
-Status CheckEmptyFileIsComplete(const std::string& path) {
-  ASSIGN_OR_RETURN(const std::string wal_start, ReadFilePrefix(path + "-wal", 1));
-  ASSIGN_OR_RETURN(const std::string journal_start,
-                   ReadFilePrefix(path + "-journal", kJournalPageCountOffset + 4));
-  // The journal of a database's first transaction states an original size of zero pages.
-  const bool had_pages =
-      journal_start.find_first_not_of('\0', kJournalPageCountOffset) != std::string::npos;
-  if (wal_start.empty() && !had_pages) return {};
-  return MakeInputError("truncated: the file is empty, but its {} file is not",
-                        wal_start.empty() ? "-journal" : "-wal");
-}
-
-enum class JournalState {
-  kNone,           // The file has every committed page, and a shared lock keeps it unchanged.
-  kEmptyWal,       // The file has every committed page, but a checkpoint can write it at any time.
-  kNeedsRecovery,  // A hot journal, or a WAL with content.
-};
-
-Result<JournalState> ReadJournalState(const FileDescriptor& file, const std::string& path) {
-  using enum JournalState;
-  ASSIGN_OR_RETURN(const std::string start, ReadAt(file, 0, kDatabaseHeaderSize));
-  if (start.empty()) {
-    RETURN_IF_ERROR(CheckEmptyFileIsComplete(path));
-    return kNone;
-  }
-  ASSIGN_OR_RETURN(const std::string journal_start, ReadFilePrefix(path + "-journal", 1));
-  ASSIGN_OR_RETURN(const bool has_writer, HasReservedLock(file));
-  if (!journal_start.empty() && journal_start.front() != 0 && !has_writer) return kNeedsRecovery;
-  ASSIGN_OR_RETURN(const DatabaseHeader header, ValidateHeader(start));
-  ASSIGN_OR_RETURN(const std::string wal_start, ReadFilePrefix(path + "-wal", 1));
-  if (!wal_start.empty()) return kNeedsRecovery;
-  return header.is_wal ? kEmptyWal : kNone;
-}
-
-// Returns whether `copy` is a committed version: the file did not change during an interval in
-// which it had no exclusive lock and needed no recovery. A recent file's times can repeat, so two
-// passes must also read the same bytes.
-Result<bool> CopyWithoutLock(const FileDescriptor& file, const std::string& path, FileCopy& copy) {
-  Runtime& runtime = GetSystemRuntime();
-  std::optional<uint64_t> previous_hash;
-  for (TimePoint deadline = kNoDeadline; runtime.GetTime() < deadline;
-       deadline = std::min(deadline, runtime.GetTime() + kUnlockedCopyTimeout)) {
-    const FileMetadata metadata = ReadFileMetadata(path, {""});
-    const Result<JournalState> state = ReadJournalState(file, path);
-    ASSIGN_OR_RETURN(const bool is_locked, HasExclusiveLock(file));
-    if (is_locked) {
-      runtime.SleepFor(kLockRetryInterval);
-      continue;
-    }
-    bool is_confirmed = metadata.detects_next_write;
-    const bool is_complete = state.ok() && *state != JournalState::kNeedsRecovery;
-    if (is_complete) {
-      ASSIGN_OR_RETURN(const bool has_changed, copy.CopyChangedChunks(file));
-      is_confirmed |= std::exchange(previous_hash, metadata.hash) == metadata.hash && !has_changed;
-    }
-    if (ReadFileMetadata(path, {""}).hash != metadata.hash) continue;
-    if (is_confirmed || !is_complete) return is_complete;
-  }
-  return false;
-}
-
 Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path,
                                                      const SqliteFileOptions& options) {
   ASSIGN_OR_RETURN(FileDescriptor file, OpenRegularFile(path));
@@ -347,8 +185,8 @@ Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path,
   std::shared_ptr<FileCopy> copy;
   if (!options.can_block_writers || std::cmp_less_equal(status.st_size, options.max_memory_bytes)) {
     copy = std::make_shared<FileCopy>(options.max_memory_bytes, options.concurrency);
-    ASSIGN_OR_RETURN(const bool is_copied, CopyWithoutLock(file, path, *copy));
-    if (is_copied) return CreateCopySource(copy);
+    ASSIGN_OR_RETURN(auto source, CopyWithoutLock(file, path, copy, options.max_wal_bytes));
+    if (source) return source;
   }
   RETURN_IF_ERROR(WaitForSharedLock(file));
   ASSIGN_OR_RETURN(const JournalState state, ReadJournalState(file, path));

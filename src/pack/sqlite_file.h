@@ -12,6 +12,7 @@ namespace coldpage {
 
 struct SqliteFileOptions {
   uint64_t max_memory_bytes = 0;  // For a copy of the file.
+  uint64_t max_wal_bytes = 0;     // For a copy of its WAL, in addition.
   // Whether a rollback-journal file above `max_memory_bytes` is read in place, which makes its
   // writers wait until the source is destroyed. Otherwise the rest of its copy is in TMPDIR.
   bool can_block_writers = true;
@@ -22,8 +23,9 @@ struct SqliteFileOptions {
 // applied, a hot journal is rolled back, and other processes may keep writing. None of the user's
 // files changes. Page 1 is presented in rollback-journal mode (header bytes 18 and 19 are 1).
 //
-// A WAL or a hot journal needs room for one copy in TMPDIR. This process must have no connection to
-// the file, because closing a descriptor releases the POSIX locks that SQLite holds on it.
+// A larger WAL or a hot journal needs room for one copy in TMPDIR. This process must have no
+// connection to the file, because closing a descriptor releases the POSIX locks that SQLite holds
+// on it.
 //
 // Returns kNotFound, or kInvalidArgument with the cause for a file that is not SQLite, encrypted or
 // truncated, or kBusy if a writer holds an exclusive lock for too long. Blocks.

@@ -188,6 +188,45 @@ TEST_F(SqliteFileTest, RollsBackHotJournalWithoutChangingFiles) {
   EXPECT_TRUE(ReadTestFile(output_path_) == committed_file);
 }
 
+std::string ReadAllFilePages(const std::string& path, const SqliteFileOptions& options) {
+  const auto source = GetValueOrThrow(OpenSqliteFile(path, options));
+  std::string pages;
+  for (PageNumber page_number = 1; page_number <= source->GetPageCount(); ++page_number) {
+    pages += GetValueOrThrow(source->ReadPage(page_number)).view();
+  }
+  return pages;
+}
+
+// Keeps a part of the copy in memory, and the rest in TMPDIR.
+constexpr SqliteFileOptions kUnlockedOptions{.max_memory_bytes = 300 * kKiB,
+                                             .max_wal_bytes = 64 * kMiB,
+                                             .can_block_writers = false,
+                                             .concurrency = 2};
+
+TEST_F(SqliteFileTest, UnlockedCopyOfDamagedWalEqualsRecoveryBySqlite) {
+  const SqliteHandle writer = OpenConnection(input_path_);
+  RunSql(writer, fmt::format("PRAGMA synchronous=OFF; PRAGMA auto_vacuum=FULL; PRAGMA "
+                             "journal_mode=WAL; {} PRAGMA wal_checkpoint(RESTART)",
+                             kFillSql));
+  for (int index = 0; index < 10; ++index) {
+    RunSql(writer, fmt::format("DELETE FROM item WHERE id / 50 = {0}; INSERT INTO item(body) "
+                               "VALUES (randomblob({0} * 9000))",
+                               index));
+  }
+  RunSql(writer, "PRAGMA cache_size=5; BEGIN; DELETE FROM item WHERE id > 1400");
+  const std::string path = CopyInput("-wal");
+  const std::string wal = ReadTestFile(path + "-wal");
+  for (size_t offset = 1; offset < wal.size(); offset += std::min(offset, wal.size() / 23)) {
+    std::string damaged_wal = wal;
+    damaged_wal[offset] ^= 1;
+    for (const std::string& content : {damaged_wal, wal.substr(0, offset)}) {
+      WriteTestFile(path + "-wal", content);
+      EXPECT_TRUE(ReadAllFilePages(path, kUnlockedOptions) == ReadAllFilePages(path, {}))
+          << "offset=" << offset;
+    }
+  }
+}
+
 class ConcurrentWriterTest : public FileVariantTest {};
 
 TEST_P(ConcurrentWriterTest, ImportsOneVersion) {

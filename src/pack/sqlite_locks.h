@@ -2,12 +2,15 @@
 
 // The file locks of ordinary SQLite databases, which import and export observe.
 
+#include <chrono>
 #include <string>
 
 #include "util/file_descriptor.h"
 #include "util/status.h"
 
 namespace coldpage {
+
+inline constexpr std::chrono::milliseconds kLockRetryInterval(1);
 
 // The byte-range locks of SQLite's unix VFS. They are held until `file` is closed. Both return
 // kBusy if another connection holds a conflicting lock.

@@ -231,7 +231,8 @@ def test_stores_only_committed_versions(programs: Programs, path: Path, journal_
         updates = pool.submit(update_and_check)
         while not updates.done():
             connection.executescript("""UPDATE item SET parent_id = parent_id + 1;
-                                        BEGIN; UPDATE item SET parent_id = -1; ROLLBACK""")
+                INSERT INTO item SELECT NULL, parent_id, randomblob(5000) FROM item LIMIT 1;
+                BEGIN; UPDATE item SET parent_id = -1; ROLLBACK""")
             time.sleep(0.002)
         updates.result()
 

@@ -1,0 +1,83 @@
+// A pass over a file yields a committed version in two cases:
+//  1. The file did not change during an interval in which it had no exclusive lock, no hot journal
+//     and no WAL. A recent file's times can repeat, so two passes must also read the same bytes.
+//  2. The WAL's header is the same before the pass and after the WAL was read. The WAL then did not
+//     restart, so it has every page that a checkpoint wrote during the pass.
+
+#include "pack/unlocked_copy.h"
+
+#include "btree/database_header.h"
+#include "pack/file_metadata.h"
+#include "pack/sqlite_file_reader.h"
+#include "pack/sqlite_locks.h"
+#include "pack/wal_pages.h"
+
+namespace coldpage {
+namespace {
+
+constexpr std::chrono::seconds kUnlockedCopyTimeout(1);  // From the end of the first attempt.
+
+// Returns null if `wal_bytes` does not complete `copy`, which leaves the diagnosis to SQLite.
+Result<std::unique_ptr<PageSource>> CreateWalSource(const std::shared_ptr<FileCopy>& copy,
+                                                    const Bytes& wal_bytes) {
+  std::optional<WalPages> wal = ParseWalPages(wal_bytes);
+  ASSIGN_OR_RETURN(const Bytes start, copy->ReadRange(0, kDatabaseHeaderSize));
+  const Result<DatabaseHeader> header = ParseDatabaseHeader(start.view());
+  if (!wal || !header.ok() || header->page_size != wal->page_size) return nullptr;
+  if (wal->page_count == 0) return CreateCopySource(copy);
+  for (uint64_t page_number = copy->GetSize() / wal->page_size + 1; page_number <= wal->page_count;
+       ++page_number) {
+    if (!wal->pages.contains(page_number)) return nullptr;
+  }
+  const uint64_t file_size = uint64_t{wal->page_count} * wal->page_size;
+  return CreateValidatedSource(
+      [copy, commit = *std::move(wal)](uint64_t offset, size_t length) -> Result<Bytes> {
+        const auto entry = commit.pages.find(offset / commit.page_size + 1);
+        if (entry == commit.pages.end()) return copy->ReadRange(offset, length);
+        return entry->second.Slice(0, length);
+      },
+      file_size);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PageSource>> CopyWithoutLock(const FileDescriptor& file,
+                                                    const std::string& path,
+                                                    const std::shared_ptr<FileCopy>& copy,
+                                                    uint64_t max_wal_bytes) {
+  Runtime& runtime = GetSystemRuntime();
+  const std::string wal_path = path + "-wal";
+  std::optional<uint64_t> previous_hash;
+  for (TimePoint deadline = kNoDeadline; runtime.GetTime() < deadline;
+       deadline = std::min(deadline, runtime.GetTime() + kUnlockedCopyTimeout)) {
+    const FileMetadata metadata = ReadFileMetadata(path, {""});
+    const auto is_file_unchanged = [&] {
+      return ReadFileMetadata(path, {""}).hash == metadata.hash;
+    };
+    const Result<JournalState> state = ReadJournalState(file, path);
+    ASSIGN_OR_RETURN(const bool is_locked, HasExclusiveLock(file));
+    if (state.ok() && *state == JournalState::kWal) {
+      ASSIGN_OR_RETURN(const std::string first_header, ReadFilePrefix(wal_path, kWalHeaderSize));
+      RETURN_IF_ERROR(copy->CopyChangedChunks(file));
+      ASSIGN_OR_RETURN(std::string wal, ReadFilePrefix(wal_path, max_wal_bytes + 1));
+      if (wal.size() > max_wal_bytes) break;
+      ASSIGN_OR_RETURN(const std::string last_header, ReadFilePrefix(wal_path, kWalHeaderSize));
+      if (!first_header.empty() && first_header == last_header) {
+        return CreateWalSource(copy, Bytes(std::move(wal)));
+      }
+    } else if (is_locked) {
+      runtime.SleepFor(kLockRetryInterval);
+    } else if (state.ok() && *state != JournalState::kHotJournal) {
+      ASSIGN_OR_RETURN(const bool has_changed, copy->CopyChangedChunks(file));
+      const bool is_repeated =
+          std::exchange(previous_hash, metadata.hash) == metadata.hash && !has_changed;
+      if ((metadata.detects_next_write || is_repeated) && is_file_unchanged())
+        return CreateCopySource(copy);
+    } else if (is_file_unchanged()) {
+      break;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace coldpage
