@@ -14,7 +14,8 @@ enum class EntryKind : uint64_t {
   kDecodedFrame,
   kDecodedDirectory,
   kObjectBlock,  // On disk. `position` is the index of the block in its object.
-  kBlockBuffer
+  kBlockBuffer,
+  kHydratedFrame
 };
 
 // Every key but that of a boot hint names immutable bytes. Stored as is in disk cache files.

@@ -173,6 +173,25 @@ TEST_F(HydrationTest, ActiveDatabaseLargerThanMemoryGoesToDiskUntilItIsDeleted) 
   EXPECT_EQ(process.engine->GetCache().GetStats().memory_bytes, 0);
 }
 
+TEST_F(HydrationTest, OnlyADatabaseThatOutlastsAVisitGoesToDisk) {
+  const TemporaryDirectory directory;
+  options_.cache.disk_directory = directory.GetPath("cache");
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(true);
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_EQ(CountReadRounds(*snapshot, true), 0);
+  runtime_.SleepFor(20s);
+  snapshot->Hydrate(true);
+  runtime_.SleepFor(50s);
+  EXPECT_LT(process.engine->GetCache().GetStats().disk_bytes, kDatabaseBytes / 2);
+  snapshot->Hydrate(true);
+  runtime_.SleepFor(10s);
+  process.engine->GetCache().ClearMemory();
+  EXPECT_GT(process.engine->GetCache().GetStats().disk_bytes, kDatabaseBytes * 0.9);
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
+}
+
 class HydrationCopyTest : public HydrationTest {
  protected:
   static std::shared_ptr<Snapshot> WakeWithCopy(const TestProcess& process,

@@ -54,6 +54,29 @@ TEST_F(SectionBundleTest, SavesARoundUnlessItIsDamaged) {
   }
 }
 
+TEST_F(SectionBundleTest, WithoutItOnlyUsedSectionsOfALargeDatabaseAreHydrated) {
+  const auto is_section_hydrated = [&](bool is_used) {
+    const TestProcess& process = StartProcess();
+    const auto snapshot = GetValueOrThrow(process.Open()->BeginRead({})).snapshot;
+    const SizeClass size_class = GetSizeClass(*snapshot);
+    const SectionUse use{size_class.external_sections.at(0)};
+    if (is_used) {
+      process.engine->GetFleetState().RecordStatement("SELECT next_id FROM links",
+                                                      size_class.database_bytes, {&use, 1});
+    }
+    snapshot->Hydrate(true);
+    runtime_.SleepFor(2 * kStoreDelay);
+    return snapshot->FetchSections(ListSectionObjects(use.section), {}).IsReady();
+  };
+  const uint64_t memory_bytes = options_.cache.memory_bytes;
+  const uint64_t object_bytes = GetObjectBytes(GetManifest().content());
+  options_.cache.memory_bytes = object_bytes * 7 / 5;
+  EXPECT_FALSE(is_section_hydrated(false));
+  EXPECT_TRUE(is_section_hydrated(true));
+  options_.cache.memory_bytes = memory_bytes;
+  EXPECT_FALSE(is_section_hydrated(true));
+}
+
 TEST_F(SectionBundleTest, NodeWritesItAtImportAndCompaction) {
   TestProcess& node = StartNode("node");
   store_.PutObject(bundle_key_, "stale");

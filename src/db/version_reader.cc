@@ -39,9 +39,11 @@ VersionReader::VersionReader(EngineContext& engine, const std::string& database_
       tracker_(std::make_shared<ManifestTracker>(engine.scheduler, database_name)),
       loader_(SnapshotLoader::Create(
           database_name, engine.scheduler, engine.cache,
-          {.is_object_referenced = [&engine, database_name](const ObjectName& name) {
-            return IsObjectReferenced(engine.scheduler, database_name, name);
-          }})) {}
+          {.is_object_referenced =
+               [&engine, database_name](const ObjectName& name) {
+                 return IsObjectReferenced(engine.scheduler, database_name, name);
+               },
+           .list_used_sections = [&engine] { return engine.fleet_state->ListUsedSections(); }})) {}
 
 std::optional<DatabaseVersion> VersionReader::ReadUnderLease() const {
   if (!engine_.lease) return std::nullopt;

@@ -63,6 +63,24 @@ FrameLocation AppendFrame(std::string& object_body, uint64_t object_identity,
   return {object_identity, offset, static_cast<uint32_t>(kChecksumBytes + payload.size())};
 }
 
+std::vector<FrameLocation> SplitFrames(std::string_view bytes, uint64_t object_identity,
+                                       uint64_t offset) {
+  std::vector<FrameLocation> locations;
+  while (bytes.size() > kChecksumBytes) {
+    ByteReader reader(bytes.substr(kChecksumBytes));
+    const uint64_t page_count = reader.ReadVarint() & ~kEncodedPointersFlag;
+    if (page_count > kMaxFramePageCount) break;
+    for (uint64_t index = 0; index < page_count; ++index) reader.ReadVarint();
+    const size_t compressed_size = reader.ok() ? FindCompressedSize(reader.GetRemaining()) : 0;
+    if (compressed_size == 0) break;
+    const size_t length = bytes.size() - reader.GetRemaining().size() + compressed_size;
+    locations.push_back({object_identity, offset, static_cast<uint32_t>(length)});
+    offset += length;
+    bytes.remove_prefix(length);
+  }
+  return locations;
+}
+
 Status VerifyFrame(std::string_view stored_bytes, const FrameLocation& location) {
   ByteReader reader(stored_bytes);
   const auto checksum = reader.ReadFixed<uint64_t>();

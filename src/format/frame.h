@@ -44,6 +44,11 @@ std::string EncodeFramePayload(std::span<const PageNumber> page_numbers, std::st
 FrameLocation AppendFrame(std::string& object_body, uint64_t object_identity,
                           std::string_view payload);
 
+// Returns the complete frames in `bytes`, which starts with the frame at `offset` of its object.
+// They are not verified.
+std::vector<FrameLocation> SplitFrames(std::string_view bytes, uint64_t object_identity,
+                                       uint64_t offset);
+
 // Checks the frame's checksum, which is bound to `location` and to its page numbers, without
 // decompressing it. Returns kCorrupt on a mismatch.
 Status VerifyFrame(std::string_view stored_bytes, const FrameLocation& location);

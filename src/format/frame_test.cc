@@ -40,6 +40,15 @@ TEST_F(FrameTest, RejectsEveryDamagedByteAndTruncation) {
   }
 }
 
+TEST_F(FrameTest, SplitsEveryPrefixIntoItsCompleteFrames) {
+  const FrameLocation second = AppendFrame(body_, 77, EncodeFramePayload(page_numbers_, pages_, 1));
+  EXPECT_EQ(SplitFrames(body_, 77, 0), (std::vector{location_, second}));
+  EXPECT_EQ(SplitFrames(body_.substr(second.offset), 77, second.offset), std::vector{second});
+  for (size_t length = 0; length < body_.size(); ++length) {
+    EXPECT_EQ(SplitFrames(body_.substr(0, length), 77, 0).size(), length < second.offset ? 0 : 1);
+  }
+}
+
 TEST_F(FrameTest, RejectsAnInvalidPageSize) {
   std::string body;
   const FrameLocation location = AppendFrame(body, 1, EncodeFramePayload(page_numbers_, "abcd", 1));

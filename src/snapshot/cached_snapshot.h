@@ -42,7 +42,7 @@ class CachedSnapshot final : public Snapshot {
   FetchSize EstimateFetchSize(std::span<const PageNumber> page_numbers) override;
   uint64_t GetMaxPrefetchBytes() const override { return stores_.frames->GetMaxPrefetchBytes(); }
   void Hydrate(bool is_transaction_end) override {
-    stores_.frames->Hydrate(*view_, is_transaction_end);
+    stores_.frames->Hydrate(*view_, *stores_.sections, is_transaction_end);
   }
 
   std::unique_ptr<JoinIndexReader> OpenJoinIndex() override;

@@ -26,9 +26,11 @@ struct DatabaseAccess {
     return {database_id, EntryKind::kSection, checksum};
   }
 
-  // Returns the options for each GET of a round that has `request_count` requests.
+  // Returns the options for each GET of a round that has `request_count` requests. A
+  // request's first round gets few duplicates, unless it `continues_wake`.
   FetchOptions MakeRoundOptions(const FetchContext& context, size_t request_count,
-                                uint64_t byte_count, bool is_last_round) const;
+                                uint64_t byte_count, bool is_last_round,
+                                bool continues_wake = false) const;
   FetchOptions MakeBackgroundOptions(std::string reason) const;
 
   // Returns the error to report for the failed read `status` of an immutable object. Blocks.

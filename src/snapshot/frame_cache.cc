@@ -13,20 +13,30 @@ constexpr Duration kPromotionBurstTime = std::chrono::seconds(8);
 // The cache is charged for a batch only at its end, so this limits what is in no account.
 constexpr uint64_t kMaxDecodedBatchBytes = 2 * kMiB;
 
+// The memory cache's entry for a frame whose stored bytes stay in a hydrated block.
+struct HydratedFrame {
+  HydratedFrame(Frame decoded, bool is_being_read)
+      : frame(std::move(decoded)), was_read(is_being_read) {}
+
+  const Frame frame;
+  mutable std::atomic<bool> was_read;
+};
+
 }  // namespace
 
 FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
   const CacheKey key = access_.MakeKey(location);
   const auto entry = memory_.Find<CachedFrame>(key);
   if (!entry) {
+    if (const auto hydrated =
+            memory_.Find<HydratedFrame>(MakeKey(location, EntryKind::kHydratedFrame))) {
+      access_.cache->CountMemoryHit();
+      return {.frame = {hydrated, &hydrated->frame},
+              .is_first_hydrated_read = !hydrated->was_read && !hydrated->was_read.exchange(true)};
+    }
     std::optional<Bytes> bytes = access_.cache->FindOnDisk(key);
     if (bytes) return {DecodeAndInsert(location, *std::move(bytes), RetentionClass::kData)};
-    const Bytes hydrated = hydrator_.CopyFrame(location);
-    if (hydrated.empty()) return {};
-    const RetentionClass retention = ClassifyFirstRead(hydrated);
-    auto frame = DecodeAndInsert(location, hydrated, retention);
-    if (frame && retention == RetentionClass::kData) access_.cache->InsertOnDisk(key, hydrated);
-    return {std::move(frame)};
+    return ReadHydratedFrame(location);
   }
   const uint32_t read_count = ++entry->read_count;
   ReadResult result{entry->is_decoded ? entry->decoded.lock() : nullptr,
@@ -52,6 +62,60 @@ FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
   return result;
 }
 
+FrameCache::ReadResult FrameCache::ReadHydratedFrame(const FrameLocation& location) {
+  const Bytes bytes = hydrator_.ReadFrame(location);
+  if (bytes.empty()) return {};
+  // A frame that is decoded after the wake is in regular use, so it must outlive its block.
+  if (!hydrator_.HasPinnedReplies()) {
+    const Bytes copy(std::string(bytes.view()));
+    const RetentionClass retention = ClassifyFirstRead(copy);
+    auto frame = DecodeAndInsert(location, copy, retention);
+    if (frame && retention == RetentionClass::kData) {
+      access_.cache->InsertOnDisk(access_.MakeKey(location), copy);
+    }
+    return {.frame = std::move(frame), .is_first_hydrated_read = true};
+  }
+  Result<Frame> frame = DecodeFrame(bytes.view(), location);
+  if (!frame.ok()) {
+    hydrator_.EraseFrame(location);
+    return {};
+  }
+  const auto entry = std::make_shared<const HydratedFrame>(*std::move(frame), true);
+  memory_.Insert(MakeKey(location, EntryKind::kHydratedFrame), entry, entry->frame.pages.size(),
+                 RetentionClass::kDecoded);
+  return {.frame = {entry, &entry->frame}, .is_first_hydrated_read = true};
+}
+
+HydratedBatch FrameCache::ReadHydratedBatch(const ObjectRange& range) {
+  const Bytes bytes = hydrator_.ReadRange(range);
+  const uint64_t offset = range.range.offset;
+  std::vector<FrameLocation> locations = SplitFrames(bytes.view(), range.object_id, offset);
+  if (locations.empty()) return {};
+  const uint64_t byte_count = locations.back().offset + locations.back().length - offset;
+  std::erase_if(locations, [this](const FrameLocation& location) {
+    return memory_.Contains(access_.MakeKey(location)) ||
+           memory_.Contains(MakeKey(location, EntryKind::kHydratedFrame));
+  });
+  return {offset, bytes.Slice(0, byte_count), std::move(locations)};
+}
+
+void FrameCache::DecodeAhead(const HydratedBatch& batch) {
+  std::vector<MemoryCache::Item> items;
+  uint64_t decoded_bytes = 0;
+  for (const FrameLocation& location : batch.locations) {
+    Result<Frame> frame = DecodeFrame(
+        batch.bytes.view().substr(location.offset - batch.offset, location.length), location);
+    if (!frame.ok()) break;  // The reader of the frame handles the damage.
+    const uint64_t byte_count = frame->pages.size();
+    items.push_back({MakeKey(location, EntryKind::kHydratedFrame),
+                     std::make_shared<const HydratedFrame>(*std::move(frame), false), byte_count,
+                     RetentionClass::kDecoded});
+    decoded_bytes += byte_count;
+    if (decoded_bytes >= kMaxDecodedBatchBytes) break;
+  }
+  memory_.InsertItems(items);
+}
+
 RetentionClass FrameCache::ClassifyFirstRead(const Bytes& stored_bytes) {
   const TimePoint now = access_.GetRuntime().GetTime();
   const TimePoint end_time =
@@ -65,11 +129,12 @@ Bytes FrameCache::FindStoredBytes(const FrameLocation& location) {
   const CacheKey key = access_.MakeKey(location);
   if (const auto entry = memory_.Find<CachedFrame>(key)) return entry->stored_bytes;
   std::optional<Bytes> bytes = access_.cache->FindOnDisk(key);
-  return bytes ? *std::move(bytes) : hydrator_.CopyFrame(location);
+  return bytes ? *std::move(bytes) : Bytes(std::string(hydrator_.ReadFrame(location).view()));
 }
 
 bool FrameCache::Contains(const FrameLocation& location) const {
-  return access_.cache->Contains(access_.MakeKey(location)) || hydrator_.Contains(location);
+  return access_.cache->Contains(access_.MakeKey(location)) || hydrator_.Contains(location) ||
+         memory_.Contains(MakeKey(location, EntryKind::kHydratedFrame));
 }
 
 void FrameCache::InsertFrames(std::span<const std::shared_ptr<CachedFrame>> entries,
@@ -137,9 +202,14 @@ MemoryCache::Item FrameCache::MakeStoredItem(const std::shared_ptr<CachedFrame>&
 
 MemoryCache::Item FrameCache::MakeDecodedItem(const FrameLocation& location,
                                               const std::shared_ptr<const Frame>& frame) const {
+  return {MakeKey(location, EntryKind::kDecodedFrame), frame, frame->pages.size(),
+          RetentionClass::kDecoded};
+}
+
+CacheKey FrameCache::MakeKey(const FrameLocation& location, EntryKind kind) const {
   CacheKey key = access_.MakeKey(location);
-  key.kind = EntryKind::kDecodedFrame;
-  return {key, frame, frame->pages.size(), RetentionClass::kDecoded};
+  key.kind = kind;
+  return key;
 }
 
 }  // namespace coldpage

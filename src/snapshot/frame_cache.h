@@ -23,6 +23,13 @@ struct CachedFrame {
   mutable std::atomic<uint32_t> read_count = 0;
 };
 
+// Hydrated frames that a scan is about to read.
+struct HydratedBatch {
+  uint64_t offset = 0;  // Of `bytes` in their object.
+  Bytes bytes;
+  std::vector<FrameLocation> locations;  // Those in `bytes` that are not in the memory cache.
+};
+
 // The frames of one database in the memory and disk caches. Frames are cached as stored, and are
 // verified and decompressed on their first read, or shortly before it. Thread-safe.
 class FrameCache {
@@ -30,6 +37,7 @@ class FrameCache {
   struct ReadResult {
     std::shared_ptr<const Frame> frame;  // Null if the frame is in no cache.
     std::shared_ptr<DecodeBatch> batch;  // Set only on the first read of a frame.
+    bool is_first_hydrated_read = false;
   };
 
   FrameCache(const DatabaseAccess& access, Hydrator& hydrator)
@@ -45,8 +53,13 @@ class FrameCache {
   void UnpinFrames(const DecodeBatch& batch);
   // Decodes the unread frames of `batch`, which does not count as a read. Call it once at most.
   void DecodeAhead(const DecodeBatch& batch);
+  // Returns the whole frames at the start of `range` that are hydrated. A frame must start there.
+  HydratedBatch ReadHydratedBatch(const ObjectRange& range);
+  void DecodeAhead(const HydratedBatch& batch);
 
  private:
+  ReadResult ReadHydratedFrame(const FrameLocation& location);
+  CacheKey MakeKey(const FrameLocation& location, EntryKind kind) const;
   // Verifies and decompresses `entry`. Returns null for a damaged frame, and removes it.
   std::shared_ptr<const Frame> DecodeEntry(CachedFrame& entry);
   // As DecodeEntry, for a new entry that replaces any other.

@@ -13,6 +13,9 @@ constexpr Duration kRecentMissInterval = std::chrono::seconds(3);
 // reader.
 constexpr uint64_t kDecodeBatchBytes = 64 * kKiB;
 constexpr size_t kBatchesPerWorker = 4;
+// Smaller, because no frame of such a batch is readable before its last one.
+constexpr uint64_t kHydratedBatchBytes = kDecodeBatchBytes / 2;
+constexpr uint64_t kExpectedCompressionRatio = 4;
 // These decompress about 2 GB/s of stored bytes, which is more than SQLite reads.
 constexpr size_t kMaxWorkerCount = 6;
 
@@ -23,6 +26,7 @@ FrameStore::~FrameStore() {
   MutexLock lock(mutex_);
   if (pin_timer_) runtime_.CancelTimer(*pin_timer_);
   decode_queue_.SetWindow(0, 0);
+  hydrated_batches_.clear();
   while (worker_count_ > 0) state_changed_->WaitUntil(lock, kNoDeadline);
   for (const std::shared_ptr<FrameRound>& round : pinning_rounds_) UnpinRound(*round);
 }
@@ -30,6 +34,7 @@ FrameStore::~FrameStore() {
 std::shared_ptr<const Frame> FrameStore::FindFrame(const FrameLocation& location) {
   FrameCache::ReadResult result = cache_.ReadFrame(location);
   if (result.batch) RecordFirstRead(*result.batch);
+  if (result.is_first_hydrated_read) RecordHydratedRead(location);
   return std::move(result.frame);
 }
 
@@ -39,9 +44,9 @@ void FrameStore::InsertFrame(const FrameLocation& location, Bytes stored_bytes,
   cache_.InsertFrames({&entry, 1});
 }
 
-void FrameStore::Hydrate(const ContentView& view, bool is_transaction_end) {
+void FrameStore::Hydrate(const ContentView& view, SectionStore& sections, bool is_transaction_end) {
   if (is_transaction_end) hydrator_->RecordTransactionEnd();
-  hydrator_->HydrateIfDue(view, scan_range_count_ > 0);
+  hydrator_->HydrateIfDue(view, sections, scan_range_count_ > 0);
 }
 
 bool FrameStore::HasRecentMisses() const {
@@ -192,10 +197,31 @@ void FrameStore::RecordFirstRead(DecodeBatch& batch) {
   StartWorkerIfDue();
 }
 
+void FrameStore::RecordHydratedRead(const FrameLocation& location) {
+  const MutexLock lock(mutex_);
+  ScanDetector::Scan* const scan = scan_detector_.RecordRead(location);
+  if (scan == nullptr ||
+      (worker_count_ == 0 && access_->cache->GetWorkerCount() >= runtime_.GetIdleCpuCount())) {
+    return;
+  }
+  scan->window_bytes = std::min(scan->window_bytes,
+                                access_->cache->GetDecodeWindowBytes() / kExpectedCompressionRatio);
+  const uint64_t batch_bytes = std::max(kHydratedBatchBytes, uint64_t{2} * location.length);
+  while (scan->queued_end_offset < scan->read_end_offset + scan->window_bytes) {
+    HydratedBatch batch = cache_.ReadHydratedBatch(
+        {location.object_identity, {scan->queued_end_offset, batch_bytes}});
+    if (batch.bytes.empty()) break;
+    scan->queued_end_offset += batch.bytes.size();
+    if (!batch.locations.empty()) hydrated_batches_.push_back(std::move(batch));
+  }
+  StartWorkerIfDue();
+  if (worker_count_ == 0) hydrated_batches_.clear();
+}
+
 void FrameStore::StartWorkerIfDue() {
   if (worker_count_ == kMaxWorkerCount) return;
   const size_t needed_count = (worker_count_ + 1) * kBatchesPerWorker;
-  if (queued_replies_.size() <= worker_count_ &&
+  if (queued_replies_.size() <= worker_count_ && hydrated_batches_.size() <= 2 * worker_count_ &&
       decode_queue_.CountDueBatches(needed_count) < needed_count) {
     return;
   }
@@ -217,7 +243,9 @@ void FrameStore::RunWorker() {
     }
   });
   --total_count;
-  if (--worker_count_ == 0) state_changed_->NotifyAll();
+  if (--worker_count_ > 0) return;
+  hydrated_batches_.clear();
+  state_changed_->NotifyAll();
 }
 
 bool FrameStore::RunNextJob() {
@@ -228,6 +256,14 @@ bool FrameStore::RunNextJob() {
     // Freeing the body can take a system call, so it ends before `mutex_` is taken again.
     const RangePointer range = std::move(reply.first);
     FinishRange(range, std::move(reply.second));
+    return true;
+  }
+  if (!hydrated_batches_.empty()) {
+    const HydratedBatch hydrated_batch = std::move(hydrated_batches_.front());
+    hydrated_batches_.pop_front();
+    StartWorkerIfDue();
+    const ScopedUnlock unlock(mutex_);
+    cache_.DecodeAhead(hydrated_batch);
     return true;
   }
   const std::shared_ptr<DecodeBatch> batch = decode_queue_.TakeBatch();

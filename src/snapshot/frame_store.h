@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
 #include <map>
 
 #include "snapshot/frame_cache.h"
 #include "snapshot/frame_round.h"
+#include "snapshot/scan_detector.h"
 #include "snapshot/spill_policy.h"
 
 namespace coldpage {
@@ -40,7 +42,7 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
                              const FetchContext& context, bool is_last_round);
 
   // See Snapshot::Hydrate.
-  void Hydrate(const ContentView& view, bool is_transaction_end);
+  void Hydrate(const ContentView& view, SectionStore& sections, bool is_transaction_end);
   Hydrator& GetHydrator() { return *hydrator_; }
 
   // Adds to the memory cache. `stored_bytes` must not be a slice of a larger buffer.
@@ -117,6 +119,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   Result<Bytes> WaitForFrame(const FrameLocation& location, FrameRange& range,
                              const FetchScope* scope);
   void RecordFirstRead(DecodeBatch& batch);
+  // Queues the hydrated frames that follow `location` for the workers, if it belongs to a scan.
+  void RecordHydratedRead(const FrameLocation& location);
   // Starts one more worker if there is enough work for it, and an idle CPU.
   void StartWorkerIfDue() REQUIRES(mutex_);
   void RunWorker();
@@ -142,6 +146,8 @@ class FrameStore : public std::enable_shared_from_this<FrameStore> {
   // Empty unless a worker is running.
   std::vector<std::pair<RangePointer, Bytes>> queued_replies_ GUARDED_BY(mutex_);
   DecodeQueue decode_queue_ GUARDED_BY(mutex_);
+  ScanDetector scan_detector_ GUARDED_BY(mutex_);
+  std::list<HydratedBatch> hydrated_batches_ GUARDED_BY(mutex_);  // Empty unless a worker runs.
   uint64_t next_position_ GUARDED_BY(mutex_) = 0;
   size_t worker_count_ GUARDED_BY(mutex_) = 0;
 };

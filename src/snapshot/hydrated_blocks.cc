@@ -48,7 +48,7 @@ Bytes HydratedBlocks::ReadRange(const ObjectRange& range, bool reads_disk) {
   while (joined.size() < range.range.length) {
     const uint64_t offset = range.range.offset + joined.size();
     const Bytes block = ReadBlock(MakeBlockKey(access_, range.object_id, offset), reads_disk);
-    if (block.size() <= offset % kHydrationBlockBytes) return {};
+    if (block.size() <= offset % kHydrationBlockBytes) break;
     Bytes part = block.Slice(offset % kHydrationBlockBytes, range.range.length - joined.size());
     if (part.size() == range.range.length) return part;
     joined.reserve(range.range.length);

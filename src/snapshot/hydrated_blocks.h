@@ -42,7 +42,7 @@ class HydratedBlocks {
   bool HasUnwrittenBlocks() const { return !unwritten_keys_.empty(); }
 
   bool Contains(const ObjectRange& range) const;
-  // Returns an empty range unless all of `range` is cached. The result can be a slice of a reply.
+  // Returns the longest prefix of `range` that is cached. The result can be a slice of a reply.
   Bytes ReadRange(const ObjectRange& range, bool reads_disk);
   void Erase(const ObjectRange& range);
 

@@ -46,9 +46,12 @@ void HydrationPolicy::AddCredit(double round_count) {
   credit_round_count_ = std::min(credit_round_count_ + round_count, kMaxCreditRoundCount);
 }
 
+double HydrationPolicy::GetBytesPerRound(const CostModel& model) {
+  return std::max<double>(model.GetSpeculationBudget(model.EstimateRoundTime()), 1);
+}
+
 double HydrationPolicy::GetCompletionBudget(const CostModel& model) const {
-  return (credit_round_count_ + kCompletionRoundCount) *
-         model.GetSpeculationBudget(model.EstimateRoundTime());
+  return (credit_round_count_ + kCompletionRoundCount) * GetBytesPerRound(model);
 }
 
 std::vector<const ObjectRef*> HydrationPolicy::RankObjects(const Content& content) const {
@@ -67,7 +70,7 @@ HydrationPolicy::Plan HydrationPolicy::ChooseRequests(
     const Content& content, const CostModel& model, const Limits& limits,
     const std::function<bool(const ObjectRange&)>& is_missing) const {
   const Duration round_time = model.EstimateRoundTime();
-  Plan plan{.bytes_per_round = std::max<double>(model.GetSpeculationBudget(round_time), 1)};
+  Plan plan{.bytes_per_round = GetBytesPerRound(model)};
   const auto max_request_bytes =
       std::min<uint64_t>(limits.request_bytes, kTransferRoundFraction * ToSeconds(round_time) *
                                                    model.GetInputs().connection_bytes_per_second);

@@ -35,6 +35,7 @@ class HydrationPolicy {
   // `round_count` is positive for a miss or a cancelled request, and negative for a sent request.
   void AddCredit(double round_count);
 
+  static double GetBytesPerRound(const CostModel& model);
   // Returns the most missing bytes for which completing the database is worth its cost.
   double GetCompletionBudget(const CostModel& model) const;
   // Returns requests for the blocks for which `is_missing` is true.

@@ -5,14 +5,16 @@
 namespace coldpage {
 namespace {
 
-// The statements of one page follow each other within this time. After it, replies are unpinned,
-// and a further transaction shows that the database stays active.
-constexpr Duration kMaxStatementInterval = std::chrono::seconds(1);
+// The statements of one page follow each other within this time. After it, replies are unpinned.
+constexpr Duration kMaxStatementInterval = std::chrono::milliseconds(400);
+constexpr Duration kMaxPageDuration = std::chrono::seconds(1);
+// Most wakes are one short visit, whose blocks must not evict those of active databases from disk.
+constexpr Duration kMaxVisitDuration = std::chrono::minutes(1);
 // A database that is never idle must leave the pinned memory to later wakes.
 constexpr Duration kMaxPinDuration = std::chrono::seconds(5);
 // A herd shows within this time. A request that is cancelled later costs its connection.
 constexpr Duration kCopyRequestDelay = std::chrono::milliseconds(4);
-constexpr Duration kUnpinCheckInterval = std::chrono::milliseconds(250);
+constexpr Duration kUnpinCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kDiskWriteInterval = std::chrono::milliseconds(50);
 
 ObjectRange ToObjectRange(const FrameLocation& location) {
@@ -79,11 +81,12 @@ void Hydrator::RecordTransactionEnd() {
   const MutexLock lock(mutex_);
   last_use_time_ = now;
   first_transaction_end_time_ = std::min(first_transaction_end_time_, now);
-  stays_active_ = now > first_transaction_end_time_ + kMaxStatementInterval;
+  stays_active_ = now > first_transaction_end_time_ +
+                            (exceeds_memory_ ? kMaxStatementInterval : kMaxVisitDuration);
   StartTimerIfDue();
 }
 
-void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
+void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round) {
   if (!is_enabled_) return;
   const MutexLock lock(mutex_);
   if (next_plan_time_ == kNoDeadline || runtime_.GetTime() < next_plan_time_ ||
@@ -111,11 +114,20 @@ void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
   const bool has_later_miss = next_credit_time_ != TimePoint::min();
   if (!has_later_miss && access_.cache->GetHydrationPause().SkipsAttempt(last_use_time_)) return;
   const Content& content = view.GetContent();
-  const HydrationPolicy::Plan plan =
-      policy_.ChooseRequests(content, access_.scheduler.GetCostModel(),
-                             {.database_bytes = access_.cache->GetMaxHydratedDatabaseBytes(),
-                              .request_bytes = access_.cache->GetOptions().memory_bytes / 8},
-                             is_missing);
+  const uint64_t max_bytes = access_.cache->GetMaxHydratedDatabaseBytes();
+  exceeds_memory_ =
+      std::min(GetObjectBytes(content), max_bytes) > access_.cache->GetHydrationMemoryBytes();
+  const CostModel model = access_.scheduler.GetCostModel();
+  // Its later joins miss anyway, and take a second round without their sections.
+  if (GetObjectBytes(content) > std::min<double>(max_bytes, policy_.GetCompletionBudget(model)) &&
+      !std::exchange(is_too_large_, true)) {
+    const double bytes_per_round = HydrationPolicy::GetBytesPerRound(model);
+    policy_.AddCredit(-(sections.HydrateUsedSections(view, bytes_per_round) / bytes_per_round));
+  }
+  const HydrationPolicy::Plan plan = policy_.ChooseRequests(
+      content, model,
+      {.database_bytes = max_bytes, .request_bytes = access_.cache->GetOptions().memory_bytes / 8},
+      is_missing);
   for (const ObjectRange& range : plan.requests) {
     const ObjectName name = *FindObjectName(content, range.object_id);
     if (!SendRequest(GetObjectKey(access_.database_name, name),
@@ -125,6 +137,11 @@ void Hydrator::HydrateIfDue(const ContentView& view, bool has_wide_round) {
       break;
     }
   }
+}
+
+bool Hydrator::IsInUnhydratedPage() {
+  const MutexLock lock(mutex_);
+  return is_too_large_ && runtime_.GetTime() - kMaxPageDuration < first_transaction_end_time_;
 }
 
 bool Hydrator::ExpectsBlocks() const {
@@ -186,7 +203,7 @@ std::vector<Task> Hydrator::TakeDueCallbacks() {
   for (Listener& listener : std::exchange(listeners_, {})) {
     const Bytes bytes =
         blocks_.Contains(listener.range) ? blocks_.ReadRange(listener.range, false) : Bytes();
-    if (bytes.empty()) {
+    if (bytes.size() < listener.range.range.length) {
       listeners_.push_back(std::move(listener));
     } else {
       callbacks.emplace_back(std::bind_front(std::move(listener.callback), bytes));
@@ -206,13 +223,22 @@ bool Hydrator::Contains(const FrameLocation& location) {
   return blocks_.Contains(ToObjectRange(location));
 }
 
-Bytes Hydrator::CopyFrame(const FrameLocation& location) {
+Bytes Hydrator::ReadRange(const ObjectRange& range) {
   if (!is_enabled_ && !access_.cache->HasDisk()) return {};
   const MutexLock lock(mutex_);
-  const Bytes bytes = blocks_.ReadRange(ToObjectRange(location), true);
-  if (bytes.empty()) return {};
   last_use_time_ = runtime_.GetTime();
-  return Bytes(std::string(bytes.view()));
+  return blocks_.ReadRange(range, true);
+}
+
+Bytes Hydrator::ReadFrame(const FrameLocation& location) {
+  Bytes bytes = ReadRange(ToObjectRange(location));
+  if (bytes.size() < location.length) return {};
+  return bytes;
+}
+
+bool Hydrator::HasPinnedReplies() {
+  const MutexLock lock(mutex_);
+  return blocks_.HasPinnedReplies();
 }
 
 void Hydrator::EraseFrame(const FrameLocation& location) {

@@ -4,6 +4,7 @@
 
 #include "snapshot/hydrated_blocks.h"
 #include "snapshot/hydration_policy.h"
+#include "snapshot/section_store.h"
 
 namespace coldpage {
 
@@ -27,13 +28,19 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   // Reports that a statement waits for a frame of the object.
   void RecordMiss(uint64_t object_identity);
   void RecordTransactionEnd();
-  // Requests the blocks of `view` that are worth their cost. The first transaction's wide round
-  // keeps the bandwidth: with `has_wide_round`, hydration starts after it.
-  void HydrateIfDue(const ContentView& view, bool has_wide_round);
+  // Requests the blocks and sections of `view` that are worth their cost. The first transaction's
+  // wide round keeps the bandwidth: with `has_wide_round`, hydration starts after it.
+  void HydrateIfDue(const ContentView& view, SectionStore& sections, bool has_wide_round);
+  // Returns whether the database is too large to hydrate whole, and the page that woke it
+  // is probably still loading. Each miss then delays that page.
+  bool IsInUnhydratedPage();
 
   bool Contains(const FrameLocation& location);
-  // Returns an empty range unless the frame is hydrated. The result is not a slice.
-  Bytes CopyFrame(const FrameLocation& location);
+  // Returns the longest hydrated prefix of `range`. The result can be a slice of a reply.
+  Bytes ReadRange(const ObjectRange& range);
+  // As ReadRange, but returns an empty range unless all of the frame is hydrated.
+  Bytes ReadFrame(const FrameLocation& location);
+  bool HasPinnedReplies();
   // Removes the blocks of a damaged frame.
   void EraseFrame(const FrameLocation& location);
   // Calls `callback` with the bytes of `range` if the requests in flight deliver them, and
@@ -84,6 +91,8 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   TimePoint next_credit_time_ GUARDED_BY(mutex_) = TimePoint::min();
   TimePoint next_plan_time_ GUARDED_BY(mutex_) = TimePoint::min();  // kNoDeadline until a miss.
   std::optional<uint64_t> copy_checksum_ GUARDED_BY(mutex_);
+  bool is_too_large_ GUARDED_BY(mutex_) = false;
+  bool exceeds_memory_ GUARDED_BY(mutex_) = false;
   bool stays_active_ GUARDED_BY(mutex_) = false;
   bool is_stopped_ GUARDED_BY(mutex_) = false;
 };

@@ -150,6 +150,27 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
   return SharedRequest::JoinAll(access_->GetRuntime(), requests);
 }
 
+uint64_t SectionStore::HydrateUsedSections(const ContentView& view, uint64_t max_bytes) {
+  if (!access_->options.list_used_sections) return 0;
+  if (const MutexLock lock(mutex_); preload_file_) return 0;
+  const std::set<std::string> used_names = access_->options.list_used_sections();
+  std::vector<SectionEstimate> objects;
+  uint64_t byte_count = 0;
+  for (const SectionInfo& section :
+       JoinIndexReader::Create(LoadDirectory(view), {}, *this)->DescribeSections()) {
+    if (section.is_embedded || !used_names.contains(section.name)) continue;
+    for (const SectionInfo& object : ListSectionObjects(section)) {
+      if (byte_count + object.size > max_bytes || IsSectionRequested(object)) continue;
+      objects.push_back({object.name, object.size});
+      byte_count += object.size;
+    }
+  }
+  // Not optional: a statement joins these requests, so a straggler must get a late hedge.
+  FetchSections(
+      objects, {.context = {.priority = Priority::kSpeculative}, .tenant = access_->database_name});
+  return byte_count;
+}
+
 std::function<void(Result<Bytes>)> SectionStore::ExpectSection(const SectionInfo& section) {
   if (IsSectionRequested(section)) return nullptr;
   const auto request = std::make_shared<SharedRequest>(access_->GetRuntime());

@@ -35,6 +35,9 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // Fetches the sections that are not cached as one round, and joins those in flight.
   Future<Status> FetchMissingSections(std::span<const SectionInfo> sections,
                                       const FetchContext& context);
+  // Requests the missing sections of `view` that statements are known to use. Returns their bytes,
+  // which are at most `max_bytes`.
+  uint64_t HydrateUsedSections(const ContentView& view, uint64_t max_bytes);
   // Treats `section` as in flight until the result is called, once, with its bytes or an error.
   // After an error, a section that a caller already waits for is read from its own key.
   // Returns null if the section is already requested.

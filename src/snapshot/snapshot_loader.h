@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -84,6 +85,8 @@ struct SnapshotLoaderOptions {
   // Returns whether the database's current manifest references the object. Blocks. It is called
   // after the store reported the object missing.
   std::function<Result<bool>(const ObjectName&)> is_object_referenced;
+  // Optional. Returns the names of the sections that statements are known to use.
+  std::function<std::set<std::string>()> list_used_sections;
 };
 
 // Creates the snapshots of one database, and reads and writes its hint keys. It never reads the

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "format/keys.h"
+#include "snapshot/hydration_policy.h"
 #include "snapshot/striped_read.h"
 #include "snapshot/tiered_cache.h"
 #include "tests/support/assertions.h"
@@ -143,6 +144,43 @@ TEST_F(SnapshotTest, WideRoundSendsEstimatedRequestsAndFetchesOnlyDamagedFrameAg
   FetchAllPages(*snapshot);
   EXPECT_TRUE(ReadAllPages(snapshot).substr(kPageSize) == file_.substr(kPageSize));
   EXPECT_EQ(store_.GetCounters().request_count, size.request_count + 1);
+}
+
+TEST_F(SnapshotTest, WorkersDecodeHydratedFramesAheadOfAScanUpToADamagedOne) {
+  Runtime& runtime = GetSystemRuntime();
+  if (runtime.GetIdleCpuCount() == 0) GTEST_SKIP() << "a worker needs a second CPU";
+  const auto wait_until = [&](const std::function<bool()>& is_true) {
+    const TimePoint deadline = runtime.GetTime() + std::chrono::seconds(30);
+    while (!is_true() && runtime.GetTime() < deadline) {
+      runtime.SleepFor(std::chrono::milliseconds(1));
+    }
+    return is_true();
+  };
+  const auto snapshot = Wake();
+  const FrameLocation damaged =
+      GetValueOrThrow(snapshot->GetView().FindFrame(400)).value_or(FrameLocation());
+  const std::string key = GetFrameKey(*snapshot, 400);
+  std::string object(store_.GetObject(key).value_or(Bytes()).view());
+  object[damaged.offset + 50] ^= 1;
+  store_.PutObject(key, object);
+  snapshot->Hydrate(false);
+  const uint64_t frame_bytes = GetObjectFrameBytes(snapshot->GetContent().objects(0));
+  ASSERT_TRUE(wait_until([&] { return cache_->GetStats().hydrated_bytes == frame_bytes; }));
+  object[damaged.offset + 50] ^= 1;
+  store_.PutObject(key, object);
+  store_.ResetCounters();
+
+  const uint64_t start_bytes = cache_->GetStats().memory_bytes;
+  for (PageNumber page_number = 3; page_number < 103; ++page_number) {
+    ExpectPage(*snapshot, page_number);
+  }
+  EXPECT_TRUE(wait_until(
+      [&] { return cache_->GetStats().memory_bytes > start_bytes + uint64_t{200} * kPageSize; }));
+  EXPECT_EQ(store_.GetCounters().request_count, 0);
+  for (PageNumber page_number = 103; page_number <= snapshot->GetPageCount(); ++page_number) {
+    ExpectPage(*snapshot, page_number);
+  }
+  EXPECT_GT(store_.GetCounters().request_count, 0);
 }
 
 // The frames of one database take more than half of it.

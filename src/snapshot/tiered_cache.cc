@@ -90,14 +90,14 @@ void TieredCache::Erase(const CacheKey& key) {
 }
 
 bool TieredCache::TryReserveHydrationBytes(uint64_t byte_count) {
-  if ((reserved_hydration_bytes_ += byte_count) <= options_.memory_bytes / 2) return true;
+  if ((reserved_hydration_bytes_ += byte_count) <= GetHydrationMemoryBytes()) return true;
   ReleaseHydrationBytes(byte_count);
   return false;
 }
 
 // Frames are certain of a quarter of the disk cache, and one database gets a quarter of that.
 uint64_t TieredCache::GetMaxHydratedDatabaseBytes() const {
-  return std::max(options_.memory_bytes / 2, disk_ ? options_.disk_bytes / 16 : 0);
+  return std::max(GetHydrationMemoryBytes(), disk_ ? options_.disk_bytes / 16 : 0);
 }
 
 void TieredCache::InsertMetadata(const CacheKey& key, const Bytes& value) {

@@ -55,7 +55,8 @@ class TieredCache final : public SharedCache {
   bool HasDiskQueueSpace() const { return disk_ && disk_->HasQueueSpace(); }
   bool ContainsOnDisk(const CacheKey& key) const { return disk_ && disk_->Contains(key); }
 
-  // Hydration's requests in flight and pinned replies may take half of the memory cache.
+  // Returns the limit of hydration's requests in flight and pinned replies.
+  uint64_t GetHydrationMemoryBytes() const { return options_.memory_bytes / 3 * 2; }
   bool TryReserveHydrationBytes(uint64_t byte_count);
   void ReleaseHydrationBytes(uint64_t byte_count) { reserved_hydration_bytes_ -= byte_count; }
   // Returns how much of one database the caches can be expected to keep.

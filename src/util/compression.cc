@@ -46,4 +46,9 @@ Result<std::string> Decompress(std::string_view frame, size_t max_bytes, std::st
   return content;
 }
 
+size_t FindCompressedSize(std::string_view bytes) {
+  const size_t size = ZSTD_findFrameCompressedSize(bytes.data(), bytes.size());
+  return ZSTD_isError(size) ? 0 : size;
+}
+
 }  // namespace coldpage

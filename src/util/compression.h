@@ -14,5 +14,7 @@ std::string Compress(std::string_view input, int level, std::string_view prefix 
 // Returns kCorrupt if `frame` is malformed or its content is larger than `max_bytes`.
 Result<std::string> Decompress(std::string_view frame, size_t max_bytes,
                                std::string_view prefix = {});
+// Returns the size of the zstd frame that `bytes` starts with, or zero if it has no complete one.
+size_t FindCompressedSize(std::string_view bytes);
 
 }  // namespace coldpage
