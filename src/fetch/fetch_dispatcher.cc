@@ -332,6 +332,7 @@ void FetchDispatcher::ActivateFetch(const FetchPointer& fetch) {
 
 void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
   StoreRequest request = fetch->request;
+  request.is_saturated = IsSaturated();
   ++stats_.request_count;
   stats_.put_count += request.method == StoreMethod::kPut;
   stats_.hedged_request_count += fetch->CountAttemptsInFlight() > 0;

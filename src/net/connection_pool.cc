@@ -12,10 +12,10 @@ using std::chrono::seconds;
 
 // A firewall can drop an idle connection without a reset.
 constexpr Duration kMaxIdleTime = seconds(15);
-// Further idle connections expire sooner, which bounds the ports of a host with many processes.
+// Without TLS, further idle connections expire sooner, which bounds the ports of a host with many
+// processes.
 constexpr size_t kRetainedConnectionCount = 64;
 constexpr Duration kMaxSurplusIdleTime = seconds(1);
-constexpr Duration kMaxSurplusTlsIdleTime = seconds(10);
 constexpr Duration kExpiryInterval = seconds(1);
 // One round is too short for the TLS handshakes of a wide round, so a busy pool grows beforehand.
 constexpr size_t kMaxTlsGrowthFactor = 4;
@@ -81,12 +81,15 @@ size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
   if (waiting_requests_.empty()) return 0;
   const size_t demand =
       waiting_requests_.size() + GetReservedCount(waiting_requests_.rbegin()->first.first);
-  return SubtractSaturating(demand, supply.idle_count + supply.opening_count);
+  // A queue of half of the pool is served within half of the server's latency.
+  const bool is_control_waiting = waiting_requests_.begin()->first.first == TrafficClass::kControl;
+  const size_t tolerated_count = is_saturated_ && !is_control_waiting ? CountConnections() / 2 : 0;
+  return SubtractSaturating(demand, supply.idle_count + supply.opening_count + tolerated_count);
 }
 
 // The pool grows only to the size that its recent requests would keep open.
 size_t ConnectionPool::CountDueConnects() const {
-  if (is_closed_) return 0;
+  if (is_closed_ || (is_saturated_ && waiting_requests_.empty())) return 0;
   const Supply supply = MeasureSupply();
   const size_t missing_spare_count = std::max(
       SubtractSaturating(std::min(recent_request_count_, options_.spare_connection_count),
@@ -147,10 +150,10 @@ ConnectionPointer ConnectionPool::AcquireConnection(ConnectionRequest request) {
   const MutexLock lock(mutex_);
   now_ = get_time_();
   if (request.traffic_class == TrafficClass::kInteractive) {
-    handshake_budget_ =
-        std::min<double>(handshake_budget_ + 1 / kRequestsPerSpareConnection, GetMaxSpareCount());
-    ++recent_request_count_;
+    handshake_budget_ = std::min<double>(handshake_budget_ + 1 / kRequestsPerSpareConnection,
+                                         is_saturated_ ? 1 : GetMaxSpareCount());
   }
+  ++recent_request_count_;
   ServeWaitingRequests();
   ConnectionPointer connection = TakeIdleConnection(request);
   const std::pair key(request.traffic_class, request.id);
@@ -196,7 +199,7 @@ void ConnectionPool::ReleaseConnection(const ConnectionPointer& connection,
     --address.connection_count;
     // A connection that was in use is replaced, unlike one that has expired.
     const Supply supply = MeasureSupply();
-    if (disposition != Disposition::kExpired &&
+    if (disposition != Disposition::kExpired && !is_saturated_ &&
         supply.idle_count + supply.opening_count + requested_connect_count_ <
             options_.spare_connection_count) {
       ++requested_connect_count_;
@@ -259,15 +262,10 @@ void ConnectionPool::FinishLookup(const Result<std::vector<SocketAddress>>& sock
   options_.wake_connectors(CountDueConnects());
 }
 
-PoolAddress* ConnectionPool::BeginConnect(bool is_cpu_busy) {
+PoolAddress* ConnectionPool::BeginConnect() {
   const MutexLock lock(mutex_);
   now_ = get_time_();
   if (CountDueConnects() == 0) return nullptr;
-  const bool is_control_waiting = !waiting_requests_.empty() &&
-                                  waiting_requests_.begin()->first.first == TrafficClass::kControl;
-  if (is_cpu_busy && !is_control_waiting && CountConnections() >= kRetainedConnectionCount) {
-    return nullptr;
-  }
   const auto get_rank = [this](const PoolAddress& address) REQUIRES(mutex_) {
     const bool is_available = IsAvailable(address);
     return std::tuple(!is_available, is_available ? std::nullopt : address.health.GetFailureTime(),
@@ -317,8 +315,7 @@ void ConnectionPool::FinishConnect(PoolAddress& address,
 void ConnectionPool::CloseExpiredConnections() {
   size_t idle_count = 0;
   for (const PoolAddress& address : addresses_) idle_count += address.idle_connections.size();
-  const Duration max_surplus_time =
-      options_.uses_tls ? kMaxSurplusTlsIdleTime : kMaxSurplusIdleTime;
+  const Duration max_surplus_time = options_.uses_tls ? kMaxIdleTime : kMaxSurplusIdleTime;
   for (PoolAddress& address : addresses_) {
     for (auto& connections = address.idle_connections; !connections.empty();) {
       const PooledConnection& oldest = *connections.front();
@@ -352,8 +349,7 @@ TimePoint ConnectionPool::RunMaintenance() {
   now_ = get_time_();
   if (now_ >= next_expiry_time_) {
     CloseExpiredConnections();
-    recent_request_count_ =
-        recent_request_count_ * (kMaxSurplusTlsIdleTime - kExpiryInterval) / kMaxSurplusTlsIdleTime;
+    recent_request_count_ = recent_request_count_ * (kMaxIdleTime - kExpiryInterval) / kMaxIdleTime;
     PromoteBulkRequests();
     next_expiry_time_ = now_ + kExpiryInterval;
   }

@@ -10,6 +10,7 @@
 //
 // See journal/store-transport.md.
 
+#include <atomic>
 #include <deque>
 #include <list>
 #include <map>
@@ -79,6 +80,8 @@ class ConnectionPool {
 
   // Opens connections until the pool has `connection_count`.
   void OpenConnections(size_t connection_count);
+  // While the process is saturated, a TLS pool grows only for a long queue or a lasting load.
+  void SetSaturated(bool is_saturated) { is_saturated_ = is_saturated && options_.uses_tls; }
   // Returns the number of interactive requests that would cause no further handshake.
   size_t CountReadyConnections();
   // Closes the idle connections. Afterwards the pool keeps and opens none.
@@ -88,8 +91,7 @@ class ConnectionPool {
   bool BeginLookup();
   void FinishLookup(const Result<std::vector<SocketAddress>>& socket_addresses);
   // Returns null, or an address that the caller must connect to and pass to FinishConnect.
-  // While `is_cpu_busy`, only a small pool or a waiting control request gets a connection.
-  PoolAddress* BeginConnect(bool is_cpu_busy = false);
+  PoolAddress* BeginConnect();
   // kCancelled counts as neither success nor failure.
   void FinishConnect(PoolAddress& address, Result<std::unique_ptr<HttpConnection>> http);
   // Closes the connections that have expired. Returns the time by which to call it again.
@@ -118,6 +120,7 @@ class ConnectionPool {
 
   const std::function<TimePoint()> get_time_;
   const ConnectionPoolOptions options_;
+  std::atomic<bool> is_saturated_ = false;
   Mutex mutex_;
   TimePoint now_ GUARDED_BY(mutex_);  // Read once by each public method that needs it.
   std::list<PoolAddress> addresses_ GUARDED_BY(mutex_);

@@ -16,10 +16,10 @@ using namespace std::chrono_literals;
 // Plays the connectors and the server, on virtual time.
 class ConnectionPoolTest : public testing::Test {
  protected:
-  void CreatePool(size_t spare_connection_count, char address_count = 1) {
+  void CreatePool(size_t spare_connection_count, char address_count = 1, bool uses_tls = false) {
     pool_ = std::make_unique<ConnectionPool>(
         [this] { return now_; },
-        ConnectionPoolOptions{spare_connection_count, false, [](size_t) {}});
+        ConnectionPoolOptions{spare_connection_count, uses_tls, [](size_t) {}});
     ListAddresses(0, address_count);
     OpenDueConnections();
   }
@@ -118,12 +118,31 @@ TEST_F(ConnectionPoolTest, ReservesConnectionsForEarlierClasses) {
   EXPECT_EQ(deliveries_.begin()->first, last_request_id_);
 }
 
-TEST_F(ConnectionPoolTest, BusyCpuGrowsPoolOnlyForControlRequests) {
-  CreatePool(64);
-  while (AcquireConnection()) continue;
-  EXPECT_EQ(pool_->BeginConnect(true), nullptr);
+TEST_F(ConnectionPoolTest, TlsPoolGrowsToTheSizeThatAllRequestsKeepOpen) {
+  CreatePool(32, 1, /*uses_tls=*/true);
+  size_t opened_count = 0;
+  for (int request_index = 0; request_index < 1000; ++request_index) {
+    now_ += 80ms;
+    FinishRequest(AcquireConnection(TrafficClass::kBulk));
+    opened_count += OpenDueConnections();
+  }
+  EXPECT_EQ(opened_count, 96);
+  EXPECT_EQ(pool_->CountReadyConnections(), 126);
+}
+
+TEST_F(ConnectionPoolTest, SaturatedTlsPoolGrowsOnlyForALongQueue) {
+  CreatePool(64, 1, /*uses_tls=*/true);
+  pool_->SetSaturated(true);
+  pool_->ReleaseConnection(AcquireConnection(), ConnectionPool::Disposition::kClose);
+  while (pool_->CountReadyConnections() > 0) AcquireConnection();
+  EXPECT_EQ(OpenDueConnections(), 0);
+  for (int request_index = 0; request_index < 30; ++request_index) AcquireConnection();
+  EXPECT_EQ(OpenDueConnections(), 1);
+  for (int request_index = 0; request_index < 63; ++request_index) AcquireConnection();
+  EXPECT_EQ(OpenDueConnections(), 40);
   while (AcquireConnection(TrafficClass::kControl)) continue;
-  EXPECT_NE(pool_->BeginConnect(true), nullptr);
+  OpenDueConnections();
+  EXPECT_TRUE(deliveries_.contains(last_request_id_));
 }
 
 TEST_F(ConnectionPoolTest, BulkRequestIsNotStarved) {

@@ -2,17 +2,12 @@
 
 #include <sys/epoll.h>
 
-#include "util/thread_cpu_time.h"
 #include "util/thread_pool.h"
 
 namespace coldpage {
 namespace {
 
 constexpr std::chrono::seconds kConnectTimeout(5);
-// More connections help only while CPU time is spare. After a handshake has waited for a CPU, the
-// connector pauses for this multiple of the wait.
-constexpr int kPausePerCpuWait = 8;
-constexpr std::chrono::milliseconds kMaxPause(200);
 
 }  // namespace
 
@@ -30,15 +25,13 @@ TimePoint Connector::PrepareWait(TimePoint now) {
     FinishAttempt(attempts_.begin()->first,
                   MakeError(StatusCode::kIoError, "timeout after {} s", kConnectTimeout.count()));
   }
-  const bool is_paused = now < pause_end_time_;
   if (pool_->BeginLookup()) StartLookup();
-  if (PoolAddress* const address = pool_->BeginConnect(is_paused)) {
+  if (PoolAddress* const address = pool_->BeginConnect()) {
     StartAttempt(*address, now);
     return now;
   }
-  return std::min({maintains_pool_ ? pool_->RunMaintenance() : kNoDeadline,
-                   attempts_.empty() ? kNoDeadline : attempts_.begin()->second.deadline,
-                   is_paused ? pause_end_time_ : kNoDeadline});
+  return std::min(maintains_pool_ ? pool_->RunMaintenance() : kNoDeadline,
+                  attempts_.empty() ? kNoDeadline : attempts_.begin()->second.deadline);
 }
 
 // A lookup cannot be cancelled, so its thread can outlive the connector. An IP address needs none.
@@ -67,17 +60,11 @@ void Connector::HandleEvent(uint64_t attempt_id) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end()) return;
   Attempt& attempt = entry->second;
-  const TimePoint start_time = GetSystemRuntime().GetTime();
-  const Duration start_cpu_time = ReadThreadCpuClock();
   Status status;
   while (status.ok() && !attempt.steps.empty()) {
     status = attempt.steps.front()(*attempt.http);
     if (status.ok()) attempt.steps.pop_front();
   }
-  const TimePoint now = GetSystemRuntime().GetTime();
-  const Duration cpu_wait_time = now - start_time - (ReadThreadCpuClock() - start_cpu_time);
-  pause_end_time_ =
-      std::min(std::max(pause_end_time_, now) + kPausePerCpuWait * cpu_wait_time, now + kMaxPause);
   if (status.code() != StatusCode::kUnavailable) return FinishAttempt(attempt_id, status);
   const Socket& socket = attempt.http->GetSocket();
   SetEvents(socket.GetDescriptor(), attempt_id, attempt.events,

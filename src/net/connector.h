@@ -45,7 +45,6 @@ class Connector final : public EventLoop {
   const AddressResolver resolve_address_;
   const bool maintains_pool_;
   std::map<uint64_t, Attempt> attempts_;  // The oldest is first.
-  TimePoint pause_end_time_;
   uint64_t last_attempt_id_ = 0;
 };
 

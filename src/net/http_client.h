@@ -36,6 +36,8 @@ class HttpClient {
 
   // Opens connections until the client has `connection_count`. Does not block.
   void OpenConnections(size_t connection_count) { pool_->OpenConnections(connection_count); }
+  // See ConnectionPool.
+  void SetSaturated(bool is_saturated) { pool_->SetSaturated(is_saturated); }
   // Returns an estimate of the further interactive requests that would cause no handshake.
   size_t CountReadyConnections() const;
   // Cancels the current requests and all later ones, and blocks until no thread uses a connection.

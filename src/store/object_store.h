@@ -36,6 +36,7 @@ struct StoreRequest {
   uint32_t max_key_count = 1000;   // kList.
   bool is_bulk = false;            // Kept apart from the transfers that queries wait for.
   bool is_control = false;         // Waits for no other transfer or handshake.
+  bool is_saturated = false;       // The sender has no CPU time for avoidable handshakes.
   // kGet: called at most once, when the headers of a 2xx reply arrive, with the size of its body
   // (UINT64_MAX if it is not declared). Must not block. FetchScheduler replaces it with its own.
   std::function<void(uint64_t body_size)> on_headers;

@@ -43,6 +43,7 @@ class S3Store final : public ObjectStore {
         client_(std::move(client)) {}
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
+    client_->SetSaturated(request.is_saturated);
     const auto call = std::make_shared<Call>(Call{std::move(request), std::move(callback)});
     return client_->Submit(
         SelectTrafficClass(call->request), [this, call] { return BuildRequest(*call); },
