@@ -150,6 +150,12 @@ class StoredFleetState final : public FleetState {
     return hint;
   }
 
+  std::optional<double> PredictStepCount(uint64_t fingerprint) const override {
+    const MutexLock lock(mutex_);
+    return statement_shards_[fingerprint % kStatementShardCount].table.PredictStepCount(
+        fingerprint);
+  }
+
   std::set<std::string> ListUsedSections() const override {
     std::set<std::string> names;
     for (size_t index = 0; index < kStatementShardCount; ++index) {
@@ -202,6 +208,13 @@ class StoredFleetState final : public FleetState {
     }
     if (implicit_uses.empty()) return;
     RecordSectionUses(references.table_set_hash, database_size, implicit_uses, day);
+  }
+
+  void RecordStepCount(uint64_t fingerprint, uint32_t step_count) override {
+    const MutexLock lock(mutex_);
+    auto& shard = statement_shards_[fingerprint % kStatementShardCount];
+    shard.has_unstored_changes |=
+        shard.table.RecordStepCount(fingerprint, step_count) && is_loaded_;
   }
 
   void RecordJoinColumn(const JoinColumn& column) override {

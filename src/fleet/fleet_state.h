@@ -62,6 +62,8 @@ class FleetState {
   // Returns what round 1 should fetch for the statements of the first request.
   virtual ColdStartHint PredictColdStart(const std::string& database_name,
                                          std::span<const StatementKeys> statements) const = 0;
+  // Returns the usual number of bytecode steps of the statement, if any node has recorded it.
+  virtual std::optional<double> PredictStepCount(uint64_t fingerprint) const = 0;
   // Returns the names of the sections that any known statement can use.
   virtual std::set<std::string> ListUsedSections() const = 0;
   virtual std::vector<JoinColumn> GetObservedJoinColumns() const = 0;
@@ -70,6 +72,8 @@ class FleetState {
   virtual void RecordSizeClass(const std::string& database_name, const SizeClass& size_class) = 0;
   virtual void RecordStatement(std::string_view sql_text, uint64_t database_bytes,
                                std::span<const SectionUse> sections) = 0;
+  // Ignores a statement that RecordStatement has not added.
+  virtual void RecordStepCount(uint64_t fingerprint, uint32_t step_count) = 0;
   // Records a seek key column for which the join index had no section.
   virtual void RecordJoinColumn(const JoinColumn& column) = 0;
 };

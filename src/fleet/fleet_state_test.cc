@@ -60,6 +60,21 @@ class FleetStateTest : public testing::Test {
   FetchScheduler scheduler_{GetSystemRuntime(), store_, {.max_copy_count = 1}};
 };
 
+TEST_F(FleetStateTest, NewNodePredictsStepCountsThatOthersObserved) {
+  const uint64_t fingerprint = ComputeStatementFingerprint(kQuery);
+  for (const uint32_t step_count : {16, 20, 256}) {
+    const auto node = StartNode();
+    RecordSection(*node, 8 * kMiB, true);
+    node->RecordStepCount(fingerprint, step_count);
+    node->RecordStepCount(fingerprint + 1, step_count);
+    ASSERT_OK(node->StoreChanges());
+  }
+  const auto node = StartNode();
+  EXPECT_EQ(node->PredictStepCount(fingerprint), 64);
+  EXPECT_EQ(node->PredictStepCount(fingerprint + 1), std::nullopt);
+  EXPECT_THAT(node->ListUsedSections(), testing::ElementsAre("orders-customer"));
+}
+
 TEST_F(FleetStateTest, NewNodeScalesSectionsThatAnotherObservedOnASmallTenant) {
   const auto first = StartNode();
   first->RecordSizeClass("large", kLargeSize);

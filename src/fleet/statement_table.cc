@@ -1,6 +1,7 @@
 #include "fleet/statement_table.h"
 
 #include <bit>
+#include <cmath>
 
 #include "fleet/eviction.h"
 #include "util/coding.h"
@@ -13,6 +14,9 @@ constexpr size_t kMaxSectionNameBytes = 127;
 // What Encode writes besides the names.
 constexpr size_t kEncodedStatementBytes = 13;
 constexpr size_t kEncodedNeedBytes = 20;
+// The step classes are stored as the needed sizes of a section that no database has, which builds
+// without step counts preserve.
+constexpr char kStepClassesName[] = "";
 // After an overrun, a statement gets whole sections for this long. Each retry risks one slow wake.
 constexpr uint32_t kOverrunDayCount = 7;
 
@@ -60,6 +64,9 @@ StatementTable StatementTable::Decode(std::string_view bytes) {
                                   {reader.ReadFixed<uint16_t>(), reader.ReadFixed<uint32_t>()},
                                   reader.ReadFixed<uint32_t>()};
     }
+    if (const auto entry = statement.sections.extract(kStepClassesName)) {
+      statement.step_classes = entry.mapped().needed_sizes;
+    }
     table.MergeStatement(fingerprint, statement);
   }
   return reader.ok() ? table : StatementTable();
@@ -67,7 +74,10 @@ StatementTable StatementTable::Decode(std::string_view bytes) {
 
 std::string StatementTable::Encode() const {
   std::string bytes;
-  for (const auto& [fingerprint, statement] : statements_) {
+  for (auto [fingerprint, statement] : statements_) {
+    if (statement.step_classes != 0) {
+      statement.sections[kStepClassesName].needed_sizes = statement.step_classes;
+    }
     AppendFixed(bytes, fingerprint);
     AppendFixed(bytes, statement.last_use_day);
     AppendVarint(bytes, statement.sections.size());
@@ -98,6 +108,26 @@ bool StatementTable::RecordStatement(uint64_t fingerprint, SizeCode database_siz
   const bool has_changed = MergeStatement(fingerprint, statement);
   if (has_changed) EvictOldStatements();
   return has_changed;
+}
+
+bool StatementTable::RecordStepCount(uint64_t fingerprint, uint32_t step_count) {
+  const bool has_changed =
+      statements_.contains(fingerprint) &&
+      MergeStatement(fingerprint, {.step_classes = 1U << (std::bit_width(step_count) / 2)});
+  if (has_changed) EvictOldStatements();
+  return has_changed;
+}
+
+// The geometric mean of the classes. One tenant's outlier therefore changes it little.
+std::optional<double> StatementTable::PredictStepCount(uint64_t fingerprint) const {
+  const auto statement = statements_.find(fingerprint);
+  if (statement == statements_.end() || statement->second.step_classes == 0) return std::nullopt;
+  const uint32_t step_classes = statement->second.step_classes;
+  double exponent_sum = 0;
+  for (uint32_t bits = step_classes; bits != 0; bits &= bits - 1) {
+    exponent_sum += std::countr_zero(bits);
+  }
+  return std::pow(4, exponent_sum / std::popcount(step_classes));
 }
 
 bool StatementTable::Merge(const StatementTable& other) {
@@ -131,7 +161,9 @@ void StatementTable::AddSectionNames(std::set<std::string>& names) const {
 bool StatementTable::MergeStatement(uint64_t fingerprint, const Statement& statement) {
   const auto [entry, is_new] = statements_.try_emplace(fingerprint);
   Statement& merged = entry->second;
-  bool has_changed = is_new || statement.last_use_day > merged.last_use_day;
+  bool has_changed = is_new || statement.last_use_day > merged.last_use_day ||
+                     (statement.step_classes & ~merged.step_classes) != 0;
+  merged.step_classes |= statement.step_classes;
   merged.last_use_day = std::max(merged.last_use_day, statement.last_use_day);
   for (const auto& [name, need] : statement.sections) {
     if (const auto found = merged.sections.find(name); found != merged.sections.end()) {
@@ -150,6 +182,7 @@ bool StatementTable::MergeStatement(uint64_t fingerprint, const Statement& state
 void StatementTable::EvictOldStatements() {
   EvictOldEntries(statements_, kMaxEncodedBytes, [](const auto& statement) {
     size_t byte_count = kEncodedStatementBytes;
+    if (statement.second.step_classes != 0) byte_count += kEncodedNeedBytes;
     for (const auto& [name, need] : statement.second.sections) {
       byte_count += kEncodedNeedBytes + name.size();
     }

@@ -7,8 +7,8 @@
 
 namespace coldpage {
 
-// The sections that each statement of one shard uses. Merging is commutative and idempotent, so
-// nodes converge in any order. Not thread-safe.
+// The sections and step counts of each statement of one shard. Merging is commutative and
+// idempotent, so nodes converge in any order. Not thread-safe.
 class StatementTable {
  public:
   static constexpr size_t kMaxEncodedBytes = 192 * kKiB;
@@ -20,6 +20,8 @@ class StatementTable {
   // These return whether the table changed. `day` counts days since the Unix epoch.
   bool RecordStatement(uint64_t fingerprint, SizeCode database_size,
                        std::span<const SectionUse> sections, uint32_t day);
+  // Ignores an unknown statement.
+  bool RecordStepCount(uint64_t fingerprint, uint32_t step_count);
   bool Merge(const StatementTable& other);
 
   // Returns the sections that the statement needs in a database of that size, by name, or nullopt
@@ -27,6 +29,7 @@ class StatementTable {
   std::optional<std::map<std::string, KeyAccess>> PredictSections(uint64_t fingerprint,
                                                                   SizeCode database_size,
                                                                   uint32_t day) const;
+  std::optional<double> PredictStepCount(uint64_t fingerprint) const;
   // Adds the sections that PredictSections can return.
   void AddSectionNames(std::set<std::string>& names) const;
 
@@ -49,6 +52,7 @@ class StatementTable {
 
   struct Statement {
     uint32_t last_use_day = 0;
+    uint32_t step_classes = 0;  // One bit for each power of four of the observed step counts.
     std::map<std::string, SectionNeed> sections;
   };
 

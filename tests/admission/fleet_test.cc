@@ -35,13 +35,12 @@ class SimulatedNode {
   bool RunWake(WakeKind kind) {
     Wake wake{.trace = std::make_shared<QueryTrace>(runtime_.GetTime())};
     AdmissionController::Ticket ticket(
-        controller_, {.tenant_name = std::to_string(runtime_.GenerateRandom()),
-                      .cold_statement_hash = kind,
-                      .measure_cost = [&] {
-                        return RequestCost{
-                            wake.cpu_time + EstimateFetchCpuTime(wake.trace->GetFetchedSize()),
-                            EstimateFetchCpuTime(wake.trace->GetPlannedSize())};
-                      }});
+        controller_,
+        {.tenant_name = std::to_string(runtime_.GenerateRandom()),
+         .wake = WakeDescription{kind, ToSeconds(kWakeShapes[kind].step_cpu_time) * 1e6},
+         .measure_cost = [&] {
+           return wake.cpu_time + EstimateFetchCpuTime(wake.trace->GetFetchedSize());
+         }});
     if (!ticket.Admit().ok()) return false;
     wake.ticket = &ticket;
     Compute(wake, 500us);

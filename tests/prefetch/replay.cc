@@ -25,6 +25,8 @@ class RecordingFleetState final : public FleetState {
   void RecordStatement(std::string_view, uint64_t, std::span<const SectionUse> sections) override {
     result_.sections.insert(result_.sections.end(), sections.begin(), sections.end());
   }
+  std::optional<double> PredictStepCount(uint64_t) const override { return std::nullopt; }
+  void RecordStepCount(uint64_t, uint32_t) override {}
   void RecordJoinColumn(const JoinColumn& column) override { result_.join_columns.insert(column); }
 
  private:

@@ -11,9 +11,9 @@ using std::chrono::milliseconds;
 constexpr Duration kMinScanCost = milliseconds(50);
 // While wakes queue, a wake that is expected to be a scan is refused above this many.
 constexpr size_t kMaxScansPerCpu = 8;
-// An unknown statement ranks behind one that reads a single small range.
-constexpr RequestCost kPriorWakeCost{.total = milliseconds(5),
-                                     .plan = std::chrono::microseconds(300)};
+constexpr Duration kPriorWakeCost = milliseconds(5);
+// With the cold pages that a step reads.
+constexpr std::chrono::duration<double, std::micro> kColdStepCost(1);
 constexpr size_t kCostHistoryCount = 4096;
 constexpr int kCostWindowCount = 8;
 
@@ -54,20 +54,22 @@ Status AdmissionController::Ticket::Admit() {
   MutexLock lock(controller_.mutex_);
   const TimePoint now = controller_.runtime_.GetTime();
   Tenant& tenant = controller_.tenants_[request_.tenant_name];
-  is_wake_ = request_.cold_statement_hash && tenant.request_count == 0;
+  is_wake_ = request_.wake && tenant.request_count == 0;
   // Wakes that do not overlap are one client's loop, at any rate.
   if (is_wake_ && controller_.surge_detector_.RecordArrival(now) && controller_.wake_count_ > 0) {
     controller_.load_monitor_.ReportLoad(LoadState::kSaturated);
   }
-  expected_cost_ =
-      is_wake_ ? controller_.GetCostHistory(*this).mean : RequestCost{controller_.mean_cost_};
+  expected_cost_ = is_wake_ ? controller_.GetCostHistory(*this).mean : controller_.mean_cost_;
   const QueueClass queue_class = is_wake_ ? kWakeClass : kShortClass;
   if (Status status = controller_.CheckAdmission(*this, tenant, queue_class, now); !status.ok()) {
     if (tenant.request_count == 0) controller_.tenants_.erase(request_.tenant_name);
     return status;
   }
-  expected_cost_.total = std::min(expected_cost_.total, kMinScanCost);
-  rank_ = expected_cost_.plan;
+  expected_cost_ = std::min(expected_cost_, kMinScanCost);
+  if (is_wake_) {
+    step_cost_ = std::chrono::duration_cast<Duration>(request_.wake->step_count * kColdStepCost);
+  }
+  rank_ = std::min(step_cost_, kMinScanCost);
   ++tenant.request_count;
   ++controller_.request_count_;
   tenant_ = &tenant;
@@ -79,17 +81,16 @@ Status AdmissionController::Ticket::Admit() {
 AdmissionController::Ticket::~Ticket() {
   if (tenant_ == nullptr) return;
   current_ticket = nullptr;
-  const RequestCost cost = request_.measure_cost();
+  const Duration cost = request_.measure_cost();
   const MutexLock lock(controller_.mutex_);
   controller_.StopRunning(*this);
   controller_.ReleaseReservation(*this);
   if (is_wake_) {
     auto& [mean, sample_count] = controller_.GetCostHistory(*this);
     sample_count = std::min(sample_count + 1, kCostWindowCount);
-    UpdateMeanCost(mean.total, cost.total, sample_count + 1);  // The prior counts as a sample.
-    UpdateMeanCost(mean.plan, cost.plan, sample_count);
+    UpdateMeanCost(mean, cost, sample_count + 1);  // The prior counts as a sample.
   }
-  if (!is_scan_) UpdateMeanCost(controller_.mean_cost_, cost.total, kCostWindowCount);
+  if (!is_scan_) UpdateMeanCost(controller_.mean_cost_, cost, kCostWindowCount);
   --controller_.request_count_;
   controller_.scan_count_ -= is_scan_;
   if (--tenant_->request_count == 0) controller_.tenants_.erase(request_.tenant_name);
@@ -103,10 +104,10 @@ void AdmissionController::Ticket::Suspend() {
 }
 
 void AdmissionController::Ticket::AcquireSlot() {
-  const Duration cost = is_scan_ ? kMinScanCost : request_.measure_cost().total;
+  const Duration cost = is_scan_ ? kMinScanCost : request_.measure_cost();
   MutexLock lock(controller_.mutex_);
   controller_.StopRunning(*this);
-  rank_ = std::min(expected_cost_.plan + cost, kMinScanCost);
+  rank_ = std::min(step_cost_ + cost, kMinScanCost);
   if (cost >= kMinScanCost && !std::exchange(is_scan_, true)) {
     ++controller_.scan_count_;
     controller_.ReleaseReservation(*this);
@@ -152,7 +153,8 @@ size_t AdmissionController::GetWaitingCount() const {
 }
 
 AdmissionController::CostHistory& AdmissionController::GetCostHistory(const Ticket& wake) {
-  return cost_histories_[wake.request_.cold_statement_hash.value_or(0) % kCostHistoryCount];
+  return cost_histories_[wake.request_.wake.value_or(WakeDescription()).statement_hash %
+                         kCostHistoryCount];
 }
 
 Status AdmissionController::CheckAdmission(const Ticket& ticket, const Tenant& tenant,
@@ -166,7 +168,7 @@ Status AdmissionController::CheckAdmission(const Ticket& ticket, const Tenant& t
   if (queue.ticket_count == 0) return {};
   const Duration max_delay =
       std::max(kMaxQueueDelay - (now - queue.backlog_start_time), kMinQueueDelay);
-  if (max_delay == kMinQueueDelay && ticket.expected_cost_.total >= kMinScanCost &&
+  if (max_delay == kMinQueueDelay && ticket.expected_cost_ >= kMinScanCost &&
       scan_count_ >= kMaxScansPerCpu * options_.cpu_count) {
     return MakeError(StatusCode::kOverloaded, "the node is overloaded, and runs {} scans",
                      scan_count_);
@@ -186,7 +188,7 @@ void AdmissionController::PushTicket(Ticket& ticket, QueueClass queue_class, Tim
     queue.backlog_start_time = now;
     queue.virtual_time = {};
   }
-  queue.total_cost += ticket.expected_cost_.total;
+  queue.total_cost += ticket.expected_cost_;
   std::list<Ticket*>& tickets = ticket.tenant_->waiting_tickets[queue_class];
   if (tickets.empty()) queue.tenants.emplace(queue.virtual_time + ticket.rank_, ticket.tenant_);
   tickets.push_back(&ticket);
@@ -206,14 +208,14 @@ AdmissionController::Ticket* AdmissionController::PopTicket(QueueClass queue_cla
   Ticket* const ticket = tickets.front();
   tickets.pop_front();
   // The minimum keeps many cheap requests from delaying another one for many turns.
-  const Duration min_service = queue_class == kWakeClass ? kMinScheduledCost : kPriorWakeCost.total;
+  const Duration min_service = queue_class == kWakeClass ? kMinScheduledCost : kPriorWakeCost;
   queue.virtual_time += std::max(ticket->rank_, min_service) / std::ssize(queue.tenants);
   queue.tenants.erase(entry);
   if (!tickets.empty()) {
     queue.tenants.emplace(queue.virtual_time + tickets.front()->rank_, ticket->tenant_);
   }
   --queue.ticket_count;
-  queue.total_cost -= ticket->expected_cost_.total;
+  queue.total_cost -= ticket->expected_cost_;
   queue.last_pop_time = now;
   return ticket;
 }
@@ -247,9 +249,9 @@ void AdmissionController::StartWakes(TimePoint now) {
     }
     Ticket& wake = *PopTicket(kWakeClass, SIZE_MAX, now);
     wake_finish_time_ = std::clamp(wake_finish_time_, now, now + kTargetDelay) +
-                        DivideAmongCpus(wake.expected_cost_.total);
-    wake.reserved_cost_ = wake.expected_cost_.total;
-    reserved_cost_ += wake.expected_cost_.total;
+                        DivideAmongCpus(wake.expected_cost_);
+    wake.reserved_cost_ = wake.expected_cost_;
+    reserved_cost_ += wake.expected_cost_;
     ++wake_count_;
     const Duration reserved_time = DivideAmongCpus(reserved_cost_);
     if (reserved_time > kSaturatedReservedTime) {

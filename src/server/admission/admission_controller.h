@@ -17,21 +17,18 @@ struct AdmissionOptions {
   size_t max_wake_count = 512;  // Running wakes for which the node has memory.
 };
 
-// In CPU time.
-struct RequestCost {
-  Duration total{0};  // What the request has used, and what its fetches take.
-  // The part for the ranges that it has planned. Unlike the cost of opening a database, it depends
-  // more on the statements than on the tenant.
-  Duration plan{0};
+// The statements of a request whose database is cold.
+struct WakeDescription {
+  uint64_t statement_hash = 0;
+  double step_count = 0;  // Expected bytecode steps. Unlike CPU time, they depend on no cache.
 };
 
 struct AdmissionRequest {
   std::string tenant_name;
   bool can_be_refused = true;
-  // Identifies the statements of a request whose database is cold. Such a request is a wake, unless
-  // its tenant has another request.
-  std::optional<uint64_t> cold_statement_hash;
-  std::function<RequestCost()> measure_cost;
+  std::optional<WakeDescription> wake;  // Ignored if the tenant has another request.
+  // Returns the CPU time that the request has used, plus that of its fetches.
+  std::function<Duration()> measure_cost;
 };
 
 struct AdmissionStats {
@@ -84,8 +81,9 @@ class AdmissionController {
     const AdmissionRequest request_;
     Tenant* tenant_ = nullptr;
     std::unique_ptr<Condition> slot_granted_;  // Null until the request first has to wait.
-    RequestCost expected_cost_;
-    Duration rank_{0};                       // The cost of its plan, plus its measured cost.
+    Duration expected_cost_{0};
+    Duration step_cost_{0};                  // Of the expected steps of a wake.
+    Duration rank_{0};                       // `step_cost_` plus its measured cost.
     std::optional<Duration> reserved_cost_;  // Of a running wake that is not a scan.
     bool is_wake_ = false;
     bool is_scan_ = false;
@@ -115,7 +113,7 @@ class AdmissionController {
   };
 
   struct CostHistory {
-    RequestCost mean;
+    Duration mean{0};
     int sample_count = 0;
   };
 

@@ -18,14 +18,13 @@ class AdmissionControllerTest : public testing::Test {
   }
 
   static AdmissionRequest MakeRequest(const std::string& tenant_name, Duration cost = 1ms) {
-    return {.tenant_name = tenant_name, .measure_cost = [cost] {
-              return RequestCost{cost, cost / 2};
-            }};
+    return {.tenant_name = tenant_name, .measure_cost = [cost] { return cost; }};
   }
   // Wakes of equal cost have equal statements.
-  static AdmissionRequest MakeWake(const std::string& tenant_name, Duration cost = 4ms) {
+  static AdmissionRequest MakeWake(const std::string& tenant_name, Duration cost = 4ms,
+                                   double step_count = 100) {
     AdmissionRequest request = MakeRequest(tenant_name, cost);
-    request.cold_statement_hash = cost / 1ms;
+    request.wake = {static_cast<uint64_t>(cost / 1ms), step_count};
     return request;
   }
 
@@ -149,13 +148,13 @@ TEST_F(AdmissionControllerTest, SustainedBacklogRefusesOnlyTheTenantThatCausesIt
   EXPECT_EQ(refusal_count_, 0);
 }
 
-TEST_F(AdmissionControllerTest, WakesOfABurstStartInOrderOfTheirLearnedCost) {
-  for (const Duration cost : {1ms, 10ms, 30ms}) RunRepeatedly(MakeWake("x", cost));
+TEST_F(AdmissionControllerTest, WakesOfABurstStartInOrderOfTheirStepCounts) {
+  RunRepeatedly(MakeWake("x", 30ms));
   StartRequest(MakeWake("a", 30ms));
-  StartRequest(MakeWake("e", 30ms));
-  StartRequest(MakeWake("d", 10ms));
-  StartRequest(MakeWake("b", 999ms));  // Its statement is unknown.
-  StartRequest(MakeWake("c", 1ms));
+  StartRequest(MakeWake("e", 4ms, 1e9));
+  StartRequest(MakeWake("d", 4ms, 4000));
+  StartRequest(MakeWake("b", 4ms, 16));
+  StartRequest(MakeWake("c", 4ms, 250));
   WaitForRequests();
   EXPECT_EQ(run_order_, "abcde");
 }

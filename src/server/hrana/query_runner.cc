@@ -19,12 +19,33 @@ namespace {
 
 constexpr Duration kYieldInterval = std::chrono::milliseconds(2);
 
-uint64_t HashStatements(const Pipeline& pipeline) {
-  uint64_t hash = 0;
-  for (const BoundStatement& statement : pipeline.statements) {
-    hash = hash * 31 + ComputeStatementFingerprint(statement.sql);
+// The order of a wake depends only on its first statements.
+constexpr size_t kMaxDescribedStatementCount = 64;
+// More than a lookup of one row, and less than a page of a join.
+constexpr double kUnknownStepCount = 100;
+
+size_t CountDescribedStatements(const Pipeline& pipeline) {
+  return std::min(pipeline.statements.size(), kMaxDescribedStatementCount);
+}
+
+WakeDescription DescribeWake(const Pipeline& pipeline, const FleetState& fleet_state) {
+  WakeDescription wake;
+  for (size_t index = 0; index < CountDescribedStatements(pipeline); ++index) {
+    const uint64_t fingerprint = ComputeStatementFingerprint(pipeline.statements[index].sql);
+    wake.statement_hash = wake.statement_hash * 31 + fingerprint;
+    wake.step_count += fleet_state.PredictStepCount(fingerprint).value_or(kUnknownStepCount);
   }
-  return hash;
+  return wake;
+}
+
+void RecordStepCounts(const Pipeline& pipeline, const PipelineOutcome& outcome,
+                      FleetState& fleet_state) {
+  for (size_t index = 0; index < CountDescribedStatements(pipeline); ++index) {
+    const uint32_t step_count = outcome.statements[index].summary.step_count;
+    if (step_count == 0) continue;
+    fleet_state.RecordStepCount(ComputeStatementFingerprint(pipeline.statements[index].sql),
+                                step_count);
+  }
 }
 
 // FTS5's integrity check uses the index structure that its connection read last, and reports
@@ -113,12 +134,11 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
       admission_,
       {.tenant_name = query.database_name,
        .can_be_refused = is_new_stream,  // A stream that is under way may hold a writer lock.
-       .cold_statement_hash =
-           is_cold ? std::optional(HashStatements(query.pipeline)) : std::nullopt,
+       .wake = is_cold ? std::optional(DescribeWake(query.pipeline, engine_.GetFleetState()))
+                       : std::nullopt,
        .measure_cost = [&query, &trace] {
-         return RequestCost{GetThreadCpuTime() - query.start_cpu_time +
-                                EstimateFetchCpuTime(trace->GetFetchedSize()),
-                            EstimateFetchCpuTime(trace->GetPlannedSize())};
+         return GetThreadCpuTime() - query.start_cpu_time +
+                EstimateFetchCpuTime(trace->GetFetchedSize());
        }});
   RETURN_IF_ERROR(ticket.Admit());
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
@@ -130,6 +150,7 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
   ASSIGN_OR_RETURN(const PipelineOutcome outcome,
                    Execute(query, *stream.session, ticket, trace, copy));
+  if (is_cold) RecordStepCounts(query.pipeline, outcome, engine_.GetFleetState());
   RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
   query.has_store_error =
       HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);

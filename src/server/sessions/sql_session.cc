@@ -303,6 +303,7 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
 
   connection_->SetDefersNextCommit(call.defers_commit);
+  const uint32_t earlier_step_count = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, 0);
   StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
   connection_->SetDefersNextCommit(false);
   has_uncommitted_ddl_ |= is_write && !prepared.is_dml && !prepared.is_cacheable;
@@ -326,6 +327,8 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
     AppendColumns(prepared.columns_json, statement);
   }
   summary->columns_json = prepared.columns_json;
+  summary->step_count =
+      sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, 0) - earlier_step_count;
   if (is_write) summary->last_insert_rowid = sqlite3_last_insert_rowid(handle_);
   if (prepared.is_dml) summary->affected_row_count = sqlite3_changes64(handle_);
   return result;

@@ -41,6 +41,7 @@ struct StatementSummary {
   std::string columns_json;
   int64_t affected_row_count = 0;
   std::optional<int64_t> last_insert_rowid;
+  uint32_t step_count = 0;  // Bytecode instructions, modulo 2^32.
 };
 
 // The outcome of one SQL statement.
