@@ -318,7 +318,10 @@ Status RunCommits(Benchmark& benchmark, const CommitOptions& options) {
   ASSIGN_OR_RETURN(const Measurement measurement, benchmark.Measure(sessions, load_options, [&] {
     return benchmark.GetTestbed().DropCaches(false);
   }));
-  AddSamples(benchmark, "commits", sessions);
+  const double commit_count = AddSamples(benchmark, "commits", sessions);
+  if (benchmark.GetTestbed().OwnsNodes()) {
+    benchmark.AddFigure("ms of node CPU per commit", measurement.usage.node_cpu_ms / commit_count);
+  }
   for (size_t index = 0; index < sessions.size(); index += client_count) {
     AddCommitFigures(benchmark, std::span(sessions).subspan(index, client_count),
                      measurement.usage);
