@@ -204,7 +204,8 @@ Node::Node(NodeOptions options, Resources resources)
               memory_budget_, metrics_, quarantine_),
       hrana_endpoint_(
           {*engine_, *membership_, router_, heartbeats_, runner_, memory_budget_, metrics_}),
-      admin_endpoint_(*engine_, *membership_, router_, heartbeats_, temporary_directory_),
+      admin_endpoint_(*engine_, *membership_, router_, heartbeats_, runner_.GetAdmission(),
+                      temporary_directory_),
       server_(std::move(resources.server)) {}
 
 Node::~Node() { server_->Stop(); }

@@ -12,6 +12,7 @@
 #include "server/api/json_writer.h"
 #include "util/cancellation.h"
 #include "util/checksum.h"
+#include "util/thread_cpu_time.h"
 
 namespace coldpage {
 
@@ -96,6 +97,32 @@ uint64_t SumBlockChecksums(uint64_t offset, std::string_view bytes) {
   }
   return sum;
 }
+
+// The copy of a file between a client and the disk. It shares the CPUs with queries, and all copies
+// together count as one tenant.
+class FileCopy {
+ public:
+  explicit FileCopy(AdmissionController& admission)
+      : ticket_(admission, {.tenant_name = "file copies",
+                            .can_be_refused = false,
+                            .measure_cost = [start_time = ReadThreadCpuClock()] {
+                              return ReadThreadCpuClock() - start_time;
+                            }}) {
+    COLDPAGE_CHECK(ticket_.Admit().ok());
+    ticket_.Suspend();
+  }
+
+  // The copy holds a CPU slot only during `step`, and not while it waits for its client.
+  auto RunStep(const auto& step) {
+    ticket_.AcquireSlot();
+    auto result = step();
+    ticket_.Suspend();
+    return result;
+  }
+
+ private:
+  AdmissionController::Ticket ticket_;
+};
 
 }  // namespace
 
@@ -194,10 +221,13 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
   // Import reads pages in B-tree order, so the body is written to a file first.
   TransferDirectory directory(temporary_directory_);
   UploadFile file(directory.GetFilePath());
-  RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, [&](std::string_view bytes) {
-    RETURN_IF_ERROR(directory.ReserveBytes(bytes.size()));
-    return file.Append(bytes);
-  }));
+  {
+    FileCopy copy(admission_);
+    RETURN_IF_ERROR(exchange.ReadBody(UINT64_MAX, [&](std::string_view bytes) {
+      RETURN_IF_ERROR(directory.ReserveBytes(bytes.size()));
+      return copy.RunStep([&] { return file.Append(bytes); });
+    }));
+  }
   RETURN_IF_ERROR(file.Finish());
   TransferOptions import_options = options;
   import_options.verify_file = [&file] { return file.Verify(); };

@@ -3,6 +3,7 @@
 #include "cluster/router.h"
 #include "db/lifecycle.h"
 #include "server/admin/temporary_directory.h"
+#include "server/admission/admission_controller.h"
 #include "server/http/heartbeat_sender.h"
 #include "server/http/http_exchange.h"
 
@@ -16,11 +17,12 @@ class AdminEndpoint {
 
   // Imported and exported files pass through `temporary_directory`.
   AdminEndpoint(Engine& engine, Membership& membership, Router& router, HeartbeatSender& heartbeats,
-                const NodeTemporaryDirectory& temporary_directory)
+                AdmissionController& admission, const NodeTemporaryDirectory& temporary_directory)
       : engine_(engine),
         membership_(membership),
         router_(router),
         heartbeats_(heartbeats),
+        admission_(admission),
         temporary_directory_(temporary_directory) {}
 
   HttpResponse HandleRequest(HttpExchange& exchange);
@@ -41,6 +43,7 @@ class AdminEndpoint {
   Membership& membership_;
   Router& router_;
   HeartbeatSender& heartbeats_;
+  AdmissionController& admission_;
   const NodeTemporaryDirectory& temporary_directory_;
 };
 

@@ -78,6 +78,7 @@ class QueryRunner {
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
   ReplyCache& GetReplies() { return replies_; }
+  AdmissionController& GetAdmission() { return admission_; }
   AdmissionStats GetAdmissionStats() const { return admission_.GetStats(); }
 
  private:
