@@ -32,12 +32,13 @@ TEST_F(ReadTest, ColdReadPrefetchesFromTheHintAndAnswersFromTheManifest) {
     reader.store->SetFaultHook([](const StoreRequest& request) {
       return StoreFault{.reply_delay = request.key.ends_with("/manifest") ? 50ms : 0ms};
     });
-    std::shared_ptr<Snapshot> prefetched;
-    const DatabaseVersion version = GetValueOrThrow(
-        reader.Open()->BeginRead({.prefetch = [&](const auto& hint) { prefetched = hint; }}));
+    std::vector<std::shared_ptr<Snapshot>> prefetched;
+    const DatabaseVersion version = GetValueOrThrow(reader.Open()->BeginRead(
+        {.prefetch = [&](const auto& hint) { prefetched.push_back(hint); }}));
     EXPECT_EQ(reader.store->GetCounters().request_count, 2);
-    ASSERT_NE(prefetched, nullptr);
-    EXPECT_EQ(prefetched != version.snapshot, is_hint_outdated);
+    ASSERT_EQ(prefetched.size(), is_hint_outdated ? 2 : 1);
+    EXPECT_EQ(prefetched.front() != version.snapshot, is_hint_outdated);
+    EXPECT_EQ(prefetched.back(), version.snapshot);
     EXPECT_VALUE(ReadCounter(*version.snapshot), is_hint_outdated ? 2 : 1);
   }
 }

@@ -101,11 +101,19 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
   const ManifestPointer preloaded = is_cold_load ? OpenPreloadFile(options) : nullptr;
   if (preloaded && on_preload) on_preload(preloaded);
   if (preloaded) SetHintContent(preloaded->manifest.content());
-  if (!candidate) candidate = LoadHintSnapshot(options, read, is_cold_load && !preloaded);
-  if (candidate && options.prefetch && !read.manifest.IsReady()) options.prefetch(candidate);
+  const bool is_cold = !candidate;
+  if (is_cold) candidate = LoadHintSnapshot(options, read, is_cold_load && !preloaded);
+  const bool is_prefetched = candidate && options.prefetch && !read.manifest.IsReady();
+  if (is_prefetched) options.prefetch(candidate);
   const Result<ManifestPointer>& stored = read.manifest.WaitForValue();
   if (preloaded && stored.ok()) ReplaceStalePreload(options, *preloaded, **stored);
-  return LoadVersion(stored, std::move(candidate), options.context);
+  Result<DatabaseVersion> version = LoadVersion(stored, candidate, options.context);
+  // The leaves that only newer commits lead to must not wait for the round in flight.
+  if (is_cold && is_prefetched && version.ok() && version->snapshot != candidate &&
+      !IsSameContent(version->snapshot->GetContent(), candidate->GetContent())) {
+    options.prefetch(version->snapshot);
+  }
+  return version;
 }
 
 ManifestPointer VersionReader::OpenPreloadFile(const ReadOptions& options) {
