@@ -26,6 +26,10 @@ Bytes EncodeBootHint(const BootHint& hint) {
   AppendVarint(output, kBootHintVersion);
   AppendFixed(output, ComputeChecksum(directory_bytes));
   AppendLengthPrefixed(output, directory_bytes);
+  size_t byte_count = output.size();
+  for (const StoredSegment& segment : hint.segments) byte_count += segment.bytes.size();
+  for (const auto& [location, bytes] : hint.frames) byte_count += bytes.size();
+  output.reserve(byte_count);
   for (const StoredSegment& segment : hint.segments) output.append(segment.bytes.view());
   for (const auto& [location, bytes] : hint.frames) output.append(bytes.view());
   return Bytes(std::move(output));

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ctime>
 
+#include "util/checksum.h"
+
 namespace coldpage {
 namespace {
 
@@ -31,7 +33,12 @@ std::optional<WallTime> ParseUtcTime(const std::string& text) {
 }
 
 std::optional<WallTime> ParseHttpDate(const std::string& text) {
-  const time_t seconds = curl_getdate(text.c_str(), nullptr);
+  // Every reply of one second has the same date.
+  thread_local uint64_t last_checksum = 0;
+  thread_local time_t seconds = -1;
+  const uint64_t checksum = ComputeChecksum(text);
+  if (std::exchange(last_checksum, checksum) != checksum)
+    seconds = curl_getdate(text.c_str(), nullptr);
   if (seconds < 0 || seconds > kMaxSeconds) return std::nullopt;
   return std::chrono::system_clock::from_time_t(seconds);
 }
