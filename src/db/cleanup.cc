@@ -226,9 +226,12 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
       access.queue->GetSequencer().SkipSequences(pending.last_sequence);
     }
     const Manifest::State state = access.queue->GetBase()->manifest.state();
-    // A process that did not own the database leaves it without an owner.
+    // A process that did not own the database leaves it without an owner, unless a writer waits.
+    const bool keeps_database =
+        access.queue->IsOwner() ||
+        (!access.writer_lock.transaction && database_.GetOwnership().HasWriteTransaction());
     ManifestChange change{.edit = drop_expired_leaves,
-                          .is_final = state != Manifest::LIVE || !access.queue->IsOwner()};
+                          .is_final = state != Manifest::LIVE || !keeps_database};
     if (state != Manifest::LIVE) change.edit = ConvertToTombstone;
     ASSIGN_OR_RETURN(const ManifestPointer saved, access.queue->Publish(std::move(change)));
     manifest_ = saved->manifest;

@@ -318,6 +318,19 @@ TEST_F(CleanupTest, CleanupRevokesAFailedOwner) {
   EXPECT_THAT(store_.ListKeys("cleanup/"), testing::IsEmpty());
 }
 
+TEST_F(CleanupTest, CleanupAndAWaitingWriterShareOneTakeover) {
+  options_.retention = {.restore_window = 0s, .reader_grace_period = 1s, .cleanup_interval = 1h};
+  TestProcess& owner = StartNode("a");
+  RewriteAllPages(owner);
+  owner.Disconnect();
+  const uint64_t epoch = GetManifest().epoch();
+  options_.retention.cleanup_interval = 1min;
+  TestProcess& successor = StartNode("b");
+  while (successor.CountRequests(StoreMethod::kPut, "nodes/a") == 0) runtime_.SleepFor(100ms);
+  ASSERT_OK(successor.Increment());
+  EXPECT_EQ(GetManifest().epoch(), epoch + 1);
+}
+
 TEST_F(CleanupTest, NoKeyIsWrittenTwiceAcrossEvictions) {
   TestProcess& node = StartNode("a");
   for (int index = 0; index < 4; ++index) {
