@@ -13,10 +13,11 @@ namespace coldpage {
 // makes that member a relay. See docs/protocol.md.
 class OwnerLocator {
  public:
-  // Probes have their own connections. The last two arguments are those of PeerTransport.
-  OwnerLocator(Membership& membership, const std::string& token, TlsContext tls_context)
+  // Probes have their own connections. The last three arguments are those of PeerTransport.
+  OwnerLocator(Membership& membership, const std::string& token, TlsContext tls_context,
+               Runtime& runtime = GetSystemRuntime())
       : membership_(membership),
-        transport_(token, std::move(tls_context), kIdleConnectionTimeout) {}
+        transport_(token, std::move(tls_context), kIdleConnectionTimeout, runtime) {}
 
   // Implements LeaseOptions::locate_owner.
   OwnerLocation LocateOwner(EngineContext& engine, const Owner& owner);

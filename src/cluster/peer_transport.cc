@@ -95,10 +95,11 @@ PeerRequest MakeProbeRequest(Duration timeout) {
 }
 
 PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context,
-                             Duration idle_timeout)
+                             Duration idle_timeout, Runtime& runtime)
     : authorization_(token.empty() ? "" : "Bearer " + token),
       tls_context_(std::move(tls_context)),
-      idle_timeout_(idle_timeout) {}
+      idle_timeout_(idle_timeout),
+      idle_connections_(runtime) {}
 
 PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   request.fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));

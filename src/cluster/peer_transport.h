@@ -64,7 +64,8 @@ class PeerTransport {
   // `token` is the admin credential, or empty. `tls_context` is used for https URLs.
   // `idle_timeout` must be shorter than the server's, so that no request races with its close.
   PeerTransport(const std::string& token, TlsContext tls_context,
-                Duration idle_timeout = std::chrono::minutes(4));
+                Duration idle_timeout = std::chrono::minutes(4),
+                Runtime& runtime = GetSystemRuntime());
 
   PeerReply Send(const Member& peer, PeerRequest request);
 

@@ -139,7 +139,7 @@ void ServeOnHosts(World& world, Cluster& cluster, Network& network) {
       membership->SetBuild(GetHostNodeId(index), membership->GetLocalBuild());
     }
     options.lease->is_placement_node = std::bind_front(&Membership::IsPlacedLocally, membership);
-    const auto locator = std::make_shared<OwnerLocator>(*membership, "", nullptr);
+    const auto locator = std::make_shared<OwnerLocator>(*membership, "", nullptr, world.runtime);
     options.lease->url = membership->GetLocalMember().url;
     options.lease->locate_owner = std::bind_front(&OwnerLocator::LocateOwner, locator);
     return [&, membership, locator, host_index](Process& process) {
