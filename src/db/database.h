@@ -30,8 +30,8 @@ struct ReadOptions {
   // Called only if the database is cold.
   std::function<ColdStartHint()> get_cold_start_hint;
   // Called on the caller's thread, while the manifest request is in flight, with the last known
-  // version. It may prefetch and block. It must not answer from that snapshot. If the hint of a
-  // cold database was outdated, it is called again with the current version.
+  // version. It may prefetch and block. It must not answer from that snapshot. For a cold database,
+  // it is then called with the current version, unless it already was.
   std::function<void(const std::shared_ptr<Snapshot>&)> prefetch;
   // Whether the caller's first statements each wait for a manifest read of their own. In the first
   // second of a wake, those reads are then hedged like any other round.

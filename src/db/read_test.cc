@@ -43,6 +43,18 @@ TEST_F(ReadTest, ColdReadPrefetchesFromTheHintAndAnswersFromTheManifest) {
   }
 }
 
+TEST_F(ReadTest, ColdReadPrefetchesOnceIfTheManifestArrivesFirst) {
+  ASSERT_OK(CompactDatabase(*tool_->engine, kTenant));
+  TestProcess& reader = StartProcess();
+  reader.store->SetFaultHook([](const StoreRequest& request) {
+    return StoreFault{.reply_delay = request.key.ends_with("/boot") ? 50ms : 0ms};
+  });
+  std::vector<std::shared_ptr<Snapshot>> prefetched;
+  const DatabaseVersion version = GetValueOrThrow(reader.Open()->BeginRead(
+      {.prefetch = [&](const auto& snapshot) { prefetched.push_back(snapshot); }}));
+  EXPECT_EQ(prefetched, std::vector{version.snapshot});
+}
+
 TEST_F(ReadTest, DelayedReplyDoesNotLowerTheVersion) {
   TestProcess& reader = StartProcess();
   ASSERT_OK(reader.Read());

@@ -18,8 +18,8 @@ constexpr Duration kHedgedWakeDuration = std::chrono::seconds(1);
 constexpr int kMaxExpiredLoadCount = 3;
 
 bool IsSameContent(const Content& left, const Content& right) {
-  return left.commit_number() == right.commit_number() &&
-         left.SerializeAsString() == right.SerializeAsString();
+  return &left == &right || (left.commit_number() == right.commit_number() &&
+                             left.SerializeAsString() == right.SerializeAsString());
 }
 
 ColdStartHint GetColdStartHint(const ReadOptions& options) {
@@ -108,9 +108,9 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
   const Result<ManifestPointer>& stored = read.manifest.WaitForValue();
   if (preloaded && stored.ok()) ReplaceStalePreload(options, *preloaded, **stored);
   Result<DatabaseVersion> version = LoadVersion(stored, candidate, options.context);
-  // The leaves that only newer commits lead to must not wait for the round in flight.
-  if (is_cold && is_prefetched && version.ok() && version->snapshot != candidate &&
-      !IsSameContent(version->snapshot->GetContent(), candidate->GetContent())) {
+  // Round 2 must wait neither for SQLite's schema parse, nor for the round of an outdated hint.
+  if (is_cold && options.prefetch && version.ok() &&
+      !(is_prefetched && IsSameContent(version->snapshot->GetContent(), candidate->GetContent()))) {
     options.prefetch(version->snapshot);
   }
   return version;
