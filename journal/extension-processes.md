@@ -37,5 +37,20 @@ phase one could still fail, commits in phase two as before.
 
 ## Fork
 
-A child abandons the runtime, the engines and the files, and creates its own. `fork` waits until no thread is inside
-OpenSSL, the resolver or the log, since their locks would stay held in the child.
+A child abandons the runtime, the engines and the files, and creates its own. Locks of other threads stay held
+in the child, so `fork` waits for them. Measured with up to 3,840 forks just after a commit, over TLS:
+
+| `fork` waits until no background thread is | Children that hung |
+|---|---|
+| Inside OpenSSL, the resolver or the log | 26. A compaction had held the mutex of SQLite's allocator. |
+| Running: each is idle, or waits for a condition | 0 |
+
+## Result
+
+Forked workers insert 30 rows each, on a new connection for each row, with Python's timeout of 5 s. The store has the
+reference delays and TLS. One run on a busy machine:
+
+| Workers | Failed writes | Slowest write | Writes a second |
+|---|---|---|---|
+| 4 | 0 | 1.8 s | 4.2 |
+| 8 | 0 | 3.3 s | 4.2 |

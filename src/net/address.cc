@@ -5,8 +5,6 @@
 
 #include <charconv>
 
-#include "util/fork_safety.h"
-
 namespace coldpage {
 namespace {
 
@@ -59,7 +57,6 @@ Result<ResolvedAddresses> ResolveAddress(const Address& address) {
   // Not every resolver follows RFC 6761 in this.
   const char* const host =
       address.host.ends_with(".localhost") ? "localhost" : address.host.c_str();
-  const ForkGuard fork_guard;
   const int error = getaddrinfo(host, std::to_string(address.port).c_str(), &hints, &addresses);
   if (error != 0) {
     return MakeError(StatusCode::kIoError, "resolve {}: {}", address.host, gai_strerror(error));

@@ -6,7 +6,6 @@
 #include <array>
 #include <map>
 
-#include "util/fork_safety.h"
 #include "util/mutex.h"
 
 namespace coldpage {
@@ -71,7 +70,6 @@ Result<TlsContext> CreateServerTlsContext(const std::string& certificate_file,
 
 Result<TlsContext> CreateClientTlsContext(const std::string& ca_file,
                                           const std::string& ca_directory) {
-  const ForkGuard fork_guard;
   const auto client = std::make_shared<ClientContext>();
   ASSIGN_OR_RETURN(client->context, CreateContext(TLS_client_method()));
   SSL_CTX* const context = client->context.get();

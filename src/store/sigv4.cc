@@ -7,8 +7,6 @@
 
 #include <algorithm>
 
-#include "util/fork_safety.h"
-
 namespace coldpage {
 namespace {
 
@@ -52,7 +50,6 @@ std::string ComputeHmac(const HmacKey& key, std::string_view message) {
 }  // namespace
 
 std::string ComputeSha256Hex(std::string_view bytes) {
-  const ForkGuard fork_guard;
   // OpenSSL's lookup of an algorithm takes longer than the hash of a request.
   static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
@@ -64,7 +61,6 @@ std::string ComputeSha256Hex(std::string_view bytes) {
 
 void RequestSigner::SignRequest(HttpClientRequest& request, std::string_view payload_hash,
                                 const AwsCredentials& credentials, WallTime time) {
-  const ForkGuard fork_guard;
   const std::string_view url = request.url;
   const size_t host_start = url.find("://") + 3;
   const size_t path_start = url.find('/', host_start);

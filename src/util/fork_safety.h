@@ -29,14 +29,18 @@ T& GetProcessInstance() {
   return entry->instance;
 }
 
-// Delays fork while it exists. It encloses calls that take a global lock of a library, such as
-// OpenSSL's, which the child could never take again. Guards can be nested.
+// Delays fork while it exists. A background thread has one while it works, because it can hold a
+// global lock of SQLite, OpenSSL or the C++ library, which the child could never take again.
 class ForkGuard {
  public:
-  ForkGuard();
+  // The calling thread's innermost guard applies. One that is not active encloses a wait.
+  explicit ForkGuard(bool is_active = true);
   ~ForkGuard();
   ForkGuard(const ForkGuard&) = delete;
   ForkGuard& operator=(const ForkGuard&) = delete;
+
+ private:
+  const bool was_active_;
 };
 
 // Until the first call, the generation stays the same and a ForkGuard does nothing. Call it before

@@ -23,6 +23,7 @@ TimePoint GetBootTime() {
 class SystemCondition final : public Condition {
  public:
   bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline) override {
+    const ForkGuard fork_guard(/*is_active=*/false);
     if (deadline == kNoDeadline) {
       condition_.wait(lock);
       return true;
@@ -75,6 +76,7 @@ class TimerQueue {
       auto due = tasks_.extract(tasks_.begin());
       deadlines_.erase(due.key().second);
       lock.unlock();
+      const ForkGuard fork_guard;
       LogExceptions(due.mapped());
       due = {};
       lock.lock();

@@ -6,6 +6,7 @@
 
 #include "util/bytes.h"
 #include "util/exceptions.h"
+#include "util/fork_safety.h"
 #include "util/signal_mask.h"
 
 namespace coldpage {
@@ -101,6 +102,7 @@ void ThreadPool::RunTasks() {
     tasks_.pop_front();
     --idle_thread_count_;
     lock.unlock();
+    const ForkGuard fork_guard;
     LogExceptions(task);
     task = nullptr;
     lock.lock();
