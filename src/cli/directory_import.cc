@@ -48,6 +48,7 @@ Status ImportDirectory(Engine& engine, const std::string& directory,
     const std::string& name = database_names.at(file_name);
     TransferOptions file_options = transfer;
     file_options.stores_size_class = false;
+    file_options.prefers_fast_compression = true;
     file_options.file_metadata_hash = HashFileMetadata(path);
     file_options.report_warning = std::bind_front(PrintWarning, file_name);
     const auto store_file = options.should_update ? UpdateDatabase : ImportUnlessPresent;

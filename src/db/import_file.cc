@@ -43,19 +43,24 @@ Status ImportFile::PrepareIndexes(EngineContext& engine) {
                    engine.bulk_memory.ReserveWithLowPriority(
                        uint64_t{pages->GetPageCount()} * pages->GetPageSize(), 1));
   // A node limits SQLite's memory for the request's own thread only.
-  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), index_warnings,
+  ASSIGN_OR_RETURN(pages, PrepareIndexesForImport(std::move(pages), warnings,
                                                   engine.options.is_short_lived ? concurrency : 1));
-  if (index_warnings.empty()) return {};
+  if (warnings.empty()) return {};
   ASSIGN_OR_RETURN(page_checksums, ComputePageChecksums(engine.runtime, *pages, concurrency));
   return {};
 }
 
-void ImportFile::ReportWarnings(const TransferOptions& options) const {
-  if (!options.report_warning) return;
+void ImportFile::ClosePages(const TransferOptions& options) {
   if (pages->GetPageCount() == 0)
-    options.report_warning("the file is empty, so the database is too");
-  std::ranges::for_each(index_warnings, options.report_warning);
-  std::ranges::for_each(ListSchemaProblems(*pages), options.report_warning);
+    warnings.emplace_back("the file is empty, so the database is too");
+  if (options.report_warning)
+    std::ranges::move(ListSchemaProblems(*pages), std::back_inserter(warnings));
+  pages.reset();
+  memory.reservation.reset();
+}
+
+void ImportFile::ReportWarnings(const TransferOptions& options) const {
+  if (options.report_warning) std::ranges::for_each(warnings, options.report_warning);
 }
 
 uint64_t HashFilePath(const std::string& path) {

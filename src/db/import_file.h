@@ -14,13 +14,15 @@ struct ImportFile {
 
   // Applies PrepareIndexesForImport to `pages` and `page_checksums`. Blocks.
   Status PrepareIndexes(EngineContext& engine);
+  // Adds the schema's problems to `warnings`, and releases `pages` and `memory`. Blocks.
+  void ClosePages(const TransferOptions& options);
   void ReportWarnings(const TransferOptions& options) const;
 
   MemoryPool::Grant memory;
   std::unique_ptr<PageSource> pages;
   PageChecksums page_checksums;
   ImportSource source;  // Describes the file before PrepareIndexes.
-  std::vector<std::string> index_warnings;
+  std::vector<std::string> warnings;
 };
 
 // Returns a hash of the absolute path, without symbolic links.

@@ -25,6 +25,9 @@ struct TransferOptions {
   std::string version_selector;  // Export and fork: see Database::BeginReadAt. Empty for current.
   // False if the caller runs Engine::StoreFleetChanges after a batch of imports or forks.
   bool stores_size_class = true;
+  // Import: a small file needs 40% less CPU time, and 1 to 2% more stored bytes. That pays only
+  // for many files. See journal/cutover.md.
+  bool prefers_fast_compression = false;
   // Import: the result of HashFileMetadata before the call, or zero.
   uint64_t file_metadata_hash = 0;
   // Optional. An import copies its file into this memory, and then neither locks it nor uses

@@ -20,6 +20,9 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kCopyConcurrency = 32;
+// Larger databases hold most of the stored bytes.
+constexpr uint64_t kMaxFastCompressionBytes = 16 * kMiB;
+constexpr int kFastCompressionLevel = 1;
 
 Status PrepareDestination(DatabaseHandle& database) {
   database.GetEngine().probe.Start();
@@ -155,22 +158,28 @@ Result<PageChecksums> DownloadPageChecksums(EngineContext& engine,
 }
 
 Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_manifest,
-                       const ImportFile& file, const TransferOptions& options) {
+                       ImportFile file, const TransferOptions& options) {
   EngineContext& context = database.GetEngine();
   PageSource& pages = *file.pages;
-  ASSIGN_OR_RETURN(const MemoryPool::Grant memory,
-                   context.bulk_memory.ReserveWithLowPriority(
-                       uint64_t{pages.GetPageCount()} * pages.GetPageSize(),
-                       context.options.transfer_concurrency));
+  const uint64_t file_bytes = uint64_t{pages.GetPageCount()} * pages.GetPageSize();
+  LayoutOptions layout;
+  if (options.prefers_fast_compression && file_bytes <= kMaxFastCompressionBytes) {
+    layout.compression_level = kFastCompressionLevel;
+  }
+  ASSIGN_OR_RETURN(MemoryPool::Grant memory, context.bulk_memory.ReserveWithLowPriority(
+                                                 file_bytes, context.options.transfer_concurrency));
   SnapshotLoader& loader = database.GetReader().GetLoader();
   std::shared_ptr<Snapshot> snapshot;
   const auto upload_content = [&](CommitQueue&, UploadBatch& uploads) -> Result<Content> {
     ASSIGN_OR_RETURN(Content content,
                      PackDatabase(pages, {context.runtime, uploads, loader, memory.concurrency,
                                           context.fleet_state->GetObservedJoinColumns(),
-                                          options.report_progress}));
+                                          options.report_progress, layout}));
     if (options.verify_file) RETURN_IF_ERROR(options.verify_file());
     ASSIGN_OR_RETURN(snapshot, loader.LoadSnapshot(content, GetTransferContext()));
+    // Another import can use the CPUs during the remaining rounds, which hold the hydration copy.
+    file.ClosePages(options);
+    memory.ShrinkReservation(2 * GetObjectBytes(content));
     return content;
   };
   ASSIGN_OR_RETURN(const ManifestPointer saved,
@@ -207,7 +216,7 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
     file.source.set_required_path_hash(HashFilePath(file_path));
   }
   RETURN_IF_ERROR(file.PrepareIndexes(database->GetEngine()));
-  return ReplaceWithFile(*database, check_manifest, file, options);
+  return ReplaceWithFile(*database, check_manifest, std::move(file), options);
 }
 
 Status ForkDatabase(Engine& engine, const std::string& source_name,

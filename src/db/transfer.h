@@ -19,6 +19,6 @@ Result<PageChecksums> DownloadPageChecksums(EngineContext& engine,
 // Packs and publishes all pages of `file`, and stores the hints. Requires
 // ImportFile::PrepareIndexes, and that the manifest has just been read. Blocks.
 Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_manifest,
-                       const ImportFile& file, const TransferOptions& options);
+                       ImportFile file, const TransferOptions& options);
 
 }  // namespace coldpage

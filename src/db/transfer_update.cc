@@ -7,7 +7,8 @@
 //     file.
 //  2. The changed pages are one commit. It also starts a lineage, because a file's change counter
 //     and schema cookie can repeat for other pages, and its text encoding can change.
-//  3. An update of an unchanged file writes nothing, and does not disturb the database's owner.
+//  3. An update of an unchanged file writes nothing to the database, and does not disturb its
+//  owner.
 //  4. A short upload overlaps the owner's release, which keeps the epoch. Its objects are named for
 //     the next epoch, and are published only by the takeover that starts that epoch.
 
@@ -43,15 +44,15 @@ bool IsCompactionDueAfterUpdate(const Content& content, const PackLimits& limits
   for (const CommitRecord& record : content.log()) {
     log_bytes += record.ByteSizeLong() + record.segment().length();
   }
-  return log_bytes > 2 * limits.compaction_overlay_bytes || IsLogFull(content, limits) ||
+  return log_bytes > 4 * limits.compaction_overlay_bytes || IsLogFull(content, limits) ||
          GetDueRewrite(content, limits) == RewriteKind::kCompaction;
 }
 
 // One attempt. It fails with kStaleSnapshot or kFenced if the database's pages change meanwhile.
 class DatabaseUpdate {
  public:
-  DatabaseUpdate(DatabaseHandle& database, const TransferOptions& options)
-      : database_(database), engine_(database.GetEngine()), options_(options) {}
+  DatabaseUpdate(Engine& engine, DatabaseHandle& database, const TransferOptions& options)
+      : engine_(engine), database_(database), options_(options) {}
 
   // Returns whether the database changed.
   Result<bool> Run(const std::string& file_path) {
@@ -70,16 +71,16 @@ class DatabaseUpdate {
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
     if (updatable.ok() && source.page_checksum() == file_.source.page_checksum()) return false;
     if (file_.pages->GetPageCount() == 0) RETURN_IF_ERROR(CheckHasNoPages(base_));
-    engine_.probe.Start();
     if (updatable.ok() && !options_.should_overwrite) {
       file_.source.set_required_path_hash(source.required_path_hash());
     }
     RETURN_IF_ERROR(FindChangedPages());
     if (!ShouldPackAllPages()) StartCommitRequests();
-    RETURN_IF_ERROR(file_.PrepareIndexes(engine_));
+    RETURN_IF_ERROR(file_.PrepareIndexes(context_));
     RETURN_IF_ERROR(FindChangedPages());
-    RETURN_IF_ERROR(ShouldPackAllPages() ? ReplaceWithFile(database_, check_base_, file_, options_)
-                                         : CommitChangedPages());
+    RETURN_IF_ERROR(ShouldPackAllPages()
+                        ? ReplaceWithFile(database_, check_base_, std::move(file_), options_)
+                        : CommitChangedPages());
     return true;
   }
 
@@ -102,16 +103,16 @@ class DatabaseUpdate {
   void RequestHints() {
     if (std::exchange(has_requested_hints_, true)) return;
     loader_.StartColdLoad({}, {}, [](const std::optional<Content>&) {});
-    RequestPageChecksums(engine_.scheduler, database_.GetName(), checksum_reply_);
+    RequestPageChecksums(context_.scheduler, database_.GetName(), checksum_reply_);
   }
 
   Status ReadFileAndBase(const std::string& file_path) {
     const size_t task_count = base_.content().page_count() == 0 ? 1 : 2;
     if (task_count > 1) RequestHints();
-    return RunInParallel(engine_.runtime, task_count, task_count, [&](size_t index) -> Status {
+    return RunInParallel(context_.runtime, task_count, task_count, [&](size_t index) -> Status {
       if (index == 0) {
         ASSIGN_OR_RETURN(
-            file_, ImportFile::Open(engine_, file_path, options_, /*can_block_writers=*/false));
+            file_, ImportFile::Open(context_, file_path, options_, /*can_block_writers=*/false));
       } else {
         ASSIGN_OR_RETURN(base_snapshot_,
                          loader_.LoadSnapshot(base_.content(), GetTransferContext()));
@@ -128,7 +129,7 @@ class DatabaseUpdate {
   Status FindChangedPages() {
     if (!HasComparablePages()) return {};
     if (base_checksums_.status().code() == StatusCode::kNotFound) {
-      base_checksums_ = DownloadPageChecksums(engine_, base_snapshot_);
+      base_checksums_ = DownloadPageChecksums(context_, base_snapshot_);
     }
     RETURN_IF_ERROR(base_checksums_);
     changed_pages_ = {1};  // Its checksum omits parts of the header.
@@ -147,15 +148,15 @@ class DatabaseUpdate {
   bool ShouldPackAllPages() const {
     return !HasComparablePages() ||
            (changed_pages_.size() > file_.pages->GetPageCount() / 2 &&
-            GetChangedBytes() > engine_.options.pack_limits.max_inline_commit_bytes);
+            GetChangedBytes() > context_.options.pack_limits.max_inline_commit_bytes);
   }
 
   // Starts the requests that can overlap the check of the indexes and the owner's release.
   void StartCommitRequests() {
     if (options_.stores_size_class) {
-      database_.SpawnTask([&log = engine_.change_log] { std::ignore = log.CheckLogExists(); });
+      database_.SpawnTask([&log = context_.change_log] { std::ignore = log.CheckLogExists(); });
     }
-    if (GetChangedBytes() > engine_.options.pack_limits.flush_log_bytes) {
+    if (GetChangedBytes() > context_.options.pack_limits.flush_log_bytes) {
       database_.SpawnTask(std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
     }
     if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
@@ -165,13 +166,14 @@ class DatabaseUpdate {
 
   Status CommitChangedPages() {
     ASSIGN_OR_RETURN(MemoryPool::Grant memory,
-                     engine_.bulk_memory.ReserveWithLowPriority(
-                         GetChangedBytes(), engine_.options.transfer_concurrency));
+                     context_.bulk_memory.ReserveWithLowPriority(
+                         GetChangedBytes(), context_.options.transfer_concurrency));
     ASSIGN_OR_RETURN(const ManifestPointer saved, UploadAndPublish(memory.concurrency));
     memory.reservation.reset();
     LogHintError(database_, StoreHints(saved->manifest));
+    file_.ClosePages(options_);
     file_.ReportWarnings(options_);
-    if (IsCompactionDueAfterUpdate(saved->manifest.content(), engine_.options.pack_limits)) {
+    if (IsCompactionDueAfterUpdate(saved->manifest.content(), context_.options.pack_limits)) {
       CompactReplayedLog(database_);
       maintenance_.UpdateHydrationCopy();
     }
@@ -180,7 +182,7 @@ class DatabaseUpdate {
 
   Result<Content> EncodeChanges(uint64_t epoch, size_t concurrency) {
     FileChanges changes(*file_.pages, changed_pages_);
-    UploadBatch uploads(engine_, database_.GetName(), std::make_shared<UploadSequencer>(epoch, 0),
+    UploadBatch uploads(context_, database_.GetName(), std::make_shared<UploadSequencer>(epoch, 0),
                         GetTransferContext(),
                         std::bind_front(&Maintenance::ScheduleCleanup, &maintenance_));
     if (GetChangedBytes() <= kMaxDescribedCommitBytes) {
@@ -188,12 +190,12 @@ class DatabaseUpdate {
       RETURN_IF_ERROR(
           Status(base_snapshot_->FetchPages(changed_pages_, GetTransferContext()).WaitForValue()));
     }
-    PackLimits limits = engine_.options.pack_limits;
+    PackLimits limits = context_.options.pack_limits;
     limits.max_inline_commit_bytes =
         std::min(limits.max_inline_commit_bytes, limits.flush_log_bytes);
     return EncodeCommit(
         *base_snapshot_, changes, limits,
-        {engine_.runtime, uploads, loader_, concurrency, {}, options_.report_progress});
+        {context_.runtime, uploads, loader_, concurrency, {}, options_.report_progress});
   }
 
   Result<ManifestPointer> UploadAndPublish(size_t concurrency) {
@@ -206,7 +208,7 @@ class DatabaseUpdate {
     };
     Content commit;
     RETURN_IF_ERROR(
-        RunInParallel(engine_.runtime, 2, is_long_upload ? 1 : 2, [&](size_t index) -> Status {
+        RunInParallel(context_.runtime, 2, is_long_upload ? 1 : 2, [&](size_t index) -> Status {
           if (index == 0)
             return RunValidatedExclusiveWrite(database_, true, check_base_, keep_access);
           const uint64_t epoch = is_long_upload ? access.queue->GetEpoch() : base_.epoch() + 1;
@@ -234,28 +236,32 @@ class DatabaseUpdate {
       *next.mutable_import_source() = source;
     };
     const PublishOutcome outcome = queue.Enqueue(
-        {.state_id = engine_.runtime.GenerateRandom(), .edit = edit, .is_final = true});
+        {.state_id = context_.runtime.GenerateRandom(), .edit = edit, .is_final = true});
     updated_snapshot_ = loader_.LoadSnapshot(content, GetTransferContext());
     return queue.WaitForOutcome(outcome);
   }
 
   Status StoreHints(const Manifest& saved) {
-    engine_.change_log.RecordChange(database_.GetName());
+    context_.change_log.RecordChange(database_.GetName());
     ASSIGN_OR_RETURN(const std::shared_ptr<Snapshot> snapshot, updated_snapshot_);
     const SizeClass size_class = GetSizeClass(*snapshot);
     if (EncodeSize(size_class.database_bytes) !=
         EncodeSize(GetSizeClass(*base_snapshot_).database_bytes)) {
       RecordSizeClass(database_, size_class, /*should_store=*/false);
     }
-    const size_t task_count = options_.stores_size_class ? 3 : 2;
-    return RunInParallel(engine_.runtime, task_count, task_count, [&](size_t index) {
-      if (index == 0) return StorePageChecksums(engine_.scheduler, saved, file_.page_checksums);
-      return index == 1 ? loader_.StoreBootHint(*snapshot) : engine_.StoreFleetChanges();
+    const size_t task_count = options_.stores_size_class ? 4 : 2;
+    return RunInParallel(context_.runtime, task_count, task_count, [&](size_t index) {
+      if (index == 0) return StorePageChecksums(context_.scheduler, saved, file_.page_checksums);
+      if (index == 1) return loader_.StoreBootHint(*snapshot);
+      if (index == 2) return engine_.StoreFleetChanges();
+      engine_.RunDueCleanups(/*is_background=*/false);  // Otherwise one more round at shutdown.
+      return Status();
     });
   }
 
+  Engine& engine_;
   DatabaseHandle& database_;
-  EngineContext& engine_;
+  EngineContext& context_ = database_.GetEngine();
   const TransferOptions& options_;
   SnapshotLoader& loader_ = database_.GetReader().GetLoader();
   Maintenance& maintenance_ = database_.GetMaintenance();
@@ -265,7 +271,7 @@ class DatabaseUpdate {
   };
   Manifest base_;
   bool has_requested_hints_ = false;
-  const Future<Result<StoreResponse>> checksum_reply_{engine_.runtime};
+  const Future<Result<StoreResponse>> checksum_reply_{context_.runtime};
   ImportFile file_;
   std::shared_ptr<Snapshot> base_snapshot_;  // Null if the base has no pages.
   Result<std::shared_ptr<Snapshot>> updated_snapshot_ = nullptr;
@@ -278,8 +284,9 @@ class DatabaseUpdate {
 Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
                             const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  database->GetEngine().probe.Start();
   for (int attempt_count = 0; attempt_count < kMaxUpdateAttemptCount; ++attempt_count) {
-    Result<bool> result = DatabaseUpdate(*database, options).Run(file_path);
+    Result<bool> result = DatabaseUpdate(engine, *database, options).Run(file_path);
     database->ReleaseSnapshots();
     const StatusCode code = result.status().code();
     if (code != StatusCode::kStaleSnapshot && code != StatusCode::kFenced) return result;

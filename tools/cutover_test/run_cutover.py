@@ -12,6 +12,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from itertools import repeat
 from pathlib import Path
 from typing import Sequence
 
@@ -85,6 +86,14 @@ class Tenant:
                     raise
                 time.sleep(0.2)
 
+    def write_to_cluster(self, cluster: Cluster) -> None:
+        self.execute_on_cluster(cluster, INSERT_SQL, self.record_new_amount())
+
+    def check_consistency(self, cluster: Cluster) -> None:
+        [(_, *totals)] = self.execute_on_cluster(cluster, SUMMARY_SQL)
+        if len(set(totals)) != 1:
+            raise RuntimeError(f"database {self.path.stem} has inconsistent totals {totals}")
+
     def has_expected_rows(self, cluster: Cluster) -> bool:
         expected_row = (self.row_count, *[self.total_amount] * 3)
         return self.execute_on_cluster(cluster, SUMMARY_SQL) == [expected_row]
@@ -129,10 +138,7 @@ def run_cutover(cluster: Cluster, tenants: Sequence[Tenant], arguments: argparse
             for label in ("first pass", "second pass"):
                 run_import_pass(cluster, directory, arguments.shards, label)
                 # These reads also make the nodes own the databases during the next pass.
-                for rows in pool.map(lambda tenant: tenant.execute_on_cluster(cluster, SUMMARY_SQL),
-                                     writing_tenants):
-                    if len(set(rows[0][1:])) != 1:
-                        raise RuntimeError(f"{label} stored inconsistent totals: {rows}")
+                list(pool.map(Tenant.check_consistency, writing_tenants, repeat(cluster)))
         finally:
             stop_event.set()
         latencies = sorted(latency for writer in writers for latency in writer.result())
@@ -140,10 +146,8 @@ def run_cutover(cluster: Cluster, tenants: Sequence[Tenant], arguments: argparse
               f"p99 {1000 * latencies[len(latencies) * 99 // 100]:.0f} ms, "
               f"maximum {1000 * latencies[-1]:.0f} ms")
         run_import_pass(cluster, directory, arguments.shards, "last pass")
-        list(pool.map(lambda tenant: tenant.execute_on_cluster(
-            cluster, INSERT_SQL, tenant.record_new_amount()), writing_tenants))
-        return list(pool.map(lambda tenant: tenant.has_expected_rows(cluster),
-                             tenants)).count(False)
+        list(pool.map(Tenant.write_to_cluster, writing_tenants, repeat(cluster)))
+        return list(pool.map(Tenant.has_expected_rows, tenants, repeat(cluster))).count(False)
 
 
 def parse_arguments() -> argparse.Namespace:
