@@ -115,8 +115,6 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
   if (!has_later_miss && access_.cache->GetHydrationPause().SkipsAttempt(last_use_time_)) return;
   const Content& content = view.GetContent();
   const uint64_t max_bytes = access_.cache->GetMaxHydratedDatabaseBytes();
-  exceeds_memory_ =
-      std::min(GetObjectBytes(content), max_bytes) > access_.cache->GetHydrationMemoryBytes();
   const CostModel model = access_.scheduler.GetCostModel();
   // Its later joins miss anyway, and take a second round without their sections.
   if (GetObjectBytes(content) > std::min<double>(max_bytes, policy_.GetCompletionBudget(model)) &&
@@ -149,7 +147,10 @@ bool Hydrator::ExpectsBlocks() const {
 }
 
 bool Hydrator::SendRequest(std::string key, Request request) {
+  exceeds_memory_ |=
+      requested_bytes_ + request.range.length > access_.cache->GetHydrationMemoryBytes();
   if (!access_.cache->TryReserveHydrationBytes(request.range.length)) return false;
+  requested_bytes_ += request.range.length;
   policy_.AddCredit(-request.cost_round_count);
   const uint64_t request_number = next_request_number_++;
   request.fetch_id = access_.scheduler.Submit(
@@ -192,6 +193,7 @@ void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>&
     access_.cache->GetHydrationPause().RecordCancellation(runtime_.GetTime());
   }
   access_.cache->ReleaseHydrationBytes(unused_bytes);
+  requested_bytes_ -= unused_bytes;
   const std::vector<Task> callbacks = TakeDueCallbacks();
   if (requests_.empty()) unserved_listeners.swap(listeners_);
   lock.unlock();

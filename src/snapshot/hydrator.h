@@ -91,6 +91,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   TimePoint next_credit_time_ GUARDED_BY(mutex_) = TimePoint::min();
   TimePoint next_plan_time_ GUARDED_BY(mutex_) = TimePoint::min();  // kNoDeadline until a miss.
   std::optional<uint64_t> copy_checksum_ GUARDED_BY(mutex_);
+  uint64_t requested_bytes_ GUARDED_BY(mutex_) = 0;  // Received or in flight.
   bool is_too_large_ GUARDED_BY(mutex_) = false;
   bool exceeds_memory_ GUARDED_BY(mutex_) = false;
   bool stays_active_ GUARDED_BY(mutex_) = false;
