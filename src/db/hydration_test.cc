@@ -93,6 +93,11 @@ TEST_F(HydrationTest, CancellationPausesTheNextWakeAfterTheLoadHasEnded) {
   ASSERT_TRUE(process.engine->GetScheduler().AllowsOptionalWork());
   Wake(process, "second")->Hydrate(true);
   EXPECT_EQ(process.store->GetCounters().get_count, 0);
+
+  ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "third"));
+  process.engine->GetCache().Clear();
+  Wake(process, "third")->Hydrate(true);
+  EXPECT_GT(process.store->GetCounters().get_count, 0);
 }
 
 TEST_F(HydrationTest, ExpensiveDatabaseIsHydratedAsItsMissesPayForIt) {
@@ -127,6 +132,21 @@ TEST_F(HydrationTest, OtherDatabasesDoNotEvictUnusedBlocks) {
   runtime_.SleepFor(5 * kStoreDelay);
   EXPECT_EQ(CountReadRounds(*snapshot), 0);
   EXPECT_LE(process.engine->GetCache().GetStats().memory_bytes, options_.cache.memory_bytes);
+}
+
+TEST_F(HydrationTest, BlocksOfIdleDatabasesAreEvictedFirst) {
+  options_.cache.memory_bytes = kDatabaseBytes * 7 / 2;
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  for (const char* name : {"second", "third", "fourth", "fifth"}) {
+    snapshot->Hydrate(true);
+    runtime_.SleepFor(1s);
+    ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, name));
+    Wake(process, name)->Hydrate(true);
+    runtime_.SleepFor(1s);
+  }
+  EXPECT_GT(process.engine->GetCache().GetStats().hydrated_bytes, options_.cache.memory_bytes);
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
 }
 
 TEST_F(HydrationTest, DamagedReplyCostsOnlyTime) {

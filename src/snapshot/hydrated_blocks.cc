@@ -22,10 +22,16 @@ uint64_t HydratedBlocks::UnpinReplies(TimePoint max_arrival_time) {
   while (HasPinnedReplies() && pinned_replies_.front().arrival_time <= max_arrival_time) {
     const PinnedReply& reply = pinned_replies_.front();
     access_.cache->GetMemory().SetRetention(reply.key, RetentionClass::kReadAhead);
+    unpinned_keys_.push_back(reply.key);
     byte_count += reply.byte_count;
     pinned_replies_.pop_front();
   }
   return byte_count;
+}
+
+void HydratedBlocks::TouchReplies() {
+  MemoryCache& memory = access_.cache->GetMemory();
+  std::erase_if(unpinned_keys_, [&](const CacheKey& key) { return !memory.Find<Bytes>(key); });
 }
 
 void HydratedBlocks::WriteToDisk() {

@@ -36,6 +36,8 @@ class HydratedBlocks {
   // Returns the bytes of the pinned replies that arrived until `max_arrival_time`.
   uint64_t UnpinReplies(TimePoint max_arrival_time);
   bool HasPinnedReplies() const { return !pinned_replies_.empty(); }
+  // Makes the unpinned replies the most recently used ones of the memory cache.
+  void TouchReplies();
 
   // Queues blocks for the disk cache until its write queue is full.
   void WriteToDisk();
@@ -66,6 +68,7 @@ class HydratedBlocks {
   const DatabaseAccess& access_;
   boost::unordered_flat_map<CacheKey, Block, CacheKeyHash> blocks_;
   std::deque<PinnedReply> pinned_replies_;  // Oldest first.
+  std::vector<CacheKey> unpinned_keys_;
   std::deque<CacheKey> unwritten_keys_;
 };
 

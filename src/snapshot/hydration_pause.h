@@ -15,6 +15,8 @@ class HydrationPause {
     remaining_attempt_count_ = kSkippedAttemptCount;
   }
 
+  void EndPause() { remaining_attempt_count_ = 0; }
+
   // Counts an attempt to hydrate a database, and returns whether to skip it.
   bool SkipsAttempt(TimePoint now) {
     return now < end_time_.load() && remaining_attempt_count_-- > 0;

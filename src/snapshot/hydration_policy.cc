@@ -12,7 +12,7 @@ namespace {
 constexpr double kCompletionRoundCount = 4;
 constexpr double kMaxCreditRoundCount = 8;
 constexpr size_t kMaxMissedObjectCount = 16;
-// The transfer of one request takes this share of a round.
+// The transfer of an urgent request takes this share of a round, and that of another one all of it.
 constexpr double kTransferRoundFraction = 0.3;
 
 // The trees between the large indexes and the large tables are the small ones, so their objects
@@ -72,7 +72,8 @@ HydrationPolicy::Plan HydrationPolicy::ChooseRequests(
   const Duration round_time = model.EstimateRoundTime();
   Plan plan{.bytes_per_round = GetBytesPerRound(model)};
   const auto max_request_bytes =
-      std::min<uint64_t>(limits.request_bytes, kTransferRoundFraction * ToSeconds(round_time) *
+      std::min<uint64_t>(limits.request_bytes, (limits.is_urgent ? kTransferRoundFraction : 1) *
+                                                   ToSeconds(round_time) *
                                                    model.GetInputs().connection_bytes_per_second);
   const double max_bytes = GetCompletionBudget(model);
   uint64_t capacity_bytes = limits.database_bytes;

@@ -80,6 +80,11 @@ void Hydrator::RecordTransactionEnd() {
   const TimePoint now = runtime_.GetTime();
   const MutexLock lock(mutex_);
   last_use_time_ = now;
+  // The next statement can read any block, so all of them outlive those of idle databases.
+  if (now >= next_touch_time_) {
+    next_touch_time_ = now + kMaxStatementInterval;
+    blocks_.TouchReplies();
+  }
   first_transaction_end_time_ = std::min(first_transaction_end_time_, now);
   stays_active_ = now > first_transaction_end_time_ +
                             (exceeds_memory_ ? kMaxStatementInterval : kMaxVisitDuration);
@@ -122,10 +127,12 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
     const double bytes_per_round = HydrationPolicy::GetBytesPerRound(model);
     policy_.AddCredit(-(sections.HydrateUsedSections(view, bytes_per_round) / bytes_per_round));
   }
-  const HydrationPolicy::Plan plan = policy_.ChooseRequests(
-      content, model,
-      {.database_bytes = max_bytes, .request_bytes = access_.cache->GetOptions().memory_bytes / 8},
-      is_missing);
+  const HydrationPolicy::Plan plan =
+      policy_.ChooseRequests(content, model,
+                             {.database_bytes = max_bytes,
+                              .request_bytes = access_.cache->GetOptions().memory_bytes / 8,
+                              .is_urgent = !is_too_large_},
+                             is_missing);
   for (const ObjectRange& range : plan.requests) {
     const ObjectName name = *FindObjectName(content, range.object_id);
     if (!SendRequest(GetObjectKey(access_.database_name, name),

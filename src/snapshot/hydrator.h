@@ -88,6 +88,7 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   std::optional<TimerId> timer_ GUARDED_BY(mutex_);
   TimePoint first_transaction_end_time_ GUARDED_BY(mutex_) = kNoDeadline;
   TimePoint last_use_time_ GUARDED_BY(mutex_) = runtime_.GetTime();
+  TimePoint next_touch_time_ GUARDED_BY(mutex_) = TimePoint::min();
   TimePoint next_credit_time_ GUARDED_BY(mutex_) = TimePoint::min();
   TimePoint next_plan_time_ GUARDED_BY(mutex_) = TimePoint::min();  // kNoDeadline until a miss.
   std::optional<uint64_t> copy_checksum_ GUARDED_BY(mutex_);

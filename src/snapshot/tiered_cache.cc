@@ -40,11 +40,13 @@ CacheStats TieredCache::GetStats() const {
 }
 
 void TieredCache::Clear() {
+  hydration_pause_.EndPause();
   memory_.Clear();
   if (disk_) disk_->Clear();
 }
 
 void TieredCache::ClearMemory() {
+  hydration_pause_.EndPause();
   memory_.Clear();
   if (disk_) disk_->WaitForWrites();
 }
