@@ -70,6 +70,11 @@ void AddNetworkOptions(CLI::App& command, NodeOptions& options) {
       command.add_option("--tls-key", options.tls_key_file, "PEM private key")->needs(certificate));
   command.add_option("--tls-ca", options.tls_ca_file, "PEM authorities that verify other nodes")
       ->envname("COLDPAGE_CA_FILE");
+  command
+      .add_option("--allow-origin", options.allowed_origins,
+                  "Web pages of this origin, or * for any, may query databases. Default: none")
+      ->type_name("ORIGIN")
+      ->delimiter(',');
   AddDurationOption(command, "--drain-time", options.drain_time,
                     "On SIGTERM, how long /health fails before the port closes. Default: 2s");
   AddDurationOption(command, "--drain-timeout", options.drain_timeout,

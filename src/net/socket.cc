@@ -1,5 +1,6 @@
 #include "net/socket.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <openssl/err.h>
@@ -141,6 +142,16 @@ Status Socket::AcceptTls(const TlsContext& tls_context) {
   if (tls_ == nullptr || SSL_set_fd(tls_, descriptor_) != 1) return MakeTlsError("start TLS");
   SSL_set_accept_state(tls_);
   return {};
+}
+
+Result<std::unique_ptr<Socket>> Socket::Detach() {
+  const int descriptor = fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
+  if (descriptor < 0) return MakeErrnoError("duplicate socket");
+  auto socket = std::make_unique<Socket>(descriptor);
+  if (tls_ != nullptr && SSL_set_fd(tls_, descriptor) != 1) return MakeTlsError("move TLS");
+  socket->tls_ = std::exchange(tls_, nullptr);
+  socket->is_blocking_ = is_blocking_;
+  return socket;
 }
 
 void Socket::SetReceiveTimeout(Duration timeout) {

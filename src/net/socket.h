@@ -31,6 +31,8 @@ class Socket {
   Status ContinueTlsHandshake();
   // Makes this the server side of a TLS connection. The first Receive runs the handshake.
   Status AcceptTls(const TlsContext& tls_context);
+  // Moves an accepted connection to the result. This socket can then only be shut down and closed.
+  Result<std::unique_ptr<Socket>> Detach();
 
   // Each limits the time without progress.
   void SetReceiveTimeout(Duration timeout);

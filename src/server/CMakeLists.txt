@@ -7,3 +7,6 @@ coldpage_add_module(server
   DEPENDENCIES coldpage_cluster coldpage_vfs coldpage_sqlite_guard coldpage_version CURL::libcurl
                simdjson::simdjson nlohmann_json::nlohmann_json prometheus-cpp::core
                PkgConfig::libjwt)
+
+# Beast's WebSocket takes as long to compile as the rest of a batch.
+set_source_files_properties(http/websocket_server.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

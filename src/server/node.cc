@@ -208,17 +208,20 @@ Node::Node(NodeOptions options, Resources resources)
                       temporary_directory_),
       server_(std::move(resources.server)) {}
 
-Node::~Node() { server_->Stop(); }
+Node::~Node() {
+  server_->Stop();
+  websockets_.Stop();
+}
 
 Status Node::StartServer() {
   RETURN_IF_ERROR(temporary_directory_.Prepare());
   UpdateTemporaryLimit();
-  return server_->Start(
-      {.route_request = std::bind_front(&Node::RouteRequest, this),
-       .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
-       .memory_budget = &memory_budget_,
-       .request_budget = &request_budget_},
-      options_.http);
+  service_ = {.route_request = std::bind_front(&Node::RouteRequest, this),
+              .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
+              .count_detached_connections = [this] { return websockets_.GetConnectionCount(); },
+              .memory_budget = &memory_budget_,
+              .request_budget = &request_budget_};
+  return server_->Start(service_, options_.http);
 }
 
 void Node::RefreshMembers() {
@@ -320,9 +323,11 @@ Status Node::Shutdown() {
 
   WaitUntil(start_time + options_.drain_time, [] { return false; });
   server_->StopAccepting();
+  websockets_.StartDraining();  // Any earlier, a client could reconnect to this node.
   WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout,
-            [this] { return !server_->HasRequests(); });
+            [this] { return !server_->HasRequests() && websockets_.GetConnectionCount() == 0; });
   server_->Stop();
+  websockets_.Stop();
   runner_.GetStreams().CloseAllStreams();
   return has_peers ? status : engine_->Shutdown();
 }

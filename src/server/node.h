@@ -39,8 +39,10 @@ class Node {
   Status StartServer();
 
   // Defined in node_routes.cc.
-  HttpRouteOrResponse RouteRequest(const HttpExchange& exchange);
-  HttpRouteOrResponse RouteDatabaseRequest(std::string_view path, Access access);
+  HttpRouteOrResponse RouteRequest(HttpExchange& exchange);
+  std::optional<HttpResponse> ApplyOriginPolicy(HttpExchange& exchange);
+  std::optional<HttpResponse> HandleTokenlessRequest(HttpExchange& exchange);
+  HttpRouteOrResponse RouteDatabaseRequest(const HttpExchange& exchange, Access access);
   HttpResponse HandleAdminRequest(HttpExchange& exchange);
   Status HandlePeerRequest(HttpExchange& exchange);
   Status DropCaches(const HttpExchange& exchange);
@@ -87,6 +89,8 @@ class Node {
   bool had_valid_lease_ = true;    // At the last call of RefreshMembers.
 
   // These call into everything above, so they are destroyed first.
+  HttpService service_;
+  WebSocketServer websockets_{service_, options_.websockets};
   const std::unique_ptr<HttpServer> server_;
   std::list<PeriodicTask> periodic_tasks_;
 };

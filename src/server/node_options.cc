@@ -5,6 +5,7 @@
 
 #include "format/keys.h"
 #include "server/admission/limits.h"
+#include "server/http/origin_policy.h"
 #include "util/process_limits.h"
 
 namespace coldpage {
@@ -35,8 +36,22 @@ void DivideProcessLimits(NodeOptions& options) {
       std::min({options.max_request_count, thread_count / 2, descriptor_count / 4});
   options.max_temporary_file_count = descriptor_count / 8;
   options.http.max_connection_count = std::min(kMaxClientConnectionCount, descriptor_count / 2);
+  options.websockets.max_connection_count = options.http.max_connection_count / 2;
   options.http.max_keep_alive_worker_count =
       std::min(options.http.max_keep_alive_worker_count, thread_count / 8);
+}
+
+Status NormalizeAllowedOrigins(NodeOptions& options) {
+  for (std::string& origin : options.allowed_origins) {
+    const Result<std::string> normalized = NormalizeOrigin(origin);
+    RETURN_IF_ERROR(normalized.status().AddContext("--allow-origin"));
+    origin = *normalized;
+    if (origin == kAnyOrigin && options.credentials.admin_token.empty()) {
+      return {StatusCode::kInvalidArgument,
+              "--allow-origin * needs COLDPAGE_TOKEN, or else any web page could use the node"};
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -58,6 +73,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   if (options.cache_directory.empty())
     return {StatusCode::kInvalidArgument, "--cache-dir is empty"};
   RETURN_IF_ERROR(ValidateCredentials(options.credentials));
+  RETURN_IF_ERROR(NormalizeAllowedOrigins(options));
   const uint64_t memory_bytes = options.memory_limit_bytes;
   if (memory_bytes < kMinMemoryLimitBytes) {
     return MakeError(StatusCode::kInvalidArgument, "--memory-limit {} is below {} bytes",
@@ -80,6 +96,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.engine.commit_memory_bytes = memory_bytes / 16;
   options.engine.history_memory_bytes = memory_bytes / 16;
   options.http.max_waiting_connection_bytes = memory_bytes / 16;
+  options.websockets.max_buffer_bytes = memory_bytes / 16;
   options.query.max_idle_session_bytes = memory_bytes / 16;
   options.query.session.max_memory_bytes = GetSessionMemoryBytes(options);
   options.query.session.connection.temporary_directory = options.cache_directory + "/temporary";

@@ -4,6 +4,7 @@
 #include "server/auth/authenticator.h"
 #include "server/hrana/query_runner.h"
 #include "server/http/http_server.h"
+#include "server/http/websocket_server.h"
 
 namespace coldpage {
 
@@ -20,13 +21,15 @@ struct NodeOptions {
   Credentials credentials;
   std::string tls_certificate_file;
   std::string tls_key_file;
-  std::string tls_ca_file;  // Verifies peers. Default: the system's authorities.
+  std::string tls_ca_file;                   // Verifies peers. Default: the system's authorities.
+  std::vector<std::string> allowed_origins;  // Of the web pages that may use the paths below /db/.
 
   // Node::Start derives the other fields of these two from the fields above.
   EngineOptions engine{.loads_fleet_state = true};
   QueryOptions query{.session = {.connection = {.max_temporary_bytes = 16 * kGiB}}};
   // Node::Start derives these from the memory limit and from the limits of the process.
   HttpServerLimits http;
+  WebSocketLimits websockets;
   size_t max_request_count = 0;
   size_t max_temporary_file_count = 0;
 

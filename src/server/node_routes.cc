@@ -5,6 +5,9 @@
 #include "cluster/peer_protocol.h"
 #include "db/index_preloader.h"
 #include "format/keys.h"
+#include "server/hrana/single_request.h"
+#include "server/hrana/websocket_session.h"
+#include "server/http/origin_policy.h"
 #include "server/node.h"
 #include "version/build_version.h"
 
@@ -65,18 +68,44 @@ const char* GetAdminTenant(std::string_view path) {
 
 }  // namespace
 
-HttpRouteOrResponse Node::RouteRequest(const HttpExchange& exchange) {
+std::optional<HttpResponse> Node::ApplyOriginPolicy(HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
-  const std::string_view path = exchange.GetPath();
-  if (path == "/health") return MakeHealthResponse(*membership_, *engine_, is_serving_);
+  const bool is_preflight = head.method == "OPTIONS";
+  if (HasAllowedOrigin(head, options_.allowed_origins) && exchange.GetPath().starts_with("/db/")) {
+    exchange.SetCommonFields(MakeCorsFields(head));
+    return is_preflight ? std::optional(MakePreflightResponse(head)) : std::nullopt;
+  }
   // Any web page can make a browser on this machine send requests to a loopback address.
   if (!authenticator_.IsEnabled() &&
       (!head.FindField("Origin").empty() || !IsLocalHostField(head.FindField("Host"), own_urls_))) {
     return MakeErrorResponse(403,
                              {"FORBIDDEN",
                               "a request from a browser, or with the Host of another server, needs "
-                              "a node with COLDPAGE_TOKEN"});
+                              "a node with COLDPAGE_TOKEN or --allow-origin"});
   }
+  if ((is_preflight || IsWebSocketUpgrade(head)) && IsCrossOrigin(head)) {
+    return MakeErrorResponse(
+        403, {"FORBIDDEN", "a web page needs a path below /db/, and its origin in --allow-origin"});
+  }
+  return std::nullopt;
+}
+
+// These responses are the same whether or not the database exists.
+std::optional<HttpResponse> Node::HandleTokenlessRequest(HttpExchange& exchange) {
+  const HttpHead& head = exchange.GetHead();
+  if (head.method != "GET" || !exchange.GetPath().starts_with("/db/")) return std::nullopt;
+  const std::string_view endpoint = HranaEndpoint::GetEndpoint(exchange.GetPath());
+  if (endpoint == "/v2" || endpoint == "/v3") return HttpResponse{.body = "{}"};
+  if (endpoint.size() > 1 || !IsWebSocketUpgrade(head)) return std::nullopt;
+  return AcceptHranaWebSocket(websockets_, service_, exchange);
+}
+
+HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
+  const HttpHead& head = exchange.GetHead();
+  const std::string_view path = exchange.GetPath();
+  if (path == "/health") return MakeHealthResponse(*membership_, *engine_, is_serving_);
+  if (auto response = ApplyOriginPolicy(exchange)) return *std::move(response);
+  if (auto response = HandleTokenlessRequest(exchange)) return *std::move(response);
   Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
                                                       GetSystemRuntime().GetWallTime());
   if (!access.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", access.status().message()});
@@ -87,7 +116,7 @@ HttpRouteOrResponse Node::RouteRequest(const HttpExchange& exchange) {
   }
   // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
   if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
-  if (path.starts_with("/db/")) return RouteDatabaseRequest(path, *std::move(access));
+  if (path.starts_with("/db/")) return RouteDatabaseRequest(exchange, *std::move(access));
   if (!access->is_admin) {
     return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
   }
@@ -96,7 +125,8 @@ HttpRouteOrResponse Node::RouteRequest(const HttpExchange& exchange) {
                    .handle = std::bind_front(&Node::HandleAdminRequest, this)};
 }
 
-HttpRouteOrResponse Node::RouteDatabaseRequest(std::string_view path, Access access) {
+HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Access access) {
+  const std::string_view path = exchange.GetPath();
   // The holder of a database token cannot spend another database's share by naming it in the path.
   std::string tenant(access.is_admin ? HranaEndpoint::GetDatabaseName(path)
                                      : access.grant.database_name);
@@ -105,8 +135,15 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(std::string_view path, Access acc
       access.grant,
       std::max(GetSystemRuntime().GetWallTime(), engine_->GetScheduler().GetClock().GetTime()));
   if (!delay.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", delay.status().message()});
+  const std::string_view endpoint = HranaEndpoint::GetEndpoint(path);
+  if (exchange.GetHead().method == "POST" &&
+      (endpoint == "/v1/execute" || endpoint == "/v1/batch")) {
+    return HttpRoute{.tenant = std::move(tenant),
+                     .handle = std::bind_front(HandleVersion1Request, std::cref(service_))};
+  }
   return HttpRoute{
       .tenant = std::move(tenant),
+      .buffers_body = endpoint != "/dump",  // A streamed response needs a blocking socket.
       .handle = [this, access = std::move(access), delay = *delay](HttpExchange& exchange) {
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
         return hrana_endpoint_.HandleRequest(exchange, access);
@@ -184,18 +221,19 @@ Status Node::DropCaches(const HttpExchange& exchange) {
 
 HttpResponse Node::MakeMetricsResponse() {
   const AdmissionStats admission = runner_.GetAdmissionStats();
-  const NodeGauges gauges{.member_count = membership_->GetActiveMembers().size(),
-                          .suspected_member_count = membership_->GetSuspectedMembers().size(),
-                          .connection_count = server_->GetConnectionCount(),
-                          .http_worker_count = server_->GetWorkerCount(),
-                          .running_request_count = admission.request_count,
-                          .waiting_request_count = admission.waiting_count,
-                          .open_stream_count = runner_.GetStreams().GetStreamCount(),
-                          .idle_session_count = runner_.GetSessions().GetIdleCount(),
-                          .resident_bytes = resident_bytes_,
-                          .request_memory_bytes = static_cast<uint64_t>(memory_budget_.GetUsage()),
-                          .temporary_file_bytes = static_cast<uint64_t>(
-                              temporary_directory_.GetBudgets().disk_bytes->GetUsage())};
+  const NodeGauges gauges{
+      .member_count = membership_->GetActiveMembers().size(),
+      .suspected_member_count = membership_->GetSuspectedMembers().size(),
+      .connection_count = server_->GetConnectionCount() + websockets_.GetConnectionCount(),
+      .http_worker_count = server_->GetWorkerCount(),
+      .running_request_count = admission.request_count,
+      .waiting_request_count = admission.waiting_count,
+      .open_stream_count = runner_.GetStreams().GetStreamCount(),
+      .idle_session_count = runner_.GetSessions().GetIdleCount(),
+      .resident_bytes = resident_bytes_,
+      .request_memory_bytes = static_cast<uint64_t>(memory_budget_.GetUsage()),
+      .temporary_file_bytes =
+          static_cast<uint64_t>(temporary_directory_.GetBudgets().disk_bytes->GetUsage())};
   return {.content_type = "text/plain; version=0.0.4",
           .body = metrics_.Serialize(*engine_, gauges)};
 }

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { after, test } from "node:test";
 
 import { createClient } from "@libsql/client";
 import { eq } from "drizzle-orm";
@@ -16,6 +16,7 @@ import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
 const urls = process.env.COLDPAGE_URLS.split(" ");
 const authToken = process.env.COLDPAGE_DATABASE_TOKEN;
 const clients = urls.map((url) => createClient({ url, authToken }));
+after(() => clients.forEach((client) => client.close()));
 
 async function countItems(client, name) {
   const result = await client.execute({
@@ -70,7 +71,7 @@ test("concurrent interactive transactions serialize", async () => {
 });
 
 test("a URL without its trailing slash is explained", async () => {
-  const client = createClient({ url: urls[0].slice(0, -1), authToken });
+  const client = createClient({ url: urls[0].replace(/^ws/, "http").slice(0, -1), authToken });
   await assert.rejects(client.execute("SELECT 1"), /trailing slash/);
 });
 

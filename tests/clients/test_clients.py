@@ -1,26 +1,25 @@
-"""Runs the JavaScript clients against a cluster. Needs `npm install` in this directory."""
-
-import os
-import subprocess
-from pathlib import Path
+"""Runs the JavaScript clients against a cluster."""
 
 import pytest
 
 from support.cluster import Cluster
+from support.javascript import SecuredCluster, needs_npm_packages
+from support.processes import wait_until
 
-DIRECTORY = Path(__file__).resolve().parent
+pytestmark = needs_npm_packages
 
 
-@pytest.mark.skipif(not (DIRECTORY / "node_modules").is_dir(),
-                    reason="needs `npm install --prefix tests/clients`")
-def test_libsql_client_and_drizzle(cluster: Cluster) -> None:
-    cluster.environment |= {"COLDPAGE_TOKEN": "admin-credential", "COLDPAGE_JWT_KEY": "k" * 32}
-    nodes = cluster.start_nodes(3)
-    nodes[0].create_items_database("tenant")
-    token = subprocess.check_output([cluster.executable, "token", "tenant"], text=True,
-                                    env=cluster.environment).strip()
-    environment = {**os.environ, "COLDPAGE_DATABASE_TOKEN": token,
-                   "COLDPAGE_URLS": " ".join(f"{node.url}/db/tenant/" for node in nodes)}
-    result = subprocess.run(["node", "--test", "libsql_client.test.js"], cwd=DIRECTORY,
-                            env=environment, capture_output=True, text=True, check=False)
-    assert result.returncode == 0, result.stdout + result.stderr
+@pytest.mark.parametrize("scheme", ["https", "wss"])
+def test_libsql_client_and_drizzle(cluster: Cluster, scheme: str) -> None:
+    SecuredCluster(cluster).run_test_file("libsql_client.test.js", scheme)
+
+
+def test_websocket_protocol(cluster: Cluster) -> None:
+    secured_cluster = SecuredCluster(cluster, "--allow-origin", "https://app.example",
+                                     "--drain-time", "0s", "--transaction-idle-timeout", "1h")
+    secured_cluster.run_test_file("websocket.test.js", "wss")
+    assert secured_cluster.nodes[0].process.wait(60) == 0
+    # A disconnect closes the streams of its socket.
+    for node in secured_cluster.nodes[1:]:
+        wait_until(lambda: node.read_metric("coldpage_open_streams", secured_cluster.ca_file) == 0,
+                   timeout_seconds=30)

@@ -28,7 +28,7 @@ def nodes(module_cluster: Cluster) -> list[Node]:
 
 @pytest.mark.parametrize("endpoint", [
     "POST /db/beta/v2/pipeline", "POST /db/beta/v3/pipeline", "POST /db/beta/v3/cursor",
-    "POST /db/alpha2/v2/pipeline", "GET /db/beta/v3", "GET /metrics", "GET /admin/members",
+    "POST /db/alpha2/v2/pipeline", "GET /db/beta/dump", "GET /metrics", "GET /admin/members",
     "POST /admin/caches/drop", "GET /admin/databases", "GET /admin/databases/beta/file",
     "GET /admin/preload", "POST /admin/preload/start", "POST /admin/preload/stop",
     "DELETE /admin/databases/alpha", "POST /admin/databases/alpha/fork?source=beta&force=true",

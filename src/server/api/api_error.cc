@@ -76,6 +76,14 @@ void AppendApiError(std::string& output, const ApiError& error) {
   output.append(R"(,"code":")").append(error.code).append(R"("})");
 }
 
+int GetStatementHttpStatus(std::string_view code) {
+  for (int number = 1; number <= static_cast<int>(StatusCode::kInternal); ++number) {
+    const auto status_code = static_cast<StatusCode>(number);
+    if (code == ToStatementError({status_code, ""}).code) return GetHttpStatusCode(status_code);
+  }
+  return GetHttpStatusCode(StatusCode::kInvalidArgument);
+}
+
 HttpResponse MakeErrorResponse(int status_code, const ApiError& error) {
   HttpResponse response{.status_code = status_code};
   if (status_code == 401) response.fields.Add("WWW-Authenticate", "Bearer");

@@ -24,6 +24,8 @@ ApiError ToApiError(const Status& status);
 ApiError ToStatementError(const Status& status);
 void AppendApiError(std::string& output, const ApiError& error);
 
+// Returns the HTTP status for the code of a statement's error.
+int GetStatementHttpStatus(std::string_view code);
 HttpResponse MakeErrorResponse(int status_code, const ApiError& error);
 // These choose the HTTP status from the StatusCode.
 HttpResponse MakeQueryErrorResponse(const Status& status);  // See ToStatementError.

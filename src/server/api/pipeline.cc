@@ -16,12 +16,9 @@ std::optional<ApiError> StoreSqlText(StreamRequest& request, StoredSql& stored_s
     return ToApiError(
         MakeError(StatusCode::kInvalidArgument, "sql_id {} is already in use", request.sql_id));
   }
-  if (stored_sql.texts.size() >= kMaxStoredSqlCount ||
-      stored_sql.byte_count + request.sql.size() > kMaxStoredSqlBytes) {
-    return ToApiError(MakeError(StatusCode::kLimitExceeded,
-                                "a stream stores at most {} SQL texts and {} bytes",
-                                kMaxStoredSqlCount, kMaxStoredSqlBytes));
-  }
+  const Status status =
+      CheckStoredSqlLimits(stored_sql.texts.size() + 1, stored_sql.byte_count + request.sql.size());
+  if (!status.ok()) return ToApiError(status);
   stored_sql.byte_count += request.sql.size();
   stored_sql.texts.emplace(request.sql_id, std::move(request.sql));
   return std::nullopt;
@@ -38,6 +35,13 @@ std::string_view GetRequestTypeName(RequestType type) {
 
 uint64_t StoredSql::GetMemoryBytes() const {
   return byte_count + texts.size() * kStoredSqlOverheadBytes;
+}
+
+Status CheckStoredSqlLimits(size_t text_count, uint64_t byte_count) {
+  if (text_count <= kMaxStoredSqlCount && byte_count <= kMaxStoredSqlBytes) return {};
+  return MakeError(StatusCode::kLimitExceeded,
+                   "a stream or WebSocket stores at most {} SQL texts and {} bytes",
+                   kMaxStoredSqlCount, kMaxStoredSqlBytes);
 }
 
 Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount& account) {

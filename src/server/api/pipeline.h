@@ -74,6 +74,7 @@ struct StoredSql {
   std::unique_ptr<MemoryAccount> account;  // Counts the texts between requests. May be null.
 };
 
+Status CheckStoredSqlLimits(size_t text_count, uint64_t byte_count);
 // Applies the store_sql and close_sql requests to `stored_sql` in order, and copies the stored
 // texts into the statements that refer to them, which it then analyzes. The copies count against
 // `account`. Call it once.

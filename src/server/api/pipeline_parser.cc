@@ -1,59 +1,28 @@
 #include "server/api/pipeline_parser.h"
 
 #include <openssl/evp.h>
-#include <simdjson.h>
 
 #include <array>
 #include <charconv>
 #include <utility>
 
 #include "server/admission/limits.h"
-#include "util/text.h"
+#include "server/api/json_reader.h"
 
 namespace coldpage {
 namespace {
 
-namespace json = simdjson::ondemand;
+using namespace json_reader;
 
 static_assert(kJsonPaddingBytes >= simdjson::SIMDJSON_PADDING);
-// A thread keeps a parser only for bodies up to this size, since a parser is 6 times its input.
-constexpr size_t kMaxReusedParserBytes = 8 * kKiB;
 // The value, condition or statement that a JSON object becomes, in a vector that doubles.
 constexpr uint64_t kParsedBytesPerObject = 96;
 // For each statement: its request, its outcome, and the fixed text of its result.
 constexpr uint64_t kExecutionBytesPerStatement = 512;
 
-// simdjson reports errors by exception, and so does this file, up to ParsePipeline.
-struct ParseError {
-  Status status;
-};
-
-template <typename... Args>
-void Require(bool condition, fmt::format_string<Args...> format, Args&&... args) {
-  if (condition) return;
-  throw ParseError{MakeError(StatusCode::kInvalidArgument, format, std::forward<Args>(args)...)};
-}
-
 void RequireAtMost(size_t count, size_t max_count, std::string_view subject) {
   if (count <= max_count) return;
   throw ParseError{MakeError(StatusCode::kLimitExceeded, "{} exceeds {}", subject, max_count)};
-}
-
-// Calls `visit(key, value)` for each field that is not null.
-template <typename Visitor>
-void VisitFields(json::object object, Visitor visit) {
-  for (json::field field : object) {
-    const std::string_view key = field.unescaped_key();
-    json::value value = field.value();
-    if (value.type() != json::json_type::null) visit(key, value);
-  }
-}
-
-template <typename Integer>
-Integer ParseInteger(json::value value, std::string_view key) {
-  const int64_t integer = value.get_int64();
-  Require(std::in_range<Integer>(integer), "{} {} is out of range", key, integer);
-  return static_cast<Integer>(integer);
 }
 
 std::string DecodeBase64(std::string_view text) {
@@ -287,48 +256,14 @@ ParserMemory EstimateParserMemory(std::string_view body) {
           .result_bytes = body.size() + kParsedBytesPerObject * byte_counts['{']};
 }
 
-// JavaScript produces an unpaired surrogate when it truncates a string inside a character. Replaces
-// the escape of each with that of U+FFFD, and returns whether there was one.
-bool ReplaceUnpairedSurrogates(std::string& body) {
-  constexpr size_t kEscapeLength = 6;
-  const auto is_surrogate = [&](size_t offset, std::string_view second_digits) {
-    return offset + kEscapeLength <= body.size() && body.compare(offset, 2, "\\u") == 0 &&
-           FoldCase(body[offset + 2]) == FoldCase('d') &&
-           second_digits.find(body[offset + 3]) != std::string_view::npos;
-  };
-  bool has_replaced = false;
-  for (size_t offset = 0; (offset = body.find('\\', offset)) != std::string::npos; offset += 2) {
-    if (is_surrogate(offset, "89abAB") && is_surrogate(offset + kEscapeLength, "cdefCDEF")) {
-      offset += kEscapeLength;
-    } else if (is_surrogate(offset, "89abcdefABCDEF")) {
-      body.replace(offset, kEscapeLength, "\\ufffd");
-      has_replaced = true;
-    }
-  }
-  return has_replaced;
-}
-
 }  // namespace
 
 Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor) {
-  thread_local json::parser reused_parser;
-  json::parser large_parser;
-  json::parser& parser = body.size() <= kMaxReusedParserBytes ? reused_parser : large_parser;
-  body.reserve(body.size() + kJsonPaddingBytes);
-  Pipeline pipeline{.is_cursor = is_cursor};
-  try {
-    json::document document = parser.iterate(body.data(), body.size(), body.capacity());
-    (is_cursor ? ParseRequest : ParseRequests)(document.get_object(), pipeline);
-    Require(document.current_location().error() == simdjson::OUT_OF_BOUNDS,
-            "the body has text after its JSON object");
-  } catch (const simdjson::simdjson_error& error) {
-    if (error.error() == simdjson::STRING_ERROR && ReplaceUnpairedSurrogates(body)) {
-      return ParsePipeline(body, is_cursor);
-    }
-    return MakeError(StatusCode::kInvalidArgument, "the body is not Hrana JSON: {}", error.what());
-  } catch (const ParseError& error) {
-    return error.status;
-  }
+  Pipeline pipeline;
+  RETURN_IF_ERROR(ParseJsonObject(body, [&](json::object object) {
+    pipeline = {.is_cursor = is_cursor};
+    (is_cursor ? ParseRequest : ParseRequests)(object, pipeline);
+  }));
   return pipeline;
 }
 
@@ -340,6 +275,22 @@ Result<Pipeline> ParsePipeline(std::string& body, bool is_cursor, MemoryAccount&
   if (pipeline.ok())
     RETURN_IF_ERROR(account.Add(kExecutionBytesPerStatement * pipeline->statements.size()));
   return pipeline;
+}
+
+Result<std::string_view> FindObjectField(std::string& body, std::string_view name,
+                                         MemoryAccount& account) {
+  const uint64_t parser_bytes = EstimateParserMemory(body).temporary_bytes;
+  RETURN_IF_ERROR(account.Add(parser_bytes));
+  std::string_view field_json;
+  const Status status = ParseJsonObject(body, [&](json::object object) {
+    VisitFields(object, [&](std::string_view key, json::value value) {
+      if (key == name) field_json = value.get_object().value().raw_json();
+    });
+    Require(!field_json.empty(), "the body has no field {:?}", name);
+  });
+  account.Subtract(parser_bytes);
+  RETURN_IF_ERROR(status);
+  return field_json;
 }
 
 }  // namespace coldpage

@@ -40,14 +40,7 @@ Status AssignNamedArguments(sqlite3_stmt* statement, const BoundStatement& sourc
 
 Status AppendBytesValue(std::string& output, sqlite3_stmt* statement, int column, bool is_text,
                         const SizeReserver& reserve_size) {
-  const void* data =
-      is_text ? sqlite3_column_text(statement, column) : sqlite3_column_blob(statement, column);
-  if (data == nullptr && sqlite3_errcode(sqlite3_db_handle(statement)) == SQLITE_NOMEM) {
-    return MakeError(StatusCode::kLimitExceeded, "result column {} exceeds the memory limit",
-                     column + 1);
-  }
-  const std::string_view bytes(static_cast<const char*>(data),
-                               sqlite3_column_bytes(statement, column));
+  ASSIGN_OR_RETURN(const std::string_view bytes, ReadColumnBytes(statement, column, is_text));
   if (is_text && !simdjson::validate_utf8(bytes.data(), bytes.size())) {
     return MakeError(StatusCode::kUnsupported,
                      "result column {} has text that is not valid UTF-8; select CAST(... AS BLOB)",
@@ -70,6 +63,15 @@ Status AppendBytesValue(std::string& output, sqlite3_stmt* statement, int column
 }
 
 }  // namespace
+
+Result<std::string_view> ReadColumnBytes(sqlite3_stmt* row, int column, bool is_text) {
+  const void* data = is_text ? sqlite3_column_text(row, column) : sqlite3_column_blob(row, column);
+  if (data == nullptr && sqlite3_errcode(sqlite3_db_handle(row)) == SQLITE_NOMEM) {
+    return MakeError(StatusCode::kLimitExceeded, "result column {} exceeds the memory limit",
+                     column + 1);
+  }
+  return std::string_view(static_cast<const char*>(data), sqlite3_column_bytes(row, column));
+}
 
 Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source) {
   std::vector<const SqlValue*> values(sqlite3_bind_parameter_count(statement));

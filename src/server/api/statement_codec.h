@@ -10,6 +10,9 @@ namespace coldpage {
 // Requires exactly one argument for each parameter. The arguments must outlive the bindings.
 Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source);
 
+// Returns a column of the current row as UTF-8 text or as a blob.
+Result<std::string_view> ReadColumnBytes(sqlite3_stmt* row, int column, bool is_text);
+
 // Appends a JSON array of Hrana's Col structures.
 void AppendColumns(std::string& output, sqlite3_stmt* statement);
 // Appends Hrana's DescribeResult.

@@ -9,6 +9,7 @@
 #include "server/hrana/moved_stream.h"
 #include "server/hrana/pipeline_encoder.h"
 #include "server/hrana/request_identity.h"
+#include "server/hrana/sql_dump.h"
 #include "util/exceptions.h"
 
 namespace coldpage {
@@ -45,8 +46,30 @@ HttpResponse MakeUnknownPathResponse(std::string_view endpoint) {
                                    "its trailing slash, as in /db/NAME/"});
   }
   return MakeErrorResponse(404, {"NOT_FOUND",
-                                 "the endpoints of a database are /db/NAME/v2/pipeline,"
-                                 " /db/NAME/v3/pipeline and /db/NAME/v3/cursor"});
+                                 "the endpoints below /db/NAME/ are POST v2/pipeline, v3/pipeline, "
+                                 "v3/cursor, v1/execute and v1/batch, and GET dump"});
+}
+
+Query MakeQuery(HttpExchange& exchange, const Access& access) {
+  const HttpHead& head = exchange.GetHead();
+  return {.database_name = std::string(HranaEndpoint::GetDatabaseName(exchange.GetPath())),
+          .allows_writes =
+              access.is_admin ? head.FindField(kReadOnlyField).empty() : access.grant.allows_writes,
+          .token_issue_time = GetTokenIssueTime(head, access),
+          .start_time = GetSystemRuntime().GetTime(),
+          .start_cpu_time = GetThreadCpuTime(),
+          .account = &exchange.GetAccount(),
+          .is_client_disconnected = [&exchange] { return exchange.IsClientDisconnected(); }};
+}
+
+HttpResponse StreamDump(QueryRunner& runner, HttpExchange& exchange, const Access& access) {
+  const Status status =
+      exchange.StreamResponse("text/plain; charset=utf-8", [&](const BodyConsumer& write) {
+        RETURN_IF_ERROR(ValidateDatabaseName(MakeQuery(exchange, access).database_name));
+        return DumpDatabase(
+            runner, [&] { return MakeQuery(exchange, access); }, write);
+      });
+  return status.ok() ? HttpResponse() : MakeErrorResponse(status);
 }
 
 // One pipeline or cursor request on its way through this node.
@@ -62,7 +85,6 @@ class RoutedQuery {
                  .target = exchange.GetPath(),
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
                  .history = std::move(history)} {
-    query.is_client_disconnected = [this] { return exchange_.IsClientDisconnected(); };
     query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
     query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
   }
@@ -242,32 +264,34 @@ std::string_view HranaEndpoint::GetDatabaseName(std::string_view path) {
   return path.substr(0, path.find('/'));
 }
 
+std::string_view HranaEndpoint::GetEndpoint(std::string_view path) {
+  return path.substr(kPathPrefix.size() + GetDatabaseName(path).size());
+}
+
+HttpResponse MakeOtherDatabaseResponse() {
+  return MakeErrorResponse(403, {"FORBIDDEN", "the token is for another database"});
+}
+
 HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& access) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
   const std::string_view database_name = GetDatabaseName(path);
-  const std::string_view endpoint = path.substr(kPathPrefix.size() + database_name.size());
+  const std::string_view endpoint = GetEndpoint(path);
   const bool is_cursor = endpoint == "/v3/cursor";
   const bool is_query = head.method == "POST" &&
                         (endpoint == "/v2/pipeline" || endpoint == "/v3/pipeline" || is_cursor);
-  const bool is_version_probe = head.method == "GET" && (endpoint == "/v2" || endpoint == "/v3");
-  if (!is_query && !is_version_probe) return MakeUnknownPathResponse(endpoint);
+  const bool is_dump = head.method == "GET" && endpoint == "/dump";
+  if (!is_query && !is_dump) return MakeUnknownPathResponse(endpoint);
   if (!access.is_admin && access.grant.database_name != database_name) {
-    return MakeErrorResponse(403, {"FORBIDDEN", "the token is for another database"});
+    return MakeOtherDatabaseResponse();
   }
-  if (is_version_probe) return {.body = "{}"};
 
   if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
     return MakeErrorResponse(status);
   }
+  if (is_dump) return StreamDump(node_.runner, exchange, access);
   try {
-    Query query{.database_name = std::string(database_name),
-                .allows_writes = access.is_admin ? head.FindField(kReadOnlyField).empty()
-                                                 : access.grant.allows_writes,
-                .token_issue_time = GetTokenIssueTime(head, access),
-                .start_time = GetSystemRuntime().GetTime(),
-                .start_cpu_time = GetThreadCpuTime(),
-                .account = &exchange.GetAccount()};
+    Query query = MakeQuery(exchange, access);
     RoutedQuery routed_query(node_, exchange, query,
                              access.is_admin ? ParseRoutingHistory(head) : RoutingHistory());
     Result<HttpResponse> response = routed_query.Run(is_cursor);

@@ -8,6 +8,9 @@
 
 namespace coldpage {
 
+// The response to a token that is valid, but not for the database in the path.
+HttpResponse MakeOtherDatabaseResponse();
+
 // Handles the paths below /db/: decides which node runs a request, and runs or forwards it.
 // Thread-safe.
 class HranaEndpoint {
@@ -24,8 +27,9 @@ class HranaEndpoint {
 
   explicit HranaEndpoint(Dependencies dependencies) : node_(dependencies) {}
 
-  // Requires that `path` starts with /db/.
+  // These require that `path` starts with /db/. The endpoint is the rest after the name.
   static std::string_view GetDatabaseName(std::string_view path);
+  static std::string_view GetEndpoint(std::string_view path);
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
 
  private:

@@ -166,7 +166,9 @@ class PipelineRun {
       record_result({session_.Describe(index, outcome.json)});
       result_bytes_ += outcome.json.size();
     } else {
-      if (settings.wants_rows) {
+      if (options_.consume_row) {
+        call.consume_row = options_.consume_row;
+      } else if (settings.wants_rows) {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
       record_result(session_.Execute(call, outcome.summary));

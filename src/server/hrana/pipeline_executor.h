@@ -35,6 +35,7 @@ struct ExecutionOptions {
   std::function<Status()> check_index_progress;  // See RequestOptions.
   MemoryAccount* result_account = nullptr;
   TrackedRequest* tracked_request = nullptr;  // Optional.
+  RowConsumer consume_row;                    // If set, the outcome has no rows.
 };
 
 // Runs the requests of a resolved pipeline. A commit that another write follows is deferred, so

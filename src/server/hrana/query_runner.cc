@@ -156,7 +156,9 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
       HasError(outcome, StatusCode::kUnavailable) || HasError(outcome, StatusCode::kCommitUnknown);
   if (copy != nullptr) RETURN_IF_ERROR(copy->ConfirmOutcome(stream.session->HoldsWriterLock()));
   for (const StatementOutcome& statement : outcome.statements) {
-    if (statement.error) metrics_.RecordStatementError(statement.error->code);
+    if (!statement.error) continue;
+    metrics_.RecordStatementError(statement.error->code);
+    if (query.consume_row) return statement.error->ToStatus();
   }
 
   ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome, copy));
@@ -302,7 +304,8 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                           .check_progress = std::cref(check_statement_progress),
                           .check_index_progress = std::cref(check_index_progress),
                           .result_account = query.account,
-                          .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr});
+                          .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr,
+                          .consume_row = query.consume_row});
 }
 
 void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,

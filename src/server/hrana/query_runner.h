@@ -48,6 +48,9 @@ struct Query {
   std::function<std::optional<HttpResponse>()> fetch_remote_reply;
   // If set, at most one copy of the query commits. See server/hrana/request_copy.h.
   std::optional<RequestIdentity> identity;
+  // For a read that the node makes itself. If set, it receives the rows instead of the response,
+  // and the error of a statement becomes that of the query.
+  RowConsumer consume_row;
 };
 
 // Returns the CPU time that the calling thread has used.

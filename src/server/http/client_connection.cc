@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kBlockingTimeout = std::chrono::milliseconds(100);
 // Discarding a longer body costs more than a new connection.
 constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
-constexpr Duration kLingerTimeout = std::chrono::seconds(2);
 constexpr size_t kDiscardBufferBytes = 256 * kKiB;
 
 void SetSocketTimeouts(Socket& socket, Duration timeout) {
@@ -27,6 +26,15 @@ ClientConnection::Event GetFailureEvent(const Status& status) {
 }
 
 }  // namespace
+
+Result<std::unique_ptr<ResourceReservation>> HttpService::ReserveRunningRequest(
+    const std::string& tenant) const {
+  auto reservation = std::make_unique<ResourceReservation>(request_budget, tenant);
+  if (reservation->TryResize(1)) return reservation;
+  return MakeError(StatusCode::kOverloaded,
+                   "{} has used its share of the node's {} running requests", tenant,
+                   request_budget->GetLimit());
+}
 
 ClientConnection::ClientConnection(std::unique_ptr<Socket> socket, const HttpService& service,
                                    const std::atomic<bool>& allows_keep_alive,
@@ -103,12 +111,8 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
 }
 
 void ClientConnection::RunHandler() {
-  ResourceReservation running_request(service_.request_budget, route_.tenant);
-  if (!running_request.TryResize(1)) {
-    return SetResponse(MakeErrorResponse(MakeError(
-        StatusCode::kOverloaded, "{} has used its share of the node's {} running requests",
-        route_.tenant, service_.request_budget->GetLimit())));
-  }
+  const auto running_request = service_.ReserveRunningRequest(route_.tenant);
+  if (!running_request.ok()) return SetResponse(MakeErrorResponse(running_request.status()));
   if (!route_.buffers_body) {
     AllowBlocking();
     SetSocketTimeouts(GetSocket(), kTransferProgressTimeout);
@@ -120,6 +124,7 @@ void ClientConnection::RunHandler() {
 
 void ClientConnection::SetResponse(HttpResponse response) {
   response_ = std::move(response);
+  exchange_->AddCommonFields(response_);
   if (response_.status_code >= 400) service_.record_error_response(response_.status_code);
   exchange_->ReleaseMemory(/*kept_bytes=*/response_.body.size());
   state_ = State::kSkippedBody;

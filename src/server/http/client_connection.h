@@ -7,6 +7,9 @@
 
 namespace coldpage {
 
+// How long a connection that is being closed waits for its client to do the same.
+inline constexpr Duration kLingerTimeout = std::chrono::seconds(2);
+
 // How to serve an authenticated request.
 struct HttpRoute {
   std::string tenant;  // The request counts against the shares of this tenant.
@@ -19,9 +22,15 @@ using HttpRouteOrResponse = std::variant<HttpRoute, HttpResponse>;
 
 // What the connections of a server share. The functions are called on many threads at once.
 struct HttpService {
+  // Counts one request of `tenant` against `request_budget`, or returns kOverloaded.
+  Result<std::unique_ptr<ResourceReservation>> ReserveRunningRequest(
+      const std::string& tenant) const;
+
   // Receives each request whose head has arrived. Must not block.
-  std::function<HttpRouteOrResponse(const HttpExchange&)> route_request;
+  std::function<HttpRouteOrResponse(HttpExchange&)> route_request;
   std::function<void(int status_code)> record_error_response;
+  // Counts the open connections that HttpExchange::DetachSocket has taken. Must not block.
+  std::function<size_t()> count_detached_connections = [] { return 0; };
   MemoryBudget* memory_budget = nullptr;
   ResourceBudget* request_budget = nullptr;  // Counts running handlers, each of which has a thread.
 };

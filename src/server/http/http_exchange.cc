@@ -62,15 +62,20 @@ Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
   if (!std::exchange(has_started_body_, true) && !head_.FindField("Expect").empty() &&
       head_.content_length.value_or(0) <= max_bytes) {
     // A partly sent interim response cannot be continued, so no failure of it is kUnavailable.
-    const Status status = connection_.WriteInterimResponse(100);
+    const Status status = connection_->WriteInterimResponse(100);
     if (!status.ok()) return {StatusCode::kIoError, status.message()};
   }
-  return connection_.ReadBody(max_bytes, consume);
+  return connection_->ReadBody(max_bytes, consume);
 }
 
 Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {
-  if (account_ && connection_.IsBodyRead()) return {};
+  if (account_ && (connection_ == nullptr || connection_->IsBodyRead())) return {};
   if (!account_) account_.emplace(budget, std::string(tenant));
+  if (connection_ == nullptr) {
+    if (body_.size() <= kMaxRequestBodyBytes) return account_->Add(body_.size());
+    return MakeError(StatusCode::kLimitExceeded, "the request exceeds {} bytes",
+                     kMaxRequestBodyBytes);
+  }
   return ReadBody(kMaxRequestBodyBytes, [this](std::string_view bytes) -> Status {
     // The capacity follows the received bytes, since a client can declare any Content-Length.
     const size_t size = body_.size() + bytes.size();
@@ -101,7 +106,21 @@ bool HttpExchange::CanSkipBody(uint64_t max_bytes) const {
 }
 
 bool HttpExchange::IsClientDisconnected() const {
-  return connection_.GetSocket().HasEvents(POLLRDHUP);
+  if (connection_ == nullptr) return is_client_disconnected_();
+  return connection_->GetSocket().HasEvents(POLLRDHUP);
+}
+
+Result<std::unique_ptr<Socket>> HttpExchange::DetachSocket() {
+  if (!connection_->IsBodyRead() || connection_->HasBufferedInput()) {
+    return Status(StatusCode::kInvalidArgument, "bytes follow the head of an upgrade request");
+  }
+  Result<std::unique_ptr<Socket>> socket = connection_->GetSocket().Detach();
+  is_streamed_ = socket.ok();
+  return socket;
+}
+
+void HttpExchange::AddCommonFields(HttpResponse& response) const {
+  for (const auto& [name, value] : common_fields_) response.fields.Add(name, value);
 }
 
 Status HttpExchange::StreamResponse(const std::string& content_type,
@@ -110,17 +129,18 @@ Status HttpExchange::StreamResponse(const std::string& content_type,
   std::string chunk;
   const auto flush_chunk = [&]() -> Status {
     if (!std::exchange(is_streamed_, true)) {
-      RETURN_IF_ERROR(connection_.WriteChunkedResponseHead(
-          {.content_type = content_type, .fields = fields}, false));
+      HttpResponse response{.content_type = content_type, .fields = fields};
+      AddCommonFields(response);
+      RETURN_IF_ERROR(connection_->WriteChunkedResponseHead(response, false));
     }
-    return chunk.empty() ? Status() : connection_.WriteChunk(std::exchange(chunk, {}));
+    return chunk.empty() ? Status() : connection_->WriteChunk(std::exchange(chunk, {}));
   };
   Status status = produce([&](std::string_view bytes) {
     chunk.append(bytes);
     return chunk.size() < kChunkBytes ? Status() : flush_chunk();
   });
   if (status.ok()) status = flush_chunk();
-  if (status.ok()) status = connection_.WriteChunk({});
+  if (status.ok()) status = connection_->WriteChunk({});
   return status;
 }
 

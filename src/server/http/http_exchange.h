@@ -9,9 +9,14 @@ namespace coldpage {
 class HttpExchange {
  public:
   HttpExchange(HttpConnection& connection, const HttpHead& head)
-      : connection_(connection), head_(head) {}
+      : connection_(&connection), head_(head) {}
+  // A request without a connection. Its body and response can only be buffered.
+  HttpExchange(const HttpHead& head, std::string body, std::function<bool()> is_client_disconnected)
+      : head_(head),
+        is_client_disconnected_(std::move(is_client_disconnected)),
+        body_(std::move(body)) {}
 
-  HttpConnection& GetConnection() { return connection_; }
+  HttpConnection& GetConnection() { return *connection_; }
   const HttpHead& GetHead() const { return head_; }
   std::string_view GetPath() const;
   // Returns the decoded value of a query parameter, or an empty string.
@@ -40,10 +45,18 @@ class HttpExchange {
                         const std::function<Status(const BodyConsumer&)>& produce,
                         const HttpFields& fields = {});
   bool IsResponseStreamed() const { return is_streamed_; }
+  // Leaves the response and the rest of the connection to the caller. That counts as streamed.
+  Result<std::unique_ptr<Socket>> DetachSocket();
+
+  // These fields are for whichever response the request gets.
+  void SetCommonFields(HttpHeaders fields) { common_fields_ = std::move(fields); }
+  void AddCommonFields(HttpResponse& response) const;
 
  private:
-  HttpConnection& connection_;
+  HttpConnection* const connection_ = nullptr;
   const HttpHead& head_;
+  const std::function<bool()> is_client_disconnected_;  // If there is no connection.
+  HttpHeaders common_fields_;
   std::optional<MemoryAccount> account_;
   std::string body_;
   bool has_started_body_ = false;

@@ -245,7 +245,7 @@ void HttpServer::AddWaitingConnection(ConnectionId connection_id, ClientConnecti
 }
 
 void HttpServer::EvictConnections() {
-  while (clients_.size() > limits_.max_connection_count ||
+  while (clients_.size() + service_.count_detached_connections() > limits_.max_connection_count ||
          waiting_connections_.GetTotalWeight() > limits_.max_waiting_connection_bytes) {
     const std::optional<ConnectionId> connection_id = waiting_connections_.FindEvictionCandidate();
     if (!connection_id) return;

@@ -1,0 +1,232 @@
+#include "server/hrana/sql_dump.h"
+
+#include <simdjson.h>
+
+#include <boost/algorithm/hex.hpp>
+#include <cmath>
+
+#include "server/api/statement_codec.h"
+#include "server/hrana/single_request.h"
+#include "sql/tokenizer.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kDumpChunkBytes = 64 * kKiB;
+
+// Older versions of SQLite misread some numbers in their shortest form.
+std::string FormatRealLiteral(double value) {
+  if (std::isinf(value)) return value > 0 ? "1e999" : "-1e999";
+  std::string text = fmt::format("{:.17g}", value);
+  return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
+}
+
+// A NUL ends a statement, and the shell removes a carriage return at the end of a line.
+bool CanQuoteText(std::string_view text) {
+  return text.find('\0') == std::string_view::npos && text.find('\r') == std::string_view::npos &&
+         simdjson::validate_utf8(text.data(), text.size());
+}
+
+class SqlDump {
+ public:
+  SqlDump(QueryRunner& runner, const std::function<Query()>& make_query, const BodyConsumer& write)
+      : runner_(runner), make_query_(make_query), write_(write) {}
+  SqlDump(const SqlDump&) = delete;
+  SqlDump& operator=(const SqlDump&) = delete;
+  ~SqlDump() {
+    if (baton_) runner_.GetStreams().TakeStream(*baton_);
+  }
+
+  Status WriteDatabase() {
+    RETURN_IF_ERROR(QueryTextRows("BEGIN"));
+    // Triggers follow the rows, so that they do not fire. sqlite_sequence follows the inserts that
+    // change it.
+    ASSIGN_OR_RETURN(
+        const TextRows objects,
+        QueryTextRows("SELECT type, name, sql, ifnull(rootpage, 0) FROM sqlite_schema WHERE sql "
+                      "NOT NULL ORDER BY type != 'table', name = 'sqlite_sequence', rowid"));
+    // After exactly these two statements, the shell allows writes to the schema and shadow tables.
+    output_ = "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n";
+    for (const std::vector<std::string>& object : objects) {
+      const std::string& name = object[1];
+      const std::string& sql = object[2];
+      if (object[0] != "table") {
+        WriteDefinition(sql);
+      } else if (object[3] == "0") {
+        WriteVirtualTable(name, sql);
+      } else if (name == "sqlite_sequence") {
+        RETURN_IF_ERROR(WriteRows(name, "DELETE FROM sqlite_sequence;\n"));
+      } else if (name == "sqlite_stat1") {
+        RETURN_IF_ERROR(WriteRows(name, "ANALYZE sqlite_schema;\n"));
+      } else if (!name.starts_with("sqlite_")) {
+        WriteDefinition(sql);
+        RETURN_IF_ERROR(WriteRows(name, ""));
+      }
+    }
+    for (const char* const pragma : {"PRAGMA user_version", "PRAGMA application_id"}) {
+      ASSIGN_OR_RETURN(const TextRows rows, QueryTextRows(pragma));
+      if (rows.at(0).at(0) != "0") output_ += fmt::format("{}={};\n", pragma, rows[0][0]);
+    }
+    RETURN_IF_ERROR(QueryTextRows("COMMIT"));
+    if (has_virtual_table_) output_ += "PRAGMA writable_schema=RESET;\n";
+    output_ += "COMMIT;\n";
+    return write_(output_);
+  }
+
+ private:
+  using TextRows = std::vector<std::vector<std::string>>;
+
+  Status RunStatement(const std::string& sql, const RowConsumer& consume_row) {
+    Query query = make_query_();
+    query.allows_writes = false;
+    query.consume_row = consume_row;
+    query.pipeline = {.baton = baton_,
+                      .requests = {{.type = RequestType::kExecute, .statement_count = 1}},
+                      .statements = {{.sql = sql}},
+                      .settings = {StatementSettings()}};
+    if (!baton_) {
+      RETURN_IF_ERROR(ResolveStoredSql(query.pipeline, query.stored_sql, *query.account));
+    }
+    ASSIGN_OR_RETURN(const HttpResponse response, runner_.RunQuery(query));
+    baton_ = DecodeSingleResult(response).baton;
+    return {};
+  }
+
+  Result<TextRows> QueryTextRows(const std::string& sql) {
+    TextRows rows;
+    RETURN_IF_ERROR(RunStatement(sql, [&rows](sqlite3_stmt* row) -> Status {
+      rows.emplace_back();
+      for (int column = 0; column < sqlite3_column_count(row); ++column) {
+        ASSIGN_OR_RETURN(rows.back().emplace_back(), ReadColumnBytes(row, column, true));
+      }
+      return {};
+    }));
+    return rows;
+  }
+
+  // A definition can end in a comment, which would hide the semicolon.
+  void WriteDefinition(std::string_view sql) {
+    output_.append(ConsumeStatement(sql).text) += ";\n";
+  }
+
+  // CREATE VIRTUAL TABLE would need the module, and would create the shadow tables itself.
+  void WriteVirtualTable(const std::string& name, const std::string& sql) {
+    if (!std::exchange(has_virtual_table_, true)) output_ += "PRAGMA writable_schema=ON;\n";
+    output_ += FormatSql(
+        "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql) VALUES('table',%Q,%Q,0,%Q);\n",
+        name.c_str(), name.c_str(), sql.c_str());
+  }
+
+  // Returns the columns that are not generated. They include the rowid unless a column is its
+  // alias, since a full-text index with external content refers to it.
+  Result<std::string> ListStoredColumns(const std::string& quoted_name) {
+    const auto query_pragma = [&](const char* pragma) {
+      return QueryTextRows(fmt::format("PRAGMA {}({})", pragma, quoted_name));
+    };
+    ASSIGN_OR_RETURN(const TextRows columns, query_pragma("table_xinfo"));
+    std::vector<std::string> names;
+    std::vector<std::string> rowid_names = {"rowid", "_rowid_", "oid"};
+    bool has_separate_rowid = true;
+    for (const std::vector<std::string>& column : columns) {
+      const bool is_in_primary_key = column.at(5) != "0";
+      const bool is_generated = column.at(6) != "0";
+      has_separate_rowid &= !is_in_primary_key;
+      if (!is_generated) names.push_back(QuoteIdentifier(column[1]));
+      std::erase(rowid_names, ConvertToLowerCase(column[1]));
+    }
+    if (!has_separate_rowid) {
+      // An alias of the rowid has no index. index_info accepts only a WITHOUT ROWID table.
+      ASSIGN_OR_RETURN(const TextRows indexes, query_pragma("index_list"));
+      ASSIGN_OR_RETURN(const TextRows key_columns, query_pragma("index_info"));
+      has_separate_rowid =
+          key_columns.empty() &&
+          std::ranges::any_of(indexes, [](const auto& index) { return index.at(3) == "pk"; });
+    }
+    if (has_separate_rowid && !rowid_names.empty()) names.insert(names.begin(), rowid_names[0]);
+    return fmt::to_string(fmt::join(names, ","));
+  }
+
+  // `setup_sql` precedes the first row.
+  Status WriteRows(const std::string& table_name, std::string_view setup_sql) {
+    const std::string quoted_name = QuoteIdentifier(table_name);
+    ASSIGN_OR_RETURN(const std::string columns, ListStoredColumns(quoted_name));
+    const std::string insert_prefix =
+        fmt::format("INSERT INTO {}({}) VALUES", quoted_name, columns);
+    const auto write_row = [&](sqlite3_stmt* row) -> Status {
+      output_.append(std::exchange(setup_sql, {})).append(insert_prefix);
+      for (int column = 0; column < sqlite3_column_count(row); ++column) {
+        output_ += column == 0 ? '(' : ',';
+        RETURN_IF_ERROR(WriteValue(row, column));
+      }
+      output_ += ");\n";
+      return FlushFullChunk();
+    };
+    return RunStatement(fmt::format("SELECT {} FROM {} NOT INDEXED", columns, quoted_name),
+                        write_row);
+  }
+
+  Status WriteValue(sqlite3_stmt* row, int column) {
+    const int type = sqlite3_column_type(row, column);
+    if (type == SQLITE_NULL) {
+      output_ += "NULL";
+    } else if (type == SQLITE_INTEGER) {
+      output_ += std::to_string(sqlite3_column_int64(row, column));
+    } else if (type == SQLITE_FLOAT) {
+      output_ += FormatRealLiteral(sqlite3_column_double(row, column));
+    } else {
+      ASSIGN_OR_RETURN(const std::string_view bytes,
+                       ReadColumnBytes(row, column, type == SQLITE_TEXT));
+      const bool is_cast = type == SQLITE_TEXT && !CanQuoteText(bytes);
+      if (is_cast) output_ += "CAST(";
+      RETURN_IF_ERROR(WriteLiteral(bytes, /*is_blob=*/is_cast || type == SQLITE_BLOB));
+      if (is_cast) output_ += " AS TEXT)";
+    }
+    return {};
+  }
+
+  Status WriteLiteral(std::string_view bytes, bool is_blob) {
+    output_ += is_blob ? "X'" : "'";
+    for (size_t offset = 0; offset < bytes.size(); offset += kDumpChunkBytes) {
+      const std::string_view chunk = bytes.substr(offset, kDumpChunkBytes);
+      if (is_blob) {
+        boost::algorithm::hex_lower(chunk.begin(), chunk.end(), std::back_inserter(output_));
+      } else {
+        for (const char character : chunk) {
+          if (character == '\'') output_ += character;
+          output_ += character;
+        }
+      }
+      RETURN_IF_ERROR(FlushFullChunk());
+    }
+    output_ += '\'';
+    return {};
+  }
+
+  // Called only inside a statement, where the transaction has no idle timeout.
+  Status FlushFullChunk() {
+    if (output_.size() < kDumpChunkBytes) return {};
+    // A slow client must not keep a CPU slot.
+    AdmissionController::Ticket& ticket = *AdmissionController::Ticket::FindCurrent();
+    ticket.Suspend();
+    Status status = write_(output_);
+    ticket.AcquireSlot();
+    output_.clear();
+    return status;
+  }
+
+  QueryRunner& runner_;
+  const std::function<Query()>& make_query_;
+  const BodyConsumer& write_;
+  std::optional<std::string> baton_;
+  std::string output_;
+  bool has_virtual_table_ = false;
+};
+
+}  // namespace
+
+Status DumpDatabase(QueryRunner& runner, const std::function<Query()>& make_query,
+                    const BodyConsumer& write) {
+  return SqlDump(runner, make_query, write).WriteDatabase();
+}
+
+}  // namespace coldpage

@@ -1,0 +1,439 @@
+// The node acts as an HTTP client of itself: it keeps a baton for each stream of the socket, and
+// sends each request of a stream as a pipeline, with the socket's token and with stored SQL
+// inlined.
+//
+// Invariants:
+//  1. The requests of a stream run in order, one at a time. Different streams run concurrently.
+//  2. A stream that may have lost its state, or a request of its transaction, runs nothing more.
+
+#include "server/hrana/websocket_session.h"
+
+#include <list>
+
+#include "format/keys.h"
+#include "server/admission/limits.h"
+#include "server/api/websocket_message.h"
+#include "server/hrana/hrana_endpoint.h"
+#include "server/hrana/single_request.h"
+
+namespace coldpage {
+namespace {
+
+constexpr int kNewestHranaVersion = 3;
+constexpr size_t kMaxSocketStreamCount = 1024;
+// At either of these, the socket is not read. A COMMIT must still arrive while every other stream
+// waits for its writer lock.
+constexpr size_t kMaxPendingSocketRequestCount = 2 * kMaxSocketStreamCount;
+constexpr uint64_t kMaxQueuedSocketBytes = 4 * kMiB;
+// A stream, queued request or stored SQL text, with its entry in a container.
+constexpr uint64_t kSocketObjectBytes = 256;
+// A reply to fetch_cursor ends with the entry that exceeds this.
+constexpr size_t kMaxFetchedEntryBytes = 256 * kKiB;
+
+std::string EncodeApiError(const ApiError& error) {
+  std::string json;
+  AppendApiError(json, error);
+  return json;
+}
+
+class WebSocketSession final : public WebSocketHandler {
+ public:
+  WebSocketSession(WebSocket& socket, const HttpService& service, std::string database_name,
+                   int version)
+      : socket_(socket),
+        service_(service),
+        database_name_(std::move(database_name)),
+        version_(version) {}
+
+  void HandleMessage(std::string text) override {
+    const Result<WebSocketMessage> message = ParseWebSocketMessage(text);
+    if (!message.ok()) return socket_.Close(CloseCode::kProtocolError, message.status().message());
+    if (message->is_hello) return HandleHello(message->token);
+    if (!credentials_) return socket_.Close(CloseCode::kProtocolError, "a request precedes hello");
+    if (const Status status = HandleRequest(*message); !status.ok()) {
+      SendError(message->request_id, ToApiError(status));
+    }
+  }
+
+  void HandleDisconnect() override {
+    is_disconnected_ = true;
+    cursors_.clear();
+    for (const auto& [stream_id, stream] : std::exchange(streams_, {})) {
+      EnqueueRequest(stream, {.action = Action::kCloseStream});
+    }
+  }
+
+  void CheckCredentials() override {
+    if (credentials_ && FindRefusal(*credentials_)) {
+      socket_.Close(CloseCode::kPolicyViolation, "the token is no longer valid");
+    }
+  }
+
+  bool CanReceive() const override {
+    return pending_count_ < kMaxPendingSocketRequestCount && queued_bytes_ < kMaxQueuedSocketBytes;
+  }
+
+  bool HasPendingRequests() const override { return pending_count_ != 0; }
+
+  bool HasState() const override {
+    return !cursors_.empty() ||
+           std::ranges::any_of(streams_, [](const auto& entry) { return entry.second->is_held; });
+  }
+
+ private:
+  using MemoryCharge = std::shared_ptr<void>;
+
+  struct SqlText {
+    std::string json;
+    MemoryCharge charge;
+  };
+
+  struct Cursor {
+    int32_t stream_id = 0;
+    MemoryCharge charge;
+    std::shared_ptr<InternalRequest> request;  // Null unless the batch has run.
+    std::string_view remaining_lines;          // In the response of `request`.
+  };
+
+  enum class Action { kRunPipeline, kOpenCursor, kFetchCursor, kCloseStream };
+
+  struct QueuedRequest {
+    Action action = Action::kRunPipeline;
+    int32_t request_id = 0;
+    Status refusal;  // Reported in the request's turn, since the earlier ones must still run.
+    std::string json;
+    MemoryCharge charge;
+    std::shared_ptr<const HttpHead> credentials;  // Of the last hello before the request.
+    std::shared_ptr<Cursor> cursor;
+    uint32_t max_entry_count = 0;
+  };
+
+  struct SocketStream {
+    MemoryCharge charge;
+    std::string baton;
+    bool is_held = false;  // A node holds state for `baton`.
+    bool is_expired = false;
+    std::optional<int32_t> cursor_id;
+    std::list<QueuedRequest> requests;  // The first one is running.
+  };
+
+  using StreamPointer = std::shared_ptr<SocketStream>;
+
+  // Returns the error of an HTTP request with these credentials, if there is one.
+  std::optional<HttpResponse> FindRefusal(const HttpHead& credentials) const {
+    const HttpHead head = MakePipelineHead(database_name_, "v3/pipeline", credentials);
+    HttpExchange exchange(head, {}, nullptr);
+    HttpRouteOrResponse result = service_.route_request(exchange);
+    const auto* const route = std::get_if<HttpRoute>(&result);
+    if (route == nullptr) return std::get<HttpResponse>(std::move(result));
+    if (route->tenant != database_name_) return MakeOtherDatabaseResponse();
+    return std::nullopt;
+  }
+
+  void HandleHello(std::string_view token) {
+    HttpHead credentials{
+        .fields = {
+            {"Authorization", fmt::format("Bearer {}", token.substr(0, kMaxHttpHeadBytes))}}};
+    if (const std::optional<HttpResponse> refusal = FindRefusal(credentials)) {
+      service_.record_error_response(refusal->status_code);
+      socket_.SendMessage(R"({"type":"hello_error","error":)" + refusal->body + '}', nullptr);
+      return socket_.Close(CloseCode::kPolicyViolation, "the token was refused");
+    }
+    if (!credentials_) socket_.SetTenant(database_name_);
+    credentials_ = std::make_shared<HttpHead>(std::move(credentials));
+    socket_.SendMessage(R"({"type":"hello_ok"})", nullptr);
+  }
+
+  // After a success, the request is answered or queued.
+  Status HandleRequest(const WebSocketMessage& message) {
+    const std::string& type = message.request_type;
+    if (type == "open_stream") {
+      RETURN_IF_ERROR(OpenStream(message));
+    } else if (type == "store_sql") {
+      RETURN_IF_ERROR(StoreSql(message));
+    } else if (type == "close_sql") {
+      if (message.sql_id) CloseSql(*message.sql_id);
+    } else if (type == "close_cursor") {
+      if (message.cursor_id) CloseCursor(*message.cursor_id);
+    } else {
+      return type == "fetch_cursor" ? QueueFetch(message) : QueueStreamRequest(message);
+    }
+    SendEmptyResponse(message.request_id, type);
+    return {};
+  }
+
+  Result<MemoryCharge> ChargeMemory(uint64_t content_bytes) {
+    const uint64_t byte_count = kSocketObjectBytes + content_bytes;
+    RETURN_IF_ERROR(socket_.GetAccount().Add(byte_count));
+    return MemoryCharge(&socket_.GetAccount(),
+                        [byte_count](MemoryAccount* account) { account->Subtract(byte_count); });
+  }
+
+  Status OpenStream(const WebSocketMessage& message) {
+    if (!message.stream_id || streams_.contains(*message.stream_id)) {
+      return {StatusCode::kInvalidArgument, "open_stream needs a stream_id that is not in use"};
+    }
+    if (streams_.size() >= kMaxSocketStreamCount) {
+      return MakeError(StatusCode::kLimitExceeded, "a WebSocket has at most {} open streams",
+                       kMaxSocketStreamCount);
+    }
+    auto stream = std::make_shared<SocketStream>();
+    ASSIGN_OR_RETURN(stream->charge, ChargeMemory(0));
+    streams_.emplace(*message.stream_id, std::move(stream));
+    return {};
+  }
+
+  Status StoreSql(const WebSocketMessage& message) {
+    if (!message.sql_id || message.sql_json.empty() || sql_texts_.contains(*message.sql_id)) {
+      // Later requests would run the earlier text.
+      const char* const reason = "store_sql needs sql, and an sql_id that is not in use";
+      socket_.Close(CloseCode::kProtocolError, reason);
+      return {StatusCode::kInvalidArgument, reason};
+    }
+    RETURN_IF_ERROR(
+        CheckStoredSqlLimits(sql_texts_.size() + 1, sql_bytes_ + message.sql_json.size()));
+    ASSIGN_OR_RETURN(MemoryCharge charge, ChargeMemory(message.sql_json.size()));
+    sql_texts_.emplace(*message.sql_id, SqlText{std::string(message.sql_json), std::move(charge)});
+    sql_bytes_ += message.sql_json.size();
+    return {};
+  }
+
+  void CloseSql(int32_t sql_id) {
+    if (const auto entry = sql_texts_.extract(sql_id)) sql_bytes_ -= entry.mapped().json.size();
+  }
+
+  void CloseCursor(int32_t cursor_id) {
+    const auto entry = cursors_.extract(cursor_id);
+    if (entry) streams_.at(entry.mapped()->stream_id)->cursor_id.reset();
+  }
+
+  Status QueueFetch(const WebSocketMessage& message) {
+    const auto entry = message.cursor_id ? cursors_.find(*message.cursor_id) : cursors_.end();
+    if (entry == cursors_.end()) {
+      return {StatusCode::kInvalidArgument, "fetch_cursor needs the cursor_id of an open cursor"};
+    }
+    EnqueueRequest(streams_.at(entry->second->stream_id),
+                   {.action = Action::kFetchCursor,
+                    .request_id = message.request_id,
+                    .cursor = entry->second,
+                    .max_entry_count = message.max_entry_count});
+    return {};
+  }
+
+  Status QueueStreamRequest(const WebSocketMessage& message) {
+    const auto entry = message.stream_id ? streams_.find(*message.stream_id) : streams_.end();
+    if (entry == streams_.end()) {
+      return MakeError(StatusCode::kInvalidArgument,
+                       "request {:?} needs the stream_id of an open stream",
+                       message.request_type.substr(0, 32));
+    }
+    const StreamPointer stream = entry->second;
+    QueuedRequest request{.request_id = message.request_id};
+    if (message.request_type == "close_stream") {
+      request.action = Action::kCloseStream;
+      if (stream->cursor_id) CloseCursor(*stream->cursor_id);
+      streams_.erase(entry);
+    } else {
+      request.refusal = PreparePipeline(message, *stream, request);
+    }
+    EnqueueRequest(stream, std::move(request));
+    return {};
+  }
+
+  Status PreparePipeline(const WebSocketMessage& message, SocketStream& stream,
+                         QueuedRequest& request) {
+    RETURN_IF_ERROR(InlineStoredSql(message, request));
+    if (message.request_type != "open_cursor") return {};
+    if (!message.cursor_id || cursors_.contains(*message.cursor_id) || stream.cursor_id) {
+      return {StatusCode::kInvalidArgument,
+              "open_cursor needs a cursor_id that is not in use, and a stream without a cursor"};
+    }
+    // The account of the response does not count its last, partial granule.
+    ASSIGN_OR_RETURN(MemoryCharge charge, ChargeMemory(MemoryAccount::kGranuleBytes));
+    request.action = Action::kOpenCursor;
+    request.cursor = std::make_shared<Cursor>(Cursor{*message.stream_id, std::move(charge)});
+    cursors_.emplace(*message.cursor_id, request.cursor);
+    stream.cursor_id = message.cursor_id;
+    return {};
+  }
+
+  // Sets `request.json`. An unknown sql_id stays, and so fails only its statement.
+  Status InlineStoredSql(const WebSocketMessage& message, QueuedRequest& request) {
+    std::vector<std::string_view> pieces;
+    const char* piece_start = message.request_json.begin();
+    for (const SqlIdField& field : message.sql_id_fields) {
+      const auto entry = sql_texts_.find(field.sql_id);
+      if (entry == sql_texts_.end()) continue;
+      pieces.insert(pieces.end(), {std::string_view(piece_start, field.value_json.begin()),
+                                   R"(null,"sql":)", entry->second.json});
+      piece_start = field.value_json.end();
+    }
+    pieces.emplace_back(piece_start, message.request_json.end());
+    uint64_t byte_count = 0;
+    for (const std::string_view piece : pieces) byte_count += piece.size();
+    if (byte_count > kMaxRequestBodyBytes) {
+      return MakeError(StatusCode::kLimitExceeded, "the request and its stored SQL exceed {} bytes",
+                       kMaxRequestBodyBytes);
+    }
+    ASSIGN_OR_RETURN(request.charge, ChargeMemory(byte_count));
+    request.json.reserve(byte_count);
+    for (const std::string_view piece : pieces) request.json += piece;
+    return {};
+  }
+
+  void EnqueueRequest(const StreamPointer& stream, QueuedRequest request) {
+    request.credentials = credentials_;
+    ++pending_count_;
+    queued_bytes_ += request.json.size();
+    stream->requests.push_back(std::move(request));
+    if (stream->requests.size() == 1) RunQueuedRequests(stream);
+  }
+
+  void RunQueuedRequests(const StreamPointer& stream) {
+    while (!stream->requests.empty() && !StartFirstRequest(stream)) RemoveFirstRequest(*stream);
+  }
+
+  void RemoveFirstRequest(SocketStream& stream) {
+    stream.requests.pop_front();
+    --pending_count_;
+  }
+
+  // Returns false if the request has ended without a task.
+  bool StartFirstRequest(const StreamPointer& stream) {
+    QueuedRequest& request = stream->requests.front();
+    const std::string json = std::move(request.json);
+    queued_bytes_ -= json.size();
+    request.charge.reset();  // The pipeline has its own account.
+    if (request.action == Action::kCloseStream) {
+      if (stream->is_held && StartPipeline(stream, R"({"type":"close"})").ok()) return true;
+      SendEmptyResponse(request.request_id, "close_stream");
+    } else if (request.action == Action::kFetchCursor) {
+      SendCursorEntries(request);
+    } else if (stream->is_expired || is_disconnected_) {
+      SendError(request.request_id,
+                {"STREAM_EXPIRED", "an earlier error closed the stream; this request did not run"});
+    } else {
+      const Status status = request.refusal.ok() ? StartPipeline(stream, json) : request.refusal;
+      if (status.ok()) return true;
+      stream->is_expired = stream->is_held;
+      SendError(request.request_id, ToApiError(status));
+    }
+    return false;
+  }
+
+  Status StartPipeline(const StreamPointer& stream, std::string_view json) {
+    const QueuedRequest& request = stream->requests.front();
+    const bool is_cursor = request.action == Action::kOpenCursor;
+    const char* const pipeline_endpoint = version_ >= 3 ? "v3/pipeline" : "v2/pipeline";
+    const auto pipeline = std::make_shared<InternalRequest>(
+        MakePipelineHead(database_name_, is_cursor ? "v3/cursor" : pipeline_endpoint,
+                         *request.credentials),
+        (is_cursor ? EncodeCursorRequest : EncodeSingleRequest)(stream->baton, json),
+        [this, is_cancellable = request.action != Action::kCloseStream] {
+          return is_cancellable && socket_.IsDisconnected();
+        });
+    return socket_.StartTask([this, pipeline] { pipeline->Run(service_); },
+                             [this, pipeline, stream] {
+                               FinishPipeline(*stream, pipeline);
+                               RemoveFirstRequest(*stream);
+                               RunQueuedRequests(stream);
+                             });
+  }
+
+  void FinishPipeline(SocketStream& stream, const std::shared_ptr<InternalRequest>& pipeline) {
+    const QueuedRequest& request = stream.requests.front();
+    // If the close has failed, the stream ends at its idle timeout.
+    if (request.action == Action::kCloseStream) {
+      return SendEmptyResponse(request.request_id, "close_stream");
+    }
+    HttpResponse& response = pipeline->GetResponse();
+    const SingleResult result =
+        (request.cursor ? DecodeCursorResult : DecodeSingleResult)(response);
+    if (response.status_code == 200) {
+      stream.baton = result.baton;
+      stream.is_expired = stream.baton.empty();
+      stream.is_held = !stream.is_expired && !DecodeStatelessBaton(stream.baton, database_name_);
+    } else {
+      service_.record_error_response(response.status_code);
+      stream.is_expired = stream.is_held;  // A stateless baton stays valid.
+    }
+    if (request.cursor && !result.is_error) {
+      request.cursor->request = pipeline;
+      request.cursor->remaining_lines = result.json;
+      return SendEmptyResponse(request.request_id, "open_cursor");
+    }
+    SendResult(request.request_id, result, pipeline);
+    std::string().swap(response.body);  // Its charge now covers the message.
+  }
+
+  void SendCursorEntries(const QueuedRequest& request) {
+    Cursor& cursor = *request.cursor;
+    if (!cursor.request) {
+      return SendError(request.request_id, {"INVALID_ARGUMENT", "open_cursor has failed"});
+    }
+    std::string json = R"({"type":"fetch_cursor","entries":[)";
+    std::string_view& lines = cursor.remaining_lines;
+    for (uint32_t index = 0;
+         index < request.max_entry_count && !lines.empty() && json.size() < kMaxFetchedEntryBytes;
+         ++index) {
+      const std::string_view entry = lines.substr(0, lines.find('\n'));
+      json.append(index == 0 ? "" : ",").append(entry);
+      lines.remove_prefix(std::min(entry.size() + 1, lines.size()));
+    }
+    json += fmt::format(R"(],"done":{}}})", lines.empty());
+    SendResult(request.request_id, {.json = json}, cursor.request);
+  }
+
+  void SendEmptyResponse(int32_t request_id, std::string_view type) {
+    SendResult(request_id, {.json = fmt::format(R"({{"type":"{}"}})", type)}, nullptr);
+  }
+
+  void SendError(int32_t request_id, const ApiError& error) {
+    SendResult(request_id, {.is_error = true, .json = EncodeApiError(error)}, nullptr);
+  }
+
+  void SendResult(int32_t request_id, const SingleResult& result,
+                  std::shared_ptr<void> memory_owner) {
+    std::string message = fmt::format(R"({{"type":"response_{}","request_id":{},"{}":)",
+                                      result.is_error ? "error" : "ok", request_id,
+                                      result.is_error ? "error" : "response");
+    message.reserve(message.size() + result.json.size() + 1);
+    message.append(result.json) += '}';
+    socket_.SendMessage(std::move(message), std::move(memory_owner));
+  }
+
+  WebSocket& socket_;
+  const HttpService& service_;
+  const std::string database_name_;
+  const int version_;
+  std::shared_ptr<const HttpHead> credentials_;  // Null before the first hello.
+  std::unordered_map<int32_t, StreamPointer> streams_;
+  std::unordered_map<int32_t, std::shared_ptr<Cursor>> cursors_;
+  std::unordered_map<int32_t, SqlText> sql_texts_;
+  uint64_t sql_bytes_ = 0;
+  size_t pending_count_ = 0;   // Queued and running requests.
+  uint64_t queued_bytes_ = 0;  // Of the requests that have not started.
+  bool is_disconnected_ = false;
+};
+
+}  // namespace
+
+HttpResponse AcceptHranaWebSocket(WebSocketServer& server, const HttpService& service,
+                                  HttpExchange& exchange) {
+  const std::string database_name(HranaEndpoint::GetDatabaseName(exchange.GetPath()));
+  Status status = ValidateDatabaseName(database_name);
+  if (!status.ok()) return MakeErrorResponse(status);
+  for (int version = kNewestHranaVersion; version >= 1; --version) {
+    const std::string subprotocol = fmt::format("hrana{}", version);
+    if (!OffersSubprotocol(exchange.GetHead(), subprotocol)) continue;
+    status = server.AcceptConnection(
+        exchange, subprotocol, [&service, database_name, version](WebSocket& socket) {
+          return std::make_unique<WebSocketSession>(socket, service, database_name, version);
+        });
+    return status.ok() ? HttpResponse() : MakeErrorResponse(status);
+  }
+  return MakeErrorResponse(
+      400, {"INVALID_ARGUMENT", "Sec-WebSocket-Protocol has none of hrana1, hrana2 and hrana3"});
+}
+
+}  // namespace coldpage

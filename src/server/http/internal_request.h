@@ -1,0 +1,30 @@
+#pragma once
+
+#include "server/http/client_connection.h"
+
+namespace coldpage {
+
+// A request that a node makes of its own HTTP API, on behalf of a client of another protocol. It is
+// authenticated, routed and admitted like one from the network. Its response counts against the
+// memory budget until it is destroyed. Not thread-safe.
+class InternalRequest {
+ public:
+  InternalRequest(HttpHead head, std::string body, std::function<bool()> is_client_disconnected)
+      : head_(std::move(head)),
+        exchange_(head_, std::move(body), std::move(is_client_disconnected)) {}
+  InternalRequest(const InternalRequest&) = delete;
+  InternalRequest& operator=(const InternalRequest&) = delete;
+
+  // Sets the response. Blocks. The caller counts as a running request of `service`.
+  void Run(const HttpService& service);
+  HttpResponse& GetResponse() { return response_; }
+  // Moves the response, and its charge if that still fits, to the request of `account`.
+  HttpResponse TakeResponse(MemoryAccount& account);
+
+ private:
+  const HttpHead head_;
+  HttpExchange exchange_;
+  HttpResponse response_;
+};
+
+}  // namespace coldpage

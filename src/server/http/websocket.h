@@ -1,0 +1,54 @@
+#pragma once
+
+// The two sides of a WebSocket inside a node: the transport, and the protocol on top of it. Both
+// run on the thread of WebSocketServer, and must not block.
+
+#include "server/admission/memory_budget.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+enum class CloseCode : uint16_t {
+  kGoingAway = 1001,
+  kProtocolError = 1002,
+  kUnsupportedData = 1003,
+  kPolicyViolation = 1008,
+  kTryAgainLater = 1013,
+};
+
+class WebSocket {
+ public:
+  virtual ~WebSocket() = default;
+
+  // Queues a text message. `memory_owner`, which accounts for it, is kept until it is sent.
+  virtual void SendMessage(std::string message, std::shared_ptr<void> memory_owner) = 0;
+  // Delivers no further message, and closes once the handler's pending requests are answered.
+  virtual void Close(CloseCode code, std::string_view reason) = 0;
+  // Ends the limits on the time and the message size of an unauthenticated client. Call it once.
+  virtual void SetTenant(const std::string& tenant) = 0;
+  // Requires SetTenant. The account outlives the handler.
+  virtual MemoryAccount& GetAccount() = 0;
+  // Runs `work` on another thread as a running request of the tenant, and then `completion` on this
+  // one. After kOverloaded, neither runs.
+  virtual Status StartTask(Task work, Task completion) = 0;
+  // Thread-safe.
+  virtual bool IsDisconnected() const = 0;
+};
+
+class WebSocketHandler {
+ public:
+  virtual ~WebSocketHandler() = default;
+
+  virtual void HandleMessage(std::string message) = 0;
+  // The handler is destroyed after this call and the completion of its last task.
+  virtual void HandleDisconnect() = 0;
+  // Called periodically. Closes the socket if its credentials have expired.
+  virtual void CheckCredentials() = 0;
+  // While this is false the socket is not read, so TCP's flow control stops the client.
+  virtual bool CanReceive() const = 0;
+  virtual bool HasPendingRequests() const = 0;
+  // Returns whether the client would lose something, such as a transaction, by reconnecting.
+  virtual bool HasState() const = 0;
+};
+
+}  // namespace coldpage

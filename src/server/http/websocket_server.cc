@@ -1,0 +1,367 @@
+#include "server/http/websocket_server.h"
+
+#include <poll.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/http/empty_body.hpp>
+#include <boost/beast/websocket/stream.hpp>
+#include <list>
+
+#include "server/admission/limits.h"
+#include "server/http/async_socket.h"
+#include "server/http/waiting_connections.h"
+#include "util/exceptions.h"
+
+namespace coldpage {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+
+constexpr Duration kSocketScanInterval = std::chrono::milliseconds(250);
+// Below the idle timeouts of common load balancers.
+constexpr Duration kPingInterval = std::chrono::seconds(25);
+// A request that crosses the close frame fails, so a drain first waits this long for a pause.
+constexpr Duration kDrainPauseTimeout = std::chrono::seconds(2);
+constexpr size_t kMinMessageBufferBytes = kKiB;
+// Above this, no further message is read.
+constexpr size_t kMaxQueuedOutputBytes = 64 * kKiB;
+// Beast's state and read buffer, and the handler.
+constexpr size_t kWebSocketOverheadBytes = 8 * kKiB;
+
+bool HasFieldToken(const HttpHead& head, std::string_view name, std::string_view token) {
+  return std::ranges::any_of(head.fields, [&](const auto& field) {
+    return beast::iequals(field.first, name) && beast::http::token_list(field.second).exists(token);
+  });
+}
+
+}  // namespace
+
+// The event loop, and the connections on it. Only `context` may be used by other threads.
+class WebSocketLoop : public std::enable_shared_from_this<WebSocketLoop> {
+ public:
+  explicit WebSocketLoop(WebSocketServer& server) : server_(server) { ScheduleScan(); }
+
+  void AddConnection(std::shared_ptr<Socket> socket, const HttpHead& head,
+                     const std::string& subprotocol, const WebSocketHandlerFactory& create_handler);
+  // Makes `context` run out of work.
+  void Stop();
+
+  asio::io_context context{1};
+
+ private:
+  class Client;
+
+  std::vector<std::shared_ptr<Client>> ListClients() const;
+  void ScheduleScan();
+  void EvictClients();
+
+  WebSocketServer& server_;
+  asio::steady_timer scan_timer_{context};
+  bool is_stopped_ = false;
+  ConnectionId last_connection_id_ = 0;
+  std::unordered_map<ConnectionId, std::shared_ptr<Client>> clients_;
+  WaitingConnections eviction_order_;
+};
+
+// One WebSocket. Each pending operation and task holds a reference to it.
+class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_from_this<Client> {
+ public:
+  Client(WebSocketLoop& loop, ConnectionId connection_id, std::shared_ptr<Socket> socket,
+         const WebSocketHandlerFactory& create_handler)
+      : loop_(loop),
+        connection_id_(connection_id),
+        stream_(loop.context.get_executor(), std::move(socket)),
+        handler_(create_handler(*this)) {
+    ++loop_.server_.connection_count_;
+  }
+  ~Client() override { --loop_.server_.connection_count_; }
+
+  void StartHandshake(const HttpHead& head, const std::string& subprotocol) {
+    beast::http::request<beast::http::empty_body> request(beast::http::verb::get, head.target, 11);
+    for (const auto& [name, value] : head.fields) request.insert(name, value);
+    stream_.set_option(beast::websocket::stream_base::decorator(
+        [subprotocol](beast::websocket::response_type& response) {
+          response.set(beast::http::field::sec_websocket_protocol, subprotocol);
+          response.set(beast::http::field::server, "coldpage");
+        }));
+    stream_.auto_fragment(false);
+    stream_.read_message_max(kMaxHttpHeadBytes);
+    stream_.async_accept(request, MakeCompletion([this](size_t) { is_open_ = true; }));
+    UpdateEvictionOrder();
+  }
+
+  void SendMessage(std::string message, std::shared_ptr<void> memory_owner) override {
+    if (is_disconnected_) return;
+    output_bytes_ += sizeof(OutgoingMessage) + message.size();
+    output_.push_back({std::move(message), std::move(memory_owner)});
+    last_message_time_ = GetSystemRuntime().GetTime();
+  }
+
+  void Close(CloseCode code, std::string_view reason) override {
+    if (close_reason_) return;
+    // A truncated reason must still be valid UTF-8.
+    std::string text(reason.substr(0, beast::websocket::reason_string::static_capacity));
+    std::ranges::replace_if(
+        text, [](unsigned char byte) { return byte >= 0x80; }, '?');
+    close_reason_.emplace(static_cast<beast::websocket::close_code>(code), text);
+  }
+
+  void SetTenant(const std::string& tenant) override {
+    tenant_ = tenant;
+    account_.emplace(*loop_.server_.service_.memory_budget, tenant);
+    stream_.read_message_max(kMaxRequestBodyBytes);
+    deadline_ = kNoDeadline;
+  }
+
+  MemoryAccount& GetAccount() override { return *account_; }
+
+  Status StartTask(Task work, Task completion) override {
+    ASSIGN_OR_RETURN(std::shared_ptr<ResourceReservation> running_request,
+                     loop_.server_.service_.ReserveRunningRequest(tenant_));
+    // The worker gives up its reference to the client, which only the loop's thread may destroy.
+    const bool is_started = GetSystemRuntime().TrySpawn(
+        [loop = loop_.shared_from_this(), self = shared_from_this(), work = std::move(work),
+         running_request = std::move(running_request),
+         completion = std::move(completion)]() mutable {
+          std::exchange(work, nullptr)();
+          running_request.reset();
+          asio::post(loop->context, [self = std::move(self),
+                                     completion = std::exchange(completion, nullptr)]() mutable {
+            self->HandleEvent(std::exchange(completion, nullptr));
+            self->stream_.get_executor().on_work_finished();
+          });
+        });
+    if (!is_started) return {StatusCode::kOverloaded, "the system refused another thread"};
+    stream_.get_executor().on_work_started();
+    return {};
+  }
+
+  bool IsDisconnected() const override {
+    // Under backpressure, no read notices the end of the stream.
+    return is_disconnected_ || stream_.next_layer().GetSocket().HasEvents(POLLRDHUP);
+  }
+
+  // The caller must hold a reference.
+  void Disconnect() {
+    if (is_disconnected_.exchange(true)) return;
+    stream_.next_layer().Shutdown();
+    loop_.eviction_order_.Remove(connection_id_);
+    loop_.clients_.erase(connection_id_);
+    handler_->HandleDisconnect();
+  }
+
+  void CheckTimers(TimePoint now) {
+    const AsyncSocket& socket = stream_.next_layer();
+    const TimePoint input_time = std::max(socket.GetLastReceiveTime(), last_message_time_);
+    if (now > deadline_ || (is_reading_ && now - input_time > kConnectionIdleTimeout) ||
+        now - socket.GetWriteStartTime().value_or(now) > kTransferProgressTimeout) {
+      return Disconnect();
+    }
+    if (!is_open_) return;
+    if (IsReadyToDrain(now)) {
+      HandleEvent([] {});
+    } else if (now > ping_time_) {
+      ping_time_ = kNoDeadline;
+      stream_.async_ping({}, MakeCompletion([this, now](size_t) {
+                           ping_time_ = now + kPingInterval;
+                           handler_->CheckCredentials();
+                         }));
+    }
+  }
+
+ private:
+  struct OutgoingMessage {
+    std::string text;
+    std::shared_ptr<void> memory_owner;
+  };
+
+  // The completion handler of every operation. One type keeps Beast's instantiations few.
+  struct Completion {
+    void operator()(beast::error_code error, size_t byte_count = 0) const {
+      if (error || client->is_disconnected_) return client->Disconnect();
+      client->HandleEvent([&] { handle_success(byte_count); });
+    }
+
+    std::shared_ptr<Client> client;
+    std::function<void(size_t byte_count)> handle_success;
+  };
+
+  Completion MakeCompletion(std::function<void(size_t)> handle_success) {
+    return {shared_from_this(), std::move(handle_success)};
+  }
+
+  // Runs `change_state`, and starts the operations that it has made possible.
+  void HandleEvent(const Task& change_state) {
+    const Status status = CatchExceptions([&] {
+      change_state();
+      if (is_disconnected_ || !is_open_) return;
+      if (IsReadyToDrain(GetSystemRuntime().GetTime())) {
+        Close(CloseCode::kGoingAway, "the node is shutting down");
+      }
+      ContinueReading();
+      ContinueWriting();
+      UpdateEvictionOrder();
+    });
+    if (!status.ok()) Disconnect();
+  }
+
+  void ContinueReading() {
+    if (is_reading_ || close_reason_ || output_bytes_ > kMaxQueuedOutputBytes ||
+        !handler_->CanReceive()) {
+      return;
+    }
+    if (input_size_ == input_.size()) {
+      const size_t added_bytes = std::max(input_size_, kMinMessageBufferBytes);
+      if (const Status status = account_ ? account_->Add(added_bytes) : Status(); !status.ok()) {
+        return Close(CloseCode::kTryAgainLater, status.message());
+      }
+      input_.resize(input_size_ + added_bytes);
+    }
+    is_reading_ = true;
+    stream_.async_read_some(asio::buffer(input_) + input_size_,
+                            MakeCompletion([this](size_t byte_count) { AddInput(byte_count); }));
+  }
+
+  void AddInput(size_t byte_count) {
+    is_reading_ = false;
+    input_size_ += byte_count;
+    if (close_reason_ || !stream_.is_message_done()) return;
+    if (!stream_.got_text()) return Close(CloseCode::kUnsupportedData, "a message is not text");
+    last_message_time_ = GetSystemRuntime().GetTime();
+    if (account_) account_->Subtract(input_.size());
+    input_.resize(std::exchange(input_size_, 0));
+    handler_->HandleMessage(std::exchange(input_, {}));
+  }
+
+  void ContinueWriting() {
+    if (is_writing_) return;
+    if (!output_.empty()) {
+      is_writing_ = true;
+      stream_.async_write(asio::buffer(output_.front().text), MakeCompletion([this](size_t) {
+                            is_writing_ = false;
+                            output_bytes_ -= sizeof(OutgoingMessage) + output_.front().text.size();
+                            output_.pop_front();
+                          }));
+    } else if (close_reason_ && !handler_->HasPendingRequests()) {
+      is_open_ = false;
+      deadline_ = std::min(deadline_, GetSystemRuntime().GetTime() + kLingerTimeout);
+      stream_.async_close(*close_reason_, MakeCompletion([this](size_t) { Disconnect(); }));
+    }
+  }
+
+  bool IsReadyToDrain(TimePoint now) const {
+    const TimePoint start_time = loop_.server_.drain_start_time_;
+    return now >= start_time && !handler_->HasPendingRequests() && !handler_->HasState() &&
+           (now - last_message_time_ > kSocketScanInterval ||
+            now - start_time > kDrainPauseTimeout);
+  }
+
+  void UpdateEvictionOrder() {
+    // An account does not count its last, partial granule.
+    const uint64_t uncounted_bytes =
+        std::min<uint64_t>(output_bytes_ + (account_ ? account_->GetUsedBytes() : input_.size()),
+                           MemoryAccount::kGranuleBytes);
+    const uint64_t byte_count = kWebSocketOverheadBytes + uncounted_bytes +
+                                stream_.next_layer().GetSocket().EstimateMemoryBytes();
+    const WebSocketLimits& limits = loop_.server_.limits_;
+    loop_.eviction_order_.Remove(connection_id_);
+    loop_.eviction_order_.Add(
+        connection_id_,
+        {.tenant = tenant_,
+         .weight = std::max(byte_count, limits.max_buffer_bytes / limits.max_connection_count),
+         .start_time = handler_->HasPendingRequests() ? kNoDeadline : last_message_time_});
+    loop_.EvictClients();
+  }
+
+  WebSocketLoop& loop_;
+  const ConnectionId connection_id_;
+  beast::websocket::stream<AsyncSocket, /*deflateSupported=*/false> stream_;
+  std::string tenant_;
+  std::optional<MemoryAccount> account_;
+  std::string input_;
+  size_t input_size_ = 0;  // The received part of `input_`.
+  std::list<OutgoingMessage> output_;
+  size_t output_bytes_ = 0;
+  std::optional<beast::websocket::close_reason> close_reason_;
+  bool is_open_ = false;  // Between the opening and the closing handshake.
+  bool is_reading_ = false;
+  bool is_writing_ = false;
+  std::atomic<bool> is_disconnected_ = false;
+  TimePoint last_message_time_ = GetSystemRuntime().GetTime();
+  TimePoint deadline_ = last_message_time_ + kHttpHeadTimeout;
+  TimePoint ping_time_ = last_message_time_ + kPingInterval;
+  const std::unique_ptr<WebSocketHandler> handler_;
+};
+
+void WebSocketLoop::AddConnection(std::shared_ptr<Socket> socket, const HttpHead& head,
+                                  const std::string& subprotocol,
+                                  const WebSocketHandlerFactory& create_handler) {
+  const ConnectionId connection_id = ++last_connection_id_;
+  const auto client =
+      std::make_shared<Client>(*this, connection_id, std::move(socket), create_handler);
+  clients_.emplace(connection_id, client);
+  client->StartHandshake(head, subprotocol);
+}
+
+std::vector<std::shared_ptr<WebSocketLoop::Client>> WebSocketLoop::ListClients() const {
+  std::vector<std::shared_ptr<Client>> clients;
+  clients.reserve(clients_.size());
+  for (const auto& [connection_id, client] : clients_) clients.push_back(client);
+  return clients;
+}
+
+void WebSocketLoop::ScheduleScan() {
+  scan_timer_.expires_after(kSocketScanInterval);
+  scan_timer_.async_wait([this](beast::error_code) {
+    if (is_stopped_) return;
+    ScheduleScan();
+    const TimePoint now = GetSystemRuntime().GetTime();
+    for (const auto& client : ListClients()) client->CheckTimers(now);
+  });
+}
+
+void WebSocketLoop::EvictClients() {
+  while (eviction_order_.GetTotalWeight() > server_.limits_.max_buffer_bytes) {
+    std::shared_ptr(clients_.at(*eviction_order_.FindEvictionCandidate()))->Disconnect();
+  }
+}
+
+void WebSocketLoop::Stop() {
+  is_stopped_ = true;
+  scan_timer_.cancel();
+  for (const auto& client : ListClients()) client->Disconnect();
+}
+
+bool IsWebSocketUpgrade(const HttpHead& head) {
+  return head.method == "GET" && HasFieldToken(head, "Upgrade", "websocket");
+}
+
+bool OffersSubprotocol(const HttpHead& head, std::string_view subprotocol) {
+  return HasFieldToken(head, "Sec-WebSocket-Protocol", subprotocol);
+}
+
+Status WebSocketServer::AcceptConnection(HttpExchange& exchange, const std::string& subprotocol,
+                                         const WebSocketHandlerFactory& create_handler) {
+  const MutexLock lock(mutex_);
+  if (!thread_.joinable()) {
+    loop_ = std::make_shared<WebSocketLoop>(*this);
+    thread_ = std::thread([&context = loop_->context] {
+      while (!context.stopped()) LogExceptions([&context] { context.run(); });
+    });
+  }
+  ASSIGN_OR_RETURN(std::shared_ptr<Socket> socket, exchange.DetachSocket());
+  asio::post(loop_->context,
+             std::bind_front(&WebSocketLoop::AddConnection, loop_.get(), std::move(socket),
+                             exchange.GetHead(), subprotocol, create_handler));
+  return {};
+}
+
+void WebSocketServer::Stop() {
+  const MutexLock lock(mutex_);
+  if (!thread_.joinable()) return;
+  asio::post(loop_->context, std::bind_front(&WebSocketLoop::Stop, loop_.get()));
+  thread_.join();
+}
+
+}  // namespace coldpage

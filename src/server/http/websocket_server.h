@@ -1,0 +1,52 @@
+#pragma once
+
+#include <thread>
+
+#include "server/http/client_connection.h"
+#include "server/http/websocket.h"
+
+namespace coldpage {
+
+// Past either, the server closes the least recently used socket of the tenant with the most.
+struct WebSocketLimits {
+  size_t max_connection_count = 512;
+  uint64_t max_buffer_bytes = 32 * kMiB;  // Of the memory that no MemoryAccount counts.
+};
+
+using WebSocketHandlerFactory = std::function<std::unique_ptr<WebSocketHandler>(WebSocket&)>;
+
+bool IsWebSocketUpgrade(const HttpHead& head);
+bool OffersSubprotocol(const HttpHead& head, std::string_view subprotocol);
+
+class WebSocketLoop;
+
+// Serves all WebSockets of a node on one thread, which starts with the first. Thread-safe.
+class WebSocketServer {
+ public:
+  // Only the budgets of `service` are used.
+  WebSocketServer(const HttpService& service, WebSocketLimits limits)
+      : service_(service), limits_(limits) {}
+  ~WebSocketServer() { Stop(); }
+
+  // Takes over the connection of an upgrade request, and answers that request.
+  Status AcceptConnection(HttpExchange& exchange, const std::string& subprotocol,
+                          const WebSocketHandlerFactory& create_handler);
+  size_t GetConnectionCount() const { return connection_count_; }
+  // From now on, closes each socket once it has neither pending requests nor state.
+  void StartDraining() { drain_start_time_ = GetSystemRuntime().GetTime(); }
+  // Disconnects every client, and waits for the tasks. AcceptConnection must not follow.
+  void Stop();
+
+ private:
+  friend class WebSocketLoop;
+
+  const HttpService& service_;
+  const WebSocketLimits limits_;
+  std::atomic<size_t> connection_count_ = 0;
+  std::atomic<TimePoint> drain_start_time_ = kNoDeadline;
+  Mutex mutex_;
+  std::shared_ptr<WebSocketLoop> loop_ GUARDED_BY(mutex_);
+  std::thread thread_ GUARDED_BY(mutex_);
+};
+
+}  // namespace coldpage
