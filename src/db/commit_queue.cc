@@ -196,6 +196,13 @@ Result<ManifestPointer> CommitQueue::Publish(ManifestChange change) {
   return WaitForOutcome(Enqueue(std::move(change)));
 }
 
+Status CommitQueue::WaitForTakeover(std::shared_ptr<QueryTrace> trace) {
+  MutexLock lock(mutex_);
+  const std::optional<PublishOutcome> outcome = in_flight_outcome_;
+  lock.unlock();
+  return WaitForOutcome(outcome ? *outcome : Enqueue({.trace = std::move(trace)})).status();
+}
+
 Status CommitQueue::Drain() {
   MutexLock lock(mutex_);
   StartPublisherLocked();
@@ -241,6 +248,7 @@ void CommitQueue::RunPublisher() {
     next_group_.reset();
     const uint64_t commit_id = engine_.runtime.GenerateRandom() | 1;
     in_flight_commit_id_ = commit_id;
+    in_flight_outcome_ = group.outcome;
     write_start_time_ = engine_.runtime.GetTime();
     lock.unlock();
     AdoptBarrier();
@@ -257,6 +265,7 @@ void CommitQueue::RunPublisher() {
     } else {
       CloseLocked(result.status());
     }
+    in_flight_outcome_.reset();
     group.outcome.SetValue(std::move(result));
   }
   is_publishing_ = false;

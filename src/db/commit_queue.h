@@ -78,6 +78,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   Result<ManifestPointer> WaitForOutcome(const PublishOutcome& outcome,
                                          std::optional<TimePoint> start_time = {}) const;
   Result<ManifestPointer> Publish(ManifestChange change);
+  // Waits for the manifest write in flight, or else publishes one. Either saves the takeover.
+  Status WaitForTakeover(std::shared_ptr<QueryTrace> trace);
   // Publishes what is queued, and blocks until no write is unresolved, whatever the outcomes.
   Status Drain();
   // Fails the queued changes and all later ones.
@@ -137,6 +139,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   std::optional<Group> next_group_ GUARDED_BY(mutex_);
   bool is_publishing_ GUARDED_BY(mutex_) = false;
   uint64_t in_flight_commit_id_ GUARDED_BY(mutex_) = 0;
+  std::optional<PublishOutcome> in_flight_outcome_ GUARDED_BY(mutex_);
   TimePoint write_start_time_ GUARDED_BY(mutex_);
   Status close_reason_ GUARDED_BY(mutex_);  // Success while changes are accepted.
 };

@@ -158,7 +158,7 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::StartTransaction(
     // A lost race is repeated here, where it fails no transaction.
     if (!(options.is_restartable && options.expects_commit) &&
         IsTakeoverContested(engine_, *access.queue)) {
-      const Status status = access.queue->Publish({.trace = context.trace}).status();
+      const Status status = access.queue->WaitForTakeover(context.trace);
       if (status.code() == StatusCode::kFenced && engine_.runtime.GetTime() < deadline) continue;
       if (status.code() == StatusCode::kCommitUnknown) {
         return MakeError(StatusCode::kUnavailable, "the takeover is unresolved: {}",

@@ -96,6 +96,25 @@ TEST_F(LeaseTest, WritersKeepTheirOrderDuringAFailover) {
   }));
 }
 
+TEST_F(LeaseTest, TransactionWaitsOnlyForTheTakeoverInFlight) {
+  ASSERT_OK(owner_.engine->Shutdown());
+  const auto first_commit = StartTask([&]() -> Status {
+    WriterSession session;
+    ASSIGN_OR_RETURN(const auto transaction,
+                     contender_.Open()->BeginWrite({.expects_commit = true, .is_restartable = true},
+                                                   session, 5s));
+    return CommitIncrement(*transaction).status();
+  });
+  while (contender_.CountRequests(StoreMethod::kPut, "/manifest") == 0) runtime_.SleepFor(10ms);
+  WriterSession session;
+  const auto transaction =
+      GetValueOrThrow(contender_.Open()->BeginWrite({.is_already_validated = true}, session, 5s));
+  ASSERT_OK(CommitIncrement(*transaction));
+  EXPECT_OK(first_commit.WaitForValue());
+  EXPECT_EQ(contender_.CountRequests(StoreMethod::kPut, "/manifest"), 2);
+  EXPECT_EQ(ReadCold(), 3);
+}
+
 TEST_F(LeaseTest, DatabasesOfADeadNodeShareOneRevocation) {
   for (int index = 0; index < 11; ++index) {
     ASSERT_OK(CreateDatabase(*tool_->engine, std::to_string(index)));
