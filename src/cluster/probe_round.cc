@@ -5,7 +5,7 @@ namespace coldpage {
 void ProbeRound::AddResult(const Member& source, ProbeResult result) {
   const MutexLock lock(mutex_);
   const TimePoint now = runtime_.GetTime();
-  ++result_count_;
+  report_count_ += source != target_ ? 1 : 0;
   if (result == ProbeResult::kFailed) {
     has_direct_failure_ |= source == target_;
     reported_failure_count_ += source != target_ && now <= GetReportDeadline() ? 1 : 0;
@@ -22,12 +22,10 @@ void ProbeRound::AddDirectTimeout() {
 }
 
 void ProbeRound::EndIfFailed() {
-  if (has_direct_failure_ && 2 * reported_failure_count_ >= prober_count_) {
-    outcome_.SetValue(
-        {HasProbers() ? ProbeResult::kFailed : ProbeResult::kNoReport, {}, runtime_.GetTime()});
-  } else if (result_count_ > prober_count_) {
-    outcome_.SetValue({ProbeResult::kNoReport, {}, runtime_.GetTime()});
-  }
+  const bool is_confirmed = HasProbers() && 2 * reported_failure_count_ >= prober_count_;
+  if (!has_direct_failure_ || (!is_confirmed && report_count_ < prober_count_)) return;
+  outcome_.SetValue(
+      {is_confirmed ? ProbeResult::kFailed : ProbeResult::kNoReport, {}, runtime_.GetTime()});
 }
 
 bool ProbeRound::CanBeShared(const Member& target) const {

@@ -50,7 +50,7 @@ class ProbeRound {
   const TimePoint start_time_ = runtime_.GetTime();
   const Future<Outcome> outcome_{runtime_};
   Mutex mutex_;
-  size_t result_count_ GUARDED_BY(mutex_) = 0;
+  size_t report_count_ GUARDED_BY(mutex_) = 0;
   size_t reported_failure_count_ GUARDED_BY(mutex_) = 0;
   bool has_direct_failure_ GUARDED_BY(mutex_) = false;
 };

@@ -29,16 +29,17 @@ TEST_F(ProbeRoundTest, HalfOfTheProbersConfirmADirectFailure) {
 }
 
 TEST_F(ProbeRoundTest, MissingReportsConfirmNothing) {
-  round_.AddResult(target_, ProbeResult::kFailed);
+  round_.AddDirectTimeout();
   AddReports(1, ProbeResult::kFailed);
   AddReports(3, ProbeResult::kNoReport);
+  ASSERT_TRUE(round_.GetOutcome().IsReady());
   EXPECT_FALSE(round_.JustifiesRevocation());
 }
 
 TEST_F(ProbeRoundTest, LateFailuresAreIgnoredAndALateSuccessCounts) {
   round_.AddDirectTimeout();
   runtime_.SleepFor(2 * kProbeTimeout);
-  AddReports(4, ProbeResult::kFailed);
+  AddReports(3, ProbeResult::kFailed);
   EXPECT_FALSE(round_.GetOutcome().IsReady());
   round_.AddResult(target_, ProbeResult::kServing);
   EXPECT_EQ(round_.GetOutcome().WaitForValue().next_hop, target_);
