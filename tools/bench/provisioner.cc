@@ -1,6 +1,7 @@
 #include "tools/bench/provisioner.h"
 
 #include <filesystem>
+#include <random>
 #include <thread>
 
 #include "db/lifecycle.h"
@@ -26,6 +27,8 @@ Status PopulateStore(const Population& population) {
       forks.push_back({source_name, fmt::format("{}-{:07}", population.name_prefix, forks.size())});
     }
   }
+  // Nodes preload the newest databases first, so a fork's age must not depend on its size.
+  std::shuffle(forks.begin(), forks.end(), std::mt19937_64(GetSystemRuntime().GenerateRandom()));
   ASSIGN_OR_RETURN(const auto testbed, Testbed::Start(population.testbed));
   return Provisioner(*testbed).ForkDatabases(forks);
 }
