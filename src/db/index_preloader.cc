@@ -78,8 +78,11 @@ PreloadStats IndexPreloader::GetStats() const {
           .disk_bytes = store_.GetUsedBytes()};
 }
 
-bool IndexPreloader::CanRunJobs() const {
-  return engine_.scheduler.AllowsOptionalWork() && !engine_.shutdown.IsSet() &&
+bool IndexPreloader::CanRunJobs(PreloadJob::Kind kind) const {
+  // Nothing is loaded until all databases are ranked, and their manifests need no bandwidth.
+  const auto max_state =
+      kind == PreloadJob::Kind::kReadUseTime ? LoadState::kBusy : LoadState::kIdle;
+  return engine_.scheduler.GetLoadMonitor().GetState() <= max_state && !engine_.shutdown.IsSet() &&
          engine_.runtime.GetTime() >= stop_end_time_.load();
 }
 
@@ -121,7 +124,8 @@ Result<bool> IndexPreloader::RunPass() {
     const bool is_scanned = engine_.runtime.GetTime() < next_scan_time_;
     completed_start_count_ = is_scanned && progress_.pending_count == 0 ? start_count : 0;
   }
-  return plan && CanRunJobs() && RunJobs(std::move(plan->jobs));
+  return plan && !plan->jobs.empty() && CanRunJobs(plan->jobs.front().kind) &&
+         RunJobs(std::move(plan->jobs));
 }
 
 Status IndexPreloader::ApplyChanges(bool appends_pending_changes) {
@@ -147,7 +151,8 @@ Status IndexPreloader::ScanDirectoryIfDue() {
     scan_.reset();
     next_scan_time_ = TimePoint::min();
   }
-  if (engine_.runtime.GetTime() < next_scan_time_ || !CanRunJobs()) return {};
+  if (engine_.runtime.GetTime() < next_scan_time_ || !CanRunJobs(PreloadJob::Kind::kReadUseTime))
+    return {};
   if (!scan_) {
     scan_.emplace(engine_.scheduler, changes_);
     table_.BeginScan();
@@ -189,7 +194,7 @@ bool IndexPreloader::RunJobs(std::vector<PreloadJob> jobs) {
       RunInParallel(engine_.runtime, jobs.size(), kPreloadConcurrency, [&](size_t index) {
         PreloadJob& job = jobs[index];
         const uint64_t known_bytes = job.summary.required_bytes;
-        if (CanRunJobs()) statuses[index] = RunJob(job, reserved_bytes);
+        if (CanRunJobs(job.kind)) statuses[index] = RunJob(job, reserved_bytes);
         if (statuses[index].ok() || job.summary.required_bytes != known_bytes ||
             statuses[index].code() == StatusCode::kNoSuchDatabase) {
           has_progressed = true;
@@ -217,7 +222,7 @@ Result<ManifestPointer> IndexPreloader::ReadCurrentManifest(const std::string& d
       database && database->GetReader().RestoreAndReadUnderLease({Priority::kOptional})) {
     return database->GetReader().GetTracker().GetLatest();
   }
-  return ReadManifest(engine_.scheduler, database_name, Priority::kOptional);
+  return ReadManifest(engine_.scheduler, database_name, Priority::kBackground);
 }
 
 Status IndexPreloader::RunJob(PreloadJob& job, std::atomic<uint64_t>& reserved_bytes) {

@@ -40,7 +40,7 @@ class IndexPreloader {
   void RunPasses();
   // Returns whether another pass should follow at once.
   Result<bool> RunPass();
-  bool CanRunJobs() const;
+  bool CanRunJobs(PreloadJob::Kind kind) const;
   Status ApplyChanges(bool appends_pending_changes);
   Status ScanDirectoryIfDue();
   // Marks open databases stale if their manifest has changed, and returns those that are in use.

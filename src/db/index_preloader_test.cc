@@ -251,6 +251,21 @@ TEST_F(IndexPreloaderTest, WaitsWhileTheNodeIsBusy) {
   EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
 }
 
+TEST_F(IndexPreloaderTest, RanksItsDatabasesWhileBusyButNotWhileSaturated) {
+  constexpr size_t kForkCount = 300;
+  CreateForks(kForkCount);
+  const TestProcess& node = StartPreloadingNode("a");
+  for (const auto& [state, expected_read_count] :
+       {std::pair(LoadState::kSaturated, size_t{0}), {LoadState::kBusy, kForkCount + 1}}) {
+    for (int step = 0; step < 200; ++step) {
+      node.engine->GetScheduler().GetLoadMonitor().ReportLoad(state);
+      runtime_.SleepFor(50ms);
+    }
+    EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "/manifest"), expected_read_count);
+    EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "/objects/"), 0);
+  }
+}
+
 TEST_F(IndexPreloaderTest, SmallCacheKeepsTheMostRecentlyUsedDatabases) {
   constexpr size_t kForkCount = 300;
   CreateForks(kForkCount);
