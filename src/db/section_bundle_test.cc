@@ -1,4 +1,4 @@
-// Which operations write and keep the section bundle, and what a reader gains from it.
+// Which operations write and keep the section bundle, and how a reader gets all sections.
 
 #include "snapshot/section_bundle.h"
 
@@ -75,6 +75,31 @@ TEST_F(SectionBundleTest, WithoutItOnlyUsedSectionsOfALargeDatabaseAreHydrated) 
   EXPECT_TRUE(is_section_hydrated(true));
   options_.cache.memory_bytes = memory_bytes;
   EXPECT_FALSE(is_section_hydrated(true));
+}
+
+TEST_F(SectionBundleTest, PreloadedNodeHydratesUsedSectionsFromItsFile) {
+  options_.cache.memory_bytes = GetObjectBytes(GetManifest().content()) * 7 / 5;
+  options_.cache.disk_bytes = 8 * options_.cache.memory_bytes;
+  options_.cache.disk_directory = directory_.GetPath("cache");
+  const TestProcess& node =
+      StartProcess(LeaseOptions{.node_id = "node", .url = "node://1", .list_member_ids = [] {
+                                  return std::vector<std::string>{"node"};
+                                }});
+  const SizeClass size_class =
+      GetSizeClass(*GetValueOrThrow(tool_->Open()->BeginRead({})).snapshot);
+  const SectionUse use{size_class.external_sections.at(0)};
+  node.engine->GetFleetState().RecordStatement("SELECT next_id FROM links",
+                                               size_class.database_bytes, {&use, 1});
+  ASSERT_OK(node.engine->PurgeDeletedDatabases([](const std::string&) {}));
+  runtime_.SleepFor(1min);
+  node.store->ResetCounters();
+  const auto snapshot = GetValueOrThrow(node.Open()->BeginRead({})).snapshot;
+  const uint64_t start_bytes = node.engine->GetCache().GetStats().memory_bytes;
+  snapshot->Hydrate(false);
+  runtime_.SleepFor(kStoreDelay / 2);
+  EXPECT_GE(node.engine->GetCache().GetStats().memory_bytes, start_bytes + use.section.size);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "sections/"), 0);
+  ASSERT_OK(node.engine->Shutdown());
 }
 
 TEST_F(SectionBundleTest, NodeWritesItAtImportAndCompaction) {

@@ -67,10 +67,17 @@ Bytes SectionStore::FindSection(const SectionInfo& section) {
   const std::shared_ptr<const PreloadFile> file = preload_file_;
   if (!IsSectionPreloaded(section)) return {};
   lock.unlock();
-  bytes = file->store->ReadBlob(access_->database_id, file->index, section.checksum);
-  if (!bytes.empty()) access_->cache->InsertMetadataInMemory(key, bytes);
+  bytes = LoadPreloadedSection(*file, section.checksum);
   lock.lock();
   if (bytes.empty()) preload_file_.reset();
+  return bytes;
+}
+
+Bytes SectionStore::LoadPreloadedSection(const PreloadFile& file, uint64_t checksum) const {
+  const CacheKey key = access_->MakeSectionKey(checksum);
+  if (const auto cached = access_->cache->GetMemory().Find<Bytes>(key)) return *cached;
+  Bytes bytes = file.store->ReadBlob(access_->database_id, file.index, checksum);
+  if (!bytes.empty()) access_->cache->InsertMetadataInMemory(key, bytes);
   return bytes;
 }
 
@@ -152,18 +159,35 @@ Future<Status> SectionStore::FetchMissingSections(std::span<const SectionInfo> s
 
 uint64_t SectionStore::HydrateUsedSections(const ContentView& view, uint64_t max_bytes) {
   if (!access_->options.list_used_sections) return 0;
-  if (const MutexLock lock(mutex_); preload_file_) return 0;
+  MutexLock lock(mutex_);
+  const std::shared_ptr<const PreloadFile> file = preload_file_;
+  lock.unlock();
   const std::set<std::string> used_names = access_->options.list_used_sections();
   std::vector<SectionEstimate> objects;
+  std::vector<uint64_t> preloaded_checksums;
   uint64_t byte_count = 0;
   for (const SectionInfo& section :
        JoinIndexReader::Create(LoadDirectory(view), {}, *this)->DescribeSections()) {
     if (section.is_embedded || !used_names.contains(section.name)) continue;
     for (const SectionInfo& object : ListSectionObjects(section)) {
-      if (byte_count + object.size > max_bytes || IsSectionRequested(object)) continue;
-      objects.push_back({object.name, object.size});
+      if (byte_count + object.size > max_bytes) continue;
+      if (file && file->index.blobs.contains(object.checksum)) {
+        preloaded_checksums.push_back(object.checksum);
+      } else if (!IsSectionRequested(object)) {
+        objects.push_back({object.name, object.size});
+      }
       byte_count += object.size;
     }
+  }
+  if (!preloaded_checksums.empty()) {
+    // Without a thread, each statement reads its own sections.
+    std::ignore =
+        access_->GetRuntime().TrySpawn([store = weak_from_this(), file, preloaded_checksums] {
+          for (const uint64_t checksum : preloaded_checksums) {
+            const std::shared_ptr<SectionStore> self = store.lock();
+            if (!self || self->LoadPreloadedSection(*file, checksum).empty()) return;
+          }
+        });
   }
   // Not optional: a statement joins these requests, so a straggler must get a late hedge.
   FetchSections(

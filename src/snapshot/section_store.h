@@ -35,7 +35,7 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
   // Fetches the sections that are not cached as one round, and joins those in flight.
   Future<Status> FetchMissingSections(std::span<const SectionInfo> sections,
                                       const FetchContext& context);
-  // Requests the missing sections of `view` that statements are known to use. Returns their bytes,
+  // Starts to load the sections of `view` that statements are known to use. Returns their bytes,
   // which are at most `max_bytes`.
   uint64_t HydrateUsedSections(const ContentView& view, uint64_t max_bytes);
   // Treats `section` as in flight until the result is called, once, with its bytes or an error.
@@ -55,6 +55,8 @@ class SectionStore : public SectionSource, public std::enable_shared_from_this<S
     PreloadIndex index;
   };
 
+  // Returns an empty range if `file` is damaged or has been erased.
+  Bytes LoadPreloadedSection(const PreloadFile& file, uint64_t checksum) const;
   bool IsSectionPreloaded(const SectionInfo& section) const REQUIRES(mutex_);
   bool IsSectionCached(const SectionInfo& section) const REQUIRES(mutex_);
   // Appends the request of each section, joined or new, to `requests`.
