@@ -27,11 +27,6 @@ uint64_t GetModificationTime(const ListedObject& object) {
   return ToWholeMilliseconds(object.last_modified.time_since_epoch());
 }
 
-bool IsSealed(const ObjectName& name, const Manifest& manifest) {
-  return name.epoch() < manifest.epoch() ||
-         (name.epoch() == manifest.epoch() && name.sequence() <= manifest.sealed_sequence());
-}
-
 // Returns the version that follows the last archived one, or zero.
 uint64_t GetArchiveEnd(const Manifest& manifest) {
   return manifest.archive().empty() ? 0 : manifest.archive().rbegin()->last_version() + 1;
@@ -256,8 +251,8 @@ Status CleanupRun::DeleteDeadObjects() {
   };
   uint64_t visit_count = 0;
   RETURN_IF_ERROR(VisitReferencedObjects(engine_.scheduler, manifest_, context_.priority,
-                                         [&](const ObjectId& id) {
-                                           referenced.push_back(id);
+                                         [&](const ObjectName& name, const ObjectRef*) {
+                                           referenced.push_back(GetObjectId(name));
                                            if (++visit_count % object_count_ == 0)
                                              sort_unique_ids();
                                          }));

@@ -18,12 +18,19 @@ std::set<ObjectId> ListContentObjects(const Content& content) {
   return objects;
 }
 
+bool IsSealed(const ObjectName& name, const Manifest& manifest) {
+  return name.epoch() < manifest.epoch() ||
+         (name.epoch() == manifest.epoch() && name.sequence() <= manifest.sealed_sequence());
+}
+
 Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifest,
-                              Priority priority,
-                              const std::function<void(const ObjectId&)>& visit) {
+                              Priority priority, const ObjectVisitor& visit) {
   using Action = ArchiveReader::Action;
   const FetchContext context{.priority = priority, .reason = "retained manifest"};
-  std::ranges::for_each(ListContentObjects(manifest.content()), visit);
+  const auto visit_objects = [&](const auto& objects) {
+    for (const ObjectRef& object : objects) visit(object.name(), &object);
+  };
+  visit_objects(manifest.content().objects());
   const std::vector<ObjectName> names = ListManifestCopies(manifest);
   Mutex mutex;
   RETURN_IF_ERROR(RunInParallel(
@@ -31,8 +38,8 @@ Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifes
         ASSIGN_OR_RETURN(const Manifest copy, ReadManifestCopy(scheduler, manifest.database_name(),
                                                                names[index], context));
         const MutexLock lock(mutex);
-        visit(GetObjectId(names[index]));
-        std::ranges::for_each(ListContentObjects(copy.content()), visit);
+        visit(names[index], nullptr);
+        visit_objects(copy.content().objects());
         return {};
       }));
   ArchiveReader reader(scheduler, context);
@@ -42,11 +49,8 @@ Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifes
         return entry.level() > 0 || entry.has_objects() ? Action::kRead : Action::kList;
       },
       [&](const ArchiveEntry& entry, const Manifest* node) {
-        visit(GetObjectId(entry.object()));
-        if (!entry.has_objects()) return Status();
-        for (const ObjectRef& object : ListLeafObjects(entry, *node)) {
-          visit(GetObjectId(object.name()));
-        }
+        visit(entry.object(), nullptr);
+        if (entry.has_objects()) visit_objects(ListLeafObjects(entry, *node));
         return Status();
       }));
   return {};
@@ -59,9 +63,11 @@ Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& da
                      ReadManifest(scheduler, database_name, Priority::kInteractive));
     if (ListContentObjects(stored->manifest.content()).contains(GetObjectId(name))) return true;
     bool is_referenced = false;
-    Status status = VisitReferencedObjects(
-        scheduler, stored->manifest, Priority::kInteractive,
-        [&](const ObjectId& id) { is_referenced |= id == GetObjectId(name); });
+    Status status = VisitReferencedObjects(scheduler, stored->manifest, Priority::kInteractive,
+                                           [&](const ObjectName& other, const ObjectRef*) {
+                                             is_referenced |=
+                                                 GetObjectId(other) == GetObjectId(name);
+                                           });
     if (status.ok()) return is_referenced;
     // A copy can expire after the manifest was read.
     if (status.code() != StatusCode::kSnapshotExpired || read_count == kMaxManifestReadCount) {

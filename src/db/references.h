@@ -9,10 +9,16 @@ namespace coldpage {
 
 std::set<ObjectId> ListContentObjects(const Content& content);
 
+// Returns whether no later manifest can reference the object, unless `manifest` does.
+bool IsSealed(const ObjectName& name, const Manifest& manifest);
+
+// `object` is null for a manifest copy or a node of the archive.
+using ObjectVisitor = std::function<void(const ObjectName& name, const ObjectRef* object)>;
+
 // Calls `visit` at least once for each object, never concurrently. Any failed read fails the call.
 // Blocks.
 Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifest,
-                              Priority priority, const std::function<void(const ObjectId&)>& visit);
+                              Priority priority, const ObjectVisitor& visit);
 
 // Returns whether the database's current manifest references the object. Blocks.
 Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& database_name,

@@ -123,6 +123,8 @@ struct StoreOptions {
   size_t idle_connection_count = 0;
   // Threads for the transfers that queries wait for.
   size_t transfer_thread_count = 1;
+  // If set, this profile replaces the variables for credentials, the region and the endpoint.
+  std::string aws_profile;
 };
 
 // Returns the options of a process that keeps no connection pool, such as the CLI or the extension.

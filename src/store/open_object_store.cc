@@ -69,7 +69,20 @@ Result<std::shared_ptr<ObjectStore>> OpenObjectStore(const std::string& url,
   if (store_url.starts_with("file:///")) {
     return OpenFileStore(store_url.substr(std::string_view("file://").size()));
   }
-  if (store_url.starts_with("s3://")) return OpenS3Store(store_url, options, GetProcessVariable);
+  if (store_url.starts_with("s3://")) {
+    return OpenS3Store(store_url, options, [profile = options.aws_profile](const char* name) {
+      constexpr std::array<std::string_view, 9> kReplacedNames = {
+          "AWS_ACCESS_KEY_ID",           "AWS_SECRET_ACCESS_KEY",
+          "AWS_SESSION_TOKEN",           "AWS_ROLE_ARN",
+          "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_REGION",
+          "AWS_DEFAULT_REGION",          "AWS_ENDPOINT_URL",
+          "AWS_ENDPOINT_URL_S3"};
+      if (profile.empty()) return GetProcessVariable(name);
+      if (name == std::string_view("AWS_PROFILE")) return profile;
+      return std::ranges::count(kReplacedNames, name) > 0 ? std::string()
+                                                          : GetProcessVariable(name);
+    });
+  }
   // What precedes an '@' may be a secret key.
   const size_t secret_end = store_url.rfind('@');
   return MakeError(

@@ -1,0 +1,61 @@
+#include "cli/bulk_job.h"
+#include "cli/command_engine.h"
+#include "cli/commands.h"
+#include "db/backup.h"
+
+namespace coldpage {
+namespace {
+
+struct BackupArguments {
+  std::string destination_url;
+  std::string aws_profile;
+  bool is_forced = false;
+  BulkOptions bulk{.job_count = 128, .max_items_per_second = 1000};
+};
+
+Status RunBackup(Engine& engine, const BackupArguments& arguments) {
+  StoreOptions store_options = GetUnpooledStoreOptions();
+  store_options.aws_profile = arguments.aws_profile;
+  ASSIGN_OR_RETURN(auto store, OpenObjectStore(arguments.destination_url, store_options));
+  FetchScheduler destination(engine.GetRuntime(), std::move(store));
+  Backup backup(engine, destination, arguments.is_forced);
+  ASSIGN_OR_RETURN(std::vector<std::string> names, backup.ListDatabaseNames());
+  // A scheduled job without COLDPAGE_STORE would otherwise report success.
+  if (names.empty()) return {StatusCode::kNotFound, "the source store has no database"};
+  RETURN_IF_ERROR(backup.Prepare());
+  std::erase_if(names,
+                [&](const auto& name) { return !arguments.bulk.shard.ContainsDatabase(name); });
+  return RunBulkJob(names, arguments.bulk, {"backup", "unchanged", &backup.GetCopiedBytes()},
+                    [&](const std::string& name) -> Result<ItemOutcome> {
+                      ASSIGN_OR_RETURN(const bool is_copied, backup.CopyDatabase(name));
+                      return is_copied ? ItemOutcome::kDone : ItemOutcome::kSkipped;
+                    });
+}
+
+}  // namespace
+
+void AddBackupCommand(CommandLine& command_line) {
+  constexpr uint64_t kCopyMemoryBytes = 512 * kMiB;
+  const auto arguments = std::make_shared<BackupArguments>();
+  CLI::App& command = command_line.AddCommand(
+      "backup", "Copy what has changed in every database to a second store",
+      [&command_line, arguments] {
+        return RunWithEngine(command_line, {.bulk_memory_bytes = kCopyMemoryBytes},
+                             [&](Engine& engine) { return RunBackup(engine, *arguments); });
+      });
+  command
+      .add_option("DESTINATION", arguments->destination_url,
+                  "s3://BUCKET/PREFIX or file:///DIRECTORY")
+      ->required()
+      ->check(RefuseEmptyValue);
+  command
+      .add_option("--profile", arguments->aws_profile,
+                  "The AWS profile with the destination's credentials, region and endpoint")
+      ->check(RefuseEmptyValue);
+  command.add_flag("--force", arguments->is_forced,
+                   "Also replace databases that this backup has not written");
+  AddBulkOptions(command, arguments->bulk);
+  AddShardOption(command, arguments->bulk.shard);
+}
+
+}  // namespace coldpage
