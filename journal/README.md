@@ -95,6 +95,7 @@ describes the present.
 - [sql-tokenizer.md](sql-tokenizer.md): One SQL tokenizer
 - [misread-input.md](misread-input.md): Input that SQLite accepts with another meaning
 - [migration-directories.md](migration-directories.md): Ordered migrations from a directory
+- [cutover.md](cutover.md): Updating a database from a file that is being written
 - [bulk-commands.md](bulk-commands.md): Resuming a migration across all databases
 
 ## Tests and the build

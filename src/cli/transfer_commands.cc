@@ -13,7 +13,7 @@ namespace {
 
 // A small database spends most of its transfer waiting for the store, so many run at a time. These
 // memory limits make large ones wait. See journal/cutover.md.
-constexpr BulkOptions kBulkTransferDefaults{.job_count = 256, .max_items_per_second = 2000};
+constexpr BulkOptions kBulkTransferDefaults{.job_count = 64, .max_items_per_second = 2000};
 constexpr uint64_t kBulkTransferMemoryBytes = 768 * kMiB;
 constexpr uint64_t kFileCopyMemoryBytes = 384 * kMiB;
 
