@@ -62,3 +62,7 @@ thread at 100% while the import uses 3 to 4 cores. Each file uploads 4.3 MB, hal
 
 Level 1 compresses 2.2 times as fast as level 4, and stores 1.2 to 2.1% more on three applications' files.
 Lower search depths at level 4 gained at most 19%. Only files of up to 16 MiB in a directory use it.
+
+Fewer jobs cost time where a file needs little work. With 10,000 tenants of 0.5 MB and two processes, the
+first and last pass took 50 and 13 s with 64 jobs, and 26 and 4.1 s with 256. Neither run lost a row. The
+slowest commit to a file took 57 and 118 ms.
