@@ -13,7 +13,9 @@ constexpr size_t kSegmentReadConcurrency = 16;
 // A process that reads the section bundle has no connection pool. The leaves of a large database
 // are too far apart for a few ranges, so it opens connections while the sections are in flight.
 constexpr uint64_t kMinWideRoundDatabaseBytes = 64 * kMiB;
-constexpr size_t kWideRoundConnectionCount = 32;
+constexpr uint64_t kDatabaseBytesPerConnection = 6 * kMiB;
+constexpr uint64_t kMinWideRoundConnectionCount = 32;
+constexpr uint64_t kMaxWideRoundConnectionCount = 96;
 
 class CachingSnapshotLoader final : public SnapshotLoader {
  public:
@@ -54,8 +56,11 @@ class CachingSnapshotLoader final : public SnapshotLoader {
     const std::optional<SectionBundleRead> bundle_read = TakeBundleRead();
     if (bundle_read) {
       bundle_read->DeliverBootSegment(content, stores_);
-      if (uint64_t{content.page_count()} * content.page_size() >= kMinWideRoundDatabaseBytes) {
-        access_.scheduler.OpenConnections(kWideRoundConnectionCount);
+      const uint64_t database_bytes = uint64_t{content.page_count()} * content.page_size();
+      if (database_bytes >= kMinWideRoundDatabaseBytes) {
+        access_.scheduler.OpenConnections(std::clamp(database_bytes / kDatabaseBytesPerConnection,
+                                                     kMinWideRoundConnectionCount,
+                                                     kMaxWideRoundConnectionCount));
       }
     }
     ASSIGN_OR_RETURN(std::vector<LoadedSegment> segments,
