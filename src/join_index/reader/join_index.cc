@@ -1,6 +1,7 @@
 #include "join_index/reader/join_index.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 
@@ -73,12 +74,17 @@ class TreeReader {
   // Requires that FindRows returned `row`.
   Value GetValue(uint64_t row, int column) {
     if (column == kRowidColumn && tree_.is_table) return GetTableRowid(row);
-    const std::optional<ColumnLocation> location =
-        column == kOverflowColumn ? std::nullopt : FindColumn(column);
-    SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
-    if (cursor == nullptr) return {};
-    const Value value = cursor->GetValue(row, location->slot);
-    has_absent_rows_ |= value.type == ValueType::kUnknown && !cursor->HasValues(row);
+    // A loop reads the same few columns of every row.
+    LoadedColumn& loaded = loaded_columns_[static_cast<size_t>(column) % loaded_columns_.size()];
+    if (loaded.column != column || loaded.cursor == nullptr) {
+      const std::optional<ColumnLocation> location =
+          column == kOverflowColumn ? std::nullopt : FindColumn(column);
+      SectionCursor* cursor = location ? LoadCursor(location->section_index) : nullptr;
+      if (cursor == nullptr) return {};
+      loaded = {column, cursor, location->slot};
+    }
+    const Value value = loaded.cursor->GetValue(row, loaded.slot);
+    has_absent_rows_ |= value.type == ValueType::kUnknown && !loaded.cursor->HasValues(row);
     return value;
   }
 
@@ -99,6 +105,12 @@ class TreeReader {
   }
 
  private:
+  struct LoadedColumn {
+    int column = 0;
+    SectionCursor* cursor = nullptr;
+    size_t slot = 0;
+  };
+
   SectionCursor* LoadCursor(size_t index) {
     if (!cursors_[index]) {
       if (auto section = catalog_.LoadAvailableParts(tree_, tree_.sections[index])) {
@@ -153,6 +165,7 @@ class TreeReader {
   size_t& decoded_bytes_;
   boost::unordered_flat_map<int, std::optional<ColumnLocation>> column_locations_;
   std::vector<std::unique_ptr<SectionCursor>> cursors_;
+  std::array<LoadedColumn, 8> loaded_columns_;  // A direct-mapped cache.
   std::vector<size_t> row_section_indexes_;  // The loaded sections that address rows.
   uint64_t row_count_ = 0;                   // Of all results of FindRows.
   uint64_t max_run_row_count_ = 0;
