@@ -10,6 +10,7 @@
 #include "server/monitoring/structured_log.h"
 #include "server/node.h"
 #include "server/sessions/sqlite_account.h"
+#include "util/log.h"
 #include "util/process_limits.h"
 
 namespace coldpage {
@@ -23,11 +24,12 @@ struct ServeArguments {
 
 Status RunNode(const ServeArguments& arguments) {
   // Threads inherit the mask, so only sigwait receives these signals.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   signal(SIGPIPE, SIG_IGN);
   ReserveDescriptors();
   InstallSqliteMemoryAccounting(GetSessionMemoryBytes(arguments.node));
@@ -42,7 +44,11 @@ Status RunNode(const ServeArguments& arguments) {
   PrintLine("listening on {}", node->GetListenUrl());
   std::fflush(stdout);
   int received_signal = 0;
-  sigwait(&stop_signals, &received_signal);
+  while (sigwait(&signals, &received_signal) == 0 && received_signal == SIGHUP) {
+    if (const Status status = node->ReloadCertificates(); !status.ok()) {
+      GetLogger().error("the previous certificate stays in use: {}", status.ToString());
+    }
+  }
   return node->Shutdown();
 }
 
@@ -157,11 +163,13 @@ void AddTokenCommand(CommandLine& command_line) {
   struct Arguments {
     std::string database_name;
     bool is_read_only = false;
+    bool allows_creation = false;
     Duration lifetime = std::chrono::hours(24);
   };
   const auto arguments = std::make_shared<Arguments>();
   const auto print_token = [arguments]() -> Status {
-    RETURN_IF_ERROR(ValidateDatabaseName(arguments->database_name));
+    if (!arguments->allows_creation)
+      RETURN_IF_ERROR(ValidateDatabaseName(arguments->database_name));
     const WallTime now = GetSystemRuntime().GetWallTime();
     const WallTime expiry_time = now + arguments->lifetime;
     ASSIGN_OR_RETURN(
@@ -171,14 +179,20 @@ void AddTokenCommand(CommandLine& command_line) {
             {.database_name = arguments->database_name,
              .allows_writes = !arguments->is_read_only,
              .expiry_seconds = std::chrono::system_clock::to_time_t(expiry_time),
-             .issue_milliseconds = static_cast<uint64_t>(ToMilliseconds(now.time_since_epoch()))}));
+             .issue_milliseconds = static_cast<uint64_t>(ToMilliseconds(now.time_since_epoch())),
+             .allows_creation = arguments->allows_creation}));
     PrintLine("{}", token);
     return {};
   };
   CLI::App& command = command_line.AddCommand(
       "token", "Print a token for one database, signed with COLDPAGE_JWT_KEY", print_token);
-  AddDatabaseArgument(command, arguments->database_name);
-  command.add_flag("--read-only", arguments->is_read_only, "The token allows no writes");
+  CLI::App& scope = *command.add_option_group("Scope")->require_option(1);
+  scope.add_option("NAME", arguments->database_name, "The database");
+  scope
+      .add_flag("--create-only", arguments->allows_creation,
+                "The token creates and imports new databases, and can use none")
+      ->excludes(
+          command.add_flag("--read-only", arguments->is_read_only, "The token allows no writes"));
   AddDurationOption(command, "--expires-in", arguments->lifetime, "Default: 1d");
 }
 

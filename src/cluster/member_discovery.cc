@@ -7,6 +7,7 @@
 #include "cluster/peer_protocol.h"
 #include "db/lease_store.h"
 #include "format/keys.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -217,7 +218,10 @@ void MemberDiscovery::ProbeActiveMembers() {
                 {.target = kProbePath}, [this](const Member& member, const PeerReply& reply) {
                   // This node may have lost the store too, and a request is refused at once.
                   if (IsServing(reply) || reply.is_stalled) return;
-                  membership_.SetSuspected(member.node_id, true);
+                  if (membership_.SetSuspected(member.node_id, true)) {
+                    GetLogger().warn("suspecting node {}: {}", member.node_id,
+                                     reply.error.message());
+                  }
                 });
 }
 

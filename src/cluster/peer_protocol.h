@@ -24,6 +24,8 @@ inline constexpr std::string_view kOwnerField = "Coldpage-Owner";
 inline constexpr std::string_view kFailedNodesField = "Coldpage-Failed-Nodes";
 // Present in a heartbeat or the reply to a probe if its sender gets no replies from the store.
 inline constexpr std::string_view kStalledField = "Coldpage-Stalled";
+// In a reply with status 401: it concerns the sending node's token, and not that of its client.
+inline constexpr std::string_view kPeerRefusedField = "Coldpage-Peer-Refused";
 // Present in the reply to a resent request if it also covers the request's earlier copies.
 inline constexpr std::string_view kSettledField = "Coldpage-Settled";
 // Present in a copy without a body, which only asks for the cached reply of an earlier copy.

@@ -68,6 +68,10 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
     ASSIGN_OR_RETURN(head, ReadNextHead(connection, request));
   }
 
+  if (!head->FindField(kPeerRefusedField).empty()) {
+    reply.outcome = PeerOutcome::kNotRun;
+    return Status(StatusCode::kUnavailable, "it does not accept this node's COLDPAGE_TOKEN");
+  }
   if (const auto uptime = ParseUnsigned(head->FindField(kUptimeField))) {
     reply.uptime = std::chrono::milliseconds(*uptime);
   }

@@ -236,4 +236,15 @@ bool Socket::HasEvents(int events) const {
   return poll(&request, 1, 0) > 0;
 }
 
+std::string Socket::GetRemoteAddress() const {
+  sockaddr_storage storage{};
+  auto* const address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t length = sizeof(storage);
+  std::array<char, NI_MAXHOST> text{};
+  if (getpeername(descriptor_, address, &length) == 0) {
+    getnameinfo(address, length, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+  }
+  return text.data();
+}
+
 }  // namespace coldpage

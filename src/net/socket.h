@@ -58,6 +58,8 @@ class Socket {
   bool HasUnsentTlsOutput() const;
   bool IsInTlsHandshake() const;
   uint64_t EstimateMemoryBytes() const;
+  // Returns the IP address of the other end, or an empty string after a reset.
+  std::string GetRemoteAddress() const;
   int GetDescriptor() const { return descriptor_; }
 
  private:

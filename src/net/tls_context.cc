@@ -91,6 +91,11 @@ Result<TlsContext> CreateClientTlsContext(const std::string& ca_file,
   return TlsContext(client, context);
 }
 
+Status AddCertificateAuthorities(const TlsContext& context, const std::string& ca_file) {
+  if (SSL_CTX_load_verify_file(context.get(), ca_file.c_str()) == 1) return {};
+  return MakeTlsError(fmt::format("load certificate authorities {:?}", ca_file));
+}
+
 void ResumeTlsSession(SSL& tls, std::string& session_key) {
   SSL_set_app_data(&tls, &session_key);
   ClientContext& client = GetClientContext(&tls);

@@ -15,6 +15,8 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 // Both files are PEM. `certificate_file` can hold a chain.
 Result<TlsContext> CreateServerTlsContext(const std::string& certificate_file,
                                           const std::string& key_file);
+// Makes a client context trust the certificates in `ca_file` too. Thread-safe.
+Status AddCertificateAuthorities(const TlsContext& context, const std::string& ca_file);
 // Verifies servers against `ca_file`, or if it is empty against the certificates by hashed name in
 // `ca_directory`, or else in the system's directory.
 Result<TlsContext> CreateClientTlsContext(const std::string& ca_file,

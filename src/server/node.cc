@@ -195,7 +195,8 @@ Node::Node(NodeOptions options, Resources resources)
       request_budget_(options_.max_request_count, kTenantRequestFraction),
       temporary_directory_(options_.query.session.connection.temporary_directory, memory_budget_,
                            options_.max_temporary_file_count),
-      transport_(options_.credentials.admin_token, std::move(resources.client_tls_context)),
+      client_tls_context_(std::move(resources.client_tls_context)),
+      transport_(options_.credentials.admin_token, client_tls_context_),
       discovery_(engine_->GetScheduler(), transport_, *membership_),
       quarantine_(engine_->GetScheduler(), transport_, *membership_),
       router_(*engine_, transport_, *membership_, *locator_, [this] { return is_serving_.load(); }),
@@ -222,6 +223,17 @@ Status Node::StartServer() {
               .memory_budget = &memory_budget_,
               .request_budget = &request_budget_};
   return server_->Start(service_, options_.http);
+}
+
+Status Node::ReloadCertificates() {
+  if (!options_.tls_ca_file.empty()) {
+    RETURN_IF_ERROR(AddCertificateAuthorities(client_tls_context_, options_.tls_ca_file));
+  }
+  if (options_.tls_certificate_file.empty()) return {};
+  ASSIGN_OR_RETURN(TlsContext context,
+                   CreateServerTlsContext(options_.tls_certificate_file, options_.tls_key_file));
+  server_->SetTlsContext(std::move(context));
+  return {};
 }
 
 void Node::RefreshMembers() {

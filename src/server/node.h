@@ -19,6 +19,8 @@ class Node {
 
   const std::string& GetListenUrl() const { return listen_url_; }
 
+  // Reads the certificate, its key and further authorities. After an error, the previous ones stay.
+  Status ReloadCertificates();
   // Leaves the cluster without failing a request. Blocks. Call it at most once.
   Status Shutdown();
 
@@ -43,6 +45,8 @@ class Node {
   std::optional<HttpResponse> ApplyOriginPolicy(HttpExchange& exchange);
   std::optional<HttpResponse> HandleTokenlessRequest(HttpExchange& exchange);
   HttpRouteOrResponse RouteDatabaseRequest(const HttpExchange& exchange, Access access);
+  // Calls HandleAdminRequest, and logs a request that changes or exports something.
+  HttpResponse RunAdminAction(const Access& access, HttpExchange& exchange);
   HttpResponse HandleAdminRequest(HttpExchange& exchange);
   Status HandlePeerRequest(HttpExchange& exchange);
   Status DropCaches(const HttpExchange& exchange);
@@ -68,6 +72,7 @@ class Node {
   MemoryBudget memory_budget_;
   ResourceBudget request_budget_;
   NodeTemporaryDirectory temporary_directory_;
+  const TlsContext client_tls_context_;
   PeerTransport transport_;
   MemberDiscovery discovery_;
   RequestQuarantine quarantine_;

@@ -8,6 +8,7 @@
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"
 #include "server/http/origin_policy.h"
+#include "server/monitoring/structured_log.h"
 #include "server/node.h"
 #include "version/build_version.h"
 
@@ -108,21 +109,30 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   if (auto response = HandleTokenlessRequest(exchange)) return *std::move(response);
   Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
                                                       GetSystemRuntime().GetWallTime());
-  if (!access.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", access.status().message()});
-  // Another node can have taken over the address that the sender knows.
   const std::string_view target_node_id = head.FindField(kTargetNodeField);
+  if (!access.ok()) {
+    HttpResponse response = MakeErrorResponse(401, {"UNAUTHORIZED", access.status().message()});
+    if (!target_node_id.empty()) response.fields.Add(kPeerRefusedField, "true");
+    return response;
+  }
+  // Another node can have taken over the address that the sender knows.
   if (access->is_admin && !target_node_id.empty() && target_node_id != options_.node_id) {
     return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node has another id"});
   }
   // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
   if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
-  if (path.starts_with("/db/")) return RouteDatabaseRequest(exchange, *std::move(access));
-  if (!access->is_admin) {
+  if (access->grant.allows_creation) {
+    if (!AdminEndpoint::IsCreation(exchange)) {
+      return MakeErrorResponse(403, {"FORBIDDEN", "this token can only create databases"});
+    }
+  } else if (path.starts_with("/db/")) {
+    return RouteDatabaseRequest(exchange, *std::move(access));
+  } else if (!access->is_admin) {
     return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
   }
   return HttpRoute{.tenant = GetAdminTenant(path),
                    .buffers_body = false,
-                   .handle = std::bind_front(&Node::HandleAdminRequest, this)};
+                   .handle = std::bind_front(&Node::RunAdminAction, this, *std::move(access))};
 }
 
 HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Access access) {
@@ -148,6 +158,26 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Acc
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
         return hrana_endpoint_.HandleRequest(exchange, access);
       }};
+}
+
+HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) {
+  const HttpHead& head = exchange.GetHead();
+  const std::string_view path = exchange.GetPath();
+  if (!path.starts_with("/admin/") || (head.method == "GET" && !path.ends_with("/file"))) {
+    return HandleAdminRequest(exchange);
+  }
+  const std::string client_address = exchange.GetConnection().GetSocket().GetRemoteAddress();
+  HttpResponse response = HandleAdminRequest(exchange);
+  const char* const admin_credential = access.uses_secondary_token ? "secondary" : "primary";
+  LogAdminAction({.method = head.method,
+                  .target = head.target,
+                  .credential = access.is_admin ? admin_credential : "create",
+                  .subject = access.grant.subject,
+                  .client_address = client_address,
+                  .forwarded_for = head.FindField("X-Forwarded-For"),
+                  .is_from_peer = access.is_admin && !head.FindField(kTargetNodeField).empty(),
+                  .status_code = response.status_code});
+  return response;
 }
 
 HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {

@@ -56,7 +56,8 @@ def test_copies_only_changes_and_keeps_history(source: Store, backup: Store) -> 
 def test_deletes_what_has_expired(source: Store, backup: Store) -> None:
     source.run_sql("tenant", "DELETE FROM t; VACUUM")
     for command in ("compact", "gc"):
-        source.run_command(command, "tenant", "--restore-window", "0s", "--reader-grace-period", "0s")
+        source.run_command(command, "tenant", "--restore-window", "0s",
+                           "--reader-grace-period", "0s")
     source.run_command("backup", backup.url)
     assert sum(path.stat().st_size for path in backup.list_objects()) < 100_000
     backup.run_command("verify", "tenant")

@@ -14,11 +14,12 @@ JWT_KEY = "k" * 32
 TOKEN_ENVIRONMENT = {"COLDPAGE_TOKEN": ADMIN_TOKEN, "COLDPAGE_JWT_KEY": JWT_KEY}
 
 
-def sign_token(claims: Json, key: str = JWT_KEY, algorithm: str = "HS256") -> str:
+def sign_token(claims: Json, key: str = JWT_KEY, algorithm: str = "HS256",
+               **header_fields: object) -> str:
     def encode(data: bytes) -> str:
         return base64.urlsafe_b64encode(data).decode().rstrip("=")
 
-    header = {"alg": algorithm, "typ": "JWT"}
+    header = {"alg": algorithm, "typ": "JWT", **header_fields}
     message = ".".join(encode(json.dumps(part).encode()) for part in (header, claims))
     signature = hmac.digest(key.encode(), message.encode(), hashlib.sha256)
     return f"{message}.{'' if algorithm == 'none' else encode(signature)}"

@@ -126,6 +126,16 @@ class FileCopy {
 
 }  // namespace
 
+bool AdminEndpoint::IsCreation(const HttpExchange& exchange) {
+  // The target includes the query, so no parameter is allowed.
+  std::string_view name = exchange.GetHead().target;
+  if (exchange.GetHead().method != "PUT" || !name.starts_with(fmt::format("{}/", kPathPrefix)))
+    return false;
+  name.remove_prefix(kPathPrefix.size() + 1);
+  if (name.ends_with("/file")) name = name.substr(0, name.rfind('/'));
+  return ValidateDatabaseName(name).ok();
+}
+
 HttpResponse AdminEndpoint::HandleRequest(HttpExchange& exchange) {
   const CancellationCheck is_cancelled = [&] { return exchange.IsClientDisconnected(); };
   const CancellationScope cancellation_scope(&is_cancelled);

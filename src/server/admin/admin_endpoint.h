@@ -25,6 +25,8 @@ class AdminEndpoint {
         admission_(admission),
         temporary_directory_(temporary_directory) {}
 
+  // Returns whether the request can only create a database, and neither read nor replace one.
+  static bool IsCreation(const HttpExchange& exchange);
   HttpResponse HandleRequest(HttpExchange& exchange);
 
  private:

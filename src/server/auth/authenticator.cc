@@ -1,14 +1,14 @@
 #include "server/auth/authenticator.h"
 
 #include <arpa/inet.h>
-#include <jwt.h>
-#include <openssl/crypto.h>
 #include <strings.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <cmath>
-#include <nlohmann/json.hpp>
+
+#include "format/keys.h"
+#include "server/auth/signed_token.h"
 
 namespace coldpage {
 namespace {
@@ -21,23 +21,18 @@ constexpr const char* kAudience = "coldpage";
 constexpr double kMaxClaimSeconds = 1e15;
 constexpr std::chrono::milliseconds kMaxIssuerClockLead = std::chrono::seconds(5);
 
-using JwtHandle = std::unique_ptr<jwt_t, void (*)(jwt_t*)>;
-
 std::string_view ToView(const char* text) { return text == nullptr ? "" : text; }
 
-const unsigned char* GetKeyBytes(const std::string& key) {
-  return reinterpret_cast<const unsigned char*>(key.data());
-}
-
-Status CheckJwtKey(const std::string& key) {
+Status CheckJwtKey(const std::string& key, std::string_view variable_name) {
   // An environment file can leave these in the value, which then differs from the issuer's key.
   if (key != boost::trim_copy(key) || key.find(" #") != std::string::npos ||
       key.find("\t#") != std::string::npos) {
-    return {StatusCode::kInvalidArgument,
-            "COLDPAGE_JWT_KEY has a # comment, or starts or ends with white space or a line end"};
+    return MakeError(StatusCode::kInvalidArgument,
+                     "{} has a # comment, or starts or ends with white space or a line end",
+                     variable_name);
   }
   if (key.size() >= kMinJwtKeyBytes) return {};
-  return MakeError(StatusCode::kInvalidArgument, "COLDPAGE_JWT_KEY has {} bytes, and needs {}",
+  return MakeError(StatusCode::kInvalidArgument, "{} has {} bytes, and needs {}", variable_name,
                    key.size(), kMinJwtKeyBytes);
 }
 
@@ -52,11 +47,17 @@ Result<DatabaseGrant> ParseClaims(nlohmann::json claims) {
   if (!claims.is_object()) claims = nlohmann::json::object();
   if (!claims.contains("nbf")) claims["nbf"] = 0;
   if (!claims["iat"].is_number()) claims["iat"] = 0;
-  if (!claims["db"].is_string() || (claims["access"] != "ro" && claims["access"] != "rw") ||
+  const bool allows_creation = claims["access"] == "create" && !claims.contains("db");
+  if (allows_creation) claims["db"] = "";
+  if (!claims["db"].is_string() ||
+      (claims["access"] != "ro" && claims["access"] != "rw" && !allows_creation) ||
       !claims["exp"].is_number() || !claims["nbf"].is_number()) {
     return Status(StatusCode::kPermissionDenied,
                   R"(the token needs the claims "db", "access" ("ro" or "rw") and "exp"; )"
                   R"("exp" and "nbf" are numbers)");
+  }
+  if (!allows_creation && !ValidateDatabaseName(claims["db"].get<std::string>()).ok()) {
+    return Status(StatusCode::kPermissionDenied, R"(the token's "db" is not a database name)");
   }
   if (!IsForThisService(claims["aud"])) {
     return MakeError(StatusCode::kPermissionDenied, R"(the token's "aud" is not "{}")", kAudience);
@@ -69,41 +70,37 @@ Result<DatabaseGrant> ParseClaims(nlohmann::json claims) {
       .allows_writes = claims["access"] == "rw",
       .expiry_seconds = static_cast<int64_t>(get_seconds("exp")),
       .start_seconds = static_cast<int64_t>(std::ceil(get_seconds("nbf"))),
-      .issue_milliseconds = static_cast<uint64_t>(std::llround(get_seconds("iat") * 1000))};
+      .issue_milliseconds = static_cast<uint64_t>(std::llround(get_seconds("iat") * 1000)),
+      .allows_creation = allows_creation,
+      .subject = claims["sub"].is_string() ? claims["sub"].get<std::string>() : ""};
 }
 
-Result<DatabaseGrant> DecodeToken(const std::string& token, const std::string& key) {
-  jwt_t* decoded = nullptr;
-  const int error = key.empty() ? EINVAL
-                                : jwt_decode(&decoded, token.c_str(), GetKeyBytes(key),
-                                             static_cast<int>(key.size()));
-  const JwtHandle jwt(decoded, jwt_free);
-  if (error != 0 || jwt_get_alg(decoded) != JWT_ALG_HS256) {
-    return Status(StatusCode::kPermissionDenied, "the bearer token is not valid");
-  }
-  const std::unique_ptr<char, void (*)(void*)> claims(jwt_get_grants_json(decoded, nullptr), free);
-  return ParseClaims(nlohmann::json::parse(ToView(claims.get()), nullptr, false));
+Status CheckAdminToken(const std::string& token, std::string_view variable_name) {
+  if (std::ranges::all_of(token, [](char byte) { return byte > ' ' && byte < 127; })) return {};
+  return MakeError(StatusCode::kInvalidArgument, "{} must be printable ASCII without spaces",
+                   variable_name);
 }
 
 }  // namespace
 
 Credentials GetCredentialsFromEnvironment() {
-  return {std::string(ToView(std::getenv("COLDPAGE_TOKEN"))),
-          std::string(ToView(std::getenv("COLDPAGE_JWT_KEY")))};
+  const auto get_variable = [](const char* name) { return std::string(ToView(std::getenv(name))); };
+  return {get_variable("COLDPAGE_TOKEN"), get_variable("COLDPAGE_JWT_KEY"),
+          get_variable("COLDPAGE_SECONDARY_TOKEN"), get_variable("COLDPAGE_SECONDARY_JWT_KEY")};
 }
 
 Status ValidateCredentials(const Credentials& credentials) {
-  const std::string& token = credentials.admin_token;
-  if (!std::all_of(token.begin(), token.end(),
-                   [](char byte) { return byte > ' ' && byte < 127; })) {
-    return {StatusCode::kInvalidArgument, "COLDPAGE_TOKEN must be printable ASCII without spaces"};
-  }
-  if (credentials.jwt_key.empty()) return {};
-  if (token.empty()) {
+  const auto& [token, key, secondary_token, secondary_key] = credentials;
+  RETURN_IF_ERROR(CheckAdminToken(token, "COLDPAGE_TOKEN"));
+  RETURN_IF_ERROR(CheckAdminToken(secondary_token, "COLDPAGE_SECONDARY_TOKEN"));
+  if (token.empty() && !(key.empty() && secondary_token.empty() && secondary_key.empty())) {
     return {StatusCode::kInvalidArgument,
-            "COLDPAGE_JWT_KEY also needs COLDPAGE_TOKEN, the credential of admins and peers"};
+            "a JWT key or a secondary token also needs COLDPAGE_TOKEN, the credential of admins "
+            "and peers"};
   }
-  return CheckJwtKey(credentials.jwt_key);
+  if (!key.empty()) RETURN_IF_ERROR(CheckJwtKey(key, "COLDPAGE_JWT_KEY"));
+  return secondary_key.empty() ? Status()
+                               : CheckJwtKey(secondary_key, "COLDPAGE_SECONDARY_JWT_KEY");
 }
 
 bool IsLocalHostField(std::string_view host_field, std::span<const std::string> own_urls) {
@@ -122,21 +119,14 @@ bool IsLocalHostField(std::string_view host_field, std::span<const std::string> 
 }
 
 Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant) {
-  RETURN_IF_ERROR(CheckJwtKey(jwt_key));
-  jwt_t* created = nullptr;
-  COLDPAGE_CHECK(jwt_new(&created) == 0);
-  const JwtHandle jwt(created, jwt_free);
-  const nlohmann::json claims = {{"db", grant.database_name},
-                                 {"access", grant.allows_writes ? "rw" : "ro"},
-                                 {"exp", grant.expiry_seconds},
-                                 {"iat", static_cast<double>(grant.issue_milliseconds) / 1000}};
-  const bool is_complete = jwt_add_grants_json(created, claims.dump().c_str()) == 0 &&
-                           jwt_set_alg(created, JWT_ALG_HS256, GetKeyBytes(jwt_key),
-                                       static_cast<int>(jwt_key.size())) == 0;
-  const std::unique_ptr<char, void (*)(char*)> text(is_complete ? jwt_encode_str(created) : nullptr,
-                                                    [](char* encoded) { free(encoded); });
-  if (!text) return Status(StatusCode::kInternal, "the token could not be encoded");
-  return std::string(text.get());
+  RETURN_IF_ERROR(CheckJwtKey(jwt_key, "COLDPAGE_JWT_KEY"));
+  nlohmann::json claims = {{"access", "create"},
+                           {"exp", grant.expiry_seconds},
+                           {"iat", static_cast<double>(grant.issue_milliseconds) / 1000}};
+  if (!grant.allows_creation) {
+    claims.update({{"db", grant.database_name}, {"access", grant.allows_writes ? "rw" : "ro"}});
+  }
+  return SignClaims(claims, jwt_key);
 }
 
 Result<Duration> GetDelayUntilIssueTime(const DatabaseGrant& grant, WallTime now) {
@@ -157,7 +147,12 @@ Result<DatabaseGrant> Authenticator::VerifyToken(std::string_view token) {
     const auto cached = verified_tokens_.find(key);
     if (cached != verified_tokens_.end()) return cached->second;
   }
-  ASSIGN_OR_RETURN(DatabaseGrant grant, DecodeToken(key, credentials_.jwt_key));
+  if (!IsSignedWithKey(token, credentials_.jwt_key) &&
+      !IsSignedWithKey(token, credentials_.secondary_jwt_key)) {
+    return Status(StatusCode::kPermissionDenied, "the bearer token is not valid");
+  }
+  ASSIGN_OR_RETURN(nlohmann::json claims, ReadSignedClaims(token));
+  ASSIGN_OR_RETURN(DatabaseGrant grant, ParseClaims(std::move(claims)));
   const MutexLock lock(mutex_);
   if (verified_tokens_.size() >= kMaxCachedTokenCount) verified_tokens_.clear();
   if (key.size() <= kMaxCachedTokenBytes) verified_tokens_.emplace(std::move(key), grant);
@@ -171,9 +166,9 @@ Result<Access> Authenticator::Authenticate(std::string_view authorization, WallT
     return Status(StatusCode::kPermissionDenied, "the request has no bearer token");
   }
   const std::string_view token = authorization.substr(kBearerPrefix.size());
-  if (token.size() == credentials_.admin_token.size() &&
-      CRYPTO_memcmp(token.data(), credentials_.admin_token.data(), token.size()) == 0) {
-    return Access{.is_admin = true};
+  if (IsEqualSecret(token, credentials_.admin_token)) return Access{.is_admin = true};
+  if (IsEqualSecret(token, credentials_.secondary_admin_token)) {
+    return Access{.is_admin = true, .uses_secondary_token = true};
   }
   ASSIGN_OR_RETURN(DatabaseGrant grant, VerifyToken(token));
   const int64_t now_seconds = std::chrono::system_clock::to_time_t(now);

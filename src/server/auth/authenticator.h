@@ -11,9 +11,12 @@ namespace coldpage {
 struct Credentials {
   std::string admin_token;  // For the admin API and for peers. Empty turns authentication off.
   std::string jwt_key;      // The HS256 key of database tokens. Empty for none.
+  // Optional. These are accepted too, but never presented or signed with.
+  std::string secondary_admin_token;
+  std::string secondary_jwt_key;
 };
 
-// Reads COLDPAGE_TOKEN and COLDPAGE_JWT_KEY.
+// Reads COLDPAGE_TOKEN, COLDPAGE_JWT_KEY, and their COLDPAGE_SECONDARY_ forms.
 Credentials GetCredentialsFromEnvironment();
 Status ValidateCredentials(const Credentials& credentials);
 
@@ -28,6 +31,8 @@ struct DatabaseGrant {
   int64_t expiry_seconds = 0;  // Since 1970.
   int64_t start_seconds = 0;
   uint64_t issue_milliseconds = 0;  // Since 1970. Zero if the token has no "iat".
+  bool allows_creation = false;     // Of any database. `database_name` is then empty.
+  std::string subject;              // Optional. It names the holder in the log of admin actions.
 };
 
 Result<std::string> CreateDatabaseToken(const std::string& jwt_key, const DatabaseGrant& grant);
@@ -41,6 +46,7 @@ Result<Duration> GetDelayUntilIssueTime(const DatabaseGrant& grant, WallTime now
 struct Access {
   bool is_admin = false;
   DatabaseGrant grant;  // Unless `is_admin`.
+  bool uses_secondary_token = false;
 };
 
 // Thread-safe.

@@ -32,7 +32,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Bind(const Address& address,
                                                      TlsContext tls_context) {
   ASSIGN_OR_RETURN(const ResolvedAddresses resolved, ResolveAddress(address));
   std::unique_ptr<HttpServer> server(new HttpServer);
-  server->tls_context_ = std::move(tls_context);
+  server->SetTlsContext(std::move(tls_context));
   server->is_loopback_ = IsLoopbackAddress(*resolved->ai_addr);
   server->is_wildcard_ = IsWildcardAddress(*resolved->ai_addr);
   server->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
@@ -131,6 +131,11 @@ void HttpServer::RunEventLoop() {
   }
 }
 
+void HttpServer::SetTlsContext(TlsContext tls_context) {
+  const MutexLock lock(mutex_);
+  tls_context_ = std::move(tls_context);
+}
+
 bool HttpServer::AcceptConnection() {
   const int descriptor = accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC);
   if (descriptor < 0) {
@@ -140,8 +145,8 @@ bool HttpServer::AcceptConnection() {
     return false;
   }
   auto socket = std::make_unique<Socket>(descriptor);
-  if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) return true;
   const MutexLock lock(mutex_);
+  if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) return true;
   const ConnectionId connection_id = ++last_connection_id_;
   ClientConnection& client = clients_
                                  .try_emplace(connection_id, std::move(socket), service_,

@@ -41,6 +41,8 @@ class HttpServer {
   bool HasRequests() const;
 
   Status Start(HttpService service, const HttpServerLimits& limits);
+  // Applies to new connections.
+  void SetTlsContext(TlsContext tls_context);
   // Makes every later response close its connection.
   void DisableKeepAlive() { allows_keep_alive_ = false; }
   // Refuses new connections. Existing ones are still served.
@@ -71,7 +73,6 @@ class HttpServer {
   FileDescriptor listener_;
   FileDescriptor epoll_;
   FileDescriptor wake_event_;  // Interrupts the event loop's wait.
-  TlsContext tls_context_;
   uint16_t port_ = 0;
   bool is_loopback_ = false;
   bool is_wildcard_ = false;
@@ -84,6 +85,7 @@ class HttpServer {
 
   mutable Mutex mutex_;
   std::condition_variable task_ended_;
+  TlsContext tls_context_ GUARDED_BY(mutex_);
   bool is_event_loop_running_ GUARDED_BY(mutex_) = false;
   bool is_stopping_ GUARDED_BY(mutex_) = false;
   size_t io_worker_count_ GUARDED_BY(mutex_) = 0;

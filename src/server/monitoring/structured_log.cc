@@ -17,7 +17,7 @@ constexpr size_t kMaxLoggedStatementCount = 8;
 constexpr size_t kMaxLoggedSqlBytes = 1024;
 constexpr size_t kMaxLoggedRoundCount = 16;
 // A record from this function name holds a JSON object in place of a text.
-constexpr std::string_view kObjectRecordMarker = "LogSlowQuery";
+constexpr std::string_view kObjectRecordMarker = "LogObject";
 
 class JsonFormatter final : public spdlog::formatter {
  public:
@@ -72,6 +72,12 @@ nlohmann::ordered_json DescribeRounds(const QueryTrace& trace, TimePoint end_tim
   return described;
 }
 
+void LogObject(spdlog::logger& logger, spdlog::level::level_enum level,
+               const nlohmann::ordered_json& record) {
+  logger.log(spdlog::source_loc(__FILE__, __LINE__, kObjectRecordMarker.data()), level, "{}",
+             FormatJson(record));
+}
+
 }  // namespace
 
 void EnableStructuredLog(const std::string& node_id, spdlog::level::level_enum level) {
@@ -95,8 +101,22 @@ void LogSlowQuery(const std::string& database_name, const Pipeline& pipeline,
       {"statements", statements},
       {"round_count", trace.GetTotals().round_count},
       {"rounds", DescribeRounds(trace, trace.GetStartTime() + duration)}};
-  GetLogger().log(spdlog::source_loc(__FILE__, __LINE__, kObjectRecordMarker.data()),
-                  spdlog::level::warn, "{}", FormatJson(record));
+  LogObject(GetLogger(), spdlog::level::warn, record);
+}
+
+void LogAdminAction(const AdminAction& action) {
+  spdlog::logger logger = GetLogger();
+  logger.set_level(spdlog::level::info);
+  LogObject(logger, spdlog::level::info,
+            {{"message", "admin action"},
+             {"method", action.method},
+             {"target", action.target},
+             {"status", action.status_code},
+             {"credential", action.credential},
+             {"subject", action.subject},
+             {"client_address", action.client_address},
+             {"forwarded_for", action.forwarded_for},
+             {"is_from_peer", action.is_from_peer}});
 }
 
 }  // namespace coldpage
