@@ -36,7 +36,7 @@ BandwidthModel::Transfer BandwidthModel::StartTransfer(TimePoint now) {
 }
 
 LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_count,
-                                      TimePoint now) {
+                                      bool reports_progress, TimePoint now) {
   SetTransferCount(transfer_count_ - 1, now);
   if (byte_count < kMinSampleBytes || now == transfer.start_time) return LoadState::kIdle;
   const double concurrency = GetMeanConcurrency(transfer, now);
@@ -51,6 +51,7 @@ LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_co
     node_rate_.AddSample(concurrency * rate);
   }
   if (!is_limited_by_node) connection_rate_.AddSample(rate);
+  if (reports_progress) return LoadState::kIdle;
 
   const double busy_seconds = ToSeconds(kMaxExcessTime);
   const double saturated_seconds = 2 * busy_seconds;

@@ -18,7 +18,10 @@ class BandwidthModel {
 
   Transfer StartTransfer(TimePoint now);
   // Returns the load that recent transfers show. `byte_count` is what is known to have arrived.
-  LoadState EndTransfer(const Transfer& transfer, uint64_t byte_count, TimePoint now);
+  // A transfer that `reports_progress` shows load only through IsOverdue, because its total time
+  // includes the time for which its bytes waited in the socket.
+  LoadState EndTransfer(const Transfer& transfer, uint64_t byte_count, bool reports_progress,
+                        TimePoint now);
   // Returns whether a transfer of which only `received_bytes` have arrived shows congestion.
   bool IsOverdue(const Transfer& transfer, uint64_t received_bytes, TimePoint now) const;
 

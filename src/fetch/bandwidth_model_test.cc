@@ -1,3 +1,5 @@
+#include "fetch/bandwidth_model.h"
+
 #include <gtest/gtest.h>
 
 #include "fetch/fetch_scheduler.h"
@@ -111,6 +113,16 @@ TEST_F(BandwidthModelTest, IgnoresTransfersThatOneStallDelays) {
   runtime_.StartTimer(120ms, [&] { store_->SetBandwidth({}); });
   RunRounds(1, 32);
   EXPECT_EQ(GetLoadState(), LoadState::kIdle);
+}
+
+TEST_F(BandwidthModelTest, LateEndShowsLoadOnlyWithoutProgressReports) {
+  for (const bool reports_progress : {false, true}) {
+    BandwidthModel model;
+    const TimePoint start_time = runtime_.GetTime();
+    const BandwidthModel::Transfer transfer = model.StartTransfer(start_time);
+    EXPECT_EQ(model.EndTransfer(transfer, kMiB, reports_progress, start_time + 200ms),
+              reports_progress ? LoadState::kIdle : LoadState::kSaturated);
+  }
 }
 
 TEST_F(BandwidthModelTest, CancelsSlowOptionalTransfersBeforeTheyEnd) {

@@ -391,8 +391,8 @@ void FetchDispatcher::EndAttempt(const Fetch& fetch, Attempt& attempt, uint64_t 
   attempt.is_in_flight = false;
   --GetClass(fetch).in_flight_count;
   if (!attempt.transfer) return;
-  load_monitor_.ReportLoad(
-      bandwidth_model_.EndTransfer(*attempt.transfer, body_size, runtime_.GetTime()));
+  load_monitor_.ReportLoad(bandwidth_model_.EndTransfer(*attempt.transfer, body_size,
+                                                        fetch.IsOptional(), runtime_.GetTime()));
 }
 
 void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
