@@ -16,6 +16,7 @@ void AddInspectionCommands(CommandLine& command_line);
 void AddHistoryCommands(CommandLine& command_line);
 // compact, gc
 void AddMaintenanceCommands(CommandLine& command_line);
+void AddSettingsCommands(CommandLine& command_line);
 void AddBackupCommand(CommandLine& command_line);
 void AddUpgradeCommand(CommandLine& command_line);
 

@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   coldpage::AddInspectionCommands(command_line);
   coldpage::AddHistoryCommands(command_line);
   coldpage::AddMaintenanceCommands(command_line);
+  coldpage::AddSettingsCommands(command_line);
   coldpage::AddBackupCommand(command_line);
   coldpage::AddUpgradeCommand(command_line);
   coldpage::AddServeCommand(command_line);

@@ -5,6 +5,7 @@
 #include "cli/command_engine.h"
 #include "cli/duration_option.h"
 #include "cli/retention_options.h"
+#include "cli/size_option.h"
 #include "cli/terminal.h"
 #include "format/keys.h"
 #include "server/monitoring/structured_log.h"
@@ -50,17 +51,6 @@ Status RunNode(const ServeArguments& arguments) {
     }
   }
   return node->Shutdown();
-}
-
-void AddSizeOption(CLI::App& command, const std::string& name, uint64_t& byte_count,
-                   const std::string& description) {
-  command.add_option(name, byte_count, description)
-      ->transform(CLI::AsSizeValue(true))
-      ->transform([](const std::string& text) {
-        // Transforms run in reverse order. The conversion to an unsigned type would wrap around.
-        if (text.find('-') != std::string::npos) throw CLI::ValidationError("the size is negative");
-        return text;
-      });
 }
 
 void AddNetworkOptions(CLI::App& command, NodeOptions& options) {

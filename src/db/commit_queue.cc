@@ -47,7 +47,7 @@ CommitQueue::CommitQueue(EngineContext& engine, std::shared_ptr<VersionReader> r
       base_(std::move(base)),
       head_{.version = {.state_id = base_->manifest.state_id(),
                         .lineage_id = base_->manifest.lineage_id(),
-                        .deletion_time = base_->manifest.deletion_time()}},
+                        .token_revocation_time = GetTokenRevocationTime(base_->manifest)}},
       request_records_(base_->manifest) {}
 
 ManifestPointer CommitQueue::GetBase() const {

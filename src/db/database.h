@@ -20,8 +20,8 @@ struct DatabaseVersion {
   uint64_t state_id = 0;
   // Changes when all pages are replaced: by a creation, import, fork or restore.
   uint64_t lineage_id = 0;
-  // When an earlier database of this name was deleted, in Unix milliseconds, or zero.
-  uint64_t deletion_time = 0;
+  // Tokens that were issued by then are invalid. In Unix milliseconds, or zero.
+  uint64_t token_revocation_time = 0;
   WallTime time;  // Of the last change of the pages that `version` includes.
 };
 

@@ -84,7 +84,7 @@ Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
   DatabaseVersion version{.version = found.retained.version(),
                           .state_id = manifest.state_id(),
                           .lineage_id = manifest.lineage_id(),
-                          .deletion_time = manifest.deletion_time(),
+                          .token_revocation_time = GetTokenRevocationTime(manifest),
                           .time = ToWallTime(found.retained.time())};
   ASSIGN_OR_RETURN(version.snapshot, reader_->GetLoader().LoadSnapshot(content, context));
   // Versions are never reused, so these ids are equal only for equal pages.

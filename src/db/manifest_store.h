@@ -39,6 +39,11 @@ Result<ManifestPointer> DecodeStoredManifest(std::string_view bytes,
 // Returns kNoSuchDatabase unless the state is LIVE.
 Status CheckIsLive(const Manifest& manifest);
 
+// Returns the time up to which tokens are revoked, or zero.
+inline uint64_t GetTokenRevocationTime(const Manifest& manifest) {
+  return std::max(manifest.deletion_time(), manifest.settings().token_revocation_time());
+}
+
 // Returns the stored form of `manifest` as the copy `name`, which lists only the versions in its
 // log.
 Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name);

@@ -1,5 +1,7 @@
 #include "db/queued_transaction.h"
 
+#include "db/settings.h"
+
 namespace coldpage {
 namespace {
 
@@ -130,6 +132,10 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
 Result<std::shared_ptr<Snapshot>> QueuedTransaction::BuildSnapshot(PageChanges& changes,
                                                                    UploadBatch& uploads,
                                                                    const FetchContext& context) {
+  const Snapshot& base = *base_.version.snapshot;
+  RETURN_IF_ERROR(CheckSettingsAllowCommit(
+      access_.queue->GetBase()->manifest, uint64_t{base.GetPageCount()} * base.GetPageSize(),
+      uint64_t{changes.GetPageCount()} * changes.GetPageSize()));
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
   ASSIGN_OR_RETURN(

@@ -27,8 +27,12 @@ ColdStartHint GetColdStartHint(const ReadOptions& options) {
 }
 
 DatabaseVersion MakeVersion(const Manifest& manifest, std::shared_ptr<Snapshot> snapshot) {
-  return {std::move(snapshot),   manifest.version(),       manifest.state_id(),
-          manifest.lineage_id(), manifest.deletion_time(), ToWallTime(manifest.state_time())};
+  return {std::move(snapshot),
+          manifest.version(),
+          manifest.state_id(),
+          manifest.lineage_id(),
+          GetTokenRevocationTime(manifest),
+          ToWallTime(manifest.state_time())};
 }
 
 }  // namespace

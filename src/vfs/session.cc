@@ -125,14 +125,15 @@ Result<DatabaseVersion> Session::ReadCurrentVersion() {
 }
 
 Status Session::CheckToken(const DatabaseVersion& version) const {
-  if (version.deletion_time == 0 || !request_ ||
-      request_->token_issue_time.value_or(UINT64_MAX) > version.deletion_time) {
+  if (version.token_revocation_time == 0 || !request_ ||
+      request_->token_issue_time.value_or(UINT64_MAX) > version.token_revocation_time) {
     return {};
   }
   return MakeError(
       StatusCode::kTokenRevoked,
-      R"(an earlier database {:?} was deleted, so a token needs an "iat" above {}.{:03})",
-      database_->GetName(), version.deletion_time / 1000, version.deletion_time % 1000);
+      R"(database {:?} was deleted earlier or had its tokens revoked, so a token needs an "iat" above {}.{:03})",
+      database_->GetName(), version.token_revocation_time / 1000,
+      version.token_revocation_time % 1000);
 }
 
 void Session::SetVersion(DatabaseVersion version) {

@@ -6,6 +6,7 @@
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "server/admin/history_routes.h"
+#include "server/admin/settings_routes.h"
 #include "server/admin/upload_file.h"
 #include "server/admission/limits.h"
 #include "server/api/api_error.h"
@@ -55,12 +56,6 @@ Result<HttpResponse> MakeResponse(const Result<T>& result) {
   return MakeJsonResponse(*result);
 }
 
-Result<bool> ParseFlag(const HttpExchange& exchange, std::string_view name) {
-  const std::string value = exchange.GetQueryParameter(name);
-  if (value.empty() || value == "false" || value == "true") return value == "true";
-  return MakeError(StatusCode::kInvalidArgument, "{} is {:?}, not true or false", name, value);
-}
-
 // An ignored parameter, such as dry_run on a deletion, would destroy what its sender meant to keep.
 std::vector<std::string_view> GetParameterNames(std::string_view route) {
   if (route == "PUT NAME/file") return {"force"};
@@ -68,6 +63,7 @@ std::vector<std::string_view> GetParameterNames(std::string_view route) {
   if (route == "POST NAME/fork") return {"source", "version", "force"};
   if (route == "GET NAME/versions") return {"from", "limit"};
   if (route == "POST NAME/gc") return {"dry_run"};
+  if (route == "POST NAME/settings") return {"max_bytes", "blocks_writes"};
   if (route.ends_with(" NAME/snapshot")) return {"label"};
   return {};
 }
@@ -194,9 +190,9 @@ Result<HttpResponse> AdminEndpoint::RunOnOwner(HttpExchange& exchange, const std
 Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const std::string& name,
                                                  const std::string& route) {
   const std::string label = exchange.GetQueryParameter("label");
-  ASSIGN_OR_RETURN(const bool is_dry_run, ParseFlag(exchange, "dry_run"));
+  ASSIGN_OR_RETURN(const bool is_dry_run, exchange.GetQueryFlag("dry_run"));
   TransferOptions transfer{.version_selector = exchange.GetQueryParameter("version")};
-  ASSIGN_OR_RETURN(transfer.should_overwrite, ParseFlag(exchange, "force"));
+  ASSIGN_OR_RETURN(transfer.should_overwrite, exchange.GetQueryFlag("force"));
 
   if (route == "PUT NAME") return MakeResponse(CreateDatabase(engine_, name));
   if (route == "DELETE NAME") return MakeResponse(DeleteDatabase(engine_, name));
@@ -217,6 +213,12 @@ Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const s
   if (route == "POST NAME/compact") return MakeResponse(CompactDatabase(engine_, name));
   if (route == "POST NAME/gc") return MakeResponse(CollectGarbage(engine_, name, is_dry_run));
   if (route == "POST NAME/verify") return MakeResponse(VerifyDatabase(engine_, name));
+  if (route == "GET NAME/settings" || route == "POST NAME/settings" ||
+      route == "POST NAME/revoke") {
+    ASSIGN_OR_RETURN(SettingsChange change, ParseSettingsChange(exchange));
+    change.revokes_tokens = route == "POST NAME/revoke";
+    return MakeResponse(ChangeSettings(engine_, name, change));
+  }
   if (route == "GET NAME/placement") {
     const Member member =
         membership_.FindRemotePlacement(name).value_or(membership_.GetLocalMember());

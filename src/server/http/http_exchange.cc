@@ -40,6 +40,12 @@ std::string HttpExchange::GetQueryParameter(std::string_view name) const {
   return {};
 }
 
+Result<bool> HttpExchange::GetQueryFlag(std::string_view name) const {
+  const std::string value = GetQueryParameter(name);
+  if (value.empty() || value == "false" || value == "true") return value == "true";
+  return MakeError(StatusCode::kInvalidArgument, "{} is {:?}, not true or false", name, value);
+}
+
 Status HttpExchange::CheckQueryParameters(std::span<const std::string_view> names) const {
   std::string_view query = std::string_view(head_.target).substr(GetPath().size());
   while (!query.empty()) {

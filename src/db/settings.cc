@@ -1,0 +1,60 @@
+#include "db/settings.h"
+
+#include "db/exclusive_write.h"
+#include "db/manifest_times.h"
+
+namespace coldpage {
+
+Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& database_name,
+                                        const SettingsChange& change) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(ManifestPointer stored, database->GetReader().GetTracker().Refresh());
+  RETURN_IF_ERROR(CheckIsLive(stored->manifest));
+  if (!change.max_bytes && !change.blocks_writes && !change.revokes_tokens)
+    return stored->manifest.settings();
+  EngineContext& context = database->GetEngine();
+  RETURN_IF_ERROR(context.probe.WaitForResult());
+  RETURN_IF_ERROR(context.store_format.RefreshFormat());
+  if (engine.GetWritableFormat() < kNewestStoreFormat) {
+    return Status(
+        StatusCode::kUnsupported,
+        "the previous release would ignore this setting; run `coldpage upgrade --finalize` first");
+  }
+  const auto apply_change = [change, &context](Manifest& next) {
+    DatabaseSettings& settings = *next.mutable_settings();
+    if (change.max_bytes) settings.set_max_bytes(*change.max_bytes);
+    if (change.blocks_writes) settings.set_blocks_writes(*change.blocks_writes);
+    if (!change.revokes_tokens) return;
+    // An "iat" usually has whole seconds, so the revocation includes all of this second.
+    settings.set_token_revocation_time(
+        std::max(next.write_time(), ReadClocks(context.scheduler).store_time) / 1000 * 1000 + 999);
+  };
+  RETURN_IF_ERROR(RunValidatedExclusiveWrite(
+      *database, /*starts_new_epoch=*/true, CheckIsLive, [&](WriteAccess& access) -> Status {
+        ASSIGN_OR_RETURN(stored, access.queue->Publish({.edit = apply_change, .is_final = true}));
+        return {};
+      }));
+  if (change.revokes_tokens) {
+    // A token that is issued after this call is valid.
+    const Duration delay = ToWallTime(stored->manifest.settings().token_revocation_time() + 1) -
+                           context.scheduler.GetClock().GetTime();
+    context.runtime.SleepFor(
+        std::clamp<Duration>(delay, Duration::zero(), std::chrono::seconds(1)));
+  }
+  return stored->manifest.settings();
+}
+
+Status CheckSettingsAllowCommit(const Manifest& manifest, uint64_t base_bytes, uint64_t new_bytes) {
+  const DatabaseSettings& settings = manifest.settings();
+  if (settings.blocks_writes()) {
+    return MakeError(StatusCode::kPermissionDenied,
+                     "an operator has blocked writes to database {:?}", manifest.database_name());
+  }
+  if (settings.max_bytes() == 0 || new_bytes <= std::max(base_bytes, settings.max_bytes()))
+    return {};
+  return MakeError(StatusCode::kLimitExceeded,
+                   "database {:?} would grow to {} bytes, above its size limit of {}",
+                   manifest.database_name(), new_bytes, settings.max_bytes());
+}
+
+}  // namespace coldpage
