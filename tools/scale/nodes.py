@@ -17,6 +17,11 @@ POLL_INTERVAL_S = 0.05
 START_TIMEOUT_S = 60
 
 
+def read_steal_seconds() -> float:
+    """Returns the CPU time that the hypervisor has withheld from this machine."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 class NodeProcess:
     """One node, whose process id, arguments, log and cache are in `directory`."""
 
@@ -73,6 +78,7 @@ class NodeProcess:
             return None
         sample = {"port": int(self.directory.name), "descriptors": descriptor_count,
                   "cpu_s": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+                  "machine_steal_s": read_steal_seconds(),
                   "threads": int(fields[17]),
                   "rss_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE")}
         for line in (self.fetch_path("/metrics") or "").splitlines():
