@@ -17,7 +17,7 @@ Content MakeContentOfSize(uint64_t frame_bytes) {
   return content;
 }
 
-TEST(CopyStripeCountTest, GrowsUpToOneRoundAndEndsWithWholeHydration) {
+TEST(CopyStripeCountTest, GrowsUpToOneRoundAndEndsBelowATenthOfTheFrames) {
   const CostModel model;
   const uint64_t round_bytes = model.GetSpeculationBudget(model.EstimateRoundTime());
   EXPECT_EQ(CountCopyStripes(MakeContentOfSize(0)), 0);
@@ -27,7 +27,7 @@ TEST(CopyStripeCountTest, GrowsUpToOneRoundAndEndsWithWholeHydration) {
   EXPECT_TRUE(IsCopyPartial(partial));
   EXPECT_NEAR(CountCopyStripes(partial) * kCopyStripeBytes, round_bytes, kCopyStripeBytes);
   EXPECT_TRUE(IsHydrationCopySizeUseful(partial, CountCopyStripes(partial) * kCopyStripeBytes));
-  EXPECT_FALSE(IsHydrationCopySizeUseful(MakeContentOfSize(6 * round_bytes), round_bytes));
+  EXPECT_FALSE(IsHydrationCopySizeUseful(MakeContentOfSize(11 * round_bytes), round_bytes));
 }
 
 TEST_F(PartialCopyTest, HoldsSmallTreesAndNewestRowsAndHydrationFetchesOnlyTheRest) {

@@ -1,8 +1,8 @@
 #include "snapshot/copied_blocks.h"
 
 #include <cmath>
+#include <map>
 #include <numeric>
-#include <set>
 
 #include "btree/tree.h"
 #include "join_index/format/directory.h"
@@ -10,6 +10,11 @@
 
 namespace coldpage {
 namespace {
+
+// A smaller share holds too few whole trees to complete a statement. See journal/hydration-copy.md.
+constexpr double kMinCopiedFraction = 0.1;
+// One range of an index names rows on several scattered leaves of its table.
+constexpr double kTableReadsPerIndexRead = 4;
 
 using BlockId = std::pair<uint64_t, uint64_t>;  // The object's identity and the block's index.
 
@@ -38,20 +43,40 @@ std::optional<FrameLocation> FindEdgeFrame(const ContentView& view, PageNumber r
   return std::nullopt;
 }
 
-// Returns the blocks in which the leaves of a tree start or end. The overflow pages of a table lie
-// between its last leaf and the first leaf of the next tree.
-std::set<BlockId> FindTreeBoundaries(const ContentView& view) {
-  std::set<BlockId> boundaries;
+// Returns the blocks in which a run ends, and how often that run is read. A run is the leaves of a
+// tree, or the overflow pages between a table and the first leaf of the next tree.
+std::map<BlockId, double> FindRunEnds(const ContentView& view) {
+  std::map<BlockId, double> read_counts;
   for (const TreeEntry& tree : DecodeDirectory(view.GetJoinIndexDirectory())) {
     if (tree.planned_leaf_count * view.GetContent().page_size() < kHydrationBlockBytes) continue;
     for (const bool is_last : {false, true}) {
       const std::optional<FrameLocation> frame = FindEdgeFrame(view, tree.root_page, is_last);
       if (!frame) continue;
-      boundaries.emplace(frame->object_identity,
-                         (frame->offset + frame->length - 1) / kHydrationBlockBytes);
+      double& read_count = read_counts[{
+          frame->object_identity, (frame->offset + frame->length - 1) / kHydrationBlockBytes}];
+      read_count = std::max(read_count, is_last && tree.is_table ? kTableReadsPerIndexRead : 1);
     }
   }
-  return boundaries;
+  return read_counts;
+}
+
+// Returns the relative number of reads of each block. Half of a run's reads are taken to be
+// uniform, and half to follow Zipf's law from its highest keys down.
+std::vector<double> EstimateBlockReads(const ContentView& view,
+                                       std::span<const ObjectRange> blocks) {
+  const std::map<BlockId, double> run_ends = FindRunEnds(view);
+  std::vector<double> read_counts;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const auto run_end =
+        run_ends.find({blocks[index].object_id, blocks[index].range.offset / kHydrationBlockBytes});
+    if (run_end == run_ends.end() && index + 1 < blocks.size()) continue;
+    const double run_read_count = run_end == run_ends.end() ? 1 : run_end->second;
+    const size_t length = index + 1 - read_counts.size();
+    for (size_t rank = length; rank > 0; --rank) {
+      read_counts.push_back(run_read_count * (1.0 / length + 1 / (rank * (1 + std::log(length)))));
+    }
+  }
+  return read_counts;
 }
 
 }  // namespace
@@ -60,10 +85,9 @@ size_t CountCopyStripes(const Content& content) {
   // All processes must agree, and a writer does not know the readers' links, so this uses priors.
   const CostModel model;
   const size_t block_count = CountFrameBlocks(content);
-  // A wake does not hydrate a larger database whole, so its copy would be additional traffic.
-  if (block_count * kHydrationBlockBytes > HydrationPolicy().GetCompletionBudget(model)) return 0;
   const size_t round_block_count =
       model.GetSpeculationBudget(model.EstimateRoundTime()) / kHydrationBlockBytes;
+  if (round_block_count < kMinCopiedFraction * block_count) return 0;
   return (std::min(block_count, round_block_count) + kBlocksPerCopyStripe - 1) /
          kBlocksPerCopyStripe;
 }
@@ -73,30 +97,27 @@ bool IsCopyPartial(const Content& content) {
   return stripe_count > 0 && stripe_count * kBlocksPerCopyStripe < CountFrameBlocks(content);
 }
 
-// Each tree gets an equal share, from its highest keys down. So small trees are whole, and large
-// ones have their newest rows.
 std::vector<ObjectRange> ListCopiedRanges(const ContentView& view) {
   const Content& content = view.GetContent();
   const size_t max_block_count = CountCopyStripes(content) * kBlocksPerCopyStripe;
   if (max_block_count == 0) return {};
-  const auto boundaries = IsCopyPartial(content) ? FindTreeBoundaries(view) : std::set<BlockId>();
   std::vector<ObjectRange> blocks;
-  std::vector<size_t> distances;  // In blocks, to the next boundary or recently written block.
+  std::vector<ObjectRange> delta_blocks;
   for (const ObjectRef& object : content.objects()) {
     const uint64_t frame_bytes = GetObjectFrameBytes(object);
     for (uint64_t offset = 0; offset < frame_bytes; offset += kHydrationBlockBytes) {
-      blocks.push_back(
-          {object.identity(), {offset, std::min(kHydrationBlockBytes, frame_bytes - offset)}});
-      distances.push_back(object.role() != GROUP_ROLE_DELTA &&
-                          !boundaries.contains({object.identity(), offset / kHydrationBlockBytes}));
+      (object.role() == GROUP_ROLE_DELTA ? delta_blocks : blocks)
+          .push_back(
+              {object.identity(), {offset, std::min(kHydrationBlockBytes, frame_bytes - offset)}});
     }
   }
-  for (size_t index = blocks.size() - 1; index > 0; --index) {
-    if (distances[index - 1] != 0) distances[index - 1] += distances[index];
-  }
+  std::vector<double> read_counts = EstimateBlockReads(view, blocks);
+  blocks.insert(blocks.end(), delta_blocks.begin(), delta_blocks.end());
+  read_counts.resize(blocks.size(), INFINITY);  // Recent writes come first.
   std::vector<size_t> indexes(blocks.size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::stable_sort(indexes, {}, [&](size_t index) { return distances[index]; });
+  std::ranges::stable_sort(indexes, std::greater(),
+                           [&](size_t index) { return read_counts[index]; });
   indexes.resize(std::min(indexes.size(), max_block_count));
   std::ranges::sort(indexes);
   std::vector<ObjectRange> ranges;

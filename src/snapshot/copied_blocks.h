@@ -14,7 +14,7 @@ inline constexpr size_t kBlocksPerCopyStripe = 24;
 size_t CountCopyStripes(const Content& content);
 // Returns whether `content` gets a copy that omits some of its frames.
 bool IsCopyPartial(const Content& content);
-// Returns the runs of blocks that the copy of `view` holds, in storage order.
+// Returns the runs of blocks that the copy of `view` holds.
 std::vector<ObjectRange> ListCopiedRanges(const ContentView& view);
 
 }  // namespace coldpage

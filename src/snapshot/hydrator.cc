@@ -52,9 +52,12 @@ void Hydrator::SendCopyRequests(size_t stripe_count) {
     next_plan_time_ = kNoDeadline;
     return;
   }
+  const double bytes_per_round =
+      HydrationPolicy::GetBytesPerRound(access_.scheduler.GetCostModel());
   for (size_t index = 0; index < stripe_count; ++index) {
     SendRequest(GetHydrationCopyKey(access_.database_name),
-                {.range = {index * kCopyStripeBytes, kCopyStripeBytes}});
+                {.range = {index * kCopyStripeBytes, kCopyStripeBytes},
+                 .cost_round_count = kCopyStripeBytes / bytes_per_round});
   }
 }
 
@@ -198,6 +201,8 @@ void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>&
   } else if (response.status().code() == StatusCode::kCancelled) {
     policy_.AddCredit(request.cost_round_count);
     access_.cache->GetHydrationPause().RecordCancellation(runtime_.GetTime());
+  } else if (!request.object_identity) {
+    policy_.AddCredit(request.cost_round_count);
   }
   access_.cache->ReleaseHydrationBytes(unused_bytes);
   requested_bytes_ -= unused_bytes;
