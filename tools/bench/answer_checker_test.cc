@@ -71,6 +71,14 @@ TEST_F(AnswerCheckerTest, ComparesValuesTypesAndRequestedOrder) {
   EXPECT_THAT(CheckOutcomes(), ElementsAre(kCorrect, kWrong, kWrong, kWrong, kWrong, kError));
 }
 
+TEST_F(AnswerCheckerTest, AppliesCascadingDeletes) {
+  AddOutcome("CREATE TABLE child(v REFERENCES t(v) ON DELETE CASCADE)", MakeReply({}));
+  AddOutcome("INSERT INTO child VALUES (1), (2)", MakeReply({}, 2));
+  AddOutcome("DELETE FROM t WHERE v = 1", MakeReply({}, 1));
+  AddOutcome("SELECT v FROM child", MakeReply({2}));
+  EXPECT_THAT(CheckOutcomes(), testing::Each(kCorrect));
+}
+
 TEST_F(AnswerCheckerTest, WritesAffectOnlyLaterRequestsToTheirDatabase) {
   const std::string original_content = ReadTestFile(path_);
   AddOutcome("INSERT INTO t VALUES (3), (zeroblob(100000))", MakeReply({}, 2));

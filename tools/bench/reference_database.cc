@@ -70,6 +70,7 @@ std::string FormatError(sqlite3* connection) {
 Result<ReferenceDatabase> ReferenceDatabase::Open(FileSource source) {
   auto file = std::make_shared<OverlayFile>(std::move(source));
   ASSIGN_OR_RETURN(SqliteConnection connection, OpenOverlayDatabase(*file));
+  sqlite3_db_config(connection.get(), SQLITE_DBCONFIG_ENABLE_FKEY, 1, nullptr);  // As on a node.
   return ReferenceDatabase(std::move(file), std::move(connection));
 }
 
