@@ -49,6 +49,12 @@ CLI::App& AddEngineCommand(CommandLine& command_line, const std::string& name,
   });
 }
 
+void LoadObservedColumns(Engine& engine) {
+  if (const Status status = engine.GetFleetState().LoadJoinColumns(); !status.ok()) {
+    GetLogger().info("cannot load the observed join columns: {}", status.ToString());
+  }
+}
+
 void AddDatabaseArgument(CLI::App& command, std::string& database_name) {
   command.add_option("NAME", database_name, "The database")->required();
 }

@@ -19,6 +19,9 @@ Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
 CLI::App& AddEngineCommand(CommandLine& command_line, const std::string& name,
                            const std::string& description, std::function<Status(Engine&)> run);
 
+// For a command that chooses join index sections. A failure costs only sections, and is logged.
+void LoadObservedColumns(Engine& engine);
+
 // Adds the required positional argument NAME.
 void AddDatabaseArgument(CLI::App& command, std::string& database_name);
 // Adds --at, which selects a retained version.

@@ -59,6 +59,7 @@ void AddMaintenanceCommands(CommandLine& command_line) {
   CLI::App& compact = command_line.AddCommand(
       "compact", "Fold recent commits into groups by role", [&command_line, arguments] {
         return RunWithEngine(command_line, arguments->engine, [&](Engine& engine) {
+          LoadObservedColumns(engine);
           return CompactDatabase(engine, arguments->database_name);
         });
       });

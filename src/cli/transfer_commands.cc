@@ -54,11 +54,13 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
   if (is_directory) {
     return RunWithEngine(command_line, MakeBulkTransferOptions(arguments.bulk),
                          [&](Engine& engine) {
+                           LoadObservedColumns(engine);
                            return ImportDirectory(engine, arguments.path, arguments.directory,
                                                   options, arguments.bulk);
                          });
   }
   return RunWithEngine(command_line, MakeTransferEngineOptions(), [&](Engine& engine) {
+    LoadObservedColumns(engine);
     ProgressBar progress("import", ProgressBar::Unit::kBytes);
     options.file_metadata_hash = HashFileMetadata(arguments.path);
     options.report_progress = progress.GetCallback();

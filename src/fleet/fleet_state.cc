@@ -20,6 +20,8 @@ constexpr size_t kMaxPredictedStatementCount = 64;
 constexpr uint64_t kMaxPredictedBytes = 64 * kMiB;
 // Round 1 requests this many stripes of an unlisted database. Fewer would list most databases.
 constexpr size_t kUnlistedCopyStripeCount = 4;
+// Storage format 1 has the join columns under this name.
+constexpr const char* kJoinColumnsName = "statements";
 
 std::string GetShardName(size_t shard_index) { return fmt::format("sizes-{:02}", shard_index); }
 
@@ -89,6 +91,14 @@ class StoredFleetState final : public FleetState {
     const MutexLock lock(mutex_);
     is_loaded_ = true;
     return {};
+  }
+
+  Status LoadJoinColumns() override {
+    const auto install_payload = [&](std::string_view payload) -> std::optional<std::string> {
+      InstallObject(kJoinColumnsName, payload);
+      return std::nullopt;
+    };
+    return objects_.UpdateObject(kJoinColumnsName, install_payload).status();
   }
 
   Status StoreChanges() override {
@@ -367,8 +377,7 @@ class StoredFleetState final : public FleetState {
   std::array<MergedObject<StatementTable>, kStatementShardCount> statement_shards_
       GUARDED_BY(mutex_);
   MergedObject<SectionTable> sections_ GUARDED_BY(mutex_) = {"sections"};
-  // Storage format 1 has the join columns under this name.
-  MergedObject<JoinColumnTable> join_columns_ GUARDED_BY(mutex_) = {"statements"};
+  MergedObject<JoinColumnTable> join_columns_ GUARDED_BY(mutex_) = {kJoinColumnsName};
   bool is_loaded_ GUARDED_BY(mutex_) = false;
   bool has_unannounced_changes_ GUARDED_BY(mutex_) = false;
 };

@@ -55,6 +55,8 @@ class FleetState {
 
   // Loads the objects that changed since the last call. Blocks.
   virtual Status Refresh() = 0;
+  // Loads only what GetObservedJoinColumns returns, with one request. Blocks.
+  virtual Status LoadJoinColumns() = 0;
   // Stores what the Record functions changed, merged with the stored state. Blocks. Sends no
   // request if nothing changed.
   virtual Status StoreChanges() = 0;

@@ -14,6 +14,7 @@ class RecordingFleetState final : public FleetState {
   explicit RecordingFleetState(ReplayResult& result) : result_(result) {}
 
   Status Refresh() override { return {}; }
+  Status LoadJoinColumns() override { return {}; }
   Status StoreChanges() override { return {}; }
   std::set<std::string> ListUsedSections() const override { return {}; }
   ColdStartHint PredictColdStart(const std::string&,
