@@ -18,6 +18,7 @@ describes the present.
 ## Prefetch
 
 - [prefetch-interpreter.md](prefetch-interpreter.md): Predicting pages by interpreting bytecode
+- [application-tail.md](application-tail.md): The slowest first statements
 - [plan-by-cost.md](plan-by-cost.md): Planning by cost
 - [fetch-policy.md](fetch-policy.md): One fetch policy, and the planner's own CPU time
 - [prefetch-fallbacks.md](prefetch-fallbacks.md): Scans, unknown keys, unknown statements and FTS5
