@@ -22,6 +22,7 @@ install(FILES packaging/coldpage.service DESTINATION lib/systemd/system)
 install(FILES packaging/coldpage.env packaging/grafana-dashboard.json
         DESTINATION ${CMAKE_INSTALL_DATADIR}/coldpage)
 install(FILES CHANGELOG.md LICENSE TYPE DOC)
+install(FILES /usr/share/doc/libjemalloc2/copyright TYPE DOC RENAME LICENSE.jemalloc OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
 
 set(CPACK_GENERATOR DEB)

@@ -1,7 +1,5 @@
 #include "cli/command_engine.h"
 
-#include <malloc.h>
-
 #include "db/lifecycle.h"
 #include "db/version_selector.h"
 #include "util/log.h"
@@ -23,10 +21,6 @@ Status RunWithEngines(const CommandLine& command_line, EngineOptions options,
   // Such a command shows what a running node would do, and a node has open connections.
   constexpr size_t kInitialConnectionCount = 64;
   if (options.loads_fleet_state) options.store->OpenConnections(kInitialConnectionCount);
-  // Replies reuse heap memory, and heaps grow in large steps. Otherwise the threads of a wide round
-  // wait for each other's mmap and mprotect calls.
-  mallopt(M_MMAP_THRESHOLD, 5 * kMiB);
-  mallopt(M_TOP_PAD, 4 * kMiB);
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
   options.build_version = GetBuildVersion();
   options.is_short_lived = true;

@@ -1,17 +1,10 @@
 #include "server/node.h"
 
-#include <malloc.h>
-
-#include <fstream>
-
 #include "server/admission/slot_releasing_runtime.h"
+#include "server/process_memory.h"
 #include "util/log.h"
 #include "version/build_version.h"
 #include "vfs/http_peer_client.h"
-
-// Only the sanitizers define this.
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" [[gnu::weak]] size_t __sanitizer_get_current_allocated_bytes();
 
 namespace coldpage {
 namespace {
@@ -25,7 +18,6 @@ constexpr Duration kDrainPollInterval = std::chrono::milliseconds(10);
 // A restarted node serves while it waits for its earlier incarnation's lease to expire.
 constexpr Duration kLeaseAcquisitionTime = std::chrono::seconds(6);
 constexpr Duration kMinPauseTime = std::chrono::seconds(2);
-constexpr uint64_t kMemoryBytesPerArena = 128 * kMiB;
 constexpr double kMemoryPressureFraction = 0.85;
 // Freed memory stays resident in each arena, and no budget counts it. It is returned once the node
 // uses half of its limit, and again after each further step.
@@ -36,33 +28,6 @@ constexpr double kTenantRequestFraction = 0.75;
 // For commits and background work, once requests have taken every other thread that the system
 // allows.
 constexpr size_t kReservedThreadCount = 16;
-
-// Excludes file-backed pages, which the kernel can reclaim.
-uint64_t ReadAnonymousResidentBytes() {
-  // A sanitizer's shadow memory and quarantine are resident, but the node cannot reclaim them.
-  if (__sanitizer_get_current_allocated_bytes != nullptr) {
-    return __sanitizer_get_current_allocated_bytes();
-  }
-  uint64_t total_count = 0;
-  uint64_t resident_count = 0;
-  uint64_t shared_count = 0;
-  std::ifstream("/proc/self/statm") >> total_count >> resident_count >> shared_count;
-  return (resident_count - shared_count) * sysconf(_SC_PAGESIZE);
-}
-
-void ConfigureAllocator(const NodeOptions& options) {
-  // By default glibc makes 8 arenas for each CPU of the machine, and each keeps its free memory.
-  const uint64_t arena_count =
-      std::min(2 * options.thread_count, options.memory_limit_bytes / kMemoryBytesPerArena);
-  mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
-  // Response bodies reuse mapped memory: mmap, mprotect and page faults contend for one lock.
-  // ReclaimMemory returns free memory when the node nears its limit.
-  mallopt(M_MMAP_THRESHOLD, 8 * kMiB);
-  // malloc_trim does not return the padding of an arena, so their sum is an eighth of the limit at
-  // most.
-  mallopt(M_TOP_PAD,
-          static_cast<int>(std::min(64 * kMiB, options.memory_limit_bytes / 8 / arena_count)));
-}
 
 QueryOptions AddTemporaryBudgets(QueryOptions options, const TemporaryBudgets& budgets) {
   options.session.connection.temporary_budgets = budgets;
@@ -144,7 +109,6 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
 
 Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   RETURN_IF_ERROR(CompleteNodeOptions(options));
-  ConfigureAllocator(options);
   GetSystemRuntime().ReserveThreads(kReservedThreadCount);
   Resources resources;
   RETURN_IF_ERROR(BindServer(options, resources));
@@ -271,7 +235,7 @@ void Node::ReclaimMemory() {
     return resident_bytes_ > fraction * options_.memory_limit_bytes;
   };
   const auto trim_and_check_pressure = [&] {
-    malloc_trim(0);
+    ReleaseFreeMemory();
     const bool has_pressure = exceeds_fraction(kMemoryPressureFraction);
     next_trim_fraction_ = std::clamp(
         static_cast<double>(resident_bytes_) / options_.memory_limit_bytes + kTrimStepFraction,
