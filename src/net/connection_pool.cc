@@ -21,6 +21,8 @@ constexpr Duration kExpiryInterval = seconds(1);
 constexpr size_t kMaxTlsGrowthFactor = 4;
 // A TLS handshake takes up to the CPU time of this many small requests.
 constexpr double kRequestsPerSpareConnection = 64;
+// Saturation for more requests than this is a lasting load, for which new connections pay off.
+constexpr size_t kMaxBurstRequestsPerConnection = 8;
 // More would delay the handshakes that requests wait for.
 constexpr size_t kMaxOptionalTlsHandshakeCount = 8;
 constexpr Duration kLookupInterval = seconds(5);  // The TTL of Amazon S3's addresses.
@@ -81,16 +83,20 @@ size_t ConnectionPool::CountRequiredConnects(const Supply& supply) const {
   if (waiting_requests_.empty()) return 0;
   const size_t demand =
       waiting_requests_.size() + GetReservedCount(waiting_requests_.rbegin()->first.first);
-  // A queue of half of the pool is served within half of the server's latency.
+  // In a burst, handshakes would take longer than a queue of half of the pool.
+  const size_t connection_count = CountConnections();
+  const bool is_burst =
+      is_saturated_ && saturated_request_count_ < kMaxBurstRequestsPerConnection * connection_count;
   const bool is_control_waiting = waiting_requests_.begin()->first.first == TrafficClass::kControl;
-  const size_t tolerated_count = is_saturated_ && !is_control_waiting ? CountConnections() / 2 : 0;
+  const size_t tolerated_count = is_burst && !is_control_waiting ? connection_count / 2 : 0;
   return SubtractSaturating(demand, supply.idle_count + supply.opening_count + tolerated_count);
 }
 
 // The pool grows only to the size that its recent requests would keep open.
 size_t ConnectionPool::CountDueConnects() const {
-  if (is_closed_ || (is_saturated_ && waiting_requests_.empty())) return 0;
+  if (is_closed_) return 0;
   const Supply supply = MeasureSupply();
+  if (is_saturated_) return CountRequiredConnects(supply);
   const size_t missing_spare_count = std::max(
       SubtractSaturating(std::min(recent_request_count_, options_.spare_connection_count),
                          supply.idle_count + supply.opening_count),
@@ -150,10 +156,11 @@ ConnectionPointer ConnectionPool::AcquireConnection(ConnectionRequest request) {
   const MutexLock lock(mutex_);
   now_ = get_time_();
   if (request.traffic_class == TrafficClass::kInteractive) {
-    handshake_budget_ = std::min<double>(handshake_budget_ + 1 / kRequestsPerSpareConnection,
-                                         is_saturated_ ? 1 : GetMaxSpareCount());
+    handshake_budget_ =
+        std::min<double>(handshake_budget_ + 1 / kRequestsPerSpareConnection, GetMaxSpareCount());
   }
   ++recent_request_count_;
+  saturated_request_count_ = is_saturated_ ? saturated_request_count_ + 1 : 0;
   ServeWaitingRequests();
   ConnectionPointer connection = TakeIdleConnection(request);
   const std::pair key(request.traffic_class, request.id);

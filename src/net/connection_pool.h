@@ -129,6 +129,7 @@ class ConnectionPool {
   double handshake_budget_ GUARDED_BY(mutex_);  // For connections that no request waits for.
   size_t requested_connect_count_ GUARDED_BY(mutex_) = 0;  // These need no budget.
   size_t recent_request_count_ GUARDED_BY(mutex_) = 0;     // Decays exponentially.
+  size_t saturated_request_count_ GUARDED_BY(mutex_) = 0;  // Since saturation began.
   Duration mean_latency_ GUARDED_BY(mutex_);
   TimePoint next_lookup_time_ GUARDED_BY(mutex_);  // kNoDeadline during a lookup.
   TimePoint next_expiry_time_ GUARDED_BY(mutex_);

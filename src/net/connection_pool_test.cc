@@ -137,12 +137,21 @@ TEST_F(ConnectionPoolTest, SaturatedTlsPoolGrowsOnlyForALongQueue) {
   while (pool_->CountReadyConnections() > 0) AcquireConnection();
   EXPECT_EQ(OpenDueConnections(), 0);
   for (int request_index = 0; request_index < 30; ++request_index) AcquireConnection();
-  EXPECT_EQ(OpenDueConnections(), 1);
+  EXPECT_EQ(OpenDueConnections(), 0);
   for (int request_index = 0; request_index < 63; ++request_index) AcquireConnection();
-  EXPECT_EQ(OpenDueConnections(), 40);
+  EXPECT_EQ(OpenDueConnections(), 41);
   while (AcquireConnection(TrafficClass::kControl)) continue;
   OpenDueConnections();
   EXPECT_TRUE(deliveries_.contains(last_request_id_));
+}
+
+TEST_F(ConnectionPoolTest, LastingSaturationToleratesNoQueue) {
+  CreatePool(64, 1, /*uses_tls=*/true);
+  pool_->SetSaturated(true);
+  for (int round_index = 0; round_index < 10; ++round_index) RunRound(60);
+  EXPECT_EQ(OpenDueConnections(), 0);
+  for (int request_index = 0; request_index < 65; ++request_index) AcquireConnection();
+  EXPECT_EQ(OpenDueConnections(), 5);
 }
 
 TEST_F(ConnectionPoolTest, BulkRequestIsNotStarved) {
