@@ -48,10 +48,20 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount
   for (StreamRequest& request : pipeline.moved_sql) {
     if (const auto error = StoreSqlText(request, stored_sql)) return error->ToStatus();
   }
+  // The copies are charged together, so a pipeline that does not fit takes no CPU time for them.
   uint64_t copied_bytes = 0;
+  uint64_t charged_bytes = 0;
+  std::vector<std::pair<size_t, std::string_view>> pending_texts;
+  const auto copy_pending_texts = [&]() -> Status {
+    RETURN_IF_ERROR(account.Add(copied_bytes - std::exchange(charged_bytes, copied_bytes)));
+    for (const auto& [index, text] : pending_texts) pipeline.statements[index].sql = text;
+    pending_texts.clear();
+    return {};
+  };
   for (StreamRequest& request : pipeline.requests) {
     if (request.type == RequestType::kStoreSql) request.error = StoreSqlText(request, stored_sql);
     if (request.type == RequestType::kCloseSql) {
+      RETURN_IF_ERROR(copy_pending_texts());
       auto closed = stored_sql.texts.extract(request.sql_id);
       request.has_closed_sql = !closed.empty();
       request.sql = closed ? std::move(closed.mapped()) : "";
@@ -68,11 +78,11 @@ Status ResolveStoredSql(Pipeline& pipeline, StoredSql& stored_sql, MemoryAccount
         return MakeError(StatusCode::kLimitExceeded, "the pipeline's stored SQL exceeds {} bytes",
                          kMaxPipelineSqlBytes);
       }
-      RETURN_IF_ERROR(account.Add(text->second.size()));
-      pipeline.statements[index].sql = text->second;
+      pending_texts.emplace_back(index, text->second);
       settings.is_resolved = true;
     }
   }
+  RETURN_IF_ERROR(copy_pending_texts());
   for (const StreamRequest& request : pipeline.requests) {
     if (request.type == RequestType::kDescribe) continue;  // Its statement does not run.
     for (size_t step = 0; step < request.statement_count; ++step) {

@@ -77,6 +77,18 @@ TEST(PipelineParserTest, LimitsExpansionOfStoredSql) {
   EXPECT_STATUS(ResolveStoredSql(pipeline, stored_sql, account), kLimitExceeded);
 }
 
+TEST(PipelineParserTest, CopiesNoStoredSqlUnlessAllOfItFits) {
+  std::string requests =
+      R"({"type":"store_sql","sql_id":1,"sql":")" + std::string(kMiB, ' ') + "\"}";
+  for (int index = 0; index < 20; ++index) requests += R"(,{"type":"sequence","sql_id":1})";
+  Pipeline pipeline = GetValueOrThrow(Parse(WrapRequests(requests)));
+  StoredSql stored_sql;
+  MemoryBudget budget(16 * kMiB);
+  MemoryAccount account(budget, "tenant");
+  EXPECT_STATUS(ResolveStoredSql(pipeline, stored_sql, account), kLimitExceeded);
+  EXPECT_TRUE(pipeline.statements.front().sql.empty());
+}
+
 TEST(PipelineParserTest, MutatedBodyIsParsedOrRefused) {
   const std::string original = WrapCondition(R"({"type":"or","conds":[{"type":"is_autocommit"}]})");
   std::mt19937 random(1);
