@@ -17,7 +17,7 @@ constexpr double kSaturatedGoodputShare = 0.9;  // Of the offered load.
 // The share of a burst that passes before the answers arrive at a steady rate.
 constexpr double kRampUpShare = 0.25;
 constexpr double kRecoveryLoad = 0.25;  // Of the capacity.
-constexpr double kRecoveryTargetMs = 5000;
+constexpr double kRecoveryTargetMs = 2000;
 constexpr std::string_view kHugeResultSql =
     "WITH RECURSIVE counter(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM counter LIMIT 50000) "
     "SELECT hex(zeroblob(500)) FROM counter";
@@ -143,19 +143,21 @@ void AddOverloadFigures(Benchmark& benchmark, const std::string& label, const Bu
   for (const Session& session : burst.sessions) {
     const Outcome& outcome = session.outcomes.front();
     const bool is_in_burst = outcome.start_ms < burst_ms;
+    const bool is_recovered = outcome.start_ms >= burst_ms + kRecoveryTargetMs;
+    const char* const later_phase = is_recovered ? ", after recovery" : ", recovery";
     const bool is_answered =
-        benchmark.AddSample(label + (is_in_burst ? "" : ", recovery"), session, outcome)
+        benchmark.AddSample(label + (is_in_burst ? "" : later_phase), session, outcome)
             .IsAnswered();
     if (is_in_burst && is_answered) answer_latencies.push_back(outcome.latency_ms);
     if (outcome.verdict == Verdict::kRefused) refusal_latencies.push_back(outcome.latency_ms);
-    if (outcome.start_ms >= burst_ms + kRecoveryTargetMs) {
+    if (is_recovered) {
       recovered_latencies.push_back(is_answered ? outcome.latency_ms : INFINITY);
     }
   }
   benchmark.AddFigure(label + ": answers a second", burst.goodput);
   benchmark.AddFigure(label + ": ms to an answer, p99", ComputePercentile(answer_latencies, 99));
   benchmark.AddFigure(label + ": ms to a refusal, p99", ComputePercentile(refusal_latencies, 99));
-  benchmark.AddFigure(label + ": ms from 5 s after the burst, p99",
+  benchmark.AddFigure(label + ": ms from 2 s after the burst, p99",
                       ComputePercentile(recovered_latencies, 99));
   benchmark.AddFigure(label + ": MB of peak memory on a node",
                       burst.usage.peak_node_memory_bytes / 1e6);

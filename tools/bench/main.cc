@@ -33,6 +33,8 @@ void AddTestbedOptions(CLI::App& command, TestbedOptions& options) {
       local.add_option("--profile", options.profile,
                        "reference, realistic, correlated, heavy-tail or instant"),
       local.add_option("--shared-mb-per-s", options.shared_mb_per_s, "Bandwidth of the store"),
+      local.add_option("--connection-mb-per-s", options.connection_mb_per_s,
+                       "Bandwidth of one connection"),
       local.add_option("--delay-ms", options.delay_range_ms, "MIN MAX delay")->expected(2),
       local.add_flag("--tls", options.uses_tls, "Use TLS between the nodes and the store")};
 

@@ -108,6 +108,9 @@ Status Testbed::StartRig() {
   if (options_.shared_mb_per_s) {
     arguments.push_back(fmt::format("--shared-mb-per-s={}", *options_.shared_mb_per_s));
   }
+  if (options_.connection_mb_per_s) {
+    arguments.push_back(fmt::format("--connection-mb-per-s={}", *options_.connection_mb_per_s));
+  }
   if (!options_.delay_range_ms.empty()) arguments.emplace_back("--delay-ms");
   for (const double delay_ms : options_.delay_range_ms) {
     arguments.push_back(fmt::to_string(delay_ms));

@@ -14,6 +14,7 @@ struct TestbedOptions {
   std::string data_directory;  // Empty for a temporary one.
   std::string profile = "reference";
   std::optional<double> shared_mb_per_s;
+  std::optional<double> connection_mb_per_s;
   std::vector<double> delay_range_ms;  // Empty, or the minimum and the maximum.
   bool uses_tls = false;
   size_t node_count = 8;

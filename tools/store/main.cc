@@ -27,6 +27,9 @@ void AddOptions(CLI::App& app, RigOptions& options, nlohmann::json& profile) {
   app.add_option_function<double>(
       "--shared-mb-per-s", [&](double rate) { profile["shared_mb_per_s"] = rate; },
       "Bandwidth of the whole store; 0 is unlimited");
+  app.add_option_function<double>(
+      "--connection-mb-per-s", [&](double rate) { profile["connection_mb_per_s"] = rate; },
+      "Bandwidth of one connection; 0 is unlimited");
   app.add_option("--bandwidth-coordinator", options.bandwidth_coordinator_url,
                  "URL of a rig. All gateways that name it have one shared bandwidth");
   app.add_option_function<std::pair<double, double>>(
