@@ -81,7 +81,7 @@ Status CompleteNodeOptions(NodeOptions& options) {
   }
   if (options.thread_count == 0) options.thread_count = GetAvailableCpuCount();
 
-  // 6/16 for open databases, 5/16 for requests, 2/16 for bulk work, and 1/16 each for large
+  // 4/16 for open databases, 5/16 for requests, 2/16 for bulk work, and 1/16 each for large
   // commits, history, HTTP connections and threads. They are rarely full together, so the page
   // cache gets a quarter too, and is cleared if the node nears its limit. Idle SQLite connections
   // count as requests. Each keeps its database open, so a larger share for them would exceed that
@@ -91,8 +91,11 @@ Status CompleteNodeOptions(NodeOptions& options) {
   options.engine.cache.disk_bytes =
       std::min(options.cache_bytes, GetMaxCacheBytes(options.cache_directory));
   options.engine.cache.disk_directory = options.cache_directory;
-  options.engine.limits.max_open_database_bytes = memory_bytes / 8 * 3;
+  options.engine.limits.max_open_database_bytes = memory_bytes / 4;
   options.engine.bulk_memory_bytes = memory_bytes / 8;
+  // Each task takes as large a share of the CPUs as the thread that receives the pages of wakes.
+  options.engine.transfer_concurrency =
+      std::min(options.engine.transfer_concurrency, 2 * options.thread_count);
   options.engine.commit_memory_bytes = memory_bytes / 16;
   options.engine.history_memory_bytes = memory_bytes / 16;
   options.http.max_waiting_connection_bytes = memory_bytes / 16;

@@ -24,8 +24,9 @@ constexpr Duration kTargetDelay = milliseconds(20);
 // The running wakes may need this much time of each CPU. It exceeds the duration of a wake, so that
 // the CPUs stay busy.
 constexpr Duration kMaxReservedTime = milliseconds(400);
-// A wake with its optional work takes about this many times the CPU time of the wake alone.
-constexpr int kOptionalWorkCostFactor = 6;
+// Optional work takes about five times the CPU time of its wake. While the reserved time stays
+// above this, it would fill the CPUs.
+constexpr Duration kBusyReservedTime = milliseconds(30);
 // Wakes accumulate when the transfer threads lack CPU time, which no wait for a slot shows. Above
 // this reserved time, their duplicates only lengthen that backlog (journal/mechanisms.md).
 constexpr Duration kSaturatedReservedTime = milliseconds(170);
@@ -60,15 +61,17 @@ Status AdmissionController::Ticket::Admit() {
     controller_.load_monitor_.ReportLoad(LoadState::kSaturated);
   }
   expected_cost_ = is_wake_ ? controller_.GetCostHistory(*this).mean : controller_.mean_cost_;
+  if (is_wake_) {
+    step_cost_ = std::chrono::duration_cast<Duration>(request_.wake->step_count * kColdStepCost);
+    is_expected_scan_ = std::max(expected_cost_, step_cost_) >= kMinScanCost;
+  }
   const QueueClass queue_class = is_wake_ ? kWakeClass : kShortClass;
   if (Status status = controller_.CheckAdmission(*this, tenant, queue_class, now); !status.ok()) {
     if (tenant.request_count == 0) controller_.tenants_.erase(request_.tenant_name);
     return status;
   }
   expected_cost_ = std::min(expected_cost_, kMinScanCost);
-  if (is_wake_) {
-    step_cost_ = std::chrono::duration_cast<Duration>(request_.wake->step_count * kColdStepCost);
-  }
+  controller_.scan_count_ += is_expected_scan_;
   rank_ = std::min(step_cost_, kMinScanCost);
   ++tenant.request_count;
   ++controller_.request_count_;
@@ -92,7 +95,7 @@ AdmissionController::Ticket::~Ticket() {
   }
   if (!is_scan_) UpdateMeanCost(controller_.mean_cost_, cost, kCostWindowCount);
   --controller_.request_count_;
-  controller_.scan_count_ -= is_scan_;
+  controller_.scan_count_ -= is_scan_ || is_expected_scan_;
   if (--tenant_->request_count == 0) controller_.tenants_.erase(request_.tenant_name);
   controller_.Dispatch(controller_.runtime_.GetTime());
 }
@@ -109,7 +112,7 @@ void AdmissionController::Ticket::AcquireSlot() {
   controller_.StopRunning(*this);
   rank_ = std::min(step_cost_ + cost, kMinScanCost);
   if (cost >= kMinScanCost && !std::exchange(is_scan_, true)) {
-    ++controller_.scan_count_;
+    controller_.scan_count_ += !is_expected_scan_;
     controller_.ReleaseReservation(*this);
   }
   WaitForSlot(lock, is_scan_ ? kScanClass : kShortClass, controller_.runtime_.GetTime());
@@ -168,7 +171,7 @@ Status AdmissionController::CheckAdmission(const Ticket& ticket, const Tenant& t
   if (queue.ticket_count == 0) return {};
   const Duration max_delay =
       std::max(kMaxQueueDelay - (now - queue.backlog_start_time), kMinQueueDelay);
-  if (max_delay == kMinQueueDelay && ticket.expected_cost_ >= kMinScanCost &&
+  if (max_delay == kMinQueueDelay && ticket.is_expected_scan_ &&
       scan_count_ >= kMaxScansPerCpu * options_.cpu_count) {
     return MakeError(StatusCode::kOverloaded, "the node is overloaded, and runs {} scans",
                      scan_count_);
@@ -254,9 +257,10 @@ void AdmissionController::StartWakes(TimePoint now) {
     reserved_cost_ += wake.expected_cost_;
     ++wake_count_;
     const Duration reserved_time = DivideAmongCpus(reserved_cost_);
+    UpdateMeanCost(mean_reserved_time_, reserved_time, 2 * kCostWindowCount);
     if (reserved_time > kSaturatedReservedTime) {
       load_monitor_.ReportLoad(LoadState::kSaturated);
-    } else if (reserved_time * kOptionalWorkCostFactor > kMaxReservedTime) {
+    } else if (std::min(reserved_time, mean_reserved_time_) > kBusyReservedTime) {
       load_monitor_.ReportLoad(LoadState::kBusy);
     }
     PushTicket(wake, kShortClass, now);
@@ -269,8 +273,12 @@ AdmissionController::Ticket* AdmissionController::PopRunnableTicket(TimePoint no
   const size_t slot_count =
       min_slot_count * (mean_cost_ < kMinScheduledCost ? kUnscheduledSlotFactor : 1);
   if (slot_holders_.size() - scan_slot_count_ >= slot_count) return nullptr;
+  // The share of scans grows with their tenants, or they would accumulate throughout an overload.
+  const ClassQueue& scans = queues_[kScanClass];
   const bool are_scans_starved =
-      scan_slot_count_ == 0 && now - queues_[kScanClass].last_pop_time > kTargetDelay;
+      scan_slot_count_ == 0 && !scans.tenants.empty() &&
+      now - scans.last_pop_time >
+          std::min(kTargetDelay, kMaxReservedTime / std::ssize(scans.tenants));
   Ticket* ticket = are_scans_starved ? PopTicket(kScanClass, min_slot_count, now) : nullptr;
   if (ticket == nullptr) {
     ticket = PopTicket(kShortClass, std::max(min_slot_count, slot_count / 2), now);

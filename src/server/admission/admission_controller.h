@@ -86,6 +86,7 @@ class AdmissionController {
     Duration rank_{0};                       // `step_cost_` plus its measured cost.
     std::optional<Duration> reserved_cost_;  // Of a running wake that is not a scan.
     bool is_wake_ = false;
+    bool is_expected_scan_ = false;
     bool is_scan_ = false;
     bool is_running_ = false;
     // Empty for a running request that did not call AcquireSlot in time.
@@ -160,7 +161,7 @@ class AdmissionController {
   size_t request_count_ GUARDED_BY(mutex_) = 0;
   size_t running_count_ GUARDED_BY(mutex_) = 0;
   size_t running_tenant_count_ GUARDED_BY(mutex_) = 0;
-  size_t scan_count_ GUARDED_BY(mutex_) = 0;
+  size_t scan_count_ GUARDED_BY(mutex_) = 0;  // Expected ones included.
   size_t scan_slot_count_ GUARDED_BY(mutex_) = 0;
   Duration mean_cost_ GUARDED_BY(mutex_) = std::chrono::milliseconds(1);
 
@@ -169,6 +170,7 @@ class AdmissionController {
   std::vector<CostHistory> cost_histories_ GUARDED_BY(mutex_);
   size_t wake_count_ GUARDED_BY(mutex_) = 0;  // With a reservation.
   Duration reserved_cost_ GUARDED_BY(mutex_){0};
+  Duration mean_reserved_time_ GUARDED_BY(mutex_){0};  // Of each CPU, at the start of recent wakes.
   // When the CPUs would finish all started wakes, if those did not wait for the store.
   TimePoint wake_finish_time_ GUARDED_BY(mutex_);
 

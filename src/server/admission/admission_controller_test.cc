@@ -105,6 +105,24 @@ TEST_F(AdmissionControllerTest, ScansDelayNoWake) {
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kIdle);
 }
 
+TEST_F(AdmissionControllerTest, ManyScansEachRunEvery400MsWhileOthersFillTheCpu) {
+  int slice_count = 0;
+  const TimePoint end_time = runtime_.GetTime() + 1s;
+  for (int index = 0; index < 44; ++index) {
+    runtime_.Spawn([&, index] {
+      const bool is_scan = index >= 4;
+      Ticket ticket(controller_, MakeRequest(std::to_string(index), is_scan ? 1000ms : 1ms));
+      ASSERT_OK(ticket.Admit());
+      for (ticket.AcquireSlot(); runtime_.GetTime() < end_time; ticket.AcquireSlot()) {
+        slice_count += is_scan;
+        runtime_.SleepFor(1ms);
+      }
+    });
+  }
+  runtime_.SleepFor(2s);
+  EXPECT_NEAR(slice_count, 100, 15);
+}
+
 TEST_F(AdmissionControllerTest, RequestThatNeverYieldsLosesItsSlot) {
   OccupyExtraSlot();
   Ticket ticket(controller_, MakeRequest("x"));
@@ -169,6 +187,16 @@ TEST_F(AdmissionControllerTest, QueuesABurstAndBoundsTheWakesOnAStalledStore) {
   EXPECT_OK(Ticket(controller_, MakeRequest("warm")).Admit());
   WaitForRequests();
   EXPECT_EQ(load_monitor_.GetState(), LoadState::kIdle);
+}
+
+TEST_F(AdmissionControllerTest, LastingBacklogLimitsQueuedScansThatNoWakeHasFinished) {
+  StartWakes(81, 10s);
+  runtime_.SleepFor(2s);
+  for (int index = 0; index < 10; ++index) {
+    StartRequest(MakeWake(fmt::format("scan{}", index), 1s, /*step_count=*/1e6));
+  }
+  StartWakes(1, 0s);
+  EXPECT_EQ(refusal_count_, 2);
 }
 
 TEST_F(AdmissionControllerTest, AccumulatingWakesSaturateTheNodeBeforeAnyWakeQueues) {
