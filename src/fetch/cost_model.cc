@@ -13,7 +13,7 @@ constexpr double kCpuSecondsPerByte = 2e-9;
 constexpr double kCpuSecondsPerRequest = 125e-6;
 // The store's fee for a request, which does not depend on the load, counts as much as its CPU time.
 constexpr double kFeeSecondsPerRequest = kCpuSecondsPerRequest;
-// A burst that exhausts the pool needs new connections, each of which serves only a few requests.
+// A burst needs new connections, each of which serves only a few requests.
 constexpr double kHandshakesPerSaturatedRequest = 1.0 / 8;
 // Prices rise faster than the spare capacity falls, because queueing delays do.
 constexpr double kLoadPriceExponent = 1.5;
@@ -50,8 +50,7 @@ Duration CostModel::EstimateCpuTime(Duration nominal_time) const {
 
 Duration CostModel::GetPrice(FetchSize size) const {
   const double handshake_count =
-      (size.request_count - std::min(size.request_count, inputs_.ready_connection_count)) *
-      (1 - inputs_.spare_fraction) * kHandshakesPerSaturatedRequest;
+      size.request_count * (1 - inputs_.spare_fraction) * kHandshakesPerSaturatedRequest;
   const double cpu_seconds = ToSeconds(EstimateFetchCpuTime(size)) +
                              handshake_count * ToSeconds(inputs_.connection_setup_time);
   return ToBoundedDuration(cpu_seconds / std::pow(inputs_.spare_fraction, kLoadPriceExponent) +

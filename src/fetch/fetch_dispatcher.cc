@@ -144,9 +144,7 @@ CostModel FetchDispatcher::MeasureCostModel() {
       .copy_count = IsSaturated() ? 1 : hedging_policy_.GetUsefulCopyCount(),
       .connection_bytes_per_second = bandwidth_model_.GetConnectionBytesPerSecond(),
       .node_bytes_per_second = bandwidth_model_.GetNodeBytesPerSecond(),
-      // A store that limits the request rate makes requests as scarce as an exhausted pool does.
-      .ready_connection_count =
-          throttled_fetch_counts_.size() > 1 ? 0 : traits.ready_connection_count,
+      .ready_connection_count = traits.ready_connection_count,
       .connection_setup_time = traits.connection_setup_time,
       .spare_fraction = kSpareFractions[static_cast<size_t>(load_monitor_.GetState())],
       .cpu_slowdown = cpu_slowdown_};
