@@ -23,3 +23,10 @@ def test_websocket_protocol(cluster: Cluster) -> None:
     for node in secured_cluster.nodes[1:]:
         wait_until(lambda: node.read_metric("coldpage_open_streams", secured_cluster.ca_file) == 0,
                    timeout_seconds=30)
+
+
+@pytest.mark.parametrize("scheme", ["https", "wss"])
+def test_prisma_transactions(cluster: Cluster, delayed_store_environment: dict[str, str],
+                             scheme: str) -> None:
+    cluster.environment |= delayed_store_environment
+    SecuredCluster(cluster).run_test_file("prisma.test.js", scheme)

@@ -119,8 +119,8 @@ bool ClosesStream(const Pipeline& pipeline) {
   return !pipeline.requests.empty() && pipeline.requests.back().type == RequestType::kClose;
 }
 
-bool MayLeaveTransactionOpen(const Pipeline& pipeline) {
-  bool is_open = false;
+bool MayLeaveTransactionOpen(const Pipeline& pipeline, bool starts_in_transaction) {
+  bool is_open = starts_in_transaction;
   for (const StatementSettings& settings : pipeline.settings) {
     const SqlAnalysis& analysis = settings.analysis;
     is_open = analysis.may_leave_transaction_open || (is_open && !analysis.ends_transaction);

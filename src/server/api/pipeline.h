@@ -93,6 +93,6 @@ enum class PipelineEffect {
 PipelineEffect ClassifyPipeline(const Pipeline& pipeline);
 bool ClosesStream(const Pipeline& pipeline);
 // A lexical hint, which ignores the conditions of batch steps.
-bool MayLeaveTransactionOpen(const Pipeline& pipeline);
+bool MayLeaveTransactionOpen(const Pipeline& pipeline, bool starts_in_transaction = false);
 
 }  // namespace coldpage

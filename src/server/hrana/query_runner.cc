@@ -148,8 +148,14 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
 
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
+  UpdateLease(stream);
+  if (query.allows_writes) {
+    transactions_.BeginRequest(query.database_name, query.pipeline, !stream.session->IsAutocommit(),
+                               query.is_client_disconnected, stream.lease);
+  }
   ASSIGN_OR_RETURN(const PipelineOutcome outcome,
                    Execute(query, *stream.session, ticket, trace, copy));
+  UpdateLease(stream);
   if (is_cold) RecordStepCounts(query.pipeline, outcome, engine_.GetFleetState());
   RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
   query.has_store_error =
@@ -167,6 +173,13 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   RecordTiming(query, *trace, cpu_time, response);
   quarantine_.ReportCompletedRequest(query.fingerprint);
   return response;
+}
+
+void QueryRunner::UpdateLease(Stream& stream) {
+  if (stream.session->IsAutocommit()) stream.lease.reset();
+  if (stream.lease && stream.session->IsInWriteTransaction()) {
+    transactions_.RenewWriterLease(*stream.lease);
+  }
 }
 
 void QueryRunner::CloseExpiredStreams() {

@@ -88,6 +88,8 @@ class QueryRunner {
   // `copy` is null for a query without an identity.
   Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
   Result<Stream> OpenStream(Query& query);
+  // Call it before and after each request.
+  void UpdateLease(Stream& stream);
   // Returns the next baton, which is empty if the stream is closed.
   Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome,
                                     RequestCopy* copy);
@@ -106,6 +108,7 @@ class QueryRunner {
   RequestQuarantine& quarantine_;
   AdmissionController admission_;
   SessionPool sessions_;
+  TransactionQueue transactions_{engine_.GetRuntime()};
   StreamRegistry streams_;
   ReplyCache replies_{GetSystemRuntime()};
   std::atomic<bool> has_memory_pressure_ = false;

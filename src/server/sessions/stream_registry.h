@@ -3,6 +3,7 @@
 #include <set>
 
 #include "server/sessions/sql_session.h"
+#include "server/sessions/transaction_queue.h"
 #include "util/mutex.h"
 
 namespace coldpage {
@@ -12,6 +13,7 @@ struct Stream {
   std::unique_ptr<SqlSession> session;
   StoredSql stored_sql;
   uint64_t transaction_fingerprint = 0;  // Zero outside a transaction.
+  TransactionQueue::LeasePointer lease;  // Null outside a transaction.
 };
 
 // The streams that hold a transaction, stored SQL or session state, and wait for their next

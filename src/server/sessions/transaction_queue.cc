@@ -1,0 +1,162 @@
+#include "server/sessions/transaction_queue.h"
+
+#include "fleet/statement_fingerprint.h"
+#include "sql/tokenizer.h"
+#include "util/checksum.h"
+
+namespace coldpage {
+namespace {
+
+// Waiting requests notice an expired lease and their own cancellation.
+constexpr Duration kLeasePollInterval = std::chrono::milliseconds(50);
+constexpr size_t kMaxQueryHistoryCount = 65'536;
+// A reader that keeps others waiting for its whole lease counts as this many.
+constexpr int kExpiredLeaseWeight = 4;
+
+// What the text of a request tells about its transactions.
+struct TransactionHints {
+  bool writes = false;
+  bool begins_read_only = false;
+  std::string_view first_query;
+};
+
+TransactionHints FindTransactionHints(const Pipeline& pipeline, bool is_in_transaction) {
+  TransactionHints hints{.writes = std::ranges::any_of(pipeline.settings, [](const auto& settings) {
+                           return settings.analysis.writes_before_transaction_end ||
+                                  settings.analysis.begins_with_lock;
+                         })};
+  if (hints.writes || ClosesStream(pipeline) ||
+      !MayLeaveTransactionOpen(pipeline, is_in_transaction)) {
+    return hints;
+  }
+  for (const BoundStatement& source : pipeline.statements) {
+    for (std::string_view sql = source.sql; hints.first_query.empty();) {
+      const StatementAnalysis statement = ConsumeStatement(sql);
+      if (statement.kind == StatementKind::kNone) break;
+      if (statement.kind == StatementKind::kQuery) hints.first_query = statement.text;
+      if (statement.kind != StatementKind::kBegin) continue;
+      SqlTokenizer tokenizer(statement.text);
+      while (const SqlToken token = tokenizer.ReadToken()) {
+        hints.begins_read_only |= token.Matches("READONLY");
+      }
+    }
+  }
+  return hints;
+}
+
+}  // namespace
+
+class TransactionQueue::Lease {
+ public:
+  bool IsExclusive() const { return query_hash.has_value(); }
+
+  TransactionQueue& owner;
+  const std::string database_name;
+  const std::optional<uint64_t> query_hash;
+  // The owner's mutex guards these.
+  std::optional<std::list<Lease*>::iterator> queue_entry;
+  std::optional<TimePoint> expiry_time;  // Set by the grant.
+};
+
+void TransactionQueue::LeaseReleaser::operator()(Lease* lease) const {
+  const std::unique_ptr<Lease> owned_lease(lease);
+  TransactionQueue& owner = lease->owner;
+  const MutexLock lock(owner.mutex_);
+  owner.RemoveLease(*lease);
+  if (!lease->query_hash) return;
+  const auto entry = owner.histories_.find(*lease->query_hash);
+  if (entry == owner.histories_.end()) return;
+  int& read_only_count = entry->second.read_only_count;
+  read_only_count = std::min(read_only_count + 1, kMaxReadOnlyCount);
+}
+
+void TransactionQueue::BeginRequest(const std::string& database_name, const Pipeline& pipeline,
+                                    bool is_in_transaction,
+                                    const std::function<bool()>& is_cancelled,
+                                    LeasePointer& lease) {
+  const TransactionHints hints = FindTransactionHints(pipeline, is_in_transaction);
+  if (lease) {
+    if (hints.writes) RenewWriterLease(*lease);
+    return;
+  }
+  std::optional<uint64_t> query_hash;
+  if (!hints.writes && !hints.begins_read_only) {
+    if (hints.first_query.empty()) return;
+    query_hash = ComputeChecksum(database_name) + ComputeStatementFingerprint(hints.first_query);
+  }
+  lease.reset(new Lease{*this, database_name, query_hash});
+  if (!hints.begins_read_only) WaitForGrant(*lease, is_cancelled);
+}
+
+void TransactionQueue::RenewWriterLease(Lease& lease) {
+  const MutexLock lock(mutex_);
+  lease.expiry_time = runtime_.GetTime() + kLeaseDuration;
+  if (lease.query_hash) GetHistory(*lease.query_hash).has_written = true;
+}
+
+void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled) {
+  const TimePoint deadline = runtime_.GetTime() + kMaxWaitTime;
+  MutexLock lock(mutex_);
+  if (IsPredictedReadOnly(lease)) return;
+  DatabaseQueue& queue = queues_[lease.database_name];
+  auto successor = queue.leases.end();
+  if (!lease.IsExclusive()) {
+    // A writer waits for one exclusive lease at most.
+    successor = std::ranges::find_if(queue.leases, &Lease::IsExclusive);
+    if (successor != queue.leases.end()) ++successor;
+  }
+  lease.queue_entry = queue.leases.insert(successor, &lease);
+  for (AdvanceQueue(lease.database_name); !lease.expiry_time; AdvanceQueue(lease.database_name)) {
+    const TimePoint now = runtime_.GetTime();
+    if (now > deadline || IsPredictedReadOnly(lease)) return RemoveLease(lease);
+    if (!queue.lease_granted) queue.lease_granted = runtime_.CreateCondition();
+    // The queue can be removed once this lease is granted.
+    const std::shared_ptr<Condition> lease_granted = queue.lease_granted;
+    if (lease_granted->WaitOnce(lock, now + kLeasePollInterval)) continue;
+    lock.unlock();
+    const bool should_stop = is_cancelled();
+    lock.lock();
+    if (should_stop) return RemoveLease(lease);
+  }
+}
+
+bool TransactionQueue::IsPredictedReadOnly(const Lease& lease) {
+  if (!lease.query_hash) return false;
+  const QueryHistory& history = GetHistory(*lease.query_hash);
+  return !history.has_written && history.read_only_count >= kMaxReadOnlyCount;
+}
+
+TransactionQueue::QueryHistory& TransactionQueue::GetHistory(uint64_t query_hash) {
+  if (histories_.size() > kMaxQueryHistoryCount) histories_.clear();
+  return histories_[query_hash];
+}
+
+void TransactionQueue::AdvanceQueue(const std::string& database_name) {
+  const auto queue = queues_.find(database_name);
+  if (queue == queues_.end()) return;
+  auto& [leases, lease_granted] = queue->second;
+  const TimePoint now = runtime_.GetTime();
+  while (!leases.empty() && leases.front()->expiry_time.value_or(kNoDeadline) <= now) {
+    Lease& expired = *leases.front();
+    expired.queue_entry.reset();
+    leases.pop_front();
+    if (expired.query_hash) GetHistory(*expired.query_hash).read_only_count += kExpiredLeaseWeight;
+  }
+  bool has_granted = false;
+  for (Lease* const lease : leases) {
+    if (lease != leases.front() && (lease->IsExclusive() || leases.front()->IsExclusive())) break;
+    if (lease->expiry_time) continue;
+    lease->expiry_time = now + kLeaseDuration;
+    has_granted = true;
+  }
+  if (has_granted && lease_granted) lease_granted->NotifyAll();
+  if (leases.empty()) queues_.erase(queue);
+}
+
+void TransactionQueue::RemoveLease(Lease& lease) {
+  if (!lease.queue_entry) return;
+  queues_.at(lease.database_name).leases.erase(*std::exchange(lease.queue_entry, std::nullopt));
+  AdvanceQueue(lease.database_name);
+}
+
+}  // namespace coldpage

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+
+#include "server/api/pipeline.h"
+#include "util/runtime.h"
+
+namespace coldpage {
+
+// Orders the transactions of each database, so that one that reads in one request and writes in a
+// later one finds its snapshot current (journal/deferred-transactions.md). Thread-safe.
+//
+// It is an advisory, phase-fair reader-writer lock with leases. Such a transaction holds it
+// exclusively from its first read. Transactions that start with a write share it, since the writer
+// lock orders them. Isolation never depends on it: without a lease, a write on a stale snapshot
+// fails with SQLITE_BUSY.
+class TransactionQueue {
+ public:
+  class Lease;
+  struct LeaseReleaser {
+    void operator()(Lease* lease) const;
+  };
+  using LeasePointer = std::unique_ptr<Lease, LeaseReleaser>;
+
+  // From the grant, and again from each request of a transaction that writes.
+  static constexpr Duration kLeaseDuration = std::chrono::seconds(1);
+  static constexpr Duration kMaxWaitTime = std::chrono::seconds(10);
+  // A query whose transactions have never written takes no lease after this many of them.
+  static constexpr int kMaxReadOnlyCount = 16;
+
+  explicit TransactionQueue(Runtime& runtime) : runtime_(runtime) {}
+
+  // Call it before each request of a stream that may write. `lease` is that of the stream's open
+  // transaction, or null. Blocks for at most kMaxWaitTime, or until `is_cancelled` returns true.
+  void BeginRequest(const std::string& database_name, const Pipeline& pipeline,
+                    bool is_in_transaction, const std::function<bool()>& is_cancelled,
+                    LeasePointer& lease);
+  void RenewWriterLease(Lease& lease);
+
+ private:
+  struct DatabaseQueue {
+    std::list<Lease*> leases;                  // The granted ones are first.
+    std::shared_ptr<Condition> lease_granted;  // Null until a request waits.
+  };
+  struct QueryHistory {
+    bool has_written = false;
+    int read_only_count = 0;
+  };
+
+  void WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled);
+  bool IsPredictedReadOnly(const Lease& lease) REQUIRES(mutex_);
+  QueryHistory& GetHistory(uint64_t query_hash) REQUIRES(mutex_);
+  // Removes the expired leases, grants the next ones, and removes the queue if it is empty.
+  void AdvanceQueue(const std::string& database_name) REQUIRES(mutex_);
+  void RemoveLease(Lease& lease) REQUIRES(mutex_);
+
+  Runtime& runtime_;
+  Mutex mutex_;
+  std::unordered_map<std::string, DatabaseQueue> queues_ GUARDED_BY(mutex_);
+  // By the hash of a database name and of the first query of a transaction.
+  std::unordered_map<uint64_t, QueryHistory> histories_ GUARDED_BY(mutex_);
+};
+
+}  // namespace coldpage

@@ -1,0 +1,63 @@
+"""Which requests wait for a deferred transaction that has read."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.cluster import Cluster, Node
+from support.hrana import HranaClient, expect_error
+
+COUNT_SQL = "SELECT count(*) FROM items"
+INSERT_SQL = "INSERT INTO items(name) VALUES ('next')"
+LEASE_SECONDS = 1.0
+MAX_READ_ONLY_COUNT = 16
+
+
+@pytest.fixture(scope="module")
+def node(module_cluster: Cluster) -> Node:
+    return module_cluster.start_node("--transaction-idle-timeout", "1h")
+
+
+def begin_and_read(client: HranaClient, begin_sql: str = "BEGIN") -> HranaClient:
+    reader = HranaClient(client.node_url, client.database_name)
+    reader.execute(begin_sql, keeps_open=True)
+    reader.execute(COUNT_SQL, keeps_open=True)
+    return reader
+
+
+def test_writer_proceeds_after_lease_of_idle_reader(client: HranaClient) -> None:
+    start_time = time.monotonic()
+    reader = begin_and_read(client)
+    client.execute(INSERT_SQL)
+    assert LEASE_SECONDS <= time.monotonic() - start_time < 8 * LEASE_SECONDS
+    assert reader.execute(COUNT_SQL, keeps_open=True) == [(1,)]
+    with expect_error("SQLITE_BUSY"):
+        reader.execute(INSERT_SQL)
+
+
+@pytest.mark.parametrize("begin_sql, earlier_count", [("BEGIN TRANSACTION READONLY", 0),
+                                                      ("BEGIN", MAX_READ_ONLY_COUNT)])
+def test_read_only_transaction_takes_no_lease(client: HranaClient, begin_sql: str,
+                                              earlier_count: int) -> None:
+    for _ in range(earlier_count):
+        begin_and_read(client).execute("COMMIT")
+    durations = []
+    for _ in range(3):
+        start_time = time.monotonic()
+        begin_and_read(client, begin_sql)
+        client.execute(INSERT_SQL)
+        durations.append(time.monotonic() - start_time)
+    assert min(durations) < LEASE_SECONDS
+
+
+def test_query_that_has_preceded_write_keeps_its_lease(client: HranaClient) -> None:
+    def read_then_write(_: int) -> None:
+        begin_and_read(client).execute_script(f"{INSERT_SQL}; COMMIT")
+
+    read_then_write(0)
+    for _ in range(2 * MAX_READ_ONLY_COUNT):
+        begin_and_read(client).execute("COMMIT")
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(read_then_write, range(24)))
+    assert client.execute(COUNT_SQL) == [(26,)]
