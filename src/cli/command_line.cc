@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "cli/sqlite_extensions.h"
 #include "server/api/api_error.h"
 #include "util/exceptions.h"
 #include "version/build_version.h"
@@ -53,6 +54,14 @@ CLI::App& CommandLine::AddCommand(const std::string& name, const std::string& de
                                   std::function<Status()> run) {
   CLI::App* command = application_.add_subcommand(name, description);
   command->add_option("--store", store_url_, kStoreHelp)->type_name("URL")->check(RefuseEmptyValue);
+  command
+      ->add_option("--load-extension", sqlite_extensions_,
+                   "A SQLite extension for every connection. Can be repeated")
+      ->type_name("PATH[:ENTRY_POINT]")
+      ->envname("COLDPAGE_SQLITE_EXTENSIONS")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(RefuseEmptyValue);
   command->callback([this, run = std::move(run)] { selected_command_ = run; });
   return *command;
 }
@@ -67,7 +76,10 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     fmt::print(stderr, "{}", application_.help());
     return kExitUsage;
   }
-  Status status = CatchExceptions(selected_command_);
+  Status status = CatchExceptions([this]() -> Status {
+    RETURN_IF_ERROR(LoadSqliteExtensions(sqlite_extensions_));
+    return selected_command_();
+  });
   if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && status.ok()) {
     status = MakeErrnoError("write to standard output");
   }

@@ -27,6 +27,7 @@ class CommandLine {
  private:
   CLI::App application_;
   std::string store_url_;
+  std::vector<std::string> sqlite_extensions_;
   std::function<Status()> selected_command_;
 };
 

@@ -1,0 +1,82 @@
+#include "cli/sqlite_extensions.h"
+
+#include <dlfcn.h>
+
+#include <filesystem>
+#include <vector>
+
+#include "util/sqlite_api.h"
+#include "util/text.h"
+
+namespace coldpage {
+namespace {
+
+using ExtensionEntryPoint = int (*)(sqlite3*, char**, const sqlite3_api_routines*);
+
+// Never destroyed, since a thread can open a connection while the process exits.
+std::vector<ExtensionEntryPoint>& GetExtensionEntryPoints() {
+  static auto* const entry_points = new std::vector<ExtensionEntryPoint>;
+  return *entry_points;
+}
+
+int InitializeExtensions(sqlite3* connection, char** error, const sqlite3_api_routines* routines) {
+  for (const ExtensionEntryPoint entry_point : GetExtensionEntryPoints()) {
+    const int result_code = entry_point(connection, error, routines);
+    if (result_code != SQLITE_OK && result_code != SQLITE_OK_LOAD_PERMANENTLY) return result_code;
+  }
+  return SQLITE_OK;
+}
+
+// Returns the names that sqlite3_load_extension tries. That function would call dlopen for each
+// connection, through a VFS that need not support it.
+std::vector<std::string> ListDefaultEntryPoints(const std::filesystem::path& path) {
+  std::string stem = ConvertToLowerCase(path.filename().string());
+  stem = stem.substr(0, stem.find('.')).substr(stem.starts_with("lib") ? 3 : 0);
+  std::erase_if(stem,
+                [](char letter) { return !IsDigit(letter) && (letter < 'a' || letter > 'z'); });
+  std::string letters = stem;
+  std::erase_if(letters, IsDigit);
+  return {"sqlite3_extension_init", "sqlite3_" + letters + "_init", "sqlite3_" + stem + "_init"};
+}
+
+Result<ExtensionEntryPoint> FindEntryPoint(const std::string& argument) {
+  const size_t colon_offset = argument.find(':', argument.rfind('/') + 1);
+  const std::filesystem::path path = std::filesystem::absolute(argument.substr(0, colon_offset));
+  const std::string suffix = !std::filesystem::exists(path) && !path.has_extension() ? ".so" : "";
+  void* const library = dlopen((path.string() + suffix).c_str(), RTLD_NOW);
+  if (library == nullptr) return Status(StatusCode::kInvalidArgument, dlerror());
+  const std::vector<std::string> names = colon_offset == std::string::npos
+                                             ? ListDefaultEntryPoints(path)
+                                             : std::vector{argument.substr(colon_offset + 1)};
+  for (const std::string& name : names) {
+    if (void* const symbol = dlsym(library, name.c_str())) {
+      return reinterpret_cast<ExtensionEntryPoint>(symbol);
+    }
+  }
+  return MakeError(StatusCode::kInvalidArgument, "it has no entry point {}; give PATH:ENTRY_POINT",
+                   fmt::join(names, " or "));
+}
+
+Status LoadExtension(const std::string& argument) {
+  ASSIGN_OR_RETURN(const ExtensionEntryPoint entry_point, FindEntryPoint(argument));
+  GetExtensionEntryPoints().push_back(entry_point);
+  sqlite3_auto_extension(reinterpret_cast<void (*)()>(InitializeExtensions));
+  // The guard does not track this connection, so it never frees what the extension allocates once.
+  sqlite3* raw_connection = nullptr;
+  const int result_code = sqlite3_open(":memory:", &raw_connection);
+  const SqliteHandle connection(raw_connection);
+  if (result_code == SQLITE_OK) return {};
+  return {StatusCode::kInvalidArgument, sqlite3_errmsg(raw_connection)};
+}
+
+}  // namespace
+
+Status LoadSqliteExtensions(std::span<const std::string> arguments) {
+  for (const std::string& argument : arguments) {
+    RETURN_IF_ERROR(
+        LoadExtension(argument).AddContext(fmt::format("--load-extension {:?}", argument)));
+  }
+  return {};
+}
+
+}  // namespace coldpage
