@@ -51,8 +51,10 @@ class ScriptRunner {
       const std::string_view statement_sql = remaining_sql;
       const PrepareResult result = PrepareFirstStatement(handle_, remaining_sql);
       if (result.result_code != SQLITE_OK) {
-        return AddLineNumber(GetConnectionError(connection_), sql, statement_sql,
-                             sqlite3_error_offset(handle_));
+        const Status error = GetConnectionError(connection_);
+        return AddLineNumber(
+            {error.code(), error.message() + std::string(FindLibsqlSyntaxHint(statement_sql))}, sql,
+            statement_sql, sqlite3_error_offset(handle_));
       }
       if (!result.statement) continue;
       has_statement = true;

@@ -281,6 +281,20 @@ PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql) 
   return *std::move(rewritten);
 }
 
+std::string_view FindLibsqlSyntaxHint(std::string_view sql) {
+  SqlTokenizer tokenizer = TokenizeFirstStatement(sql);
+  if (!tokenizer.SkipToken("ALTER") || !tokenizer.SkipToken("TABLE")) return {};
+  tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) tokenizer.ReadToken();
+  if (!tokenizer.SkipToken("ALTER")) return {};
+  tokenizer.SkipToken("COLUMN");
+  tokenizer.ReadToken();
+  if (!tokenizer.SkipToken("TO")) return {};
+  return "; only libSQL has ALTER COLUMN ... TO, so rebuild the table instead. With drizzle-kit, "
+         "use the dialect \"sqlite\" instead of \"turso\", and generate and migrate instead of "
+         "push";
+}
+
 StatementHandle PrepareWithPlaceholderFunctions(sqlite3* connection, const std::string& sql,
                                                 std::set<std::string>* function_names) {
   std::set<std::string> defined_names;

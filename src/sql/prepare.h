@@ -23,6 +23,10 @@ struct PrepareResult {
 // every build of SQLite. Debian's parser has that syntax, and the official amalgamation's does not.
 PrepareResult PrepareFirstStatement(sqlite3* connection, std::string_view& sql);
 
+// Returns what to append to the error of the first statement of `sql`, if that has syntax which
+// only libSQL accepts. Otherwise returns an empty string.
+std::string_view FindLibsqlSyntaxHint(std::string_view sql);
+
 // Prepares the first statement of `sql` for inspection only. Each function that SQLite lacks is
 // defined as one that returns NULL, and its name is added in lower case to `function_names`, which
 // can be null. Returns null after any other error.

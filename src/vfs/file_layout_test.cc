@@ -83,8 +83,9 @@ TEST_F(FileLayoutTest, TemporaryFilesNeverReachStore) {
   RunAndCompare(kCreateSql + MakeInsertSql(20));
   ASSERT_OK(GetValueOrThrow(engine_->OpenDatabase(kName))->FinishBackgroundWork());
   store_->ResetCounters();
+  // An UPDATE that can violate a constraint writes a statement journal.
   const std::string sql =
-      "PRAGMA cache_size=10; CREATE TEMP TABLE s(body); PRAGMA temp.cache_size=5;" +
+      "PRAGMA cache_size=10; CREATE TEMP TABLE s(body NOT NULL); PRAGMA temp.cache_size=5;" +
       MakeInsertSql(4000, "s") +
       "BEGIN; UPDATE s SET body = body || 'x'; UPDATE s SET body = 'x' || body;"
       "COMMIT; SELECT count(*) FROM (SELECT DISTINCT body FROM s ORDER BY 1)";

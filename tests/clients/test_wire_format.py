@@ -6,7 +6,8 @@ from typing import Any, Mapping
 import pytest
 
 from support.cluster import Node
-from support.hrana import HranaClient, HttpResponse, make_execute_request, send_request
+from support.hrana import (HranaClient, HranaError, HttpResponse, decode_rows, expect_error,
+                           make_execute_request, send_request)
 
 
 def post_statement(client: HranaClient, sql: str,
@@ -46,3 +47,31 @@ def test_http_error_has_field_error(node: Node) -> None:
     error = post_statement(node.connect("missing"), "SELECT 1").parse_json()
     assert error["code"] == "NO_SUCH_DATABASE"
     assert "missing" in error["error"] and error["error"] == error["message"]
+
+
+@pytest.mark.parametrize("pragma, expected_column, expected_value", [
+    ("journal_mode = WAL", "journal_mode", "wal"), ("journal_mode", "journal_mode", "delete"),
+    ('main."Journal_Mode"(memory)', "journal_mode", "memory"), ("busy_timeout = 0", "timeout", 0),
+    ("locking_mode = EXCLUSIVE", "locking_mode", "normal"), ("mmap_size = 4096", "mmap_size", 0),
+    ("threads = 2", "threads", 0), ("journal_size_limit = 1", "journal_size_limit", -1),
+    ("wal_autocheckpoint = 1", "wal_autocheckpoint", 1000)])
+def test_pragma_replies_in_form_of_sqlite(client: HranaClient, pragma: str, expected_column: str,
+                                          expected_value: str | int) -> None:
+    result = client.send(make_execute_request(f"PRAGMA {pragma}"))["result"]
+    assert [column["name"] for column in result["cols"]] == [expected_column]
+    assert decode_rows(result) == [(expected_value,)]
+
+
+def test_only_explain_accepts_unbound_parameters(client: HranaClient) -> None:
+    sql = "SELECT * FROM items WHERE id = ? AND name = :name"
+    assert "PRIMARY KEY" in str(client.execute(f"EXPLAIN QUERY PLAN {sql}"))
+    assert client.execute(f"EXPLAIN {sql}", [1])[0][1] == "Init"
+    with expect_error("ARGS_INVALID"):
+        client.execute(sql, [1])
+
+
+def test_error_of_libsql_alter_column_names_dialect(client: HranaClient) -> None:
+    with pytest.raises(HranaError, match='syntax error; only libSQL .* dialect "sqlite"'):
+        client.execute('/**/ alter table main.`items` ALTER COLUMN "name" TO "name" text NOT NULL')
+    with pytest.raises(HranaError, match="syntax error$"):
+        client.execute("ALTER TABLE items ALTER COLUMN name TYPE text")

@@ -85,6 +85,7 @@ Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source) {
   RETURN_IF_ERROR(AssignNamedArguments(statement, source, values));
   for (int number = 1; number <= static_cast<int>(values.size()); ++number) {
     if (values[number - 1] == nullptr) {
+      if (sqlite3_stmt_isexplain(statement) != 0) continue;  // The statement does not run.
       const char* name = sqlite3_bind_parameter_name(statement, number);
       return MakeError(StatusCode::kInvalidArgument, "parameter {} ({:.64}) has no argument",
                        number, name == nullptr ? "?" : name);

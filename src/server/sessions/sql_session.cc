@@ -1,6 +1,7 @@
 #include "server/sessions/sql_session.h"
 
 #include "server/api/statement_codec.h"
+#include "server/sessions/pragma_reply.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
 #include "sqlite_guard/sqlite_guard.h"
@@ -162,7 +163,11 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   const char* const text_start = sql.data();
   sandbox_.TakeActions();
   PrepareResult result = PrepareFirstStatement(handle_, sql);
-  if (result.result_code != SQLITE_OK) return MakeSqliteError(result.result_code);
+  if (result.result_code != SQLITE_OK) {
+    ApiError error = MakeSqliteError(result.result_code);
+    error.message += FindLibsqlSyntaxHint(sql);
+    return error;
+  }
   prepared.handle = std::move(result.statement);
   prepared.actions = sandbox_.TakeActions();
   const std::string_view text(text_start, sql.data());
@@ -176,6 +181,13 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
       !result.is_rewritten &&
       (prepared.is_dml || keyword.MatchesAny({"SELECT", "VALUES", "WITH", "BEGIN", "COMMIT", "END",
                                               "ROLLBACK", "SAVEPOINT", "RELEASE"}));
+  if (const std::string reply_sql = MakePragmaReplySql(prepared.handle.get(), text);
+      !reply_sql.empty()) {
+    std::string_view remaining_sql = reply_sql;
+    result = PrepareFirstStatement(handle_, remaining_sql);
+    if (result.result_code != SQLITE_OK) return MakeSqliteError(result.result_code);
+    prepared.handle = std::move(result.statement);
+  }
   return std::nullopt;
 }
 
