@@ -1,0 +1,43 @@
+# Deferred transactions that read before they write
+
+## Problem
+
+`@prisma/adapter-libsql` 7.10.1 calls `transaction("deferred")` for every transaction, and has no option
+for another mode. The client sends a batch of `BEGIN DEFERRED` and the first statement, then each
+statement, then `COMMIT`. Concurrent transactions all read one version, and all but one get `SQLITE_BUSY`.
+The client has the rows by then, so the node cannot repeat the transaction. It has to wait before it reads,
+when the node does not yet know whether it will write.
+
+## Options
+
+Only the last was built.
+
+| Option | Objection |
+|---|---|
+| Let the write wait for the writer lock | The holder's commit makes the snapshot stale anyway |
+| Repeat the reads on the new version, and continue if the rows are equal | Fails for a counter, which is the common case |
+| Treat the transaction as `IMMEDIATE` | A reader blocks every writer, and is rolled back after 2 idle seconds |
+| The same, but take the lock away from a reader after a second | A read would start a takeover, fail while the owner is down, and need a second path for a lock timeout |
+| An advisory lock with leases, in front of the writer lock | Chosen. Isolation does not depend on it, so an expired lease or a wrong hint costs only a `SQLITE_BUSY` |
+
+Writers share that lock until their commits are published, so that the next holder reads a current
+snapshot. They are queued behind the first exclusive lease instead of the last, so idle readers cannot add
+up to more than 1 s for them.
+
+An ORM that wraps its reads in transactions would run them one at a time. So a first query that has begun
+16 transactions without a write takes no lease. One write ends that for good, because "find or create"
+writes rarely.
+
+## Figures
+
+One node, the `reference` store profile, five transactions for each adapter, three runs of each build on
+a busy machine. "Before" is the previous release. The read-only transactions sleep for 20 ms.
+
+| Workload | Before | Now |
+|---|---|---|
+| 4 adapters increment one row | 4 or 5 of 20 commit | 20 of 20, in 2.1 to 2.3 s |
+| 16 adapters increment one row | 4 or 5 of 80 commit | 80 of 80, in 8.6 to 9.2 s |
+| 16 adapters only read | 0.42 to 0.49 s | 0.74 to 0.80 s: the first 16 run in turn |
+
+The rate of 9 transactions a second is that of the store. Rows reach a client only once the commit that
+they were read from is saved, so each transaction takes one manifest write.
