@@ -28,6 +28,9 @@ An ORM that wraps its reads in transactions would run them one at a time. So a f
 16 transactions without a write takes no lease. One write ends that for good, because "find or create"
 writes rarely.
 
+A client that interleaves transactions on one thread waits for whole leases. The session test does, and
+took 7 s instead of 3 s for 1,500 statements. So the lease time is an option, and that test shortens it.
+
 ## Figures
 
 One node, the `reference` store profile, five transactions for each adapter, three runs of each build on

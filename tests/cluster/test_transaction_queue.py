@@ -51,7 +51,9 @@ def test_read_only_transaction_takes_no_lease(client: HranaClient, begin_sql: st
     assert min(durations) < LEASE_SECONDS
 
 
-def test_query_that_has_preceded_write_keeps_its_lease(client: HranaClient) -> None:
+def test_query_that_has_preceded_write_keeps_its_lease(cluster: Cluster) -> None:
+    client = cluster.start_node("--transaction-lease-time", "1m").create_items_database("tenant")
+
     def read_then_write(_: int) -> None:
         begin_and_read(client).execute_script(f"{INSERT_SQL}; COMMIT")
 

@@ -15,9 +15,10 @@ from support.hrana import REQUEST_TIMEOUT_SECONDS, HttpResponse, send_request
 from support.processes import ServerProcess, wait_until
 
 NODE_COUNT = 3
-# No stream may expire on a slow machine, also on a node that is shutting down.
+# No stream may expire on a slow machine, also on a node that is shutting down. One thread
+# runs all streams of a session, so a stream that waits for a lease waits until it expires.
 NODE_OPTIONS = ["--threads", "2", "--cache-size", "64MiB", "--transaction-idle-timeout", "10m",
-                "--drain-timeout", "10m"]
+                "--drain-timeout", "10m", "--transaction-lease-time", "20ms"]
 
 
 class NodeConnection:

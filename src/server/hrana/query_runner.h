@@ -18,6 +18,7 @@ struct QueryOptions {
   uint64_t max_idle_session_bytes = 512 * kMiB;
   Duration query_timeout = std::chrono::minutes(10);
   Duration transaction_idle_timeout = std::chrono::seconds(10);
+  Duration transaction_lease_time = std::chrono::seconds(1);  // See TransactionQueue.
   Duration slow_query_threshold = std::chrono::milliseconds(500);
 };
 
@@ -108,7 +109,7 @@ class QueryRunner {
   RequestQuarantine& quarantine_;
   AdmissionController admission_;
   SessionPool sessions_;
-  TransactionQueue transactions_{engine_.GetRuntime()};
+  TransactionQueue transactions_{engine_.GetRuntime(), options_.transaction_lease_time};
   StreamRegistry streams_;
   ReplyCache replies_{GetSystemRuntime()};
   std::atomic<bool> has_memory_pressure_ = false;

@@ -357,6 +357,10 @@ Status WebSocketServer::AcceptConnection(HttpExchange& exchange, const std::stri
   return {};
 }
 
+WebSocketServer::~WebSocketServer() {
+  LogExceptions([this] { Stop(); });
+}
+
 void WebSocketServer::Stop() {
   const MutexLock lock(mutex_);
   if (!thread_.joinable()) return;

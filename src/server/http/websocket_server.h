@@ -26,7 +26,7 @@ class WebSocketServer {
   // Only the budgets of `service` are used.
   WebSocketServer(const HttpService& service, WebSocketLimits limits)
       : service_(service), limits_(limits) {}
-  ~WebSocketServer() { Stop(); }
+  ~WebSocketServer();
 
   // Takes over the connection of an upgrade request, and answers that request.
   Status AcceptConnection(HttpExchange& exchange, const std::string& subprotocol,

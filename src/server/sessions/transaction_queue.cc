@@ -9,6 +9,7 @@ namespace {
 
 // Waiting requests notice an expired lease and their own cancellation.
 constexpr Duration kLeasePollInterval = std::chrono::milliseconds(50);
+constexpr int kMaxAwaitedLeaseCount = 10;  // A request waits for this many lease times at most.
 constexpr size_t kMaxQueryHistoryCount = 65'536;
 // A reader that keeps others waiting for its whole lease counts as this many.
 constexpr int kExpiredLeaseWeight = 4;
@@ -90,12 +91,12 @@ void TransactionQueue::BeginRequest(const std::string& database_name, const Pipe
 
 void TransactionQueue::RenewWriterLease(Lease& lease) {
   const MutexLock lock(mutex_);
-  lease.expiry_time = runtime_.GetTime() + kLeaseDuration;
+  lease.expiry_time = runtime_.GetTime() + lease_time_;
   if (lease.query_hash) GetHistory(*lease.query_hash).has_written = true;
 }
 
 void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled) {
-  const TimePoint deadline = runtime_.GetTime() + kMaxWaitTime;
+  const TimePoint deadline = runtime_.GetTime() + kMaxAwaitedLeaseCount * lease_time_;
   MutexLock lock(mutex_);
   if (IsPredictedReadOnly(lease)) return;
   DatabaseQueue& queue = queues_[lease.database_name];
@@ -108,7 +109,7 @@ void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& i
   lease.queue_entry = queue.leases.insert(successor, &lease);
   for (AdvanceQueue(lease.database_name); !lease.expiry_time; AdvanceQueue(lease.database_name)) {
     const TimePoint now = runtime_.GetTime();
-    if (now > deadline || IsPredictedReadOnly(lease)) return RemoveLease(lease);
+    if (now >= deadline || IsPredictedReadOnly(lease)) return RemoveLease(lease);
     if (!queue.lease_granted) queue.lease_granted = runtime_.CreateCondition();
     // The queue can be removed once this lease is granted.
     const std::shared_ptr<Condition> lease_granted = queue.lease_granted;
@@ -146,7 +147,7 @@ void TransactionQueue::AdvanceQueue(const std::string& database_name) {
   for (Lease* const lease : leases) {
     if (lease != leases.front() && (lease->IsExclusive() || leases.front()->IsExclusive())) break;
     if (lease->expiry_time) continue;
-    lease->expiry_time = now + kLeaseDuration;
+    lease->expiry_time = now + lease_time_;
     has_granted = true;
   }
   if (has_granted && lease_granted) lease_granted->NotifyAll();

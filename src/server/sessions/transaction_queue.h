@@ -22,16 +22,14 @@ class TransactionQueue {
   };
   using LeasePointer = std::unique_ptr<Lease, LeaseReleaser>;
 
-  // From the grant, and again from each request of a transaction that writes.
-  static constexpr Duration kLeaseDuration = std::chrono::seconds(1);
-  static constexpr Duration kMaxWaitTime = std::chrono::seconds(10);
   // A query whose transactions have never written takes no lease after this many of them.
   static constexpr int kMaxReadOnlyCount = 16;
 
-  explicit TransactionQueue(Runtime& runtime) : runtime_(runtime) {}
+  // `lease_time` counts from the grant, and again from each request of a transaction that writes.
+  TransactionQueue(Runtime& runtime, Duration lease_time) : runtime_(runtime), lease_time_(lease_time) {}
 
   // Call it before each request of a stream that may write. `lease` is that of the stream's open
-  // transaction, or null. Blocks for at most kMaxWaitTime, or until `is_cancelled` returns true.
+  // transaction, or null. Blocks for a bounded time, or until `is_cancelled` returns true.
   void BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
                     LeasePointer& lease);
@@ -55,6 +53,7 @@ class TransactionQueue {
   void RemoveLease(Lease& lease) REQUIRES(mutex_);
 
   Runtime& runtime_;
+  const Duration lease_time_;
   Mutex mutex_;
   std::unordered_map<std::string, DatabaseQueue> queues_ GUARDED_BY(mutex_);
   // By the hash of a database name and of the first query of a transaction.
