@@ -190,6 +190,8 @@ test("a transaction that has lost a request cannot commit", async (context) => {
     assert.equal(await raw.executeSql("SELECT 1"), "INVALID_ARGUMENT");
     await raw.call({ type: "open_stream", stream_id: 1 });
     assert.equal(await raw.executeSql("SELECT count(*) FROM items"), "1");
+    await raw.call({ ...malformed, stmt: { sql: "BEGIN", sql_id: 1 } });
+    assert.equal(await raw.executeSql("DELETE FROM items"), "STREAM_EXPIRED");
   }
 });
 

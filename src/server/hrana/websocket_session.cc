@@ -8,6 +8,7 @@
 
 #include "server/hrana/websocket_session.h"
 
+#include <cstring>
 #include <list>
 
 #include "format/keys.h"
@@ -63,9 +64,13 @@ class WebSocketSession final : public WebSocketHandler {
     }
   }
 
-  void CheckCredentials() override {
+  void CloseIfUnusable() override {
     if (credentials_ && FindRefusal(*credentials_)) {
       socket_.Close(CloseCode::kPolicyViolation, "the token is no longer valid");
+    }
+    // A driver with one stream for each socket replaces it only after the socket has closed.
+    if (streams_.size() == 1 && streams_.begin()->second->is_expired) {
+      socket_.Close(CloseCode::kTryAgainLater, "the only stream has expired");
     }
   }
 
@@ -101,6 +106,7 @@ class WebSocketSession final : public WebSocketHandler {
     Action action = Action::kRunPipeline;
     int32_t request_id = 0;
     Status refusal;  // Reported in the request's turn, since the earlier ones must still run.
+    bool may_begin_transaction = false;
     std::string json;
     MemoryCharge charge;
     std::shared_ptr<const HttpHead> credentials;  // Of the last hello before the request.
@@ -235,6 +241,9 @@ class WebSocketSession final : public WebSocketHandler {
       streams_.erase(entry);
     } else {
       request.refusal = PreparePipeline(message, *stream, request);
+      request.may_begin_transaction = !request.refusal.ok() ||
+                                      strcasestr(request.json.c_str(), "begin") != nullptr ||
+                                      strcasestr(request.json.c_str(), "savepoint") != nullptr;
     }
     EnqueueRequest(stream, std::move(request));
     return {};
@@ -315,10 +324,16 @@ class WebSocketSession final : public WebSocketHandler {
     } else {
       const Status status = request.refusal.ok() ? StartPipeline(stream, json) : request.refusal;
       if (status.ok()) return true;
-      stream->is_expired = stream->is_held;
+      RecordLostRequest(*stream);
       SendError(request.request_id, ToApiError(status));
     }
     return false;
+  }
+
+  // The client may already have sent the rest of a transaction. Otherwise the stream can continue,
+  // because a stateless baton stays valid.
+  static void RecordLostRequest(SocketStream& stream) {
+    stream.is_expired = stream.is_held || stream.requests.front().may_begin_transaction;
   }
 
   Status StartPipeline(const StreamPointer& stream, std::string_view json) {
@@ -355,7 +370,7 @@ class WebSocketSession final : public WebSocketHandler {
       stream.is_held = !stream.is_expired && !DecodeStatelessBaton(stream.baton, database_name_);
     } else {
       service_.record_error_response(response.status_code);
-      stream.is_expired = stream.is_held;  // A stateless baton stays valid.
+      RecordLostRequest(stream);
     }
     if (request.cursor && !result.is_error) {
       request.cursor->request = pipeline;

@@ -42,8 +42,8 @@ class WebSocketHandler {
   virtual void HandleMessage(std::string message) = 0;
   // The handler is destroyed after this call and the completion of its last task.
   virtual void HandleDisconnect() = 0;
-  // Called periodically. Closes the socket if its credentials have expired.
-  virtual void CheckCredentials() = 0;
+  // Called periodically. Closes the socket if its requests can only fail.
+  virtual void CloseIfUnusable() = 0;
   // While this is false the socket is not read, so TCP's flow control stops the client.
   virtual bool CanReceive() const = 0;
   virtual bool HasPendingRequests() const = 0;

@@ -165,7 +165,7 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
       ping_time_ = kNoDeadline;
       stream_.async_ping({}, MakeCompletion([this, now](size_t) {
                            ping_time_ = now + kPingInterval;
-                           handler_->CheckCredentials();
+                           handler_->CloseIfUnusable();
                          }));
     }
   }
