@@ -16,7 +16,9 @@ import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
 const urls = process.env.COLDPAGE_URLS.split(" ");
 const authToken = process.env.COLDPAGE_DATABASE_TOKEN;
 const clients = urls.map((url) => createClient({ url, authToken }));
-after(() => clients.forEach((client) => client.close()));
+after(() => {
+  for (const client of clients) client.close();
+});
 
 async function countItems(client, name) {
   const result = await client.execute({

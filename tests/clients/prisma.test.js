@@ -11,7 +11,9 @@ const authToken = process.env.COLDPAGE_DATABASE_TOKEN;
 const [plainWriter, ...adapters] = await Promise.all(
   [0, 1, 2, 0, 1].map((index) => new PrismaLibSql({ url: urls[index], authToken }).connect()),
 );
-after(() => [plainWriter, ...adapters].forEach((adapter) => adapter.dispose()));
+after(() => {
+  for (const adapter of [plainWriter, ...adapters]) adapter.dispose();
+});
 
 function makeQuery(sql) {
   return { sql, args: [], argTypes: [] };

@@ -24,7 +24,8 @@ AUTOINCREMENT = "{ autoIncrement: true }"
 class DrizzleProject:
     """A project whose database has a parent row and a child row."""
 
-    def __init__(self, cluster: Cluster, directory: Path, dialect: str, commands: list[str]) -> None:
+    def __init__(self, cluster: Cluster, directory: Path, dialect: str,
+                 commands: list[str]) -> None:
         secured_cluster = SecuredCluster(cluster)
         self.client = secured_cluster.client
         self.environment = secured_cluster.make_environment()
@@ -36,7 +37,8 @@ class DrizzleProject:
             {"dialect": dialect, "schema": "schema.js", "dbCredentials": {"url": url}}))
         self.client.execute("DROP TABLE items")
         self.apply_schema()
-        self.client.execute_script("INSERT INTO parent VALUES (1, 'a'); INSERT INTO child VALUES (1)")
+        self.client.execute_script("INSERT INTO parent VALUES (1, 'a');"
+                                   "INSERT INTO child VALUES (1)")
 
     def apply_schema(self, key_options: str = "", name_modifiers: str = "") -> str:
         """Returns the output of drizzle-kit, whose exit code does not report every failure."""

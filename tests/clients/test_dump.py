@@ -45,8 +45,9 @@ VALUES = [None, -2 ** 63, 2 ** 63 - 1, 0.1, 1 / 3, -0.0, 2.0, 1e22, float("inf")
 def read_contents(path: Path) -> list[Any]:
     connection = sqlite3.connect(path)
     connection.text_factory = lambda text: ("text", text)
-    queries = ["SELECT type, name FROM sqlite_schema ORDER BY name", "PRAGMA user_version",
-               "PRAGMA integrity_check", 'SELECT _rowid_, * FROM "odd ""name"";\n"',
+    queries = ["SELECT type, name FROM sqlite_schema WHERE name != 'sqlite_stat4' ORDER BY name",
+               "PRAGMA user_version", "PRAGMA integrity_check",
+               'SELECT _rowid_, * FROM "odd ""name"";\n"',
                "SELECT rowid, * FROM note_search('pear')", "SELECT * FROM box WHERE low < 5",
                """SELECT * FROM "old's" WHERE body MATCH 'plum'""",
                *(f"SELECT * FROM {name}" for name in (

@@ -15,7 +15,8 @@ ALLOWED_ORIGIN = "https://app.example"
 
 @pytest.fixture(scope="module")
 def secured_cluster(module_cluster: Cluster) -> SecuredCluster:
-    return SecuredCluster(module_cluster, "--allow-origin", "http://a.test,HTTPS://App.example:443/")
+    return SecuredCluster(module_cluster, "--allow-origin",
+                          "http://a.test,HTTPS://App.example:443/")
 
 
 def post_json(cluster: SecuredCluster, node_index: int, endpoint: str, body: Json,

@@ -16,7 +16,10 @@ const authToken = process.env.COLDPAGE_DATABASE_TOKEN;
 const SERIES = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series)";
 
 function signToken(claims) {
-  const message = [{ alg: "HS256", typ: "JWT" }, { db: "tenant", access: "rw", exp: 4e9, ...claims }]
+  const message = [
+    { alg: "HS256", typ: "JWT" },
+    { db: "tenant", access: "rw", exp: 4e9, ...claims },
+  ]
     .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
     .join(".");
   const signature = createHmac("sha256", process.env.COLDPAGE_JWT_KEY).update(message);
@@ -128,7 +131,11 @@ test("each request has the token of the last hello", async (context) => {
 });
 
 test("a protocol violation closes the socket", async (context) => {
-  const request = { type: "request", request_id: 1, request: { type: "open_stream", stream_id: 1 } };
+  const request = {
+    type: "request",
+    request_id: 1,
+    request: { type: "open_stream", stream_id: 1 },
+  };
   for (const [message, expectedCode] of [
     [JSON.stringify(request), 1002],
     ['{"type": "héllo"}', 1002],
@@ -172,7 +179,10 @@ test("a cursor returns rows and errors", async (context) => {
     const failure = assert.rejects(batch.step().run("SELECT missing"), { code: "SQLITE_ERROR" });
     await Promise.all([batch.execute(), failure]);
     const expectedRows = Array.from({ length: 5000 }, (_, index) => [index + 1, "\n"]);
-    assert.deepEqual((await rows).rows.map((row) => Array.from(row)), expectedRows);
+    assert.deepEqual(
+      (await rows).rows.map((row) => Array.from(row)),
+      expectedRows,
+    );
     assert.equal(await stream.getAutocommit(), true);
   }
 });
@@ -232,7 +242,10 @@ test("messages and streams are limited", async (context) => {
   assert.ok((await raw.executeSql(`SELECT '${text}' AS text`)) === text);
   await raw.call({ type: "store_sql", sql_id: 1, sql: `SELECT '${text}'` });
   const batch = { steps: Array(12).fill({ stmt: { sql_id: 1 } }) };
-  assert.equal((await raw.call({ type: "batch", stream_id: 1, batch })).error.code, "LIMIT_EXCEEDED");
+  assert.equal(
+    (await raw.call({ type: "batch", stream_id: 1, batch })).error.code,
+    "LIMIT_EXCEEDED",
+  );
   for (let streamId = 2; streamId <= 1025; ++streamId) {
     const { error } = await raw.call({ type: "open_stream", stream_id: streamId });
     assert.equal(error?.code, streamId > 1024 ? "LIMIT_EXCEEDED" : undefined);
