@@ -89,6 +89,8 @@ void AddResourceOptions(CLI::App& command, NodeOptions& options) {
   AddDurationOption(command, "--query-timeout", options.query.query_timeout, "Default: 10m");
   AddDurationOption(command, "--transaction-idle-timeout", options.query.transaction_idle_timeout,
                     "After it, an abandoned transaction is rolled back. Default: 10s");
+  AddDurationOption(command, "--transaction-lease-time", options.query.transaction_lease_time,
+                    "How long writes wait for a deferred transaction that has read. Default: 1s");
 }
 
 void AddPrefetchOptions(CLI::App& command, ServeArguments& arguments) {

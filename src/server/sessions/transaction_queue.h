@@ -26,7 +26,8 @@ class TransactionQueue {
   static constexpr int kMaxReadOnlyCount = 16;
 
   // `lease_time` counts from the grant, and again from each request of a transaction that writes.
-  TransactionQueue(Runtime& runtime, Duration lease_time) : runtime_(runtime), lease_time_(lease_time) {}
+  TransactionQueue(Runtime& runtime, Duration lease_time)
+      : runtime_(runtime), lease_time_(lease_time) {}
 
   // Call it before each request of a stream that may write. `lease` is that of the stream's open
   // transaction, or null. Blocks for a bounded time, or until `is_cancelled` returns true.
