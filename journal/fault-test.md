@@ -536,7 +536,7 @@ The tenant was never idle for 5 s, so node-4 had no reason to release it. Probab
 it: that node's log has failed cleanups of two other tenants just after the pause. A cleanup checks the owner
 once, also after 29961d9, and `PublishExpiry` then requests a release from whichever node owns the database
 by that time. The logs were at the level `warning`, so the move and its cause are inferred from the record
-and the source. It was not reproduced, and has no fix.
+and the source. It was later [reproduced and fixed](failure-detection.md#background-work-and-live-owners).
 
 ### Fault 25: the previous release fails a write in its rolling restart
 
@@ -598,7 +598,6 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
-- Fault 24: a cleanup that is paused after its check of the owner can still take a busy database.
 - Fault 23 can recur if the peer network stalls for over 450 ms.
 - Fault 20, and the limits below that concern placement, returns and holds, ended with [routing.md](routing.md).
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
