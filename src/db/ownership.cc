@@ -126,6 +126,9 @@ Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
     if (lock.transaction) lock.head = head_lock_.Acquire(engine_.options.limits.commit_timeout);
   }
   if (lock.head) return lock;
+  if (timeout == Duration::zero()) {
+    return Status(StatusCode::kBusy, "another transaction holds the writer lock");
+  }
   return MakeError(StatusCode::kBusy, "another transaction held the writer lock for {:.0f} ms",
                    ToMilliseconds(timeout));
 }
