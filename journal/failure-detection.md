@@ -34,7 +34,18 @@ attempts, four of which failed because their entry node had been killed.
 That build hid a route while its node was being probed. Truncated replies kept probes running, so a write
 returned to the queue ten times or more. A direct route now expires after 1 s instead.
 
-FULL_RUNS
+The full test, once for each seed, had no violation. Seed 2 ran a9cf273 without its shorter timeouts for reads,
+and seed 3 the changes up to f9e4633. The runs of a99c0a7 were on other machines. Times are in seconds.
+
+| | a99c0a7, three seeds | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Commits | 209,161-279,233 | 330,053 | 313,893 |
+| Write after a kill; a pause: median | 1.4-1.6; 1.7-1.8 | 1.36; 1.62 | 1.27; 1.46 |
+| Write; read after either: worst | 2.36; 0.50 | 1.67; 0.34 | 1.56; 0.38 |
+| Overlapping faults: slowest probe write | 34.3-40.1 | 21.9 | 36.2 |
+| Its p99; the slowest single attempt | | 18.7; 19.6 | 16.2; 20.0 |
+
+Seed 3's attempt of 20 s was on an entry node that was partitioned for 7 s, paused for 7 s, and then killed.
 
 The remaining waits are chains of faults. During seed 2's probe writes above 10 s, a mean of 3.4 of the 6 nodes
 had a fault. For 63% of their time, the store was down or the client's own entry node had a fault. No limit
