@@ -67,6 +67,7 @@ describes the present.
 - [request-ids.md](request-ids.md): Request ids and idempotency keys
 - [leases.md](leases.md): Leases and failover
 - [routing.md](routing.md): Routing by the recorded owner
+- [failure-detection.md](failure-detection.md): Failure detection and the slowest writes
 - [forwarding-and-membership.md](forwarding-and-membership.md): Forwarding and membership
 - [retention.md](retention.md): History, the reader grace period and cleanup markers
 - [deleted-databases.md](deleted-databases.md): Tokens and cached rows of a deleted database
