@@ -22,6 +22,9 @@ TEST(CopyStripeCountTest, GrowsUpToOneRoundAndEndsBelowATenthOfTheFrames) {
   const uint64_t round_bytes = model.GetSpeculationBudget(model.EstimateRoundTime());
   EXPECT_EQ(CountCopyStripes(MakeContentOfSize(0)), 0);
   EXPECT_EQ(CountCopyStripes(MakeContentOfSize(1)), 1);
+  Content damaged = MakeContentOfSize(UINT64_MAX);
+  damaged.add_objects()->set_size(1);
+  EXPECT_EQ(CountCopyStripes(damaged), 0);
   EXPECT_FALSE(IsCopyPartial(MakeContentOfSize(round_bytes - kHydrationBlockBytes)));
   const Content partial = MakeContentOfSize(3 * round_bytes);
   EXPECT_TRUE(IsCopyPartial(partial));

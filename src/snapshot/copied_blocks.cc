@@ -21,7 +21,8 @@ using BlockId = std::pair<uint64_t, uint64_t>;  // The object's identity and the
 size_t CountFrameBlocks(const Content& content) {
   size_t block_count = 0;
   for (const ObjectRef& object : content.objects()) {
-    block_count += (GetObjectFrameBytes(object) + kHydrationBlockBytes - 1) / kHydrationBlockBytes;
+    const uint64_t frame_bytes = GetObjectFrameBytes(object);
+    if (frame_bytes > 0) block_count += 1 + (frame_bytes - 1) / kHydrationBlockBytes;
   }
   return block_count;
 }
