@@ -50,3 +50,46 @@ A generated schema with 18 columns and 2 indexes for each table, 700 wakes on 2 
 
 The schema was parsed twice: by the planner between the rounds, and by the tenant's connection during
 round 2. [planner-schema.md](planner-schema.md) removes the first parse.
+
+## Profiles with the present transport
+
+`perf record --call-graph dwarf`, over TLS and without hydration. Shares of node CPU time, in percent.
+
+| Activity | 3 cold wakes a second on a node | 110 on one core | 130 preloaded on one core |
+|---|---|---|---|
+| Requests: signing, system calls, headers and callbacks | 32 | 23 | 22 |
+| Bodies: socket reads, decryption and page faults | 11 | 12 | 11 |
+| TLS handshakes | 12 | 0 | 2 |
+| Planner, with its connection | 5 | 20 | 16 |
+| SQLite: schema, statement and page decoding | 7 | 22 | 19 |
+| Opening and closing sessions | Under 1 | 6 | 5 |
+| Learning and disk cache writes, without the upload | 7 | 0 | 0 |
+| Reading the process's memory size | 3 | Under 1 | Under 1 |
+
+On a busy core, `malloc` and `free` are 18% of all, and no other function outside the kernel's scheduler and
+the cipher has 3%. The same wake costs 6 ms there and 16 to 20 ms on a nearly idle node, which sends three
+times the requests, wakes a thread for each reply, and divides its periodic work among fewer wakes.
+
+Four small changes followed. Each is below the noise of a run, so its gain is its share of the profile.
+
+| Change | Share |
+|---|---|
+| XXH3 selects AVX2 or AVX-512 at run time: 45 to 61 GB/s instead of 4 to 12 | 3% with hydration |
+| A `Date` header is parsed once | 1.3% |
+| The boot hint is encoded into a buffer of its final size | 0.8% |
+| If the manifest arrives first, the plan precedes SQLite's schema parse instead of following the first miss | None, but round 2 starts earlier |
+
+Other allocators were preloaded at 130 wakes a second on one core. Most of the time of `malloc` is
+probably cache misses, which move to the callers.
+
+| Allocator | CPU a wake, ms | p99, ms | Peak MB |
+|---|---|---|---|
+| glibc, three runs | 6.0 to 6.3 | 327 to 350 | 1,456 to 1,505 |
+| glibc with huge pages | 6.2 | 394 | 1,456 |
+| jemalloc | 5.7 | 322 | 1,691 |
+| jemalloc with huge pages | 6.5 | 1,370, with refusals | 1,751 |
+| tcmalloc | 6.0 | 335 | 1,541 |
+| mimalloc | 6.1 | 387 | 1,906 |
+
+Sharing compiled programs among tenants would save about an eighth. It was rejected: a program depends on
+the tenant's statistics, which are equal only among the forks of a benchmark.

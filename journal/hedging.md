@@ -194,3 +194,32 @@ alone give a p99 of 220 ms on virtual time. Real nodes with all duplicates had 1
 
 Not ablated: the limit on the copies of an awake tenant's misses, and the second copy of one small range
 on a saturated node.
+
+## The mean time again
+
+Deleting the weight of the mean time was a mistake. The ablation's usual mix spends its whole request
+budget, so it showed no loss. The reference workload does not, and its median without hydration rose from
+165 to 184 ms. Its logged requests, replayed with 60,000 new draws of their delays:
+
+| Weight | p50; p75; p99, ms | Requests | MB |
+|---|---|---|---|
+| 0 | 183; 204; 247 | 15.0 | 2.0 |
+| 0.1 | 166; 194; 247 | 16.8 | 2.2 |
+| **0.2** | 160; 187; 247 | 17.7 | 2.5 |
+| 0.5 | 159; 184; 247 | 18.4 | 2.7 |
+
+A constant weight takes requests from the tail once the budget binds: the unit test's mix went from a p99
+of 247 to 252 ms. So the weight falls to zero over the first 200 requests above the budget, which gives 248.
+
+## Duplicates on a saturated node
+
+At 130 wakes a second on one core, a node sends almost no duplicates, and two unhedged rounds alone have a
+p99 above 300 ms. Two changes were tried, on a virtual machine whose core was then 80% busy. Both only
+lengthened the queue for the CPU, and were dropped.
+
+| Variant | p99, ms | CPU a wake, ms |
+|---|---|---|
+| Unchanged | 372, 483 | 6.3, 6.5 |
+| Ranges split at 1 MiB, up to eight | 631, 488 | 6.6, 6.7 |
+| The same, and a second copy after a first round above the 80th percentile | 881, with refusals | 7.2 |
+| The same, with three copies above the 90th | 675 | 6.6 |

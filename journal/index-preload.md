@@ -108,3 +108,18 @@ still save rounds, so they stay. One run each, counting wakes with more than two
 | The first 500 statements of the two applications | 15 | 18, of which 3 took four |
 
 A first comparison found no difference, because its `--data` directory had kept the fleet's statements.
+
+## The cache size
+
+One node with 10,307 databases, of which 200 replay `--scenario active --duration-s 1200` at `--speed 4`.
+One run each, without TLS, on a busy machine. The last columns are for reads in each third of the trace.
+
+| Cache | Preloaded | GB loaded | GETs for a read | Reads with a round |
+|---|---|---|---|---|
+| 16 GiB | 10,307 | 8.5 | 1.11, 0.01, 0.01 | 11%, 0.2%, 0.1% |
+| 8 GiB | 7,969 | 6.4 | 1.61, 0.51, 0.53 | 24%, 14%, 14% |
+| 4 GiB | 3,911 | 3.2 | 1.90, 0.95, 1.01 | 33%, 25%, 24% |
+
+A trace that wakes each tenant once loses more than the share that does not fit. With 195 of 237 tenants
+of 2 GB loaded, the median was 166 to 226 ms instead of about 120. The likely cause is that each cold wake
+replaces the file of a tenant that has yet to wake.

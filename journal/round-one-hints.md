@@ -56,3 +56,10 @@ Round 1 needs the names and sizes of a large tenant's sections.
 
 Statements are keyed by a hash of their text without literals, so inlined values and `IN` lists of
 any length share an entry, and no tenant's SQL is stored.
+
+## A hint that is behind the manifest
+
+A plan from such a hint misses the leaves that only a newer commit leads to. They were requested at
+SQLite's first miss on them, after round 2 had ended. The wake now plans again when the manifest arrives.
+`coldpage explain` of a join from a newly inserted row took three rounds in 3 of 12 runs before, and in
+none after.
