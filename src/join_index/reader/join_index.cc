@@ -166,8 +166,8 @@ class TreeReader {
   boost::unordered_flat_map<int, std::optional<ColumnLocation>> column_locations_;
   std::vector<std::unique_ptr<SectionCursor>> cursors_;
   std::array<LoadedColumn, 8> loaded_columns_;  // A direct-mapped cache.
-  std::vector<size_t> row_section_indexes_;  // The loaded sections that address rows.
-  uint64_t row_count_ = 0;                   // Of all results of FindRows.
+  std::vector<size_t> row_section_indexes_;     // The loaded sections that address rows.
+  uint64_t row_count_ = 0;                      // Of all results of FindRows.
   uint64_t max_run_row_count_ = 0;
   bool has_absent_rows_ = false;
 };
