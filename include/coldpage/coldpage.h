@@ -16,6 +16,9 @@ extern "C" {
 
 /* A flag of coldpage_import, coldpage_export and coldpage_fork: replace the destination. */
 #define COLDPAGE_OVERWRITE 1
+/* Flags of coldpage_delete_v2 and coldpage_undelete. */
+#define COLDPAGE_FORCE COLDPAGE_OVERWRITE
+#define COLDPAGE_PURGE 2
 
 /* The entry point of the loadable extension. It registers the VFS "coldpage". */
 COLDPAGE_API int sqlite3_coldpage_init(sqlite3* connection, char** error_message,
@@ -38,7 +41,13 @@ COLDPAGE_API int coldpage_open(const char* store_url, const char* database_name,
                                sqlite3** connection);
 
 COLDPAGE_API int coldpage_create(const char* store_url, const char* database_name);
+/* As coldpage_delete_v2 without flags. */
 COLDPAGE_API int coldpage_delete(const char* store_url, const char* database_name);
+/* Without COLDPAGE_FORCE, returns SQLITE_CONSTRAINT for a database with labels. COLDPAGE_PURGE
+ * erases it irreversibly, and returns SQLITE_IOERR if a node has not confirmed that. */
+COLDPAGE_API int coldpage_delete_v2(const char* store_url, const char* database_name, int flags);
+/* Undoes the last delete of this name. COLDPAGE_FORCE deletes a database that has the name now. */
+COLDPAGE_API int coldpage_undelete(const char* store_url, const char* database_name, int flags);
 COLDPAGE_API int coldpage_import(const char* store_url, const char* file_path,
                                  const char* database_name, int flags);
 COLDPAGE_API int coldpage_export(const char* store_url, const char* database_name,

@@ -40,8 +40,11 @@ class Store {
   Outcome CreateDatabase(const std::string& database_name) const {
     return MakeOutcome(coldpage_create(url_.c_str(), database_name.c_str()));
   }
-  Outcome DeleteDatabase(const std::string& database_name) const {
-    return MakeOutcome(coldpage_delete(url_.c_str(), database_name.c_str()));
+  Outcome DeleteDatabase(const std::string& database_name, int flags = 0) const {
+    return MakeOutcome(coldpage_delete_v2(url_.c_str(), database_name.c_str(), flags));
+  }
+  Outcome UndeleteDatabase(const std::string& database_name, int flags = 0) const {
+    return MakeOutcome(coldpage_undelete(url_.c_str(), database_name.c_str(), flags));
   }
   Outcome ImportDatabase(const std::string& file_path, const std::string& database_name,
                          int flags = 0) const {

@@ -1,8 +1,7 @@
-#include <nlohmann/json.hpp>
-
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/terminal.h"
+#include "server/admin/report_json.h"
 #include "server/api/json_writer.h"
 
 namespace coldpage {
@@ -13,32 +12,8 @@ struct InspectArguments {
   bool prints_json = false;
 };
 
-void PrintInfoAsJson(const std::string& database_name, const DatabaseInfo& info) {
-  auto roles = nlohmann::ordered_json::array();
-  for (const RoleSummary& role : info.roles) {
-    roles.push_back({{"role", role.role},
-                     {"object_count", role.object_count},
-                     {"stored_bytes", role.stored_bytes}});
-  }
-  const nlohmann::ordered_json object = {
-      {"name", database_name},
-      {"format_version", info.format_version},
-      {"version", info.version},
-      {"epoch", info.epoch},
-      {"owner", info.owner},
-      {"page_size", info.page_size},
-      {"page_count", info.page_count},
-      {"database_bytes", uint64_t{info.page_size} * info.page_count},
-      {"manifest_bytes", info.manifest_bytes},
-      {"stored_bytes", info.stored_bytes},
-      {"retained_version_count", info.retained_version_count},
-      {"roles", roles},
-  };
-  PrintLine("{}", FormatJson(object, /*indent=*/2));
-}
-
-void PrintInfoAsText(const std::string& database_name, const DatabaseInfo& info) {
-  PrintLine("name               {}", database_name);
+void PrintInfoAsText(const DatabaseInfo& info) {
+  PrintLine("name               {}", info.name);
   PrintLine("version            {} (epoch {}, format {})", info.version, info.epoch,
             info.format_version);
   PrintLine("owner              {}", info.owner);
@@ -56,7 +31,11 @@ void PrintInfoAsText(const std::string& database_name, const DatabaseInfo& info)
 
 Status RunInspect(Engine& engine, const InspectArguments& arguments) {
   ASSIGN_OR_RETURN(const DatabaseInfo info, InspectDatabase(engine, arguments.database_name));
-  (arguments.prints_json ? PrintInfoAsJson : PrintInfoAsText)(arguments.database_name, info);
+  if (arguments.prints_json) {
+    PrintLine("{}", FormatJson(ConvertToJson(info), /*indent=*/2));
+  } else {
+    PrintInfoAsText(info);
+  }
   return {};
 }
 

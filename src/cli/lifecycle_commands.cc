@@ -1,15 +1,16 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
+#include "cli/deletion_commands.h"
 #include "cli/terminal.h"
 
 namespace coldpage {
 namespace {
 
-void AddNameCommand(CommandLine& command_line, const std::string& name,
-                    const std::string& description, Status (*run)(Engine&, const std::string&)) {
+void AddCreateCommand(CommandLine& command_line) {
   const auto database_name = std::make_shared<std::string>();
-  CLI::App& command = AddEngineCommand(command_line, name, description,
-                                       [=](Engine& engine) { return run(engine, *database_name); });
+  CLI::App& command =
+      AddEngineCommand(command_line, "create", "Create an empty database",
+                       [=](Engine& engine) { return CreateDatabase(engine, *database_name); });
   AddDatabaseArgument(command, *database_name);
 }
 
@@ -46,8 +47,8 @@ void AddForkCommand(CommandLine& command_line) {
 }  // namespace
 
 void AddLifecycleCommands(CommandLine& command_line) {
-  AddNameCommand(command_line, "create", "Create an empty database", CreateDatabase);
-  AddNameCommand(command_line, "delete", "Delete a database", DeleteDatabase);
+  AddCreateCommand(command_line);
+  AddDeletionCommands(command_line);
   AddEngineCommand(command_line, "list", "Print the name of each database", PrintDatabaseNames);
   AddForkCommand(command_line);
 }

@@ -2,7 +2,7 @@
 #include "cli/commands.h"
 #include "cli/size_option.h"
 #include "cli/terminal.h"
-#include "server/admin/settings_routes.h"
+#include "server/admin/report_json.h"
 
 namespace coldpage {
 
@@ -22,7 +22,7 @@ void AddSettingsCommands(CommandLine& command_line) {
           change.blocks_writes = arguments->write_mode == "blocked";
         ASSIGN_OR_RETURN(const DatabaseSettings settings,
                          ChangeSettings(engine, arguments->database_name, change));
-        PrintLine("{}", nlohmann::json(settings).dump());
+        PrintLine("{}", ConvertToJson(settings).dump());
         return {};
       });
   AddDatabaseArgument(configure, arguments->database_name);

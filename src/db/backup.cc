@@ -143,7 +143,13 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name) {
   manifest.mutable_owner()->set_id(kBackupOwnerId);
   manifest.clear_read_takeover_time();
   manifest.clear_reserved_until();
-  if (SerializeStoredState(manifest) == SerializeStoredState(previous->manifest)) return false;
+  if (SerializeStoredState(manifest) == SerializeStoredState(previous->manifest)) {
+    if (manifest.state() == Manifest::LIVE || !manifest.deleted_databases().empty()) return false;
+    // The run that copied a purge can have ended before it deleted the objects.
+    ASSIGN_OR_RETURN(const std::vector<std::string> purged_keys, CopyObjects(manifest));
+    RETURN_IF_ERROR(DeleteCopies(purged_keys));
+    return !purged_keys.empty();
+  }
   if (!is_forced_ && !previous->etag.empty() &&
       (previous->manifest.owner().id() != kBackupOwnerId ||
        previous->manifest.state_version() > manifest.state_version())) {
@@ -154,14 +160,16 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name) {
   ASSIGN_OR_RETURN(const std::vector<std::string> unneeded_keys, CopyObjects(manifest));
   ASSIGN_OR_RETURN(StoreRequest request, CreateManifestRequest(*previous, manifest));
   RETURN_IF_ERROR(destination_.Execute(std::move(request), MakeBackupFetchOptions()));
-  RETURN_IF_ERROR(
-      RunInParallel(source_.runtime, unneeded_keys.size(), kBackupConcurrency, [&](size_t index) {
-        return destination_
-            .Execute({.method = StoreMethod::kDelete, .key = unneeded_keys[index]},
-                     MakeBackupFetchOptions())
-            .status();
-      }));
+  RETURN_IF_ERROR(DeleteCopies(unneeded_keys));
   return true;
+}
+
+Status Backup::DeleteCopies(const std::vector<std::string>& keys) {
+  return RunInParallel(source_.runtime, keys.size(), kBackupConcurrency, [&](size_t index) {
+    return destination_
+        .Execute({.method = StoreMethod::kDelete, .key = keys[index]}, MakeBackupFetchOptions())
+        .status();
+  });
 }
 
 Result<std::vector<std::string>> Backup::CopyObjects(const Manifest& manifest) {

@@ -34,6 +34,7 @@ class Backup {
   Result<bool> TryCopyDatabase(const std::string& database_name);
   // Returns the keys that the destination no longer needs once it has `manifest`.
   Result<std::vector<std::string>> CopyObjects(const Manifest& manifest);
+  Status DeleteCopies(const std::vector<std::string>& keys);
   Status CopyObject(const ListedObject& object,
                     const std::function<bool(std::string_view)>& is_intact);
   // As CopyObject, for an object that can be missing.

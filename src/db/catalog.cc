@@ -1,5 +1,4 @@
-// Create, delete and list. Create and delete are takeovers. A deleted database keeps a tombstone
-// with its version, epoch and history, which a later database of that name continues.
+// Create and list. A create is a takeover, and continues the tombstone of a deleted database.
 
 #include "db/catalog.h"
 
@@ -7,7 +6,6 @@
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "snapshot/hydration_copy.h"
-#include "util/log.h"
 
 namespace coldpage {
 
@@ -26,28 +24,6 @@ Status CreateDatabase(Engine& engine, const std::string& database_name) {
   });
 }
 
-Status DeleteDatabase(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
-  const auto check_exists = [](const Manifest& manifest) {
-    return manifest.state() == Manifest::CREATING ? Status() : CheckIsLive(manifest);
-  };
-  RETURN_IF_ERROR(RunExclusiveWrite(*database, true, check_exists, [&](WriteAccess& access) {
-    database->GetMaintenance().ScheduleCleanup();
-    return access.queue
-        ->Publish({.state_id = engine.GetRuntime().GenerateRandom(),
-                   .edit = ConvertToTombstone,
-                   .is_final = true})
-        .status();
-  }));
-  if (const Status status = database->GetEngine().deletion_log.AppendName(database_name);
-      !status.ok()) {
-    GetLogger().warn("nodes can keep deleted database {} in their caches until its cleanup: {}",
-                     database_name, status.ToString());
-  }
-  RecordSizeClass(*database, {}, true);
-  return {};
-}
-
 Status ListDatabasePrefixes(
     FetchScheduler& scheduler,
     const std::function<Status(const std::vector<std::string>&)>& visit_names) {
@@ -62,9 +38,11 @@ Status ListDatabasePrefixes(
                            });
 }
 
-Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit) {
+Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
+                     std::string_view name_prefix) {
   FetchScheduler& scheduler = engine.GetScheduler();
-  return ListDatabasePrefixes(scheduler, [&](const std::vector<std::string>& names) -> Status {
+  return ListDatabasePrefixes(scheduler, [&](std::vector<std::string> names) -> Status {
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
     std::vector<Future<Status>> results;
     for (const std::string& name : names) {
       FetchManifest(

@@ -210,8 +210,11 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
   // The uploads of a takeover that was never published are sealed only after their epoch.
   const uint64_t min_epoch = manifest_.epoch() + (pending.has_later_epoch ? 2 : 0);
   const uint64_t listed_epoch = manifest_.epoch();
+  const uint64_t listed_lineage_id = manifest_.lineage_id();
   const uint64_t listed_end = GetArchiveEnd(manifest_);
   const auto drop_expired_leaves = [=](Manifest& next) {
+    // An undelete can have brought back an older archive.
+    if (next.lineage_id() != listed_lineage_id) return;
     // A leaf that was added since the manifest was read can need the last of the expired bases.
     if (archive_start == listed_end && GetArchiveEnd(next) != listed_end) return;
     DropArchivePrefix(next, archive_start);
@@ -316,17 +319,22 @@ Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
   for (const ListedObject& object : objects) report_.deleted_bytes += object.size;
   report_.deleted_object_count += objects.size();
   if (is_dry_run_) return {};
-  return RunInParallel(
-      engine_.runtime, objects.size(), kDeleteConcurrency, [&](size_t index) -> Status {
-        RETURN_IF_ERROR(
-            engine_.scheduler.Execute({.method = StoreMethod::kDelete, .key = objects[index].key},
-                                      {.context = context_, .tenant = database_.GetName()}));
-        ++engine_.counters.deleted_object_count;
-        return {};
-      });
+  return DeleteDatabaseObjects(engine_, database_.GetName(), objects, context_.priority);
 }
 
 }  // namespace
+
+Status DeleteDatabaseObjects(EngineContext& engine, const std::string& database_name,
+                             const std::vector<ListedObject>& objects, Priority priority) {
+  return RunInParallel(
+      engine.runtime, objects.size(), kDeleteConcurrency, [&](size_t index) -> Status {
+        RETURN_IF_ERROR(engine.scheduler.Execute(
+            {.method = StoreMethod::kDelete, .key = objects[index].key},
+            {.context = {.priority = priority, .reason = "cleanup"}, .tenant = database_name}));
+        ++engine.counters.deleted_object_count;
+        return {};
+      });
+}
 
 Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
                            const std::function<Status(const std::vector<ListedObject>&)>& visit) {
@@ -359,6 +367,8 @@ Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database
 Status CollectAllGarbage(
     Engine& engine, bool is_dry_run,
     const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit) {
+  // A store without nodes has no other process that does this. The next run repeats a failure.
+  if (!is_dry_run) std::ignore = GetEngineContext(engine).deletion_log.AppendPendingNames();
   FifoSemaphore visit_lock(engine.GetRuntime(), 1);
   return ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
     RETURN_IF_ERROR(

@@ -25,6 +25,10 @@ struct CleanupResult {
 Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& database_name,
                            const std::function<Status(const std::vector<ListedObject>&)>& visit);
 
+// Requires that each of `objects` is dead or a hint. Blocks.
+Status DeleteDatabaseObjects(EngineContext& engine, const std::string& database_name,
+                             const std::vector<ListedObject>& objects, Priority priority);
+
 // `live_owner_action` applies if the cleanup has to write the manifest.
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
                                     LiveOwnerAction live_owner_action);

@@ -193,6 +193,7 @@ TEST_F(CleanupTest, DeletedDatabaseKeepsOnlyItsTombstone) {
   RewriteAllPages(*tool_);
   store_.PutObject(GetSectionKey(kTenant, "section"), "bytes");
   ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  runtime_.AdvanceWallTime(options_.retention.restore_window + 1min);
   ASSERT_OK(CollectAllGarbage(*tool_->engine, false,
                               [](const auto&, const auto& report) { return report.status(); }));
   EXPECT_THAT(store_.ListKeys(GetDatabasePrefix(kTenant)),

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "format/keys.h"
+#include "util/exceptions.h"
 
 namespace coldpage {
 namespace {
 
+constexpr Duration kClosePollInterval = std::chrono::milliseconds(10);
 constexpr size_t kIdleWorkConcurrency = 32;
 // Eviction frees this fraction of the count limit, so that its scan is amortized over many opens.
 constexpr size_t kEvictionBatchDivisor = 8;
@@ -16,6 +18,9 @@ constexpr size_t kEvictionBatchDivisor = 8;
 Result<std::shared_ptr<DatabaseHandle>> DatabaseRegistry::Open(const std::string& database_name) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
   MutexLock lock(mutex_);
+  if (draining_names_.contains(database_name)) {
+    return MakeError(StatusCode::kOverloaded, "database {:?} is being purged", database_name);
+  }
   std::shared_ptr<DatabaseHandle>& entry = databases_[database_name];
   if (entry) return entry;
   entry = std::make_shared<DatabaseHandle>(engine_, database_name);
@@ -120,6 +125,23 @@ bool DatabaseRegistry::TryClose(const std::string& database_name) {
   database = std::move(entry->second);
   databases_.erase(entry);
   return true;
+}
+
+bool DatabaseRegistry::DrainAndClose(const std::string& database_name,
+                                     const Task& close_connections, Duration timeout) {
+  const TimePoint deadline = engine_.runtime.GetTime() + timeout;
+  MutexLock lock(mutex_);
+  const auto entry = draining_names_.insert(database_name);
+  lock.unlock();
+  bool is_closed = TryClose(database_name);
+  while (!is_closed && engine_.runtime.GetTime() < deadline) {
+    LogExceptions(close_connections);
+    engine_.runtime.SleepFor(kClosePollInterval);
+    is_closed = TryClose(database_name);
+  }
+  lock.lock();
+  draining_names_.erase(entry);
+  return is_closed;
 }
 
 }  // namespace coldpage

@@ -6,6 +6,7 @@
 //  1. A name has at most one handle, so all local writes of a database share one queue.
 //  2. A handle is evicted only if nothing references it and it has no unresolved write.
 
+#include <set>
 #include <unordered_map>
 
 #include "db/database_handle.h"
@@ -33,11 +34,16 @@ class DatabaseRegistry {
   void Evict(TimePoint idle_since);
   // Evicts the database unless it is in use. Returns whether it is now closed.
   bool TryClose(const std::string& database_name);
+  // Repeats `close_connections` and TryClose for at most `timeout`. Meanwhile Open returns
+  // kOverloaded for the database, so that new requests do not keep it in use. Blocks.
+  bool DrainAndClose(const std::string& database_name, const Task& close_connections,
+                     Duration timeout);
 
  private:
   EngineContext& engine_;
   mutable Mutex mutex_;
   std::unordered_map<std::string, std::shared_ptr<DatabaseHandle>> databases_ GUARDED_BY(mutex_);
+  std::multiset<std::string> draining_names_ GUARDED_BY(mutex_);
   size_t next_eviction_count_ GUARDED_BY(mutex_) = 0;
 };
 

@@ -9,6 +9,19 @@
 #include "util/log.h"
 
 namespace coldpage {
+namespace {
+
+constexpr Duration kFrequentListingDuration = std::chrono::seconds(10);
+constexpr Duration kPendingListingInterval = std::chrono::minutes(1);
+
+}  // namespace
+
+void EraseCachedBytes(EngineContext& engine, const std::vector<std::string>& database_names) {
+  for (const std::string& name : database_names) {
+    if (engine.preload_store) engine.preload_store->EraseDatabases({ComputeChecksum(name)});
+  }
+  if (!database_names.empty()) engine.cache->EraseDatabases(database_names);
+}
 
 Result<std::vector<std::string>> DeletionPurger::PurgeDatabases(
     const std::function<void(const std::string&)>& close_connections) {
@@ -23,11 +36,35 @@ Result<std::vector<std::string>> DeletionPurger::PurgeDatabases(
   if (const Status status = engine_.deletion_log.StoreChanges(); !status.ok()) {
     GetLogger().warn("cannot store the names of deleted databases: {}", status.ToString());
   }
+  AppendPendingNamesIfDue();
   return erased_names;
 }
 
+void DeletionPurger::AppendPendingNamesIfDue() {
+  const TimePoint now = engine_.runtime.GetTime();
+  if (now >= frequent_listing_end_time_ && now < next_listing_time_) return;
+  next_listing_time_ = now + kPendingListingInterval;
+  // Until an upgrade is finalized, the placement node can run a release without pending objects.
+  if (engine_.store_format.GetWritableFormat() >= kNewestStoreFormat &&
+      !engine_.IsPlacementNode("deletions")) {
+    return;
+  }
+  if (!engine_.deletion_log.AppendPendingNames().ok()) next_listing_time_ = now;
+}
+
 Status DeletionPurger::ReadDeletionLog() {
+  // A name is in the log before its pending object is deleted, so this order misses none.
+  std::set<std::string> pending_names;
+  if (next_sequence_ == kUnknownSequence) {
+    ASSIGN_OR_RETURN(pending_names, engine_.deletion_log.ListPendingNames());
+    next_listing_time_ = engine_.runtime.GetTime() + kPendingListingInterval;
+  }
+  const std::string previous_etag = list_.etag;
   RETURN_IF_ERROR(engine_.deletion_log.RefreshList(list_));
+  // Most names become pending because another process has just written the log.
+  if (list_.etag != previous_etag || !pending_names.empty()) {
+    frequent_listing_end_time_ = engine_.runtime.GetTime() + kFrequentListingDuration;
+  }
   if (next_sequence_ == kUnknownSequence) std::ifstream(GetSequencePath()) >> next_sequence_;
   if (next_sequence_ < list_.first_sequence || next_sequence_ > list_.GetEndSequence()) {
     if (engine_.preload_store) engine_.preload_store->Clear();
@@ -38,6 +75,7 @@ Status DeletionPurger::ReadDeletionLog() {
   for (; next_sequence_ < list_.GetEndSequence(); ++next_sequence_) {
     SchedulePurge(list_.database_names[next_sequence_ - list_.first_sequence]);
   }
+  for (const std::string& name : pending_names) SchedulePurge(name);
   return {};
 }
 
@@ -66,10 +104,7 @@ std::vector<std::string> DeletionPurger::AdvancePurges(
     purge.state = registry_.TryClose(database_name) ? State::kClosed : State::kOpen;
     ++entry;
   }
-  for (const std::string& name : erased_names) {
-    if (engine_.preload_store) engine_.preload_store->EraseDatabases({ComputeChecksum(name)});
-  }
-  if (!erased_names.empty()) engine_.cache->EraseDatabases(erased_names);
+  EraseCachedBytes(engine_, erased_names);
   return erased_names;
 }
 

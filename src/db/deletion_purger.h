@@ -6,6 +6,9 @@
 
 namespace coldpage {
 
+// Erases the preload files and the entries of the memory and disk caches. Blocks.
+void EraseCachedBytes(EngineContext& engine, const std::vector<std::string>& database_names);
+
 // Removes deleted databases from the memory and the disk cache of one process. Not thread-safe.
 //
 // The cache directory records how far the deletion log has been applied, so a restarted node
@@ -32,6 +35,7 @@ class DeletionPurger {
   };
 
   Status ReadDeletionLog();
+  void AppendPendingNamesIfDue();
   void SchedulePurge(const std::string& database_name);
   // Returns the names of the erased databases.
   std::vector<std::string> AdvancePurges(
@@ -44,6 +48,8 @@ class DeletionPurger {
   EngineContext& engine_;
   DatabaseRegistry& registry_;
   NameList list_;
+  TimePoint frequent_listing_end_time_ = TimePoint::min();
+  TimePoint next_listing_time_ = TimePoint::min();
   uint64_t next_sequence_ = kUnknownSequence;
   uint64_t saved_sequence_ = kUnknownSequence;
   std::map<std::string, PendingPurge> pending_purges_;  // By database name.

@@ -42,7 +42,7 @@ TEST_F(DeletionPurgerTest, PurgesHintsThatAQueryFetchedAfterTheDelete) {
 
 TEST_F(DeletionPurgerTest, CleanupLogsADeletionThatWasNotLogged) {
   tool_->store->SetFaultHook([](const StoreRequest& request) {
-    return request.key == "deletions" ? StoreFault::Fail() : StoreFault();
+    return request.key.find("deletions") != std::string::npos ? StoreFault::Fail() : StoreFault();
   });
   ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
   EXPECT_GT(PurgeAndCountCachedBytes(), 0);
@@ -50,10 +50,24 @@ TEST_F(DeletionPurgerTest, CleanupLogsADeletionThatWasNotLogged) {
   EXPECT_EQ(PurgeAndCountCachedBytes(), 0);
 }
 
+TEST_F(DeletionPurgerTest, NodeAppendsANameThatTheLogRefused) {
+  tool_->store->SetFaultHook([](const StoreRequest& request) {
+    return request.key == "deletions" ? StoreFault::Fail() : StoreFault();
+  });
+  ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
+  const auto erased_names = StartNode("b").engine->PurgeDeletedDatabases([](const auto&) {});
+  EXPECT_THAT(GetValueOrThrow(erased_names), testing::ElementsAre(kTenant));
+  runtime_.SleepFor(1min);
+  PurgeAndCountCachedBytes();
+  EXPECT_EQ(PurgeAndCountCachedBytes(), 0);
+  EXPECT_THAT(store_.ListKeys("pending-deletions/"), testing::IsEmpty());
+}
+
 TEST_F(DeletionPurgerTest, NodeThatMissedEntriesClearsItsCaches) {
   ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
-  std::array<NameLog, 2> logs = {NameLog(tool_->engine->GetScheduler(), "deletions"),
-                                 NameLog(tool_->engine->GetScheduler(), "deletions")};
+  std::array<NameLog, 2> logs = {
+      NameLog(tool_->engine->GetScheduler(), "deletions", "pending-deletions/"),
+      NameLog(tool_->engine->GetScheduler(), "deletions", "pending-deletions/")};
   ASSERT_OK(RunInParallel(runtime_, NameList::kMaxNameCount, 128, [&](size_t index) {
     return logs[index % logs.size()].AppendName(fmt::format("other-{}", index));
   }));

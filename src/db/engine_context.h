@@ -71,7 +71,7 @@ struct EngineContext {
   FetchScheduler scheduler{runtime, options.store, options.fetch};
   const std::shared_ptr<SharedCache> cache;
   const std::shared_ptr<FleetState> fleet_state = FleetState::Create(scheduler);
-  NameLog deletion_log{scheduler, "deletions"};
+  NameLog deletion_log{scheduler, "deletions", "pending-deletions/"};
   ChangeLog change_log{scheduler};
   std::shared_ptr<PreloadStore> preload_store;  // Null without index preload.
   TaskGroup tasks{runtime};

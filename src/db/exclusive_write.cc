@@ -18,8 +18,8 @@ Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
                    manifest.database_name());
 }
 
-// A token states its issue time in whole seconds. One that is issued for a new database must not
-// share its second with the deletion of the previous one, which would revoke it.
+}  // namespace
+
 void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest) {
   using std::chrono::seconds;
   const WallTime deletion_time = ToWallTime(manifest.deletion_time());
@@ -27,8 +27,6 @@ void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest)
                          engine.scheduler.GetClock().GetTime();
   if (delay > Duration::zero()) engine.runtime.SleepFor(std::min<Duration>(delay, seconds(1)));
 }
-
-}  // namespace
 
 Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
                                                    const std::string& database_name) {
@@ -141,13 +139,34 @@ Status CheckIsNotLive(const Manifest& manifest) {
                    manifest.database_name());
 }
 
+Status CheckHasNoLabels(const Manifest& manifest) {
+  for (const RetainedVersion& retained : manifest.retained()) {
+    if (retained.label().empty()) continue;
+    return MakeError(StatusCode::kAlreadyExists,
+                     "database {:?} has the label {:?}; remove its labels, or force the delete "
+                     "(--force, or force=true)",
+                     manifest.database_name(), retained.label());
+  }
+  return {};
+}
+
 void ConvertToTombstone(Manifest& manifest) {
   manifest.set_state(Manifest::DELETED);
   manifest.clear_content();
   manifest.clear_import_source();
+  manifest.clear_settings();
   manifest.clear_retained();
   manifest.clear_grace_periods();
   DropArchivePrefix(manifest, manifest.version());
+}
+
+void AnnounceDeletion(DatabaseHandle& database) {
+  const std::string& name = database.GetName();
+  if (const Status status = database.GetEngine().deletion_log.AppendName(name); !status.ok()) {
+    GetLogger().warn("nodes can keep deleted database {} in their caches until its cleanup: {}",
+                     name, status.ToString());
+  }
+  RecordSizeClass(database, {}, true);
 }
 
 void RecordSizeClass(DatabaseHandle& database, const SizeClass& size_class, bool should_store) {

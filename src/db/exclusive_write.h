@@ -43,9 +43,16 @@ void CompactReplayedLog(DatabaseHandle& database);
 
 // Returns kAlreadyExists if the state is LIVE.
 Status CheckIsNotLive(const Manifest& manifest);
+// Returns kAlreadyExists if the database has a label.
+Status CheckHasNoLabels(const Manifest& manifest);
 
 // Makes `manifest` the tombstone of a deleted database.
 void ConvertToTombstone(Manifest& manifest);
+// Makes the nodes drop the database from their caches. Logs a failure.
+void AnnounceDeletion(DatabaseHandle& database);
+// A token states its issue time in whole seconds. One that is issued for a new database must not
+// share its second with the deletion of the previous one, which would revoke it.
+void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest);
 
 // Records the size class, and stores it if `should_store`. Logs a failure, since it is a hint.
 void RecordSizeClass(DatabaseHandle& database, const SizeClass& size_class, bool should_store);

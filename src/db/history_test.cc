@@ -231,7 +231,7 @@ TEST_F(HistoryTest, CommandThatWritesCollectsOverdueGarbageOfOtherDatabases) {
   Commit(*tool_, 1, kUploadedPageCount);
   ASSERT_OK(DeleteDatabase(*tool_->engine, kTenant));
   ASSERT_OK(tool_->engine->Shutdown());
-  runtime_.AdvanceWallTime(1h);
+  runtime_.AdvanceWallTime(options_.retention.restore_window + 1h);
   TestProcess& reader = StartProcess();
   EXPECT_STATUS(reader.Read(), kNoSuchDatabase);
   ASSERT_OK(reader.engine->Shutdown());

@@ -65,8 +65,9 @@ Result<std::vector<ArchiveEntry>> ListChainEnds(ArchiveReader& archive, const Ma
   return leaves;
 }
 
-Result<VerifyReport> VerifyManifest(EngineContext& engine, const Manifest& manifest,
+Result<VerifyReport> VerifyManifest(EngineContext& engine, Manifest manifest,
                                     const ProgressCallback& report_progress) {
+  manifest.clear_deleted_databases();  // They are not versions of this database.
   VerifyReport report;
   ArchiveReader archive(engine.scheduler, {.priority = Priority::kLarge});
   // Every retained version is a prefix of the log of the manifest, of a copy or of a replay chain.
@@ -103,7 +104,8 @@ Result<VerifyReport> VerifyManifest(EngineContext& engine, const Manifest& manif
 Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadLiveManifest(engine, database_name));
   const Manifest& manifest = stored->manifest;
-  DatabaseInfo info{.format_version = stored->format_version,
+  DatabaseInfo info{.name = database_name,
+                    .format_version = stored->format_version,
                     .version = manifest.version(),
                     .epoch = manifest.epoch(),
                     .owner = DescribeOwner(manifest.owner()),

@@ -16,9 +16,19 @@ class MemoryPool;
 using ProgressCallback = std::function<void(uint64_t finished_count, uint64_t total_count)>;
 
 Status CreateDatabase(Engine& engine, const std::string& database_name);
-Status DeleteDatabase(Engine& engine, const std::string& database_name);
+
+struct DeleteOptions {
+  bool is_forced = false;  // Otherwise a database with labels is refused with kAlreadyExists.
+  // Called if the delete cannot be undone. By default, that is logged.
+  std::function<void(const std::string&)> report_warning;
+};
+
+// db/deletion.h has undelete and purge.
+Status DeleteDatabase(Engine& engine, const std::string& database_name,
+                      const DeleteOptions& options = {});
 // Streams the names of all databases that exist, in hash order, until `visit` returns an error.
-Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit);
+Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
+                     std::string_view name_prefix = {});
 
 struct TransferOptions {
   bool should_overwrite = false;
@@ -113,6 +123,7 @@ struct RoleSummary {
 };
 
 struct DatabaseInfo {
+  std::string name;
   uint32_t format_version = 0;
   uint64_t version = 0;
   uint64_t epoch = 0;

@@ -64,7 +64,13 @@ Status ExplainMissingCopy(FetchScheduler& scheduler, const std::string& database
       ListManifestCopies(stored->manifest),
       [&](const ObjectName& listed) { return GetObjectId(listed) == GetObjectId(name); });
   const bool is_archived =
-      archived_version != 0 && archived_version >= stored->manifest.archive_start_version();
+      archived_version >= stored->manifest.archive_start_version() &&
+      std::ranges::any_of(stored->manifest.archive(), [&](const ArchiveEntry& entry) {
+        // After an undelete, the range of a leaf can enclose the versions of another database.
+        return GetObjectId(entry.object()) == GetObjectId(name) ||
+               (entry.level() > 0 && entry.first_version() <= archived_version &&
+                archived_version <= entry.last_version());
+      });
   return MakeError(is_listed || is_archived ? StatusCode::kCorrupt : StatusCode::kSnapshotExpired,
                    "retained manifest {} does not exist", GetObjectKey(database_name, name));
 }
@@ -115,10 +121,12 @@ Status CheckIsLive(const Manifest& manifest) {
                    manifest.state() == Manifest::CREATING ? ": its creation is unfinished" : "");
 }
 
-Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name) {
+Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name,
+                                       bool keeps_labels) {
   manifest.clear_history();
   manifest.clear_request_log();
-  EraseIf(*manifest.mutable_retained(), std::not_fn(IsLoggedVersion));
+  manifest.clear_deleted_databases();
+  if (!keeps_labels) EraseIf(*manifest.mutable_retained(), std::not_fn(IsLoggedVersion));
   manifest.clear_grace_periods();
   manifest.set_commit_id(name.nonce());
   // Each page of a log is compressed alone, which leaves what its records have in common.
@@ -143,6 +151,7 @@ std::vector<ObjectName> ListManifestCopies(const Manifest& manifest) {
   };
   for (const RetainedVersion& retained : manifest.retained()) add_copy(retained);
   for (const GracePeriod& period : manifest.grace_periods()) add_copy(period);
+  for (const DeletedDatabase& deleted : manifest.deleted_databases()) add_copy(deleted);
   return names;
 }
 

@@ -45,10 +45,11 @@ inline uint64_t GetTokenRevocationTime(const Manifest& manifest) {
 }
 
 // Returns the stored form of `manifest` as the copy `name`, which lists only the versions in its
-// log.
-Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name);
+// log unless `keeps_labels`.
+Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name,
+                                       bool keeps_labels = false);
 Result<Manifest> DecodeManifestCopy(std::string_view bytes, std::string_view database_name);
-// Returns the distinct copies that the retained versions and grace periods name.
+// Returns the distinct copies that the retained versions, grace periods and deleted databases name.
 std::vector<ObjectName> ListManifestCopies(const Manifest& manifest);
 // For a missing copy, returns kCorrupt if the current manifest references it, or else
 // kSnapshotExpired. `archived_version` is the last version of the copy's ArchiveEntry, or zero.

@@ -44,7 +44,7 @@ void RecordSaveTime(Manifest& manifest, uint64_t save_time) {
   if (manifest.state() == Manifest::DELETED && manifest.version() == manifest.state_version()) {
     manifest.set_deletion_time(std::max(manifest.deletion_time(), save_time));
   }
-  if (manifest.state() != Manifest::LIVE) return;
+  if (manifest.state() != Manifest::LIVE && manifest.deleted_databases().empty()) return;
   DelayedWrite& entry = *manifest.add_delayed_writes();
   entry.set_start_time(SubtractSaturating(manifest.write_time(), kMaxBackdating));
   entry.set_save_time(save_time);
@@ -67,6 +67,9 @@ void CorrectTimes(Manifest& manifest, uint64_t save_time, const ClockReadings& c
   }
   for (GracePeriod& period : *manifest.mutable_grace_periods()) {
     period.set_start_time(correct_time(period.start_time()));
+  }
+  for (DeletedDatabase& deleted : *manifest.mutable_deleted_databases()) {
+    deleted.set_time(correct_time(deleted.time()));
   }
   for (DelayedWrite& entry : *manifest.mutable_delayed_writes()) {
     entry.set_save_time(correct_time(entry.save_time()));

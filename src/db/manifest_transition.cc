@@ -14,6 +14,15 @@ bool ContinuesLineage(const Manifest& previous, const Manifest& next) {
          previous.lineage_id() == next.lineage_id();
 }
 
+// An undelete takes its references and watermarks from a manifest copy, which is not read here.
+bool CanBeUndelete(const Manifest& previous, const Manifest& next) {
+  return next.state() == Manifest::LIVE && !ContinuesLineage(previous, next) &&
+         std::ranges::any_of(previous.deleted_databases(), [&](const DeletedDatabase& deleted) {
+           return std::ranges::count(next.deleted_databases(), deleted.version(),
+                                     &DeletedDatabase::version) == 0;
+         });
+}
+
 bool IsStateValid(const Manifest& previous, const Manifest& next) {
   if (next.database_name() != previous.database_name()) return false;
   if (next.state() == Manifest::LIVE) {
@@ -52,10 +61,11 @@ bool IsVersionValid(const Manifest& previous, const Manifest& next) {
 bool AreWatermarksValid(const Manifest& previous, const Manifest& next) {
   return (next.epoch() != previous.epoch() ||
           next.sealed_sequence() >= previous.sealed_sequence()) &&
-         next.archive_start_version() >= previous.archive_start_version() &&
          next.request_log().min_request_time() >= previous.request_log().min_request_time() &&
-         (next.deletion_time() >= previous.deletion_time() ||
-          previous.deletion_time() > next.write_time());
+         (CanBeUndelete(previous, next) ||
+          (next.archive_start_version() >= previous.archive_start_version() &&
+           (next.deletion_time() >= previous.deletion_time() ||
+            previous.deletion_time() > next.write_time())));
 }
 
 bool IsContentComplete(const Manifest& /*previous*/, const Manifest& next) {
@@ -100,6 +110,7 @@ std::vector<ObjectId> ListNamedObjects(const Manifest& manifest, bool includes_c
 }
 
 bool AreReferencesValid(const Manifest& previous, const Manifest& next) {
+  if (CanBeUndelete(previous, next)) return true;
   // A restore takes its objects from manifest copies, which are not read here.
   const bool includes_content =
       ContinuesLineage(previous, next) || previous.state() != Manifest::LIVE;

@@ -10,6 +10,7 @@ namespace {
 
 // Seeds the checksum, so that an object of another format reads as damaged.
 constexpr uint64_t kNameLogFormatVersion = 1;
+constexpr size_t kPendingNameConcurrency = 32;
 constexpr int kMaxNameLogReadCount = 3;
 constexpr int kMaxNameLogWriteCount = 32;
 // Without a random delay, a writer that is in phase with a busy one loses every race.
@@ -56,18 +57,70 @@ Status NameLog::StoreChanges() {
     if (write_count > 1) {
       runtime.SleepFor(kNameLogBackoff.ComputeDelay(write_count - 1, runtime.GenerateRandom()));
     }
-    Status status = TryAppendNames(names);
+    const Status status = TryAppendNames(names, /*should_retry=*/false);
+    const bool is_final =
+        status.code() != StatusCode::kPreconditionFailed || write_count == kMaxNameLogWriteCount;
+    if (is_final && !status.ok()) RETURN_IF_ERROR(StorePendingNames(names));
     lock.lock();
-    if (status.ok()) {
-      unstored_names_.erase(unstored_names_.begin(), unstored_names_.begin() + names.size());
-    }
-    if (status.code() != StatusCode::kPreconditionFailed || write_count == kMaxNameLogWriteCount) {
-      return status;
-    }
+    if (!is_final) continue;
+    unstored_names_.erase(unstored_names_.begin(), unstored_names_.begin() + names.size());
+    return {};
   }
 }
 
-Status NameLog::TryAppendNames(const std::vector<std::string>& database_names) {
+Status NameLog::StorePendingNames(const std::vector<std::string>& database_names) {
+  std::string payload;
+  for (const std::string& name : database_names) AppendLengthPrefixed(payload, name);
+  const uint64_t object_id = scheduler_.GetRuntime().GenerateRandom();
+  return scheduler_
+      .Execute({.method = StoreMethod::kPut,
+                .key = fmt::format("{}{:016x}", pending_prefix_, object_id),
+                .body = Bytes(PrependChecksum(payload, kNameLogFormatVersion))},
+               MakeNameLogFetchOptions())
+      .status();
+}
+
+Status NameLog::ReadPendingNames(const std::vector<ListedObject>& objects,
+                                 std::set<std::string>& names) {
+  std::vector<Bytes> bodies(objects.size());
+  RETURN_IF_ERROR(RunInParallel(
+      scheduler_.GetRuntime(), objects.size(), kPendingNameConcurrency, [&](size_t index) {
+        const Result<StoreResponse> response =
+            scheduler_.Execute({.key = objects[index].key}, MakeNameLogFetchOptions());
+        if (response.ok()) bodies[index] = response->body;
+        // Another node has appended the names of a missing object.
+        return response.status().code() == StatusCode::kNotFound ? Status() : response.status();
+      }));
+  for (const Bytes& body : bodies) {
+    ByteReader reader = OpenChecksummedPayload(body.view(), kNameLogFormatVersion);
+    while (!reader.IsAtEnd()) names.emplace(reader.ReadLengthPrefixed());
+  }
+  return {};
+}
+
+Result<std::set<std::string>> NameLog::ListPendingNames() {
+  std::set<std::string> names;
+  RETURN_IF_ERROR(scheduler_.ListAll(
+      {.method = StoreMethod::kList, .key = pending_prefix_}, MakeNameLogFetchOptions(),
+      [&](const StoreResponse& page) { return ReadPendingNames(page.objects, names); }));
+  return names;
+}
+
+Status NameLog::AppendPendingNames() {
+  const auto execute = [&](StoreMethod method, const std::string& key) {
+    return scheduler_.Execute({.method = method, .key = key}, MakeNameLogFetchOptions());
+  };
+  ASSIGN_OR_RETURN(const StoreResponse page, execute(StoreMethod::kList, pending_prefix_));
+  std::set<std::string> names;
+  RETURN_IF_ERROR(ReadPendingNames(page.objects, names));
+  if (!names.empty()) RETURN_IF_ERROR(TryAppendNames({names.begin(), names.end()}));
+  return RunInParallel(scheduler_.GetRuntime(), page.objects.size(), kPendingNameConcurrency,
+                       [&](size_t index) {
+                         return execute(StoreMethod::kDelete, page.objects[index].key).status();
+                       });
+}
+
+Status NameLog::TryAppendNames(const std::vector<std::string>& database_names, bool should_retry) {
   NameList list;
   RETURN_IF_ERROR(RefreshList(list));
   std::vector<std::string>& names = list.database_names;
@@ -75,13 +128,15 @@ Status NameLog::TryAppendNames(const std::vector<std::string>& database_names) {
   const size_t removed_count = names.size() - std::min(names.size(), NameList::kMaxNameCount);
   names.erase(names.begin(), names.begin() + removed_count);
   list.first_sequence += removed_count;
+  FetchOptions options = MakeNameLogFetchOptions();
+  options.should_retry = should_retry;
   return scheduler_
       .Execute({.method = StoreMethod::kPut,
                 .key = key_,
                 .if_match = list.etag,
                 .if_none_match = list.etag.empty() ? "*" : "",
                 .body = EncodeNameList(list)},
-               MakeNameLogFetchOptions())
+               options)
       .status();
 }
 

@@ -16,6 +16,9 @@ constexpr std::string_view GetReleasePathPrefix(ReleaseCondition condition) {
                                                 : "/internal/release-closed/";
 }
 
+// Followed by <node id>/<database name>.
+inline constexpr std::string_view kErasePathPrefix = "/internal/erase/";
+
 // Requests to other nodes. Thread-safe.
 class PeerClient {
  public:
@@ -25,6 +28,11 @@ class PeerClient {
   // reply proves nothing: the caller reads the manifest again.
   virtual Status RequestRelease(const std::string& node_url, const std::string& database_name,
                                 ReleaseCondition condition, Duration timeout) = 0;
+  // Asks node `node_id` to run EraseCachedDatabase. Blocks for at most `timeout`.
+  virtual Status RequestErasure(const std::string& /*node_url*/, const std::string& /*node_id*/,
+                                const std::string& /*database_name*/, Duration /*timeout*/) {
+    return {StatusCode::kUnsupported, "this peer client sends no erasure requests"};
+  }
   // Returns true if the node at `node_url` replies within `timeout` as one that reads only store
   // format 1.
   virtual bool IsObsoleteNode(const std::string& /*node_url*/, Duration /*timeout*/) {

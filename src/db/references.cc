@@ -31,7 +31,17 @@ Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifes
     for (const ObjectRef& object : objects) visit(object.name(), &object);
   };
   visit_objects(manifest.content().objects());
-  const std::vector<ObjectName> names = ListManifestCopies(manifest);
+  std::vector<ObjectName> names = ListManifestCopies(manifest);
+  for (const DeletedDatabase& deleted : manifest.deleted_databases()) {
+    const ObjectName& name = deleted.manifest_copy();
+    std::erase_if(names,
+                  [&](const auto& other) { return GetObjectId(other) == GetObjectId(name); });
+    ASSIGN_OR_RETURN(Manifest copy,
+                     ReadManifestCopy(scheduler, manifest.database_name(), name, context));
+    copy.clear_deleted_databases();  // Bounds the recursion for any stored bytes.
+    visit(name, nullptr);
+    RETURN_IF_ERROR(VisitReferencedObjects(scheduler, copy, priority, visit));
+  }
   Mutex mutex;
   RETURN_IF_ERROR(RunInParallel(
       scheduler.GetRuntime(), names.size(), kCopyReadConcurrency, [&](size_t index) -> Status {

@@ -1,7 +1,8 @@
 #pragma once
 
-// The objects that a manifest references: its own, its retained manifest copies and theirs, and the
-// nodes of its archive with the objects that their leaves keep.
+// The objects that a manifest references: its own, its retained manifest copies and theirs, the
+// nodes of its archive with the objects that their leaves keep, and all of these for the copy of
+// each deleted database.
 
 #include "db/manifest_store.h"
 

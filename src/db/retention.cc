@@ -67,14 +67,18 @@ RetainedVersion FindCommit(const Manifest& manifest, uint64_t commit_number) {
   return entry != entries.end() && entry->version() == commit.version() ? *entry : commit;
 }
 
+void EndCurrentVersions(Manifest& manifest, uint64_t last_version, uint64_t replaced_time) {
+  for (RetainedVersion& retained : *manifest.mutable_retained()) {
+    if (retained.last_version() != 0) continue;
+    retained.set_last_version(last_version);
+    retained.set_replaced_time(replaced_time);
+  }
+}
+
 void RecordChanges(const Manifest& previous, std::span<const RetainedVersion> changes,
                    Manifest& next) {
   if (previous.state() == Manifest::LIVE) *next.add_retained() = DescribeCurrentVersion(next);
-  for (RetainedVersion& retained : *next.mutable_retained()) {
-    if (retained.last_version() != 0) continue;
-    retained.set_last_version(previous.version());
-    retained.set_replaced_time(changes.front().time());
-  }
+  EndCurrentVersions(next, previous.version(), changes.front().time());
   for (size_t index = 1; index < changes.size(); ++index) {
     RetainedVersion& retained = *next.add_retained() = changes[index - 1];
     retained.set_version(previous.version() + index);
@@ -118,6 +122,9 @@ void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options,
   EraseIf(*manifest.mutable_retained(), [&](const RetainedVersion& retained) {
     return retained.label().empty() && (window == 0 || retained.replaced_time() <= version_cutoff);
   });
+  EraseIf(*manifest.mutable_deleted_databases(), [&](const DeletedDatabase& deleted) {
+    return window == 0 || deleted.time() <= version_cutoff;
+  });
   manifest.set_expired_through_time(std::max(manifest.expired_through_time(), version_cutoff));
   EraseIf(*manifest.mutable_delayed_writes(), [&](const DelayedWrite& entry) {
     return entry.save_time() + std::max(window, grace_duration) <= now;
@@ -138,6 +145,9 @@ std::optional<uint64_t> GetNextExpiryTime(const Manifest& manifest,
     }
   }
   if (!manifest.archive().empty()) replaced_time = manifest.archive().rbegin()->replaced_time();
+  for (const DeletedDatabase& deleted : manifest.deleted_databases()) {
+    replaced_time = std::min(replaced_time.value_or(UINT64_MAX), deleted.time());
+  }
   if (!replaced_time) return std::nullopt;
   return GetExpiryTime(manifest, GetRestoreWindow(manifest, options), *replaced_time);
 }

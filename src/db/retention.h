@@ -46,6 +46,8 @@ RetainedVersion DescribeCurrentVersion(const Manifest& manifest);
 // Returns the version of a commit that the write of `manifest` has published.
 RetainedVersion FindCommit(const Manifest& manifest, uint64_t commit_number);
 
+// Records when the retained versions that are still current were replaced.
+void EndCurrentVersions(Manifest& manifest, uint64_t last_version, uint64_t replaced_time);
 // Numbers the changes of the pages that `next` publishes, and retains every version that they
 // replace. `changes` has the time of each, and the dimensions of all but the last. Requires that
 // `next` still has the pages of `previous`.
@@ -59,7 +61,8 @@ void RetainRewrittenContent(const Manifest& source, const ArchiveUploads& upload
 void RetainReplacedContent(const Manifest& source, const ArchiveUploads& uploads,
                            const EngineOptions& options, Manifest& next);
 
-// Removes the expired versions and grace periods. Only cleanup removes entries from the archive.
+// Removes the expired versions, grace periods and deleted databases. Only cleanup removes entries
+// from the archive.
 void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options, uint64_t now);
 
 // Returns the time at which the expiry of entries next frees objects of an idle database.

@@ -49,9 +49,9 @@ Result<ObjectName> UploadBatch::UploadObject(Bytes body) {
   return name;
 }
 
-Result<ObjectName> UploadBatch::UploadManifestCopy(Manifest manifest) {
+Result<ObjectName> UploadBatch::UploadManifestCopy(Manifest manifest, bool keeps_labels) {
   ObjectName name = AllocateName();
-  ASSIGN_OR_RETURN(std::string body, EncodeManifestCopy(std::move(manifest), name));
+  ASSIGN_OR_RETURN(std::string body, EncodeManifestCopy(std::move(manifest), name, keeps_labels));
   RETURN_IF_ERROR(SendRequest({.method = StoreMethod::kPut, .body = Bytes(std::move(body))}, name));
   return name;
 }

@@ -42,6 +42,7 @@ class UploadBatch final : public ObjectUploader {
   ~UploadBatch() override { Close(); }
 
   Result<ObjectName> UploadObject(Bytes body) override;
+  Result<ObjectName> UploadManifestCopy(Manifest manifest, bool keeps_labels = false);
   Result<ArchiveUploads> UploadArchiveNodes(const Manifest& source);
   // The caller keeps `name` unique and unsealed: it holds exclusive access in a new epoch.
   Status CopyObject(const std::string& source_key, const ObjectName& name);
@@ -51,7 +52,6 @@ class UploadBatch final : public ObjectUploader {
 
  private:
   ObjectName AllocateName();
-  Result<ObjectName> UploadManifestCopy(Manifest manifest);
   Status SendRequest(StoreRequest request, const ObjectName& name);
 
   EngineContext& engine_;

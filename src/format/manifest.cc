@@ -22,6 +22,7 @@ bool AreListsWithinLimits(const Manifest& manifest) {
          std::ranges::all_of(
              manifest.archive(),
              [](const ArchiveEntry& entry) { return entry.level() <= kMaxArchiveLevel; }) &&
+         manifest.deleted_databases_size() <= kMaxDeletedDatabaseCount &&
          manifest.grace_periods_size() <= kMaxGracePeriodCount;
 }
 
@@ -48,8 +49,10 @@ Status MakeCorruptError(std::string_view database_name, std::string_view cause) 
 }  // namespace
 
 Result<std::string> EncodeManifest(const Manifest& manifest) {
+  const uint32_t format_version =
+      manifest.deleted_databases().empty() ? kManifestFormatVersion : kNewestManifestFormatVersion;
   std::string bytes(kManifestMagic);
-  AppendFixed(bytes, kManifestFormatVersion);
+  AppendFixed(bytes, format_version);
   bytes.resize(kHeaderBytes);
   if (!manifest.AppendToString(&bytes) || bytes.size() > kMaxManifestBytes ||
       !AreListsWithinLimits(manifest)) {
@@ -60,7 +63,7 @@ Result<std::string> EncodeManifest(const Manifest& manifest) {
                      manifest.grace_periods_size());
   }
   const uint64_t checksum =
-      ComputeChecksum(std::string_view(bytes).substr(kHeaderBytes), kManifestFormatVersion);
+      ComputeChecksum(std::string_view(bytes).substr(kHeaderBytes), format_version);
   std::memcpy(bytes.data() + kChecksumOffset, &checksum, sizeof(checksum));
   return bytes;
 }
@@ -73,10 +76,10 @@ Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view databas
   if (!reader.ok() || magic != kManifestMagic || bytes.size() > kMaxManifestBytes) {
     return MakeCorruptError(database_name, "has an invalid header or size");
   }
-  if (format_version > kManifestFormatVersion) {
+  if (format_version > kNewestManifestFormatVersion) {
     return MakeError(StatusCode::kUnsupported,
                      "database {:?} has format version {}, but this build reads up to version {}",
-                     database_name, format_version, kManifestFormatVersion);
+                     database_name, format_version, kNewestManifestFormatVersion);
   }
   const std::string_view payload = reader.GetRemaining();
   if (ComputeChecksum(payload, format_version) != checksum) {

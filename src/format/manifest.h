@@ -14,6 +14,9 @@ namespace coldpage {
 
 inline constexpr std::string_view kManifestMagic = "CPMF";
 inline constexpr uint32_t kManifestFormatVersion = 2;
+// For a manifest with `deleted_databases`. A build that ignored them would delete their objects.
+inline constexpr uint32_t kNewestManifestFormatVersion = 3;
+inline constexpr int kMaxDeletedDatabaseCount = 64;
 inline constexpr uint64_t kMaxManifestBytes = 64 * kMiB;
 inline constexpr int kMaxHistoryEpochCount = 256;
 inline constexpr int kMaxLabelCount = 256;

@@ -41,7 +41,7 @@ TEST(ManifestTest, RejectsCommitNumbersThatAWriterCannotContinue) {
 
 TEST(ManifestTest, RefusesANewerFormat) {
   std::string bytes = GetValueOrThrow(EncodeManifest(MakeManifest()));
-  bytes[4] = kManifestFormatVersion + 1;
+  bytes[4] = kNewestManifestFormatVersion + 1;
   EXPECT_STATUS(DecodeManifest(bytes, "tenant"), kUnsupported);
 }
 

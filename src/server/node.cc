@@ -116,7 +116,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   std::unique_ptr<Node> node(new Node(std::move(options), std::move(resources)));
   Node* const self = node.get();
   RETURN_IF_ERROR(self->discovery_.LoadMembers().AddContext("list the members"));
-  self->PurgeDeletedDatabases();
+  RETURN_IF_ERROR(self->PurgeDeletedDatabases().AddContext("erase the deleted databases"));
   if (const Status status = self->quarantine_.LoadRecords(); !status.ok()) {
     GetLogger().warn("cannot list the quarantined requests: {}", status.ToString());
   }
@@ -141,7 +141,10 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     self->AnnounceIfNeeded();
     self->router_.UpdateIsolation();
   });
-  self->periodic_tasks_.emplace_back(kPurgeInterval, [self] { self->PurgeDeletedDatabases(); });
+  self->periodic_tasks_.emplace_back(kPurgeInterval, [self] {
+    const Status status = self->PurgeDeletedDatabases();
+    if (!status.ok()) GetLogger().warn("cannot purge deleted databases: {}", status.ToString());
+  });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
   return node;
@@ -212,13 +215,12 @@ void Node::AnnounceIfNeeded() {
   if (is_serving_ && needs_announcement_.exchange(false)) discovery_.AnnounceJoin();
 }
 
-void Node::PurgeDeletedDatabases() {
-  const Result<std::vector<std::string>> names = engine_->PurgeDeletedDatabases(
-      std::bind_front(&SessionPool::CloseIdleSessions, &runner_.GetSessions()));
-  if (!names.ok()) {
-    return GetLogger().warn("cannot purge deleted databases: {}", names.status().ToString());
-  }
-  for (const std::string& name : *names) runner_.GetReplies().RemoveReplies(name);
+Status Node::PurgeDeletedDatabases() {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                   engine_->PurgeDeletedDatabases(
+                       std::bind_front(&SessionPool::CloseIdleSessions, &runner_.GetSessions())));
+  for (const std::string& name : names) runner_.GetReplies().RemoveReplies(name);
+  return {};
 }
 
 void Node::RunMaintenance() {

@@ -49,12 +49,14 @@ class Node {
   HttpResponse RunAdminAction(const Access& access, HttpExchange& exchange);
   HttpResponse HandleAdminRequest(HttpExchange& exchange);
   Status HandlePeerRequest(HttpExchange& exchange);
+  // `target` is <node id>/<database name>.
+  Status ErasePurgedDatabase(std::string_view target);
   Status DropCaches(const HttpExchange& exchange);
   HttpResponse MakeMetricsResponse();
 
   void RefreshMembers();
   void AnnounceIfNeeded();
-  void PurgeDeletedDatabases();
+  Status PurgeDeletedDatabases();
   void RunMaintenance();
   void ReclaimMemory();
   void UpdateServingState();

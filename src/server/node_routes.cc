@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/peer_protocol.h"
+#include "db/deletion.h"
 #include "db/index_preloader.h"
 #include "format/keys.h"
 #include "server/hrana/single_request.h"
@@ -186,6 +187,12 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   const bool is_post = exchange.GetHead().method == "POST";
   if (path.starts_with(AdminEndpoint::kPathPrefix)) return admin_endpoint_.HandleRequest(exchange);
   if (is_get && path == "/metrics") return MakeMetricsResponse();
+  if (path.starts_with("/admin/")) {
+    std::vector<std::string_view> parameter_names;
+    if (path == "/admin/caches/drop") parameter_names.emplace_back("keep");
+    const Status status = exchange.CheckQueryParameters(parameter_names);
+    if (!status.ok()) return MakeErrorResponse(status);
+  }
   if (is_get && path == "/admin/members") return MakeMembersResponse(*membership_);
   if (is_post && path == "/admin/caches/drop") return MakeStatusResponse(DropCaches(exchange));
   IndexPreloader* const preloader = engine_->GetPreloader();
@@ -220,6 +227,8 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
     }));
     return quarantine_.HandleReport(body);
   }
+  if (path.starts_with(kErasePathPrefix))
+    return ErasePurgedDatabase(path.substr(kErasePathPrefix.size()));
   for (const auto condition : {ReleaseCondition::kAlways, ReleaseCondition::kIfClosed}) {
     const std::string_view prefix = GetReleasePathPrefix(condition);
     if (!path.starts_with(prefix)) continue;
@@ -238,6 +247,19 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
     membership_->SetSuspected(sender.node_id, true);
   }
   return {};
+}
+
+Status Node::ErasePurgedDatabase(std::string_view target) {
+  if (!target.starts_with(options_.node_id + "/")) {
+    return {StatusCode::kNotFound, "the node has another id"};
+  }
+  const std::string name(target.substr(options_.node_id.size() + 1));
+  Status status = EraseCachedDatabase(*engine_, name, [&] {
+    runner_.GetStreams().CloseDatabaseStreams(name);
+    runner_.GetSessions().CloseIdleSessions(name);
+  });
+  runner_.GetReplies().RemoveReplies(name);
+  return status;
 }
 
 Status Node::DropCaches(const HttpExchange& exchange) {

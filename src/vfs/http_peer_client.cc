@@ -35,6 +35,12 @@ class HttpPeerClient final : public PeerClient {
     return SendPost(node_url, path, timeout).status();
   }
 
+  Status RequestErasure(const std::string& node_url, const std::string& node_id,
+                        const std::string& database_name, Duration timeout) override {
+    const std::string path = fmt::format("{}{}/{}", kErasePathPrefix, node_id, database_name);
+    return SendPost(node_url, path, timeout).status();
+  }
+
   bool IsObsoleteNode(const std::string& node_url, Duration timeout) override {
     const Result<CurlHandle> handle = SendPost(node_url, "/internal/probe", timeout);
     curl_header* header = nullptr;

@@ -63,6 +63,31 @@ def test_deletes_what_has_expired(source: Store, backup: Store) -> None:
     backup.run_command("verify", "tenant")
 
 
+def test_deleted_database_can_be_undeleted_from_backup(source: Store, build_directory: Path,
+                                                       tmp_path: Path) -> None:
+    source.run_command("snapshot", "tenant", "first")
+    source.run_sql("tenant", LARGE_INSERT)
+    source.run_command("delete", "tenant", "--force")
+    backup = Store(build_directory, tmp_path / "backup")
+    source.run_command("backup", backup.url)
+    backup.run_command("inspect", "tenant", exit_code=3)
+    backup.run_command("undelete", "tenant")
+    assert (backup.count_rows(), backup.count_rows("--at", "first")) == (2, 1)
+    backup.run_command("verify", "tenant")
+
+
+def test_purge_reaches_backup_also_after_an_interruption(source: Store, backup: Store) -> None:
+    path = min(backup.list_objects())
+    source.run_command("delete", "tenant", "--purge")
+    source.run_command("backup", backup.url)
+    assert not backup.list_objects()
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(b"an interrupted run did not delete this object")
+    source.run_command("backup", backup.url)
+    assert not backup.list_objects()
+    backup.run_command("undelete", "tenant", exit_code=3)
+
+
 def test_damaged_source_leaves_previous_copy(source: Store, backup: Store) -> None:
     previous_paths = source.list_objects()
     source.run_sql("tenant", LARGE_INSERT)

@@ -52,6 +52,15 @@ def test_parameter_of_another_endpoint_is_refused(node: Node, client: HranaClien
     assert client.execute("SELECT name FROM items") == [("first",)]
 
 
+def test_listing_takes_only_a_prefix(node: Node) -> None:
+    for name in ("eu-a", "eu-b", "not-eu-c"):
+        node.create_database(name)
+    lines = send_request("GET", f"{node.url}/admin/databases?prefix=eu-").body.splitlines()
+    assert sorted(json.loads(line)["name"] for line in lines) == ["eu-a", "eu-b"]
+    for path in ("databases?limit=1", "databases?prefix=", "members?limit=1"):
+        assert send_request("GET", f"{node.url}/admin/{path}").status == 400
+
+
 def test_creation_with_a_body_is_refused(node: Node) -> None:
     node.call_admin("PUT", "misdirected", b"SQLite format 3", expected_status=400)
     node.call_admin("GET", "misdirected", expected_status=404)

@@ -2,13 +2,17 @@
 
 import json
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster, Node
 from support.hrana import HranaClient, expect_error, make_execute_request, send_request
 from support.processes import wait_until
+from support.programs import Programs
 from support.tokens import TOKEN_ENVIRONMENT, create_token, sign_token
 
 # Frames are compressed, and random bytes are what compression leaves readable.
@@ -90,6 +94,76 @@ def test_purge_follows_transaction_that_outlives_delete(cluster: Cluster) -> Non
     assert not has_empty_memory()
     client.execute("COMMIT")
     wait_until(lambda: has_empty_memory() and count_cached_values(cluster, node, values) == 0)
+
+
+def test_purge_erases_nodes_in_use_and_names_unconfirmed_node(cluster: Cluster,
+                                                              build_directory: Path) -> None:
+    def send_queries() -> None:
+        body = json.dumps({"requests": [make_execute_request("SELECT count(*) FROM items")]})
+        while not stop_event.is_set():
+            send_request("POST", f"{node.url}/db/deleted/v3/pipeline", body.encode())
+
+    programs = Programs(build_directory, cluster.environment)
+    create_filled_database(cluster, "deleted")
+    node, stopped_node = nodes = cluster.start_nodes(2, "--transaction-idle-timeout", "5m")
+    values = [value for reader in nodes for value in cache_rows(reader, "deleted")]
+    wait_until(lambda: all(count_cached_values(cluster, reader, values) for reader in nodes))
+    stopped_node.kill()
+    client = node.connect("deleted")
+    client.execute("CREATE TEMP TABLE copy AS SELECT * FROM items", keeps_open=True)
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(4) as executor:
+        for _ in range(4):
+            executor.submit(send_queries)
+        try:
+            result = programs.run_command("delete", "deleted", "--purge", "--json", exit_code=6)
+        finally:
+            stop_event.set()
+    report = json.loads(result.stdout)
+    assert report["deleted_bytes"] > 200_000 and report["confirmed_nodes"] == [node.node_id]
+    assert stopped_node.node_id in result.stderr
+    assert count_cached_values(cluster, node, values) == 0
+    with expect_error("STREAM_EXPIRED"):
+        client.execute("SELECT count(*) FROM copy")
+    reply = node.call_admin("DELETE", "deleted?purge=true", expected_status=409)
+    assert [entry["node_id"] for entry in reply["unconfirmed_nodes"]] == [stopped_node.node_id]
+
+    cluster.start_node(node_id=stopped_node.node_id)
+    assert count_cached_values(cluster, stopped_node, values) == 0
+    wait_until(lambda: send_request(
+        "DELETE", f"{node.url}/admin/databases/deleted?purge=true").status == 200)
+    node.call_admin("POST", "deleted/undelete", expected_status=404)
+
+
+def test_undelete_restores_tokens_unless_the_name_was_reused(cluster: Cluster,
+                                                             build_directory: Path) -> None:
+    def read_names(token: str) -> object:
+        return HranaClient(second_node.url, "tenant", token).execute("SELECT name FROM items")
+
+    cluster.environment |= TOKEN_ENVIRONMENT
+    programs = Programs(build_directory, cluster.environment)
+    node, second_node = cluster.start_nodes(2)
+    node.create_items_database("tenant").execute("UPDATE items SET name = 'original'")
+    tokens = [create_token(cluster, "tenant")]
+    node.call_admin("PUT", "tenant/snapshot?label=audit")
+    assert "audit" in node.call_admin("DELETE", "tenant", expected_status=409)["message"]
+    node.call_admin("DELETE", "tenant?force=true")
+    second_node.call_admin("POST", "tenant/undelete")
+    assert read_names(tokens[0]) == [("original",)]
+
+    second_node.call_admin("DELETE", "tenant?force=true")
+    node.create_items_database("tenant")
+    tokens.append(create_token(cluster, "tenant"))
+    [deletion] = node.call_admin("GET", "tenant/deletions")
+    assert programs.query_json("undelete", "tenant", "--list") == [deletion]
+    assert list(programs.query_json("inspect", "tenant")) == list(node.call_admin("GET", "tenant"))
+    node.call_admin("POST", "tenant/undelete", expected_status=409)
+    node.call_admin("POST", "tenant/undelete?force=true&version=audit", expected_status=400)
+    node.call_admin("POST", f"tenant/undelete?force=true&version={deletion['version']}")
+    assert read_names(create_token(cluster, "tenant")) == [("original",)]
+    for token in tokens:
+        with expect_error("UNAUTHORIZED"):
+            read_names(token)
 
 
 def test_token_from_before_delete_is_refused(cluster: Cluster) -> None:

@@ -85,7 +85,7 @@ class ModelledDatabase:
             self.path.write_bytes(self.labelled_files[label])
 
     def recreate_database(self) -> None:
-        self.node.call_admin("DELETE", self.name)
+        self.node.call_admin("DELETE", f"{self.name}?force=true")
         self.node.create_database(self.name)
         self.path.write_bytes(b"")
         self.labelled_files.clear()

@@ -27,6 +27,8 @@ class Client {
   // Defined in client_lifecycle.cc.
   Status CreateDatabase();
   Status DeleteDatabase();
+  Status UndeleteDatabase();
+  Status PurgeDatabase();
   Status ImportDatabase();
   Status ForkDatabase();
   Status RestoreVersion();
@@ -62,7 +64,7 @@ class Client {
   Status UseConnection(const std::function<Status(Connection&)>& run_transaction);
   Status CommitTransaction(WriteTransaction& transaction);
   Status RunReplacement(std::function<bool(StateId)> is_expected_state,
-                        const std::function<Status()>& replace);
+                        const std::function<Status()>& replace, uint64_t undone_version = 0);
   // `start_time` is on the store's clock.
   void CheckCommitTime(WallTime start_time, WallTime commit_time) const;
   Status CheckTimeSelection(const std::string& time);

@@ -1,13 +1,14 @@
+#include "db/deletion.h"
 #include "db/engine_implementation.h"
-#include "db/lifecycle.h"
 #include "tests/simulator/client.h"
 
 namespace coldpage::simulator {
 
 Status Client::RunReplacement(std::function<bool(StateId)> is_expected_state,
-                              const std::function<Status()>& replace) {
+                              const std::function<Status()>& replace, uint64_t undone_version) {
   Change* const change = model_.StartReplacement(process_.GetId(), std::move(is_expected_state));
   if (change == nullptr) return {StatusCode::kBusy, "an earlier replacement is unresolved"};
+  change->undone_version = undone_version;
   Status status = replace();
   FinishChange(*change, status);
   return status;
@@ -22,8 +23,37 @@ Status Client::CreateDatabase() {
 }
 
 Status Client::DeleteDatabase() {
-  return RunReplacement(nullptr,
-                        [&] { return coldpage::DeleteDatabase(GetEngine(), model_.GetName()); });
+  return RunReplacement(nullptr, [&] {
+    return coldpage::DeleteDatabase(GetEngine(), model_.GetName(), {.is_forced = true});
+  });
+}
+
+Status Client::UndeleteDatabase() {
+  // Independent operations would rarely occur in this order.
+  if (!world_.config.has_previous_format && world_.random.DrawChance(0.7)) {
+    std::ignore = DeleteDatabase();
+    if (world_.random.DrawChance(0.3)) std::ignore = CreateDatabase();
+    DelayByChance();
+  }
+  ASSIGN_OR_RETURN(const auto deletions, ListDeletions(GetEngine(), model_.GetName()));
+  if (deletions.empty()) return {StatusCode::kNotFound, "no delete can be undone"};
+  const UndeleteOptions options{deletions[world_.random.DrawIndex(deletions.size())].version,
+                                world_.random.DrawChance(0.7)};
+  return RunReplacement(
+      [&model = model_, options](StateId state) {
+        return model.FindState(std::to_string(options.version - 1)) == state &&
+               (options.is_forced || !model.FindState(std::to_string(model.GetVersion())));
+      },
+      [&] { return coldpage::UndeleteDatabase(GetEngine(), model_.GetName(), options).status(); },
+      options.version);
+}
+
+Status Client::PurgeDatabase() {
+  return RunReplacement(nullptr, [&] {
+    Status status =
+        coldpage::PurgeDatabase(GetEngine(), model_.GetName(), /*is_forced=*/true).status();
+    return status.code() == StatusCode::kPartiallySaved ? Status() : status;
+  });
 }
 
 Status Client::ImportDatabase() {

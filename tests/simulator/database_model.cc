@@ -1,6 +1,7 @@
 #include "tests/simulator/database_model.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace coldpage::simulator {
 namespace {
@@ -32,6 +33,7 @@ std::vector<uint64_t> DatabaseModel::ListChangedVersions() const {
     if (publications_[version].change_count != publications_[version - 1].change_count) {
       versions.push_back(version);
     }
+    if (publications_[version].undone_version != 0) version = publications_[version].undone_version;
   }
   return versions;
 }
@@ -41,6 +43,7 @@ void DatabaseModel::RecordPublication(uint64_t version, ProcessId writer,
                                       bool is_barrier) {
   const Publication previous = publications_.back();
   Publication publication{writer, state, previous.change_count, is_new_lineage, is_barrier};
+  publication.labels = previous.labels;
   if (state.has_value() != previous.state.has_value() || (state && is_new_lineage)) {
     PublishReplacement(publication);
   } else if (state && previous.state) {
@@ -86,6 +89,11 @@ void DatabaseModel::PublishReplacement(Publication& publication) {
     recorder_.ReportViolation("P1", "version {} of {} replaces the pages as no client requested",
                               publications_.size(), name_);
   }
+  if (change->undone_version != 0) {
+    recorder_.CountEvent("path: undelete");
+    publication.undone_version = change->undone_version;
+    publication.labels = publications_[change->undone_version - 1].labels;
+  }
   PublishChange(*change, publication);
 }
 
@@ -109,17 +117,14 @@ bool DatabaseModel::IsReplacedSince(uint64_t version, ProcessId process) const {
 }
 
 void DatabaseModel::RecordLabels(const std::set<std::string>& labels) {
-  const std::optional<StateId> state = publications_.back().state;
-  if (!state) {
-    required_labels_.clear();
-    return;
+  Publication& publication = publications_.back();
+  for (const std::string& label : std::exchange(publication.labels, labels)) {
+    if (publication.state && !labels.contains(label) && !removable_labels_.contains(label)) {
+      recorder_.ReportViolation("P1", "version {} of {} drops a label", GetVersion(), name_);
+    }
   }
-  if (!std::ranges::includes(labels, required_labels_)) {
-    recorder_.ReportViolation("P1", "version {} of {} drops a label", GetVersion(), name_);
-  }
-  for (const std::string& label : labels) {
-    if (labels_.try_emplace(label, *state).second) required_labels_.insert(label);
-  }
+  if (!publication.state) return;
+  for (const std::string& label : labels) labels_.try_emplace(label, *publication.state);
 }
 
 Change& DatabaseModel::StartCommit(StateId state, Change change) {

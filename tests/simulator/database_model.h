@@ -25,6 +25,7 @@ struct Change {
   StateId parent = kEmptyState;
   // Other changes only.
   bool is_deletion = false;
+  uint64_t undone_version = 0;  // The delete that an undelete undoes.
   std::function<bool(StateId)> is_expected_state;
 
   Outcome outcome = Outcome::kPending;
@@ -42,6 +43,7 @@ class DatabaseModel {
   // The version that each time has selected.
   std::map<std::string, uint64_t>& GetTimeSelections() { return time_selections_; }
   ProcessId GetLastWriter() const { return publications_.back().writer; }
+  bool IsLastWriteUndelete() const { return publications_.back().undone_version != 0; }
   ChangeCount GetAcknowledgedCount() const { return acknowledged_count_; }
   // `selector` is a version number or a label. Returns nullopt if it has never named a state.
   std::optional<StateId> FindState(const std::string& selector) const;
@@ -49,7 +51,7 @@ class DatabaseModel {
   // database that does not exist.
   bool HasHadState(std::optional<StateId> state, ChangeCount min_count) const;
 
-  // Returns the versions that changed the pages since the database was last created.
+  // Returns the versions that changed the pages of the current database, also before an undelete.
   std::vector<uint64_t> ListChangedVersions() const;
 
   // Called for each manifest that the store applies.
@@ -57,7 +59,7 @@ class DatabaseModel {
                          bool is_new_lineage, bool is_barrier);
   // Called after RecordPublication. A new label names the current state.
   void RecordLabels(const std::set<std::string>& labels);
-  void StartLabelDeletion(const std::string& label) { required_labels_.erase(label); }
+  void StartLabelDeletion(const std::string& label) { removable_labels_.insert(label); }
 
   Change& StartCommit(StateId state, Change change);
   // Returns null while an earlier replacement or delete of `process` can still be published,
@@ -79,7 +81,9 @@ class DatabaseModel {
     std::optional<StateId> state;
     ChangeCount change_count = 0;
     bool is_new_lineage = false;
-    bool is_barrier = false;  // It replaces no writer.
+    bool is_barrier = false;      // It replaces no writer.
+    uint64_t undone_version = 0;  // Of an undelete.
+    std::set<std::string> labels;
   };
 
   void PublishCommits(Publication& publication, StateId state, StateId previous_state);
@@ -96,7 +100,7 @@ class DatabaseModel {
   std::map<StateId, Change> commits_;
   std::deque<Change> replacements_;
   std::map<std::string, StateId> labels_;  // Deleted ones too.
-  std::set<std::string> required_labels_;
+  std::set<std::string> removable_labels_;
   std::map<uint64_t, StateId> states_by_engine_id_;
   ChangeCount acknowledged_count_ = 0;
 };

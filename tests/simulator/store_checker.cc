@@ -109,7 +109,9 @@ void StoreChecker::CheckManifest(StoredDatabase& database, ProcessId writer, con
   for (std::string& key : ListContentKeys(database.manifest)) {
     database.drop_times[std::move(key)] = now;
   }
-  if (next->state() != Manifest::LIVE) database.drop_times.clear();
+  // A delete, also that of a forced undelete, ends the grace periods.
+  if (next->state() != Manifest::LIVE || database.model->IsLastWriteUndelete())
+    database.drop_times.clear();
   database.manifest = *std::move(next);
   database.content_bytes = std::move(content_bytes);
   database.referenced_keys = std::move(keys);
@@ -198,6 +200,9 @@ std::set<std::string> StoreChecker::ListReferencedKeys(const Manifest& manifest)
   for (const RetainedVersion& retained : manifest.retained()) add_copy(retained);
   for (const GracePeriod& period : manifest.grace_periods()) add_copy(period);
   AddArchiveKeys(manifest, manifest, keys);
+  for (const DeletedDatabase& deleted : manifest.deleted_databases()) {
+    keys.merge(ListReferencedKeys(AddCopyKey(manifest, deleted.manifest_copy(), keys)));
+  }
   return keys;
 }
 

@@ -27,6 +27,8 @@ constexpr OperationType kOptionalTypes[] = {
     {"read in write transaction", &Client::ReadInWriteTransaction, 10},
     {"upgrade and commit", &Client::UpgradeAndCommit, 10},
     {"delete", &Client::DeleteDatabase, 2},
+    {"undelete", &Client::UndeleteDatabase, 4},
+    {"purge", &Client::PurgeDatabase, 1},
     {"restore", &Client::RestoreVersion, 4},
     {"create label", &Client::CreateLabel, 3},
     {"delete label", &Client::DeleteLabel, 2},

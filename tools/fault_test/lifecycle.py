@@ -118,8 +118,12 @@ class LifecycleWorker:
 
     def recreate_tenant(self, tenant: str) -> None:
         self.label_reads = [read for read in self.label_reads if read.tenant != tenant]
-        self.record_command(Operation(tenant, "delete", new_state=schema.ABSENT_STATE),
-                            ["delete", tenant], "DELETE", tenant)
+        # Labels need `force`, which a node of the previous release neither needs nor accepts.
+        for path in (tenant, f"{tenant}?force=true"):
+            deletion = Operation(tenant, "delete", new_state=schema.ABSENT_STATE)
+            self.record_command(deletion, ["delete", tenant, "--force"], "DELETE", path)
+            if deletion.error_code != "ALREADY_EXISTS":
+                break
         if random.random() < 0.5:
             self.record_command(Operation(tenant, "create", new_state=schema.EMPTY_STATE),
                                 ["create", tenant], "PUT", tenant)

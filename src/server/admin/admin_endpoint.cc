@@ -5,6 +5,7 @@
 
 #include "db/lifecycle.h"
 #include "format/keys.h"
+#include "server/admin/deletion_routes.h"
 #include "server/admin/history_routes.h"
 #include "server/admin/settings_routes.h"
 #include "server/admin/upload_file.h"
@@ -16,26 +17,6 @@
 #include "util/thread_cpu_time.h"
 
 namespace coldpage {
-
-// NOLINTBEGIN(readability-identifier-naming): the macros name their parameters.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleSummary, role, object_count, stored_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatabaseInfo, format_version, version, epoch, owner, page_size,
-                                   page_count, manifest_bytes, retained_version_count, roles,
-                                   stored_bytes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CleanupReport, deleted_object_count, deleted_bytes,
-                                   expired_version_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerifyReport, version_count, object_count, checked_bytes,
-                                   problems)
-// NOLINTEND(readability-identifier-naming)
-
-static void to_json(nlohmann::json& json, const VersionInfo& version) {
-  json = ConvertToJson(version);
-}
-
-static void to_json(nlohmann::json& json, const RestoreReport& report) {
-  json = report.published;
-  json["source"] = report.source;
-}
 
 namespace {
 
@@ -53,12 +34,14 @@ Result<HttpResponse> MakeResponse(const Status& status) {
 template <typename T>
 Result<HttpResponse> MakeResponse(const Result<T>& result) {
   RETURN_IF_ERROR(result);
-  return MakeJsonResponse(*result);
+  return HttpResponse{.body = FormatJson(ConvertToJson(*result))};
 }
 
 // An ignored parameter, such as dry_run on a deletion, would destroy what its sender meant to keep.
 std::vector<std::string_view> GetParameterNames(std::string_view route) {
   if (route == "PUT NAME/file") return {"force"};
+  if (route == "DELETE NAME") return {"force", "purge"};
+  if (route == "POST NAME/undelete") return {"version", "force"};
   if (route == "GET NAME/file" || route == "POST NAME/restore") return {"version"};
   if (route == "POST NAME/fork") return {"source", "version", "force"};
   if (route == "GET NAME/versions") return {"from", "limit"};
@@ -75,10 +58,12 @@ bool NeedsOwner(std::string_view route) {
 }
 
 Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
+  RETURN_IF_ERROR(exchange.CheckQueryParameters(std::array<std::string_view, 1>{"prefix"}));
   return exchange.StreamResponse("application/x-ndjson", [&](const BodyConsumer& send) {
-    return ListDatabases(engine, [&](const std::string& name) {
+    const auto send_name = [&](const std::string& name) {
       return send(nlohmann::json({{"name", name}}).dump() + "\n");
-    });
+    };
+    return ListDatabases(engine, send_name, exchange.GetQueryParameter("prefix"));
   });
 }
 
@@ -157,6 +142,12 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
       return MakeError(StatusCode::kInvalidArgument, "{:.200} takes no request body", route);
     }));
   }
+  ASSIGN_OR_RETURN(const bool should_purge, exchange.GetQueryFlag("purge"));
+  // A purge requests a release as a command does, since it has to close the database on all nodes.
+  if (should_purge) {
+    ASSIGN_OR_RETURN(const bool is_forced, exchange.GetQueryFlag("force"));
+    return HandlePurge(engine_, name, is_forced);
+  }
   if (NeedsOwner(route)) return RunOnOwner(exchange, name, route, std::move(history));
   return RunOperation(exchange, name, route);
 }
@@ -195,7 +186,11 @@ Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const s
   ASSIGN_OR_RETURN(transfer.should_overwrite, exchange.GetQueryFlag("force"));
 
   if (route == "PUT NAME") return MakeResponse(CreateDatabase(engine_, name));
-  if (route == "DELETE NAME") return MakeResponse(DeleteDatabase(engine_, name));
+  if (route == "DELETE NAME") return HandleDelete(engine_, name, transfer.should_overwrite);
+  if (route == "GET NAME/deletions") return MakeResponse(ListDeletions(engine_, name));
+  if (route == "POST NAME/undelete") {
+    return HandleUndelete(engine_, name, transfer.version_selector, transfer.should_overwrite);
+  }
   if (route == "GET NAME") return MakeResponse(InspectDatabase(engine_, name));
   if (route == "PUT NAME/file") return ImportFile(exchange, name, transfer);
   if (route == "GET NAME/file") return MakeResponse(ExportFile(exchange, name, transfer));
@@ -205,7 +200,9 @@ Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const s
     return MakeResponse(DeleteSnapshotLabel(engine_, name, label));
   }
   if (route == "POST NAME/fork") {
-    return MakeResponse(ForkVersion(engine_, exchange.GetQueryParameter("source"), name, transfer));
+    ASSIGN_OR_RETURN(const nlohmann::json reply,
+                     ForkVersion(engine_, exchange.GetQueryParameter("source"), name, transfer));
+    return MakeJsonResponse(reply);
   }
   if (route == "POST NAME/restore") {
     return MakeResponse(RestoreDatabase(engine_, name, transfer.version_selector));
@@ -253,6 +250,8 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
 
 Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& database_name,
                                  const TransferOptions& options) {
+  // While the database is open, this node confirms no purge.
+  ASSIGN_OR_RETURN(const auto database, engine_.OpenDatabase(database_name));
   TransferDirectory directory(temporary_directory_);
   std::atomic<uint64_t> written_checksum = 0;
   TransferOptions export_options = options;

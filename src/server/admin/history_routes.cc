@@ -6,14 +6,6 @@
 
 namespace coldpage {
 
-nlohmann::ordered_json ConvertToJson(const VersionInfo& info) {
-  return {{"version", info.version},
-          {"time", FormatWallTime(info.time)},
-          {"label", info.label},
-          {"database_bytes", info.database_bytes},
-          {"is_current", info.is_current}};
-}
-
 Status StreamVersions(Engine& engine, const std::string& database_name, HttpExchange& exchange) {
   VersionRange range{.start = exchange.GetQueryParameter("from")};
   if (const std::string limit = exchange.GetQueryParameter("limit"); !limit.empty()) {

@@ -2,14 +2,10 @@
 
 // The replies of the admin API that name versions.
 
-#include <nlohmann/json.hpp>
-
-#include "db/lifecycle.h"
+#include "server/admin/report_json.h"
 #include "server/http/http_exchange.h"
 
 namespace coldpage {
-
-nlohmann::ordered_json ConvertToJson(const VersionInfo& info);
 
 // Streams one JSON array of the versions that the parameters `from` and `limit` select.
 Status StreamVersions(Engine& engine, const std::string& database_name, HttpExchange& exchange);

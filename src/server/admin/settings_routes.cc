@@ -17,10 +17,4 @@ Result<SettingsChange> ParseSettingsChange(const HttpExchange& exchange) {
   return change;
 }
 
-void to_json(nlohmann::json& json, const DatabaseSettings& settings) {
-  json = {{"max_bytes", settings.max_bytes()},
-          {"blocks_writes", settings.blocks_writes()},
-          {"token_revocation_time_ms", settings.token_revocation_time()}};
-}
-
 }  // namespace coldpage

@@ -113,6 +113,17 @@ void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck&
   }
 }
 
+void StreamRegistry::CloseDatabaseStreams(const std::string& database_name) {
+  std::vector<Stream> closed;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  for (auto next = entries_.begin(); next != entries_.end() && usages_.contains(database_name);) {
+    const auto entry = next++;
+    if (entry->second.stream.session->GetDatabaseName() == database_name) {
+      closed.push_back(RemoveEntry(entry));
+    }
+  }
+}
+
 bool StreamRegistry::HasNonPortableStream(const std::string& database_name) const {
   const MutexLock lock(mutex_);
   return usages_.contains(database_name) && std::ranges::any_of(entries_, [&](const auto& entry) {

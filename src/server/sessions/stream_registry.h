@@ -61,6 +61,7 @@ class StreamRegistry {
     CloseStreams(GetSystemRuntime().GetTime(), is_releasing);
   }
   void CloseAllStreams() { CloseStreams(kNoDeadline, nullptr); }
+  void CloseDatabaseStreams(const std::string& database_name);
   bool HasNonPortableStream(const std::string& database_name) const;
   size_t GetStreamCount() const;
 

@@ -1,6 +1,6 @@
 #include <functional>
 
-#include "db/lifecycle.h"
+#include "db/deletion.h"
 #include "format/keys.h"
 #include "util/sqlite_api.h"
 #include "version/build_version.h"
@@ -95,8 +95,25 @@ COLDPAGE_API int coldpage_create(const char* store_url, const char* database_nam
 }
 
 COLDPAGE_API int coldpage_delete(const char* store_url, const char* database_name) {
-  return CallWithEngine(
-      store_url, [&](Engine& engine) { return DeleteDatabase(engine, ToString(database_name)); });
+  return coldpage_delete_v2(store_url, database_name, 0);
+}
+
+COLDPAGE_API int coldpage_delete_v2(const char* store_url, const char* database_name, int flags) {
+  return CallWithEngine(store_url, [&](Engine& engine) -> Status {
+    const std::string name = ToString(database_name);
+    const bool is_forced = (flags & COLDPAGE_FORCE) != 0;
+    if ((flags & COLDPAGE_PURGE) == 0)
+      return DeleteDatabase(engine, name, {.is_forced = is_forced});
+    ASSIGN_OR_RETURN(const PurgeReport report, PurgeDatabase(engine, name, is_forced));
+    return CheckIsConfirmed(report);
+  });
+}
+
+COLDPAGE_API int coldpage_undelete(const char* store_url, const char* database_name, int flags) {
+  return CallWithEngine(store_url, [&](Engine& engine) {
+    const UndeleteOptions options{.is_forced = (flags & COLDPAGE_FORCE) != 0};
+    return UndeleteDatabase(engine, ToString(database_name), options).status();
+  });
 }
 
 COLDPAGE_API int coldpage_import(const char* store_url, const char* file_path,

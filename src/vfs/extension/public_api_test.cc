@@ -49,6 +49,9 @@ TEST(PublicApiTest, ReportsCauses) {
   ASSERT_TRUE(store.CreateDatabase("tenant").ok());
   EXPECT_THAT(store.CreateDatabase("tenant").message, HasSubstr("ALREADY_EXISTS"));
   EXPECT_TRUE(store.DeleteDatabase("tenant").ok());
+  EXPECT_TRUE(store.UndeleteDatabase("tenant").ok());
+  EXPECT_TRUE(store.DeleteDatabase("tenant", COLDPAGE_PURGE).ok());
+  EXPECT_FALSE(store.UndeleteDatabase("tenant").ok());
 }
 
 }  // namespace

@@ -1,0 +1,185 @@
+// A purge, in steps that can all be repeated:
+//  1. Publish a tombstone without deleted databases, which references no object.
+//  2. Delete the hints, and the objects that the tombstone has sealed (P4).
+//  3. Store the name in the deletion log, which a node applies before it starts to serve.
+//  4. Ask each running node to erase its cached bytes, and repeat step 2 for their late writes.
+
+#include <fmt/ranges.h>
+
+#include "db/cleanup.h"
+#include "db/deletion.h"
+#include "db/exclusive_write.h"
+#include "db/references.h"
+#include "format/keys.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kPurgeConcurrency = 32;
+// The uploads of a takeover that was never published are sealed by the second epoch after it.
+constexpr int kMaxPurgeListingCount = 3;
+// A running node writes its lease at least once in kMaxLeaseDuration.
+constexpr Duration kRetiredLeaseAge = std::chrono::hours(24);
+constexpr Duration kPurgeCloseTimeout = std::chrono::seconds(5);
+constexpr Duration kPurgeRequestTimeout = 2 * kPurgeCloseTimeout;
+// For store replies that were in flight when the database was closed. DeletionPurger erases those
+// that are later still.
+constexpr Duration kLateReplyDelay = std::chrono::milliseconds(500);
+
+Status PublishEmptyTombstone(DatabaseHandle& database, const ManifestCheck& check_manifest,
+                             PurgeReport& report) {
+  return RunExclusiveWrite(database, true, check_manifest, [&](WriteAccess& access) -> Status {
+    database.GetMaintenance().ScheduleCleanup();
+    const ManifestPointer base = access.queue->GetBase();
+    const auto edit = [](Manifest& next) {
+      ConvertToTombstone(next);
+      next.clear_deleted_databases();
+    };
+    RETURN_IF_ERROR(
+        access.queue->Publish({.state_id = database.GetEngine().runtime.GenerateRandom(),
+                               .edit = edit,
+                               .is_final = true}));
+    report.deleted_bytes += base->manifest.content().ByteSizeLong();
+    return {};
+  });
+}
+
+// Returns whether an unsealed object remains.
+Result<bool> DeletePurgedObjects(EngineContext& engine, const Manifest& tombstone,
+                                 PurgeReport& report) {
+  const std::string& name = tombstone.database_name();
+  bool has_unsealed_object = false;
+  RETURN_IF_ERROR(ListDatabaseObjects(engine.scheduler, name, [&](std::vector<ListedObject> page) {
+    std::erase_if(page, [&](const ListedObject& object) {
+      const std::optional<ObjectName> object_name = ParseObjectKey(name, object.key);
+      const bool is_unsealed = object_name && !IsSealed(*object_name, tombstone);
+      has_unsealed_object |= is_unsealed;
+      return is_unsealed || object.key == GetManifestKey(name);
+    });
+    report.deleted_object_count += page.size();
+    for (const ListedObject& object : page) report.deleted_bytes += object.size;
+    return DeleteDatabaseObjects(engine, name, page, Priority::kLarge);
+  }));
+  return has_unsealed_object;
+}
+
+Status EraseStoredObjects(Engine& engine, const std::string& database_name, PurgeReport& report) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  const auto check_is_purged = [](const Manifest& manifest) {
+    if (manifest.state() == Manifest::DELETED && manifest.deleted_databases().empty()) {
+      return Status();
+    }
+    return MakeError(StatusCode::kAlreadyExists,
+                     "database {:?} was created again during its purge, which cleanup and the "
+                     "nodes will finish; another purge would erase the new database",
+                     manifest.database_name());
+  };
+  for (int listing_count = 0; listing_count < kMaxPurgeListingCount; ++listing_count) {
+    ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
+    RETURN_IF_ERROR(check_is_purged(stored->manifest));
+    ASSIGN_OR_RETURN(const bool has_unsealed_object,
+                     DeletePurgedObjects(database->GetEngine(), stored->manifest, report));
+    if (!has_unsealed_object) return {};
+    RETURN_IF_ERROR(PublishEmptyTombstone(*database, check_is_purged, report));
+  }
+  return MakeError(StatusCode::kBusy, "a writer still uploads objects of database {:?}",
+                   database_name);
+}
+
+Status DeleteIrreversibly(Engine& engine, const std::string& database_name, bool is_forced,
+                          PurgeReport& report) {
+  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  const auto check_manifest = [&](const Manifest& manifest) {
+    if (manifest.state() == Manifest::ABSENT) return CheckIsLive(manifest);
+    return is_forced ? Status() : CheckHasNoLabels(manifest);
+  };
+  RETURN_IF_ERROR(PublishEmptyTombstone(*database, check_manifest, report));
+  AnnounceDeletion(*database);
+  return {};
+}
+
+Status RequestNodeErasure(const EngineContext& engine, const ObservedLease& lease,
+                          const std::string& database_name) {
+  if (!lease.record || lease.record->state != LeaseState::kLive) {
+    return {StatusCode::kUnavailable, "the node has stopped, or lost its lease"};
+  }
+  if (!engine.options.peer_client) return {StatusCode::kUnsupported, "peer_client is not set"};
+  return engine.options.peer_client->RequestErasure(lease.record->url, lease.record->node_id,
+                                                    database_name, kPurgeRequestTimeout);
+}
+
+Status EraseNodeCaches(EngineContext& engine, const std::string& database_name,
+                       PurgeReport& report) {
+  ASSIGN_OR_RETURN(std::vector<ListedObject> leases,
+                   ListNodeObjects(engine.scheduler, kLeasePrefix,
+                                   {.context = {.priority = Priority::kLarge, .reason = "purge"}}));
+  report.retired_node_count = std::erase_if(leases, [&](const ListedObject& lease) {
+    return lease.last_modified + kRetiredLeaseAge < engine.scheduler.GetClock().GetTime();
+  });
+  Mutex mutex;
+  RETURN_IF_ERROR(
+      RunInParallel(engine.runtime, leases.size(), kPurgeConcurrency, [&](size_t index) -> Status {
+        const std::string node_id = leases[index].key.substr(kLeasePrefix.size());
+        ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(engine.scheduler, node_id));
+        if (lease.record && lease.record->url.empty()) return {};  // The holder is not a node.
+        const Status status = RequestNodeErasure(engine, lease, database_name);
+        const MutexLock lock(mutex);
+        if (status.ok()) {
+          report.confirmed_nodes.push_back(node_id);
+        } else {
+          report.unconfirmed_nodes.push_back({node_id, status.message()});
+        }
+        return {};
+      }));
+  std::ranges::sort(report.confirmed_nodes);
+  std::ranges::sort(report.unconfirmed_nodes, {}, &UnconfirmedNode::node_id);
+  return {};
+}
+
+Status ErasePurgedDatabase(Engine& engine, const std::string& database_name, PurgeReport& report) {
+  EngineContext& context = GetEngineContext(engine);
+  RETURN_IF_ERROR(EraseStoredObjects(engine, database_name, report));
+  RETURN_IF_ERROR(context.deletion_log.StoreChanges());
+  // This process can be one of the nodes, so it holds no handle meanwhile.
+  RETURN_IF_ERROR(EraseNodeCaches(context, database_name, report));
+  return EraseStoredObjects(engine, database_name, report);
+}
+
+}  // namespace
+
+Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name,
+                                  bool is_forced) {
+  PurgeReport report;
+  RETURN_IF_ERROR(DeleteIrreversibly(engine, database_name, is_forced, report));
+  const Status status = ErasePurgedDatabase(engine, database_name, report);
+  if (status.ok()) return report;
+  return MakeError(StatusCode::kPartiallySaved,
+                   "database {:?} is deleted irreversibly, but its erasure is incomplete: {}",
+                   database_name, status.message());
+}
+
+Status CheckIsConfirmed(const PurgeReport& report) {
+  if (report.unconfirmed_nodes.empty()) return {};
+  std::vector<std::string> node_ids;
+  std::ranges::transform(report.unconfirmed_nodes, std::back_inserter(node_ids),
+                         &UnconfirmedNode::node_id);
+  return MakeError(StatusCode::kPartiallySaved,
+                   "the objects are erased, but these nodes did not confirm the erasure of their "
+                   "caches: {}. Each erases when it starts or reaches the store; repeat the purge "
+                   "to confirm that",
+                   fmt::join(node_ids, ", "));
+}
+
+Status EraseCachedDatabase(Engine& engine, const std::string& database_name,
+                           const Task& close_connections) {
+  RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+  auto& implementation = static_cast<EngineImplementation&>(engine);
+  const bool is_closed = implementation.GetRegistry().DrainAndClose(
+      database_name, close_connections, kPurgeCloseTimeout);
+  engine.GetRuntime().SleepFor(kLateReplyDelay);
+  EraseCachedBytes(implementation.GetContext(), {database_name});
+  if (is_closed) return {};
+  return MakeError(StatusCode::kBusy, "a request still uses database {:?}", database_name);
+}
+
+}  // namespace coldpage
