@@ -143,7 +143,7 @@ TEST_F(RequestFailureTest, Restore) {
 }
 
 TEST_F(RequestFailureTest, Delete) {
-  SweepRequests([](Engine& engine) { return DeleteDatabase(engine, kName); });
+  SweepRequests([](Engine& engine) { return DeleteDatabase(engine, kName, {.is_forced = true}); });
 }
 
 TEST_F(RequestFailureTest, Cleanup) {
