@@ -72,6 +72,7 @@ describes the present.
 - [forwarding-and-membership.md](forwarding-and-membership.md): Forwarding and membership
 - [retention.md](retention.md): History, the reader grace period and cleanup markers
 - [deleted-databases.md](deleted-databases.md): Tokens and cached rows of a deleted database
+- [undelete.md](undelete.md): Undelete and purge
 - [upgrades.md](upgrades.md): Upgrades
 
 ## Load and isolation

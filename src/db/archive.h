@@ -10,8 +10,8 @@
 // Invariants:
 //  1. Entries are ordered by version, and their levels never increase along a list.
 //  2. The log of a leaf that is not a base continues the log of the leaf before it.
-//  3. `archive_start_version` never decreases, and is at a base or past the last leaf. An entry
-//     below it is not referenced, even if an index node lists it.
+//  3. `archive_start_version` never decreases in a lineage, and is at a base or past the last leaf.
+//     An entry below it is not referenced, even if an index node lists it.
 
 #include "db/engine.h"
 #include "format/manifest.h"
