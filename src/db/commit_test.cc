@@ -233,7 +233,6 @@ TEST_F(CommitTest, RefusedManifestFailsEverythingBuiltOnIt) {
 }
 
 TEST_F(CommitTest, FlushesStayWithinTheRequestBudget) {
-  options_.pack_limits.flush_log_bytes = 32 * kKiB;
   TestProcess& owner = StartOwner();
   for (int index = 0; index < 400; ++index) ASSERT_OK(owner.Increment(1));
   EXPECT_GE(owner.engine->GetStats().flush_count, 4);

@@ -12,8 +12,8 @@ namespace {
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 constexpr Duration kFleetStateInterval = std::chrono::seconds(2);
 // A change costs every node a listing, so a large fleet waits several intervals between refreshes.
-constexpr size_t kMembersPerFleetStateInterval = 20;
-constexpr size_t kMaxFleetStateIntervalCount = 10;
+constexpr size_t kMembersPerFleetStateInterval = 10;
+constexpr size_t kMaxFleetStateIntervalCount = 20;
 // Each stored change makes a node update a file, and a program can flush several times a second.
 constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
 // Dropped caches stay cold for this long.

@@ -14,6 +14,10 @@ namespace coldpage {
 namespace {
 
 constexpr Duration kPreloadPassInterval = std::chrono::seconds(2);
+// A large fleet reads the change log less often, unless changes arrive fast enough to overflow it.
+constexpr size_t kMinLargeFleetMemberCount = 50;
+constexpr Duration kSlowChangePollInterval = std::chrono::seconds(7);
+constexpr uint64_t kMaxSlowPollChangeCount = 64;
 constexpr size_t kPreloadConcurrency = 16;
 // The file of a database is updated once it has been idle for this many boot hint delays.
 constexpr int kPreloadIdleDelayFactor = 10;
@@ -97,8 +101,12 @@ Result<bool> IndexPreloader::RunPass() {
   const uint64_t start_count = start_count_;
   const bool is_started = start_count != applied_start_count_;
   // On average one node of the fleet appends them in each interval.
-  RETURN_IF_ERROR(
-      ApplyChanges(is_started || engine_.runtime.GenerateRandom() % member_ids.size() == 0));
+  const bool appends_pending_changes =
+      is_started || engine_.runtime.GenerateRandom() % member_ids.size() == 0;
+  if (appends_pending_changes || member_ids.size() < kMinLargeFleetMemberCount ||
+      engine_.runtime.GetTime() >= next_change_poll_time_) {
+    RETURN_IF_ERROR(ApplyChanges(appends_pending_changes));
+  }
   applied_start_count_ = start_count;
   if (is_started || engine_.runtime.GetTime() >= next_section_refresh_time_) {
     used_section_names_ = engine_.fleet_state->ListUsedSections();
@@ -132,6 +140,9 @@ Status IndexPreloader::ApplyChanges(bool appends_pending_changes) {
   if (appends_pending_changes) RETURN_IF_ERROR(engine_.change_log.AppendPendingChanges());
   RETURN_IF_ERROR(engine_.change_log.RefreshList(changes_));
   uint64_t sequence = next_sequence_.value_or(UINT64_MAX);
+  const bool has_few_changes = changes_.GetEndSequence() - sequence <= kMaxSlowPollChangeCount;
+  next_change_poll_time_ =
+      engine_.runtime.GetTime() + (has_few_changes ? kSlowChangePollInterval : Duration::zero());
   if (sequence < changes_.first_sequence || sequence > changes_.GetEndSequence()) {
     table_.MarkFilesStale(store_);
     scan_.reset();

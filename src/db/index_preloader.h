@@ -69,6 +69,7 @@ class IndexPreloader {
   std::optional<uint64_t> saved_sequence_;
   std::optional<DirectoryScan> scan_;
   TimePoint next_scan_time_ = TimePoint::min();
+  TimePoint next_change_poll_time_ = TimePoint::min();
   std::map<std::string, std::string> open_database_etags_;
   std::set<std::string> used_section_names_;
   uint64_t used_section_checksum_ = 0;

@@ -2,6 +2,8 @@
 
 #include "tests/support/engine_fixture.h"
 #include "tests/support/test_files.h"
+#include "util/checksum.h"
+#include "util/rendezvous_hash.h"
 
 namespace coldpage {
 namespace {
@@ -85,12 +87,34 @@ class IndexPreloaderTest : private TemporaryDirectory, public EngineFixture {
 TEST_F(IndexPreloaderTest, IdleDatabaseCostsTwoRequestsAndIsNeverPolled) {
   const TestProcess& node = StartPreloadingNode("a");
   EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
-  runtime_.SleepFor(7min);
+  runtime_.SleepFor(options_.limits.idle_timeout + 2min);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, kTenant), 2);
   EXPECT_TRUE(WakeWithoutMetadataRequest(node, 1));
-  runtime_.SleepFor(7min);
+  runtime_.SleepFor(options_.limits.idle_timeout + 2min);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, GetManifestKey(kTenant)), 1);
   EXPECT_EQ(node.CountRequests(StoreMethod::kPut, GetBootHintKey(kTenant)), 0);
+}
+
+TEST_F(IndexPreloaderTest, LargeFleetPollsLessOftenAndStillFollowsChanges) {
+  for (int index = 1; index < 200; ++index) member_ids_->insert(fmt::format("node-{}", index));
+  options_.loads_fleet_state = true;
+  const TestProcess& node = StartPreloadingNode("a");
+  const uint64_t initial_loaded_count = WaitForPreload(node).progress.loaded_count;
+  node.store->ResetCounters();
+  runtime_.SleepFor(2min);
+  EXPECT_NEAR(node.CountRequests(StoreMethod::kGet, "fleet/changed"), 3, 1);
+  EXPECT_NEAR(node.CountRequests(StoreMethod::kGet, "preload/changes"), 15, 2);
+  std::string name = "fork";
+  const auto get_score = [&](const std::string& member_id) {
+    return ComputePlacementScore(ComputeChecksum(member_id), ComputeChecksum(name));
+  };
+  while (std::ranges::max(*member_ids_, {}, get_score) != "a") {
+    name = GetForkName(runtime_.GenerateRandom());
+  }
+  ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, name, {}));
+  ASSERT_OK(tool_->engine->StoreFleetChanges());
+  StartPreloadingNode("node-1");  // Appends the pending change.
+  EXPECT_GT(WaitForPreload(node).progress.loaded_count, initial_loaded_count);
 }
 
 TEST_F(IndexPreloaderTest, DisabledNodeFetchesNothingAndDeletesOldFiles) {

@@ -18,6 +18,11 @@ constexpr Duration kLockTimeout = std::chrono::minutes(10);
 // A program can exit inside a transaction, which then never releases the writer lock.
 constexpr Duration kShutdownLockTimeout = std::chrono::milliseconds(500);
 
+// A flush costs a sparse writer four PUTs, and a longer log only uploaded bytes, of which it sends
+// few. So a log that spans this time can grow to this multiple of `flush_log_bytes`.
+constexpr Duration kMinSparseLogDuration = std::chrono::minutes(1);
+constexpr uint64_t kSparseLogSizeFactor = 3;
+
 constexpr std::string_view kRewriteName = "a flush or compaction";
 
 Status CheckIsOpen(const CommitQueue& queue) {
@@ -37,6 +42,23 @@ Result<MemoryPool::Grant> ReserveRewriteMemory(const EngineContext& engine, Memo
     flushed_bytes += uint64_t{record.inline_page_count()} * record.page_size();
   }
   return pool.Reserve(std::min(flushed_bytes, database_bytes), concurrency);
+}
+
+LogSize MeasureLog(const Content& content) {
+  LogSize log;
+  for (const CommitRecord& record : content.log()) log.AddRecord(record);
+  return log;
+}
+
+bool CanPostponeFlush(const Manifest& manifest, const PackLimits& limits) {
+  const auto oldest = std::ranges::find_if(manifest.retained(), IsLoggedVersion);
+  const LogSize log = MeasureLog(manifest.content());
+  return oldest != manifest.retained().end() &&
+         oldest->replaced_time() + ToWholeMilliseconds(kMinSparseLogDuration) <=
+             manifest.state_time() &&
+         log.segment_count == 0 &&
+         log.byte_count <=
+             std::min(kSparseLogSizeFactor * limits.flush_log_bytes, limits.max_log_bytes);
 }
 
 // Returns whether the flush of `source` into `flushed` gives cleanup work before its versions
@@ -76,10 +98,8 @@ std::shared_ptr<CommitQueue> Maintenance::GetOwnedQueue() const {
 bool Maintenance::IsDue(RewriteKind kind, const Content& content, bool is_idle) const {
   if (GetDueKind(content, is_idle) == kind) return true;
   // Every commit uploads the log, so flushes continue while a compaction waits for admission.
-  LogSize log;
-  for (const CommitRecord& record : content.log()) log.AddRecord(record);
   return kind == RewriteKind::kFlush &&
-         log.byte_count > engine_.options.pack_limits.flush_log_bytes;
+         MeasureLog(content).byte_count > engine_.options.pack_limits.flush_log_bytes;
 }
 
 std::atomic<bool>& Maintenance::GetBackgroundFlag(RewriteKind kind) {
@@ -97,6 +117,10 @@ RewriteKind Maintenance::TryStartBackgroundRun(bool is_idle) {
   RewriteKind kind = GetDueKind(base->manifest.content(), is_idle);
   if (has_background_compaction_ && IsDue(RewriteKind::kFlush, base->manifest.content(), is_idle)) {
     kind = RewriteKind::kFlush;
+  }
+  if (kind == RewriteKind::kFlush &&
+      CanPostponeFlush(base->manifest, engine_.options.pack_limits)) {
+    return RewriteKind::kNone;
   }
   return kind == RewriteKind::kNone || GetBackgroundFlag(kind).exchange(true) ? RewriteKind::kNone
                                                                               : kind;

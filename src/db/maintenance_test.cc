@@ -156,7 +156,7 @@ TEST_F(RewriteIsolationTest, FullLogNeedsNoPermitOrMemoryOfBackgroundWork) {
 }
 
 TEST_F(RewriteIsolationTest, CompactionAfterVeryLargeCommitStaysDueAcrossFlushes) {
-  options_.pack_limits = {.flush_log_bytes = 32 * kKiB};
+  options_.pack_limits = {};
   node_ = &StartNode("default-limits");
   RunCommits(1, 0);
   ASSERT_OK(CompactDatabase(*node_->engine, kTenant));
@@ -199,7 +199,7 @@ class FlushCostTest : public EngineFixture {
         ReadAllPages(GetValueOrThrow(node.Open(kTenant)->BeginRead({})).snapshot);
     std::string new_file = old_file;
     std::generate_n(new_file.begin() + first_page_index * kTestPageSize,
-                    options_.pack_limits.flush_log_bytes + kTestPageSize,
+                    3 * options_.pack_limits.flush_log_bytes + kTestPageSize,
                     [this] { return static_cast<char>(runtime_.GenerateRandom()); });
     MemoryPageChanges changes = MemoryPageChanges::CompareFiles(old_file, new_file, kTestPageSize);
     ASSERT_OK(GetValueOrThrow(node.BeginWrite())->Commit(changes));
@@ -207,6 +207,20 @@ class FlushCostTest : public EngineFixture {
     runtime_.SleepFor(20s);
   }
 };
+
+TEST_F(FlushCostTest, SparseWriterFlushesAThirdAsOften) {
+  TestProcess& node = StartNode("node");
+  ASSERT_OK(node.Increment(4 * kMiB / kTestPageSize));
+  for (const auto& [interval, expected_flush_count] : {std::pair(100ms, 3), {5000ms, 1}}) {
+    ASSERT_OK(CompactDatabase(*node.engine, kTenant));
+    const uint64_t initial_count = node.engine->GetStats().flush_count;
+    for (int index = 0; index < 50; ++index) {
+      ASSERT_OK(node.Increment(2 * kKiB / kTestPageSize));
+      runtime_.SleepFor(interval);
+    }
+    EXPECT_EQ(node.engine->GetStats().flush_count - initial_count, expected_flush_count);
+  }
+}
 
 TEST_F(FlushCostTest, FlushesWithoutGarbageShareOneCleanupAtTheirExpiry) {
   TestProcess& node = StartNode("node");

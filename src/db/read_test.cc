@@ -173,7 +173,7 @@ TEST_F(ReadTest, UnresolvedWritePreventsEviction) {
 
 TEST_F(ReadTest, DropCachesMakesTheNextReadCold) {
   TestProcess& node = StartNode("a");
-  ASSERT_OK(node.Increment(200));
+  ASSERT_OK(node.Increment(100));
   node.connections.clear();
   ASSERT_OK(node.engine->DropCaches(false));
   EXPECT_EQ(node.engine->GetStats().open_database_count, 0);

@@ -47,7 +47,7 @@ inline constexpr uint64_t kMaxDescribedCommitBytes = 16 * kMiB;
 // When the log and the overlay are folded. The simulator lowers these.
 struct PackLimits {
   uint64_t max_inline_commit_bytes = 128 * kKiB;  // A larger encoded commit is uploaded.
-  uint64_t flush_log_bytes = 64 * kKiB;
+  uint64_t flush_log_bytes = 32 * kKiB;
   uint64_t max_log_bytes = 4 * kMiB;  // Commits wait for a flush above this.
   uint64_t compaction_overlay_bytes = 256 * kKiB;
 };
