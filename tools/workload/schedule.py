@@ -85,6 +85,7 @@ def main() -> None:
         all_sizes |= sizes
     aged_tenants = [tenant for tenant in all_sizes
                     for _ in range(rng.randint(0, args.max_aging_writes))]
+    rng.shuffle(aged_tenants)
     write_jsonl(args.directory / "history.jsonl",
                 [make_request(tenant, samplers[all_sizes[tenant]], "write",
                               1000 * index / args.aging_writes_per_s)
