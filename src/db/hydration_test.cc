@@ -149,6 +149,18 @@ TEST_F(HydrationTest, BlocksOfIdleDatabasesAreEvictedFirst) {
   EXPECT_EQ(CountReadRounds(*snapshot), 0);
 }
 
+TEST_F(HydrationTest, BacksOffIfTheCachesKeepEvictingTheDatabase) {
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  for (PageNumber index = 0; index < 60; ++index) {
+    process.engine->GetCache().Clear();
+    ASSERT_OK(snapshot->ReadPage(100 + 100 * index, {}));
+    snapshot->Hydrate(true);
+    runtime_.SleepFor(1s);
+  }
+  EXPECT_NEAR(process.store->GetCounters().get_bytes, 4 * kDatabaseBytes, kDatabaseBytes * 0.5);
+}
+
 TEST_F(HydrationTest, DamagedReplyCostsOnlyTime) {
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);

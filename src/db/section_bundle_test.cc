@@ -41,6 +41,13 @@ class SectionBundleTest : public EngineFixture {
     return (runtime_.GetTime() - start_time) / kStoreDelay;
   }
 
+  static void MissInSecondTransaction(Snapshot& snapshot) {
+    snapshot.Hydrate(true);
+    const PageNumber page_number = snapshot.GetPageCount() / 2;
+    snapshot.FetchPages({&page_number, 1}, {});
+    snapshot.Hydrate(false);
+  }
+
   const TemporaryDirectory directory_;
   const std::string bundle_key_ = GetSectionKey(kTenant, kBundleSectionName);
 };
@@ -64,7 +71,7 @@ TEST_F(SectionBundleTest, WithoutItOnlyUsedSectionsOfALargeDatabaseAreHydrated) 
       process.engine->GetFleetState().RecordStatement("SELECT next_id FROM links",
                                                       size_class.database_bytes, {&use, 1});
     }
-    snapshot->Hydrate(true);
+    MissInSecondTransaction(*snapshot);
     runtime_.SleepFor(2 * kStoreDelay);
     return snapshot->FetchSections(ListSectionObjects(use.section), {}).IsReady();
   };
@@ -95,7 +102,7 @@ TEST_F(SectionBundleTest, PreloadedNodeHydratesUsedSectionsFromItsFile) {
   node.store->ResetCounters();
   const auto snapshot = GetValueOrThrow(node.Open()->BeginRead({})).snapshot;
   const uint64_t start_bytes = node.engine->GetCache().GetStats().memory_bytes;
-  snapshot->Hydrate(false);
+  MissInSecondTransaction(*snapshot);
   runtime_.SleepFor(kStoreDelay / 2);
   EXPECT_GE(node.engine->GetCache().GetStats().memory_bytes, start_bytes + use.section.size);
   EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "sections/"), 0);

@@ -1,5 +1,7 @@
 #include "snapshot/hydrator.h"
 
+#include <cmath>
+
 #include "snapshot/hydration_copy.h"
 
 namespace coldpage {
@@ -16,6 +18,8 @@ constexpr Duration kMaxPinDuration = std::chrono::seconds(5);
 constexpr Duration kCopyRequestDelay = std::chrono::milliseconds(4);
 constexpr Duration kUnpinCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kDiskWriteInterval = std::chrono::milliseconds(50);
+constexpr double kRefetchBackoffFactor = 4;
+constexpr double kMaxMissesPerCredit = 64;
 
 ObjectRange ToObjectRange(const FrameLocation& location) {
   return {location.object_identity, {location.offset, location.length}};
@@ -74,6 +78,8 @@ void Hydrator::RecordMiss(uint64_t object_identity) {
   if (now < first_transaction_end_time_ || now < next_credit_time_) return;
   // Misses that are closer together belong to one round.
   next_credit_time_ = now + access_.scheduler.GetCostModel().GetInputs().low_latency;
+  if (++miss_count_ < misses_per_credit_) return;
+  miss_count_ = 0;
   policy_.AddCredit(1);
   next_plan_time_ = now;
 }
@@ -102,6 +108,14 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
       (has_wide_round && first_transaction_end_time_ == kNoDeadline)) {
     return;
   }
+  const bool has_later_miss = next_credit_time_ != TimePoint::min();
+  // Its joins miss anyway, and take a second round without their sections. Those take dozens of
+  // requests, which a wake with one statement must not pay for.
+  if (is_too_large_ && has_later_miss && !std::exchange(has_hydrated_sections_, true)) {
+    const double bytes_per_round =
+        HydrationPolicy::GetBytesPerRound(access_.scheduler.GetCostModel());
+    policy_.AddCredit(-(sections.HydrateUsedSections(view, bytes_per_round) / bytes_per_round));
+  }
   // The blocks that a partial copy omits do not wait for it.
   std::vector<ObjectRange> copied_ranges;
   if (ExpectsBlocks()) {
@@ -119,17 +133,14 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
   };
   next_plan_time_ = kNoDeadline;
   last_use_time_ = runtime_.GetTime();
-  const bool has_later_miss = next_credit_time_ != TimePoint::min();
   if (!has_later_miss && access_.cache->GetHydrationPause().SkipsAttempt(last_use_time_)) return;
   const Content& content = view.GetContent();
   const uint64_t max_bytes = access_.cache->GetMaxHydratedDatabaseBytes();
   const CostModel model = access_.scheduler.GetCostModel();
-  // Its later joins miss anyway, and take a second round without their sections.
-  if (GetObjectBytes(content) > std::min<double>(max_bytes, policy_.GetCompletionBudget(model)) &&
-      !std::exchange(is_too_large_, true)) {
-    const double bytes_per_round = HydrationPolicy::GetBytesPerRound(model);
-    policy_.AddCredit(-(sections.HydrateUsedSections(view, bytes_per_round) / bytes_per_round));
-  }
+  const uint64_t object_bytes = GetObjectBytes(content);
+  is_too_large_ |=
+      object_bytes >
+      std::min<double>(max_bytes, requested_bytes_ + policy_.GetCompletionBudget(model));
   const HydrationPolicy::Plan plan =
       policy_.ChooseRequests(content, model,
                              {.database_bytes = max_bytes,
@@ -145,6 +156,11 @@ void Hydrator::HydrateIfDue(const ContentView& view, SectionStore& sections, boo
       break;
     }
   }
+  // If the caches keep evicting the database, each further pass over it needs more misses.
+  const double pass_count =
+      std::round(requested_bytes_ / std::max<double>(std::min(object_bytes, max_bytes), 1));
+  misses_per_credit_ = static_cast<int>(
+      std::clamp(std::pow(kRefetchBackoffFactor, pass_count - 1), 1.0, kMaxMissesPerCredit));
 }
 
 bool Hydrator::IsInUnhydratedPage() {

@@ -93,6 +93,9 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   TimePoint next_plan_time_ GUARDED_BY(mutex_) = TimePoint::min();  // kNoDeadline until a miss.
   std::optional<uint64_t> copy_checksum_ GUARDED_BY(mutex_);
   uint64_t requested_bytes_ GUARDED_BY(mutex_) = 0;  // Received or in flight.
+  int miss_count_ GUARDED_BY(mutex_) = 0;            // Since the last credit.
+  int misses_per_credit_ GUARDED_BY(mutex_) = 1;
+  bool has_hydrated_sections_ GUARDED_BY(mutex_) = false;
   bool is_too_large_ GUARDED_BY(mutex_) = false;
   bool exceeds_memory_ GUARDED_BY(mutex_) = false;
   bool stays_active_ GUARDED_BY(mutex_) = false;
