@@ -20,7 +20,19 @@ namespace {
 
 constexpr int kMaxUpdateAttemptCount = 5;
 
+// Includes a deleted database whose replacement was started and not published.
+bool IsDeletedAndNotReplaced(const Manifest& manifest) {
+  return manifest.state() == Manifest::DELETED ||
+         (manifest.state() == Manifest::CREATING && manifest.deletion_time() != 0);
+}
+
 Status CheckIsUpdatable(const Manifest& manifest, const std::string& file_path) {
+  if (IsDeletedAndNotReplaced(manifest)) {
+    return MakeError(StatusCode::kAlreadyExists,
+                     "database {:?} has been deleted through Coldpage; remove its file, or import "
+                     "that file with --force",
+                     manifest.database_name());
+  }
   const uint64_t path_hash = manifest.import_source().required_path_hash();
   std::string_view cause;
   if (!HasValidImportSource(manifest)) {
@@ -60,9 +72,9 @@ class DatabaseUpdate {
     if (options_.stores_size_class) RequestHints();
     ASSIGN_OR_RETURN(const ManifestPointer stored, database_.GetReader().GetTracker().Refresh());
     base_ = stored->manifest;
-    const bool is_live = base_.state() == Manifest::LIVE;
+    const bool is_new = base_.state() != Manifest::LIVE && !IsDeletedAndNotReplaced(base_);
     const Status updatable = CheckIsUpdatable(base_, file_path);
-    if (is_live && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
+    if (!is_new && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
     const ImportSource& source = base_.import_source();
     if (updatable.ok() && source.metadata_hash() != 0 &&
         source.metadata_hash() == options_.file_metadata_hash) {

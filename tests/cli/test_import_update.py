@@ -187,6 +187,17 @@ def test_refuses_database_that_changed_through_coldpage(
     assert dump_database(programs, tmp_path) == list(connection.iterdump())
 
 
+@pytest.mark.parametrize("options", [[], ["--purge"]], ids=["delete", "purge"])
+def test_deleted_database_stays_deleted(programs: Programs, path: Path, options: list[str]) -> None:
+    run_update(programs, path)
+    programs.run_command("delete", "acme", *options)
+    assert "has been deleted" in run_update(programs, path, exit_code=1)
+    assert programs.run_command("list").stdout == ""
+    run_update(programs, path, "--force")
+    run_update(programs, path)
+    assert programs.run_sql("acme", COUNT_SQL) == "1000"
+
+
 @pytest.mark.parametrize("row_count", [300, 3000], ids=["commit", "replacement"])
 def test_write_during_upload_is_not_lost(delayed_programs: Programs, path: Path, row_count: int,
                                          connection: sqlite3.Connection) -> None:
