@@ -94,6 +94,8 @@ Status WriteBuffer::Finish(BaseReader read_base) {
   ASSIGN_OR_RETURN(const DatabaseHeader header,
                    ParseDatabaseHeader({header_bytes.data(), header_bytes.size()}));
   page_size_ = header.page_size;
+  // The backup of an empty database truncates page 1 to the page size of its source.
+  size_ = std::max<uint64_t>(size_, page_size_);
   if (header.page_count > GetPageCount()) {
     return MakeError(StatusCode::kCorrupt, "the header has a page count of {}, but the file has {}",
                      header.page_count, GetPageCount());

@@ -168,3 +168,13 @@ def test_extension_takes_no_signal_of_its_host(programs: Programs) -> None:
         # The kernel delivers it to any thread that does not block it, which ends the process.
         os.kill(os.getpid(), signal.SIGTERM)
         assert signal.sigwait([signal.SIGTERM]) == signal.SIGTERM""")
+
+
+def test_backup_of_empty_database_with_smaller_pages(programs: Programs) -> None:
+    programs.run_python("""
+        source = sqlite3.connect(":memory:")
+        source.execute("PRAGMA page_size=1024")
+        source.backup(connect("tenant"))
+    """)
+    assert programs.run_sql(
+        "tenant", "SELECT count(*) FROM sqlite_schema; PRAGMA integrity_check") == "0\nok"
