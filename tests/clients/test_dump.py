@@ -89,6 +89,20 @@ def test_dump_reloads_through_every_node(cluster: Cluster, tmp_path: Path) -> No
     assert statuses == [401, 403, 404, 400]
 
 
+def test_dump_keeps_row_that_fails_its_check(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster.start_node()
+    node.create_items_database("tenant").execute_script("""
+        CREATE TABLE booking(start_time CHECK (start_time > CURRENT_TIMESTAMP));
+        PRAGMA ignore_check_constraints=ON;
+        INSERT INTO booking VALUES ('2020-01-01')""")
+    dump = send_request("GET", f"{node.url}/db/tenant/dump").body
+    reloaded = sqlite3.connect(load_dump(dump, tmp_path / "reloaded.db"))
+    assert reloaded.execute("SELECT * FROM booking").fetchall() == [("2020-01-01",)]
+    node.create_database("reloaded")
+    node.connect("reloaded").execute_script(dump.decode())
+    assert node.connect("reloaded").execute("SELECT * FROM booking") == [("2020-01-01",)]
+
+
 def test_large_dump_has_one_version_and_blocks_no_query(cluster: Cluster, tmp_path: Path) -> None:
     node = cluster.start_node("--threads", "1")
     client = node.create_items_database("tenant")

@@ -47,6 +47,8 @@ class SqlDump {
                       "NOT NULL ORDER BY type != 'table', name = 'sqlite_sequence', rowid"));
     // After exactly these two statements, the shell allows writes to the schema and shadow tables.
     output_ = "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n";
+    // A stored row can fail its CHECK, such as one that compares it with CURRENT_TIMESTAMP.
+    output_ += "PRAGMA ignore_check_constraints=ON;\n";
     for (const std::vector<std::string>& object : objects) {
       const std::string& name = object[1];
       const std::string& sql = object[2];
@@ -69,7 +71,7 @@ class SqlDump {
     }
     RETURN_IF_ERROR(QueryTextRows("COMMIT"));
     if (has_virtual_table_) output_ += "PRAGMA writable_schema=RESET;\n";
-    output_ += "COMMIT;\n";
+    output_ += "PRAGMA ignore_check_constraints=OFF;\nCOMMIT;\n";
     return write_(output_);
   }
 
