@@ -236,6 +236,29 @@ test("requests beyond the queue limit run in order, also if the client reads lat
   }
 });
 
+test("queued requests wait for a client that does not read its replies", async (context) => {
+  const raw = await RawSocket.openWithStream(context);
+  const observer = await RawSocket.openWithStream(context);
+  const countSql = "SELECT count(*) FROM sqlite_schema WHERE name = 'last_request'";
+  const sendSql = (sql) => raw.sendRequest({ type: "execute", stream_id: 1, stmt: { sql } });
+  const readCount = 600; // Their replies exceed the kernel's socket buffers.
+  raw.socket.pause();
+  // The node reads all requests while the first one waits for the writer lock.
+  await observer.executeSql("BEGIN IMMEDIATE");
+  sendSql("CREATE TABLE first_request(value)");
+  for (let index = 0; index < readCount; ++index) sendSql("SELECT zeroblob(45000)");
+  sendSql("CREATE TABLE last_request(value)");
+  await sleep(300);
+  await observer.executeSql("ROLLBACK");
+  await sleep(1500);
+  assert.equal(await observer.executeSql(countSql), "0");
+  raw.socket.resume();
+  for (let index = 0; index < readCount + 2; ++index) {
+    assert.equal((await raw.receiveMessage()).type, "response_ok");
+  }
+  assert.equal(await observer.executeSql(countSql), "1");
+});
+
 test("messages and streams are limited", async (context) => {
   const raw = await RawSocket.openWithStream(context);
   const text = "é".repeat(1_500_000);

@@ -56,8 +56,11 @@ class WebSocketSession final : public WebSocketHandler {
     }
   }
 
+  void HandleMessageSent() override { ResumePausedStreams(); }
+
   void HandleDisconnect() override {
     is_disconnected_ = true;
+    ResumePausedStreams();
     cursors_.clear();
     for (const auto& [stream_id, stream] : std::exchange(streams_, {})) {
       EnqueueRequest(stream, {.action = Action::kCloseStream});
@@ -120,7 +123,7 @@ class WebSocketSession final : public WebSocketHandler {
     bool is_held = false;  // A node holds state for `baton`.
     bool is_expired = false;
     std::optional<int32_t> cursor_id;
-    std::list<QueuedRequest> requests;  // The first one is running.
+    std::list<QueuedRequest> requests;  // The first one is running, unless the stream is paused.
   };
 
   using StreamPointer = std::shared_ptr<SocketStream>;
@@ -299,7 +302,16 @@ class WebSocketSession final : public WebSocketHandler {
   }
 
   void RunQueuedRequests(const StreamPointer& stream) {
-    while (!stream->requests.empty() && !StartFirstRequest(stream)) RemoveFirstRequest(*stream);
+    for (; !stream->requests.empty(); RemoveFirstRequest(*stream)) {
+      if (!socket_.CanSend()) return paused_streams_.push_back(stream);
+      if (StartFirstRequest(stream)) return;
+    }
+  }
+
+  void ResumePausedStreams() {
+    for (; !paused_streams_.empty() && socket_.CanSend(); paused_streams_.pop_front()) {
+      RunQueuedRequests(paused_streams_.front());
+    }
   }
 
   void RemoveFirstRequest(SocketStream& stream) {
@@ -423,6 +435,7 @@ class WebSocketSession final : public WebSocketHandler {
   const int version_;
   std::shared_ptr<const HttpHead> credentials_;  // Null before the first hello.
   std::unordered_map<int32_t, StreamPointer> streams_;
+  std::list<StreamPointer> paused_streams_;  // They wait until the client has read more replies.
   std::unordered_map<int32_t, std::shared_ptr<Cursor>> cursors_;
   std::unordered_map<int32_t, SqlText> sql_texts_;
   uint64_t sql_bytes_ = 0;

@@ -22,6 +22,8 @@ class WebSocket {
 
   // Queues a text message. `memory_owner`, which accounts for it, is kept until it is sent.
   virtual void SendMessage(std::string message, std::shared_ptr<void> memory_owner) = 0;
+  // While this is false, too many bytes are queued, and the handler should start no request.
+  virtual bool CanSend() const = 0;
   // Delivers no further message, and closes once the handler's pending requests are answered.
   virtual void Close(CloseCode code, std::string_view reason) = 0;
   // Ends the limits on the time and the message size of an unauthenticated client. Call it once.
@@ -40,6 +42,7 @@ class WebSocketHandler {
   virtual ~WebSocketHandler() = default;
 
   virtual void HandleMessage(std::string message) = 0;
+  virtual void HandleMessageSent() = 0;
   // The handler is destroyed after this call and the completion of its last task.
   virtual void HandleDisconnect() = 0;
   // Called periodically. Closes the socket if its requests can only fail.

@@ -24,7 +24,7 @@ constexpr Duration kPingInterval = std::chrono::seconds(25);
 // A request that crosses the close frame fails, so a drain first waits this long for a pause.
 constexpr Duration kDrainPauseTimeout = std::chrono::seconds(2);
 constexpr size_t kMinMessageBufferBytes = kKiB;
-// Above this, no further message is read.
+// Above this, no further message is read, and no request starts.
 constexpr size_t kMaxQueuedOutputBytes = 64 * kKiB;
 // Beast's state and read buffer, and the handler.
 constexpr size_t kWebSocketOverheadBytes = 8 * kKiB;
@@ -93,9 +93,14 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
 
   void SendMessage(std::string message, std::shared_ptr<void> memory_owner) override {
     if (is_disconnected_) return;
-    output_bytes_ += sizeof(OutgoingMessage) + message.size();
     output_.push_back({std::move(message), std::move(memory_owner)});
+    output_bytes_ += output_.back().GetTotalBytes();
+    uncounted_output_bytes_ += output_.back().GetUncountedBytes();
     last_message_time_ = GetSystemRuntime().GetTime();
+  }
+
+  bool CanSend() const override {
+    return is_disconnected_ || output_bytes_ <= kMaxQueuedOutputBytes;
   }
 
   void Close(CloseCode code, std::string_view reason) override {
@@ -172,6 +177,12 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
 
  private:
   struct OutgoingMessage {
+    size_t GetTotalBytes() const { return sizeof(OutgoingMessage) + text.size(); }
+    // The account of `memory_owner` does not count its last, partial granule.
+    size_t GetUncountedBytes() const {
+      return sizeof(OutgoingMessage) + text.size() % MemoryAccount::kGranuleBytes;
+    }
+
     std::string text;
     std::shared_ptr<void> memory_owner;
   };
@@ -207,10 +218,7 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   }
 
   void ContinueReading() {
-    if (is_reading_ || close_reason_ || output_bytes_ > kMaxQueuedOutputBytes ||
-        !handler_->CanReceive()) {
-      return;
-    }
+    if (is_reading_ || close_reason_ || !CanSend() || !handler_->CanReceive()) return;
     if (input_size_ == input_.size()) {
       const size_t added_bytes = std::max(input_size_, kMinMessageBufferBytes);
       if (const Status status = account_ ? account_->Add(added_bytes) : Status(); !status.ok()) {
@@ -240,8 +248,10 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
       is_writing_ = true;
       stream_.async_write(asio::buffer(output_.front().text), MakeCompletion([this](size_t) {
                             is_writing_ = false;
-                            output_bytes_ -= sizeof(OutgoingMessage) + output_.front().text.size();
+                            output_bytes_ -= output_.front().GetTotalBytes();
+                            uncounted_output_bytes_ -= output_.front().GetUncountedBytes();
                             output_.pop_front();
+                            handler_->HandleMessageSent();
                           }));
     } else if (close_reason_ && !handler_->HasPendingRequests()) {
       is_open_ = false;
@@ -259,10 +269,10 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
 
   void UpdateEvictionOrder() {
     // An account does not count its last, partial granule.
-    const uint64_t uncounted_bytes =
-        std::min<uint64_t>(output_bytes_ + (account_ ? account_->GetUsedBytes() : input_.size()),
-                           MemoryAccount::kGranuleBytes);
+    const uint64_t uncounted_bytes = std::min<uint64_t>(
+        account_ ? account_->GetUsedBytes() : input_.size(), MemoryAccount::kGranuleBytes);
     const uint64_t byte_count = kWebSocketOverheadBytes + uncounted_bytes +
+                                uncounted_output_bytes_ +
                                 stream_.next_layer().GetSocket().EstimateMemoryBytes();
     const WebSocketLimits& limits = loop_.server_.limits_;
     loop_.eviction_order_.Remove(connection_id_);
@@ -283,6 +293,7 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   size_t input_size_ = 0;  // The received part of `input_`.
   std::list<OutgoingMessage> output_;
   size_t output_bytes_ = 0;
+  size_t uncounted_output_bytes_ = 0;
   std::optional<beast::websocket::close_reason> close_reason_;
   bool is_open_ = false;  // Between the opening and the closing handshake.
   bool is_reading_ = false;
