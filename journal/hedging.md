@@ -223,3 +223,6 @@ lengthened the queue for the CPU, and were dropped.
 | Ranges split at 1 MiB, up to eight | 631, 488 | 6.6, 6.7 |
 | The same, and a second copy after a first round above the 80th percentile | 881, with refusals | 7.2 |
 | The same, with three copies above the 90th | 675 | 6.6 |
+
+Later, with jemalloc, the second copy alone was limited to rounds of under 2 ms of CPU time. It gave 360, 366
+and 345 ms against 438, 385 and 346, which is within the noise, and was not kept.

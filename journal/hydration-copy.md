@@ -69,3 +69,43 @@ Delaying the rest of the hydration until a round of more than 16 ranges has ende
 An import reads the copy's bytes back and uploads them again. In one run on a busy machine, files of 80 to
 600 MB took 0.8 to 1.8 s longer; so did 2 GB, by 3.4 s and without a copy, so that is mostly noise. The
 calculated cost is 0.5 to 0.8 s.
+
+## Result
+
+Seed 5, which was not used for tuning. Three runs of each build, alternating. The later builds also have
+other changes to hydration, the connection pool and the allocator. Times are in ms.
+
+| Cold, 2,000 wakes on 6 nodes | 599f396 | 35b5d34 |
+|---|---|---|
+| p50 | 146, 144, 144 | 132, 133, 131 |
+| p75 | 169, 169, 170 | 154, 153, 151 |
+| p99 | 256, 250, 254 | 234, 231, 229 |
+| p99 up to 30 MB | 182, 192, 203 | 192, 173, 173 |
+| Requests | 27.7, 27.4, 27.4 | 27.8, 28.4, 28.4 |
+| MB, both directions | 17.5, 17.3, 17.2 | 17.7, 18.3, 18.3 |
+| Node CPU | 44, 37, 37 | 43, 38, 39 |
+
+Small tenants exceed 175 ms when a slow transfer counts as load, and the next wakes skip their copies. In
+one logged run on this shared machine, 4% of wakes read no copy.
+
+| Other conditions | 599f396 | Later build | Its commit |
+|---|---|---|---|
+| `correlated`, 700 wakes on 4 nodes: p99 | 301, 298, 298 | 299, 281, 286 | 35b5d34 |
+| `correlated` and preloaded, 600 wakes: p99 | 160, 165, 164 | 164, 163, 164 | 35b5d34 |
+| `--no-hydration`, 600 wakes on 8 nodes: p50 | 187, 187, 185 | 167, 163, 166 | 35b5d34 |
+| Its requests | 17.2, 17.3, 17.5 | 19.3, 19.4, 19.4 | 35b5d34 |
+| Its node CPU | 27.5, 21.5, 21.8 | 25.9, 19.6, 19.9 | 35b5d34 |
+| Preloaded 2 GB, 150 wakes on 3 nodes: p99 | 190, 173, 188 | 173, 183, 169 | de65f60 |
+| 130 cold wakes a second on one core: p99 | 346, 333, 374 | 438, 385, 346 | de65f60 |
+| Its requests | 5.8, 5.7, 5.6 | 6.2, 8.2, 6.9 | de65f60 |
+| Its node CPU | 5.8, 5.8, 5.8 | 6.4, 5.9, 6.0 | de65f60 |
+
+Without hydration, de65f60 had a p50 of 170, 166 and 166 with 19.6 to 19.9 requests, alternating with
+a23bdae's 165, 167 and 167 with 17.9 to 18.3.
+
+One core is 75 to 83% busy at 130 cold wakes a second, which leaves no time for the duplicates that 300 ms
+needs. A preloaded wake costs it 5.8 ms, and 300 a second need 3.3: it answered all wakes at 180 a second
+with a p99 of 593 ms, and 61% of them at 300.
+
+Learned frames still gain when the first query repeats. One run of 400 wakes gave a p50 of 93, a p99 of 172
+and 19 requests, against 136, 256 and 26 with `--no-learning`.
