@@ -62,7 +62,7 @@ class MigrationJobRun {
         is_match = true;
         unmatched_patterns.erase(pattern);
       }
-      if (is_match) names.push_back(name);
+      if (is_match && job_.bulk.shard.ContainsDatabase(name)) names.push_back(name);
       return Status();
     }));
     if (unmatched_patterns.empty()) return names;
@@ -166,6 +166,7 @@ void AddMigrationOptions(CLI::App& command, CLI::Option* all_option, MigrationJo
       ->needs(directory_option)
       ->excludes(status_option, mark_option);
   AddBulkOptions(command, job.bulk);
+  AddShardOption(command, job.bulk.shard)->needs(all_option);
 }
 
 Status RunMigrationJob(Engine& engine, LeasedEngine& leased_engine, const MigrationJob& job,

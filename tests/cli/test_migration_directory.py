@@ -219,6 +219,18 @@ def test_baseline_of_database_that_another_tool_migrated(programs: Programs,
     assert migrations.read_log("empty") == ["1.sql", "2.sql", "3.sql"]
 
 
+def test_shards_select_each_match_once(programs: Programs) -> None:
+    names = [f"canary-{index}" for index in range(8)]
+    for name in (*names, "other"):
+        programs.run_command("create", name)
+    shards = [programs.query_json("sql", "--all", "SELECT 1", "--match", "canary-*",
+                                  "--match", "canary-1", "--shard", shard)
+              for shard in ("1/2", "2/2")]
+    assert all(shards)
+    assert sorted(row["_database"] for rows in shards for row in rows) == names
+    programs.run_command("sql", "other", "SELECT 1", "--shard", "1/2", exit_code=2)
+
+
 def test_match_and_status(programs: Programs, migrations: Migrations) -> None:
     for name in ("canary-1", "canary-2"):
         programs.run_command("create", name)
