@@ -96,6 +96,7 @@ describes the present.
 - [sqlite-cache-invalidation.md](sqlite-cache-invalidation.md): Invalidating SQLite's page cache and schema
 - [deferred-transactions.md](deferred-transactions.md): Deferred transactions that read before they write
 - [websocket.md](websocket.md): WebSocket, Hrana 1 and dumps
+- [usage.md](usage.md): Counting and storing usage
 - [stream-semantics.md](stream-semantics.md): A stream as a new SQLite connection
 - [foreign-keys.md](foreign-keys.md): Foreign keys on nodes and in the CLI
 - [sql-tokenizer.md](sql-tokenizer.md): One SQL tokenizer

@@ -17,6 +17,8 @@ void AddHistoryCommands(CommandLine& command_line);
 // compact, gc
 void AddMaintenanceCommands(CommandLine& command_line);
 void AddSettingsCommands(CommandLine& command_line);
+// usage, queries
+void AddActivityCommands(CommandLine& command_line);
 void AddBackupCommand(CommandLine& command_line);
 void AddUpgradeCommand(CommandLine& command_line);
 

@@ -10,6 +10,7 @@
 #include "cli/script_validation.h"
 #include "server/api/api_error.h"
 #include "sql/analysis.h"
+#include "sql/page_limit.h"
 
 namespace coldpage {
 namespace {
@@ -90,7 +91,10 @@ Status ResolvePositionals(SqlArguments& arguments) {
                      "{:?} is a path, not SQL; pass '--migrations DIRECTORY' or '- < FILE'",
                      job.sql);
   }
-  return ValidateScript(job.sql);
+  RETURN_IF_ERROR(ValidateScript(job.sql));
+  PageLimitCheck page_limit;
+  page_limit.AddSql(job.sql);
+  return page_limit.GetStatus();
 }
 
 Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& arguments) {

@@ -144,6 +144,7 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
   self->periodic_tasks_.emplace_back(kPurgeInterval, [self] {
     const Status status = self->PurgeDeletedDatabases();
     if (!status.ok()) GetLogger().warn("cannot purge deleted databases: {}", status.ToString());
+    self->runner_.GetUsageMeter().StoreDueCounts();
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
@@ -295,8 +296,14 @@ Status Node::Shutdown() {
     return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
   });
   runner_.GetStreams().CloseAllStreams();
+  const auto store_usage = [this] {
+    if (const Status status = runner_.GetUsageMeter().StoreCounts(); !status.ok()) {
+      GetLogger().error("cannot store the usage: {}", status.ToString());
+    }
+  };
   // A node with no peer runs queries itself, so it needs its lease until the port has closed.
   const bool has_peers = !membership_->GetActiveMembers().empty();
+  store_usage();  // A report does not ask a node whose lease has ended.
   Status status = has_peers ? engine_->Shutdown() : Status();
 
   WaitUntil(start_time + options_.drain_time, [] { return false; });
@@ -307,6 +314,7 @@ Status Node::Shutdown() {
   server_->Stop();
   websockets_.Stop();
   runner_.GetStreams().CloseAllStreams();
+  store_usage();
   return has_peers ? status : engine_->Shutdown();
 }
 

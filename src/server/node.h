@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/member_discovery.h"
+#include "server/admin/activity_endpoint.h"
 #include "server/admin/admin_endpoint.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/http/http_server.h"
@@ -84,6 +85,7 @@ class Node {
   QueryRunner runner_;
   HranaEndpoint hrana_endpoint_;
   AdminEndpoint admin_endpoint_;
+  ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};
 
   Mutex state_mutex_;
   bool is_draining_ GUARDED_BY(state_mutex_) = false;

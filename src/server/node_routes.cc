@@ -185,6 +185,7 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
   const bool is_get = exchange.GetHead().method == "GET";
   const bool is_post = exchange.GetHead().method == "POST";
+  if (auto response = activity_endpoint_.HandleRequest(exchange)) return *std::move(response);
   if (path.starts_with(AdminEndpoint::kPathPrefix)) return admin_endpoint_.HandleRequest(exchange);
   if (is_get && path == "/metrics") return MakeMetricsResponse();
   if (path.starts_with("/admin/")) {

@@ -85,6 +85,7 @@ class RoutedQuery {
                  .target = exchange.GetPath(),
                  .prepare_copy = [this](PeerRequest& copy) { PrepareCopy(copy); },
                  .history = std::move(history)} {
+    query.is_forwarded = is_forwarded_;
     query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
     query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
   }

@@ -26,9 +26,9 @@ void AppendStatementResult(std::string& output, const StatementOutcome& outcome)
   output.append(R"(,"rows":[)").append(outcome.json).append("],");
   AppendChangeFields(output, outcome.summary);
   output += R"(,"rows_read":)";
-  AppendInteger(output, outcome.row_count);
+  AppendInteger(output, outcome.usage.read_count);
   output += R"(,"rows_written":)";
-  AppendInteger(output, outcome.summary.affected_row_count);
+  AppendInteger(output, outcome.usage.written_count);
   output += R"(,"query_duration_ms":)";
   AppendJsonNumber(output, ToMilliseconds(outcome.duration));
   output += '}';

@@ -4,6 +4,7 @@
 
 #include "server/admission/limits.h"
 #include "server/api/statement_codec.h"
+#include "sql/page_limit.h"
 
 namespace coldpage {
 namespace {
@@ -145,6 +146,7 @@ class PipelineRun {
     const StatementSettings& settings = pipeline_.settings[index];
     StatementOutcome& outcome = outcome_.statements[index];
     outcome.is_skipped = false;
+    if (options_.running_statement_index != nullptr) *options_.running_statement_index = index;
     const TimePoint start_time = GetSystemRuntime().GetTime();
     StatementCall call{.index = index,
                        .precedes_write = precedes_write_[index],
@@ -165,6 +167,8 @@ class PipelineRun {
     } else if (request.type == RequestType::kDescribe) {
       record_result({session_.Describe(index, outcome.json)});
       result_bytes_ += outcome.json.size();
+    } else if (Status limit = CheckPageLimit(index, pipeline_.statements[index].sql); !limit.ok()) {
+      record_result({ToApiError(limit)});
     } else {
       if (options_.consume_row) {
         call.consume_row = options_.consume_row;
@@ -179,6 +183,7 @@ class PipelineRun {
       }
       result_bytes_ += outcome.summary.columns_json.size();
     }
+    outcome.usage = session_.TakeRowCounts();
     outcome.duration = GetSystemRuntime().GetTime() - start_time;
     if (outcome.error) {
       result_bytes_ -= outcome.json.size();
@@ -195,7 +200,9 @@ class PipelineRun {
       call.defers_commit = sql.size() > undeferred_size;
       const bool was_autocommit = session_.IsAutocommit();
       SetCommitPosition(number);
-      std::optional<StatementResult> result = session_.ExecuteNext(call, sql);
+      const Status status = CheckPageLimit(call.index, sql);
+      std::optional<StatementResult> result =
+          status.ok() ? session_.ExecuteNext(call, sql) : StatementResult{ToApiError(status)};
       if (!result) return;
       if (result->includes_next_statement) ++number;
       RecordResult(*std::move(result), call.index, number, was_autocommit);
@@ -207,6 +214,20 @@ class PipelineRun {
       }
     }
     if (outcome.commit == CommitOutcome::kSaved) AddSavedPosition(*outcome.error);
+  }
+
+  // `sql` is a suffix of `pipeline_.statements[index]`. Its first statement is about to run.
+  Status CheckPageLimit(size_t index, std::string_view sql) {
+    if (pipeline_.baton || pipeline_.settings[index].analysis.is_repeatable ||
+        !SetsPageLimit(sql)) {
+      return {};
+    }
+    if (!page_limit_status_) {
+      PageLimitCheck check;
+      for (const BoundStatement& statement : pipeline_.statements) check.AddSql(statement.sql);
+      page_limit_status_ = ClosesStream(pipeline_) ? check.GetStatus() : Status();
+    }
+    return *page_limit_status_;
   }
 
   void SetCommitPosition(size_t number) const {
@@ -334,6 +355,7 @@ class PipelineRun {
   std::vector<CommitPoint> commits_;    // Saved or deferred. After EndRequest, only the saved ones.
   Status failure_;                      // The error after which the pipeline saves nothing more.
   bool is_transaction_failed_ = false;  // Until the client's COMMIT or ROLLBACK.
+  std::optional<Status> page_limit_status_;
   uint64_t result_bytes_ = 0;
   uint64_t charged_bytes_ = 0;
 };

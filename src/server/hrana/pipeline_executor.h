@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "server/sessions/sql_session.h"
 
 namespace coldpage {
@@ -13,6 +15,7 @@ struct StatementOutcome {
   // The rows, separated by commas, or for a cursor as lines. For describe, its result.
   std::string json;
   int64_t row_count = 0;
+  RowCounts usage;
   Duration duration{0};
 };
 
@@ -34,8 +37,9 @@ struct ExecutionOptions {
   ProgressCheck check_progress;                  // See SqlSession::BeginRequest.
   std::function<Status()> check_index_progress;  // See RequestOptions.
   MemoryAccount* result_account = nullptr;
-  TrackedRequest* tracked_request = nullptr;  // Optional.
-  RowConsumer consume_row;                    // If set, the outcome has no rows.
+  TrackedRequest* tracked_request = nullptr;               // Optional.
+  RowConsumer consume_row;                                 // If set, the outcome has no rows.
+  std::atomic<size_t>* running_statement_index = nullptr;  // Optional. An output.
 };
 
 // Runs the requests of a resolved pipeline. A commit that another write follows is deferred, so

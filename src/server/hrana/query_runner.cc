@@ -168,11 +168,25 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   }
 
   ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome, copy));
+  RecordUsage(query, outcome, copy);
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
   const Duration cpu_time = GetThreadCpuTime() - query.start_cpu_time;
   RecordTiming(query, *trace, cpu_time, response);
   quarantine_.ReportCompletedRequest(query.fingerprint);
   return response;
+}
+
+void QueryRunner::RecordUsage(const Query& query, const PipelineOutcome& outcome,
+                              const RequestCopy* copy) {
+  // A node disconnects before it resends a request.
+  const bool is_final = copy != nullptr ? copy->IsReplyFinal() : outcome.may_have_committed;
+  if (!is_final &&
+      (query.has_store_error || (query.is_forwarded && query.is_client_disconnected()))) {
+    return;
+  }
+  RowCounts counts;
+  for (const StatementOutcome& statement : outcome.statements) counts += statement.usage;
+  usage_meter_.RecordRows(query.database_name, counts);
 }
 
 void QueryRunner::UpdateLease(Stream& stream) {
@@ -276,6 +290,8 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   Runtime& runtime = GetSystemRuntime();
   const TimePoint deadline = query.start_time + options_.query_timeout;
   TimePoint next_check_time = query.start_time + kYieldInterval;
+  RunningQueries::Entry entry(running_queries_, query.database_name, query.pipeline,
+                              query.start_time);
   // An index repair continues without its client, or else every retry would start it again.
   std::atomic<bool> is_checking_indexes = false;
   const auto is_cancelled = [&] {
@@ -283,6 +299,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
            (copy != nullptr ? copy->IsCancelled() : query.is_client_disconnected());
   };
   const auto check_progress = [&](bool is_stepping) -> Status {
+    if (entry.IsCancelled()) return {StatusCode::kCancelled, "an operator cancelled the query"};
     if (runtime.GetTime() < next_check_time) return {};
     if (is_cancelled()) {
       return copy != nullptr ? copy->MakeCancellationError()
@@ -306,8 +323,8 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     is_checking_indexes.store(false, std::memory_order_relaxed);
     return check_progress(is_stepping);
   };
-  const StatementWatch watch([&is_cancelled, deadline] {
-    return GetSystemRuntime().GetTime() > deadline || is_cancelled();
+  const StatementWatch watch([&] {
+    return GetSystemRuntime().GetTime() > deadline || entry.IsCancelled() || is_cancelled();
   });
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,
@@ -318,7 +335,8 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                           .check_index_progress = std::cref(check_index_progress),
                           .result_account = query.account,
                           .tracked_request = copy ? &copy->GetTrackedRequest() : nullptr,
-                          .consume_row = query.consume_row});
+                          .consume_row = query.consume_row,
+                          .running_statement_index = &entry.GetStatementIndex()});
 }
 
 void QueryRunner::RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,

@@ -6,9 +6,11 @@
 #include "server/admission/admission_controller.h"
 #include "server/hrana/pipeline_executor.h"
 #include "server/hrana/request_copy.h"
+#include "server/hrana/running_queries.h"
 #include "server/monitoring/metrics.h"
 #include "server/sessions/session_pool.h"
 #include "server/sessions/stream_registry.h"
+#include "server/usage/usage_meter.h"
 
 namespace coldpage {
 
@@ -39,7 +41,8 @@ struct Query {
   PortableStreamState stream_state;  // With which a new stream starts.
   bool is_detached_stream = false;   // See QueryRunner::DetachStream.
   bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
-  bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
+  bool is_forwarded = false;
+  bool may_be_resent = false;  // Its sender is a node, which disconnects before it resends.
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;
@@ -82,6 +85,8 @@ class QueryRunner {
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
   ReplyCache& GetReplies() { return replies_; }
+  RunningQueries& GetRunningQueries() { return running_queries_; }
+  UsageMeter& GetUsageMeter() { return usage_meter_; }
   AdmissionController& GetAdmission() { return admission_; }
   AdmissionStats GetAdmissionStats() const { return admission_.GetStats(); }
 
@@ -97,6 +102,8 @@ class QueryRunner {
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
                                   AdmissionController::Ticket& ticket,
                                   const std::shared_ptr<QueryTrace>& trace, RequestCopy* copy);
+  // Counts the rows of `outcome`, unless the client will get the reply of another execution.
+  void RecordUsage(const Query& query, const PipelineOutcome& outcome, const RequestCopy* copy);
   // Adds the Server-Timing field, and updates the metrics and the slow-query log.
   void RecordTiming(const Query& query, const QueryTrace& trace, Duration cpu_time,
                     HttpResponse& response);
@@ -112,6 +119,8 @@ class QueryRunner {
   TransactionQueue transactions_{engine_.GetRuntime(), options_.transaction_lease_time};
   StreamRegistry streams_;
   ReplyCache replies_{GetSystemRuntime()};
+  RunningQueries running_queries_;
+  UsageMeter usage_meter_{engine_.GetScheduler(), node_id_};
   std::atomic<bool> has_memory_pressure_ = false;
 };
 

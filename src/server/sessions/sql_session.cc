@@ -117,6 +117,7 @@ bool SqlSession::HandleProgress() {
   // SQLite also calls the handler after a statement has committed, and would report it as failed.
   const bool has_halted = running_statement_ != nullptr && !sqlite3_stmt_busy(running_statement_);
   if (check_progress_ == nullptr || has_halted) return false;
+  if (row_counter_) row_counter_->CollectSteps();
   if (interruption_.ok()) interruption_ = (*check_progress_)(has_stepped_);
   return !interruption_.ok();
 }
@@ -170,6 +171,7 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   }
   prepared.handle = std::move(result.statement);
   prepared.actions = sandbox_.TakeActions();
+  prepared.row_count_plan = MakeRowCountPlan(prepared.handle.get(), prepared.actions);
   const std::string_view text(text_start, sql.data());
   prepared.begins_read_only_transaction =
       prepared.actions.begins_transaction && HasReadOnlyToken(handle_, text);
@@ -358,7 +360,7 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
         if (tracked && remaining_sql.size() != remaining_size) {
           tracked->position.statement_count = next_number;
         }
-        result = StepToEnd(statement, call.consume_row);
+        result = StepToEnd(statement, prepared.row_count_plan, call.consume_row);
         return !result.error;
       },
       [&] { result.error = MakeSqliteError(sqlite3_errcode(handle_)); },
@@ -370,7 +372,8 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
   return result;
 }
 
-StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row) {
+StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPlan& row_count_plan,
+                                      const RowConsumer& consume_row) {
   sandbox_.LimitCacheSizes(handle_, account_.GetLimitBytes() / kMaxCacheSizeDivisor);
   // An earlier error that SQLite ignored must not become the cause of this statement's error.
   std::ignore = connection_->TakeVfsError();
@@ -378,10 +381,12 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer
   const bool was_in_write_transaction = IsInWriteTransaction();
   sandbox_.SetStepping(true);
   running_statement_ = statement;
+  RowCounter& row_counter = row_counter_.emplace(statement, row_count_plan);
   has_stepped_ = true;
   Status consumed;
   int result = SQLITE_OK;
   while (consumed.ok() && (result = sqlite3_step(statement)) == SQLITE_ROW) {
+    row_counter.RecordReturnedRow();
     if (consume_row) consumed = consume_row(statement);
   }
   std::optional<ApiError> error;
@@ -396,6 +401,8 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowConsumer
     error = MakeSqliteError(result);
   }
   sqlite3_reset(statement);
+  row_counts_ += row_counter.FinishCounts(/*keeps_changes=*/!error);
+  row_counter_.reset();
   running_statement_ = nullptr;
   sandbox_.SetStepping(false);
   if (error) CompleteRollback(was_in_write_transaction);

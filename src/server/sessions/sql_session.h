@@ -76,6 +76,9 @@ class SqlSession {
   // Makes every later write and commit of this request fail with `reason`.
   void RefuseWrites(const Status& reason);
 
+  // Returns the rows of the statements since the last call.
+  RowCounts TakeRowCounts() { return std::exchange(row_counts_, {}); }
+
   bool IsAutocommit() const { return sqlite3_get_autocommit(handle_) != 0; }
   bool IsInWriteTransaction() const {
     return sqlite3_txn_state(handle_, "main") == SQLITE_TXN_WRITE;
@@ -119,7 +122,8 @@ class SqlSession {
   StatementResult StepWithForeignKeyPolicy(const StatementCall& call,
                                            const PreparedStatement& prepared,
                                            std::string_view& remaining_sql);
-  StatementResult StepToEnd(sqlite3_stmt* statement, const RowConsumer& consume_row);
+  StatementResult StepToEnd(sqlite3_stmt* statement, const RowCountPlan& row_count_plan,
+                            const RowConsumer& consume_row);
   // Call it after a statement has failed.
   void CompleteRollback(bool was_in_write_transaction);
   // Runs SQL that is not the client's.
@@ -151,6 +155,8 @@ class SqlSession {
   const RequestOptions* request_ = nullptr;
   const ProgressCheck* check_progress_ = nullptr;
   sqlite3_stmt* running_statement_ = nullptr;
+  std::optional<RowCounter> row_counter_;  // Of `running_statement_`.
+  RowCounts row_counts_;
   bool has_stepped_ = false;
   Status interruption_;
   Status write_refusal_;

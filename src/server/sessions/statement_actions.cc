@@ -9,6 +9,13 @@ namespace coldpage {
 
 void StatementActions::RecordAction(int action, const char* first, const char* second) {
   switch (action) {
+    case SQLITE_READ:
+      reads_table = true;
+      reads_table_without_columns |= second != nullptr && *second == '\0';
+      break;
+    case SQLITE_FUNCTION:
+      calls_count |= sqlite3_stricmp(second, "count") == 0;
+      break;
     case SQLITE_PRAGMA:
       if (second != nullptr && sqlite3_stricmp(first, "foreign_keys") == 0) {
         foreign_keys_value = ParsePragmaBoolean(second);

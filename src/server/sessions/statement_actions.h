@@ -10,6 +10,9 @@ struct StatementActions {
   // Takes the arguments of one call of the authorizer.
   void RecordAction(int action, const char* first, const char* second);
 
+  bool reads_table = false;
+  bool reads_table_without_columns = false;
+  bool calls_count = false;
   bool begins_transaction = false;
   bool ends_transaction = false;           // COMMIT, END, or ROLLBACK without TO.
   bool drops_table = false;                // Also a view or a virtual table.

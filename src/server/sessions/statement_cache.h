@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "db/database.h"
+#include "server/sessions/row_counter.h"
 #include "server/sessions/statement_actions.h"
 #include "util/sqlite_api.h"
 
@@ -12,6 +13,7 @@ namespace coldpage {
 struct PreparedStatement {
   StatementHandle handle;  // Null if the text holds no statement.
   StatementActions actions;
+  RowCountPlan row_count_plan;
   bool begins_read_only_transaction = false;
   bool is_dml = false;  // INSERT, REPLACE, UPDATE or DELETE.
   bool is_cacheable = false;

@@ -1,0 +1,101 @@
+#include "server/admin/activity_endpoint.h"
+
+#include "format/keys.h"
+#include "server/admin/cluster_activity.h"
+#include "server/api/json_writer.h"
+#include "util/text.h"
+
+namespace coldpage {
+
+std::optional<HttpResponse> ActivityEndpoint::HandleRequest(const HttpExchange& exchange) {
+  constexpr std::string_view kQueryPrefix = "/admin/queries/";
+  constexpr std::string_view kDatabasePrefix = "/admin/databases/";
+  const auto make_response = [](Result<HttpResponse> response) {
+    return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
+  };
+  const std::string& method = exchange.GetHead().method;
+  std::string_view path = exchange.GetPath();
+  if (method == "POST") return HandleLocalRequest(path);
+  if (method == "DELETE" && path.starts_with(kQueryPrefix)) {
+    return make_response(CancelQuery(exchange, path.substr(kQueryPrefix.size())));
+  }
+  if (method != "GET") return std::nullopt;
+  if (path == "/admin/queries") return make_response(ListQueries(exchange));
+  if (!path.starts_with(kDatabasePrefix)) return std::nullopt;
+  path.remove_prefix(kDatabasePrefix.size());
+  const std::string database_name(path.substr(0, path.find('/')));
+  if (path.substr(database_name.size()) != "/usage") return std::nullopt;
+  return make_response(ReportUsage(exchange, database_name));
+}
+
+ClusterActivity ActivityEndpoint::MakeClusterActivity() {
+  // A node that drains is suspected, and still runs queries.
+  std::vector<Member> members = membership_.GetActiveMembers();
+  for (Member& member : membership_.GetSuspectedMembers()) {
+    if (std::ranges::count(members, member) == 0) members.push_back(std::move(member));
+  }
+  return {transport_, std::move(members), [this](const Member& member, std::string_view path) {
+            const bool is_local = member.node_id == membership_.GetLocalMember().node_id;
+            return is_local ? HandleLocalRequest(path) : std::nullopt;
+          }};
+}
+
+Result<HttpResponse> ActivityEndpoint::ReportUsage(const HttpExchange& exchange,
+                                                   const std::string& database_name) {
+  constexpr std::string_view kParameterNames[] = {"from", "to"};
+  RETURN_IF_ERROR(ValidateDatabaseName(database_name));
+  RETURN_IF_ERROR(exchange.CheckQueryParameters(kParameterNames));
+  ASSIGN_OR_RETURN(const UsageRange range, ParseUsageRange(exchange.GetQueryParameter("from"),
+                                                           exchange.GetQueryParameter("to"),
+                                                           engine_.GetRuntime().GetWallTime()));
+  ClusterActivity activity = MakeClusterActivity();
+  ASSIGN_OR_RETURN(auto totals,
+                   activity.CollectUsage(engine_.GetScheduler(), database_name, range));
+  ASSIGN_OR_RETURN(auto report,
+                   DescribeUsage(engine_, database_name, range, totals[database_name]));
+  report["node_errors"] = activity.GetNodeErrors();
+  return HttpResponse{.body = FormatJson(report)};
+}
+
+Result<HttpResponse> ActivityEndpoint::ListQueries(const HttpExchange& exchange) {
+  RETURN_IF_ERROR(exchange.CheckQueryParameters({}));
+  ClusterActivity activity = MakeClusterActivity();
+  nlohmann::ordered_json report;
+  ASSIGN_OR_RETURN(report["queries"], activity.ListQueries());
+  report["node_errors"] = activity.GetNodeErrors();
+  return HttpResponse{.body = FormatJson(report)};
+}
+
+Result<HttpResponse> ActivityEndpoint::CancelQuery(const HttpExchange& exchange,
+                                                   std::string_view query_id) {
+  RETURN_IF_ERROR(exchange.CheckQueryParameters({}));
+  RETURN_IF_ERROR(MakeClusterActivity().CancelQuery(query_id));
+  return HttpResponse{.body = "{}"};
+}
+
+std::optional<HttpResponse> ActivityEndpoint::HandleLocalRequest(std::string_view path) {
+  auto reply = nlohmann::ordered_json::object();
+  if (path.starts_with(kStoreUsagePrefix)) {
+    const Status status =
+        runner_.GetUsageMeter().StoreCounts(std::string(path.substr(kStoreUsagePrefix.size())));
+    if (!status.ok()) return MakeErrorResponse(status);
+  } else if (path.starts_with(kLocalCancelPrefix)) {
+    const std::optional<uint64_t> number = ParseUnsigned(path.substr(kLocalCancelPrefix.size()));
+    reply["was_running"] = number && runner_.GetRunningQueries().CancelQuery(*number);
+  } else if (path == kLocalQueriesPath) {
+    const std::string& node_id = membership_.GetLocalMember().node_id;
+    for (const QueryDescription& query : runner_.GetRunningQueries().ListQueries()) {
+      const Duration age = GetSystemRuntime().GetTime() - query.start_time;
+      reply["queries"].push_back({{"id", FormatQueryId(node_id, query.number)},
+                                  {"node_id", node_id},
+                                  {"database", query.database_name},
+                                  {"age_ms", age / std::chrono::milliseconds(1)},
+                                  {"sql", query.redacted_sql}});
+    }
+  } else {
+    return std::nullopt;
+  }
+  return HttpResponse{.body = FormatJson(reply)};
+}
+
+}  // namespace coldpage
