@@ -192,6 +192,7 @@ Status Session::UpgradeToWrite(Duration lock_timeout) {
     return writer.status();
   }
   RETURN_IF_ERROR(CheckDeferredCommits(**writer));
+  RETURN_IF_ERROR(CheckToken((*writer)->GetBase()));
   writer_ = *std::move(writer);
   is_base_confirmed_ = true;
   return {};

@@ -76,3 +76,14 @@ def test_revocation_affects_earlier_tokens_of_one_database(cluster: Cluster, nod
                     HranaClient(node.url, "tenant", revoked_token).execute(sql)
                 HranaClient(node.url, "tenant", token).execute(sql)
                 HranaClient(node.url, "other", other_token).execute(sql)
+
+
+def test_revoked_token_cannot_write_in_earlier_transaction(cluster: Cluster,
+                                                           nodes: list[Node]) -> None:
+    client = HranaClient(nodes[0].url, "tenant", create_token(cluster, "tenant"))
+    for sql in ("BEGIN", "SELECT * FROM items"):
+        client.execute(sql, keeps_open=True)
+    nodes[0].call_admin("POST", "tenant/revoke")
+    with expect_error("UNAUTHORIZED"):
+        client.execute_script("DELETE FROM items; COMMIT")
+    assert nodes[0].connect("tenant").execute("SELECT id FROM items") == [(1,)]
