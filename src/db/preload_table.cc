@@ -18,6 +18,7 @@ constexpr size_t kPreloadJobBatchCount = 256;
 // A database that does not fit uses up this fraction of the limit at most, so that it does not keep
 // all smaller ones out.
 constexpr uint64_t kMaxSkippedBytesDivisor = 64;
+constexpr uint64_t kCompletionMarginDivisor = 128;
 
 // Adds `byte_count` to `planned_bytes`, and returns whether that stays within `limit_bytes`.
 bool PlanBytes(uint64_t byte_count, uint64_t limit_bytes, uint64_t& planned_bytes) {
@@ -97,7 +98,10 @@ PreloadTable::Entry* PreloadTable::FindOrAddEntry(std::string_view database_name
 void PreloadTable::AddName(std::string_view database_name) { FindOrAddEntry(database_name); }
 
 void PreloadTable::AddFile(const PreloadIndex& index) {
-  if (Entry* entry = FindOrAddEntry(index.database_name)) entry->summary = index.summary;
+  Entry* entry = FindOrAddEntry(index.database_name);
+  if (entry == nullptr) return;
+  entry->summary = index.summary;
+  entry->initial_use_time = index.summary.use_time;
 }
 
 void PreloadTable::MarkStale(std::string_view database_name, uint64_t use_time) {
@@ -152,6 +156,7 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
       jobs.push_back({entry.database_name, kind, entry.summary});
   };
   uint64_t planned_bytes = 0;
+  uint64_t fixed_optional_bytes = 0;
   std::erase_if(ranking, [&](const auto& item) {
     const Entry& entry = *item.second;
     if (!entry.is_placed) return false;
@@ -160,6 +165,8 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
         entry.has_failed || active_ids.contains(item.first) ? store.GetFileBytes(item.first) : 0;
     const bool fits = PlanBytes(std::max(entry.summary.required_bytes, fixed_bytes),
                                 GetRequiredLimit(), planned_bytes);
+    if (fits)
+      fixed_optional_bytes += fixed_bytes - std::min(fixed_bytes, entry.summary.required_bytes);
     // The order within one batch does not matter.
     if (entry.summary.use_time != 0 ||
         (fits && plan.progress.placed_count <= kPreloadJobBatchCount))
@@ -167,13 +174,25 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
     add_job(ranking_jobs, item.first, entry, Kind::kReadUseTime);
     return true;
   });
+  // Each change of the files that have their unused sections costs requests. So neither their order
+  // nor their space depends on which databases wake, and a file is completed only with a margin.
+  planned_bytes -= fixed_optional_bytes;
+  std::ranges::sort(ranking, std::greater(), [](const auto& item) {
+    const Entry& entry = *item.second;
+    const uint64_t use_time =
+        entry.initial_use_time != 0 ? entry.initial_use_time : entry.summary.use_time;
+    return std::tuple(entry.is_placed, use_time, item.first);
+  });
   for (const auto& [database_id, entry] : ranking) {
     const PreloadSummary& summary = entry->summary;
     const uint64_t file_bytes = store.GetFileBytes(database_id);
     const uint64_t optional_bytes =
         entry->is_placed ? summary.complete_bytes - summary.required_bytes : file_bytes;
+    const bool has_optional_bytes = summary.is_complete || !entry->is_placed;
+    const uint64_t margin_bytes = has_optional_bytes ? 0 : cache_bytes_ / kCompletionMarginDivisor;
     const bool is_complete =
-        optional_bytes > 0 && PlanBytes(optional_bytes, cache_bytes_ / 2, planned_bytes);
+        optional_bytes > 0 &&
+        PlanBytes(optional_bytes, cache_bytes_ / 2 - margin_bytes, planned_bytes);
     if (entry->is_placed || is_complete) plan.evicted_ids.erase(database_id);
     if (!entry->is_placed) continue;
     plan.progress.loaded_count += file_bytes > 0;
@@ -207,6 +226,7 @@ void PreloadTable::FinishJob(const PreloadJob& job, const Status& status) {
   const bool needs_space = status.code() == StatusCode::kLimitExceeded;
   entry.has_failed = !status.ok() && !needs_space;
   entry.summary = job.summary;
+  if (entry.initial_use_time == 0) entry.initial_use_time = job.summary.use_time;
   if (status.ok() && job.kind != PreloadJob::Kind::kReadUseTime) entry.is_stale = false;
 }
 

@@ -70,6 +70,7 @@ class PreloadTable {
   struct Entry {
     std::string database_name;
     PreloadSummary summary;
+    uint64_t initial_use_time = 0;  // `summary.use_time` when this process first loaded it.
     bool is_placed = false;
     bool is_inherited = false;  // It became placed here when a member left.
     bool was_opened = false;    // Since its placement changed.

@@ -64,6 +64,19 @@ TEST_F(PreloadTableTest, UnusedSectionsAreEvictedBeforeAnyDatabase) {
   EXPECT_EQ(GetFileBytes(25), kTestRequiredBytes);
 }
 
+TEST_F(PreloadTableTest, WakeUpdatesOnlyItsOwnFile) {
+  AddDatabases(0, 40);
+  RunJobs();
+  for (const size_t index : {0, 39, 20}) {
+    const std::string name = std::to_string(index);
+    const uint64_t file_bytes = GetFileBytes(index);
+    table_.MarkOpened(name, 100 + index);
+    EXPECT_TRUE(table_.MakePlan(store_, {ComputeChecksum(name)}, 0).jobs.empty());
+    EXPECT_EQ(RunJobs(), 1);
+    EXPECT_EQ(GetFileBytes(index), file_bytes);
+  }
+}
+
 TEST_F(PreloadTableTest, NewlyUsedSectionUpdatesOnlyIncompleteFiles) {
   AddDatabases(0, 40);
   EXPECT_EQ(RunJobs(), 40 + 7);
