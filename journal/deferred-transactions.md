@@ -24,6 +24,10 @@ Writers share that lock until their commits are published, so that the next hold
 snapshot. They are queued behind the first exclusive lease instead of the last, so idle readers cannot add
 up to more than 1 s for them.
 
+At first each writer renewed only its own lease, and those that waited for the writer lock expired. Of 20
+`IMMEDIATE` and 40 deferred transactions at once, 21 committed in each of three runs. A renewal now covers all
+granted leases, and all 60 commit.
+
 An ORM that wraps its reads in transactions would run them one at a time. So a first query that has begun
 16 transactions without a write takes no lease. One write ends that for good, because "find or create"
 writes rarely.

@@ -1,7 +1,7 @@
 """Which requests wait for a deferred transaction that has read."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pytest
 
@@ -63,3 +63,18 @@ def test_query_that_has_preceded_write_keeps_its_lease(cluster: Cluster) -> None
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(read_then_write, range(24)))
     assert client.execute(COUNT_SQL) == [(26,)]
+
+
+def test_reader_waits_for_writers_that_exceed_one_lease_together(client: HranaClient) -> None:
+    writer_count = 10
+
+    def write_slowly() -> None:
+        writer = begin_and_read(client, "BEGIN IMMEDIATE")
+        time.sleep(LEASE_SECONDS / 5)
+        writer.execute_script(f"{INSERT_SQL}; COMMIT")
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        writes = [executor.submit(write_slowly) for _ in range(writer_count)]
+        next(as_completed(writes)).result()
+        begin_and_read(client).execute_script(f"{INSERT_SQL}; COMMIT")
+    assert client.execute(COUNT_SQL) == [(writer_count + 2,)]

@@ -93,6 +93,12 @@ void TransactionQueue::RenewWriterLease(Lease& lease) {
   const MutexLock lock(mutex_);
   lease.expiry_time = runtime_.GetTime() + lease_time_;
   if (lease.query_hash) GetHistory(*lease.query_hash).has_written = true;
+  if (!lease.queue_entry) return;
+  // The other granted writers wait for this one's writer lock, so they cannot renew their leases.
+  for (Lease* const granted : queues_.at(lease.database_name).leases) {
+    if (!granted->expiry_time) break;
+    granted->expiry_time = lease.expiry_time;
+  }
 }
 
 void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled) {
