@@ -141,10 +141,8 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     self->AnnounceIfNeeded();
     self->router_.UpdateIsolation();
   });
-  self->periodic_tasks_.emplace_back(kPurgeInterval, [self] {
-    const Status status = self->PurgeDeletedDatabases();
-    if (!status.ok()) GetLogger().warn("cannot purge deleted databases: {}", status.ToString());
-    self->runner_.GetUsageMeter().StoreDueCounts();
+  self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] {
+    if (self->PurgeIfDue()) self->runner_.GetUsageMeter().StoreDueCounts();
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
   self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
@@ -224,6 +222,23 @@ Status Node::PurgeDeletedDatabases() {
   return {};
 }
 
+bool Node::PurgeIfDue() {
+  const TimePoint now = GetSystemRuntime().GetTime();
+  MutexLock lock(state_mutex_);
+  if (now < next_purge_time_ && last_purge_time_ >= resume_time_) return false;
+  lock.unlock();
+  next_purge_time_ = now + kPurgeInterval;
+  if (const Status status = PurgeDeletedDatabases(); !status.ok()) {
+    GetLogger().warn("cannot purge deleted databases: {}", status.ToString());
+    return true;
+  }
+  lock.lock();
+  last_purge_time_ = now;
+  lock.unlock();
+  UpdateServingState();
+  return true;
+}
+
 void Node::RunMaintenance() {
   UpdateServingState();
   UpdateTemporaryLimit();
@@ -265,15 +280,19 @@ void Node::UpdateServingState() {
   membership_->SetStoreFormat(engine_->GetWritableFormat());
   const Status format_status = membership_->CheckMemberFormats();
   const MutexLock lock(state_mutex_);
-  is_serving_ = can_own_databases && format_status.ok() && !is_draining_;
   // After a pause the lease can have been revoked and acquired again between two calls.
   const TimePoint now = GetSystemRuntime().GetTime();
-  if (now - std::exchange(state_update_time_, now) > kMinPauseTime || !is_serving_) {
-    needs_announcement_ = true;
+  if (std::exchange(state_update_time_, now) < now - kMinPauseTime) resume_time_ = now;
+  if (!std::exchange(could_own_databases_, can_own_databases) && can_own_databases) {
+    resume_time_ = now;
   }
+  is_serving_ =
+      can_own_databases && format_status.ok() && !is_draining_ && last_purge_time_ >= resume_time_;
+  if (!is_serving_) needs_announcement_ = true;
   if (membership_->SetSuspected(options_.node_id, !is_serving_) && !is_draining_) {
     if (format_status.ok()) {
-      GetLogger().warn(is_serving_ ? "the node serves again" : "the lease has expired");
+      GetLogger().warn(is_serving_ ? "the node serves again"
+                                   : "the lease has expired, or the node was paused");
     } else {
       GetLogger().error("the node does not serve: {}", format_status.message());
     }

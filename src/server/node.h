@@ -58,6 +58,8 @@ class Node {
   void RefreshMembers();
   void AnnounceIfNeeded();
   Status PurgeDeletedDatabases();
+  // Returns whether a pass was due.
+  bool PurgeIfDue();
   void RunMaintenance();
   void ReclaimMemory();
   void UpdateServingState();
@@ -89,11 +91,16 @@ class Node {
 
   Mutex state_mutex_;
   bool is_draining_ GUARDED_BY(state_mutex_) = false;
-  TimePoint state_update_time_ GUARDED_BY(state_mutex_) = start_time_;
+  TimePoint state_update_time_ GUARDED_BY(state_mutex_) = kNoDeadline;
+  bool could_own_databases_ GUARDED_BY(state_mutex_) = true;
+  // A node can miss a purge while it is paused or has no lease, so it then waits for a later pass.
+  TimePoint resume_time_ GUARDED_BY(state_mutex_) = start_time_;
+  TimePoint last_purge_time_ GUARDED_BY(state_mutex_) = start_time_;
   std::atomic<bool> needs_announcement_ = false;  // Other nodes may have removed this one.
   // False while the node drains or has lost its lease. Other nodes then take its databases.
   std::atomic<bool> is_serving_ = true;
   std::atomic<uint64_t> resident_bytes_ = 0;
+  TimePoint next_purge_time_;      // Only PurgeIfDue uses it.
   double next_trim_fraction_ = 0;  // Of the memory limit. Only ReclaimMemory uses it.
   bool had_valid_lease_ = true;    // At the last call of RefreshMembers.
 

@@ -1,6 +1,7 @@
 """Neither the tokens nor the cached rows of a deleted database outlive it."""
 
 import json
+import signal
 import subprocess
 import threading
 import time
@@ -133,6 +134,34 @@ def test_purge_erases_nodes_in_use_and_names_unconfirmed_node(cluster: Cluster,
     wait_until(lambda: send_request(
         "DELETE", f"{node.url}/admin/databases/deleted?purge=true").status == 200)
     node.call_admin("POST", "deleted/undelete", expected_status=404)
+
+
+def test_paused_node_erases_before_it_serves_again(cluster: Cluster,
+                                                   rig_environment: dict[str, str]) -> None:
+    def get_health_status() -> int:
+        return send_request("GET", f"{node.url}/health").status
+
+    cluster.environment |= {**rig_environment, "COLDPAGE_STORE": "s3://tests/paused-erasure"}
+    create_filled_database(cluster, "deleted")
+    node = cluster.start_node()
+    values = cache_rows(node, "deleted")
+    wait_until(lambda: count_cached_values(cluster, node, values) > 0)
+    node.process.send_signal(signal.SIGSTOP)
+    resume_time = time.monotonic() + 2.5
+    run_command(cluster, "delete", "deleted")
+    faults_url = f"{rig_environment['AWS_ENDPOINT_URL']}/_rig/faults"
+    rule = {"action": "error", "status": 500, "key": "*paused-erasure/deletions"}
+    assert send_request("POST", faults_url, json.dumps(rule).encode()).status == 200
+    try:
+        time.sleep(max(0, resume_time - time.monotonic()))
+        node.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: get_health_status() == 503)
+        time.sleep(2)  # The node has a new lease by then.
+        assert get_health_status() == 503
+    finally:
+        send_request("DELETE", faults_url)
+    wait_until(lambda: get_health_status() == 200)
+    assert count_cached_values(cluster, node, values) == 0
 
 
 def test_undelete_restores_tokens_unless_the_name_was_reused(cluster: Cluster,
