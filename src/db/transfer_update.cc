@@ -20,10 +20,9 @@ namespace {
 
 constexpr int kMaxUpdateAttemptCount = 5;
 
-// Includes a deleted database whose replacement was started and not published.
+// Cleanup also gives an unfinished first import a tombstone, but that has no lineage.
 bool IsDeletedAndNotReplaced(const Manifest& manifest) {
-  return manifest.state() == Manifest::DELETED ||
-         (manifest.state() == Manifest::CREATING && manifest.deletion_time() != 0);
+  return manifest.state() != Manifest::LIVE && manifest.lineage_id() != 0;
 }
 
 Status CheckIsUpdatable(const Manifest& manifest, const std::string& file_path) {

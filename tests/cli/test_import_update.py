@@ -198,6 +198,20 @@ def test_deleted_database_stays_deleted(programs: Programs, path: Path, options:
     assert programs.run_sql("acme", COUNT_SQL) == "1000"
 
 
+def test_failed_first_import_resumes_after_cleanup(delayed_programs: Programs, path: Path) -> None:
+    programs = delayed_programs
+    rule = call_rig(programs, "POST", "faults", action="error", status=403, method="PUT",
+                    key="*/objects/*").parse_json()
+    try:
+        run_update(programs, path, exit_code=1)
+    finally:
+        call_rig(programs, "DELETE", f"faults/{rule['id']}")
+    time.sleep(2.1)  # The grace period, and the resolution of the store's clock.
+    programs.run_command("gc", "acme", "--reader-grace-period", "1s")
+    run_update(programs, path)
+    assert programs.run_sql("acme", COUNT_SQL) == "1000"
+
+
 @pytest.mark.parametrize("row_count", [300, 3000], ids=["commit", "replacement"])
 def test_write_during_upload_is_not_lost(delayed_programs: Programs, path: Path, row_count: int,
                                          connection: sqlite3.Connection) -> None:
