@@ -64,7 +64,7 @@ Status MemberDiscovery::LoadMembers() {
   return {};
 }
 
-bool MemberDiscovery::DrawListingTurn() {
+bool MemberDiscovery::ShouldListMembers() {
   const size_t suspect_count = std::min(membership_.GetSuspectedMembers().size(), node_count_);
   const size_t ticket_count =
       std::max(node_count_ - suspect_count, kMinRefreshCountPerListing * kMeanListingCount);

@@ -32,7 +32,7 @@ class MemberDiscovery {
   // Reads the directory, the listing, and a bounded number of leases.
   Status LoadMembers();
   // Returns whether it is this node's turn to list the leases.
-  bool DrawListingTurn();
+  bool ShouldListMembers();
   // Reads the directory. With `lists_leases`, then updates it.
   Status Refresh(bool lists_leases);
 

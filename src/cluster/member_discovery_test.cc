@@ -1,8 +1,9 @@
 #include "cluster/member_discovery.h"
 
+#include "db/engine.h"
 #include "db/lease_store.h"
-#include "store/memory_store.h"
 #include "tests/support/assertions.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/virtual_time_runtime.h"
 
 namespace coldpage {
@@ -103,7 +104,7 @@ TEST_F(MemberDiscoveryTest, ListingRateOfTheClusterDoesNotDependOnItsSize) {
     EXPECT_EQ(PublishAndCountMembers(), node_count);
     int turn_count = 0;
     for (int index = 0; index < 100 * node_count; ++index) {
-      turn_count += reader_.discovery.DrawListingTurn();
+      turn_count += reader_.discovery.ShouldListMembers();
     }
     EXPECT_NEAR(turn_count, 600, 100);
   }
@@ -230,7 +231,7 @@ TEST_F(MemberDiscoveryTest, LeasesAndMembershipOf200NodesCostAtMost1000DollarsAM
   store->ResetCounters();
   const TimePoint end_time = runtime_.GetTime() + kMeasuredTime;
   for (TimePoint time = runtime_.GetTime(); time < end_time;) {
-    refresh_members(lister_.discovery.DrawListingTurn());
+    refresh_members(lister_.discovery.ShouldListMembers());
     time += MemberDiscovery::kRefreshInterval;
     runtime_.SleepFor(time - runtime_.GetTime());
   }

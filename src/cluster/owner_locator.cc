@@ -4,7 +4,7 @@
 #include <random>
 
 #include "cluster/peer_protocol.h"
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -175,7 +175,7 @@ ProbeResult OwnerLocator::RequestProbe(const Member& prober, const Member& owner
 int OwnerLocator::ProbeForPeer(Engine& engine, std::string_view node_id) {
   const std::optional<Member> member = membership_.FindMember(node_id);
   if (!member) return kProbeUnknownNodeStatusCode;
-  const Future<ProbeResult> probe = JoinDirectProbe(GetEngineContext(engine), *member);
+  const Future<ProbeResult> probe = JoinDirectProbe(engine.GetContext(), *member);
   if (!probe.WaitUntil(engine.GetRuntime().GetTime() + kProbeTimeout)) {
     return kProbeFailedStatusCode;
   }

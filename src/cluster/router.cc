@@ -5,7 +5,7 @@
 #include <iterator>
 #include <sstream>
 
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 #include "util/log.h"
 #include "util/runtime.h"
 
@@ -164,7 +164,7 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
   const auto probe_failed_nodes = [&] {
     const std::vector<std::string>& node_ids = request.history.failed_node_ids;
     while (NeedsOwner(request) && probed_count < node_ids.size()) {
-      locator_.StartProbes(GetEngineContext(engine_), node_ids[probed_count++]);
+      locator_.StartProbes(engine_.GetContext(), node_ids[probed_count++]);
     }
   };
   probe_failed_nodes();
@@ -305,7 +305,7 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
     if ((!reply.is_stalled || IsStoreStable()) &&
         membership_.SetSuspected(hop.peer.node_id, true)) {
       GetLogger().warn("suspecting node {}: {}", hop.peer.node_id, reply.error.message());
-      if (!reply.is_stalled) locator_.JoinDirectProbe(GetEngineContext(engine_), hop.peer);
+      if (!reply.is_stalled) locator_.JoinDirectProbe(engine_.GetContext(), hop.peer);
     }
   }
   locator_.ForgetNextHop(hop.owner.node_id);
@@ -315,11 +315,11 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
   return reply;
 }
 
-bool Router::IsStoreStable() const { return GetEngineContext(engine_).lease->IsStoreStable(); }
+bool Router::IsStoreStable() const { return engine_.GetContext().lease->IsStoreStable(); }
 
 bool Router::IsStalled() const {
   return engine_.IsCutOffFromStore() ||
-         engine_.GetScheduler().GetSilenceDuration() >= kInactivityTimeout;
+         engine_.GetScheduler().GetUnresponsiveDuration() >= kInactivityTimeout;
 }
 
 HttpResponse Router::MakeProbeResponse() const {

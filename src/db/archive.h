@@ -13,7 +13,7 @@
 //  3. `archive_start_version` never decreases in a lineage, and is at a base or past the last leaf.
 //     An entry below it is not referenced, even if an index node lists it.
 
-#include "db/engine.h"
+#include "db/engine_options.h"
 #include "format/manifest.h"
 
 namespace coldpage {

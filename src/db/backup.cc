@@ -3,7 +3,7 @@
 #include <map>
 
 #include "db/catalog.h"
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 #include "db/manifest_writer.h"
 #include "db/references.h"
 #include "format/keys.h"
@@ -71,7 +71,7 @@ std::string SerializeStoredState(Manifest manifest) {
 }  // namespace
 
 Backup::Backup(Engine& source, FetchScheduler& destination, bool is_forced)
-    : source_(GetEngineContext(source)), destination_(destination), is_forced_(is_forced) {}
+    : source_(source.GetContext()), destination_(destination), is_forced_(is_forced) {}
 
 Status Backup::CheckSourceIdentity() {
   const std::string random_id = fmt::format("{:016x}", source_.runtime.GenerateRandom());

@@ -17,9 +17,7 @@ class BulkQueueTest : public EngineFixture {
     EXPECT_OK(ImportDatabase(*engine_, file_path_, "large"));
   }
 
-  EngineContext& GetContext() {
-    return GetValueOrThrow(OpenHandle(*engine_, kTenant))->GetEngine();
-  }
+  EngineContext& GetContext() { return GetValueOrThrow(engine_->OpenHandle(kTenant))->GetEngine(); }
 
   std::vector<StatusCode> RunBulkOperations() {
     return {ImportDatabase(*engine_, file_path_, "copy").code(),

@@ -10,7 +10,7 @@
 namespace coldpage {
 
 Status CreateDatabase(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   return RunExclusiveWrite(*database, true, CheckIsNotLive, [&](WriteAccess& access) -> Status {
     // A cold query of the new database would cache the rows in the hints of the deleted one.
     if (access.queue->GetBase()->manifest.state() != Manifest::ABSENT) {

@@ -350,7 +350,7 @@ Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
 }
 
 Status CompactDatabase(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   RETURN_IF_ERROR(RunCompaction(*database, LiveOwnerAction::kRequestRelease));
   database->GetMaintenance().UpdateHydrationCopy();
   return {};
@@ -358,7 +358,7 @@ Status CompactDatabase(Engine& engine, const std::string& database_name) {
 
 Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database_name,
                                      bool is_dry_run) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(const CleanupResult result,
                    CleanDatabase(*database, is_dry_run, LiveOwnerAction::kRequestRelease));
   return result.report;
@@ -368,7 +368,7 @@ Status CollectAllGarbage(
     Engine& engine, bool is_dry_run,
     const std::function<Status(const std::string&, const Result<CleanupReport>&)>& visit) {
   // A store without nodes has no other process that does this. The next run repeats a failure.
-  if (!is_dry_run) std::ignore = GetEngineContext(engine).deletion_log.AppendPendingNames();
+  if (!is_dry_run) std::ignore = engine.GetContext().deletion_log.AppendPendingNames();
   FifoSemaphore visit_lock(engine.GetRuntime(), 1);
   return ListDatabasePrefixes(engine.GetScheduler(), [&](const std::vector<std::string>& names) {
     RETURN_IF_ERROR(

@@ -105,7 +105,7 @@ Status RebuildHints(Engine& engine, DatabaseHandle& database, const Content& con
 
 Status DeleteDatabase(Engine& engine, const std::string& database_name,
                       const DeleteOptions& options) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   EngineContext& context = database->GetEngine();
   RETURN_IF_ERROR(context.store_format.RefreshFormat());
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
@@ -152,7 +152,7 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
 }
 
 Result<std::vector<DeletionInfo>> ListDeletions(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
   std::vector<DeletionInfo> deletions;
   std::ranges::transform(stored->manifest.deleted_databases(), std::back_inserter(deletions),
@@ -162,7 +162,7 @@ Result<std::vector<DeletionInfo>> ListDeletions(Engine& engine, const std::strin
 
 Result<UndeleteReport> UndeleteDatabase(Engine& engine, const std::string& database_name,
                                         const UndeleteOptions& options) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   UndeleteReport report;
   ManifestPointer saved;
   std::optional<ObjectName> replaced_copy;

@@ -1,118 +1,10 @@
 #pragma once
 
-#include <functional>
-#include <memory>
-#include <optional>
-#include <string>
-
-#include "db/database.h"
-#include "db/lease_record.h"
-#include "db/peer_client.h"
-#include "db/store_format.h"
-#include "fleet/fleet_state.h"
-#include "pack/pack.h"
+#include "db/cleanup_markers.h"
+#include "db/deletion_purger.h"
+#include "db/index_preloader.h"
 
 namespace coldpage {
-
-class Owner;
-struct EngineContext;
-
-// Nullopt if the owner has ended, kFenced if requests can be sent to it, and else its lease.
-using OwnerLocation = Future<Result<std::optional<LeaseRecord>>>;
-
-struct LeaseOptions {
-  std::string node_id;
-  std::string url;
-  Duration revocation_delay = std::chrono::milliseconds(500);  // At most kMaxRevocationDelay.
-  // LeaseRecord::duration while the store has kPreviousStoreFormat.
-  Duration duration = std::chrono::milliseconds(3500);
-  // Returns whether this node takes the database over for reads, stores its learned hints and
-  // collects its garbage. Must not block. Default: always.
-  std::function<bool(const std::string& database_name)> is_placement_node;
-  // Finds out whether requests can be sent to another owner, and revokes it if it has failed. Must
-  // not block. Without it, a write requests a release from every owner.
-  std::function<OwnerLocation(EngineContext&, const Owner&)> locate_owner;
-  // Returns the ids of the nodes that placement uses. Must not block. Needed for index preload.
-  std::function<std::vector<std::string>()> list_member_ids;
-  // An error refuses every manifest write by this node. Must not block. Optional.
-  std::function<Status()> check_member_formats;
-};
-
-struct RetentionOptions {
-  // A version can be restored for this long after it was replaced.
-  Duration restore_window = std::chrono::hours(7 * 24);
-  // If false, a longer window that another writer applied to a database stays in effect, so that a
-  // process with default settings expires no history that the nodes retain.
-  bool can_shorten_restore_window = false;
-  // A transaction can read its version for at least this long after it was replaced. Uploads that
-  // stay unpublished for this long count as abandoned.
-  Duration reader_grace_period = std::chrono::minutes(10);
-  Duration cleanup_interval = std::chrono::minutes(5);  // Between searches for due cleanups.
-};
-
-// The simulator lowers these.
-struct ProtocolLimits {
-  Duration commit_timeout = std::chrono::seconds(20);  // After it, the outcome is kCommitUnknown.
-  Duration write_attempt_timeout = std::chrono::seconds(2);
-  Duration takeover_timeout = std::chrono::seconds(10);
-  // How long a finished flush or compaction waits for a commit to carry it.
-  Duration rewrite_publish_delay = std::chrono::seconds(1);
-  Duration boot_hint_delay = std::chrono::seconds(3);  // Idle time before the hint is stored.
-  Duration idle_timeout = std::chrono::minutes(15);    // Idle time before eviction.
-  size_t max_open_database_count = 10'000;
-  uint64_t max_open_database_bytes = kGiB;  // Manifests and views of open databases.
-  int history_epoch_count = 32;
-  int index_node_entry_count = 16;  // Archive entries that one index node replaces.
-};
-
-struct EngineOptions {
-  Runtime* runtime = &GetSystemRuntime();
-  std::shared_ptr<ObjectStore> store;
-  CacheOptions cache;
-  FetchSchedulerOptions fetch;
-  PackLimits pack_limits;
-  ProtocolLimits limits;
-  RetentionOptions retention;
-  std::optional<LeaseOptions> lease;  // Without it, this process is an unleased writer.
-  // Without it, a database that a live node owns cannot be taken over.
-  std::shared_ptr<PeerClient> peer_client;
-  // True for a process that exits after its work, such as the CLI. Otherwise, without a lease,
-  // reads on a node do not replace this writer for a minute after each of its commits.
-  bool is_short_lived = false;
-  size_t transfer_concurrency = 12;  // Tasks of one import, export or large commit.
-  // The memory for which operations wait in a MemoryPool. Zero for no limit.
-  uint64_t bulk_memory_bytes = 0;     // Imports, exports, forks, verification and compactions.
-  uint64_t commit_memory_bytes = 0;   // Commits. Background flushes get half as much again.
-  uint64_t history_memory_bytes = 0;  // Replayed logs, and the object ids of a cleanup.
-  // Whether to load fleet-wide state at start-up and keep it current. Size classes are stored
-  // either way.
-  bool loads_fleet_state = false;
-  // Whether a node that has a disk cache and `list_member_ids` runs an IndexPreloader.
-  bool preloads_indexes = true;
-  // For tests: the format to write, whatever the store's object `format` says.
-  std::optional<StoreFormat> store_format;
-  std::string build_version;  // Announced in the lease.
-};
-
-struct EngineStats {
-  uint64_t open_database_count = 0;
-  uint64_t cold_load_count = 0;
-  uint64_t preloaded_wake_count = 0;
-  uint64_t stale_preload_count = 0;
-  uint64_t lease_read_count = 0;
-  uint64_t validated_read_count = 0;
-  uint64_t saved_commit_count = 0;
-  uint64_t refused_commit_count = 0;
-  uint64_t unknown_commit_count = 0;
-  uint64_t takeover_count = 0;
-  uint64_t lost_lease_count = 0;
-  uint64_t flush_count = 0;
-  uint64_t compaction_count = 0;
-  uint64_t deleted_object_count = 0;
-  bool has_valid_lease = false;  // See NodeLease::IsHeld.
-};
-
-class IndexPreloader;
 
 // One process's access to one store: its scheduler, caches, lease, open databases and background
 // work. Thread-safe. Databases and snapshots must not outlive it.
@@ -122,46 +14,81 @@ class Engine {
   // incarnation has to be revoked first: then reads work at once, and writes wait for the lease.
   static Result<std::unique_ptr<Engine>> Create(EngineOptions options);
   // Calls Shutdown.
-  virtual ~Engine() = default;
+  ~Engine();
 
   // Makes no request: a missing database is reported by BeginRead. Idle databases that have no
   // other reference are evicted.
-  virtual Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name) = 0;
+  Result<std::shared_ptr<Database>> OpenDatabase(const std::string& database_name);
   // Stops lease reads of the database, finishes its queued commits, and writes `owner = none`.
-  virtual Status ReleaseDatabase(const std::string& database_name, ReleaseCondition condition) = 0;
+  Status ReleaseDatabase(const std::string& database_name, ReleaseCondition condition);
   // Returns whether lease reads have stopped and the store sends no replies. A slow reply, or a
   // slow store, does not cause that.
-  virtual bool IsCutOffFromStore() const = 0;
+  bool IsCutOffFromStore() const { return context_.lease && context_.lease->IsCutOff(); }
   // Finishes due background work, then evicts every unreferenced database and clears the caches.
   // With `keeps_disk_cache`, only memory is cleared. Otherwise index preload stops for a while.
-  virtual Status DropCaches(bool keeps_disk_cache) = 0;
+  Status DropCaches(bool keeps_disk_cache);
   // Removes the databases that any process has deleted from memory and from the disk cache.
   // `close_connections` should close the idle connections of the named database. Call it
   // periodically, from one thread at a time. Each call sends one store request. Returns the names
   // of the databases whose cached data it has erased.
-  virtual Result<std::vector<std::string>> PurgeDeletedDatabases(
-      const std::function<void(const std::string&)>& close_connections) = 0;
+  Result<std::vector<std::string>> PurgeDeletedDatabases(
+      const std::function<void(const std::string&)>& close_connections) {
+    return purger_.PurgeDatabases(close_connections);
+  }
   // Makes a process that has written and is not a node run the due cleanups, since the store may
   // have no node. A periodic task and Shutdown call it. Unless `is_background`, it does a bounded
   // amount of work at most once in each cleanup interval, and skips databases that have a write
   // transaction, which can be the caller's own.
-  virtual void RunDueCleanups(bool is_background) = 0;
+  void RunDueCleanups(bool is_background);
   // Finishes queued commits. A node revokes its lease, and an unleased process runs due flushes.
   // Afterwards validated reads still work, and writes are refused with kOverloaded.
-  virtual Status Shutdown() = 0;
+  Status Shutdown();
 
   // Returns the format that this process may write. It never decreases, and is the store's before
   // the first lease or manifest is written. Takes no lock and makes no request.
-  virtual StoreFormat GetWritableFormat() const = 0;
+  StoreFormat GetWritableFormat() const { return context_.store_format.GetWritableFormat(); }
 
-  virtual Runtime& GetRuntime() = 0;
-  virtual FetchScheduler& GetScheduler() = 0;
-  virtual SharedCache& GetCache() = 0;
-  virtual FleetState& GetFleetState() = 0;
+  Runtime& GetRuntime() { return context_.runtime; }
+  FetchScheduler& GetScheduler() { return context_.scheduler; }
+  TieredCache& GetCache() { return *context_.cache; }
+  FleetState& GetFleetState() { return *context_.fleet_state; }
   // Stores the size classes and the names of the databases that this process has changed. Blocks.
-  virtual Status StoreFleetChanges() = 0;
-  virtual IndexPreloader* GetPreloader() = 0;  // Null without index preload.
-  virtual EngineStats GetStats() const = 0;
+  Status StoreFleetChanges() { return context_.StoreFleetChanges(); }
+  IndexPreloader* GetPreloader() { return preloader_.get(); }  // Null without index preload.
+  EngineStats GetStats() const;
+
+  // For the operations that are built on the protocol.
+  EngineContext& GetContext() { return context_; }
+  DatabaseRegistry& GetRegistry() { return registry_; }
+  Result<std::shared_ptr<DatabaseHandle>> OpenHandle(const std::string& database_name) {
+    return registry_.Open(database_name);
+  }
+
+ private:
+  Engine(EngineOptions options, std::shared_ptr<TieredCache> cache)
+      : context_(std::move(options), std::move(cache)) {}
+  Status Start();
+  // Runs `task` every `interval` until shutdown.
+  void StartPeriodicTask(std::string_view name, Duration interval, std::function<Status()> task);
+  void OpenPreloadStore();
+  void StartNodeTasks(const LeaseOptions& lease);
+  void ReleaseOnRequest(const std::string& database_name);
+  // Returns whether this node runs the due cleanup of the database.
+  bool IsCleanupNode(const std::string& database_name);
+  Status CleanMarkedDatabases(const MarkerSelection& selection);
+  // Calls `visit` for every open database, and returns the first error.
+  Status VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit);
+
+  EngineContext context_;
+  DatabaseRegistry registry_{context_};
+  DeletionPurger purger_{context_, registry_};
+  std::unique_ptr<IndexPreloader> preloader_;
+  FifoSemaphore idle_work_lock_{context_.runtime, 1};
+  TimePoint next_change_store_time_ = TimePoint::min();  // Guarded by `idle_work_lock_`.
+  FifoSemaphore cleanup_lock_{context_.runtime, 1};
+  TimePoint next_cleanup_time_ = TimePoint::min();  // Guarded by `cleanup_lock_`.
+  std::atomic<bool> has_shutdown_started_ = false;
+  Future<Status> shutdown_result_{context_.runtime};
 };
 
 }  // namespace coldpage

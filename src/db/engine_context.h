@@ -11,6 +11,7 @@
 #include "db/node_lease.h"
 #include "db/retention.h"
 #include "db/store_probe.h"
+#include "snapshot/tiered_cache.h"
 
 namespace coldpage {
 
@@ -34,7 +35,7 @@ struct EngineContext {
   static constexpr size_t kMaxConcurrentFlushCount = 32;
   static constexpr size_t kMaxConcurrentCompactionCount = 4;
 
-  EngineContext(EngineOptions engine_options, std::shared_ptr<SharedCache> shared_cache)
+  EngineContext(EngineOptions engine_options, std::shared_ptr<TieredCache> shared_cache)
       : options(std::move(engine_options)), cache(std::move(shared_cache)) {
     cache->SetDiskWriteCondition([this] { return scheduler.AllowsOptionalWork(); });
     if (options.lease) {
@@ -69,7 +70,7 @@ struct EngineContext {
   const EngineOptions options;
   Runtime& runtime = *options.runtime;
   FetchScheduler scheduler{runtime, options.store, options.fetch};
-  const std::shared_ptr<SharedCache> cache;
+  const std::shared_ptr<TieredCache> cache;
   const std::shared_ptr<FleetState> fleet_state = FleetState::Create(scheduler);
   NameLog deletion_log{scheduler, "deletions", "pending-deletions/"};
   ChangeLog change_log{scheduler};

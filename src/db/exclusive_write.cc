@@ -28,11 +28,6 @@ void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest)
   if (delay > Duration::zero()) engine.runtime.SleepFor(std::min<Duration>(delay, seconds(1)));
 }
 
-Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
-                                                   const std::string& database_name) {
-  return static_cast<EngineImplementation&>(engine).OpenHandle(database_name);
-}
-
 Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                          const ManifestCheck& check_manifest,
                          const std::function<Status(WriteAccess&)>& write,

@@ -2,14 +2,11 @@
 
 // The steps that the lifecycle operations share.
 
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 
 namespace coldpage {
 
 using ManifestCheck = std::function<Status(const Manifest&)>;
-
-Result<std::shared_ptr<DatabaseHandle>> OpenHandle(Engine& engine,
-                                                   const std::string& database_name);
 
 // Reads the manifest, takes exclusive access, and calls `write`. Starts again if `write` returns
 // kFenced, which means that it saved nothing.

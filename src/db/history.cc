@@ -59,7 +59,7 @@ Result<Content> PrepareRestore(DatabaseHandle& database, ArchiveReader& archive,
 
 Status ListVersions(Engine& engine, const std::string& database_name, const VersionRange& range,
                     const std::function<Status(const VersionInfo&)>& visit) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
   const Manifest& manifest = stored->manifest;
   RETURN_IF_ERROR(CheckIsLive(manifest));
@@ -71,7 +71,7 @@ Status ListVersions(Engine& engine, const std::string& database_name, const Vers
 
 Result<VersionInfo> ResolveSelector(Engine& engine, const std::string& database_name,
                                     std::string& selector) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(
       const ManifestPointer stored,
       ReadSettledManifest(database->GetEngine(), database->GetReader().GetTracker(), selector));
@@ -84,7 +84,7 @@ Result<VersionInfo> ResolveSelector(Engine& engine, const std::string& database_
 Result<VersionInfo> CreateSnapshotLabel(Engine& engine, const std::string& database_name,
                                         const std::string& label) {
   RETURN_IF_ERROR(ValidateLabel(label));
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   VersionInfo info;
   RETURN_IF_ERROR(RunExclusiveWrite(
       *database, false, [&](const Manifest& manifest) { return CheckLabelIsFree(manifest, label); },
@@ -108,7 +108,7 @@ Result<VersionInfo> CreateSnapshotLabel(Engine& engine, const std::string& datab
 Status DeleteSnapshotLabel(Engine& engine, const std::string& database_name,
                            const std::string& label) {
   RETURN_IF_ERROR(ValidateLabel(label));
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   const auto remove_label = [label](Manifest& next) {
     EraseIf(*next.mutable_retained(), [&](const auto& entry) { return entry.label() == label; });
   };
@@ -123,7 +123,7 @@ Status DeleteSnapshotLabel(Engine& engine, const std::string& database_name,
 
 Result<RestoreReport> RestoreDatabase(Engine& engine, const std::string& database_name,
                                       const std::string& version_selector) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   database->GetEngine().probe.Start();
   VersionReader& reader = database->GetReader();
   const FetchContext context = GetHistoryContext();

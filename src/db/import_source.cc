@@ -94,7 +94,7 @@ uint64_t HashFileMetadata(const std::string& path) {
 
 Status CheckFileIsImported(Engine& engine, const std::string& file_path,
                            const std::string& database_name, const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
   const Manifest& manifest = stored->manifest;
   RETURN_IF_ERROR(CheckIsLive(manifest));
@@ -118,7 +118,7 @@ Status CheckFileIsImported(Engine& engine, const std::string& file_path,
 
 Status CheckFileIsExported(Engine& engine, const std::string& file_path,
                            const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   EngineContext& context = database->GetEngine();
   ASSIGN_OR_RETURN(const ImportFile file,
                    ImportFile::Open(context, file_path, {}, /*can_block_writers=*/true));

@@ -13,7 +13,7 @@ namespace {
 constexpr int kMaxVerificationCount = 3;
 
 Result<ManifestPointer> ReadLiveManifest(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored,
                    ReadManifest(engine.GetScheduler(), database_name, Priority::kInteractive));
   RETURN_IF_ERROR(CheckIsLive(stored->manifest));
@@ -127,7 +127,7 @@ Result<DatabaseInfo> InspectDatabase(Engine& engine, const std::string& database
 
 Result<VerifyReport> VerifyDatabase(Engine& engine, const std::string& database_name,
                                     const ProgressCallback& report_progress) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored, ReadLiveManifest(engine, database_name));
   for (int verification_count = 1;; ++verification_count) {
     ASSIGN_OR_RETURN(VerifyReport report,

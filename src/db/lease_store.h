@@ -3,7 +3,7 @@
 // Reads and conditional writes of the lease objects. A lease is never deleted, and every write
 // holds a new nonce, so its ETag never repeats.
 
-#include "db/engine.h"
+#include "db/engine_options.h"
 
 namespace coldpage {
 

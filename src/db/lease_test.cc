@@ -1,4 +1,4 @@
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 #include "tests/support/engine_fixture.h"
 
 namespace coldpage {
@@ -132,11 +132,11 @@ TEST_F(LeaseTest, DatabasesOfADeadNodeShareOneRevocation) {
 }
 
 TEST_F(LeaseTest, SuspicionRevokesOnlyADeadNode) {
-  GetEngineContext(*contender_.engine).revoker.StartRequest(GetManifest().owner(), "");
+  contender_.engine->GetContext().revoker.StartRequest(GetManifest().owner(), "");
   runtime_.SleepFor(6s);
   EXPECT_EQ(GetLease("owner").state, LeaseState::kLive);
   owner_.Disconnect();
-  GetEngineContext(*contender_.engine).revoker.StartRequest(GetManifest().owner(), "");
+  contender_.engine->GetContext().revoker.StartRequest(GetManifest().owner(), "");
   runtime_.SleepFor(6s);
   EXPECT_EQ(GetLease("owner").state, LeaseState::kEnded);
 }

@@ -145,13 +145,13 @@ Status Maintenance::RunDueRewrite() {
   const std::shared_ptr<CommitQueue> queue = GetOwnedQueue();
   if (!queue) return {};
   // The first call only publishes a running rewrite, which can change what is due.
-  Status status = RunUrgently(*queue, {}, [](const Content&) { return false; });
+  Status status = RunForegroundRewrite(*queue, {}, [](const Content&) { return false; });
   const RewriteKind kind = GetDueKind(queue->GetBase()->manifest.content(), true);
   if (status.ok() && kind != RewriteKind::kNone) {
     const auto is_due = [&](const Content& content) { return IsDue(kind, content, true); };
     Result<Admission> admission = WaitForAdmission(*queue, kind);
-    status =
-        admission.ok() ? RunUrgently(*queue, *std::move(admission), is_due) : admission.status();
+    status = admission.ok() ? RunForegroundRewrite(*queue, *std::move(admission), is_due)
+                            : admission.status();
   }
   // The next writer finds the same work due.
   return queue->IsOpen() && status.code() != StatusCode::kCancelled ? status : Status();
@@ -160,14 +160,14 @@ Status Maintenance::RunDueRewrite() {
 Status Maintenance::FlushFullLog(const std::shared_ptr<CommitQueue>& queue, const QueueHead& head) {
   // Draining the queue would not end once a flush has let other writers continue.
   if (head.outcome) RETURN_IF_ERROR(queue->WaitForOutcome(*head.outcome));
-  return RunUrgently(*queue, {.blocks_commit = true}, [&](const Content& content) {
+  return RunForegroundRewrite(*queue, {.blocks_commit = true}, [&](const Content& content) {
     return IsLogFull(content, engine_.options.pack_limits);
   });
 }
 
 Status Maintenance::Compact(const std::shared_ptr<CommitQueue>& queue) {
   ASSIGN_OR_RETURN(Admission admission, WaitForAdmission(*queue, RewriteKind::kCompaction));
-  return RunUrgently(*queue, std::move(admission), [](const Content&) { return true; });
+  return RunForegroundRewrite(*queue, std::move(admission), [](const Content&) { return true; });
 }
 
 Result<Maintenance::Admission> Maintenance::WaitForAdmission(const CommitQueue& queue,
@@ -182,12 +182,12 @@ Result<Maintenance::Admission> Maintenance::WaitForAdmission(const CommitQueue& 
   return admission;
 }
 
-Status Maintenance::RunUrgently(CommitQueue& queue, Admission admission,
-                                const ContentPredicate& is_needed) {
-  ++urgent_caller_count_;
+Status Maintenance::RunForegroundRewrite(CommitQueue& queue, Admission admission,
+                                         const ContentPredicate& is_needed) {
+  ++foreground_caller_count_;
   queue.RequestPublish();
   Status status = RunRewrite(queue, std::move(admission), is_needed);
-  --urgent_caller_count_;
+  --foreground_caller_count_;
   return status;
 }
 
@@ -206,7 +206,7 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   ASSIGN_OR_RETURN(const PublishOutcome outcome,
                    EnqueueRewrite(queue, source, std::move(admission)));
   last_outcome_ = outcome;
-  if (urgent_caller_count_ == 0) {
+  if (foreground_caller_count_ == 0) {
     outcome.WaitUntil(engine_.runtime.GetTime() + engine_.options.limits.rewrite_publish_delay);
   }
   queue.RequestPublish();

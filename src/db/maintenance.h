@@ -54,7 +54,8 @@ class Maintenance {
   bool IsDue(RewriteKind kind, const Content& content, bool is_idle) const;
   std::atomic<bool>& GetBackgroundFlag(RewriteKind kind);
   Result<Admission> WaitForAdmission(const CommitQueue& queue, RewriteKind kind);
-  Status RunUrgently(CommitQueue& queue, Admission admission, const ContentPredicate& is_needed);
+  Status RunForegroundRewrite(CommitQueue& queue, Admission admission,
+                              const ContentPredicate& is_needed);
   Status RunRewrite(CommitQueue& queue, Admission admission, const ContentPredicate& is_needed);
   Result<PublishOutcome> EnqueueRewrite(CommitQueue& queue, const ManifestPointer& source,
                                         Admission admission);
@@ -78,7 +79,7 @@ class Maintenance {
   // A flush has removed the log record that made a compaction due.
   std::atomic<bool> is_compaction_postponed_ = false;
   std::atomic<bool> has_uncopied_rewrite_ = false;
-  std::atomic<int> urgent_caller_count_ = 0;
+  std::atomic<int> foreground_caller_count_ = 0;
   std::atomic<TimePoint> next_attempt_time_ = TimePoint::min();
   std::atomic<TimePoint> next_repair_time_ = TimePoint::min();
   FifoSemaphore marker_lock_;

@@ -92,7 +92,7 @@ class RewriteIsolationTest : public EngineFixture {
   }
 
   EngineContext& GetContext() const {
-    return GetValueOrThrow(OpenHandle(*node_->engine, kTenant))->GetEngine();
+    return GetValueOrThrow(node_->engine->OpenHandle(kTenant))->GetEngine();
   }
 
   // Returns the most sequential requests that one of the commits waited for.

@@ -39,7 +39,7 @@ TEST_F(ManifestTransitionTest, EachViolatedRuleIsNamed) {
 TEST_F(ManifestTransitionTest, InvalidManifestFailsOnlyItsWrite) {
   ASSERT_OK(tool_->Increment());
   const uint64_t version = GetManifest().version();
-  const auto database = GetValueOrThrow(OpenHandle(*tool_->engine, kTenant));
+  const auto database = GetValueOrThrow(tool_->engine->OpenHandle(kTenant));
   const auto drop_pages = [](WriteAccess& access) {
     return access.queue->Publish({.edit = [](Manifest& next) { next.clear_content(); }}).status();
   };

@@ -73,11 +73,12 @@ bool NodeLease::IsHeld() const {
 
 bool NodeLease::IsCutOff() const {
   return failed_renewal_count_ >= kMaxFailedRenewalCount ||
-         (!IsValid(incarnation_) && scheduler_.GetSilenceDuration() >= GetPollInterval(options_));
+         (!IsValid(incarnation_) &&
+          scheduler_.GetUnresponsiveDuration() >= GetPollInterval(options_));
 }
 
 bool NodeLease::IsStoreStable() const {
-  return scheduler_.GetSilenceDuration() == Duration::zero() &&
+  return scheduler_.GetUnresponsiveDuration() == Duration::zero() &&
          runtime_.GetTime() > cut_off_time_.load() + kOutageRecoveryTime;
 }
 

@@ -1,4 +1,4 @@
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 #include "db/upgrade.h"
 #include "tests/support/engine_fixture.h"
 
@@ -16,7 +16,7 @@ class PolledLeaseTest : public EngineFixture {
     return GetValueOrThrow(DecodeLeaseRecord(store_.GetObject("nodes/owner").value().view()));
   }
   Future<Status> StartRevocation(const TestProcess& contender) {
-    return GetEngineContext(*contender.engine).revoker.StartRevocation(GetManifest().owner());
+    return contender.engine->GetContext().revoker.StartRevocation(GetManifest().owner());
   }
   // Makes `delay_reply` decide the delay of each reply to a lease read.
   static void DelayPolls(const TestProcess& owner, std::function<Duration()> delay_reply) {
@@ -53,8 +53,8 @@ TEST_F(PolledLeaseTest, ProcessThatFindsARevocationWaitsToo) {
   record.state = LeaseState::kRevoked;
   store_.PutObject("nodes/owner", std::string(EncodeLeaseRecord(record, 1).view()));
   const TimePoint start_time = runtime_.GetTime();
-  EXPECT_FALSE(GetValueOrThrow(
-      GetEngineContext(*tool_->engine).revoker.ReadOwnerLease(GetManifest().owner())));
+  EXPECT_FALSE(
+      GetValueOrThrow(tool_->engine->GetContext().revoker.ReadOwnerLease(GetManifest().owner())));
   EXPECT_EQ(runtime_.GetTime() - start_time, kStoreDelay + 500ms);
   runtime_.SleepFor(1s);
   EXPECT_EQ(GetLease().state, LeaseState::kEnded);

@@ -64,7 +64,7 @@ Result<bool> DeletePurgedObjects(EngineContext& engine, const Manifest& tombston
 }
 
 Status EraseStoredObjects(Engine& engine, const std::string& database_name, PurgeReport& report) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   const auto check_is_purged = [](const Manifest& manifest) {
     if (manifest.state() == Manifest::DELETED && manifest.deleted_databases().empty()) {
       return Status();
@@ -88,7 +88,7 @@ Status EraseStoredObjects(Engine& engine, const std::string& database_name, Purg
 
 Status DeleteIrreversibly(Engine& engine, const std::string& database_name, bool is_forced,
                           PurgeReport& report) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   const auto check_manifest = [&](const Manifest& manifest) {
     if (manifest.state() == Manifest::ABSENT) return CheckIsLive(manifest);
     return is_forced ? Status() : CheckHasNoLabels(manifest);
@@ -137,7 +137,7 @@ Status EraseNodeCaches(EngineContext& engine, const std::string& database_name,
 }
 
 Status ErasePurgedDatabase(Engine& engine, const std::string& database_name, PurgeReport& report) {
-  EngineContext& context = GetEngineContext(engine);
+  EngineContext& context = engine.GetContext();
   RETURN_IF_ERROR(EraseStoredObjects(engine, database_name, report));
   RETURN_IF_ERROR(context.deletion_log.StoreChanges());
   // This process can be one of the nodes, so it holds no handle meanwhile.
@@ -173,7 +173,7 @@ Status CheckIsConfirmed(const PurgeReport& report) {
 Status EraseCachedDatabase(Engine& engine, const std::string& database_name,
                            const Task& close_connections) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-  auto& implementation = static_cast<EngineImplementation&>(engine);
+  auto& implementation = engine;
   const bool is_closed = implementation.GetRegistry().DrainAndClose(
       database_name, close_connections, kPurgeCloseTimeout);
   engine.GetRuntime().SleepFor(kLateReplyDelay);

@@ -5,7 +5,7 @@
 namespace coldpage {
 
 Status AdmitRequest(Engine& engine, const std::string& database_name, TrackedRequest& request) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
   if (queue && queue->IsOpen()) {
     queue->AdmitRequest(request);
@@ -18,7 +18,7 @@ Status AdmitRequest(Engine& engine, const std::string& database_name, TrackedReq
 
 Status FenceRequest(Engine& engine, const std::string& database_name, TrackedRequest& request,
                     bool holds_writer_lock, Duration lock_timeout) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   WriterSession session;
   std::unique_ptr<WriteTransaction> transaction;
   if (!holds_writer_lock) {

@@ -5,9 +5,7 @@
 namespace coldpage {
 namespace {
 
-DatabaseRegistry& GetRegistry(Engine& engine) {
-  return static_cast<EngineImplementation&>(engine).GetRegistry();
-}
+DatabaseRegistry& GetRegistry(Engine& engine) { return engine.GetRegistry(); }
 
 }  // namespace
 
@@ -22,9 +20,7 @@ void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t mani
   }
 }
 
-uint64_t GetLocalIncarnation(Engine& engine) {
-  return GetEngineContext(engine).lease->GetIncarnation();
-}
+uint64_t GetLocalIncarnation(Engine& engine) { return engine.GetContext().lease->GetIncarnation(); }
 
 bool IsReleasing(Engine& engine, const std::string& database_name) {
   const std::shared_ptr<DatabaseHandle> database = GetRegistry(engine).Find(database_name);
@@ -32,7 +28,7 @@ bool IsReleasing(Engine& engine, const std::string& database_name) {
 }
 
 Status CheckNoRoutableOwner(Engine& engine, const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   if (database->CanReadUnderLease()) return {};
   ASSIGN_OR_RETURN(const ManifestPointer latest, database->GetReader().GetTracker().Refresh());
   if (!database->GetOwnership().HasOtherLeasedOwner(latest->manifest)) return {};
@@ -48,16 +44,16 @@ void ReleaseMisplacedDatabases(Engine& engine,
   }
 }
 
-void StartDraining(Engine& engine) { GetEngineContext(engine).is_draining = true; }
+void StartDraining(Engine& engine) { engine.GetContext().is_draining = true; }
 
 void SetIsolated(Engine& engine, bool is_isolated) {
-  GetEngineContext(engine).is_isolated = is_isolated;
+  engine.GetContext().is_isolated = is_isolated;
   if (is_isolated) {
     engine.GetScheduler().FailQueryReads(
         {StatusCode::kUnavailable, "this node is cut off from the store"});
   }
 }
 
-bool IsIsolated(Engine& engine) { return GetEngineContext(engine).is_isolated; }
+bool IsIsolated(Engine& engine) { return engine.GetContext().is_isolated; }
 
 }  // namespace coldpage

@@ -3,7 +3,7 @@
 // What a node's router needs to know about ownership. Every function is thread-safe, and makes no
 // store request unless it says so.
 
-#include "db/engine.h"
+#include "db/engine_options.h"
 
 namespace coldpage {
 

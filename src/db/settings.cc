@@ -7,7 +7,7 @@ namespace coldpage {
 
 Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& database_name,
                                         const SettingsChange& change) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored, database->GetReader().GetTracker().Refresh());
   RETURN_IF_ERROR(CheckIsLive(stored->manifest));
   if (!change.max_bytes && !change.blocks_writes && !change.revokes_tokens)

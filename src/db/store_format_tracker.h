@@ -9,7 +9,7 @@
 
 #include <atomic>
 
-#include "db/engine.h"
+#include "db/engine_options.h"
 
 namespace coldpage {
 

@@ -199,7 +199,7 @@ Status ReplaceWithFile(DatabaseHandle& database, const ManifestCheck& check_mani
 
 Status ImportDatabase(Engine& engine, const std::string& file_path,
                       const std::string& database_name, const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   RETURN_IF_ERROR(PrepareDestination(*database));
   const ManifestPointer latest = database->GetReader().GetTracker().GetLatest();
   ManifestCheck check_manifest;
@@ -221,8 +221,8 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
 
 Status ForkDatabase(Engine& engine, const std::string& source_name,
                     const std::string& database_name, const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const auto source, OpenHandle(engine, source_name));
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto source, engine.OpenHandle(source_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   if (source == database) {
     return MakeError(StatusCode::kInvalidArgument, "cannot fork database {:?} onto itself",
                      source_name);
@@ -249,7 +249,7 @@ Status ForkDatabase(Engine& engine, const std::string& source_name,
 
 Status ExportDatabase(Engine& engine, const std::string& database_name,
                       const std::string& file_path, const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   MemoryPool::Grant replay_memory;
   ASSIGN_OR_RETURN(const auto snapshot,
                    ReadSource(*database, options.version_selector, replay_memory));

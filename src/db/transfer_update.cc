@@ -294,7 +294,7 @@ class DatabaseUpdate {
 
 Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
                             const std::string& database_name, const TransferOptions& options) {
-  ASSIGN_OR_RETURN(const auto database, OpenHandle(engine, database_name));
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   database->GetEngine().probe.Start();
   for (int attempt_count = 0; attempt_count < kMaxUpdateAttemptCount; ++attempt_count) {
     Result<bool> result = DatabaseUpdate(engine, *database, options).Run(file_path);

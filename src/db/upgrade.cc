@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 
 namespace coldpage {
 namespace {
@@ -49,13 +49,13 @@ Status MakeObsoleteNodeError(const std::string& node_id) {
 
 Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine) {
   UpgradeStatus status;
-  ASSIGN_OR_RETURN(status.store_format, GetEngineContext(engine).store_format.ReadStoreFormat());
+  ASSIGN_OR_RETURN(status.store_format, engine.GetContext().store_format.ReadStoreFormat());
   ASSIGN_OR_RETURN(status.leases, ReadUnrevokedLeases(engine.GetScheduler(), SIZE_MAX));
   return status;
 }
 
 Status FinalizeUpgrade(Engine& engine) {
-  EngineContext& context = GetEngineContext(engine);
+  EngineContext& context = engine.GetContext();
   RETURN_IF_ERROR(context.probe.WaitForResult());
   ASSIGN_OR_RETURN(const UpgradeStatus upgrade, ReadUpgradeStatus(engine));
   std::vector<std::pair<const LeaseRecord*, Future<Status>>> revocations;

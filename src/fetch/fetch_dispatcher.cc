@@ -161,9 +161,9 @@ void FetchDispatcher::RecordCpuTime(Duration nominal_time, Duration elapsed_time
   cpu_slowdown_ = std::lerp(cpu_slowdown_, sample, weight);
 }
 
-Duration FetchDispatcher::GetSilenceDuration() {
+Duration FetchDispatcher::GetUnresponsiveDuration() {
   const MutexLock lock(mutex_);
-  return silence_detector_.GetSilenceDuration(runtime_.GetTime());
+  return unresponsive_store_detector_.GetUnresponsiveDuration(runtime_.GetTime());
 }
 
 void FetchDispatcher::Shutdown() {
@@ -354,7 +354,7 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
     }
   }
   Attempt& attempt = fetch->attempts.emplace_back(Attempt{.start_time = runtime_.GetTime()});
-  silence_detector_.RecordRequest(request, attempt.start_time);
+  unresponsive_store_detector_.RecordRequest(request, attempt.start_time);
   attempt.store_request_id =
       store_.Submit(std::move(request), [self, fetch, index](Result<StoreResponse> result) {
         self->HandleReply(fetch, index, std::move(result));
@@ -368,7 +368,7 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   const TimePoint now = runtime_.GetTime();
   attempt.first_byte_time = now;
   if (attempt.is_in_flight) attempt.transfer = bandwidth_model_.StartTransfer(now);
-  silence_detector_.RecordReply(now);
+  unresponsive_store_detector_.RecordReply(now);
   const StoreTraits traits = store_.GetTraits();
   if (!std::exchange(fetch.has_first_byte, true) && body_size > traits.max_drain_bytes) {
     CancelAttempts(fetch, attempt_index);
@@ -380,7 +380,7 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
     return;
   }
   latency_model_.AddSample(now - attempt.start_time);
-  silence_detector_.RecordLatency(attempt.start_time, now);
+  unresponsive_store_detector_.RecordLatency(attempt.start_time, now);
   if (attempt_index >= 2 || fetch.initial_copy_count == 1) return;
   if (const Attempt& other = fetch.attempts[1 - attempt_index]; other.first_byte_time) {
     latency_model_.AddPair(now - attempt.start_time, *other.first_byte_time - other.start_time);
@@ -405,7 +405,7 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   if (result.ok() && result->store_time) {
     clock_.RecordReply(*result->store_time, attempt.start_time);
   }
-  if (!IsTransientError(code)) silence_detector_.RecordReply(runtime_.GetTime());
+  if (!IsTransientError(code)) unresponsive_store_detector_.RecordReply(runtime_.GetTime());
   if (!attempt.first_byte_time && fetch.request.method == StoreMethod::kGet &&
       (result.ok() || code == StatusCode::kNotFound)) {
     RecordFirstByte(fetch, attempt_index, body_size);

@@ -6,7 +6,7 @@
 #include "fetch/fetch.h"
 #include "fetch/hedging_policy.h"
 #include "fetch/priority_class.h"
-#include "fetch/silence_detector.h"
+#include "fetch/unresponsive_store_detector.h"
 
 namespace coldpage {
 
@@ -25,7 +25,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   CostModel GetCostModel();
   void RecordCpuTime(Duration nominal_time, Duration elapsed_time);
   LoadMonitor& GetLoadMonitor() { return load_monitor_; }
-  Duration GetSilenceDuration();
+  Duration GetUnresponsiveDuration();
   void Shutdown();
   FetchStats GetStats();
   StoreClock& GetClock() { return clock_; }
@@ -82,7 +82,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   LatencyModel latency_model_ GUARDED_BY(mutex_);
   HedgingPolicy hedging_policy_ GUARDED_BY(mutex_);
   BandwidthModel bandwidth_model_ GUARDED_BY(mutex_);
-  SilenceDetector silence_detector_ GUARDED_BY(mutex_);
+  UnresponsiveStoreDetector unresponsive_store_detector_ GUARDED_BY(mutex_);
   FetchStats stats_ GUARDED_BY(mutex_);
   double cpu_slowdown_ GUARDED_BY(mutex_) = 1;
   uint64_t next_fetch_id_ GUARDED_BY(mutex_) = 1;

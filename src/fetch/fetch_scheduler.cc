@@ -73,7 +73,9 @@ void FetchScheduler::RecordCpuTime(Duration nominal_time, Duration elapsed_time)
 
 LoadMonitor& FetchScheduler::GetLoadMonitor() const { return dispatcher_->GetLoadMonitor(); }
 
-Duration FetchScheduler::GetSilenceDuration() const { return dispatcher_->GetSilenceDuration(); }
+Duration FetchScheduler::GetUnresponsiveDuration() const {
+  return dispatcher_->GetUnresponsiveDuration();
+}
 
 void FetchScheduler::Shutdown() { dispatcher_->Shutdown(); }
 

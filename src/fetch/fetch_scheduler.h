@@ -139,7 +139,7 @@ class FetchScheduler {
   bool AllowsOptionalWork() const { return GetLoadMonitor().GetState() == LoadState::kIdle; }
   // Returns for how long several requests have had no reply except transient errors, or zero if the
   // observed latencies explain that time.
-  Duration GetSilenceDuration() const;
+  Duration GetUnresponsiveDuration() const;
   // Ends outstanding and future requests with kCancelled, and waits for their callbacks.
   void Shutdown();
 

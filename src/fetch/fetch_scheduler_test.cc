@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "store/memory_store.h"
 #include "tests/support/manual_runtime.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/store_requests.h"
 
 namespace coldpage {

@@ -128,10 +128,10 @@ Duration HedgingPolicy::GetLateHedgeDelay() const {
 }
 
 bool HedgingPolicy::AdmitLateHedge() {
-  if (late_hedge_debt_ >= kMaxLateHedgeBurstCount) {
+  if (late_hedge_excess_count_ >= kMaxLateHedgeBurstCount) {
     return false;
   }
-  ++late_hedge_debt_;
+  ++late_hedge_excess_count_;
   return true;
 }
 
@@ -146,7 +146,7 @@ void HedgingPolicy::RecordQuery() {
 }
 
 void HedgingPolicy::RecordRequest(bool is_query_request, bool is_duplicate) {
-  late_hedge_debt_ = std::max(late_hedge_debt_ - kLateHedgesPerRequest, 0.0);
+  late_hedge_excess_count_ = std::max(late_hedge_excess_count_ - kLateHedgesPerRequest, 0.0);
   if (!is_query_request) return;
   recent_distinct_request_count_ += !is_duplicate;
   excess_request_count_ =

@@ -42,7 +42,7 @@ class HedgingPolicy {
   // Sums that decay exponentially with each query.
   double recent_query_count_ = 0;
   double recent_distinct_request_count_ = 0;
-  double late_hedge_debt_ = 0;
+  double late_hedge_excess_count_ = 0;
   uint64_t correlated_round_count_ = 0;
 };
 

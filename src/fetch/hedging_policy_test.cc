@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "fetch/fetch_scheduler.h"
-#include "store/memory_store.h"
 #include "tests/support/manual_runtime.h"
+#include "tests/support/memory_store.h"
 #include "util/checksum.h"
 #include "util/future.h"
 

@@ -7,8 +7,8 @@
 #include "fleet/size_table.h"
 #include "fleet/statement_fingerprint.h"
 #include "fleet/statement_table.h"
-#include "store/memory_store.h"
 #include "tests/support/assertions.h"
+#include "tests/support/memory_store.h"
 
 namespace coldpage {
 namespace {

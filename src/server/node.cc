@@ -206,7 +206,7 @@ void Node::RefreshMembers() {
   // Just after an outage of the store, the first renewal would make all other leases look expired.
   const bool has_valid_lease = engine_->GetStats().has_valid_lease;
   const bool is_lease_stable = std::exchange(had_valid_lease_, has_valid_lease) && has_valid_lease;
-  const Status status = discovery_.Refresh(is_lease_stable && discovery_.DrawListingTurn());
+  const Status status = discovery_.Refresh(is_lease_stable && discovery_.ShouldListMembers());
   if (!status.ok()) GetLogger().warn("the members were not refreshed: {}", status.ToString());
 }
 

@@ -262,7 +262,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
 
 std::shared_ptr<SnapshotLoader> SnapshotLoader::Create(std::string database_name,
                                                        FetchScheduler& scheduler,
-                                                       std::shared_ptr<SharedCache> cache,
+                                                       std::shared_ptr<TieredCache> cache,
                                                        SnapshotLoaderOptions options) {
   const uint64_t database_id = ComputeChecksum(database_name);
   return std::make_shared<CachingSnapshotLoader>(std::make_shared<const DatabaseAccess>(

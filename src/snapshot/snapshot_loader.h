@@ -31,23 +31,7 @@ struct CacheStats {
   uint64_t hydrated_bytes = 0;
 };
 
-// The memory and disk caches that all databases of a process share. Thread-safe.
-class SharedCache {
- public:
-  static Result<std::shared_ptr<SharedCache>> Open(Runtime& runtime, const CacheOptions& options);
-  virtual ~SharedCache() = default;
-
-  virtual CacheStats GetStats() const = 0;
-  // Removes every entry, in memory and on disk.
-  virtual void Clear() = 0;
-  virtual void ClearMemory() = 0;
-  // See DiskCache::SetReservedBytes.
-  virtual void ReserveDiskBytes(uint64_t reserved_bytes) = 0;
-  // Removes the entries of the databases, and overwrites their bytes on disk. Blocks.
-  virtual void EraseDatabases(std::span<const std::string> database_names) = 0;
-  // What queries fetch is written to disk only while `is_allowed` is true. Call it before any read.
-  virtual void SetDiskWriteCondition(std::function<bool()> is_allowed) = 0;
-};
+class TieredCache;
 
 // A larger boot segment is not part of the boot hint, which every flush rewrites. It has its own
 // hint key, which round 1 reads in parallel ranges.
@@ -95,7 +79,7 @@ class SnapshotLoader {
  public:
   static std::shared_ptr<SnapshotLoader> Create(std::string database_name,
                                                 FetchScheduler& scheduler,
-                                                std::shared_ptr<SharedCache> cache,
+                                                std::shared_ptr<TieredCache> cache,
                                                 SnapshotLoaderOptions options = {});
   virtual ~SnapshotLoader() = default;
 

@@ -34,7 +34,7 @@ class SnapshotTest : public testing::Test {
                                  SnapshotLoaderOptions options = {}) {
     loader_ = SnapshotLoader::Create(
         database_.GetName(), database_.GetScheduler(),
-        cache_ = GetValueOrThrow(SharedCache::Open(GetSystemRuntime(), cache_options)),
+        cache_ = GetValueOrThrow(TieredCache::Open(GetSystemRuntime(), cache_options)),
         std::move(options));
     return WakeAgain();
   }
@@ -86,7 +86,7 @@ class SnapshotTest : public testing::Test {
   PackedDatabase database_;
   MemoryStore& store_ = database_.GetStore();
   std::string file_;
-  std::shared_ptr<SharedCache> cache_;
+  std::shared_ptr<TieredCache> cache_;
   std::shared_ptr<SnapshotLoader> loader_;
 };
 

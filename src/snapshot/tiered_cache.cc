@@ -11,7 +11,7 @@ constexpr uint64_t kMinDiskIndexBytes = 16 * kMiB;  // For the blocks of 4 GiB.
 
 }  // namespace
 
-Result<std::shared_ptr<SharedCache>> SharedCache::Open(Runtime& runtime,
+Result<std::shared_ptr<TieredCache>> TieredCache::Open(Runtime& runtime,
                                                        const CacheOptions& options) {
   std::unique_ptr<DiskCache> disk;
   if (!options.disk_directory.empty()) {

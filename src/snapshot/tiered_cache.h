@@ -10,17 +10,22 @@
 
 namespace coldpage {
 
-// The implementation of SharedCache: a memory cache in front of an optional disk cache.
-class TieredCache final : public SharedCache {
+// The memory and disk caches that all databases of a process share. Thread-safe.
+class TieredCache {
  public:
+  static Result<std::shared_ptr<TieredCache>> Open(Runtime& runtime, const CacheOptions& options);
   TieredCache(Runtime& runtime, const CacheOptions& options, std::unique_ptr<DiskCache> disk);
 
-  CacheStats GetStats() const override;
-  void Clear() override;
-  void ClearMemory() override;
-  void ReserveDiskBytes(uint64_t reserved_bytes) override;
-  void EraseDatabases(std::span<const std::string> database_names) override;
-  void SetDiskWriteCondition(std::function<bool()> is_allowed) override {
+  CacheStats GetStats() const;
+  // Removes every entry, in memory and on disk.
+  void Clear();
+  void ClearMemory();
+  // See DiskCache::SetReservedBytes.
+  void ReserveDiskBytes(uint64_t reserved_bytes);
+  // Removes the entries of the databases, and overwrites their bytes on disk. Blocks.
+  void EraseDatabases(std::span<const std::string> database_names);
+  // What queries fetch is written to disk only while `is_allowed` is true. Call it before any read.
+  void SetDiskWriteCondition(std::function<bool()> is_allowed) {
     allows_disk_writes_ = std::move(is_allowed);
   }
 

@@ -1,4 +1,4 @@
-#include "store/memory_store.h"
+#include "tests/support/memory_store.h"
 
 #include "tests/support/manual_runtime.h"
 #include "tests/support/store_requests.h"

@@ -6,8 +6,8 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
-#include "store/memory_store.h"
 #include "store/s3_store.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/store_requests.h"
 #include "tests/support/test_files.h"
 #include "tools/store/rig_server.h"

@@ -15,7 +15,7 @@ void RunClosingWork(Engine& engine, Task task) {
     completion.SetValue(true);
   });
   while (!completion.WaitUntil(runtime.GetTime() + kStoreCheckInterval) &&
-         engine.GetScheduler().GetSilenceDuration() < kUnresponsiveStoreTimeout) {
+         engine.GetScheduler().GetUnresponsiveDuration() < kUnresponsiveStoreTimeout) {
   }
 }
 

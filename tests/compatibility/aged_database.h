@@ -6,9 +6,9 @@
 
 #include "db/lifecycle.h"
 #include "format/keys.h"
-#include "store/memory_store.h"
 #include "tests/compatibility/sql_runner.h"
 #include "tests/support/assertions.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/test_files.h"
 #include "tests/support/virtual_time_runtime.h"
 

@@ -25,7 +25,7 @@ bool IsExplainedByFaults(StatusCode code, const ScheduleConfig& config) {
 }  // namespace
 
 Status Client::RunOperation(std::string_view name, Operation operation) {
-  Recorder& recorder = world_.recorder;
+  Recorder& recorder = environment_.recorder;
   recorder.LogEvent("p{} {} {} begins", process_.GetId(), name, model_.GetName());
   Status status = (this->*operation)();
   if (process_.IsCrashed()) return status;
@@ -33,7 +33,7 @@ Status Client::RunOperation(std::string_view name, Operation operation) {
                     GetStatusCodeName(status.code()), status.message());
   recorder.CountEvent(fmt::format("result: {}: {}", name, GetStatusCodeName(status.code())));
   recorder.AddToHash(static_cast<uint64_t>(status.code()));
-  if (!IsExplainedByFaults(status.code(), world_.config)) {
+  if (!IsExplainedByFaults(status.code(), environment_.config)) {
     recorder.ReportViolation("error codes", "{} fails with {}", name, status.ToString());
   }
   return status;
@@ -41,12 +41,14 @@ Status Client::RunOperation(std::string_view name, Operation operation) {
 
 ChangeCount Client::GetRequiredChangeCount() const {
   const bool depends_on_clocks = process_.GetOptions().lease.has_value();
-  return depends_on_clocks && !world_.config.has_bounded_drift ? 0 : model_.GetAcknowledgedCount();
+  return depends_on_clocks && !environment_.config.has_bounded_drift
+             ? 0
+             : model_.GetAcknowledgedCount();
 }
 
 std::string Client::DrawSelector(const DatabaseModel& model) {
-  Random& random = world_.random;
-  const Manifest& manifest = world_.checker.GetManifest(model.GetName());
+  Random& random = environment_.random;
+  const Manifest& manifest = environment_.checker.GetManifest(model.GetName());
   if (manifest.retained().empty() || random.DrawChance(manifest.archive().empty() ? 0.2 : 0.6)) {
     return std::to_string(random.DrawInteger(0, model.GetVersion()));
   }
@@ -55,9 +57,9 @@ std::string Client::DrawSelector(const DatabaseModel& model) {
 }
 
 void Client::DelayByChance() {
-  if (world_.has_faults && world_.random.DrawChance(0.15)) {
+  if (environment_.has_faults && environment_.random.DrawChance(0.15)) {
     process_.GetRuntime().SleepFor(
-        world_.random.DrawLogUniform(1ms, world_.config.max_fault_duration));
+        environment_.random.DrawLogUniform(1ms, environment_.config.max_fault_duration));
   }
 }
 
@@ -70,7 +72,7 @@ void Client::FinishChange(Change& change, const Status& status) {
 void Client::StartLeaseReads() {
   for (Process& process : cluster_.GetProcesses()) {
     if (!process.GetOptions().lease) continue;
-    process.StartOperation([client = Client(world_, cluster_, process, model_)]() mutable {
+    process.StartOperation([client = Client(environment_, cluster_, process, model_)]() mutable {
       if ((*client.GetEngine().OpenDatabase(client.model_.GetName()))->CanReadUnderLease()) {
         std::ignore = client.RunOperation("read", &Client::ReadCurrentVersion);
       }

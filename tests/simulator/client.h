@@ -8,7 +8,7 @@ namespace coldpage::simulator {
 class Client {
  public:
   Client(World& world, Cluster& cluster, Process& process, DatabaseModel& model)
-      : world_(world), cluster_(cluster), process_(process), model_(model) {}
+      : environment_(world), cluster_(cluster), process_(process), model_(model) {}
 
   using Operation = Status (Client::*)();
   // Traces and counts the operation, and reports an error that no injected fault explains.
@@ -73,7 +73,7 @@ class Client {
   void StartLeaseReads();
   void CheckLeaseHasEnded(uint64_t incarnation);
 
-  World& world_;
+  World& environment_;
   Cluster& cluster_;
   Process& process_;
   DatabaseModel& model_;

@@ -11,12 +11,12 @@ constexpr Duration kMaxUndetectedSkew = 2200ms;
 }  // namespace
 
 void Client::CheckCommitTime(WallTime start_time, WallTime commit_time) const {
-  const WallTime end_time = world_.runtime.GetWallTime();
+  const WallTime end_time = environment_.runtime.GetWallTime();
   // The monotonic clock measures the time in the queue, and the time since the store's last reply.
   const double drift = std::abs(process_.GetRuntime().GetClockRate() - 1);
-  const auto tolerance = kMaxUndetectedSkew + world_.scheduler.GetTime() * drift;
+  const auto tolerance = kMaxUndetectedSkew + environment_.scheduler.GetTime() * drift;
   if (commit_time < start_time - tolerance || commit_time > end_time + tolerance) {
-    world_.recorder.ReportViolation(
+    environment_.recorder.ReportViolation(
         "history", "a commit that took {:.0f} ms is dated {:.0f} ms after its start",
         ToMilliseconds(end_time - start_time), ToMilliseconds(commit_time - start_time));
   }
@@ -30,14 +30,14 @@ Status Client::CheckTimeSelection(const std::string& time) {
   const uint64_t first_version =
       model_.GetTimeSelections().try_emplace(time, selected->version).first->second;
   if (selected->version != first_version) {
-    world_.recorder.ReportViolation("history", "{} selects version {}, and later version {}", time,
-                                    first_version, selected->version);
+    environment_.recorder.ReportViolation("history", "{} selects version {}, and later version {}",
+                                          time, first_version, selected->version);
   }
   return {};
 }
 
 Status Client::SelectByTime() {
-  return CheckTimeSelection(FormatWallTime(world_.runtime.GetWallTime()));
+  return CheckTimeSelection(FormatWallTime(environment_.runtime.GetWallTime()));
 }
 
 Status Client::CheckHistory() {
@@ -50,24 +50,24 @@ Status Client::CheckHistory() {
     return Status();
   }));
   for (const uint64_t version : model_.ListChangedVersions()) {
-    if (world_.config.retains_all_versions &&
+    if (environment_.config.retains_all_versions &&
         std::ranges::count(versions, version, &VersionInfo::version) == 0) {
-      world_.recorder.ReportViolation("history", "version {} of {} is not retained", version,
-                                      model_.GetName());
+      environment_.recorder.ReportViolation("history", "version {} of {} is not retained", version,
+                                            model_.GetName());
     }
   }
-  const bool reads_all_versions = world_.random.DrawChance(0.2);
+  const bool reads_all_versions = environment_.random.DrawChance(0.2);
   for (const VersionInfo& info : versions) {
-    if (!reads_all_versions && !world_.random.DrawChance(8.0 / versions.size())) continue;
+    if (!reads_all_versions && !environment_.random.DrawChance(8.0 / versions.size())) continue;
     RETURN_IF_ERROR(
         ReadSelectedVersion(info.label.empty() ? std::to_string(info.version) : info.label));
-    if (!world_.config.retains_all_versions) continue;
+    if (!environment_.config.retains_all_versions) continue;
     std::string selector = FormatWallTime(info.time);
     ASSIGN_OR_RETURN(const VersionInfo selected,
                      ResolveSelector(GetEngine(), model_.GetName(), selector));
     if (selected.time != info.time || selected.version < info.version) {
-      world_.recorder.ReportViolation("history", "the time of version {} selects version {}",
-                                      info.version, selected.version);
+      environment_.recorder.ReportViolation("history", "the time of version {} selects version {}",
+                                            info.version, selected.version);
     }
   }
   return {};

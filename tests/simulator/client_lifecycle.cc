@@ -1,5 +1,5 @@
 #include "db/deletion.h"
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 #include "tests/simulator/client.h"
 
 namespace coldpage::simulator {
@@ -30,15 +30,15 @@ Status Client::DeleteDatabase() {
 
 Status Client::UndeleteDatabase() {
   // Independent operations would rarely occur in this order.
-  if (!world_.config.has_previous_format && world_.random.DrawChance(0.7)) {
+  if (!environment_.config.has_previous_format && environment_.random.DrawChance(0.7)) {
     std::ignore = DeleteDatabase();
-    if (world_.random.DrawChance(0.3)) std::ignore = CreateDatabase();
+    if (environment_.random.DrawChance(0.3)) std::ignore = CreateDatabase();
     DelayByChance();
   }
   ASSIGN_OR_RETURN(const auto deletions, ListDeletions(GetEngine(), model_.GetName()));
   if (deletions.empty()) return {StatusCode::kNotFound, "no delete can be undone"};
-  const UndeleteOptions options{deletions[world_.random.DrawIndex(deletions.size())].version,
-                                world_.random.DrawChance(0.7)};
+  const UndeleteOptions options{deletions[environment_.random.DrawIndex(deletions.size())].version,
+                                environment_.random.DrawChance(0.7)};
   return RunReplacement(
       [&model = model_, options](StateId state) {
         return model.FindState(std::to_string(options.version - 1)) == state &&
@@ -57,22 +57,23 @@ Status Client::PurgeDatabase() {
 }
 
 Status Client::ImportDatabase() {
-  const bool should_overwrite = world_.random.DrawChance(0.7);
+  const bool should_overwrite = environment_.random.DrawChance(0.7);
   return RunReplacement(
       [&model = model_, should_overwrite](StateId state) {
         return state == kImportedState &&
                (should_overwrite || !model.FindState(std::to_string(model.GetVersion())));
       },
       [&] {
-        return coldpage::ImportDatabase(GetEngine(), world_.import_path, model_.GetName(),
+        return coldpage::ImportDatabase(GetEngine(), environment_.import_path, model_.GetName(),
                                         {.should_overwrite = should_overwrite});
       });
 }
 
 Status Client::ForkDatabase() {
-  const DatabaseModel& source =
-      &model_ == &world_.databases.front() ? world_.databases.back() : world_.databases.front();
-  const std::string selector = world_.random.DrawChance(0.3) ? DrawSelector(source) : "";
+  const DatabaseModel& source = &model_ == &environment_.databases.front()
+                                    ? environment_.databases.back()
+                                    : environment_.databases.front();
+  const std::string selector = environment_.random.DrawChance(0.3) ? DrawSelector(source) : "";
   return RunReplacement(
       [&source, selector, min_count = source.GetAcknowledgedCount()](StateId state) {
         return selector.empty() ? source.HasHadState(state, min_count)
@@ -92,18 +93,20 @@ Status Client::RestoreVersion() {
 }
 
 Status Client::CreateLabel() {
-  const std::string label = fmt::format("label-{:x}", world_.random.DrawBits());
+  const std::string label = fmt::format("label-{:x}", environment_.random.DrawBits());
   ASSIGN_OR_RETURN(const VersionInfo info,
                    CreateSnapshotLabel(GetEngine(), model_.GetName(), label));
   const std::optional<StateId> state = model_.FindState(label);
   if (!state || state != model_.FindState(std::to_string(info.version))) {
-    world_.recorder.ReportViolation("P1", "{} is not saved for version {}", label, info.version);
+    environment_.recorder.ReportViolation("P1", "{} is not saved for version {}", label,
+                                          info.version);
   }
   return {};
 }
 
 Status Client::DeleteLabel() {
-  for (const RetainedVersion& retained : world_.checker.GetManifest(model_.GetName()).retained()) {
+  for (const RetainedVersion& retained :
+       environment_.checker.GetManifest(model_.GetName()).retained()) {
     if (retained.label().empty()) continue;
     model_.StartLabelDeletion(retained.label());
     return DeleteSnapshotLabel(GetEngine(), model_.GetName(), std::string(retained.label()));
@@ -122,7 +125,8 @@ Status Client::CollectGarbage() {
 Status Client::VerifyDatabase() {
   ASSIGN_OR_RETURN(const VerifyReport report,
                    coldpage::VerifyDatabase(GetEngine(), model_.GetName()));
-  if (!report.problems.empty()) world_.recorder.ReportViolation("P4", "{}", report.problems[0]);
+  if (!report.problems.empty())
+    environment_.recorder.ReportViolation("P4", "{}", report.problems[0]);
   return {};
 }
 
@@ -130,30 +134,31 @@ Status Client::ReleaseDatabase() {
   return GetEngine().ReleaseDatabase(model_.GetName(), ReleaseCondition::kAlways);
 }
 
-Status Client::DropCaches() { return GetEngine().DropCaches(world_.random.DrawChance(0.5)); }
+Status Client::DropCaches() { return GetEngine().DropCaches(environment_.random.DrawChance(0.5)); }
 
 Status Client::SuspectNode() {
-  const size_t host_index = world_.random.DrawIndex(cluster_.GetHostCount());
+  const size_t host_index = environment_.random.DrawIndex(cluster_.GetHostCount());
   const std::string node_id = GetHostNodeId(host_index);
-  EngineContext& engine = GetEngineContext(GetEngine());
+  EngineContext& engine = GetEngine().GetContext();
   const Result<ObservedLease> lease = ReadLease(engine.scheduler, node_id);
   if (!lease.ok() || !lease->record) return {};
   LeaseRecord record = *lease->record;
   const bool is_previous_release =
-      world_.config.has_previous_format && world_.random.DrawChance(0.7);
+      environment_.config.has_previous_format && environment_.random.DrawChance(0.7);
   // A lease lasts longest if the contender's write is late, and the holder is cut off just then.
-  if (world_.has_faults && world_.random.DrawChance(0.5)) {
-    const auto delay = world_.random.DrawOneOf<Duration>({0ms, 400ms});
-    const Duration start_time = world_.scheduler.GetTime() + delay;
+  if (environment_.has_faults && environment_.random.DrawChance(0.5)) {
+    const auto delay = environment_.random.DrawOneOf<Duration>({0ms, 400ms});
+    const Duration start_time = environment_.scheduler.GetTime() + delay;
     process_.GetStore().SetPartition(
         {PartitionKind::kDelayRequests, PartitionScope::kLeaseWrites, start_time});
     const StorePartition partition{
         PartitionKind::kDropRequests,
         is_previous_release ? PartitionScope::kLeaseWrites : PartitionScope::kLeaseRequests,
-        start_time + world_.config.lease_duration * 3 / 2};
-    world_.scheduler.StartTimer(delay, [&holder = cluster_.GetHostProcess(host_index), partition] {
-      holder.GetStore().SetPartition(partition);
-    });
+        start_time + environment_.config.lease_duration * 3 / 2};
+    environment_.scheduler.StartTimer(delay,
+                                      [&holder = cluster_.GetHostProcess(host_index), partition] {
+                                        holder.GetStore().SetPartition(partition);
+                                      });
   }
   Status status;
   if (is_previous_release) {
@@ -163,7 +168,7 @@ Status Client::SuspectNode() {
     status = WriteLease(engine.scheduler, node_id, lease->etag,
                         EncodeLeaseRecord(record, engine.runtime.GenerateRandom()))
                  .status();
-  } else if (world_.has_faults && world_.random.DrawChance(0.7)) {
+  } else if (environment_.has_faults && environment_.random.DrawChance(0.7)) {
     status = engine.revoker.StartRevocation(GetHolder(record)).WaitForValue();
   } else {
     status = engine.revoker.StartRequest(GetHolder(record), "").WaitForValue();
@@ -173,11 +178,11 @@ Status Client::SuspectNode() {
 }
 
 void Client::CheckLeaseHasEnded(uint64_t incarnation) {
-  if (!world_.config.has_bounded_drift) return;
+  if (!environment_.config.has_bounded_drift) return;
   for (Process& process : cluster_.GetProcesses()) {
     if (!process.GetOptions().lease) continue;
-    process.StartOperation([&process, &recorder = world_.recorder, incarnation] {
-      if (!GetEngineContext(process.GetEngine()).lease->IsValid(incarnation)) return;
+    process.StartOperation([&process, &recorder = environment_.recorder, incarnation] {
+      if (!process.GetEngine().GetContext().lease->IsValid(incarnation)) return;
       recorder.ReportViolation("P6", "p{} can read under a lease that has ended", process.GetId());
     });
   }

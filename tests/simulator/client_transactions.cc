@@ -9,12 +9,12 @@ constexpr Duration kMaxIdleDuration = 2s;
 }  // namespace
 
 ReadOptions Client::DrawReadOptions() {
-  if (world_.random.DrawChance(0.5)) return {};
+  if (environment_.random.DrawChance(0.5)) return {};
   return {.get_cold_start_hint = [] { return ColdStartHint{.copy_stripe_count = 4}; },
           .prefetch =
               [this](const std::shared_ptr<Snapshot>& snapshot) {
                 // An outdated snapshot is still one complete state.
-                std::ignore = world_.states.ReadStateId(*snapshot);
+                std::ignore = environment_.states.ReadStateId(*snapshot);
               }};
 }
 
@@ -26,12 +26,12 @@ Status Client::CheckBeginStatus(Status status, ChangeCount min_count) const {
 }
 
 Status Client::CheckVersion(const DatabaseVersion& version, ChangeCount min_count) {
-  version.snapshot->Hydrate(world_.random.DrawChance(0.5));
+  version.snapshot->Hydrate(environment_.random.DrawChance(0.5));
   DelayByChance();
-  ASSIGN_OR_RETURN(const StateId state, world_.states.ReadAllPages(*version.snapshot));
+  ASSIGN_OR_RETURN(const StateId state, environment_.states.ReadAllPages(*version.snapshot));
   if (process_.IsCrashed()) return {};
-  world_.recorder.LogEvent("p{} reads state {} as version {}", process_.GetId(), state,
-                           version.version);
+  environment_.recorder.LogEvent("p{} reads state {} as version {}", process_.GetId(), state,
+                                 version.version);
   model_.CheckRead(version, state, min_count);
   return {};
 }
@@ -45,7 +45,7 @@ Status Client::ReadCurrentVersion() {
 }
 
 Status Client::ReadAfterIdleTime() {
-  process_.GetRuntime().SleepFor(world_.random.DrawUniform(kMaxIdleDuration));
+  process_.GetRuntime().SleepFor(environment_.random.DrawUniform(kMaxIdleDuration));
   return ReadCurrentVersion();
 }
 
@@ -56,8 +56,8 @@ Status Client::ReadSelectedVersion(const std::string& selector) {
   ASSIGN_OR_RETURN(const DatabaseVersion version, database->BeginReadAt(selector, {}));
   RETURN_IF_ERROR(CheckVersion(version, 0));
   if (model_.FindState(selector) != model_.FindState(std::to_string(version.version))) {
-    world_.recorder.ReportViolation("P2", "a read of {} at {} returns version {}", model_.GetName(),
-                                    selector, version.version);
+    environment_.recorder.ReportViolation("P2", "a read of {} at {} returns version {}",
+                                          model_.GetName(), selector, version.version);
   }
   return {};
 }
@@ -72,7 +72,7 @@ Status Client::UseConnection(const std::function<Status(Connection&)>& run_trans
   Status status = run_transaction(connection);
   // A node keeps no reference between requests, so its databases can be evicted.
   const double keep_probability = status.code() == StatusCode::kFenced ? 0.3 : 0.85;
-  if (!process_.GetOptions().lease && world_.random.DrawChance(keep_probability)) {
+  if (!process_.GetOptions().lease && environment_.random.DrawChance(keep_probability)) {
     process_.GetIdleConnections().emplace(model_.GetName(), std::move(connection));
   }
   return status;
@@ -96,10 +96,10 @@ Status Client::UpgradeAndCommit() {
     ASSIGN_OR_RETURN(const auto transaction, connection.database->UpgradeToWrite(
                                                  version, {}, connection.session, kLockTimeout));
     ASSIGN_OR_RETURN(const StateId base,
-                     world_.states.ReadStateId(*transaction->GetBase().snapshot));
+                     environment_.states.ReadStateId(*transaction->GetBase().snapshot));
     if (!process_.IsCrashed() && model_.FindState(std::to_string(version.version)) != base) {
-      world_.recorder.ReportViolation("P2", "a transaction on version {} continues on state {}",
-                                      version.version, base);
+      environment_.recorder.ReportViolation(
+          "P2", "a transaction on version {} continues on state {}", version.version, base);
     }
     return CommitTransaction(*transaction);
   });
@@ -108,23 +108,24 @@ Status Client::UpgradeAndCommit() {
 Status Client::CommitTransaction(WriteTransaction& transaction) {
   const DatabaseVersion& base = transaction.GetBase();
   // A page that is not resident is logged whole, and any other as a diff.
-  ASSIGN_OR_RETURN(const StateId parent, world_.random.DrawChance(0.5)
-                                             ? world_.states.ReadAllPages(*base.snapshot)
-                                             : world_.states.ReadStateId(*base.snapshot));
+  ASSIGN_OR_RETURN(const StateId parent, environment_.random.DrawChance(0.5)
+                                             ? environment_.states.ReadAllPages(*base.snapshot)
+                                             : environment_.states.ReadStateId(*base.snapshot));
   DelayByChance();
-  const StateId state = world_.states.CreateSuccessor(parent, world_.random);
-  world_.recorder.LogEvent("p{} commits state {} on state {}, version {}", process_.GetId(), state,
-                           parent, base.version);
+  const StateId state = environment_.states.CreateSuccessor(parent, environment_.random);
+  environment_.recorder.LogEvent("p{} commits state {} on state {}, version {}", process_.GetId(),
+                                 state, parent, base.version);
   Change& change = model_.StartCommit(
       state, {.process = process_.GetId(), .base_version = base.version, .parent = parent});
-  const WallTime start_time = world_.runtime.GetWallTime();
+  const WallTime start_time = environment_.runtime.GetWallTime();
   const Result<DatabaseVersion> saved =
-      transaction.Commit(*world_.states.CreateChanges(parent, state));
+      transaction.Commit(*environment_.states.CreateChanges(parent, state));
   FinishChange(change, saved.status());
   RETURN_IF_ERROR(saved);
   if (saved->version != change.published_version) {
-    world_.recorder.ReportViolation("P1", "state {} is acknowledged as version {}, expected {}",
-                                    state, saved->version, change.published_version);
+    environment_.recorder.ReportViolation("P1",
+                                          "state {} is acknowledged as version {}, expected {}",
+                                          state, saved->version, change.published_version);
   }
   CheckCommitTime(start_time, saved->time);
   return {};
@@ -137,8 +138,8 @@ Status Client::ReadInWriteTransaction() {
     RETURN_IF_ERROR(CheckBeginStatus(result.status(), min_count));
     WriteTransaction& transaction = **result;
     ASSIGN_OR_RETURN(const StateId state,
-                     world_.states.ReadAllPages(*transaction.GetBase().snapshot));
-    if (world_.random.DrawChance(0.5)) transaction.ReleaseLock();
+                     environment_.states.ReadAllPages(*transaction.GetBase().snapshot));
+    if (environment_.random.DrawChance(0.5)) transaction.ReleaseLock();
     RETURN_IF_ERROR(transaction.WaitUntilBaseIsPublished());
     if (!process_.IsCrashed()) model_.CheckWriteBase(transaction.GetBase(), state, min_count);
     return {};

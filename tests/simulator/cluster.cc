@@ -39,20 +39,20 @@ void Cluster::StartAllHosts() {
 }
 
 Process& Cluster::StartHostProcess(size_t host_index) {
-  const ScheduleConfig& config = world_.config;
+  const ScheduleConfig& config = environment_.config;
   const ProcessKind kind = config.process_kinds[host_index];
-  EngineOptions options = DrawEngineOptions(world_.random, config);
+  EngineOptions options = DrawEngineOptions(environment_.random, config);
   if (kind != ProcessKind::kUnleased) options.lease = CreateLeaseOptions(host_index);
   if (config.has_disk_caches) options.cache.disk_directory = PrepareCacheDirectory(host_index);
   // The calibration of a wrong clock delays a write by a second.
   const ProcessClock clock =
-      config.checks_recovery
-          ? ProcessClock()
-          : DrawProcessClock(world_.random, config.has_bounded_drift || !world_.has_faults);
+      config.checks_recovery ? ProcessClock()
+                             : DrawProcessClock(environment_.random, config.has_bounded_drift ||
+                                                                         !environment_.has_faults);
   Process::Server server = create_server_ ? create_server_(host_index, options) : nullptr;
   Process& process = StartProcess(std::move(options), clock, std::move(server));
-  world_.recorder.LogEvent("p{} starts on host {}: {}, clock rate {}", process.GetId(), host_index,
-                           kKindNames[static_cast<size_t>(kind)], clock.rate);
+  environment_.recorder.LogEvent("p{} starts on host {}: {}, clock rate {}", process.GetId(),
+                                 host_index, kKindNames[static_cast<size_t>(kind)], clock.rate);
   hosts_[host_index].push_back(&process);
   return process;
 }
@@ -64,13 +64,13 @@ Process& Cluster::StartProcess(EngineOptions options, const ProcessClock& clock,
   const ProcessId id = processes_.size();
   options.peer_client = std::make_shared<SimulatedPeerClient>(*this, id);
   Process& process =
-      processes_.emplace_back(world_, id, std::move(options), clock, std::move(server));
+      processes_.emplace_back(environment_, id, std::move(options), clock, std::move(server));
   process.GetStore().SetProcessFaultHook([this, &process] { inject_fault_(process); });
   return process;
 }
 
 LeaseOptions Cluster::CreateLeaseOptions(size_t host_index) const {
-  const ScheduleConfig& config = world_.config;
+  const ScheduleConfig& config = environment_.config;
   LeaseOptions lease{.node_id = GetHostNodeId(host_index), .duration = config.lease_duration};
   if (config.process_kinds[host_index] == ProcessKind::kNode) {
     lease.url = std::to_string(host_index);
@@ -91,12 +91,12 @@ std::string Cluster::PrepareCacheDirectory(size_t host_index) {
   fs::create_directory(directory);
   const std::vector<Process*>& predecessors = hosts_[host_index];
   if (predecessors.empty()) return directory;
-  Random& random = world_.random;
+  Random& random = environment_.random;
   if (random.DrawChance(0.25)) {
-    world_.recorder.CountEvent("fault: empty disk cache");
+    environment_.recorder.CountEvent("fault: empty disk cache");
     return directory;
   }
-  world_.recorder.CountEvent("fault: old disk cache");
+  environment_.recorder.CountEvent("fault: old disk cache");
   const Process& source = *predecessors[random.DrawIndex(predecessors.size())];
   const fs::path source_directory = source.GetOptions().cache.disk_directory;
   const std::set<fs::path> paths(fs::recursive_directory_iterator(source_directory), {});
@@ -108,7 +108,7 @@ std::string Cluster::PrepareCacheDirectory(size_t host_index) {
     }
     std::string bytes = ReadTestFile(path);
     if (!bytes.empty() && random.DrawChance(0.3)) {
-      world_.recorder.CountEvent("fault: damaged cache file");
+      environment_.recorder.CountEvent("fault: damaged cache file");
       const size_t offset = random.DrawIndex(bytes.size());
       bytes[offset] ^= 1;
       if (random.DrawChance(0.5)) bytes.resize(offset);
@@ -128,17 +128,17 @@ Status Cluster::RequestRelease(Process& sender, size_t host_index, const std::st
     receiver.StartOperation([this, &receiver, database_name, condition, reply] {
       Status status = receiver.GetEngine().ReleaseDatabase(database_name, condition);
       if (!receiver.CanReachPeers()) return;
-      world_.recorder.LogEvent("p{} releases {} on request: {}", receiver.GetId(), database_name,
-                               status.ToString());
-      world_.recorder.CountEvent("path: release request served");
+      environment_.recorder.LogEvent("p{} releases {} on request: {}", receiver.GetId(),
+                                     database_name, status.ToString());
+      environment_.recorder.CountEvent("path: release request served");
       reply.SetValue(std::move(status));
     });
   };
   if (sender.CanReachPeers()) {
-    const bool is_late = world_.has_faults && world_.random.DrawChance(0.1);
-    if (is_late) world_.recorder.CountEvent("fault: late release request");
-    world_.scheduler.StartTimer(
-        world_.random.DrawUniform(is_late ? world_.config.max_fault_duration : 1ms),
+    const bool is_late = environment_.has_faults && environment_.random.DrawChance(0.1);
+    if (is_late) environment_.recorder.CountEvent("fault: late release request");
+    environment_.scheduler.StartTimer(
+        environment_.random.DrawUniform(is_late ? environment_.config.max_fault_duration : 1ms),
         deliver_request);
   }
   if (reply.WaitUntil(runtime.GetTime() + timeout)) return reply.WaitForValue();

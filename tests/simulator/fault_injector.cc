@@ -5,24 +5,25 @@
 
 namespace coldpage::simulator {
 
-FaultInjector::FaultInjector(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {
+FaultInjector::FaultInjector(World& world, Cluster& cluster)
+    : environment_(world), cluster_(cluster) {
   cluster.SetProcessFaultHook([this](Process& process) { InjectFault(process); });
 }
 
 void FaultInjector::StartFaults() {
-  const ScheduleConfig& config = world_.config;
-  world_.has_faults = true;
-  world_.scheduler.SetFaults(config.scheduling_faults);
+  const ScheduleConfig& config = environment_.config;
+  environment_.has_faults = true;
+  environment_.scheduler.SetFaults(config.scheduling_faults);
   const auto schedule = [&](Task task) {
-    world_.scheduler.StartTimer(world_.random.DrawUniform(config.workload_duration),
-                                std::move(task));
+    environment_.scheduler.StartTimer(environment_.random.DrawUniform(config.workload_duration),
+                                      std::move(task));
   };
   for (size_t count = 0; count < config.process_fault_count; ++count) {
     schedule([this] {
       // The faults of an owner test the most.
-      Random& random = world_.random;
+      Random& random = environment_.random;
       InjectFault(random.DrawChance(0.6)
-                      ? cluster_.GetProcesses()[world_.databases.front().GetLastWriter()]
+                      ? cluster_.GetProcesses()[environment_.databases.front().GetLastWriter()]
                       : cluster_.GetHostProcess(random.DrawIndex(cluster_.GetHostCount())));
     });
     if (!config.has_damage) continue;
@@ -31,29 +32,30 @@ void FaultInjector::StartFaults() {
 }
 
 void FaultInjector::StopFaults() {
-  world_.recorder.LogEvent("faults stop");
-  world_.has_faults = false;
-  world_.scheduler.SetFaults({});
+  environment_.recorder.LogEvent("faults stop");
+  environment_.has_faults = false;
+  environment_.scheduler.SetFaults({});
 }
 
 void FaultInjector::InjectFault(Process& process) {
   const std::optional<size_t> host_index = cluster_.FindHost(process.GetId());
-  if (!world_.has_faults || !host_index || process.IsStopping()) return;
-  const Duration duration = world_.random.DrawUniform(world_.config.max_fault_duration);
+  if (!environment_.has_faults || !host_index || process.IsStopping()) return;
+  const Duration duration = environment_.random.DrawUniform(environment_.config.max_fault_duration);
   const std::string_view name = ApplyFault(process, *host_index, duration);
-  world_.recorder.CountEvent(name);
-  world_.recorder.LogEvent("p{} {}, {:.3f} ms", process.GetId(), name, ToMilliseconds(duration));
+  environment_.recorder.CountEvent(name);
+  environment_.recorder.LogEvent("p{} {}, {:.3f} ms", process.GetId(), name,
+                                 ToMilliseconds(duration));
 }
 
 std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, Duration duration) {
-  Random& random = world_.random;
+  Random& random = environment_.random;
   const auto start_store_partition = [&](PartitionScope scope = PartitionScope::kAllRequests) {
     using enum PartitionKind;
     process.GetStore().SetPartition(
         {random.DrawOneOf({kResetConnections, kDropRequests, kDropReplies, kDelayRequests}), scope,
-         world_.scheduler.GetTime() + duration});
+         environment_.scheduler.GetTime() + duration});
   };
-  switch (random.DrawIndex(world_.config.has_bounded_drift ? 12 : 15)) {
+  switch (random.DrawIndex(environment_.config.has_bounded_drift ? 12 : 15)) {
     case 0:
     case 1:
       process.Crash();
@@ -77,7 +79,7 @@ std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, 
       start_store_partition();
       process.StartPeerPartition(duration);
       cluster_.StartHostProcess(host_index);
-      world_.scheduler.StartTimer(2 * duration, [&process] { process.Crash(); });
+      environment_.scheduler.StartTimer(2 * duration, [&process] { process.Crash(); });
       return "fault: second process with one node id";
     case 7:
       start_store_partition(PartitionScope::kLeaseRequests);
@@ -98,24 +100,25 @@ std::string_view FaultInjector::ApplyFault(Process& process, size_t host_index, 
 }
 
 void FaultInjector::ScheduleRestart(size_t host_index, Duration delay) {
-  world_.scheduler.StartTimer(delay, [this, host_index] {
-    if (world_.has_faults) cluster_.StartHostProcess(host_index);
+  environment_.scheduler.StartTimer(delay, [this, host_index] {
+    if (environment_.has_faults) cluster_.StartHostProcess(host_index);
   });
 }
 
 void FaultInjector::DamageHint(bool is_copy) {
   const auto get_key = is_copy ? GetHydrationCopyKey : GetBootHintKey;
-  const std::vector<std::string>& names = world_.config.database_names;
-  const std::optional<Bytes> hint = world_.bucket.GetObject(get_key(names.back()));
-  if (!hint || hint->empty() || !world_.has_faults) return;
-  if (!world_.bucket.GetObject(GetManifestKey(names.front()))) return;
+  const std::vector<std::string>& names = environment_.config.database_names;
+  const std::optional<Bytes> hint = environment_.bucket.GetObject(get_key(names.back()));
+  if (!hint || hint->empty() || !environment_.has_faults) return;
+  if (!environment_.bucket.GetObject(GetManifestKey(names.front()))) return;
   // With two databases, the first can also receive the intact hint of the second.
   std::string bytes(hint->view());
-  if (world_.random.DrawChance(0.7)) bytes[world_.random.DrawIndex(bytes.size())] ^= 1;
-  world_.bucket.PutObject(get_key(names.front()), std::move(bytes));
-  if (is_copy && world_.random.DrawChance(0.3)) world_.bucket.DeleteObject(get_key(names.front()));
-  world_.recorder.CountEvent(is_copy ? "fault: damaged, swapped or missing hydration copy"
-                                     : "fault: damaged or swapped boot hint");
+  if (environment_.random.DrawChance(0.7)) bytes[environment_.random.DrawIndex(bytes.size())] ^= 1;
+  environment_.bucket.PutObject(get_key(names.front()), std::move(bytes));
+  if (is_copy && environment_.random.DrawChance(0.3))
+    environment_.bucket.DeleteObject(get_key(names.front()));
+  environment_.recorder.CountEvent(is_copy ? "fault: damaged, swapped or missing hydration copy"
+                                           : "fault: damaged or swapped boot hint");
 }
 
 }  // namespace coldpage::simulator

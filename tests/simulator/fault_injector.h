@@ -21,7 +21,7 @@ class FaultInjector {
   void ScheduleRestart(size_t host_index, Duration delay);
   void DamageHint(bool is_copy);
 
-  World& world_;
+  World& environment_;
   Cluster& cluster_;
 };
 

@@ -1,6 +1,6 @@
 #include "tests/simulator/final_checks.h"
 
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 #include "tests/simulator/client.h"
 #include "util/checksum.h"
 
@@ -46,7 +46,7 @@ Status CheckCleanup(World& world, Client& client, const DatabaseModel& model) {
 
 bool HasPreloadFile(Process& process, const std::string& database_name) {
   if (!process.IsRunning()) return false;
-  const std::shared_ptr<PreloadStore> store = GetEngineContext(process.GetEngine()).preload_store;
+  const std::shared_ptr<PreloadStore> store = process.GetEngine().GetContext().preload_store;
   return store && store->GetFileBytes(ComputeChecksum(database_name)) > 0;
 }
 

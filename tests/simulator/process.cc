@@ -10,7 +10,7 @@ constexpr Duration kPurgeInterval = 2s;
 
 Process::Process(World& world, ProcessId id, EngineOptions options, const ProcessClock& clock,
                  Server server)
-    : world_(world),
+    : environment_(world),
       id_(id),
       runtime_(world.scheduler, world.random, clock),
       store_(std::make_shared<StoreConnection>(world, id, runtime_)),
@@ -21,7 +21,7 @@ Process::Process(World& world, ProcessId id, EngineOptions options, const Proces
   runtime_.EnableSchedulingFaults();
   runtime_.Spawn([this] {
     RunEngine();
-    world_.recorder.LogEvent("p{} has exited", id_);
+    environment_.recorder.LogEvent("p{} has exited", id_);
     has_exited_.SetValue(true);
   });
 }
@@ -30,7 +30,7 @@ void Process::RunEngine() {
   while (engine_ == nullptr) {
     if (is_stopping_) return;
     Result<std::unique_ptr<Engine>> engine = Engine::Create(options_);
-    world_.recorder.LogEvent("p{} creates its engine: {}", id_, engine.status().ToString());
+    environment_.recorder.LogEvent("p{} creates its engine: {}", id_, engine.status().ToString());
     if (engine.ok()) {
       engine_ = *std::move(engine);
     } else {
@@ -41,7 +41,7 @@ void Process::RunEngine() {
   if (server_) StartOperation([this] { server_(*this); });
   stop_request_.WaitForValue();
   const Status status = engine_->Shutdown();
-  if (!is_crashed_) world_.recorder.LogEvent("p{} has shut down: {}", id_, status.ToString());
+  if (!is_crashed_) environment_.recorder.LogEvent("p{} has shut down: {}", id_, status.ToString());
   is_exiting_ = true;
   while (operation_count_ > 0) runtime_.SleepFor(kPollInterval);
   idle_connections_.clear();
@@ -58,7 +58,7 @@ void Process::PurgeUntilStopped() {
 
 void Process::CountEngineEvents() const {
   const EngineStats stats = engine_->GetStats();
-  Recorder& recorder = world_.recorder;
+  Recorder& recorder = environment_.recorder;
   recorder.CountEvent("path: cold load", stats.cold_load_count);
   recorder.CountEvent("path: preloaded wake", stats.preloaded_wake_count);
   recorder.CountEvent("path: stale preload", stats.stale_preload_count);
@@ -96,12 +96,12 @@ void Process::Crash() {
 }
 
 void Process::StartPeerPartition(Duration duration) {
-  peer_partition_end_time_ = world_.scheduler.GetTime() + duration;
+  peer_partition_end_time_ = environment_.scheduler.GetTime() + duration;
 }
 
 bool Process::CanReachPeers() const {
-  return !is_crashed_ && (!(world_.has_faults || world_.has_isolated_fault) ||
-                          world_.scheduler.GetTime() >= peer_partition_end_time_);
+  return !is_crashed_ && (!(environment_.has_faults || environment_.has_isolated_fault) ||
+                          environment_.scheduler.GetTime() >= peer_partition_end_time_);
 }
 
 }  // namespace coldpage::simulator

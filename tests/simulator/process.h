@@ -52,7 +52,7 @@ class Process {
   void PurgeUntilStopped();
   void CountEngineEvents() const;
 
-  World& world_;
+  World& environment_;
   const ProcessId id_;
   ProcessRuntime runtime_;
   const std::shared_ptr<StoreConnection> store_;
@@ -66,7 +66,7 @@ class Process {
   bool is_exiting_ = false;
   bool is_crashed_ = false;
   const Future<bool> stop_request_{runtime_};
-  const Future<bool> has_exited_{world_.runtime};
+  const Future<bool> has_exited_{environment_.runtime};
 };
 
 }  // namespace coldpage::simulator

@@ -2,6 +2,7 @@
 
 #include "db/manifest_store.h"
 #include "format/keys.h"
+#include "snapshot/tiered_cache.h"
 
 namespace coldpage::simulator {
 namespace {
@@ -29,7 +30,7 @@ StoreChecker::StoreChecker(MemoryStore& bucket, const PageStates& states,
     : bucket_(bucket),
       read_state_(std::bind_front(&PageStates::ReadAllPages, &states)),
       recorder_(recorder) {
-  const std::shared_ptr<SharedCache> cache = *SharedCache::Open(runtime_, {});
+  const std::shared_ptr<TieredCache> cache = *TieredCache::Open(runtime_, {});
   for (DatabaseModel& model : models) {
     databases_[model.GetName()] = {
         .model = &model,

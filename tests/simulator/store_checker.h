@@ -6,9 +6,9 @@
 #include <set>
 
 #include "format/manifest.h"
-#include "store/memory_store.h"
 #include "tests/simulator/database_model.h"
 #include "tests/simulator/process_runtime.h"
+#include "tests/support/memory_store.h"
 
 namespace coldpage::simulator {
 

@@ -22,20 +22,21 @@ StoreRequestId StoreConnection::Submit(StoreRequest request, StoreCallback callb
   callbacks_.emplace(call->id, std::move(callback));
   const Delivery delivery = DrawDelivery(call->request);
   if (!is_disconnected_) {
-    if (!delivery.fault_name.empty()) world_.recorder.CountEvent(delivery.fault_name);
-    world_.recorder.LogEvent("  p{} #{} sends {} {} {}", process_, call->id,
-                             GetMethodName(call->request.method), call->request.key,
-                             delivery.fault_name);
+    if (!delivery.fault_name.empty()) environment_.recorder.CountEvent(delivery.fault_name);
+    environment_.recorder.LogEvent("  p{} #{} sends {} {} {}", process_, call->id,
+                                   GetMethodName(call->request.method), call->request.key,
+                                   delivery.fault_name);
   }
   if (delivery.apply_delay) ScheduleApply(call, *delivery.apply_delay, false);
   if (delivery.late_apply_delay) ScheduleApply(call, *delivery.late_apply_delay, true);
-  world_.scheduler.StartTimer(delivery.reply_delay, [this, call, delivery] {
+  environment_.scheduler.StartTimer(delivery.reply_delay, [this, call, delivery] {
     runtime_.StartTimer({}, [this, call, delivery] { SendReply(*call, delivery); });
   });
-  if (IsWrite(call->request) && world_.has_faults && !is_disconnected_ &&
-      world_.random.DrawChance(world_.config.store_faults.process_fault)) {
-    world_.scheduler.StartTimer(world_.random.DrawUniform(2 * world_.config.store_latency),
-                                inject_process_fault_);
+  if (IsWrite(call->request) && environment_.has_faults && !is_disconnected_ &&
+      environment_.random.DrawChance(environment_.config.store_faults.process_fault)) {
+    environment_.scheduler.StartTimer(
+        environment_.random.DrawUniform(2 * environment_.config.store_latency),
+        inject_process_fault_);
   }
   return call->id;
 }
@@ -49,7 +50,7 @@ void StoreConnection::Cancel(StoreRequestId request_id) {
 }
 
 bool StoreConnection::IsPartitioned(const StoreRequest& request) const {
-  if (world_.scheduler.GetTime() >= partition_.end_time) return false;
+  if (environment_.scheduler.GetTime() >= partition_.end_time) return false;
   switch (partition_.scope) {
     case PartitionScope::kLeaseWrites:
       return request.key.starts_with(kLeasePrefix) && request.method == StoreMethod::kPut;
@@ -66,13 +67,13 @@ bool StoreConnection::IsPartitioned(const StoreRequest& request) const {
 StoreConnection::Delivery StoreConnection::DrawDelivery(const StoreRequest& request) {
   // An error that is not retried ends the tasks of a crashed process soonest.
   if (is_disconnected_) return {.reply_delay = 1s, .error = StatusCode::kPermissionDenied};
-  const Duration latency = world_.config.store_latency;
-  Delivery delivery{.apply_delay = world_.random.DrawUniform(latency)};
-  delivery.reply_delay = *delivery.apply_delay + world_.random.DrawUniform(latency);
-  if (!world_.has_faults && !world_.has_isolated_fault) return delivery;
+  const Duration latency = environment_.config.store_latency;
+  Delivery delivery{.apply_delay = environment_.random.DrawUniform(latency)};
+  delivery.reply_delay = *delivery.apply_delay + environment_.random.DrawUniform(latency);
+  if (!environment_.has_faults && !environment_.has_isolated_fault) return delivery;
   if (IsPartitioned(request)) {
     AddPartitionFault(delivery);
-  } else if (world_.has_faults) {
+  } else if (environment_.has_faults) {
     AddStoreFault(delivery, IsWrite(request));
   }
   return delivery;
@@ -81,7 +82,7 @@ StoreConnection::Delivery StoreConnection::DrawDelivery(const StoreRequest& requ
 void StoreConnection::AddPartitionFault(Delivery& delivery) {
   delivery.fault_name = "fault: request in a store partition";
   if (partition_.kind == PartitionKind::kDelayRequests) {
-    const Duration remaining_time = partition_.end_time - world_.scheduler.GetTime();
+    const Duration remaining_time = partition_.end_time - environment_.scheduler.GetTime();
     delivery.apply_delay = remaining_time + delivery.apply_delay.value_or(Duration());
     delivery.reply_delay += remaining_time;
     return;
@@ -94,12 +95,13 @@ void StoreConnection::AddPartitionFault(Delivery& delivery) {
 }
 
 void StoreConnection::AddStoreFault(Delivery& delivery, bool is_write) {
-  Random& random = world_.random;
-  const StoreFaultRates& rates = world_.config.store_faults;
+  Random& random = environment_.random;
+  const StoreFaultRates& rates = environment_.config.store_faults;
   const auto draw_delay = [&] {
-    const Duration max_delay = world_.config.max_fault_duration;
-    return random.DrawChance(0.5) ? random.DrawUniform(max_delay)
-                                  : random.DrawLogUniform(world_.config.store_latency, max_delay);
+    const Duration max_delay = environment_.config.max_fault_duration;
+    return random.DrawChance(0.5)
+               ? random.DrawUniform(max_delay)
+               : random.DrawLogUniform(environment_.config.store_latency, max_delay);
   };
   if (random.DrawChance(rates.rejection)) {
     const bool is_throttled = random.DrawChance(0.5);
@@ -141,19 +143,21 @@ void StoreConnection::ScheduleApply(const std::shared_ptr<Call>& call, Duration 
                                     bool is_late) {
   const bool is_write = IsWrite(call->request);
   if (is_write) {
-    world_.last_write_time = std::max(world_.last_write_time, world_.scheduler.GetTime() + delay);
+    environment_.last_write_time =
+        std::max(environment_.last_write_time, environment_.scheduler.GetTime() + delay);
   }
-  world_.scheduler.StartTimer(delay, [this, call, is_late, is_write] {
+  environment_.scheduler.StartTimer(delay, [this, call, is_late, is_write] {
     const StoreRequest& request = call->request;
-    Result<StoreResponse> result = world_.bucket.ApplyRequest(request);
-    if (world_.recorder.IsTracing()) {
-      world_.recorder.LogEvent("  p{} #{} applies {} {}: {}", process_, call->id,
-                               GetMethodName(request.method), request.key, DescribeResult(result));
+    Result<StoreResponse> result = environment_.bucket.ApplyRequest(request);
+    if (environment_.recorder.IsTracing()) {
+      environment_.recorder.LogEvent("  p{} #{} applies {} {}: {}", process_, call->id,
+                                     GetMethodName(request.method), request.key,
+                                     DescribeResult(result));
     }
     if (is_write && result.ok()) {
-      world_.checker.CheckWrite(process_, request, world_.runtime.GetWallTime());
+      environment_.checker.CheckWrite(process_, request, environment_.runtime.GetWallTime());
       if (is_late && !request.if_match.empty()) {
-        world_.recorder.CountEvent("path: late conditional write applied");
+        environment_.recorder.CountEvent("path: late conditional write applied");
       }
     }
     if (!is_late) call->result = std::move(result);
@@ -167,11 +171,12 @@ void StoreConnection::SendReply(Call& call, const Delivery& delivery) {
   if (delivery.error != StatusCode::kOk) result = Status(delivery.error, "injected fault");
   if (delivery.is_reply_damaged && result.ok() && !result->body.empty()) {
     std::string body(result->body.view());
-    body[world_.random.DrawIndex(body.size())] ^= 1 << world_.random.DrawIndex(8);
+    body[environment_.random.DrawIndex(body.size())] ^= 1 << environment_.random.DrawIndex(8);
     result->body = Bytes(std::move(body));
   }
-  if (world_.recorder.IsTracing() && !is_disconnected_) {
-    world_.recorder.LogEvent("  p{} #{} receives {}", process_, call.id, DescribeResult(result));
+  if (environment_.recorder.IsTracing() && !is_disconnected_) {
+    environment_.recorder.LogEvent("  p{} #{} receives {}", process_, call.id,
+                                   DescribeResult(result));
   }
   if (result.ok() && !result->is_not_modified && call.request.on_headers) {
     call.request.on_headers(result->body.size());

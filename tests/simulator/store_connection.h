@@ -25,7 +25,7 @@ struct StorePartition {
 class StoreConnection final : public ObjectStore {
  public:
   StoreConnection(World& world, ProcessId process, Runtime& runtime)
-      : world_(world), process_(process), runtime_(runtime) {}
+      : environment_(world), process_(process), runtime_(runtime) {}
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override;
   void Cancel(StoreRequestId request_id) override;
@@ -61,7 +61,7 @@ class StoreConnection final : public ObjectStore {
   void ScheduleApply(const std::shared_ptr<Call>& call, Duration delay, bool is_late);
   void SendReply(Call& call, const Delivery& delivery);
 
-  World& world_;
+  World& environment_;
   const ProcessId process_;
   Runtime& runtime_;
   Task inject_process_fault_;

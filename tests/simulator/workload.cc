@@ -41,7 +41,7 @@ constexpr OperationType kOptionalTypes[] = {
 
 class Workload {
  public:
-  Workload(World& world, Cluster& cluster) : world_(world), cluster_(cluster) {
+  Workload(World& world, Cluster& cluster) : environment_(world), cluster_(cluster) {
     for (const OperationType& type : kOptionalTypes) {
       const bool is_possible = type.name != kFork.name || world.databases.size() > 1;
       if (is_possible && random_.DrawChance(0.6)) types_.insert(types_.end(), type.weight, &type);
@@ -49,22 +49,22 @@ class Workload {
   }
 
   void Run() {
-    const ScheduleConfig& config = world_.config;
+    const ScheduleConfig& config = environment_.config;
     const Duration mean_interval = config.workload_duration / config.operation_count;
     // Without this, many operations of a short schedule would find no database.
-    if (random_.DrawChance(0.7)) WaitForCreation(world_.databases.front());
+    if (random_.DrawChance(0.7)) WaitForCreation(environment_.databases.front());
     for (size_t started_count = 0; started_count < config.operation_count;) {
       DatabaseModel& model =
-          random_.DrawChance(0.7) ? world_.databases.front() : world_.databases.back();
+          random_.DrawChance(0.7) ? environment_.databases.front() : environment_.databases.back();
       Process& process = DrawProcess(model);
       // Concurrent operations of one process make group commits.
       const size_t burst_count = random_.DrawChance(0.25) ? random_.DrawInteger(2, 5) : 1;
       for (size_t count = 0; count < burst_count; ++count) {
         StartOperation(random_.DrawChance(0.8) ? process : DrawProcess(model), model);
-        world_.runtime.SleepFor(random_.DrawUniform(config.store_latency));
+        environment_.runtime.SleepFor(random_.DrawUniform(config.store_latency));
       }
       started_count += burst_count;
-      world_.runtime.SleepFor(random_.DrawUniform(2 * burst_count * mean_interval));
+      environment_.runtime.SleepFor(random_.DrawUniform(2 * burst_count * mean_interval));
     }
   }
 
@@ -73,12 +73,12 @@ class Workload {
     for (int attempt_count = 0; attempt_count < kMaxCreationAttemptCount && !IsLive(model);
          ++attempt_count) {
       StartOperation(DrawProcess(model), model);
-      world_.runtime.SleepFor(4 * world_.config.store_latency);
+      environment_.runtime.SleepFor(4 * environment_.config.store_latency);
     }
   }
 
   bool IsLive(const DatabaseModel& model) const {
-    return world_.checker.GetManifest(model.GetName()).state() == Manifest::LIVE;
+    return environment_.checker.GetManifest(model.GetName()).state() == Manifest::LIVE;
   }
 
   Process& DrawProcess(const DatabaseModel& model) {
@@ -92,22 +92,22 @@ class Workload {
 
   const OperationType& DrawType(const DatabaseModel& model) {
     if (IsLive(model) || random_.DrawChance(0.3)) return *types_[random_.DrawIndex(types_.size())];
-    if (&model != &world_.databases.front() && random_.DrawChance(0.5)) return kFork;
+    if (&model != &environment_.databases.front() && random_.DrawChance(0.5)) return kFork;
     return random_.DrawChance(0.7) ? kCreate : kImport;
   }
 
   void StartOperation(Process& process, DatabaseModel& model) {
-    process.StartOperation(
-        [client = Client(world_, cluster_, process, model), &type = DrawType(model)]() mutable {
-          if (client.RunOperation(type.name, type.operation).code() == StatusCode::kCommitUnknown) {
-            std::ignore = client.RunOperation("read after unknown", &Client::ReadAfterIdleTime);
-          }
-        });
+    process.StartOperation([client = Client(environment_, cluster_, process, model),
+                            &type = DrawType(model)]() mutable {
+      if (client.RunOperation(type.name, type.operation).code() == StatusCode::kCommitUnknown) {
+        std::ignore = client.RunOperation("read after unknown", &Client::ReadAfterIdleTime);
+      }
+    });
   }
 
-  World& world_;
+  World& environment_;
   Cluster& cluster_;
-  Random& random_ = world_.random;
+  Random& random_ = environment_.random;
   const double writer_affinity_ = random_.DrawOneOf({0.0, 0.5, 0.8});
   // Each type occurs as often as its weight says.
   std::vector<const OperationType*> types_{kCommit.weight, &kCommit};

@@ -3,6 +3,7 @@
 #include "format/keys.h"
 #include "pack/page_reader.h"
 #include "pack/sqlite_file.h"
+#include "snapshot/tiered_cache.h"
 #include "tests/support/assertions.h"
 
 namespace coldpage {
@@ -75,7 +76,7 @@ void PackedDatabase::StoreBootHint() { ThrowIfError(loader_->StoreBootHint(*snap
 
 std::shared_ptr<SnapshotLoader> PackedDatabase::CreateColdLoader() {
   return SnapshotLoader::Create(name_, scheduler_,
-                                GetValueOrThrow(SharedCache::Open(GetSystemRuntime(), {})));
+                                GetValueOrThrow(TieredCache::Open(GetSystemRuntime(), {})));
 }
 
 std::shared_ptr<Snapshot> PackedDatabase::LoadColdSnapshot() {

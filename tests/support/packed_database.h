@@ -4,7 +4,7 @@
 #include <map>
 
 #include "pack/pack.h"
-#include "store/memory_store.h"
+#include "tests/support/memory_store.h"
 
 namespace coldpage {
 

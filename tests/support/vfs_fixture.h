@@ -6,8 +6,8 @@
 
 #include "db/lifecycle.h"
 #include "format/keys.h"
-#include "store/memory_store.h"
 #include "tests/support/assertions.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/test_files.h"
 #include "vfs/application_file.h"
 #include "vfs/last_error.h"

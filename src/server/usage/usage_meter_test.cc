@@ -1,8 +1,8 @@
 #include "server/usage/usage_meter.h"
 
 #include "db/version_selector.h"
-#include "store/memory_store.h"
 #include "tests/support/assertions.h"
+#include "tests/support/memory_store.h"
 #include "tests/support/virtual_time_runtime.h"
 
 namespace coldpage {

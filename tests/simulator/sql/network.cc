@@ -19,7 +19,7 @@ bool IsPartitioned(const Process* first, const Process* second) {
 }  // namespace
 
 Network::Network(World& world)
-    : world_(world),
+    : environment_(world),
       reset_rate_(DrawSegmentFaultRate(world.random)),
       loss_rate_(DrawSegmentFaultRate(world.random)),
       stall_rate_(DrawSegmentFaultRate(world.random)) {
@@ -81,7 +81,7 @@ ssize_t Network::SendBytes(int descriptor, std::string_view bytes) {
 ssize_t Network::ReceiveBytes(int descriptor, std::span<char> buffer, bool may_block) {
   Endpoint& receiver = GetEndpoint(descriptor);
   if (may_block && (GetEvents(descriptor) & POLLIN) == 0) {
-    world_.scheduler.SuspendFiber(receiver.waiters, receiver.receive_timeout);
+    environment_.scheduler.SuspendFiber(receiver.waiters, receiver.receive_timeout);
   }
   if (receiver.input.empty()) {
     if (receiver.is_reset) return -ECONNRESET;
@@ -119,35 +119,35 @@ void Network::CloseSocket(int descriptor) {
 
 void Network::SendSegment(Endpoint& sender, Segment segment) {
   if (sender.peer == nullptr || sender.is_reset) return;
-  Duration delay = world_.random.DrawUniform(kMaxLatency);
+  Duration delay = environment_.random.DrawUniform(kMaxLatency);
   if (sender.process != nullptr && sender.process->IsCrashed()) {
     segment = {Segment::Type::kReset};
   } else if (sender.process != nullptr && sender.peer->process != nullptr) {
-    world_.recorder.LogEvent("  p{} sends to p{}: {:.80}", sender.process->GetId(),
-                             sender.peer->process->GetId(),
-                             std::string_view(segment.bytes).substr(0, segment.bytes.find('\r')));
+    environment_.recorder.LogEvent(
+        "  p{} sends to p{}: {:.80}", sender.process->GetId(), sender.peer->process->GetId(),
+        std::string_view(segment.bytes).substr(0, segment.bytes.find('\r')));
     sender.loses_output |=
-        world_.has_isolated_fault && IsPartitioned(sender.process, sender.peer->process);
-    if (world_.has_faults && !sender.loses_output) delay += InjectFault(sender);
+        environment_.has_isolated_fault && IsPartitioned(sender.process, sender.peer->process);
+    if (environment_.has_faults && !sender.loses_output) delay += InjectFault(sender);
   }
   if (sender.loses_output) return;
-  const Duration now = world_.scheduler.GetTime();
+  const Duration now = environment_.scheduler.GetTime();
   sender.last_arrival_time = std::max(sender.last_arrival_time, now + delay);
-  world_.scheduler.StartTimer(
+  environment_.scheduler.StartTimer(
       sender.last_arrival_time - now,
       [this, &sender, segment = std::move(segment)] { DeliverSegment(*sender.peer, segment); });
 }
 
 Duration Network::InjectFault(Endpoint& sender) {
-  Random& random = world_.random;
+  Random& random = environment_.random;
   const auto record_fault = [this](std::string_view name) {
-    world_.recorder.CountEvent(name);
-    world_.recorder.LogEvent("    {}", name);
+    environment_.recorder.CountEvent(name);
+    environment_.recorder.LogEvent("    {}", name);
   };
   const bool is_partitioned = IsPartitioned(sender.process, sender.peer->process);
   if (random.DrawChance(is_partitioned ? 0.5 : stall_rate_)) {
     record_fault("fault: peer connection stalls");
-    return random.DrawLogUniform(50ms, world_.config.max_fault_duration);
+    return random.DrawLogUniform(50ms, environment_.config.max_fault_duration);
   }
   if (is_partitioned || random.DrawChance(loss_rate_)) {
     record_fault("fault: peer connection loses one direction");
@@ -163,7 +163,7 @@ Duration Network::InjectFault(Endpoint& sender) {
 void Network::DeliverSegment(Endpoint& receiver, const Segment& segment) {
   if (receiver.is_reset) {
     // TCP answers data for a connection that no longer exists with a reset.
-    if (segment.type == Segment::Type::kData && !world_.has_faults &&
+    if (segment.type == Segment::Type::kData && !environment_.has_faults &&
         !IsPartitioned(receiver.process, receiver.peer->process)) {
       DeliverSegment(*receiver.peer, {Segment::Type::kReset});
     }
@@ -175,7 +175,7 @@ void Network::DeliverSegment(Endpoint& receiver, const Segment& segment) {
   receiver.input += segment.bytes;
   receiver.has_input_ended |= segment.type == Segment::Type::kEnd;
   receiver.is_reset = segment.type == Segment::Type::kReset;
-  world_.scheduler.WakeFibers(receiver.waiters);
+  environment_.scheduler.WakeFibers(receiver.waiters);
 }
 
 }  // namespace coldpage::simulator

@@ -78,7 +78,7 @@ class Network {
   Duration InjectFault(Endpoint& sender);
   void DeliverSegment(Endpoint& receiver, const Segment& segment);
 
-  World& world_;
+  World& environment_;
   // Probabilities for each segment.
   const double reset_rate_;
   const double loss_rate_;

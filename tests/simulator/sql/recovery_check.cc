@@ -36,14 +36,14 @@ constexpr FaultCase kFaultCases[] = {
 class RecoveryCheck {
  public:
   RecoveryCheck(World& world, Cluster& cluster, SqlClient& client, RequestGenerator& generator)
-      : world_(world), cluster_(cluster), client_(client), generator_(generator) {}
+      : environment_(world), cluster_(cluster), client_(client), generator_(generator) {}
 
   void Run() {
-    world_.runtime.SleepFor(kSettleTime);
+    environment_.runtime.SleepFor(kSettleTime);
     // These also give each host the samples that shorten its acknowledgement timeout.
-    for (size_t count = world_.random.DrawOneOf<size_t>({1, 60}); count > 0; --count) {
+    for (size_t count = environment_.random.DrawOneOf<size_t>({1, 60}); count > 0; --count) {
       RunRequest(count == 1 ? generator_.DrawInsert() : CreateReadStatement(), kSettleTime);
-      world_.runtime.SleepFor(kRequestInterval);
+      environment_.runtime.SleepFor(kRequestInterval);
     }
     const Manifest manifest = GetManifest();
     for (size_t index = 0; index < cluster_.GetHostCount(); ++index) {
@@ -53,7 +53,9 @@ class RecoveryCheck {
   }
 
  private:
-  Manifest GetManifest() const { return world_.checker.GetManifest(config_.database_names[0]); }
+  Manifest GetManifest() const {
+    return environment_.checker.GetManifest(config_.database_names[0]);
+  }
 
   void RunFault(size_t host_index, uint64_t initial_epoch) {
     // A running owner is revoked only in a finalized store.
@@ -62,24 +64,25 @@ class RecoveryCheck {
     // Without a third node or request records, the slower rules apply.
     const Duration extra_time = (cluster_.GetHostCount() == 2 ? 2500ms + 6 * request_time : 0s) +
                                 (config_.has_previous_format ? 9s : 0s);
-    world_.recorder.LogEvent("isolated fault of host {}: {}", host_index, case_.name);
-    world_.recorder.CountEvent(fmt::format("recovery: {}", case_.name));
-    world_.has_isolated_fault = true;
+    environment_.recorder.LogEvent("isolated fault of host {}: {}", host_index, case_.name);
+    environment_.recorder.CountEvent(fmt::format("recovery: {}", case_.name));
+    environment_.has_isolated_fault = true;
     client_.ExcludeHost(host_index);
     ApplyFault(cluster_.GetHostProcess(host_index));
-    TaskGroup requests(world_.runtime);
+    TaskGroup requests(environment_.runtime);
     for (int count = 0; count < kRequestCount; ++count) {
       requests.Spawn(
           [&] { RunRequest(CreateReadStatement(), case_.max_read_time + 8 * request_time); });
       requests.Spawn([&] {
         RunRequest(generator_.DrawInsert(), case_.max_write_time + 12 * request_time + extra_time);
       });
-      world_.runtime.SleepFor(kRequestInterval);
+      environment_.runtime.SleepFor(kRequestInterval);
     }
     requests.WaitForTasks();
     if (const uint64_t count = GetManifest().epoch() - initial_epoch;
         count != case_.takeover_count) {
-      world_.recorder.ReportViolation("recovery", "{} takeovers follow a {}", count, case_.name);
+      environment_.recorder.ReportViolation("recovery", "{} takeovers follow a {}", count,
+                                            case_.name);
     }
   }
 
@@ -95,9 +98,9 @@ class RecoveryCheck {
       case OwnerFault::kPeerPartition:
         return process.StartPeerPartition(kLongFaultDuration);
       case OwnerFault::kStorePartition:
-        return process.GetStore().SetPartition({PartitionKind::kDropRequests,
-                                                PartitionScope::kAllRequests,
-                                                world_.scheduler.GetTime() + kLongFaultDuration});
+        return process.GetStore().SetPartition(
+            {PartitionKind::kDropRequests, PartitionScope::kAllRequests,
+             environment_.scheduler.GetTime() + kLongFaultDuration});
       case OwnerFault::kShortPause:
         return process.GetRuntime().PauseFor(150ms);
     }
@@ -105,27 +108,27 @@ class RecoveryCheck {
 
   // Repeats the statement until it succeeds.
   void RunRequest(const Statement& statement, Duration max_time) {
-    const TimePoint start_time = world_.runtime.GetTime();
+    const TimePoint start_time = environment_.runtime.GetTime();
     std::vector<ClientRequest> requests = CreateStream(statement);
     for (;;) {
       generator_.AssignTokens(requests);
       const ClientRequest& request = client_.RunStream(requests).back();
-      if (const Duration time = world_.runtime.GetTime() - start_time; time > max_time) {
-        world_.recorder.ReportViolation(
+      if (const Duration time = environment_.runtime.GetTime() - start_time; time > max_time) {
+        environment_.recorder.ReportViolation(
             "recovery", "request {} ends after {:.0f} ms of {:.0f} ({})", request.number,
             ToMilliseconds(time), ToMilliseconds(max_time), case_.name);
       }
       if ((request.error_code + request.entries[0].steps[0].reply.error_code).empty()) return;
-      world_.runtime.SleepFor(20ms);
+      environment_.runtime.SleepFor(20ms);
     }
   }
 
-  World& world_;
+  World& environment_;
   Cluster& cluster_;
   SqlClient& client_;
   RequestGenerator& generator_;
-  const ScheduleConfig& config_ = world_.config;
-  const FaultCase& case_ = kFaultCases[world_.random.DrawIndex(std::size(kFaultCases))];
+  const ScheduleConfig& config_ = environment_.config;
+  const FaultCase& case_ = kFaultCases[environment_.random.DrawIndex(std::size(kFaultCases))];
 };
 
 }  // namespace

@@ -66,25 +66,27 @@ const StreamRecord& SqlClient::RunStream(std::span<const ClientRequest> requests
     if (HasUnknownOutcome(stream.back())) break;
     table_.RecordAcknowledgement(stream);
     if (baton.empty()) break;
-    if (world_.random.DrawChance(0.2)) {
-      world_.runtime.SleepFor(world_.random.DrawLogUniform(1ms, world_.config.max_fault_duration));
+    if (environment_.random.DrawChance(0.2)) {
+      environment_.runtime.SleepFor(
+          environment_.random.DrawLogUniform(1ms, environment_.config.max_fault_duration));
     }
   }
   return stream;
 }
 
 std::string SqlClient::SendRequest(ClientRequest& request, const std::string& baton) {
-  Random& random = world_.random;
-  const bool disconnects_early = world_.has_faults && random.DrawChance(0.03);
+  Random& random = environment_.random;
+  const bool disconnects_early = environment_.has_faults && random.DrawChance(0.03);
   const std::string body = EncodeRequest(request, baton);
   request.number = ++request_count_;
-  if (world_.config.has_bounded_drift) request.min_row_count = table_.GetAcknowledgedRowCount();
-  world_.recorder.LogEvent("request {} is sent: {}", request.number, body);
+  if (environment_.config.has_bounded_drift)
+    request.min_row_count = table_.GetAcknowledgedRowCount();
+  environment_.recorder.LogEvent("request {} is sent: {}", request.number, body);
   const Result<HttpResponse> response =
-      PostPipeline(world_, excluded_host_index_, body,
+      PostPipeline(environment_, excluded_host_index_, body,
                    disconnects_early ? random.DrawLogUniform(1ms, 1s) : kReplyTimeout);
-  world_.recorder.LogEvent("request {} returns {}", request.number,
-                           response.ok() ? response->body : response.status().ToString());
+  environment_.recorder.LogEvent("request {} returns {}", request.number,
+                                 response.ok() ? response->body : response.status().ToString());
   request.max_row_count = table_.GetSavedRows().size();
   if (response.ok()) return DecodeResponse(*response, request);
   request.error_code = kUnknownOutcomeCode;
@@ -93,10 +95,12 @@ std::string SqlClient::SendRequest(ClientRequest& request, const std::string& ba
 
 void SqlClient::CountResults(const ClientRequest& request) {
   const auto count_result = [&](std::string_view subject, std::string_view code) {
-    world_.recorder.CountEvent(fmt::format("result: {}: {}", subject, code.empty() ? "OK" : code));
-    world_.recorder.AddToHash(std::hash<std::string_view>()(code));
-    if (!IsExpectedCode(code, world_.config.store_faults)) {
-      world_.recorder.ReportViolation("error codes", "request {} returns {}", request.number, code);
+    environment_.recorder.CountEvent(
+        fmt::format("result: {}: {}", subject, code.empty() ? "OK" : code));
+    environment_.recorder.AddToHash(std::hash<std::string_view>()(code));
+    if (!IsExpectedCode(code, environment_.config.store_faults)) {
+      environment_.recorder.ReportViolation("error codes", "request {} returns {}", request.number,
+                                            code);
     }
   };
   count_result("request", request.error_code);

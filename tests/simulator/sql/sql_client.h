@@ -8,7 +8,7 @@ namespace coldpage::simulator {
 // Sends requests to random hosts, and records them. Any number of fibers can use it.
 class SqlClient {
  public:
-  SqlClient(World& world, TableModel& table) : world_(world), table_(table) {}
+  SqlClient(World& world, TableModel& table) : environment_(world), table_(table) {}
 
   // Sends `requests` on a new stream, until one closes it or has an unknown outcome. Blocks.
   const StreamRecord& RunStream(std::span<const ClientRequest> requests);
@@ -22,7 +22,7 @@ class SqlClient {
   // Also reports an error code that no injected fault explains.
   void CountResults(const ClientRequest& request);
 
-  World& world_;
+  World& environment_;
   TableModel& table_;
   std::deque<StreamRecord> streams_;
   size_t request_count_ = 0;

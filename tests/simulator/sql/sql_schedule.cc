@@ -17,7 +17,7 @@ constexpr int kMaxStreamAttemptCount = 3;
 
 class SqlSchedule {
  public:
-  explicit SqlSchedule(World& world) : world_(world) {
+  explicit SqlSchedule(World& world) : environment_(world) {
     ServeOnHosts(world, cluster_, network_);
     // The DatabaseModel sees one constant state, because the TableModel checks the commits.
     world.checker.SetStateReader([this](Snapshot& snapshot) -> Result<StateId> {
@@ -33,40 +33,41 @@ class SqlSchedule {
     cluster_.StartAllHosts();
     StartStreams();
     faults_.StopFaults();
-    ReplaceFailedProcesses(world_, cluster_);
+    ReplaceFailedProcesses(environment_, cluster_);
     CheckWriteProgress();
-    if (world_.config.checks_recovery) CheckRecovery(world_, cluster_, client_, generator_);
-    StopProcesses(world_, cluster_);
+    if (environment_.config.checks_recovery)
+      CheckRecovery(environment_, cluster_, client_, generator_);
+    StopProcesses(environment_, cluster_);
   }
 
   // Requires that no further commit can be saved.
   void CheckReplies() const {
-    CheckStreams(client_.GetStreams(), table_.GetSavedRows(), world_.recorder);
+    CheckStreams(client_.GetStreams(), table_.GetSavedRows(), environment_.recorder);
   }
 
  private:
   void ImportLogFile() {
     Process& tool = cluster_.StartTool({.is_short_lived = true});
-    Client client(world_, cluster_, tool, world_.databases.front());
-    COLDPAGE_CHECK(RunInProcess(world_, tool, [&] { return client.ImportDatabase(); }).ok());
+    Client client(environment_, cluster_, tool, environment_.databases.front());
+    COLDPAGE_CHECK(RunInProcess(environment_, tool, [&] { return client.ImportDatabase(); }).ok());
     tool.Stop();
   }
 
   void StartStreams() {
-    const ScheduleConfig& config = world_.config;
+    const ScheduleConfig& config = environment_.config;
     const Duration mean_interval = config.workload_duration / config.operation_count;
     for (size_t started_count = 0; started_count < config.operation_count;) {
       // The streams of a burst read each other's queued commits.
       const size_t burst_count = random_.DrawInteger(1, 6);
-      world_.runtime.SleepFor(random_.DrawUniform(2 * burst_count * mean_interval));
+      environment_.runtime.SleepFor(random_.DrawUniform(2 * burst_count * mean_interval));
       generator_.AdvanceKey();
       if (random_.DrawChance(0.2)) StartMaintenance();
       for (size_t count = 0; count < burst_count; ++count, ++started_count) {
-        world_.runtime.Spawn([this] { RunStreamWithRetries(); });
-        world_.runtime.SleepFor(random_.DrawUniform(config.store_latency));
+        environment_.runtime.Spawn([this] { RunStreamWithRetries(); });
+        environment_.runtime.SleepFor(random_.DrawUniform(config.store_latency));
       }
     }
-    world_.runtime.SleepFor(config.lease_duration);
+    environment_.runtime.SleepFor(config.lease_duration);
   }
 
   void StartMaintenance() {
@@ -75,7 +76,7 @@ class SqlSchedule {
         random_.DrawOneOf({&Client::CompactDatabase, &Client::CollectGarbage,
                            &Client::ReleaseDatabase, &Client::DropCaches, &Client::SuspectNode});
     process.StartOperation([this, &process, operation] {
-      std::ignore = Client(world_, cluster_, process, world_.databases.front())
+      std::ignore = Client(environment_, cluster_, process, environment_.databases.front())
                         .RunOperation("maintenance", operation);
     });
   }
@@ -85,36 +86,36 @@ class SqlSchedule {
     for (int attempt_count = 0; attempt_count < kMaxStreamAttemptCount; ++attempt_count) {
       generator_.AssignTokens(requests);
       if (!HasRetryableCode(client_.RunStream(requests).back())) break;
-      world_.recorder.CountEvent("path: client retry");
-      world_.runtime.SleepFor(random_.DrawUniform(kRetryDelay));
+      environment_.recorder.CountEvent("path: client retry");
+      environment_.runtime.SleepFor(random_.DrawUniform(kRetryDelay));
     }
     // A stale read has a short window after an acknowledgement.
     if (random_.DrawChance(0.5)) client_.RunStream(CreateStream(CreateReadStatement()));
   }
 
   void CheckWriteProgress() {
-    const TimePoint deadline = world_.runtime.GetTime() + kProgressTimeout;
+    const TimePoint deadline = environment_.runtime.GetTime() + kProgressTimeout;
     std::vector<ClientRequest> requests = CreateStream(generator_.DrawInsert());
     for (;;) {
       generator_.AssignTokens(requests);
       const ClientRequest& request = client_.RunStream(requests).back();
       const std::string code = request.error_code + request.entries[0].steps[0].reply.error_code;
       if (code.empty()) return;
-      if (world_.runtime.GetTime() > deadline) {
-        world_.recorder.ReportViolation("progress", "request {} fails with {}", request.number,
-                                        code);
+      if (environment_.runtime.GetTime() > deadline) {
+        environment_.recorder.ReportViolation("progress", "request {} fails with {}",
+                                              request.number, code);
       }
-      world_.runtime.SleepFor(kRetryDelay);
+      environment_.runtime.SleepFor(kRetryDelay);
     }
   }
 
-  World& world_;
-  Random& random_ = world_.random;
-  Network network_{world_};
-  Cluster cluster_{world_};
-  FaultInjector faults_{world_, cluster_};
-  TableModel table_{world_.recorder};
-  SqlClient client_{world_, table_};
+  World& environment_;
+  Random& random_ = environment_.random;
+  Network network_{environment_};
+  Cluster cluster_{environment_};
+  FaultInjector faults_{environment_, cluster_};
+  TableModel table_{environment_.recorder};
+  SqlClient client_{environment_, table_};
   RequestGenerator generator_{random_};
 };
 

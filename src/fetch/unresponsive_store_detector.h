@@ -6,7 +6,7 @@
 namespace coldpage {
 
 // Tells a store that does not reply from one slow request. Not thread-safe.
-class SilenceDetector {
+class UnresponsiveStoreDetector {
  public:
   void RecordRequest(const StoreRequest& request, TimePoint now);
   void RecordReply(TimePoint now);
@@ -14,7 +14,7 @@ class SilenceDetector {
   // does not delay the detection of the next.
   void RecordLatency(TimePoint send_time, TimePoint now);
   // See FetchScheduler.
-  Duration GetSilenceDuration(TimePoint now) const;
+  Duration GetUnresponsiveDuration(TimePoint now) const;
 
  private:
   uint64_t unanswered_count_ = 0;  // Requests that were sent since the last reply.

@@ -1,4 +1,4 @@
-#include "fetch/silence_detector.h"
+#include "fetch/unresponsive_store_detector.h"
 
 #include "tests/support/assertions.h"
 
@@ -7,14 +7,14 @@ namespace {
 
 using std::chrono::milliseconds;
 
-TEST(SilenceDetectorTest, NeedsThreeSmallRequestsAndMoreThanTheUsualLatency) {
-  SilenceDetector detector;
+TEST(UnresponsiveStoreDetectorTest, NeedsThreeSmallRequestsAndMoreThanTheUsualLatency) {
+  UnresponsiveStoreDetector detector;
   const TimePoint start_time;
   for (int index = 0; index < 64; ++index) {
     detector.RecordLatency(start_time, start_time + milliseconds(index < 3 ? 3000 : 400));
   }
   const auto get_silence = [&](int elapsed_ms) {
-    return detector.GetSilenceDuration(start_time + milliseconds(elapsed_ms));
+    return detector.GetUnresponsiveDuration(start_time + milliseconds(elapsed_ms));
   };
   detector.RecordRequest({.method = StoreMethod::kGet}, start_time);
   detector.RecordRequest({.method = StoreMethod::kPut}, start_time);
@@ -29,15 +29,15 @@ TEST(SilenceDetectorTest, NeedsThreeSmallRequestsAndMoreThanTheUsualLatency) {
   EXPECT_EQ(get_silence(1700), Duration::zero());
 }
 
-TEST(SilenceDetectorTest, LearnsFromASlowStoreButNotFromOneOutage) {
-  SilenceDetector detector;
+TEST(UnresponsiveStoreDetectorTest, LearnsFromASlowStoreButNotFromOneOutage) {
+  UnresponsiveStoreDetector detector;
   TimePoint now;
   // Returns the silence just before the replies.
   const auto run_requests = [&](Duration latency) {
     const TimePoint send_time = now;
     for (int index = 0; index < 16; ++index) detector.RecordRequest({}, send_time);
     now += latency;
-    const Duration silence = detector.GetSilenceDuration(now);
+    const Duration silence = detector.GetUnresponsiveDuration(now);
     for (int index = 0; index < 16; ++index) {
       detector.RecordReply(now);
       detector.RecordLatency(send_time, now);

@@ -1,4 +1,4 @@
-#include "store/memory_store.h"
+#include "tests/support/memory_store.h"
 
 #include <atomic>
 #include <map>

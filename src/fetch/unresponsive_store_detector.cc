@@ -1,4 +1,4 @@
-#include "fetch/silence_detector.h"
+#include "fetch/unresponsive_store_detector.h"
 
 #include <utility>
 
@@ -9,38 +9,39 @@ constexpr uint64_t kMinUnansweredCount = 3;
 // The reply to a larger upload, a listing or a copy can take longer than that to a GET.
 constexpr uint64_t kMaxCountedUploadBytes = 256 * kKiB;
 // A higher quantile would follow a heavy tail, which several requests at once rarely all reach.
-constexpr double kMinSilenceOfP90Latency = 1.5;
-constexpr double kMinSilenceWithoutEstimateMs = 1000;
+constexpr double kMinUnresponsiveOfP90Latency = 1.5;
+constexpr double kMinUnresponsiveWithoutEstimateMs = 1000;
 
 }  // namespace
 
-void SilenceDetector::RecordRequest(const StoreRequest& request, TimePoint now) {
+void UnresponsiveStoreDetector::RecordRequest(const StoreRequest& request, TimePoint now) {
   const bool is_counted =
       request.method == StoreMethod::kGet ||
       (request.method == StoreMethod::kPut && request.body.size() <= kMaxCountedUploadBytes);
   if (is_counted && ++unanswered_count_ == kMinUnansweredCount) start_time_ = now;
 }
 
-void SilenceDetector::RecordReply(TimePoint now) {
-  if (GetSilenceDuration(now) > Duration::zero()) {
+void UnresponsiveStoreDetector::RecordReply(TimePoint now) {
+  if (GetUnresponsiveDuration(now) > Duration::zero()) {
     end_time_ = now;
     has_delayed_sample_ = false;
   }
   unanswered_count_ = 0;
 }
 
-void SilenceDetector::RecordLatency(TimePoint send_time, TimePoint now) {
+void UnresponsiveStoreDetector::RecordLatency(TimePoint send_time, TimePoint now) {
   if (send_time < end_time_ && std::exchange(has_delayed_sample_, true)) return;
   latency_model_.AddSample(now - send_time);
 }
 
-Duration SilenceDetector::GetSilenceDuration(TimePoint now) const {
+Duration UnresponsiveStoreDetector::GetUnresponsiveDuration(TimePoint now) const {
   if (unanswered_count_ < kMinUnansweredCount) return Duration::zero();
-  const double min_silence_ms = latency_model_.HasEstimate()
-                                    ? kMinSilenceOfP90Latency * latency_model_.GetQuantileMs(0.9)
-                                    : kMinSilenceWithoutEstimateMs;
+  const double min_duration_ms =
+      latency_model_.HasEstimate()
+          ? kMinUnresponsiveOfP90Latency * latency_model_.GetQuantileMs(0.9)
+          : kMinUnresponsiveWithoutEstimateMs;
   const Duration silence = now - start_time_;
-  return ToMilliseconds(silence) < min_silence_ms ? Duration::zero() : silence;
+  return ToMilliseconds(silence) < min_duration_ms ? Duration::zero() : silence;
 }
 
 }  // namespace coldpage

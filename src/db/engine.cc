@@ -1,4 +1,4 @@
-#include "db/engine_implementation.h"
+#include "db/engine.h"
 
 #include "db/cleanup.h"
 #include "db/cleanup_markers.h"
@@ -54,14 +54,14 @@ Status ValidateOptions(const EngineOptions& options) {
 
 Result<std::unique_ptr<Engine>> Engine::Create(EngineOptions options) {
   RETURN_IF_ERROR(ValidateOptions(options));
-  ASSIGN_OR_RETURN(auto cache, SharedCache::Open(*options.runtime, options.cache));
-  auto engine = std::make_unique<EngineImplementation>(std::move(options), std::move(cache));
+  ASSIGN_OR_RETURN(auto cache, TieredCache::Open(*options.runtime, options.cache));
+  std::unique_ptr<Engine> engine(new Engine(std::move(options), std::move(cache)));
   RETURN_IF_ERROR(engine->Start());
   return engine;
 }
 
-EngineImplementation::~EngineImplementation() {
-  if (const Status status = EngineImplementation::Shutdown(); !status.ok()) {
+Engine::~Engine() {
+  if (const Status status = Shutdown(); !status.ok()) {
     GetLogger().warn("shutdown was incomplete: {}", status.ToString());
   }
   context_.destruction.Set();
@@ -70,7 +70,7 @@ EngineImplementation::~EngineImplementation() {
   context_.marker_deletions.WaitForTasks();
 }
 
-void EngineImplementation::OpenPreloadStore() {
+void Engine::OpenPreloadStore() {
   const EngineOptions& options = context_.options;
   if (options.cache.disk_directory.empty() || !options.lease || !options.lease->list_member_ids)
     return;
@@ -82,7 +82,7 @@ void EngineImplementation::OpenPreloadStore() {
   preloader_ = std::make_unique<IndexPreloader>(context_, registry_);
 }
 
-Status EngineImplementation::Start() {
+Status Engine::Start() {
   OpenPreloadStore();
   if (context_.lease) context_.probe.Start();
   if (context_.options.loads_fleet_state) {
@@ -134,25 +134,24 @@ Status EngineImplementation::Start() {
   return {};
 }
 
-void EngineImplementation::StartNodeTasks(const LeaseOptions& lease) {
+void Engine::StartNodeTasks(const LeaseOptions& lease) {
   if (GetWritableFormat() < kNewestStoreFormat) {
     StartPeriodicTask("store format", kStoreFormatInterval,
                       [this] { return context_.store_format.RefreshFormat(); });
   }
   if (lease.url.empty()) {
     context_.tasks.Spawn([this] {
-      PollPreviousReleaseRequests(context_,
-                                  std::bind_front(&EngineImplementation::ReleaseOnRequest, this));
+      PollPreviousReleaseRequests(context_, std::bind_front(&Engine::ReleaseOnRequest, this));
     });
   }
 }
 
-void EngineImplementation::ReleaseOnRequest(const std::string& database_name) {
+void Engine::ReleaseOnRequest(const std::string& database_name) {
   const Status status = ReleaseDatabase(database_name, ReleaseCondition::kAlways);
   if (!status.ok()) GetLogger().warn("requested release failed: {}", status.ToString());
 }
 
-bool EngineImplementation::IsCleanupNode(const std::string& database_name) {
+bool Engine::IsCleanupNode(const std::string& database_name) {
   if (context_.IsPlacementNode(database_name)) return true;
   const std::shared_ptr<DatabaseHandle> database = registry_.Find(database_name);
   const ManifestPointer latest =
@@ -160,7 +159,7 @@ bool EngineImplementation::IsCleanupNode(const std::string& database_name) {
   return latest && database->GetOwnership().IsOwner(latest->manifest);
 }
 
-Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selection) {
+Status Engine::CleanMarkedDatabases(const MarkerSelection& selection) {
   return ProcessCleanupMarkers(
       context_, selection, [this](const std::string& name) -> Result<std::optional<uint64_t>> {
         ASSIGN_OR_RETURN(const auto database, OpenHandle(name));
@@ -172,7 +171,7 @@ Status EngineImplementation::CleanMarkedDatabases(const MarkerSelection& selecti
       });
 }
 
-void EngineImplementation::RunDueCleanups(bool is_background) {
+void Engine::RunDueCleanups(bool is_background) {
   // A process that has only read may lack the permission to write.
   if (context_.IsNode() || context_.counters.takeover_count == 0) return;
   const FifoSemaphore::Permit lock = cleanup_lock_.Acquire(Duration::zero());
@@ -194,8 +193,8 @@ void EngineImplementation::RunDueCleanups(bool is_background) {
   if (!status.ok()) GetLogger().info("cannot list the due cleanups: {}", status.ToString());
 }
 
-void EngineImplementation::StartPeriodicTask(std::string_view name, Duration interval,
-                                             std::function<Status()> task) {
+void Engine::StartPeriodicTask(std::string_view name, Duration interval,
+                               std::function<Status()> task) {
   context_.tasks.Spawn([this, name, interval, task = std::move(task)] {
     while (context_.shutdown.SleepFor(interval)) {
       const Status status = CatchExceptions(task);
@@ -206,21 +205,19 @@ void EngineImplementation::StartPeriodicTask(std::string_view name, Duration int
   });
 }
 
-Result<std::shared_ptr<Database>> EngineImplementation::OpenDatabase(
-    const std::string& database_name) {
+Result<std::shared_ptr<Database>> Engine::OpenDatabase(const std::string& database_name) {
   ASSIGN_OR_RETURN(auto database, OpenHandle(database_name));
   return database;
 }
 
-Status EngineImplementation::ReleaseDatabase(const std::string& database_name,
-                                             ReleaseCondition condition) {
+Status Engine::ReleaseDatabase(const std::string& database_name, ReleaseCondition condition) {
   if (condition == ReleaseCondition::kIfClosed && registry_.Find(database_name)) return {};
   ASSIGN_OR_RETURN(const auto database, OpenHandle(database_name));
   database->RecordUse();
   return database->GetOwnership().Release(/*is_requested=*/condition == ReleaseCondition::kAlways);
 }
 
-Status EngineImplementation::VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit) {
+Status Engine::VisitDatabases(const std::function<Status(DatabaseHandle&)>& visit) {
   const std::vector<std::shared_ptr<DatabaseHandle>> databases = registry_.ListDatabases();
   std::vector<Status> statuses(databases.size());
   std::ignore =
@@ -232,7 +229,7 @@ Status EngineImplementation::VisitDatabases(const std::function<Status(DatabaseH
   return {};
 }
 
-Status EngineImplementation::DropCaches(bool keeps_disk_cache) {
+Status Engine::DropCaches(bool keeps_disk_cache) {
   const FifoSemaphore::Permit lock = idle_work_lock_.Acquire(Duration::max());
   RETURN_IF_ERROR(VisitDatabases([](DatabaseHandle& database) {
     database.WaitForBackgroundTasks();
@@ -253,7 +250,7 @@ Status EngineImplementation::DropCaches(bool keeps_disk_cache) {
   return {};
 }
 
-Status EngineImplementation::Shutdown() {
+Status Engine::Shutdown() {
   if (has_shutdown_started_.exchange(true)) return shutdown_result_.WaitForValue();
   RunDueCleanups(/*is_background=*/false);
   if (context_.lease) context_.lease->StopLeaseReads();
@@ -276,7 +273,7 @@ Status EngineImplementation::Shutdown() {
   return status;
 }
 
-EngineStats EngineImplementation::GetStats() const {
+EngineStats Engine::GetStats() const {
   const EngineCounters& counters = context_.counters;
   return {.open_database_count = registry_.GetCount(),
           .cold_load_count = counters.cold_load_count,
