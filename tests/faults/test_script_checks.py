@@ -5,7 +5,7 @@ import pytest
 from constructed_history import History, make_head, make_token
 from fault_test.record import FAILED, OK, UNKNOWN, Operation, RequestError
 from fault_test.schema import make_statements
-from fault_test.script_client import Transaction, apply_sequence_result
+from fault_test.script_client import Transaction, apply_sequence_result, set_commit_positions
 
 
 @pytest.fixture
@@ -60,6 +60,28 @@ def test_rejects_wrong_sequence_outcome(history: History, error_code: str, saved
                                         final_chain: str, expected_check: str) -> None:
     add_sequence(history, "abc", error_code, saved_count=saved_count)
     assert history.list_failed_checks(final_chain) == [expected_check]
+
+
+@pytest.mark.parametrize("error_code, saved_index, final_chain, expected_checks", [
+    ("NO_REPLY", None, "0ab", []),
+    ("NO_REPLY", None, "0ac", ["saved_after_gap"]),
+    ("COMMIT_OUTCOME_UNKNOWN", 2, "0ab", []),
+    ("COMMIT_OUTCOME_UNKNOWN", 2, "0abc", []),
+    ("COMMIT_OUTCOME_UNKNOWN", 2, "0a", ["wrong_saved_position"]),
+    ("COMMIT_OUTCOME_UNKNOWN", 0, "0a", ["wrong_saved_position"]),
+    ("PARTIALLY_SAVED", 2, "0ab", []),
+    ("PARTIALLY_SAVED", 1, "0ab", ["wrong_saved_position"]),
+])
+def test_pipeline_saves_the_prefix_that_its_error_names(
+        history: History, error_code: str, saved_index: int | None, final_chain: str,
+        expected_checks: list[str]) -> None:
+    operations = [history.write("", letter, 0, 1, UNKNOWN, error_code) for letter in "abc"]
+    join_script(*operations)
+    set_commit_positions("pipeline", [Transaction(item, make_statements("append"))
+                                      for item in operations], first_request_index=1)
+    if saved_index is not None:
+        operations[-1].saved_position = {"request_index": saved_index, "statement_count": 1}
+    assert history.list_failed_checks(final_chain) == expected_checks
 
 
 def test_rejects_lost_sequence_on_a_restored_tenant(history: History) -> None:

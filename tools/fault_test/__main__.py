@@ -10,8 +10,9 @@ import threading
 from pathlib import Path
 from typing import Sequence
 
-from fault_test import (audit, availability, checker, history_reads, keyed_workload, lifecycle,
-                        report, script_workload, workload)
+from fault_test import (audit, availability, backups, checker, deletions, extension_workload,
+                        history_reads, keyed_workload, lifecycle, report, script_workload,
+                        websocket_client, workload)
 from fault_test.local_clients import CliClient
 from fault_test.local_run import LocalRun
 from fault_test.observations import Violation
@@ -21,6 +22,20 @@ from fault_test.script_client import CliScriptClient
 from fault_test.testbed import READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+ROLE_DESCRIPTIONS = {
+    "nodes": "HTTP clients",
+    "scripts": "several transactions in a request",
+    "autocommit": "many autocommit writes in a request",
+    "queued": "deferred transactions that read before they write",
+    "websocket": "transactions and scripts over WebSocket",
+    "keyed": "writes with idempotency keys",
+    "history": "reads by time",
+    "local": "the CLI and the extension",
+    "extension": "the extension, without reopening",
+    "lifecycle": "lifecycle commands, in at most one process",
+    "deletions": "delete, undelete and purge, in at most one process",
+    "backup": "backups and their reads, in at most one process",
+}
 
 
 def check_record(arguments: argparse.Namespace, other_violations: Sequence[Violation] = ()) -> int:
@@ -37,6 +52,7 @@ def check_record(arguments: argparse.Namespace, other_violations: Sequence[Viola
     report.print_operations(operations)
     report.print_recoveries(recoveries)
     report.print_exemptions(faults)
+    report.print_upgrade_errors(operations, faults)
     print(f"\n{len(operations)} operations, {commit_count} commits, {len(faults)} faults")
     report.print_violations(violations)
     return 1 if violations else 0
@@ -45,6 +61,8 @@ def check_record(arguments: argparse.Namespace, other_violations: Sequence[Viola
 def run_local_test(arguments: argparse.Namespace) -> int:
     if arguments.directory.exists() and any(arguments.directory.iterdir()):
         sys.exit(f"{arguments.directory} is not empty")
+    if arguments.format_1_build_directory and not arguments.previous_build_directory:
+        sys.exit("--format-1-build-directory requires --previous-build-directory")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]  # For the proxies.
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
@@ -62,11 +80,30 @@ def run_load(arguments: argparse.Namespace) -> int:
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGALRM):
         signal.signal(signal_number, lambda *_: stop_event.set())
     signal.alarm(arguments.duration_s)
+    extension_workers = extension_workload.make_extension_workers(
+        arguments.build_directory, tenants, arguments.lease_node_id)
     workers: Sequence[workload.Runnable]
     if arguments.role == "nodes":
         workers = workload.make_node_workers(arguments.node, tenants, arguments.clients)
     elif arguments.role == "scripts":
         workers = script_workload.make_script_workers(arguments.node, tenants, arguments.clients)
+    elif arguments.role == "autocommit":
+        workers = script_workload.make_autocommit_workers(arguments.node, tenants)
+    elif arguments.role == "queued":
+        workers = workload.make_queued_workers(arguments.node, tenants)
+    elif arguments.role == "websocket":
+        workers = websocket_client.make_websocket_workers(arguments.node, tenants)
+    elif arguments.role == "deletions":
+        workers = deletions.make_deletion_workers(arguments.build_directory, arguments.node,
+                                                  tenants)
+    elif arguments.role == "backup":
+        if not arguments.backup_store:
+            sys.exit("--role backup requires --backup-store")
+        workers = [backups.BackupWorker(arguments.build_directory, arguments.backup_store, [
+            *tenants.get_hot(), *tenants.get_plain()[:4], *tenants.get_shared(),
+            *tenants.get_replaced(), *tenants.get_undeleted()])]
+    elif arguments.role == "extension":
+        workers = extension_workers
     elif arguments.role == "keyed":
         workers = keyed_workload.make_keyed_workers(arguments.node, tenants)
     elif arguments.role == "history":
@@ -76,7 +113,8 @@ def run_load(arguments: argparse.Namespace) -> int:
         workers = [*workload.make_local_workers(arguments.build_directory, tenants,
                                                 arguments.lease_node_id),
                    script_workload.CliScriptWorker(CliScriptClient(arguments.build_directory),
-                                                   tenants.get_shared())]
+                                                   tenants.get_shared()),
+                   *extension_workers]
     else:
         workers = lifecycle.make_lifecycle_workers(arguments.build_directory, arguments.node,
                                                    tenants, arguments.retention.split())
@@ -87,7 +125,7 @@ def run_load(arguments: argparse.Namespace) -> int:
 def visit_tenants(arguments: argparse.Namespace) -> int:
     tenants = Tenants(arguments.prefix, arguments.tenants)
     arguments.visit(CliClient(arguments.build_directory), Recorder(arguments.directory),
-                    [*tenants.get_all(), *tenants.get_keyed()])
+                    tenants.get_loaded())
     return 0
 
 
@@ -120,6 +158,9 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1, help="of the order of the faults")
     parser.add_argument("--previous-build-directory", type=Path,
                         help="start on this release; upgrade, roll back, upgrade and finalize")
+    parser.add_argument("--format-1-build-directory", type=Path,
+                        help="start on this release instead; upgrade to the previous one and to "
+                             "this one, and finalize, before the faults")
     add_check_options(parser, 100_000,
                       checker.CheckOptions(0, READER_GRACE_SECONDS, RESTORE_WINDOW_SECONDS))
 
@@ -127,10 +168,9 @@ def add_run_options(parser: argparse.ArgumentParser) -> None:
 def add_load_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--node", nargs="+", required=True, metavar="URL")
     parser.add_argument("--role", default="nodes",
-                        choices=["nodes", "scripts", "keyed", "history", "local", "lifecycle"],
-                        help="HTTP clients; those with several transactions in a request; those "
-                             "with idempotency keys; reads by time; the CLI and the extension; "
-                             "or lifecycle commands, which only one process may run")
+                        choices=list(ROLE_DESCRIPTIONS),
+                        help="; ".join(map(": ".join, ROLE_DESCRIPTIONS.items())))
+    parser.add_argument("--backup-store", metavar="URL", help="for the role backup")
     parser.add_argument("--clients", type=int, default=80, help="for the roles nodes and scripts")
     parser.add_argument("--lease-node-id", help="for the role local: hold an embedded lease")
     parser.add_argument("--retention", default="", help="options for `gc` and `compact`")

@@ -9,6 +9,7 @@ from fault_test.record import OK, Fault, Operation, describe_operation
 
 TARGET_SECONDS_BY_KIND = {"read": 1.0, "write": 6.0}
 OVERLAPPING_TARGET_SECONDS = 60.0
+TRANSACTION_LEASE_SECONDS = 1.0
 
 
 @dataclass
@@ -29,6 +30,16 @@ def measure_recoveries(operations: list[Operation], faults: list[Fault]) -> list
         for kind in TARGET_SECONDS_BY_KIND}) for fault in faults]
 
 
+def is_busy_after_lease(error: Operation, queued_writes: list[Operation]) -> bool:
+    """A queued transaction may get SQLITE_BUSY if its read or an earlier write exceeds a lease."""
+    return error.kind == "queued_write" and error.error_code == "SQLITE_BUSY" and any(
+        names == ["read_head" if item is error else "append"]
+        and min(item.end_time, error.end_time) - send_time > TRANSACTION_LEASE_SECONDS
+        for item in queued_writes
+        if item.tenant == error.tenant and item.end_time > error.start_time
+        for _, send_time, names in item.requests)
+
+
 def is_error_allowed(operation: Operation, fault: Fault) -> bool:
     if operation.kind == "upgraded_write" and operation.error_code.startswith("SQLITE_BUSY"):
         return True  # Another writer came first, as it can on a local file.
@@ -40,6 +51,7 @@ def is_error_allowed(operation: Operation, fault: Fault) -> bool:
 
 def find_missed_targets(operations: list[Operation], recoveries: list[Recovery]) -> list[Violation]:
     errors = [operation for operation in operations if operation.outcome != OK]
+    queued_writes = [operation for operation in operations if operation.kind == "queued_write"]
     violations = []
     for recovery in recoveries:
         fault = recovery.fault
@@ -54,5 +66,6 @@ def find_missed_targets(operations: list[Operation], recoveries: list[Recovery])
                 Violation("availability", error.tenant,
                           f"{name}: {describe_operation(error)}: {error.error_message}")
                 for error in errors if fault.start_time < error.end_time < fault.end_time
-                and not is_error_allowed(error, fault)]
+                and not is_error_allowed(error, fault)
+                and not is_busy_after_lease(error, queued_writes)]
     return violations

@@ -6,12 +6,14 @@ from dataclasses import dataclass
 
 from fault_test import key_checks, observations, schema, script_checks
 from fault_test.observations import Head, ReplyError, Violation, make_violation
-from fault_test.record import OK, Operation, describe_operation, is_aborted, is_acknowledged_commit
+from fault_test.record import (FAILED, OK, UNKNOWN, Operation, describe_operation, is_aborted,
+                               is_acknowledged_commit)
 from fault_test.saved_state import TIME_RESOLUTION_SECONDS, SavedState
 from fault_test.serial_order import Conflict, Search, Step
 
 # These run after the last fault, so they must succeed.
 FINAL_KINDS = ("audit", "audit_label", "verify")
+MAX_COMMAND_DELAY_SECONDS = 60.0  # From an unknown outcome to the command's effect.
 
 
 @dataclass
@@ -78,6 +80,13 @@ class TenantChecker:
             elif operation.error_code == "REQUEST_QUARANTINED":
                 # No request of the workload crashes a node.
                 self.report("availability", operation, operation.error_message)
+            elif (operation.error_code == "UNUSABLE_CONNECTION"
+                  or operation.error_message.startswith("SQLITE_IOERR_LOCK")):
+                # The workload's replaced transactions must get SQLITE_BUSY.
+                self.report("extension", operation, operation.error_message)
+            elif (operation.kind == "backup" and operation.outcome != OK
+                  and not schema.find_missing_state(operation.error_code, operation.error_message)):
+                self.report("backup", operation, operation.error_message)
             elif operation.kind in FINAL_KINDS and operation.outcome != OK:
                 self.report("P4", operation, operation.error_message)
             elif (operation.error_code == "SNAPSHOT_EXPIRED"
@@ -87,6 +96,19 @@ class TenantChecker:
                               for item in deletes)):
                 self.report("P4", operation, f"expired after {duration:.1f} s, within the grace "
                                              f"period: {operation.error_message}")
+
+    def check_undeletes(self) -> None:
+        """An undelete that directly follows a delete finds it within the restore window."""
+        commands = [item for item in self.operations if item.new_state]
+        for deletion, undelete in zip(commands, commands[1:]):
+            if ((deletion.kind, deletion.outcome) == ("delete", OK)
+                    and (undelete.kind, undelete.outcome) == ("undelete", FAILED)
+                    and undelete.error_code in ("NOT_FOUND", "NO_SUCH_DATABASE")
+                    and undelete.end_time - deletion.start_time
+                    < self.options.restore_window_seconds
+                    and not any(item.outcome == UNKNOWN and item.start_time < deletion.start_time
+                                < item.end_time + MAX_COMMAND_DELAY_SECONDS for item in commands)):
+                self.report("P4", undelete, f"within the restore window: {undelete.error_message}")
 
     def make_step(self, operation: Operation) -> Step | None:
         snapshot = self.snapshots.get(operation.id)
@@ -143,6 +165,7 @@ class TenantChecker:
             if conflict := Search(steps).find_conflict(schema.ABSENT_STATE):
                 self.report_conflict(conflict)
         self.check_errors()
+        self.check_undeletes()
         self.violations += script_checks.find_violations(self.operations)
         self.violations += key_checks.find_violations(self.attempts, self.positions)
         audit = next((item for item in self.operations if item.kind == "audit"), None)

@@ -148,27 +148,23 @@ class IdlePhase:
         rows = json.loads(self.cli.run_command("sql", tenant, MARKER_SQL, "--json"))
         return [bytes.fromhex(row["marker"]) for row in rows]
 
-    def check_deletion(self) -> None:
+    def check_deletion(self, tenants: list[str], markers: list[bytes], is_purge: bool) -> None:
         """Deletes one tenant with the CLI and one through a node, and then imports them again."""
-        tenants = self.tenants[:2]
-        markers = [item for items in map_concurrently(self.cache_markers, tenants)
-                   for item in items]
-        self.post_to_nodes("/admin/caches/drop?keep=disk")
-        self.wait_for_preload()
-        self.run_on_nodes(tenants[0], "scan")  # The other tenant stays closed.
+        command = "purge" if is_purge else "delete"
         for kind, names in self.list_remnants(tenants, markers).items():
-            self.event_counts[f"{kind}_before_delete"] = len(names)
+            self.event_counts[f"{kind}_before_{command}"] = len(names)
         for tenant in tenants:
             with self.recorder.record_operation(
-                    Operation(tenant, "delete", new_state=schema.ABSENT_STATE)):
+                    Operation(tenant, command, new_state=schema.ABSENT_STATE)):
                 if tenant == tenants[0]:
-                    self.cli.run_command("delete", tenant)
+                    self.cli.run_command("delete", tenant, *(["--purge"] if is_purge else []))
                 else:
-                    call_admin_api(self.balancer.choose_url(), "DELETE", tenant)
+                    call_admin_api(self.balancer.choose_url(), "DELETE",
+                                   f"{tenant}?purge=true" if is_purge else tenant)
         if not wait_until(lambda: not any(self.list_remnants(tenants, markers).values()),
-                          CLEANUP_TIMEOUT_SECONDS):
+                          0 if is_purge else CLEANUP_TIMEOUT_SECONDS):
             self.violations += [
-                Violation("deletion", " or ".join(tenants), f"{name} remains", kind)
+                Violation("deletion", " or ".join(tenants), f"{name} remains after {command}", kind)
                 for kind, names in self.list_remnants(tenants, markers).items() for name in names]
 
         def import_again(tenant: str) -> None:
@@ -177,6 +173,18 @@ class IdlePhase:
             self.run_on_nodes(tenant, "scan")
 
         map_concurrently(import_again, tenants)
+
+    def check_deletions(self) -> None:
+        groups = [self.tenants[:2], self.tenants[2:4]]
+        markers = dict(zip(self.tenants, map_concurrently(self.cache_markers, self.tenants[:4])))
+        self.post_to_nodes("/admin/caches/drop?keep=disk")
+        self.wait_for_preload()
+        for tenants in groups:
+            self.run_on_nodes(tenants[0], "scan")  # The other tenant stays closed.
+        with ThreadPoolExecutor(len(groups)) as executor:
+            list(executor.map(self.check_deletion, groups,
+                              [markers[first] + markers[second] for first, second in groups],
+                              [False, True]))
 
     def write_and_wait(self, idle_seconds: float) -> None:
         self.wait_for_preload()
@@ -191,4 +199,4 @@ class IdlePhase:
             self.run_round(data.read_copy, data.write_copy, "/admin/caches/drop")
             reply = send_request("GET", f"{self.testbed.rig.url}/_rig/faults").parse_json()
             self.event_counts["hydration_copy_reads"] = reply["faults"][0]["hit_count"]
-        self.check_deletion()
+        self.check_deletions()

@@ -70,11 +70,11 @@ class CliClient:
 class ExtensionClient:
     """Keeps one connection for each tenant, and reopens it after an error. For one thread."""
 
-    def __init__(self, build_directory: Path, uri_parameters: str) -> None:
+    def __init__(self, build_directory: Path, lease_node_id: str | None) -> None:
         with closing(sqlite3.connect(":memory:")) as loader:
             loader.enable_load_extension(True)
             loader.load_extension(str(build_directory / "lib" / "libcoldpage"))
-        self.uri_parameters = uri_parameters
+        self.uri_parameters = f"&lease=on&node_id={lease_node_id}" if lease_node_id else ""
         self.connections: dict[str, sqlite3.Connection] = {}
 
     def execute(self, operation: Operation, statements: Sequence[Statement], is_last: bool) -> None:

@@ -115,6 +115,9 @@ class NodeClient:
         self.baton: str | None = None
         self.headers = {"Authorization": f"Bearer {TOKEN}"} if TOKEN else {}
 
+    def choose_url(self) -> str:
+        return self.balancer.choose_url(self.excluded_url, self.ignores_health)
+
     def send_body(self, url: str, path: str, fields: Json) -> bytes:
         """Sends `fields` with the baton. Returns a 200 reply's body, or raises RequestError."""
         if url not in self.connections:
@@ -135,7 +138,7 @@ class NodeClient:
         return reply_body
 
     def send_pipeline(self, operation: Operation, requests: list[Json], names: list[str]) -> Json:
-        url = self.balancer.choose_url(self.excluded_url, self.ignores_health)
+        url = self.choose_url()
         operation.requests.append((url, time.time(), names))
         reply = json.loads(self.send_body(url, f"/db/{operation.tenant}/v3/pipeline",
                                           {"requests": requests}))

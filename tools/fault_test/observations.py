@@ -99,9 +99,7 @@ def decode_snapshot(operation: Operation) -> Head | None:
 
 
 def decode_missing_state(operation: Operation) -> str | None:
-    """Returns the state that an error reports, if it says that the tenant has no chain."""
+    """Returns the state that the error of a query reports, if any."""
     if operation.replies or operation.new_state or operation.label:
         return None
-    if operation.error_code == "NO_SUCH_DATABASE":
-        return schema.ABSENT_STATE
-    return schema.EMPTY_STATE if "no such table: head" in operation.error_message else None
+    return schema.find_missing_state(operation.error_code, operation.error_message)

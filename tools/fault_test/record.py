@@ -48,6 +48,8 @@ class Operation:
     selected_time: float | None = None  # The time whose version it reads.
     script_id: str | None = None  # Shared by the transactions of one request.
     script_index: int = 0  # Its index among those.
+    # The `request_index` and `statement_count` of its last statement in that request.
+    commit_position: list[int] = field(default_factory=list)
     idempotency_key: str | None = None
     saved_position: dict[str, int] | None = None  # The field `saved` of its error.
     id: str = field(default_factory=lambda: uuid.uuid4().hex)

@@ -22,6 +22,8 @@ def print_operations(operations: list[Operation]) -> None:
         print(f"{kind:<26}" + "".join(f"{counts[kind, item]:>9}" for item in (OK, FAILED, UNKNOWN)))
     codes = Counter(operation.error_code for operation in operations if operation.error_code)
     print("Errors:", ", ".join(f"{code} {count}" for code, count in codes.most_common()))
+    print("Requests whose error has `saved`:",
+          len({item.script_id for item in operations if item.script_id and item.saved_position}))
     print(f"Unknown outcomes that a repeated key resolved: {count_resolved_outcomes(operations)}")
 
 
@@ -42,6 +44,17 @@ def print_exemptions(faults: list[Fault]) -> None:
     print("Tenants of the target of each isolated kill or pause:",
           *(len(item.affected_tenants) for item in faults
             if item.is_isolated and item.kind in ("kill", "pause")))
+
+
+def print_upgrade_errors(operations: list[Operation], faults: list[Fault]) -> None:
+    """Lists the errors of each stage of the documented upgrade, which are not violations."""
+    for stage in dict.fromkeys(item.kind for item in faults if item.kind.startswith("upgrade")):
+        steps = [item for item in faults if item.kind == stage]
+        ended = [item for item in operations
+                 if steps[0].start_time < item.end_time < steps[-1].end_time]
+        errors = Counter(f"{item.kind} {item.error_code}" for item in ended if item.outcome != OK)
+        print(f"{stage}: {errors.total()} errors in {len(ended)} operations",
+              *(f"{name} {count}" for name, count in errors.most_common()), sep=", ")
 
 
 def print_violations(violations: list[Violation]) -> None:

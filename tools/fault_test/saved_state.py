@@ -9,8 +9,8 @@ from collections import Counter, defaultdict
 from typing import Iterator
 
 from fault_test.observations import Head, Violation, make_violation
-from fault_test.record import (OK, Operation, describe_operation, is_aborted,
-                               is_acknowledged_commit)
+from fault_test.record import (OK, PARTIALLY_SAVED_CODE, RETRYABLE_CODES, UNKNOWN, Operation,
+                               describe_operation, is_aborted, is_acknowledged_commit)
 from fault_test.script_checks import group_scripts
 
 TIME_RESOLUTION_SECONDS = 0.001
@@ -93,6 +93,46 @@ class SavedState:
                       and operation.tokens[0] not in self.positions):
                     min_position = len(self.chain)
 
+    def check_saved_prefix(self, writes: list[Operation]) -> Iterator[Violation]:
+        """No write of a request is saved after one that a temporary failure left unsaved."""
+        unsaved = None
+        for write in writes:
+            if write.tokens[-1] in self.positions and not is_aborted(write):
+                if unsaved is not None:
+                    yield make_violation("P1", write, "it is saved without the earlier "
+                                         f"{describe_operation(unsaved)}", "saved_after_gap")
+                    return
+            elif write.outcome == UNKNOWN or write.error_code in (*RETRYABLE_CODES,
+                                                                  PARTIALLY_SAVED_CODE):
+                unsaved = write
+
+    def check_saved_position(self, script: list[Operation],
+                             writes: list[Operation]) -> Iterator[Violation]:
+        """The commits through `saved` are saved, and after PARTIALLY_SAVED no later one is."""
+        for failure in script:
+            if not (failure.saved_position and failure.commit_position):
+                continue
+            position = [failure.saved_position[key] for key in ("request_index", "statement_count")]
+            is_correct = any(item.commit_position == position and (item.claim or item in writes)
+                             for item in script)
+            for write in writes:
+                is_saved = write.tokens[-1] in self.positions and not is_aborted(write)
+                if write.commit_position <= position:
+                    is_correct &= is_saved
+                elif failure.error_code == PARTIALLY_SAVED_CODE:
+                    is_correct &= not is_saved
+            if not is_correct:
+                yield make_violation("P1", failure, f"`saved` is {position}, which differs from "
+                                     "the saved commits", "wrong_saved_position")
+                return
+
+    def check_partial_saves(self) -> Iterator[Violation]:
+        for script in group_scripts(self.operations):
+            writes = [item for item in script if item.tokens and item.kind != "rolled_back_write"]
+            if not script[0].kind.startswith("sequence"):  # check_script_order covers those.
+                yield from self.check_saved_prefix(writes)
+            yield from self.check_saved_position(script, writes)
+
     def check_history(self, skew_seconds: float, window_seconds: float) -> Iterator[Violation]:
         commits = [(self.positions[item.tokens[-1]], item) for item in self.operations
                    if item.tokens and self.token_counts[item.tokens[-1]] == 1
@@ -120,5 +160,5 @@ class SavedState:
     def find_violations(self, max_clock_skew_seconds: float,
                         restore_window_seconds: float) -> list[Violation]:
         return [*self.check_writes(), *self.check_results(), *self.check_claims(),
-                *self.check_script_order(),
+                *self.check_script_order(), *self.check_partial_saves(),
                 *self.check_history(max_clock_skew_seconds, restore_window_seconds)]

@@ -23,6 +23,7 @@ LARGE_PAYLOAD_BYTES = 150_000  # Incompressible, and too large for the manifest'
 # States that are not the end of a chain.
 ABSENT_STATE = "absent"
 EMPTY_STATE = "empty"
+UNDELETED_STATE = "undeleted"  # Stands for the state before the last delete.
 
 SCHEMA = f"""
 CREATE TABLE head(position INTEGER, recent_tokens TEXT, total INTEGER, payload_size INTEGER);
@@ -86,6 +87,13 @@ FULL_READ = make_statements("begin", "read_head", "scan_accounts", "compare_payl
                             "read_last_commit", "read_head", "commit")
 AUDIT_READ = [*FULL_READ[:-1],
               *make_statements("read_chain", "read_claims", "check_integrity", "commit")]
+
+
+def find_missing_state(error_code: str, error_message: str) -> str | None:
+    """Returns the state that an error reports, if it says that the tenant has no chain."""
+    if error_code == "NO_SUCH_DATABASE":
+        return ABSENT_STATE
+    return EMPTY_STATE if "no such table: head" in error_message else None
 
 
 def generate_token() -> str:
@@ -154,5 +162,22 @@ class Tenants:
         """Tenants that wake after the faults, and then get the burst. Not part of `get_all`."""
         return self.make_names("idle", 5 * (1 + self.plain_count // 25))
 
+    def get_queued(self) -> list[str]:
+        """Tenants whose transactions are all deferred, and read before they write."""
+        return self.make_names("queued", 1 + self.plain_count // 32)
+
+    def get_embedded(self) -> list[str]:
+        """Tenants that only processes with the extension use. Not part of `get_all`."""
+        return self.make_names("embedded", 2)
+
+    def get_undeleted(self) -> list[str]:
+        """Tenants that are deleted, undeleted and purged in use. Not part of `get_all`."""
+        return self.make_names("undeleted", 1 + self.plain_count // 25)
+
     def get_all(self) -> list[str]:
-        return [*self.get_plain(), *self.get_hot(), *self.get_shared(), *self.get_replaced()]
+        return [*self.get_plain(), *self.get_hot(), *self.get_shared(), *self.get_replaced(),
+                *self.get_queued()]
+
+    def get_loaded(self) -> list[str]:
+        """The tenants of all roles of `load`."""
+        return [*self.get_all(), *self.get_keyed(), *self.get_embedded(), *self.get_undeleted()]

@@ -46,6 +46,24 @@ def count_statements(script: Sequence[Transaction]) -> list[int]:
     return list(itertools.accumulate(len(transaction.statements) for transaction in script))
 
 
+def group_statements(form: str, script: Sequence[Transaction]) -> list[list[Statement]]:
+    """Returns the statements of each stream request."""
+    if form != "pipeline":
+        return [list_statements(script)]
+    # An `execute` also runs after a failed BEGIN, so only a batch keeps writes atomic.
+    return [group for item in script for group in (
+        [item.statements] if item.operation.tokens
+        else [[statement] for statement in item.statements])]
+
+
+def set_commit_positions(form: str, script: Sequence[Transaction],
+                         first_request_index: int) -> None:
+    groups = enumerate(group_statements(form, script), first_request_index)
+    positions = [[index, offset + 1] for index, group in groups for offset in range(len(group))]
+    for transaction, statement_count in zip(script, count_statements(script)):
+        transaction.operation.commit_position = positions[statement_count - 1]
+
+
 def render_script(script: Sequence[Transaction]) -> str:
     return ";".join(map(Statement.render_sql, list_statements(script)))
 
@@ -103,6 +121,7 @@ class ScriptClient(NodeClient):
         self.closes_stream = True  # A cursor cannot close its stream.
         self.sql_ids: dict[str, int] = {}  # Of the current stream.
         self.store_requests: list[Json] = []  # For the next pipeline.
+        self.first_request_index = 0  # Of the script, in the last pipeline.
 
     def encode_sql(self, sql: str) -> Json:
         if self.stores_sql and sql not in self.sql_ids:
@@ -124,6 +143,7 @@ class ScriptClient(NodeClient):
     def send_requests(self, url: str, tenant: str, requests: list[Json]) -> list[Json]:
         """Returns one result for each of `requests`."""
         store_requests, self.store_requests = self.store_requests, []
+        self.first_request_index = len(store_requests)
         close_requests = [{"type": "close"}] if self.closes_stream else []
         reply = json.loads(self.send_body(url, f"/db/{tenant}/v3/pipeline", {
             "requests": [*store_requests, *requests, *close_requests]}))
@@ -154,25 +174,23 @@ class ScriptClient(NodeClient):
                 "batch": self.encode_batch(statements)}).splitlines())
             self.baton = header["baton"]
             apply_results(script, decode_cursor_entries(entries, len(statements)))
-        elif form == "batch":
-            apply_results(script, self.send_groups(url, tenant, [statements]))
         else:
-            # An `execute` also runs after a failed BEGIN, so only a batch keeps writes atomic.
-            groups = [group for item in script for group in (
-                [item.statements] if item.operation.tokens
-                else [[statement] for statement in item.statements])]
-            apply_results(script, self.send_groups(url, tenant, groups))
+            apply_results(script, self.send_groups(url, tenant, group_statements(form, script)))
 
     def execute_script(self, form: str, script: Sequence[Transaction]) -> None:
         """Sets the outcome of each transaction, or raises the RequestError of all of them."""
         if self.baton is None:
             self.sql_ids = {}
-        url = self.balancer.choose_url()
+        url = self.choose_url()
         for item in script:
             item.operation.requests.append(
                 (url, time.time(), [statement.prefix + statement.name
                                     for statement in item.statements]))
-        self.send_script(url, form, script)
+        self.first_request_index = 0
+        try:
+            self.send_script(url, form, script)
+        finally:
+            set_commit_positions(form, script, self.first_request_index)
 
 
 class CliScriptClient(CliClient):

@@ -7,7 +7,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from typing import Sequence
+from typing import Callable, Sequence
 
 from fault_test import schema
 from fault_test.node_client import LoadBalancer, NodeClient
@@ -20,6 +20,9 @@ from fault_test.workload import (ERROR_BACKOFF_SECONDS, REQUESTS_BY_KIND, Runnab
 
 MAX_ATTEMPT_COUNT = 3
 MAX_TRANSACTION_COUNT = 4
+MAX_AUTOCOMMIT_COUNT = 24
+AUTOCOMMIT_PAUSE_SECONDS = 0.5
+AUTOCOMMIT_WEIGHTS = {"write": 100.0, "large_write": 0.5, "read": 10}
 MAX_CLAIM_DELAY_SECONDS = 0.1  # About the duration of a commit.
 ABANDON_INTERVAL_SECONDS = 5.0
 CLI_PAUSE_SECONDS = 1.0
@@ -40,6 +43,11 @@ def choose_kinds() -> list[str]:
         return READ_BEFORE_COMMITS
     return random.choices(list(TRANSACTION_WEIGHTS), list(TRANSACTION_WEIGHTS.values()),
                           k=random.randint(1, MAX_TRANSACTION_COUNT))
+
+
+def choose_autocommit_kinds() -> list[str]:
+    return random.choices(list(AUTOCOMMIT_WEIGHTS), list(AUTOCOMMIT_WEIGHTS.values()),
+                          k=random.randint(2, MAX_AUTOCOMMIT_COUNT))
 
 
 def make_script(tenant: str, form: str, kinds: Sequence[str]) -> list[Transaction]:
@@ -95,6 +103,7 @@ class ScriptWorker:
     balancer: LoadBalancer
     tenant: str
     pause_seconds: float = 0.0
+    choose_kinds: Callable[[], list[str]] = choose_kinds
 
     def run_until(self, recorder: Recorder, stop_event: threading.Event) -> None:
         client = ScriptClient(self.balancer)
@@ -110,7 +119,7 @@ class ScriptWorker:
         for index, form in enumerate(forms):
             client.stores_sql = form != "cursor" and not is_left_open and random.random() < 0.3
             client.closes_stream = index == len(forms) - 1 and not is_left_open
-            run_script(recorder, client, form, make_script(self.tenant, form, choose_kinds()))
+            run_script(recorder, client, form, make_script(self.tenant, form, self.choose_kinds()))
 
 
 @dataclasses.dataclass
@@ -160,6 +169,13 @@ class AbandoningWorker:
             client.baton = None
             with recorder.record_operation(operation):
                 client.execute(operation, statements, is_last=False)
+
+
+def make_autocommit_workers(urls: Sequence[str], tenants: Tenants) -> list[ScriptWorker]:
+    """The commits of these scripts share manifest writes, also with those of other clients."""
+    balancer = LoadBalancer(urls)
+    return [ScriptWorker(balancer, tenant, AUTOCOMMIT_PAUSE_SECONDS, choose_autocommit_kinds)
+            for tenant in [*tenants.get_hot(), *tenants.get_plain()[-6:], *tenants.get_shared()]]
 
 
 def make_script_workers(urls: Sequence[str], tenants: Tenants,

@@ -13,6 +13,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from fault_test.record import Operation
+from fault_test.schema import ABSENT_STATE, UNDELETED_STATE
 
 
 @dataclass
@@ -22,6 +23,14 @@ class Step:
     end_time: float  # Infinite if the step may take effect at any later time, or never.
     required_state: str | None  # None if it applies to any state.
     new_state: str | None  # None for a read.
+
+    def apply_write(self, state: str, deleted_state: str | None) -> tuple[str | None, str | None]:
+        """Returns the new state, or None if the step is impossible, and the new `deleted_state`."""
+        if self.new_state == UNDELETED_STATE:
+            return deleted_state, None
+        if self.operation.kind == "delete":
+            return ABSENT_STATE, deleted_state if state == ABSENT_STATE else state
+        return self.new_state, None
 
 
 @dataclass
@@ -33,7 +42,7 @@ class Conflict:
 
 
 class Search:
-    """A search state is `cursor`, `applied` and the tenant's state.
+    """A search state is `cursor`, `applied`, the tenant's state and the one an undelete restores.
 
     All steps before `cursor` are applied, and bit i of `applied` stands for step `cursor + i`.
     """
@@ -41,6 +50,7 @@ class Search:
     def __init__(self, steps: list[Step]) -> None:
         self.steps = sorted(steps, key=lambda step: step.end_time)
         self.required_count = sum(step.end_time < math.inf for step in steps)
+        self.has_undelete = any(step.new_state == UNDELETED_STATE for step in steps)
         self.write_indexes = [index for index, step in enumerate(self.steps) if step.new_state]
         self.reads_by_state: dict[str | None, list[int]] = defaultdict(list)
         self.writes_by_state: dict[str | None, list[int]] = defaultdict(list)
@@ -69,11 +79,11 @@ class Search:
         return cursor + prefix_length, applied >> prefix_length
 
     def find_conflict(self, initial_state: str) -> Conflict | None:
-        stack = [(0, 0, initial_state)]
+        stack: list[tuple[int, int, str, str | None]] = [(0, 0, initial_state, None)]
         visited = set()
         furthest_cursor, furthest_state = -1, initial_state
         while stack:
-            cursor, applied, state = stack.pop()
+            cursor, applied, state, deleted_state = stack.pop()
             cursor, applied = self.apply_reads(cursor, applied, state)
             if cursor >= self.required_count:
                 return None
@@ -82,8 +92,11 @@ class Search:
             choices = self.select_ready(self.writes_by_state[None] + self.writes_by_state[state],
                                         cursor, applied, self.steps[cursor].end_time)
             for index in choices:
-                new_state = self.steps[index].new_state or state
-                successor = (cursor, applied | 1 << (index - cursor), new_state)
+                new_state, new_deleted_state = self.steps[index].apply_write(state, deleted_state)
+                if new_state is None:
+                    continue
+                successor = (cursor, applied | 1 << (index - cursor), new_state,
+                             new_deleted_state if self.has_undelete else None)
                 if successor not in visited:
                     stack.append(successor)
                     if len(choices) > 1:

@@ -23,6 +23,7 @@ RETENTION_ARGUMENTS = ["--restore-window", f"{RESTORE_WINDOW_SECONDS}s",
                        "--reader-grace-period", f"{READER_GRACE_SECONDS}s"]
 CLEANUP_ARGUMENTS = ["--cleanup-interval", "2s"]
 MAX_START_ATTEMPT_COUNT = 5
+HEALTH_TIMEOUT_SECONDS = 30.0
 STORE_UNAVAILABLE_EXIT_CODE = 4
 
 
@@ -63,6 +64,13 @@ class Node:
         if response.status != 200:
             raise RuntimeError(f"{method} {path} failed on {self.node_id}: {response.body!r}")
         return response.body
+
+    def wait_until_healthy(self) -> None:
+        deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
+        while (response := send_request("GET", f"{self.url}/health")).status != 200:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"/health fails on {self.node_id}: {response.body!r}")
+            time.sleep(0.1)
 
     def read_metric(self, name: str) -> int:
         samples = (line.rpartition(" ")

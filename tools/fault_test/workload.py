@@ -25,6 +25,7 @@ REQUESTS_BY_KIND = {
     "batch_write": ["begin_immediate append read_last_commit append commit"],
     "interactive_write": ["begin_immediate read_head", "append", "append read_head", "commit"],
     "upgraded_write": ["begin read_head", "append", "commit"],
+    "queued_write": ["begin", "read_head", "append", "commit"],
     "rolled_back_write": ["begin_immediate append", "rollback"],
     "claim": ["claim"],
     "interactive_claim": ["begin", "claim commit"],
@@ -57,6 +58,9 @@ def make_statement(operation: Operation, name: str) -> Statement:
     if name == "claim":
         operation.claim = operation.claim or [schema.generate_token(), schema.generate_token()]
         return Statement(name, [*operation.claim])
+    if name == "read_head" and operation.kind == "queued_write":
+        # A node stops queueing a query that also begins many read-only transactions.
+        return Statement(name, prefix="WITH queued AS (SELECT 1) ")
     if name != "append":
         return Statement(name)
     token = schema.generate_token()
@@ -121,12 +125,16 @@ def make_node_workers(urls: Sequence[str], tenants: Tenants, client_count: int) 
     ]
 
 
+def make_queued_workers(urls: Sequence[str], tenants: Tenants) -> list[Worker]:
+    balancer = LoadBalancer(urls)
+    return [Worker(lambda: NodeClient(balancer), [tenant], {"queued_write": 1}, 0.05)
+            for tenant in tenants.get_queued() * 3]
+
+
 def make_local_workers(build_directory: Path, tenants: Tenants,
                        lease_node_id: str | None) -> list[Worker]:
-    parameters = f"&lease=on&node_id={lease_node_id}" if lease_node_id else ""
-
     def make_client() -> Client:
-        return ExtensionClient(build_directory, parameters)
+        return ExtensionClient(build_directory, lease_node_id)
 
     names = [*tenants.get_shared(), tenants.get_replaced()[0]]
     return [*[Worker(make_client, names, MIXED_WEIGHTS, 0.3)] * 2,
