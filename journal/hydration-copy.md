@@ -109,3 +109,17 @@ with a p99 of 593 ms, and 61% of them at 300.
 
 Learned frames still gain when the first query repeats. One run of 400 wakes gave a p50 of 93, a p99 of 172
 and 19 requests, against 136, 256 and 26 with `--no-learning`.
+
+Three further cold runs of 760abd4 had a p75 of 156, 151 and 152, a p99 of 234, 229 and 232, and up to 30 MB
+188, 175 and 174, with 27.2 to 27.9 requests.
+
+Tenants of 2 GB have no copy, and gain nothing. 200 cold wakes of them on 3 nodes, alternating; the cause of
+the differences was not isolated:
+
+| | 599f396 | 760abd4 |
+|---|---|---|
+| p75 | 254, 253, 252 | 265, 261, 263 |
+| p99 | 286, 297, 287 | 292, 293, 293 |
+| Requests | 87, 90, 87 | 95, 99, 99 |
+| MB downloaded | 32, 32, 31 | 38, 40, 39 |
+| Node CPU | 71, 73, 80 | 86, 89, 98 |
