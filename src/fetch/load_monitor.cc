@@ -1,13 +1,6 @@
 #include "fetch/load_monitor.h"
 
 namespace coldpage {
-namespace {
-
-constexpr Duration kBusyHoldTime = std::chrono::seconds(1);
-// About one wake. Longer would cost many wakes their duplicates after each brief peak.
-constexpr Duration kSaturatedHoldTime = std::chrono::milliseconds(400);
-
-}  // namespace
 
 LoadState LoadMonitor::GetState() const {
   if (is_throttled_) return LoadState::kThrottled;
@@ -19,8 +12,8 @@ LoadState LoadMonitor::GetState() const {
 void LoadMonitor::ReportLoad(LoadState state) {
   if (state == LoadState::kIdle) return;
   const TimePoint now = runtime_.GetTime();
-  const TimePoint end_time = now + kBusyHoldTime;
-  if (state >= LoadState::kSaturated) saturated_end_time_ = now + kSaturatedHoldTime;
+  const TimePoint end_time = now + std::chrono::seconds(1);
+  if (state >= LoadState::kSaturated) saturated_end_time_ = end_time;
   if (busy_end_time_.exchange(end_time) <= now) on_load_start_();
 }
 

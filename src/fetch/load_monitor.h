@@ -24,7 +24,7 @@ class LoadMonitor {
       : runtime_(runtime), on_load_start_(std::move(on_load_start)) {}
 
   LoadState GetState() const;
-  // Keeps the state at or above `state`, which is at most kSaturated, for up to a second.
+  // Keeps the state at or above `state`, which is at most kSaturated, for a second.
   void ReportLoad(LoadState state);
   void SetThrottled(bool is_throttled) { is_throttled_ = is_throttled; }
 
