@@ -78,3 +78,13 @@ def test_reader_waits_for_writers_that_exceed_one_lease_together(client: HranaCl
         next(as_completed(writes)).result()
         begin_and_read(client).execute_script(f"{INSERT_SQL}; COMMIT")
     assert client.execute(COUNT_SQL) == [(writer_count + 2,)]
+
+
+def test_abandoned_writer_fails_no_later_transaction(node: Node) -> None:
+    node.create_items_database("abandoned")
+    for _ in range(2):  # The first client never commits.
+        client = node.connect("abandoned")
+        for sql in ("BEGIN", "SELECT count(*) FROM items", "INSERT INTO items VALUES (2, 'next')"):
+            client.execute(sql, keeps_open=True)
+    client.execute("COMMIT")
+    assert client.execute("SELECT count(*) FROM items") == [(2,)]

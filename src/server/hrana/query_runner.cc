@@ -149,9 +149,13 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
   UpdateLease(stream);
-  if (query.allows_writes) {
-    transactions_.BeginRequest(query.database_name, query.pipeline, !stream.session->IsAutocommit(),
-                               query.is_client_disconnected, stream.lease);
+  if (query.allows_writes &&
+      transactions_.BeginRequest(query.database_name, query.pipeline,
+                                 !stream.session->IsAutocommit(), query.is_client_disconnected,
+                                 stream.lease) &&
+      !stream.session->HoldsWriterLock()) {
+    // Without it, the transaction only risks SQLITE_BUSY.
+    std::ignore = WaitForCurrentWriter(query.database_name);
   }
   ASSIGN_OR_RETURN(const PipelineOutcome outcome,
                    Execute(query, *stream.session, ticket, trace, copy));
@@ -187,6 +191,16 @@ void QueryRunner::RecordUsage(const Query& query, const PipelineOutcome& outcome
   RowCounts counts;
   for (const StatementOutcome& statement : outcome.statements) counts += statement.usage;
   usage_meter_.RecordRows(query.database_name, counts);
+}
+
+Status QueryRunner::WaitForCurrentWriter(const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, engine_.OpenDatabase(database_name));
+  if (!database->CanReadUnderLease()) return {};
+  const StreamRegistry::LockWaiter lock_waiter(streams_, database_name);
+  WriterSession session;
+  ASSIGN_OR_RETURN(const auto transaction,
+                   database->BeginWrite({}, session, transactions_.GetMaxWaitTime()));
+  return transaction->WaitUntilBaseIsPublished();
 }
 
 void QueryRunner::UpdateLease(Stream& stream) {

@@ -95,6 +95,8 @@ class QueryRunner {
   Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
   Result<Stream> OpenStream(Query& query);
   // Call it before and after each request.
+  // Waits for a write transaction that has outlasted its lease in the TransactionQueue.
+  Status WaitForCurrentWriter(const std::string& database_name);
   void UpdateLease(Stream& stream);
   // Returns the next baton, which is empty if the stream is closed.
   Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome,

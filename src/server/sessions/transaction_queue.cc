@@ -71,22 +71,26 @@ void TransactionQueue::LeaseReleaser::operator()(Lease* lease) const {
   read_only_count = std::min(read_only_count + 1, kMaxReadOnlyCount);
 }
 
-void TransactionQueue::BeginRequest(const std::string& database_name, const Pipeline& pipeline,
+Duration TransactionQueue::GetMaxWaitTime() const { return kMaxAwaitedLeaseCount * lease_time_; }
+
+bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                                     bool is_in_transaction,
                                     const std::function<bool()>& is_cancelled,
                                     LeasePointer& lease) {
   const TransactionHints hints = FindTransactionHints(pipeline, is_in_transaction);
   if (lease) {
     if (hints.writes) RenewWriterLease(*lease);
-    return;
+    return false;
   }
   std::optional<uint64_t> query_hash;
   if (!hints.writes && !hints.begins_read_only) {
-    if (hints.first_query.empty()) return;
+    if (hints.first_query.empty()) return false;
     query_hash = ComputeChecksum(database_name) + ComputeStatementFingerprint(hints.first_query);
   }
   lease.reset(new Lease{*this, database_name, query_hash});
   if (!hints.begins_read_only) WaitForGrant(*lease, is_cancelled);
+  const MutexLock lock(mutex_);
+  return query_hash && GetHistory(*query_hash).has_written;
 }
 
 void TransactionQueue::RenewWriterLease(Lease& lease) {
@@ -102,7 +106,7 @@ void TransactionQueue::RenewWriterLease(Lease& lease) {
 }
 
 void TransactionQueue::WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled) {
-  const TimePoint deadline = runtime_.GetTime() + kMaxAwaitedLeaseCount * lease_time_;
+  const TimePoint deadline = runtime_.GetTime() + GetMaxWaitTime();
   MutexLock lock(mutex_);
   if (IsPredictedReadOnly(lease)) return;
   DatabaseQueue& queue = queues_[lease.database_name];

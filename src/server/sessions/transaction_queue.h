@@ -31,10 +31,12 @@ class TransactionQueue {
 
   // Call it before each request of a stream that may write. `lease` is that of the stream's open
   // transaction, or null. Blocks for a bounded time, or until `is_cancelled` returns true.
-  void BeginRequest(const std::string& database_name, const Pipeline& pipeline,
+  // Returns whether this is the first read of a transaction that is expected to write.
+  bool BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
                     LeasePointer& lease);
   void RenewWriterLease(Lease& lease);
+  Duration GetMaxWaitTime() const;
 
  private:
   struct DatabaseQueue {
