@@ -11,6 +11,7 @@ describes the present.
 - [section-parts.md](section-parts.md): Sections in parts
 - [index-preload.md](index-preload.md): Index preload
 - [hydration.md](hydration.md): Hydration
+- [whole-pages.md](whole-pages.md): The time of a hydrated page
 - [hydration-copy.md](hydration-copy.md): The hydration copy of large databases
 - [extension-cold-path.md](extension-cold-path.md): The extension's cold path
 - [cold-path-cpu.md](cold-path-cpu.md): CPU of a cold wake
