@@ -86,6 +86,8 @@ On a virtual machine with 8 cores:
 - Seed 200059 still fails. A stream starts with `PRAGMA defer_foreign_keys = ON` outside a transaction, and
   then inserts an orphan. Both refuse it, but `last_insert_rowid` differs afterwards. The inferred cause: only
   a new connection loads the schema, which resets the pragma, so the pooled one fails at the commit.
+- Seed 710111 still fails. A temporary view hides a view with a trigger, and its table is dropped. Both refuse
+  the next `ALTER TABLE ... RENAME`, but one message names the view and the other the trigger.
 
 ## Seen and left unchanged
 
