@@ -74,6 +74,7 @@ describes the present.
 - [retention.md](retention.md): History, the reader grace period and cleanup markers
 - [deleted-databases.md](deleted-databases.md): Tokens and cached rows of a deleted database
 - [undelete.md](undelete.md): Undelete and purge
+- [backup.md](backup.md): Backup to a second store
 - [upgrades.md](upgrades.md): Upgrades
 
 ## Load and isolation
@@ -94,6 +95,7 @@ describes the present.
 - [bundled-sqlite.md](bundled-sqlite.md): Bundling a current SQLite
 - [sqlite-versions.md](sqlite-versions.md): Sharing a database between versions of SQLite
 - [vfs-commit-hook.md](vfs-commit-hook.md): Where the VFS commits, and the modes that bypass it
+- [extension-processes.md](extension-processes.md): Several processes on the extension
 - [sqlite-cache-invalidation.md](sqlite-cache-invalidation.md): Invalidating SQLite's page cache and schema
 - [deferred-transactions.md](deferred-transactions.md): Deferred transactions that read before they write
 - [websocket.md](websocket.md): WebSocket, Hrana 1 and dumps

@@ -5,7 +5,7 @@
 A tenant had to stop writing for its whole import, and one process imported 10 to 18 small tenants a
 second. The targets are a last pass under 1 s for 100 MB, and 200 MB/s of 5 MB files on 8 cores. All
 times are from a virtual machine with 8 cores that also ran the test store, with the reference profile.
-[docs/cutover.md](../docs/cutover.md#measurements) has the final figures.
+[docs/benchmarks.md](../docs/benchmarks.md) has the final figures.
 
 ## Design
 

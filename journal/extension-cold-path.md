@@ -139,3 +139,33 @@ single-threaded program with two connections; the wait is now the connection's o
   permission error.
 - better-sqlite3 omits the progress callback, so that entry of the API table is null, and the first
   prefetch crashed.
+
+## Figures of release 0.1.0
+
+```sh
+# With each template imported under its own name, on coldpage-store --profile reference with TLS:
+tools/vfs_bench/cold_open.py WORKLOAD --count 100 --jobs 2 \
+  --vfs coldpage build/lib/libcoldpage 'file:{}?vfs=coldpage'
+```
+
+The figures below are of release 0.1.0, which had another HTTP client and no hydration. The table has three
+runs on the queries of seed 1, from before the open to the last row. The store shares the machine's
+8 virtual CPUs. Loading the library takes another 13 ms.
+
+| Database, MB | 5 | 30 | 80 | 200 | 600 | 2,000 |
+|---|---|---|---|---|---|---|
+| First queries in a run | 100 | 100 | 100 | 100 | 76 | 100 |
+| p50, ms | 196 to 206 | 207 to 213 | 224 to 228 | 228 to 231 | 306 to 316 | 315 to 317 |
+| p99, ms | 257 to 287 | 276 to 293 | 299 to 321 | 316 to 326 | 448 to 508 | 459 to 465 |
+
+A first query opens 15 or more connections, on up to four threads. Their TLS handshakes bring it to about
+130 ms of CPU time with P-384, so processes that start together on few cores are slower.
+
+Inside a transaction, with the pages in the memory cache (`build/bin/cached_reads FILE URI TABLE`,
+80 MB, five runs on a quiet machine):
+
+| Read | CPU time, relative to SQLite on a local file |
+|---|---|
+| Full scan | 0.89 to 0.95 |
+| Lookups within SQLite's own page cache | 0.98 to 1.05 |
+| Random lookups over the whole table | 0.99 to 1.21, median 1.11 |

@@ -39,3 +39,19 @@ that, an idle tenant may store 0.45 times its file, of which frames take about 0
   3,860 page reads for 147,025 pages, took 91 ms and stored 6.3 MB.
 - **1,000 tables** (82 MB, an index on each) build in 0.1 s. Small sections fill the 384 KiB that stay
   embedded, 124 are external, and parsing the directory takes 0.1 ms.
+
+## Sizes and times
+
+These figures are of release 0.1.0. The index of the 2 GB reference template is 2.5% of its file.
+Round 1 reads this much of it:
+
+| Query class | Objects | MB |
+|---|---|---|
+| `point_email`, `range_time` | 1 | 0.5 |
+| `range_name`, `range_notes` | 1 | 1.0 |
+| `join5_feed` | 4 | 2.4 |
+| `join5_company` | 6 | 4.5 |
+
+A reference write transaction (insert a note, update a deal) has a patch of 143 to 157 bytes, computed
+in 64 µs at the median. 2,000 of them compose to 77 to 108 bytes each. With that composed patch and
+300 log patches, decoding for the feed join takes 0.6 ms at 30 MB and 1.1 ms at 600 MB.

@@ -142,3 +142,33 @@ The slowest statements read 2,400 to 7,400 pages, which are 5 to 30% of a table'
 spread. Merged ranges therefore cover the table: 31 to 67 MB, with 100 to 250 ms of the query thread's
 CPU time. No section is missing. Fetching those ranges at speculative priority, so that they are not
 decompressed ahead, showed no gain on a busy machine. That is not fixed.
+
+## Accuracy with one fetch policy
+
+`prefetch-report` replays SQLite's own page reads against the prefetcher, with the cost model's priors.
+Recall is the share of the pages read that round 2 delivered, and precision is the share of the
+requested pages that SQLite read. Planning time includes the schema parse and the decoding of interior
+pages and sections, on one core of a shared 32-core machine. [Workloads](../docs/workloads.md) describes the
+applications, and [benchmarks](../docs/benchmarks.md) has latencies.
+
+```sh
+python3 tools/workload/generate.py /tmp/crm --seed 3
+build/bin/prefetch-report /tmp/crm crm-200mb-s3 --queries 100
+python3 tools/workload/generate.py /tmp/shop --application shop --size-mb 200 --tenants 150
+build/bin/prefetch-report /tmp/shop shop-200mb-s1 --queries 15
+```
+
+| Workload | Queries | Most rounds | Recall | Precision | Planning ms, mean | Maximum |
+|---|---|---|---|---|---|---|
+| Reference, 5 MB | 301 | 2 | 1.000 | 1.000 | 0.5 | 1.8 |
+| Reference, 30 MB | 284 | 2 | 1.000 | 1.000 | 0.7 | 2.8 |
+| Reference, 200 MB | 86 | 2 | 1.000 | 1.000 | 1.1 | 4.1 |
+| Reference, 600 MB | 23 | 2 | 1.000 | 1.000 | 0.9 | 3.0 |
+| Reference, 2 GB | 15 | 2 | 1.000 | 1.000 | 1.8 | 3.0 |
+| `tracker`, 200 MB | 121 | 2 | 1.000 | 0.935 | 1.2 | 4.9 |
+| `shop`, 200 MB | 150 | 2 | 1.000 | 0.932 | 1.2 | 4.1 |
+| `chat`, 200 MB | 136 | 2 | 1.000 | 0.940 | 1.5 | 6.3 |
+| `campus`, 200 MB | 150 | 2 | 1.000 | 0.980 | 1.0 | 7.7 |
+
+`tests/prefetch` makes the same comparison for about 100 kinds of statement, and for 960 generated
+queries on 8 generated schemas.

@@ -100,3 +100,19 @@ The last one at first took 314 to 328 ms, and up to 457. The guess was that the 
 the subquery before it reaches the content, but fetching every match's content first gained nothing
 (318 and 325 ms) and was dropped. The cause was in the first pass: a virtual table disabled whole
 ranges, so the subquery's last pages were requested 70 to 130 ms late. They are now requested at once.
+
+## Latency with hydration
+
+Cold searches over TLS under the reference profile, with the nodes, the store and a second benchmark on one
+8-core machine. Each range covers three runs of 250 `wiki` searches, at 10 a second on 3 nodes. Requests and
+bytes include hydration.
+
+```sh
+python3 tools/workload/generate.py /tmp/wiki --application wiki --seed 2 --tenants 5000
+build/bin/coldpage-bench replay /tmp/wiki --class fts_search --speed 4 --tls --nodes 3 \
+  --wakes 250 --warm-up 40 --settle-s 1
+```
+
+| p50 ms | p95 ms | p99 ms | Above 300 ms | Requests | MB |
+|---|---|---|---|---|---|
+| 158 to 168 | 296 to 303 | 362 to 372 | 4 to 6% | 39 to 42 | 23 to 27 |

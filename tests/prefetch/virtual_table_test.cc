@@ -1,4 +1,4 @@
-// The rounds of each kind of statement on virtual tables, which docs/search.md summarizes.
+// The rounds of each kind of statement on virtual tables, which docs/cold-queries.md summarizes.
 
 #include <gmock/gmock.h>
 #include <sqlite3.h>

@@ -1,7 +1,7 @@
 #pragma once
 
 // Chooses the sections of a join index from the schema and a sample of each tree, before any tree
-// is read in full. See docs/section-choice.md.
+// is read in full. See docs/join-index.md.
 
 #include <vector>
 
