@@ -9,17 +9,17 @@
 namespace coldpage {
 namespace {
 
-using NameList = std::initializer_list<const char*>;
+using SqlNames = std::initializer_list<const char*>;
 
 // Pragmas whose argument leaves nothing on the connection.
-constexpr NameList kStatelessPragmas = {
+constexpr SqlNames kStatelessPragmas = {
     "application_id", "foreign_key_check", "foreign_key_list", "incremental_vacuum",
     "index_info",     "index_list",        "index_xinfo",      "integrity_check",
     "optimize",       "quick_check",       "table_info",       "table_list",
     "table_xinfo",    "user_version",      "wal_checkpoint"};
 
 // Settings of one connection.
-constexpr NameList kSessionPragmas = {"analysis_limit",
+constexpr SqlNames kSessionPragmas = {"analysis_limit",
                                       "auto_vacuum",
                                       "automatic_index",
                                       "cache_size",
@@ -43,20 +43,20 @@ constexpr NameList kSessionPragmas = {"analysis_limit",
 
 // Tuning of local files and locks. Applications set these at start-up, so they succeed and do
 // nothing. cache_spill and temp_store could keep a whole database in memory.
-constexpr NameList kIgnoredPragmas = {
+constexpr SqlNames kIgnoredPragmas = {
     "busy_timeout", "cache_spill",    "checkpoint_fullfsync", "fullfsync",   "journal_size_limit",
     "locking_mode", "mmap_size",      "read_uncommitted",     "synchronous", "temp_store",
     "threads",      "trusted_schema", "wal_autocheckpoint"};
 
 // Pragmas that are allowed only without an argument.
-constexpr NameList kReadOnlyPragmas = {"collation_list", "compile_options", "data_version",
+constexpr SqlNames kReadOnlyPragmas = {"collation_list", "compile_options", "data_version",
                                        "database_list",  "freelist_count",  "function_list",
                                        "module_list",    "page_count",      "pragma_list",
                                        "schema_version", "shrink_memory",   "writable_schema"};
 
-constexpr NameList kDeniedFunctions = {"load_extension", "fts3_tokenizer"};
+constexpr SqlNames kDeniedFunctions = {"load_extension", "fts3_tokenizer"};
 
-bool ContainsName(NameList names, const char* name) {
+bool ContainsName(SqlNames names, const char* name) {
   return std::any_of(names.begin(), names.end(),
                      [&](const char* listed) { return sqlite3_stricmp(listed, name) == 0; });
 }
