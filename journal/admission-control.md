@@ -211,3 +211,56 @@ One run each on the same machine:
 | 440 wakes a second for 40 s | 234 answers a second, but non-scans took 875 ms at p99 from 2 to 5 s after. Peak memory 1,943 MB | Not found. Scans get one slice in 20 ms, and may accumulate; the node was also above 85% of its memory limit |
 | 260 reference wakes a second on 2 CPUs | p50 411 ms and p99 1,094 ms | 7.2 ms of CPU time a wake, of the 7.7 available |
 | Cold lookups beside 40 concurrent imports, without TLS | p99 of about 1,170 ms | Not confirmed. Imports do not pass the controller |
+
+## Overload for 40 s
+
+`coldpage-bench overload --tls --node-cpus 2 --duration-s 40`, on tenants up to 30 MB with scans, on a virtual machine
+with 8 cores. In one run goodput fell from 308 to 190 a second, scans took up to 42 s, and non-scans took 765 ms at
+p99 from 2 s after the burst. The changes were measured together, except for the allocator.
+
+| Cause | Change |
+|---|---|
+| A statement counted as a scan only after one had finished, and scans were starved. On virtual time, 60 accumulated | Step counts identify scans, and queued ones count against the limit. Each scanning tenant gets a slice in 400 ms |
+| Open databases held the node at 85% of its memory limit, where it trims the heap every 50 ms | Their share is a quarter instead of 3/8. With glibc the peak fell from 1,742 to 1,446 MB; with jemalloc it is about 1,750 |
+| `malloc` and `free` took 30% of the CPU time | [jemalloc](fetch-memory.md#a-fragmented-heap) |
+
+| Offered a second | Answers a second, 599f396 | de117d9 | Non-scans from 2 s after, p99 ms, 599f396 | de117d9 |
+|---|---|---|---|---|
+| 600, alternating | 226, 266, 232 | 281, 319, 410 | 255, 260, 250 | 241, 253, 233 |
+| 360; 1,500 | | 239; 235 | | 246; 252 |
+| 3,000 | 161 | 249 | 258 | 239 |
+| 400, with SlowDown above 1,000 requests a second | 201 | 222 | 373 | 233 |
+| 1,000, the same | | 221 | | 254 |
+
+The host was busy, and one load varied from 281 to 410. So these runs show 90% of the peak goodput only under
+SlowDown. A slice in 100 ms for each scanning tenant cost over 10% of the goodput on virtual time.
+
+## Thresholds on one core
+
+Over TLS, on tenants up to 200 MB. Cells are p99 ms of alternating runs.
+
+| Change | Wakes a second | Before | After |
+|---|---|---|---|
+| **Optional work ends at 27 ms of reserved time instead of 67** | 35 | 344, 361, 252 | 263, 252, 247 |
+| Saturation lasts 400 ms instead of 1 s | 60; 85 | 262, 352; 379, 316 | 356, 329; 366, 336 |
+| A wake's wait for a slot does not saturate the node | 65 | 755, 314, 362 | 399, 396, 356 |
+
+The code has 30 ms, which the mean of recent wakes must exceed too. Without the mean, Poisson peaks cancelled 43% of
+the hydrations at 12.5 wakes a second on virtual time.
+
+Wrong guess: that saturation lasts too long at 60% load. The slow wakes are those of the trace's bursts, in which
+duplicates probably fill the CPU before the state changes. With 400 ms, de117d9 had 352, 335 and 324 ms against 317, 291 and
+258 for 599f396, so the second is back. That did not close the gap: 272, 372 and 419 against 352, 266 and 293.
+The larger pool probably lets a busy node send more duplicates, 12 requests a wake instead of 10, which also lowers
+the median by 14 ms.
+
+## Imports and stored SQL beside wakes
+
+Cold lookups of 80 MB tenants, 15 a second, on a node with 2 CPUs, without TLS. Runs alternate.
+
+| Beside | p99 ms, 599f396 | de117d9 | Changes |
+|---|---|---|---|
+| 40 imports of 80 MB | 987, 563, 645 | 260, 279, 281 | Uploads take CPU slots as one tenant (alone: 450 and 321). An import has two threads for each CPU instead of 12 |
+| 80 requests that each expand stored SQL to 66 MB | 398, 446, 334 | 188, 217, 185 | The copies are charged before any is made |
+
+The imports took about 65 s instead of 40. Nodes with six CPUs or more keep their 12 threads.

@@ -82,3 +82,30 @@ No gain in CPU time exceeds the noise, which is a factor of two for warm reads, 
 The last column is a soak of 8 wakes a second on 2,500 tenants, with a limit of 1 GiB. No allocator
 shows a trend, and the heap in use less the cache stayed between 228 and 241 MB. glibc's range is the
 sawtooth of `malloc_trim`. Ten minutes cannot resolve 1% an hour.
+
+## A fragmented heap
+
+The runs above were too short or too light. After 30 s of overload, with a heap of 1.7 GB, glibc's `malloc` and `free`
+took 30% of a node's CPU time. With 560 wakes a second offered to 2 CPUs for 40 s, one run each:
+
+| Allocator | Answers a second | Peak MB, limit 2 GiB |
+|---|---|---|
+| glibc, on another machine of the same kind | 203 | 1,446 |
+| tcmalloc | 281 | 1,597 |
+| mimalloc | 302 | 2,440 |
+| **jemalloc** | 353 | 1,969 |
+
+`coldpage` now links jemalloc, with 4 arenas, and purges it where it trimmed the heap. The library and sanitized builds
+do not. In a herd, or at 130 wakes a second for 15 s, no gain exceeds the noise. The sixty wide reads above peaked
+at 480 MiB of 512.
+
+A soak ran sessions with writes, 4 new tenants a second, over TLS, with a limit of 2 GiB. Other benchmarks shared
+the machine.
+
+| Build | Mean anonymous resident MiB |
+|---|---|
+| 599f396, for each 10 minutes of an hour | 927, 1,001, 990, 1,006, 1,016, 1,017 |
+| With jemalloc, for each 5 minutes | 827, 945, 1,017, 1,034, 1,058, 1,062, 1,048, 1,046 |
+
+From minute 10, the first row grows by about 2% an hour, and its two-minute means vary by 3%. Neither run can
+resolve 1% an hour.

@@ -54,3 +54,6 @@ At 25 MB/s over TLS, 1,500 wakes on 3 nodes of a virtual machine with 8 cores, o
 |---|---|---|---|
 | Without hydration | 193 | 279 | 19.3 |
 | With hydration, and merged ranges from 256 KiB instead of 512 (not kept) | 194 | 299 | 34.0 |
+
+With `--connection-mb-per-s 25` and 1,000 wakes, three alternating runs gave a p99 of 286, 283 and 285 ms for 599f396,
+and 277, 280 and 276 for de117d9. No change between them was aimed at this case.

@@ -114,3 +114,64 @@ requests wait for a connection, and holding those requests in the fair queue so 
 The targets of 450 and 650 ms are missed here. In the first 300 ms, handshakes with P-384 take about 30% of
 the nodes' CPU time. And after 13 wakes a node may know only three of the eight statements, so it cannot tell
 most lookups from joins before round 1. Costs in the fleet's statement table would solve that; not built.
+
+## Connections before the herd, and shared step counts
+
+A profile of 375 wakes on 4 nodes of 2 CPUs (a virtual machine with 8 cores, which the rig shares) divided the
+4,900 ms of CPU time in the first 620 ms as follows: queries 1,700, transfers 950, the nodes' handshakes 390, the
+rig 1,250, and idle 600. A handshake took about 6 ms of a node's CPU time. Pools had 85 to 138 connections when the
+herd arrived, and it needs about 250. Hydration had also made the learned order wrong: a hydrated wake plans
+few ranges, so scans started before lookups by email.
+
+The system's OpenSSL configuration puts P-384 first, whereas OpenSSL's default is X25519. Setting the group would
+therefore change only systems whose administrator chose otherwise, so Coldpage still does not.
+
+| Change, each with those above it | Lookups, p99 ms | Others | New connections a wake |
+|---|---|---|---|
+| 599f396 | 827 | 998 | 1.3 |
+| Wakes start in the order of their bytecode steps, which the fleet's statement table holds | 553, 510 | 1,019, 859 | 1.4 |
+| A saturated pool tolerates a queue of half its size | 483, 484 | 712, 905 | 0.3 |
+| **The pool grows to what requests of all classes keep open in 15 s** | 359, 363, 399 | 662, 638, 647 | 0.0 |
+
+The last row's runs also touched 2 GiB of memory just before the herd. On that machine, the first touch of a page
+took from 5 to 22% of the herd's CPU time, and hid other differences. The row before it had 467 and 872 ms
+with that method, in one profiled run. The runs on 32 cores below do not use it. The connector's pause is deleted.
+In the last row the nodes' handshakes took 25 ms of the 4,900, so the rig's accepts and handshakes do not limit
+the herd. Its transfers still take 18% of the CPUs.
+
+| Not kept | Result |
+|---|---|
+| `TCP_CORK` around the rig's TLS records | The last row has it. Without: 374, 365, 390 and 604, 616, 629 |
+| A prior cost of 4 ms instead of 5 | 384, 377, 385 and 715, 622, 586 |
+| No handshake share in a request's price | 25% fewer bytes and 30% more requests, for 386, 416, 369 and 629, 650, 603. Under SlowDown, 177 answers a second instead of about 220 |
+| That share only for requests beyond the idle connections | On 16 nodes 487, 567, 540 and 664, 708, 697, against 518, 517, 478 and 710, 672, 671. At 130 wakes a second on one core, 514 and 355 ms against 398 and 362. It helps preloaded nodes; see below |
+| The same, and expensive wakes and scans also wait for an idle CPU | On 16 nodes 446, 557, 468 and 643, 697, 687 |
+| The same, and jemalloc never returns pages by itself | 626, 453, 528 and 768, 677, 749 |
+
+On 16 nodes and 32 cores, over TLS, with seed 8, alternating. No request failed or had a wrong answer.
+
+| Mix | Lookups, 599f396 | Lookups, de117d9 | Others, 599f396 | Others, de117d9 |
+|---|---|---|---|---|
+| Reference | 674, 616, 680 | 517, 492, 445 | 940, 889, 982 | 698, 686, 659 |
+| 70% lookups, and a second request after 500 ms | 892, 666, 645 | 485, 473, 463 | 1,252, 1,033, 1,094 | 599, 940, 565 |
+| Equal shares of all but scans; not tuned on | 843, 728, 846 | 457, 528, 439 | 886, 842, 965 | 609, 638, 563 |
+
+Most runs miss 450 ms, and the reference misses 650. With seed 6, 78a7234 had 430, 561, 446 and 613, 635, 737. In
+the profile of 4 nodes, the CPUs are now about 90% busy from 200 to 450 ms, with queries, transfers and the rig. A
+node that has been idle has a smaller pool, and is slower than these.
+
+For a large fleet, 90 wakes on 12 nodes at 300 MB/s have the shares of 1,500 on 200 at 5,000. Non-scans took 430 and
+424 ms at most when cold, and 273 and 278 when preloaded. With the handshake share only beyond the idle connections,
+they took 420, 411, 204 and 220.
+
+Hydration in spread herds, with de117d9 on 4 nodes of a busy host, alternating. Cells are p99 ms.
+
+| Spread | Lookups | With `--no-hydration` | Scans | With `--no-hydration` |
+|---|---|---|---|---|
+| 0 s | 559, 496, 329 | 535, 478, 355 | 1,249, 1,071, 859 | 1,046, 1,017, 808 |
+| 1 s | 545, 443, 487 | 531, 531, 292 | 755, 848, 822 | 871, 794, 662 |
+| 5 s | 596, 286, 291 | 267, 233, 228 | 1,384, 576, 1,105 | 516, 491, 450 |
+
+Over 5 s, hydration costs more than 10%. It starts and is cancelled repeatedly, and a wake opens 0.9 connections
+instead of 0.4. One earlier pair on a quieter host, with touched memory and the threshold of 67 ms, had 276 against 265
+and 466 against 421.

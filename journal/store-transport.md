@@ -111,3 +111,13 @@ Shares of a node's CPU time, from `perf record`:
 At the low rate the transfer threads take 8 ms, twice the 3.9 ms of a minimal client that replays the
 same requests into one buffer. The profile is flat. Signing now fetches its algorithms once, which was
 not measured alone.
+
+## Later changes
+
+[herd.md](herd.md#connections-before-the-herd-and-shared-step-counts) replaces the connector's pause, and lets the pool
+grow further.
+
+`coldpage-bench commits --tls --warm` on a 30 MB tenant, with flushes and compactions: 5,000 commits on `instant` took
+1.5 ms of node CPU time each on an otherwise idle machine (one run, 78a7234). Beside a soak they took 4.1, 3.1 and 2.4 ms,
+and 3.7, 3.4 and 2.6 for 599f396. At 40 commits a second on `reference`, with the node's idle work and the growth
+of its pool, they took 3.4 ms.
