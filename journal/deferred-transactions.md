@@ -53,7 +53,9 @@ they were read from is saved, so each transaction takes one manifest write.
 
 In the fault test, a client lost its entry node before `COMMIT`. Its lease ended after 1 s, but it kept the writer lock for
 10 s, because an upgrade never waits and so never counted as a waiting writer. 150 later transactions failed at once. A
-first read whose query has led to a write before now passes through the writer lock, which ends the idle holder after 2 s.
+transaction whose first query has led to a write before now passes through the writer lock at its first write, which ends the
+idle holder after 2 s. It keeps its lease meanwhile, so it alone fails if the holder commits. Waiting at the first read was tried
+first: a transaction that only read then rolled back a writer that paused for 2 s.
 
 One of eight restarts also gave `SQLITE_BUSY`: a first read ran on the successor while the draining owner still committed.
 That stays. The successor does not know the query, and taking ownership for every first read would make reads wait for failovers.

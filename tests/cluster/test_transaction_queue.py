@@ -88,3 +88,11 @@ def test_abandoned_writer_fails_no_later_transaction(node: Node) -> None:
             client.execute(sql, keeps_open=True)
     client.execute("COMMIT")
     assert client.execute("SELECT count(*) FROM items") == [(2,)]
+
+
+def test_reader_does_not_roll_back_idle_writer(client: HranaClient) -> None:
+    writer = begin_and_read(client)
+    writer.execute(INSERT_SQL, keeps_open=True)
+    begin_and_read(client).execute("COMMIT")
+    writer.execute("COMMIT")
+    assert client.execute(COUNT_SQL) == [(2,)]

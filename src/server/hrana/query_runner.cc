@@ -154,8 +154,10 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
                                  !stream.session->IsAutocommit(), query.is_client_disconnected,
                                  stream.lease) &&
       !stream.session->HoldsWriterLock()) {
+    transactions_.RenewWriterLease(*stream.lease, transactions_.GetMaxWaitTime());
     // Without it, the transaction only risks SQLITE_BUSY.
     std::ignore = WaitForCurrentWriter(query.database_name);
+    transactions_.RenewWriterLease(*stream.lease);
   }
   ASSIGN_OR_RETURN(const PipelineOutcome outcome,
                    Execute(query, *stream.session, ticket, trace, copy));

@@ -94,9 +94,9 @@ class QueryRunner {
   // `copy` is null for a query without an identity.
   Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
   Result<Stream> OpenStream(Query& query);
-  // Call it before and after each request.
   // Waits for a write transaction that has outlasted its lease in the TransactionQueue.
   Status WaitForCurrentWriter(const std::string& database_name);
+  // Call it before and after each request.
   void UpdateLease(Stream& stream);
   // Returns the next baton, which is empty if the stream is closed.
   Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome,

@@ -79,8 +79,10 @@ bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipe
                                     LeasePointer& lease) {
   const TransactionHints hints = FindTransactionHints(pipeline, is_in_transaction);
   if (lease) {
-    if (hints.writes) RenewWriterLease(*lease);
-    return false;
+    if (!hints.writes) return false;
+    const bool is_expected_write = HasQueryWritten(*lease);
+    RenewWriterLease(*lease);
+    return is_expected_write;
   }
   std::optional<uint64_t> query_hash;
   if (!hints.writes && !hints.begins_read_only) {
@@ -89,13 +91,17 @@ bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipe
   }
   lease.reset(new Lease{*this, database_name, query_hash});
   if (!hints.begins_read_only) WaitForGrant(*lease, is_cancelled);
-  const MutexLock lock(mutex_);
-  return query_hash && GetHistory(*query_hash).has_written;
+  return false;
 }
 
-void TransactionQueue::RenewWriterLease(Lease& lease) {
+bool TransactionQueue::HasQueryWritten(const Lease& lease) {
   const MutexLock lock(mutex_);
-  lease.expiry_time = runtime_.GetTime() + lease_time_;
+  return lease.query_hash && GetHistory(*lease.query_hash).has_written;
+}
+
+void TransactionQueue::RenewWriterLease(Lease& lease, Duration extra_time) {
+  const MutexLock lock(mutex_);
+  lease.expiry_time = runtime_.GetTime() + lease_time_ + extra_time;
   if (lease.query_hash) GetHistory(*lease.query_hash).has_written = true;
   if (!lease.queue_entry) return;
   // The other granted writers wait for this one's writer lock, so they cannot renew their leases.

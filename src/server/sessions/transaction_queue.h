@@ -31,11 +31,11 @@ class TransactionQueue {
 
   // Call it before each request of a stream that may write. `lease` is that of the stream's open
   // transaction, or null. Blocks for a bounded time, or until `is_cancelled` returns true.
-  // Returns whether this is the first read of a transaction that is expected to write.
+  // Returns whether the request writes after a first query that has led to a write before.
   bool BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
                     LeasePointer& lease);
-  void RenewWriterLease(Lease& lease);
+  void RenewWriterLease(Lease& lease, Duration extra_time = {});
   Duration GetMaxWaitTime() const;
 
  private:
@@ -48,6 +48,7 @@ class TransactionQueue {
     int read_only_count = 0;
   };
 
+  bool HasQueryWritten(const Lease& lease);
   void WaitForGrant(Lease& lease, const std::function<bool()>& is_cancelled);
   bool IsPredictedReadOnly(const Lease& lease) REQUIRES(mutex_);
   QueryHistory& GetHistory(uint64_t query_hash) REQUIRES(mutex_);
