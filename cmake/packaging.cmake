@@ -21,7 +21,7 @@ install(FILES packaging/coldpage-config.cmake ${PROJECT_BINARY_DIR}/coldpage-con
 install(FILES packaging/coldpage.service DESTINATION lib/systemd/system)
 install(FILES packaging/coldpage.env packaging/grafana-dashboard.json packaging/haproxy.cfg
         DESTINATION ${CMAKE_INSTALL_DATADIR}/coldpage)
-install(FILES CHANGELOG.md LICENSE TYPE DOC)
+install(FILES README.md CHANGELOG.md LICENSE TYPE DOC)
 install(FILES /usr/share/doc/libjemalloc2/copyright TYPE DOC RENAME LICENSE.jemalloc OPTIONAL)
 install(DIRECTORY docs examples TYPE DOC PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
 
