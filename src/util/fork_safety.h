@@ -39,6 +39,8 @@ class ForkGuard {
   ForkGuard(const ForkGuard&) = delete;
   ForkGuard& operator=(const ForkGuard&) = delete;
 
+  bool IsInsideActiveGuard() const { return was_active_; }
+
  private:
   const bool was_active_;
 };

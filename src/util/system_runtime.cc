@@ -23,15 +23,20 @@ TimePoint GetBootTime() {
 class SystemCondition final : public Condition {
  public:
   bool WaitUntil(std::unique_lock<std::mutex>& lock, TimePoint deadline) override {
-    const ForkGuard fork_guard(/*is_active=*/false);
-    if (deadline == kNoDeadline) {
-      condition_.wait(lock);
-      return true;
-    }
-    const Duration remaining = deadline - GetBootTime();
+    const Duration remaining = deadline == kNoDeadline ? Duration::max() : deadline - GetBootTime();
     if (remaining <= Duration::zero()) return false;
-    condition_.wait_for(lock, remaining);
-    return GetBootTime() < deadline;
+    {
+      const ForkGuard fork_guard(/*is_active=*/false);
+      if (deadline == kNoDeadline) {
+        condition_.wait(lock);
+      } else {
+        condition_.wait_for(lock, remaining);
+      }
+      // A ForkGuard precedes every mutex in the lock order.
+      if (fork_guard.IsInsideActiveGuard()) lock.unlock();
+    }
+    if (!lock.owns_lock()) lock.lock();
+    return deadline == kNoDeadline || GetBootTime() < deadline;
   }
 
   void NotifyAll() override { condition_.notify_all(); }

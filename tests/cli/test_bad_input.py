@@ -55,8 +55,9 @@ def test_interrupted_export_leaves_only_the_old_file(build_directory: Path, tmp_
         programs.run_command("import", path, "tenant")
         fault = b'{"action": "error", "method": "GET", "key": "*/objects/*"}'
         assert send_request("POST", f"{rig.url}/_rig/faults", fault).status == 200
-        with subprocess.Popen([programs.executable, "export", "tenant", path, "--force"],
-                              env=programs.environment) as export:
+        # A shell's background job inherits an ignored SIGINT.
+        with subprocess.Popen(["env", "--default-signal=INT", programs.executable, "export",
+                               "tenant", path, "--force"], env=programs.environment) as export:
             wait_until(lambda: b'"hit_count":0' not in
                        send_request("GET", f"{rig.url}/_rig/faults").body)
             export.send_signal(signal_number)
