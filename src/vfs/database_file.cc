@@ -139,7 +139,8 @@ std::optional<Duration> DatabaseFile::ChooseWriterLockTimeout() const {
 
 Status DatabaseFile::BeginTransaction() {
   const std::optional<Duration> lock_timeout = ChooseWriterLockTimeout();
-  last_lock_timeout_ = lock_timeout.value_or(Duration());
+  // Only a wait under the application's busy timeout is exempt from kMaxRetriedWaitTime.
+  if (!takes_writer_lock_) last_lock_timeout_ = lock_timeout.value_or(Duration());
   Status status = lock_timeout ? BeginWrite(*lock_timeout) : session_.BeginRead();
   busy_count_ = IsContention(status) ? busy_count_ + 1 : 0;
   RETURN_IF_ERROR(status);
