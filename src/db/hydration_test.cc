@@ -14,8 +14,8 @@ class HydrationTest : public EngineFixture {
 
   HydrationTest() { FillDatabase(kTenant); }
 
-  void FillDatabase(const std::string& name) {
-    EXPECT_OK(tool_->Increment(kPageCount, name));
+  void FillDatabase(const std::string& name, uint32_t page_count = kPageCount) {
+    EXPECT_OK(tool_->Increment(page_count, name));
     EXPECT_OK(CompactDatabase(*tool_->engine, name));
   }
 
@@ -149,6 +149,32 @@ TEST_F(HydrationTest, BlocksOfIdleDatabasesAreEvictedFirst) {
   EXPECT_EQ(CountReadRounds(*snapshot), 0);
 }
 
+TEST_F(HydrationTest, PartlyHydratedDatabaseIsEvictedBeforeAnActiveWholeDatabase) {
+  constexpr uint32_t kSmallPageCount = kPageCount / 4;
+  options_.cache.memory_bytes = kDatabaseBytes * 7 / 5;  // Two thirds are below kDatabaseBytes.
+  ASSERT_OK(CreateDatabase(*tool_->engine, "small"));
+  FillDatabase("small", kSmallPageCount);
+  const TestProcess& process = StartProcess();
+  const auto large_snapshot = Wake(process);
+  const auto small_snapshot = Wake(process, "small");
+  for (const auto& snapshot : {large_snapshot, small_snapshot, small_snapshot, large_snapshot}) {
+    snapshot->Hydrate(true);
+    runtime_.SleepFor(1s);
+  }
+  for (const char* name : {"second", "third"}) {
+    ASSERT_OK(ForkDatabase(*tool_->engine, "small", name));
+    const auto snapshot = Wake(process, name);
+    snapshot->Hydrate(true);
+    runtime_.SleepFor(1s);
+  }
+  EXPECT_GT(process.engine->GetCache().GetStats().hydrated_bytes, options_.cache.memory_bytes);
+  process.store->ResetCounters();
+  for (PageNumber page_number = 100; page_number < kSmallPageCount; page_number += 100) {
+    ASSERT_OK(small_snapshot->ReadPage(page_number, {}));
+  }
+  EXPECT_EQ(process.store->GetCounters().get_count, 0);
+}
+
 TEST_F(HydrationTest, BacksOffIfTheCachesKeepEvictingTheDatabase) {
   const TestProcess& process = StartProcess();
   const auto snapshot = Wake(process);
@@ -205,7 +231,7 @@ TEST_F(HydrationTest, ActiveDatabaseLargerThanMemoryGoesToDiskUntilItIsDeleted) 
   EXPECT_EQ(process.engine->GetCache().GetStats().memory_bytes, 0);
 }
 
-TEST_F(HydrationTest, OnlyADatabaseThatOutlastsAVisitGoesToDisk) {
+TEST_F(HydrationTest, ReadFramesGoToDiskAtOnceAndOtherBlocksAfterALaterTransaction) {
   const TemporaryDirectory directory;
   options_.cache.disk_directory = directory.GetPath("cache");
   const TestProcess& process = StartProcess();
@@ -213,14 +239,25 @@ TEST_F(HydrationTest, OnlyADatabaseThatOutlastsAVisitGoesToDisk) {
   snapshot->Hydrate(true);
   runtime_.SleepFor(2 * kStoreDelay);
   EXPECT_EQ(CountReadRounds(*snapshot, true), 0);
-  runtime_.SleepFor(20s);
-  snapshot->Hydrate(true);
-  runtime_.SleepFor(50s);
+  runtime_.SleepFor(2s);
+  EXPECT_GT(process.engine->GetCache().GetStats().disk_bytes, 64 * kTestPageSize);
   EXPECT_LT(process.engine->GetCache().GetStats().disk_bytes, kDatabaseBytes / 2);
   snapshot->Hydrate(true);
   runtime_.SleepFor(10s);
   process.engine->GetCache().ClearMemory();
   EXPECT_GT(process.engine->GetCache().GetStats().disk_bytes, kDatabaseBytes * 0.9);
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
+}
+
+TEST_F(HydrationTest, FramesReadDuringAWakeSurviveEvictionFromMemory) {
+  const TemporaryDirectory directory;
+  options_.cache.disk_directory = directory.GetPath("cache");
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(false);
+  runtime_.SleepFor(2 * kStoreDelay);
+  EXPECT_EQ(CountReadRounds(*snapshot), 0);
+  process.engine->GetCache().ClearMemory();
   EXPECT_EQ(CountReadRounds(*snapshot), 0);
 }
 

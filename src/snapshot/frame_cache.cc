@@ -31,8 +31,9 @@ FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
     if (const auto hydrated =
             memory_.Find<HydratedFrame>(MakeKey(location, EntryKind::kHydratedFrame))) {
       access_.cache->CountMemoryHit();
-      return {.frame = {hydrated, &hydrated->frame},
-              .is_first_hydrated_read = !hydrated->was_read && !hydrated->was_read.exchange(true)};
+      const bool is_first_read = !hydrated->was_read && !hydrated->was_read.exchange(true);
+      if (is_first_read) WriteHydratedFrameToDisk(location);
+      return {.frame = {hydrated, &hydrated->frame}, .is_first_hydrated_read = is_first_read};
     }
     std::optional<Bytes> bytes = access_.cache->FindOnDisk(key);
     if (bytes) return {DecodeAndInsert(location, *std::move(bytes), RetentionClass::kData)};
@@ -44,7 +45,7 @@ FrameCache::ReadResult FrameCache::ReadFrame(const FrameLocation& location) {
   const RetentionClass old_retention = entry->retention;
   RetentionClass retention = old_retention;
   if (retention == RetentionClass::kReadAhead) {
-    retention = ClassifyFirstRead(entry->stored_bytes);
+    retention = ClassifyFirstRead(location);
     if (retention == RetentionClass::kData) access_.cache->InsertOnDisk(key, entry->stored_bytes);
   } else if (!result.frame ||  // A frame that is decoded a second time is in regular use too.
              read_count == kPromotionReadsPerPage * result.frame->page_numbers.size()) {
@@ -68,7 +69,7 @@ FrameCache::ReadResult FrameCache::ReadHydratedFrame(const FrameLocation& locati
   // A frame that is decoded after the wake is in regular use, so it must outlive its block.
   if (!hydrator_.HasPinnedReplies()) {
     const Bytes copy(std::string(bytes.view()));
-    const RetentionClass retention = ClassifyFirstRead(copy);
+    const RetentionClass retention = ClassifyFirstRead(location);
     auto frame = DecodeAndInsert(location, copy, retention);
     if (frame && retention == RetentionClass::kData) {
       access_.cache->InsertOnDisk(access_.MakeKey(location), copy);
@@ -83,7 +84,15 @@ FrameCache::ReadResult FrameCache::ReadHydratedFrame(const FrameLocation& locati
   const auto entry = std::make_shared<const HydratedFrame>(*std::move(frame), true);
   memory_.Insert(MakeKey(location, EntryKind::kHydratedFrame), entry, entry->frame.pages.size(),
                  RetentionClass::kDecoded);
+  WriteHydratedFrameToDisk(location);
   return {.frame = {entry, &entry->frame}, .is_first_hydrated_read = true};
+}
+
+void FrameCache::WriteHydratedFrameToDisk(const FrameLocation& location) {
+  if (!access_.cache->HasDisk() || ClassifyFirstRead(location) != RetentionClass::kData) return;
+  // A slice would keep its whole reply allocated while it is in the write queue.
+  Bytes copy(std::string(hydrator_.ReadFrame(location).view()));
+  if (!copy.empty()) access_.cache->InsertOnDisk(access_.MakeKey(location), std::move(copy));
 }
 
 HydratedBatch FrameCache::ReadHydratedBatch(const ObjectRange& range) {
@@ -116,10 +125,10 @@ void FrameCache::DecodeAhead(const HydratedBatch& batch) {
   memory_.InsertItems(items);
 }
 
-RetentionClass FrameCache::ClassifyFirstRead(const Bytes& stored_bytes) {
+RetentionClass FrameCache::ClassifyFirstRead(const FrameLocation& location) {
   const TimePoint now = access_.GetRuntime().GetTime();
   const TimePoint end_time =
-      std::max(promotion_end_time_.load(), now) + kPromotionTimePerByte * std::ssize(stored_bytes);
+      std::max(promotion_end_time_.load(), now) + kPromotionTimePerByte * int64_t{location.length};
   if (end_time > now + kPromotionBurstTime) return RetentionClass::kScanned;
   promotion_end_time_ = end_time;  // A concurrent call can go uncounted.
   return RetentionClass::kData;

@@ -59,6 +59,9 @@ class FrameCache {
 
  private:
   ReadResult ReadHydratedFrame(const FrameLocation& location);
+  // Queues the frame at `location` for the disk cache unless it is part of a scan. The scan of
+  // another database can evict its block from memory.
+  void WriteHydratedFrameToDisk(const FrameLocation& location);
   CacheKey MakeKey(const FrameLocation& location, EntryKind kind) const;
   // Verifies and decompresses `entry`. Returns null for a damaged frame, and removes it.
   std::shared_ptr<const Frame> DecodeEntry(CachedFrame& entry);
@@ -69,7 +72,7 @@ class FrameCache {
   MemoryCache::Item MakeDecodedItem(const FrameLocation& location,
                                     const std::shared_ptr<const Frame>& frame) const;
   // Returns the class of a frame from read-ahead or hydration at its first read.
-  RetentionClass ClassifyFirstRead(const Bytes& stored_bytes);
+  RetentionClass ClassifyFirstRead(const FrameLocation& location);
 
   const DatabaseAccess& access_;
   Hydrator& hydrator_;

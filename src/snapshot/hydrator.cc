@@ -9,14 +9,15 @@ namespace {
 
 // The statements of one page follow each other within this time. After it, replies are unpinned.
 constexpr Duration kMaxStatementInterval = std::chrono::milliseconds(400);
+// A transaction this long after the first one shows that the database stays active. Its blocks then
+// go to disk, because the wakes of other databases can evict them from memory within seconds.
 constexpr Duration kMaxPageDuration = std::chrono::seconds(1);
-// Most wakes are one short visit, whose blocks must not evict those of active databases from disk.
-constexpr Duration kMaxVisitDuration = std::chrono::minutes(1);
 // A database that is never idle must leave the pinned memory to later wakes.
 constexpr Duration kMaxPinDuration = std::chrono::seconds(5);
 // A herd shows within this time. A request that is cancelled later costs its connection.
 constexpr Duration kCopyRequestDelay = std::chrono::milliseconds(4);
 constexpr Duration kUnpinCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kMinTouchInterval = std::chrono::milliseconds(50);
 constexpr Duration kDiskWriteInterval = std::chrono::milliseconds(50);
 constexpr double kRefetchBackoffFactor = 4;
 constexpr double kMaxMissesPerCredit = 64;
@@ -89,14 +90,14 @@ void Hydrator::RecordTransactionEnd() {
   const TimePoint now = runtime_.GetTime();
   const MutexLock lock(mutex_);
   last_use_time_ = now;
-  // The next statement can read any block, so all of them outlive those of idle databases.
-  if (now >= next_touch_time_) {
-    next_touch_time_ = now + kMaxStatementInterval;
+  // The next statement can read any block, so all of them outlive those of idle databases. A
+  // partly hydrated database misses anyway, and its blocks would evict many whole databases.
+  if (!is_too_large_ && now >= next_touch_time_) {
+    next_touch_time_ = now + kMinTouchInterval;
     blocks_.TouchReplies();
   }
   first_transaction_end_time_ = std::min(first_transaction_end_time_, now);
-  stays_active_ = now > first_transaction_end_time_ +
-                            (exceeds_memory_ ? kMaxStatementInterval : kMaxVisitDuration);
+  stays_active_ = now > first_transaction_end_time_ + kMaxPageDuration;
   StartTimerIfDue();
 }
 
@@ -173,8 +174,6 @@ bool Hydrator::ExpectsBlocks() const {
 }
 
 bool Hydrator::SendRequest(std::string key, Request request) {
-  exceeds_memory_ |=
-      requested_bytes_ + request.range.length > access_.cache->GetHydrationMemoryBytes();
   if (!access_.cache->TryReserveHydrationBytes(request.range.length)) return false;
   requested_bytes_ += request.range.length;
   policy_.AddCredit(-request.cost_round_count);

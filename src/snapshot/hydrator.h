@@ -97,7 +97,6 @@ class Hydrator : public std::enable_shared_from_this<Hydrator> {
   int misses_per_credit_ GUARDED_BY(mutex_) = 1;
   bool has_hydrated_sections_ GUARDED_BY(mutex_) = false;
   bool is_too_large_ GUARDED_BY(mutex_) = false;
-  bool exceeds_memory_ GUARDED_BY(mutex_) = false;
   bool stays_active_ GUARDED_BY(mutex_) = false;
   bool is_stopped_ GUARDED_BY(mutex_) = false;
 };
