@@ -87,7 +87,11 @@ On a virtual machine with 8 cores:
   then inserts an orphan. Both refuse it, but `last_insert_rowid` differs afterwards. The inferred cause: only
   a new connection loads the schema, which resets the pragma, so the pooled one fails at the commit.
 - Seed 710111 still fails. A temporary view hides a view with a trigger, and its table is dropped. Both refuse
-  the next `ALTER TABLE ... RENAME`, but one message names the view and the other the trigger.
+  the next `ALTER TABLE ... RENAME`, but one message names the view and the other the trigger. Seed 932050 also differs
+  only in a message: it names another of two missing tables.
+- Seed 931662 saved an orphan. A cached `INSERT` that was compiled under `defer_foreign_keys` kept its row when it failed in a
+  later transaction. A connection that has run that pragma now caches no write.
+- 3 of 1,316 node replacements gave `STREAM_EXPIRED`, because the entry node did not know the draining one. That still happens.
 
 ## Seen and left unchanged
 

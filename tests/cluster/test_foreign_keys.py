@@ -348,3 +348,17 @@ def test_cold_rebuild_fetches_only_child_keys(cluster: Cluster) -> None:
     send_as_transaction(client, MIGRATIONS["drizzle"])
     byte_count = int(re.findall(r"bytes;desc=(\d+)", client.last_headers["Server-Timing"])[0])
     assert byte_count < len(file_bytes) / 10
+
+
+def test_failed_insert_keeps_no_row_after_deferral_has_ended(client: HranaClient) -> None:
+    client.execute_script("CREATE TABLE team(id INTEGER PRIMARY KEY); INSERT INTO team VALUES (1);"
+                          "CREATE TABLE player(team_id REFERENCES team)")
+    insert_sql = "INSERT INTO player VALUES (?)"
+    results = client.send_pipeline([
+        make_execute_request(insert_sql, [1]), make_execute_request("BEGIN"),
+        make_execute_request("PRAGMA defer_foreign_keys = ON"),
+        make_execute_request(insert_sql, [1]), make_execute_request("COMMIT"),
+        make_execute_request("BEGIN"), make_execute_request(insert_sql, [2]),
+        make_execute_request("COMMIT")])
+    assert results[-2]["error"]["code"] == "SQLITE_CONSTRAINT"
+    assert client.execute("SELECT * FROM player") == [(1,), (1,)]

@@ -178,9 +178,16 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   const SqlToken keyword = TokenizeFirstStatement(text).ReadToken();
   prepared.is_dml = !sqlite3_stmt_readonly(prepared.handle.get()) &&
                     keyword.MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"});
+  // The end of a transaction resets this pragma, but expires no statement that was compiled under
+  // it. Such a statement has no statement journal, and so keeps its rows after a violation.
+  if (keyword.Matches("PRAGMA") &&
+      ConvertToLowerCase(text).find("defer_foreign_keys") != std::string::npos) {
+    may_have_deferred_keys_ = true;
+    statement_cache_.InvalidateStatements();
+  }
   // Many pragmas take effect while they are prepared, and the actions of DDL depend on the schema.
   prepared.is_cacheable =
-      !result.is_rewritten &&
+      !result.is_rewritten && !(prepared.is_dml && may_have_deferred_keys_) &&
       (prepared.is_dml || keyword.MatchesAny({"SELECT", "VALUES", "WITH", "BEGIN", "COMMIT", "END",
                                               "ROLLBACK", "SAVEPOINT", "RELEASE"}));
   if (const std::string reply_sql = MakePragmaReplySql(prepared.handle.get(), text);

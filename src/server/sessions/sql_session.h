@@ -142,6 +142,7 @@ class SqlSession {
   sqlite3* handle_ = nullptr;
   Session* vfs_session_ = nullptr;  // Owned by `connection_`.
   StatementCache statement_cache_;
+  bool may_have_deferred_keys_ = false;
   bool has_uncommitted_ddl_ = false;
   bool is_read_only_transaction_ = false;
   bool was_last_statement_begin_ = false;
