@@ -198,7 +198,10 @@ void MemberDiscovery::SendToMembers(
   const auto send_request = [&](size_t index) {
     if (members[index].node_id != local_member.node_id && runtime.GetTime() < deadline) {
       const PeerReply reply = transport_.Send(members[index], request);
-      membership_.SetBuild(members[index].node_id, IdentifyBuild(reply));
+      // The reply to a leave names no build, and would count as one of format 1.
+      if (request.target != kLeavePath) {
+        membership_.SetBuild(members[index].node_id, IdentifyBuild(reply));
+      }
       if (handle_reply) handle_reply(members[index], reply);
     }
     return Status();

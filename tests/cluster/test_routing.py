@@ -249,3 +249,10 @@ def test_slow_peer_network_revokes_no_lease(cluster: Cluster, proxy: TcpProxy) -
     peers[0].connect("tenant").execute(INSERT_SQL)
     assert owner.read_metric("coldpage_lost_leases_total") == 0
     assert owner.connect("tenant").execute(COUNT_SQL) == [(2,)]
+
+
+def test_draining_node_keeps_its_peers(cluster: Cluster) -> None:
+    peer, node = cluster.start_nodes(2, "--drain-time", "60s")
+    node.process.terminate()
+    wait_until(lambda: node.node_id not in node.get_member_ids())
+    assert all(node.get_member_ids() == {peer.node_id} for _ in range(200))
