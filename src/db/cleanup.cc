@@ -346,7 +346,14 @@ Status ListDatabaseObjects(FetchScheduler& scheduler, const std::string& databas
 
 Result<CleanupResult> CleanDatabase(DatabaseHandle& database, bool is_dry_run,
                                     LiveOwnerAction live_owner_action) {
-  return CleanupRun(database, is_dry_run, live_owner_action).Run();
+  constexpr int kMaxRunCount = 3;
+  for (int run_count = 1;; ++run_count) {
+    Result<CleanupResult> result = CleanupRun(database, is_dry_run, live_owner_action).Run();
+    // A concurrent cleanup can delete a copy that this run's manifest still references.
+    if (result.status().code() != StatusCode::kSnapshotExpired || run_count == kMaxRunCount) {
+      return result;
+    }
+  }
 }
 
 Status CompactDatabase(Engine& engine, const std::string& database_name) {
