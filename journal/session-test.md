@@ -91,7 +91,8 @@ On a virtual machine with 8 cores:
   only in a message: it names another of two missing tables.
 - Seed 931662 saved an orphan. A cached `INSERT` that was compiled under `defer_foreign_keys` kept its row when it failed in a
   later transaction. A connection that has run that pragma now caches no write.
-- 3 of 1,316 node replacements gave `STREAM_EXPIRED`, because the entry node did not know the draining one. That still happens.
+- 3 of 1,316 node replacements gave `STREAM_EXPIRED`, because the entry node did not know the draining one. It now reads that
+  node's lease for its URL.
 
 ## Seen and left unchanged
 

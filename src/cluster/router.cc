@@ -6,6 +6,8 @@
 #include <sstream>
 
 #include "db/engine.h"
+#include "db/lease_store.h"
+#include "format/keys.h"
 #include "util/log.h"
 #include "util/runtime.h"
 
@@ -201,7 +203,15 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
 }
 
 Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request) {
-  const std::optional<Member> peer = membership_.FindMember(node_id);
+  std::optional<Member> peer = membership_.FindMember(node_id);
+  // A node that began to drain before this one started can be unknown, and still hold streams.
+  if (!peer && ValidateDatabaseName(node_id).ok()) {
+    const Result<ObservedLease> lease = ReadLease(engine_.GetScheduler(), std::string(node_id));
+    if (lease.ok() && lease->record && lease->record->state == LeaseState::kLive &&
+        ParseNodeUrl(lease->record->url).ok()) {
+      peer = Member{std::string(node_id), lease->record->url};
+    }
+  }
   if (!peer) return MakeError(StatusCode::kNotFound, "node {:?} is not a member", node_id);
   PeerReply reply = SendCopy({*peer, {}, kLongInactivityTimeout, kLongInactivityTimeout}, request);
   if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
