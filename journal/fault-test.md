@@ -579,6 +579,56 @@ About 10,000 SQL schedules at 2faa98c keep the restored bounds, but two miss oth
 4110 a write takes 1,858 ms of 1,740 after a store partition, which peers suspect only after 1.29 s. In
 seed 9097 a read takes 140 ms of 66 after a shutdown.
 
+## Shared writes, WebSocket, backups and undelete
+
+A model that wrote none of the product compared the documents with the record, and added these checks.
+
+| Promise | Document | Check |
+|---|---|---|
+| The saved commits of a request are its first ones, and `saved` names them. Only sequences had that check. | http-api.md | `saved_state.py`, with up to 24 autocommit statements |
+| Deferred transactions that read before they write are queued | clients.md | `availability.py`, during isolated faults |
+| WebSocket has the outcomes of HTTP, and close code 1001 means that a request did not run | clients.md | `websocket_client.py` |
+| A replaced transaction of the extension gets `SQLITE_BUSY` at each `COMMIT`, and its connection stays usable | extension.md | `extension_workload.py` |
+| Each database of a backup is one published version, also after an interruption | backup.md | `backups.py` |
+| An undelete restores the deleted state. A purge is irreversible, and has erased everything when it returns. | deletion.md | `deletions.py`, `serial_order.py`, `idle_phase.py` |
+| An upgrade from format 1 through the previous release loses nothing | upgrades.md | `--format-1-build-directory` |
+| Forked children, concurrent streams of one socket, `/v1`, `/dump`, a backup's history, size limits, usage, rotation, and erasure on a node that missed a purge | | None under this load |
+
+The new clients are added to the old ones, whose checks and limits are unchanged. A short run has 4 nodes and
+16 clients, on a busy machine.
+
+| Code | Run | Commits | Violations |
+|---|---|---|---|
+| 906ee94 | Seed 5, without the new checks | 313,266 | None |
+| About 906ee94 | Two short ones without isolated faults, one of them from fd1fa6e | 9,795; 9,479 | None |
+| Before 362e3a2 | Short, with isolated faults | | 113 failed transactions (26, 27) |
+| The same | Seed 6, from fd1fa6e | 486,508 | 365 failed transactions (26, 27, 28) |
+| 286d034 | Short, with isolated faults | | 3 failed transactions (28) and a failed command (29) |
+
+### Faults 26 to 29
+
+None lost data or gave a wrong answer.
+
+| # | Symptom | Cause | Result |
+|---|---|---|---|
+| 26 | After the kill of a node that did not own the tenant, its deferred transactions failed at once with `SQLITE_BUSY`, for 9 s | One client could not send its `COMMIT`. A deferred write did not wait for the writer lock, so the idle holder kept it for 10 s instead of 2 s. | Fixed by 362e3a2 and d0aa590 |
+| 27 | At the owner's SIGTERM, a deferred transaction got `SQLITE_BUSY` | It read on the successor while the owner still committed | Not fixed, since a first read would have to wait for each failover. failures.md now names it. The new check first failed on it; it now allows and counts exactly this code, for this kind of transaction on the terminated node's tenants. |
+| 28 | The same at the SIGTERM of another node, followed by a stall of 1.5 s | The reply to a leave announcement names no build, so the draining node classified all peers as format 1. For about 200 ms it ran every request itself, and took databases from healthy owners. The first guess, a stream on the placement successor, was wrong: the batons named the draining node. | Fixed by f7d61ed |
+| 29 | A command of the cleanup phase failed with `SNAPSHOT_EXPIRED` | Inferred from the source: `gc` read a manifest copy that a node's cleanup had just expired and deleted | Fixed by 53e3617 |
+
+### Review of the test changes from 599f396 to 96fe756
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 93d121e | The simulator no longer requires that a fenced connection stays refused, and its mutant is removed | P3 is as strict for each transaction: a commit is still a violation if another process published after its base version, even without changing a page. The removed rule refused later transactions, which now begin on a validated manifest. The simulator does not run the extension's repeated takeover (`ApplicationFile::SaveChanges`) or its repeated `COMMIT`. `src/vfs/commit_test.cc` and the new clients do. |
+| 93d121e | `UNVALIDATED_WRITE_BASE` and `READ_QUEUED_COMMIT` edit other lines | As strict |
+| e98dae4 | Each publication has its own labels; an undelete ends the grace periods | As strict, and stricter for the labels of an undelete |
+| e98dae4 | The black-box test repeats a refused delete with `force` | As strict: the refusal is recorded as a delete that must not apply. |
+| | The recovery check includes a peer partition of two nodes | Stricter |
+
+All mutants' edits applied at 8c121ad. Seven were run, and all were detected: the two above, `RETRY_WITH_NEW_ETAG`,
+`UPGRADE_PAST_COMMIT`, `RECREATE_RESETS_EPOCH`, `NO_SEALED_SEQUENCE` and `DEFERRED_COMMIT_COUNTS_AS_SAVED`.
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
