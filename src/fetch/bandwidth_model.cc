@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "util/bytes.h"
 
@@ -15,10 +16,12 @@ constexpr double kRateTolerance = 2;
 constexpr int kRateWindowCount = 32;
 // Transfers that together are this late show congestion.
 constexpr Duration kMaxExcessTime = std::chrono::milliseconds(30);
-// IsOverdue is stricter, because a cancellation costs less than congestion. The node's rate is a
-// sum over connections, so it varies less than that of one connection.
+// RecordProgress is stricter, because a cancellation costs less than congestion. The node's rate is
+// a sum over connections, so it varies less than that of one connection.
 constexpr Duration kMaxProgressDelay = std::chrono::milliseconds(20);
 constexpr double kNodeRateTolerance = 1.25;
+// A transfer that is further behind than this was already slow before its next report.
+constexpr Duration kMaxDelayBeforeStall = kMaxProgressDelay / 4;
 
 }  // namespace
 
@@ -61,12 +64,22 @@ LoadState BandwidthModel::EndTransfer(const Transfer& transfer, uint64_t byte_co
   return excess_seconds_ > busy_seconds ? LoadState::kBusy : LoadState::kIdle;
 }
 
-bool BandwidthModel::IsOverdue(const Transfer& transfer, uint64_t received_bytes,
-                               TimePoint now) const {
+LoadState BandwidthModel::RecordProgress(Transfer& transfer, uint64_t received_bytes,
+                                         TimePoint now) const {
   const double min_rate =
       std::min(GetConnectionBytesPerSecond() / kRateTolerance,
                GetNodeBytesPerSecond() / kNodeRateTolerance / GetMeanConcurrency(transfer, now));
-  return ToSeconds(now - transfer.start_time - kMaxProgressDelay) > received_bytes / min_rate;
+  const double previous_delay_seconds = std::exchange(
+      transfer.delay_seconds, ToSeconds(now - transfer.start_time) - received_bytes / min_rate);
+  if (transfer.delay_seconds - transfer.stall_seconds <= ToSeconds(kMaxProgressDelay)) {
+    return LoadState::kIdle;
+  }
+  if (transfer.stall_seconds > 0 || previous_delay_seconds > ToSeconds(kMaxDelayBeforeStall)) {
+    return LoadState::kBusy;
+  }
+  // Congestion delays every report. A retransmission or a preempted thread delays only one.
+  transfer.stall_seconds = transfer.delay_seconds;
+  return LoadState::kIdle;
 }
 
 double BandwidthModel::GetConnectionSeconds(TimePoint now) const {

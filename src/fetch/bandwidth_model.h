@@ -14,16 +14,18 @@ class BandwidthModel {
   struct Transfer {
     TimePoint start_time;
     double start_connection_seconds = 0;
+    double delay_seconds = 0;  // Behind the expected progress, at the last call of RecordProgress.
+    double stall_seconds = 0;  // The part of `delay_seconds` that is not counted as congestion.
   };
 
   Transfer StartTransfer(TimePoint now);
   // Returns the load that recent transfers show. `byte_count` is what is known to have arrived.
-  // A transfer that `reports_progress` shows load only through IsOverdue, because its total time
-  // includes the time for which its bytes waited in the socket.
+  // A transfer that `reports_progress` shows load only through RecordProgress, because its total
+  // time includes the time for which its bytes waited in the socket.
   LoadState EndTransfer(const Transfer& transfer, uint64_t byte_count, bool reports_progress,
                         TimePoint now);
-  // Returns whether a transfer of which only `received_bytes` have arrived shows congestion.
-  bool IsOverdue(const Transfer& transfer, uint64_t received_bytes, TimePoint now) const;
+  // Returns the load that a transfer shows when only `received_bytes` have arrived.
+  LoadState RecordProgress(Transfer& transfer, uint64_t received_bytes, TimePoint now) const;
 
   double GetConnectionBytesPerSecond() const { return connection_rate_.bytes_per_second; }
   double GetNodeBytesPerSecond() const { return node_rate_.bytes_per_second; }

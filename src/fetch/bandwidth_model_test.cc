@@ -125,6 +125,24 @@ TEST_F(BandwidthModelTest, LateEndShowsLoadOnlyWithoutProgressReports) {
   }
 }
 
+TEST_F(BandwidthModelTest, OnlyTheSecondStallOfATransferShowsLoad) {
+  BandwidthModel model;
+  const TimePoint start_time = runtime_.GetTime();
+  BandwidthModel::Transfer transfer = model.StartTransfer(start_time);
+  EXPECT_EQ(model.RecordProgress(transfer, 256 * kKiB, start_time + 3ms), LoadState::kIdle);
+  EXPECT_EQ(model.RecordProgress(transfer, 512 * kKiB, start_time + 60ms), LoadState::kIdle);
+  EXPECT_EQ(model.RecordProgress(transfer, 768 * kKiB, start_time + 63ms), LoadState::kIdle);
+  EXPECT_EQ(model.RecordProgress(transfer, kMiB, start_time + 120ms), LoadState::kBusy);
+}
+
+TEST_F(BandwidthModelTest, GraduallyGrowingDelayIsNotAStall) {
+  BandwidthModel model;
+  const TimePoint start_time = runtime_.GetTime();
+  BandwidthModel::Transfer transfer = model.StartTransfer(start_time);
+  EXPECT_EQ(model.RecordProgress(transfer, 32 * kKiB, start_time + 12ms), LoadState::kIdle);
+  EXPECT_EQ(model.RecordProgress(transfer, 64 * kKiB, start_time + 24ms), LoadState::kBusy);
+}
+
 TEST_F(BandwidthModelTest, CancelsSlowOptionalTransfersBeforeTheyEnd) {
   RunRounds(30, 1);
   store_->SetBandwidth({.shared_bytes_per_second = 5e6});

@@ -237,9 +237,7 @@ void FetchDispatcher::HandleProgress(const FetchPointer& fetch, size_t attempt_i
   Attempt& attempt = fetch->attempts[attempt_index];
   if (!attempt.is_in_flight || !attempt.transfer || is_shut_down_) return;
   attempt.received_bytes = received_bytes;
-  if (bandwidth_model_.IsOverdue(*attempt.transfer, received_bytes, now)) {
-    load_monitor_.ReportLoad(LoadState::kBusy);
-  }
+  load_monitor_.ReportLoad(bandwidth_model_.RecordProgress(*attempt.transfer, received_bytes, now));
 }
 
 void FetchDispatcher::HandleReply(const FetchPointer& fetch, size_t attempt_index,
