@@ -100,6 +100,18 @@ TEST_F(HydrationTest, CancellationPausesTheNextWakeAfterTheLoadHasEnded) {
   EXPECT_GT(process.store->GetCounters().get_count, 0);
 }
 
+TEST_F(HydrationTest, CompletedHydrationEndsThePause) {
+  ASSERT_OK(ForkDatabase(*tool_->engine, kTenant, "second"));
+  const TestProcess& process = StartProcess();
+  const auto snapshot = Wake(process);
+  snapshot->Hydrate(true);
+  process.engine->GetScheduler().GetLoadMonitor().ReportLoad(LoadState::kBusy);
+  runtime_.SleepFor(2s);
+  ASSERT_EQ(CountReadRounds(*snapshot, true), 2);
+  Wake(process, "second")->Hydrate(true);
+  EXPECT_GT(process.store->GetCounters().get_count, 0);
+}
+
 TEST_F(HydrationTest, ExpensiveDatabaseIsHydratedAsItsMissesPayForIt) {
   // A round is worth about a fifteenth of the database.
   options_.fetch.fixed_cost_inputs = {.connection_bytes_per_second = 2e6,

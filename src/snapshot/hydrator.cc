@@ -212,6 +212,10 @@ void Hydrator::HandleReply(uint64_t request_number, const Result<StoreResponse>&
     blocks_.InsertPinned(response->body, extents, runtime_.GetTime());
     access_.cache->CountHydratedBytes(response->body.size());
     unused_bytes -= response->body.size();
+    // A hydration that completes without a load report shows that the link has spare bandwidth.
+    if (requests_.empty() && access_.scheduler.AllowsOptionalWork()) {
+      access_.cache->GetHydrationPause().EndPause();
+    }
     StartTimerIfDue();
   } else if (response.status().code() == StatusCode::kCancelled) {
     policy_.AddCredit(request.cost_round_count);
