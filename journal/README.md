@@ -12,6 +12,7 @@ describes the present.
 - [index-preload.md](index-preload.md): Index preload
 - [hydration.md](hydration.md): Hydration
 - [whole-pages.md](whole-pages.md): The time of a hydrated page
+- [transfer-stalls.md](transfer-stalls.md): A stalled transfer is not load
 - [hydration-copy.md](hydration-copy.md): The hydration copy of large databases
 - [extension-cold-path.md](extension-cold-path.md): The extension's cold path
 - [cold-path-cpu.md](cold-path-cpu.md): CPU of a cold wake
