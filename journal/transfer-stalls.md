@@ -27,10 +27,14 @@ Stalls are rare, so the first rows stop the store's process for 40 ms in every s
 | 200 MB | 348, 359, 425 | 724, 319, 344 |
 | 2 GB | 939, 1,050, 935 | 915, 953, 960 |
 | CRM page, median: 30 MB; 300 MB | 279, 311; 558, 674 | 278, 318; 545, 624 |
-| Herd of 1 s on 8 nodes that share 200 MB/s: p95 | 340, 313, 292, 398, 321, 348, 315 | 377, 314, 336, 343, 351, 335, 386 |
+| Herd of 1 s on 8 nodes that share 200 MB/s: p95 | 340, 313, 292, 398, 321, 348, 315, 305 | 377, 314, 336, 343, 351, 335, 386, 273 |
 | Herd of 5 s | 264, 266, 242 | 271, 268, 275 |
+| Reference workload, 1,000 wakes on 6 nodes, one run: p99; node CPU time | 230; 43 | 237; 50 |
 
-The herds' mean p95 is 5% higher. That is within their noise but plausible, because sudden congestion is
+One run with stalls and only the first change had maxima of 258, 326 and 919. So the end of the pause has no
+measured gain of its own; only a test on virtual time shows its effect.
+
+The herds' mean p95 is 3 to 5% higher. That is within their noise but plausible, because sudden congestion is
 detected one report later.
 
 The runs without stalls had no load report, and show no gain. Their four slowest pages at 200 MB, that of 724 ms
