@@ -100,3 +100,7 @@ On a virtual machine with 8 cores:
 
 - While a draining node and its successor both have streams that write one database, several writes took
   1.5 to 1.8 s on a store without delays.
+
+Seed 1150306 also differs. Its transaction drops a parent table, and then fills a new table that references a missing one.
+The node refuses the `COMMIT`, which would save an orphan with foreign keys on. The reference accepts it, so the defect
+is in the reference's model of the check at commit. It is not fixed.

@@ -173,11 +173,10 @@ Status CheckIsConfirmed(const PurgeReport& report) {
 Status EraseCachedDatabase(Engine& engine, const std::string& database_name,
                            const Task& close_connections) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-  auto& implementation = engine;
-  const bool is_closed = implementation.GetRegistry().DrainAndClose(
-      database_name, close_connections, kPurgeCloseTimeout);
+  const bool is_closed =
+      engine.GetRegistry().DrainAndClose(database_name, close_connections, kPurgeCloseTimeout);
   engine.GetRuntime().SleepFor(kLateReplyDelay);
-  EraseCachedBytes(implementation.GetContext(), {database_name});
+  EraseCachedBytes(engine.GetContext(), {database_name});
   if (is_closed) return {};
   return MakeError(StatusCode::kBusy, "a request still uses database {:?}", database_name);
 }
