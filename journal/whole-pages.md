@@ -77,11 +77,51 @@ Single queries at 2 GB (300 wakes, 3 nodes) took 77 to 80 requests and a p99 of 
 
 At 2 GB each statement still takes a round, and the wide ones get no duplicates.
 
-Visits became worse. Build (a) had 46 to 47 requests, 31 to 32 MB and 7.4 to 8.4%. The likely cause,
-which was not isolated: they ran at 150 a minute on each node, at which the memory cache turns over in seconds, and the
-disk no longer backs it. A log of an earlier build's 55 requests had 5 for the manifest and boot hint, 8
-for the copy, 9 for round 2, 2 for sections, 10 for hydration, 12 for later misses, 4.5 PUTs and 4 for
-leases and membership. Most later misses were those of the 3% of tenants from 600 MB.
+Visits became worse. Build (a) had 46 to 47 requests, 31 to 32 MB and 7.4 to 8.4%. The next section has
+the cause, and later figures.
+
+## Eviction during visits
+
+At 150 visits a minute on each node, 200 to 400 MB of unpinned replies are replaced within seconds. Each
+transaction of a database from 600 MB made its replies, up to about 200 MB, the most recently used. That
+evicted whole databases between two of their requests, and the disk had no copy for a minute. In two
+logged runs a visit hydrated 27 and 29 MB instead of 23, and had 1.0 and 1.5 later misses instead of 0.5.
+Load cancelled no hydration in them.
+
+Three runs each in rotating order, two at a time on one machine, on the trace that served for tuning:
+
+| A visit | Requests | MB | Later reads with a round, % | Node CPU |
+|---|---|---|---|---|
+| d0aa590 | 48.7, 50.0, 54.2 | 32.1, 33.5, 37.9 | 10.6, 10.2, 13.8 | 114 to 125 |
+| Only whole databases refresh their replies, every 50 ms instead of 400 | 46.4, 45.4, 44.9 | 31.1, 31.1, 29.1 | 7.6, 7.8, 7.5 | 105 to 112 |
+| Blocks go to disk after a second again | 46.2, 44.6, 46.9 | 28.7, 27.4, 28.7 | 6.9, 6.4, 6.3 | 116 to 124 |
+| Both | 44.2, 43.2, 45.4 | 27.5, 28.1, 28.3 | 6.1, 5.5, 5.9 | 115 to 123 |
+| d0aa590, in a second series | 48.3, 48.2, 49.0 | 32.6, 33.3, 32.3 | 11.3, 9.6, 11.0 | 103 to 108 |
+| **e62613d**, in that series | 45.4, 44.5, 43.9 | 29.1, 28.3, 27.6 | 7.1, 5.4, 5.7 | 112 to 118 |
+
+e62613d has both changes, and again writes the frames that a wake reads to disk. Without that copy, the
+scan of another tenant could evict them.
+
+| Other workloads | d0aa590 | e62613d |
+|---|---|---|
+| CRM at 30 MB, alternating: median; p90 | 325, 317, 309; 479, 432, 474 | 295, 340, 333; 573, 445, 488 |
+| At 300 MB | 590, 564, 561; 845, 1,085, 1,318 | 544, 574, 570; 762, 1,378, 794 |
+| Reference p99, 600 wakes on 4 nodes, not alternating | 245, 248, 257, 244 | 251, 241, 247 |
+
+Single runs with early disk writes found no further gain:
+
+| Attempt | Requests; MB; later reads with a round |
+|---|---|
+| Disk writes from the first transaction, and no backoff | 45.0; 28.0; 5.5% |
+| Pins of one second, and no hydration of sections | 44.6; 28.9; 5.7% |
+| No database refreshes its replies | 48.1; 28.2; 6.9% |
+| None does once its blocks are on disk | 46.2; 28.2; 7.1% |
+
+The target of 35 requests is still missed. A log of 45 had 5 for the manifest and boot hint, 14 for the copy
+and hydration, 16 for frames (9 of them duplicates), 2 for sections, 4.6 PUTs and 3.3 for leases and
+membership. The 3% of tenants from 600 MB send half of the requests for frames.
+
+Not measured: a smaller copy, and how many unread blocks of active databases short visits now evict from disk.
 
 ## Warm reads
 
