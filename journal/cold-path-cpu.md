@@ -93,3 +93,37 @@ probably cache misses, which move to the callers.
 
 Sharing compiled programs among tenants would save about an eighth. It was rejected: a program depends on
 the tenant's statistics, which are equal only among the forks of a benchmark.
+
+## One core, 599f396 against d0aa590
+
+A virtual machine with 8 cores, TLS, and tenants up to 200 MB. The two builds of a pair ran at the same time on
+four CPUs each, which they swapped between runs. Times are in ms, and counts are for each wake.
+
+| Wakes a second | Build | p50 | p99 | CPU | Requests | kB |
+|---|---|---|---|---|---|---|
+| 130 for 30 s | 599f396 | 234 to 260 | 437, 421, 472, 392, 507 | 5.8, 5.5, 6.7, 6.3, 6.8 | 5.5 | 790 to 799 |
+| | d0aa590 | 223 to 247 | 371, 320, 513, 369, 346 | 5.3, 5.1, 6.3, 5.9, 6.0 | 5.5 to 6.2 | 791 to 917 |
+| 78 for 23 s | 599f396 | 191 to 200 | 287, 304, 294, 291 | 6.9 to 8.0 | 9.5 to 10.3 | 1,481 to 1,591 |
+| | d0aa590 | 171 to 184 | 271, 301, 291, 301 | 7.5 to 8.4 | 11.2 to 12.2 | 1,693 to 1,849 |
+| 60 for 15 s | 599f396 | 190 to 191 | 257, 260, 258, 257 | 7.9 to 8.5 | 10.7 to 11.1 | 1,653 to 1,670 |
+| | d0aa590 | 169 to 179 | 271, 353, 300, 336 | 8.8 to 9.3 | 12.1 to 12.7 | 1,773 to 1,854 |
+
+A saturated core has no regression, and both builds open at most 0.01 connections a wake. In a sixth pair, under
+`perf`, p99 was 946 and 850 ms, with 63 and 27 refusals. The kernel's `post_alloc_hook` took under 1% of the
+samples in some seconds and up to 29% in others, in the same seconds for both builds, probably for the host's page
+faults. The last three pairs at 130 used prefaulted memory, but the load generator lagged more in them, so
+they do not show its effect.
+
+The regression is at 60 wakes a second, where the node is busy but not saturated: the
+[weight of the mean time](hedging.md#the-mean-time-again) adds 1.5 duplicates a wake. It now applies only to an idle
+node, which costs a busy one 15 ms of its median. The first two rows ran after their baseline, not beside it.
+
+| Change | Wakes a second | p99 before | p99 after |
+|---|---|---|---|
+| No weight of the mean time | 60 | 271, 353, 300, 336 | 262, 307, 265 |
+| A busy node's spare fraction is 0.4; not kept, as it also disables the section bundle | 60 | The same | 264, 257, 267 |
+| It is 0.33, and saturation starts at 220 ms; not kept | 100 | 334, 336, 317 | 383, 352, 376 |
+| **No weight of the mean time under load** | 60 | 356, 271, 289 | 251, 255, 281 |
+
+A herd on 4 nodes is saturated, and so ignores the weight. With the first two rows' changes together, p99 was 479, 425
+and 442 ms for lookups against 589, 464 and 444, and 690, 663 and 704 for other queries against 706, 664 and 731.

@@ -64,12 +64,19 @@ int HedgingPolicy::ChooseCopyCount(const RoundDescription& round, const CostMode
   const double copy_price_ms = kDuplicatePriceFraction * ToMilliseconds(cost_model.GetPrice(size)) *
                                std::exp2(excess_request_count_ / kExcessRequestsPerPriceDoubling);
   const double slack_ms = GetTargetSlackMs(round);
+  // The mean gets only the part of the request budget that the tail leaves. Under load it has no
+  // weight, because the CPU time of its duplicates raises the tail latency.
+  const bool is_idle = cost_model.GetInputs().spare_fraction == 1;
+  const double unused_budget_fraction =
+      std::max(1 - excess_request_count_ / kMaxMeanTimeExcessRequestCount, 0.0);
+  const double mean_time_weight = is_idle ? kMeanTimeWeight * unused_budget_fraction : 0;
   int best_copy_count = 1;
   double best_cost_ms = INFINITY;
   for (int copy_count = 1; copy_count <= max_copy_count; ++copy_count) {
     if (copy_count * round.request_count > kMaxHedgedRoundRequestCount) break;
     const double cost_ms =
-        ComputeDelayCostMs(slack_ms, round.request_count, copy_count) + copy_count * copy_price_ms;
+        ComputeDelayCostMs(slack_ms, round.request_count, copy_count, mean_time_weight) +
+        copy_count * copy_price_ms;
     if (cost_ms >= best_cost_ms) continue;
     best_cost_ms = cost_ms;
     best_copy_count = copy_count;
@@ -91,15 +98,12 @@ double HedgingPolicy::GetTargetSlackMs(const RoundDescription& round) const {
 }
 
 // A round ends with the slowest of its requests, each of which ends with its fastest copy.
-double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count,
-                                         int copy_count) const {
+double HedgingPolicy::ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count,
+                                         double mean_time_weight) const {
   // The slowest queries are the tail, so a delay counts double at one median past the target.
   // For a query that has already missed it, the target is now.
   const double convexity = 1 / std::max(latency_model_.GetQuantileMs(0.5), 1.0);
   slack_ms = std::max(slack_ms, 0.0);
-  // The mean gets only the part of the request budget that the tail leaves.
-  const double mean_time_weight =
-      kMeanTimeWeight * std::max(1 - excess_request_count_ / kMaxMeanTimeExcessRequestCount, 0.0);
   double cost_ms = 0;
   double step_start = 0;
   double previous_end_probability = 0;

@@ -34,7 +34,8 @@ class HedgingPolicy {
 
  private:
   double GetTargetSlackMs(const RoundDescription& round) const;
-  double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count) const;
+  double ComputeDelayCostMs(double slack_ms, size_t request_count, int copy_count,
+                            double mean_time_weight) const;
 
   const LatencyModel& latency_model_;
   const FetchSchedulerOptions options_;

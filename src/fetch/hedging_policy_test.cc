@@ -155,6 +155,18 @@ TEST(HedgingPolicyTest, LateHedgesAloneCutATailOfFourPercent) {
   EXPECT_LT(simulation.RunQueries(4500).p99_ms, 300);
 }
 
+TEST(HedgingPolicyTest, HedgesOnlyForTailLatencyUnderLoad) {
+  const auto simulate_load = [](double spare_fraction) {
+    FetchSchedulerOptions options;
+    options.fixed_cost_inputs = CostInputs{.spare_fraction = spare_fraction};
+    return QuerySimulation(Profile::kUniform, options, {4}).RunQueries(2000);
+  };
+  const Outcome idle = simulate_load(1);
+  const Outcome loaded = simulate_load(0.999);  // The request price is nearly unchanged.
+  EXPECT_LT(loaded.mean_duplicate_count, idle.mean_duplicate_count - 1);
+  EXPECT_LT(loaded.p99_ms, 1.1 * idle.p99_ms);
+}
+
 TEST(HedgingPolicyTest, StopsWhenDuplicatesGainNothing) {
   EXPECT_LT(Simulate(Profile::kCorrelated).mean_duplicate_count, 0.3);
 }
