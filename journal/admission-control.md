@@ -252,7 +252,7 @@ Wrong guess: that saturation lasts too long at 60% load. The slow wakes are thos
 duplicates probably fill the CPU before the state changes. With 400 ms, de117d9 had 352, 335 and 324 ms against 317, 291 and
 258 for 599f396, so the second is back. That did not close the gap: 272, 372 and 419 against 352, 266 and 293.
 The larger pool probably lets a busy node send more duplicates, 12 requests a wake instead of 10, which also lowers
-the median by 14 ms.
+the median by 14 ms. That guess was wrong: [cold-path-cpu.md](cold-path-cpu.md) traces the duplicates to the hedging policy.
 
 ## Imports and stored SQL beside wakes
 

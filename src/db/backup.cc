@@ -4,6 +4,7 @@
 
 #include "db/catalog.h"
 #include "db/engine.h"
+#include "db/exclusive_write.h"
 #include "db/manifest_writer.h"
 #include "db/references.h"
 #include "format/keys.h"
@@ -138,6 +139,10 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name) {
   ASSIGN_OR_RETURN(const ManifestPointer current,
                    ReadManifest(source_.scheduler, database_name, Priority::kLarge));
   Manifest manifest = current->manifest;
+  // An unfinished import must not hide the delete or purge that preceded it.
+  if (manifest.state() == Manifest::CREATING && !previous->etag.empty()) {
+    ConvertToTombstone(manifest);
+  }
   if (manifest.state() != Manifest::LIVE && manifest.state() != Manifest::DELETED) return false;
   manifest.clear_owner();
   manifest.mutable_owner()->set_id(kBackupOwnerId);

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.programs import Programs
+from support.hrana import send_request
+from support.programs import Programs, create_sqlite_file
 
 LARGE_INSERT = "INSERT INTO t VALUES (randomblob(300000))"
 
@@ -86,6 +87,22 @@ def test_purge_reaches_backup_also_after_an_interruption(source: Store, backup: 
     source.run_command("backup", backup.url)
     assert not backup.list_objects()
     backup.run_command("undelete", "tenant", exit_code=3)
+
+
+def test_purge_reaches_backup_behind_unfinished_import(
+        build_directory: Path, tmp_path: Path, delayed_store_environment: dict[str, str]) -> None:
+    primary = Programs(build_directory, delayed_store_environment)
+    second = Store(build_directory, tmp_path / "second")
+    path = create_sqlite_file(tmp_path / "tenant.db", "CREATE TABLE t(body)")
+    primary.run_command("import", path, "tenant")
+    primary.run_command("backup", second.url)
+    primary.run_command("delete", "tenant", "--purge")
+    send_request("POST", f"{delayed_store_environment['AWS_ENDPOINT_URL']}/_rig/faults",
+                 b'{"action": "error", "status": 403, "method": "PUT", "key": "*/objects/*"}')
+    primary.run_command("import", path, "tenant", exit_code=1)
+    primary.run_command("backup", second.url)
+    assert not second.list_objects()
+    second.run_command("sql", "tenant", "SELECT 1", exit_code=3)
 
 
 def test_damaged_source_leaves_previous_copy(source: Store, backup: Store) -> None:
