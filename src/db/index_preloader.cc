@@ -18,6 +18,9 @@ constexpr Duration kPreloadPassInterval = std::chrono::seconds(2);
 constexpr size_t kMinLargeFleetMemberCount = 50;
 constexpr Duration kSlowChangePollInterval = std::chrono::seconds(7);
 constexpr uint64_t kMaxSlowPollChangeCount = 64;
+// A cancelled job starts again, so that of a large database might never end on a node that is often
+// busy. After this many cancellations, load only delays its requests.
+constexpr uint8_t kMaxPreloadInterruptionCount = 2;
 constexpr size_t kPreloadConcurrency = 16;
 // The file of a database is updated once it has been idle for this many boot hint delays.
 constexpr int kPreloadIdleDelayFactor = 10;
@@ -205,7 +208,10 @@ bool IndexPreloader::RunJobs(std::vector<PreloadJob> jobs) {
       RunInParallel(engine_.runtime, jobs.size(), kPreloadConcurrency, [&](size_t index) {
         PreloadJob& job = jobs[index];
         const uint64_t known_bytes = job.summary.required_bytes;
-        if (CanRunJobs(job.kind)) statuses[index] = RunJob(job, reserved_bytes);
+        if (CanRunJobs(job.kind)) {
+          statuses[index] = RunJob(job, reserved_bytes);
+          if (statuses[index].code() == StatusCode::kCancelled) ++job.interruption_count;
+        }
         if (statuses[index].ok() || job.summary.required_bytes != known_bytes ||
             statuses[index].code() == StatusCode::kNoSuchDatabase) {
           has_progressed = true;
@@ -238,7 +244,10 @@ Result<ManifestPointer> IndexPreloader::ReadCurrentManifest(const std::string& d
 
 Status IndexPreloader::RunJob(PreloadJob& job, std::atomic<uint64_t>& reserved_bytes) {
   const std::string& name = job.database_name;
-  PreloadBuilder builder(engine_.scheduler, store_, name);
+  PreloadBuilder builder(engine_.scheduler, store_, name,
+                         job.interruption_count < kMaxPreloadInterruptionCount
+                             ? Priority::kOptional
+                             : Priority::kBackground);
   ASSIGN_OR_RETURN(const ManifestPointer stored, ReadCurrentManifest(name));
   RETURN_IF_ERROR(CheckIsLive(stored->manifest));
   PreloadSummary& summary = job.summary;

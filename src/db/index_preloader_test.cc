@@ -290,6 +290,19 @@ TEST_F(IndexPreloaderTest, RanksItsDatabasesWhileBusyButNotWhileSaturated) {
   }
 }
 
+TEST_F(IndexPreloaderTest, FinishesADatabaseWhoseEveryAttemptMeetsLoad) {
+  const TestProcess& node = StartPreloadingNode("a");
+  LoadMonitor& monitor = node.engine->GetScheduler().GetLoadMonitor();
+  node.store->SetFaultHook([&](const StoreRequest& request) {
+    if (ParseObjectKey(kTenant, request.key)) {
+      runtime_.StartTimer(1ms, [&monitor] { monitor.ReportLoad(LoadState::kBusy); });
+    }
+    return StoreFault();
+  });
+  EXPECT_EQ(WaitForPreload(node).progress.loaded_count, 1);
+  EXPECT_EQ(node.CountRequests(StoreMethod::kGet, "/objects/"), 3);
+}
+
 TEST_F(IndexPreloaderTest, SmallCacheKeepsTheMostRecentlyUsedDatabases) {
   constexpr size_t kForkCount = 300;
   CreateForks(kForkCount);

@@ -153,7 +153,7 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
     if (entry.has_failed || active_ids.contains(database_id)) return;
     ++plan.progress.pending_count;
     if (jobs.size() < kPreloadJobBatchCount)
-      jobs.push_back({entry.database_name, kind, entry.summary});
+      jobs.push_back({entry.database_name, kind, entry.summary, entry.interruption_count});
   };
   uint64_t planned_bytes = 0;
   uint64_t fixed_optional_bytes = 0;
@@ -215,8 +215,9 @@ PreloadPlan PreloadTable::MakePlan(const PreloadStore& store, const DatabaseIdSe
 
 void PreloadTable::FinishJob(const PreloadJob& job, const Status& status) {
   ++change_count_;
-  if (IsPreloadRetryable(status)) return;
   const uint64_t database_id = ComputeChecksum(job.database_name);
+  entries_.at(database_id).interruption_count = status.ok() ? 0 : job.interruption_count;
+  if (IsPreloadRetryable(status)) return;
   if (status.code() == StatusCode::kNoSuchDatabase) {
     entries_.erase(database_id);
     return;

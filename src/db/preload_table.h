@@ -21,7 +21,8 @@ struct PreloadJob {
 
   std::string database_name;
   Kind kind = Kind::kReadUseTime;
-  PreloadSummary summary;  // The job updates it.
+  PreloadSummary summary;          // The job updates it.
+  uint8_t interruption_count = 0;  // Consecutive attempts that started and were cancelled.
 };
 
 struct PreloadPlan {
@@ -71,6 +72,7 @@ class PreloadTable {
     std::string database_name;
     PreloadSummary summary;
     uint64_t initial_use_time = 0;  // `summary.use_time` when this process first loaded it.
+    uint8_t interruption_count = 0;
     bool is_placed = false;
     bool is_inherited = false;  // It became placed here when a member left.
     bool was_opened = false;    // Since its placement changed.

@@ -16,11 +16,12 @@ class EmptySectionSource final : public SectionSource {
 }  // namespace
 
 PreloadBuilder::PreloadBuilder(FetchScheduler& scheduler, PreloadStore& store,
-                               std::string database_name)
+                               std::string database_name, Priority priority)
     : scheduler_(scheduler),
       store_(store),
       database_name_(std::move(database_name)),
       database_id_(ComputeChecksum(database_name_)),
+      priority_(priority),
       previous_index_(store.ReadIndex(database_id_)),
       writer_(store, database_id_) {}
 
@@ -99,7 +100,7 @@ Status PreloadBuilder::LoadBlobs(std::span<Blob> blobs) {
     const Future<Result<Bytes>> reply(scheduler_.GetRuntime());
     replies.emplace_back(&blob, reply);
     StartStripedRead(scheduler_, blob.read,
-                     {.context = {.priority = Priority::kOptional, .reason = "index preload"},
+                     {.context = {.priority = priority_, .reason = "index preload"},
                       .tenant = std::string(kPreloadTenant)},
                      [reply](Result<Bytes> bytes) { reply.SetValue(std::move(bytes)); });
   }

@@ -12,11 +12,12 @@ namespace coldpage {
 inline constexpr std::string_view kPreloadTenant = "(preload)";
 
 // Copies the segments and external sections of one database to a PreloadStore. It requests only
-// those that the current file lacks, at Priority::kOptional. Create it before reading the manifest
+// those that the current file lacks, at `priority`. Create it before reading the manifest
 // (see PreloadStore::Writer). Not thread-safe. Every function blocks.
 class PreloadBuilder {
  public:
-  PreloadBuilder(FetchScheduler& scheduler, PreloadStore& store, std::string database_name);
+  PreloadBuilder(FetchScheduler& scheduler, PreloadStore& store, std::string database_name,
+                 Priority priority);
 
   // Loads the segments of `content`, which list its sections.
   Status LoadSegments(const Content& content, const std::set<std::string>& used_section_names);
@@ -38,6 +39,7 @@ class PreloadBuilder {
   PreloadStore& store_;
   const std::string database_name_;
   const uint64_t database_id_;
+  const Priority priority_;
   const std::optional<PreloadIndex> previous_index_;
   PreloadStore::Writer writer_;
   std::vector<Blob> blobs_;
