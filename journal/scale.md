@@ -1,6 +1,7 @@
 # Running at 2 million tenants and 200 nodes
 
-docs/scale.md has the figures. Only the herd and some membership changes were run three times.
+docs/scale.md has the figures of the second series, below. It had those of this first one until 599f396, of which
+only the herd and some membership changes were run three times.
 
 | Run | Build |
 |---|---|
@@ -162,3 +163,104 @@ placement node in its own view was forwarded, instead of requesting a release (0
 after. It was removed. In five of the longest cases, other clients of that tenant committed at most
 about 8 s apart. The probe's own attempts took up to 19 s each, while a new fault began every
 second.
+
+# The second series: hydration, preload and the polled lease
+
+The 200 nodes ran d0aa590. The rig, the load and the imports were e202a54, and the rehearsal on 32 nodes fd52a04.
+
+## A rig for 5,000 MB/s
+
+| Problem | Tried or considered | Chosen |
+|---|---|---|
+| Buffered replies | | A gateway forwards a body as it arrives. Its gain was not timed alone. |
+| A new fleet reads 2.9 TB, and a machine carries 250 MB/s | 40 or more shards | Gateways hold the 1.4 GB of bodies that forks share. A shard still answers each request. |
+| One limit for 100 gateways | None is too easy: a starting fleet fills the link for 7 minutes. 50 MB/s each is too hard: a single wake needs more. | Gateways exchange their transfer counts every 10 ms. That took 2 cores of the coordinator. |
+| No way to tell the rig's delay from the product's | | The rig counts its late replies, and nodes.py samples steal time. |
+
+In the rehearsal, one machine of 16 had 22 of the 25 wakes above 420 ms, and the most steal time.
+
+These mistakes spoiled runs:
+
+- Nodes restarted with the address of a gateway without delays.
+- A cache directory on a file system of 8 GB. The node lowered its cache size, and reported `complete`
+  with 1,200 of 9,800 databases.
+- All writes failed after 20 minutes of the rehearsal, while reads worked. The two shards' memory file
+  systems were probably full; they were gone before that could be checked. A later store did fill up.
+- Loading the gateways' replicas while 100 machines forked tenants made the forks time out. Do one
+  after the other. The first forks also took 3 minutes, since one gateway copied every replica to every shard.
+- `populate` forked in order of size, so nodes preloaded the 2 GB tenants first. It now shuffles.
+
+## The bill
+
+Requests were counted by key pattern on 3 nodes with 200 active tenants and 7.5 visits a minute each, and
+scaled to 200 nodes. Each tenant had 0 to 100 earlier commits, because a fresh fork does not flush for
+hours. The caches had 6,500 MiB and no idle tenants. One run each, counted over 6 to 8 minutes:
+
+| A second | 78f52f1 | a9cf273, with the flush at 64 KiB, and disk writes after 60 s of use |
+|---|---|---|
+| Commits; flushes | 323; 9.1 | 335; 5.4 |
+| PUTs of objects and hints | 29.6 | 16.6 |
+| PUTs of cleanup markers | 7.1 | 4.0 |
+| Wakes without a takeover, of active tenants that were closed | 9.3 | 3.2 |
+| Active tenants' GETs of objects | 919 | 481 |
+
+| Finding | Change | Gain a month |
+|---|---|---|
+| Visits of 2 s were written to the disk cache, and evicted the active tenants | Only after 60 s of use | $460, measured above |
+| A sparse writer's flush is 4 PUTs | At 96 KiB if the log spans a minute | $350, calculated from 35 commits for each 32 KiB |
+| Each such flush caused a cleanup that found nothing | One marker at the expiry of its versions | About $400, calculated |
+| 8% of the least active tenants' pauses exceed 5 minutes | Close after 15 | Under $50 |
+| Three polls every 2 s | Fleet-wide state every 40 s, and the change log every 8 s | $180. If the state changes often, up to $1,250 of listings |
+| Preload files lost and regained their unused sections without end: 1,600 GETs a second, on 5 nodes with 16 GiB and 10,000 tenants each | A fixed order, no double count of active files, and a margin | About $1,500: the 200 nodes sent 130 to 300, while up to four were still loading |
+
+The wrong guess was that a fleet without idle tenants would show every item. The last one, which was the
+largest, needs a cache whose required files almost reach its half.
+
+The first attempt (fd52a04) flushed every log at 64 KiB. A sustained writer at 2 GB then uploaded 106 kB a
+commit instead of 98, with 1.07 PUTs instead of 1.12, at store delays of 2 to 4 ms. That rate adds about 20 kB
+of request records to both. Such a writer now flushes at 32 KiB again. A sparse one uploads about 50 kB a commit.
+A longer log did not slow cold wakes: p99 was 250, 250 and 244 ms with 23 commits in it, and 241, 248 and 246
+with 47. A full log of 96 KiB was not timed.
+
+The steady flush rate of the final rule was not measured. `coldpage-bench prepare` drops the caches, which
+flushes every log above 32 KiB, so the aged tenants flushed only 0.5 times a second. In that run (e202a54,
+6,500 MiB) active tenants sent 1,077 GETs a second, twice as many as above. The cause was not found.
+
+Not built: a takeover only at the second request ($330, and a round for each login), fewer duplicates ($250),
+and a slower poll of `deletions` ($100, and deleted data stays longer in caches).
+
+## Preload on a shared link
+
+With 25 MB/s for each of 32 nodes, nodes were busy for a quarter to half of the time. Each busy state cancelled
+the manifest reads that rank the databases, so the first file was loaded after 210 s. Those reads now continue,
+and the 200 nodes had 1,300 files each after 143 s, of which 53 s had active traffic.
+
+The link is divided unevenly: after 291 s, nodes had 504 to 6,016 files. The two nodes of one slow machine had not
+finished after 21 minutes. One of them gained about one file a second on a free link. A cancelled job starts
+again, so the likely cause is that large databases never fit between two busy states, and then occupy all 16
+jobs. A unit test reproduces a job that never ends.
+
+## What decides the tail on 200 nodes
+
+The order was: preload, the preloaded runs, 12 faults 30 s apart, the cold runs with the preload stopped, and three
+destructions. The three runs of a row are consecutive, on the same machines.
+
+| p99 ms of the three runs together | All machines | Placed on the 60 to 66 with under 2% steal time |
+|---|---|---|
+| Cold: 1,500; 15,000 a minute | 246; 271 | 237; 260 |
+| Preloaded: 1,500; 15,000 a minute | 185; 189 | 184; 180 |
+| A herd at once: cold; preloaded | 599; 469 | 598; 463 |
+
+- Noisy machines explain up to 11 ms of the steady tails, and nothing of the herd's.
+- Preloaded wakes took one round in 99.9% of the cases. Up to 30 MB their p99 is 151 to 160 ms, so larger
+  tenants make the tail.
+- A herd at once slows even 5 MB tenants to 439 ms when preloaded, and the same herd within 1 s passes. 1,500 wakes of
+  about 0.7 MB need 210 ms of the link, and the scans add to that. So the link is the likely limit. It was not
+  separated from the CPU time of the nodes and gateways, which share 3 cores.
+- A failed node's tenants are not preloaded elsewhere, and their new nodes start to preload 200,000 tenants at once.
+  From 5 s after a fault their p99 was still 268 to 434 ms, so detection is not the only cause. Delaying the preload
+  of inherited tenants is the next thing to try.
+- For the visits alone, the p99 of the failed nodes' writes was 1.2 to 3.8 s. A visit's requests queue behind its
+  slow write. docs/scale.md includes the active tenants' writes.
+
+Not repeated on this build: power loss, adding and removing 50 nodes, the rolling restart, density and the soak.
