@@ -238,7 +238,8 @@ and the 200 nodes had 1,300 files each after 143 s, of which 53 s had active tra
 The link is divided unevenly: after 291 s, nodes had 504 to 6,016 files. The two nodes of one slow machine had not
 finished after 21 minutes. One of them gained about one file a second on a free link. A cancelled job starts
 again, so the likely cause is that large databases never fit between two busy states, and then occupy all 16
-jobs. A unit test reproduces a job that never ends.
+jobs. A unit test reproduces a job that never ends. Since 8331efc, a job that was cancelled twice is not
+cancelled again. That was not run on the fleet.
 
 ## What decides the tail on 200 nodes
 
