@@ -604,10 +604,33 @@ The new clients are added to the old ones, whose checks and limits are unchanged
 | Before 362e3a2 | Short, with isolated faults | | 113 failed transactions (26, 27) |
 | The same | Seed 6, from fd1fa6e | 486,508 | 365 failed transactions (26, 27, 28) |
 | 286d034 | Short, with isolated faults | | 3 failed transactions (28) and a failed command (29) |
+| 96fe756 | Seed 7, from a23bdae, without isolated faults | 156,093 | A purged tenant in the backup (30) |
+| 3e99284 | Short, with only isolated faults | 77,678 | None |
 
-### Faults 26 to 29
+Each run below has default settings and its own virtual machine with 8 cores. Times are the slowest first read and
+write, in seconds. The run from a23bdae has its isolated faults before the upgrade, so those times are that release's.
 
-None lost data or gave a wrong answer.
+| Code | Seed | Commits | Kill or pause | SIGTERM | Overlapping | Worst storage | Cases of 27 | Violations |
+|---|---|---|---|---|---|---|---|---|
+| e655cd2 | 1 | 436,104 | 0.31; 2.37 | 0.30; 1.70 | 9.5; 23.3 | 1.05 | 1 | None |
+| e655cd2 | 2 | 344,225 | 0.39; 1.87 | 0.54; 4.60 | 9.5; 57.0 | 1.05 | 3 | **1 failed transaction** (31) |
+| e655cd2 | 3 | 428,324 | 0.34; 2.10 | 0.40; 3.65 | 8.6; 28.9 | 1.05 | 1 | None |
+| e655cd2 | 4, from a23bdae, with a rollback | 361,114 | 0.51; 4.76 | 0.19; 1.97 | 10.1; 46.5 | 1.01 | | None |
+| e655cd2 | 5, from fd1fa6e | 476,941 | 0.35; 2.25 | 0.33; 2.56 | 7.2; 32.8 | 1.01 | 2 | None |
+
+e655cd2 still had fault 30, and none of its five runs found it: each reads only 72 to 102 tenants of its backups.
+
+The upgrade from fd1fa6e had these errors. Scripts start after its first stage, and the CLI and the extension after its last.
+
+| Code | Stage | Operations | `SQLITE_BUSY` of a deferred transaction | No connection or reply, for clients that ignore `/health` | Other errors |
+|---|---|---|---|---|---|
+| e655cd2 | To a23bdae | 34,877 | 255 | 186 | 0 |
+| e655cd2 | To this release | 45,383 | 114 | 301 | 0 |
+| e655cd2 | Finalization | 14,333 | 3 | 0 | 0 |
+
+### Faults 26 to 31
+
+None lost data, and only fault 30 gave a wrong answer.
 
 | # | Symptom | Cause | Result |
 |---|---|---|---|
@@ -615,6 +638,8 @@ None lost data or gave a wrong answer.
 | 27 | At the owner's SIGTERM, a deferred transaction got `SQLITE_BUSY` | It read on the successor while the owner still committed | Not fixed, since a first read would have to wait for each failover. failures.md now names it. The new check first failed on it; it now allows and counts exactly this code, for this kind of transaction on the terminated node's tenants. |
 | 28 | The same at the SIGTERM of another node, followed by a stall of 1.5 s | The reply to a leave announcement names no build, so the draining node classified all peers as format 1. For about 200 ms it ran every request itself, and took databases from healthy owners. The first guess, a stream on the placement successor, was wrong: the batons named the draining node. | Fixed by f7d61ed |
 | 29 | A command of the cleanup phase failed with `SNAPSHOT_EXPIRED` | Inferred from the source: `gc` read a manifest copy that a node's cleanup had just expired and deleted | Fixed by 53e3617 |
+| 30 | After a backup run without an error, a purged tenant was still readable in the backup | The name had an unfinished import, which the backup counted as unchanged. A killed import reproduced it. | Fixed by 0728dcc |
+| 31 | At the end of another node's pause, a queued transaction got `SQLITE_BUSY` 0.23 s after its start | A transaction with an expired lease had sent its stale write 20 ms earlier. Inferred from the source: `WaitForCurrentWriter` releases the writer lock before the upgrade, which does not wait, and the other transaction held it then. | **Open.** The upgrade should keep the lock from that wait. |
 
 ### Review of the test changes from 599f396 to 96fe756
 
@@ -648,6 +673,7 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
+- Fault 31: a stale deferred write can cause one `SQLITE_BUSY` of the transaction that has the lease.
 - Fault 23 can recur if the peer network stalls for over 450 ms.
 - Fault 20, and the limits below that concern placement, returns and holds, ended with [routing.md](routing.md).
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
