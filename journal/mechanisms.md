@@ -278,3 +278,145 @@ Each of the following workloads had its own virtual machine with 8 cores.
 The cold p99 over all sizes did not move: tenants above 32 MiB still take two rounds. Without hydration,
 the p50 is 20 ms higher than the old build's; the cause was not investigated. Preload's gain on pages at
 300 MB is within the noise.
+
+## Runs of commits ee1d0e2 and e655cd2
+
+Over TLS, with seed 23, on which nothing was tuned. For the applications, the seed changes only the sample and
+the order of the statements. [benchmarks.md](../docs/benchmarks.md) has the commands. Each build used its own
+`coldpage-bench` and the newest `coldpage-store`. Each run started from a copy of a new import, and memory was
+touched once before a series. Cells list the runs in order, and times are in ms. No answer was wrong and no
+request had an error; refusals are listed.
+
+### On 32 cores
+
+Each case had 7 cores, or 4 for capacity and warm reads, and up to five cases ran at once. A herd ran alone. The
+older builds ran together, alternating with the new one. In the second series, the virtual CPUs waited for the
+host for 11, 3 and 164 s with the older builds and at most 2 s with the new one, which favors the new one. That
+may explain a23bdae's cold p99, although fd1fa6e ran beside it unharmed.
+
+| First series | p50 | p99 | Requests | MB down | CPU |
+|---|---|---|---|---|---|
+| Applications, ee1d0e2 | 131, 129, 132 | 352, 350, 347 | 44 | 54 | 102, 99, 103 |
+| Preloaded | 94, 92, 96 | 244, 253, 253 | 40 | 55 | 97, 94, 101 |
+| a23bdae | 154, 157, 156 | 364, 363, 355 | 18 | 4.8 | 55, 62, 56 |
+| fd1fa6e | 165, 169, 173 | 2521, 2601, 2402 | 27 | 5.7 | 66, 73, 68 |
+| `baseline` | 163, 167, 166 | 2579, 2484, 2514 | 27 | 4.7 | 66, 72, 67 |
+| 130 wakes a second, ee1d0e2 | 221, 217, 222 | 310, 310, 325 | 6.7 | 0.9 | 5.2, 5.2, 5.1 |
+| a23bdae | 264, 264, 242 | 623, 784, 396 | 8.8 | 0.7 | 7.0, 7.6, 6.8 |
+| fd1fa6e | 241, 265, 243 | 409, 573, 419 | 9.2 | 0.6 | 6.6, 7.0, 6.7 |
+| `baseline`; 31, 0 and 53 refusals | 286, 289, 546 | 1295, 904, refused | 9.1 | 0.6 | 7.2, 7.5, 8.2 |
+| 300 a second, preloaded; 278, 252 and 258 refusals of 1,500 | 445, 436, 414 | Refused | 3.8 | 0.4 | 3.6, 3.7, 3.6 |
+
+| Second series | p50 | p99 | Requests | MB down | CPU |
+|---|---|---|---|---|---|
+| Cold, e655cd2 | 131, 132, 132 | 220, 214, 225 | 27.3 | 17.6 | 36, 32, 32 |
+| Its tenants up to 30 MB | | 176, 173, 174 | | | |
+| a23bdae | 166, 167, 168 | 415, 278, 766 | 16.9 | 2.2 | 44, 44, 48 |
+| fd1fa6e | 166, 166, 168 | 257, 255, 258 | 18.2 | 2.3 | 40, 41, 46 |
+| `baseline` | 168, 168, 172 | 355, 337, 342 | 17.9 | 1.5 | 23, 23, 25 |
+| Preloaded, e655cd2 | 92, 93, 93 | 146, 145, 144 | 22.9 | 16.9 | 35, 32, 31 |
+| Its tenants up to 30 MB | | 140, 140, 142 | | | |
+| Applications | 129, 129, 131 | 352, 331, 341 | 44 | 54 | 102, 89, 88 |
+| Their statements of up to 500 pages | | 283, 277, 270 | | | |
+| 100 wakes a second | 196, 190, 192 | 303, 278, 301 | 10.0 | 1.6 | 6.1, 5.6, 5.6 |
+| 130 wakes a second | 221, 209, 213 | 316, 312, 306 | 6.9 | 1.0 | 5.1, 4.9, 4.7 |
+| a23bdae; 0, 0 and 20 refusals | 263, 277, 406 | 575, 722, 1517 | 8.7 | 0.7 | 7.5, 7.7, 8.1 |
+
+| Herd, p99 | Lookups | Other queries | Scans |
+|---|---|---|---|
+| ee1d0e2 | 514, 478, 453 | 697, 660, 665 | 1785, 1842, 1928 |
+| a23bdae | 881, 1165, 1389 | 1329, 1498, 1560 | 1742, 1871, 2104 |
+| fd1fa6e | 945, 1062, 972 | 1363, 1336, 1507 | 1902, 2124, 2423 |
+| `baseline` | 3660, 3160, 3801 | 3756, 3185, 3900 | 4861, 4719, 5058 |
+| Second series, e655cd2 | 463, 450, 446 | 677, 739, 638 | 1850, 1889, 1760 |
+| a23bdae | 1081, 924, 1105 | 1334, 1188, 1482 | 1967, 1881, 1829 |
+
+| CRM pages | 30 MB median | 30 MB p90 | 300 MB median | 300 MB p90 |
+|---|---|---|---|---|
+| ee1d0e2 | 279, 288, 290 | 421, 397, 382 | 539, 516, 523 | 816, 1163, 864 |
+| Preloaded | 245, 255, 262 | 392, 391, 357 | 455, 480, 492 | 748, 703, 857 |
+| Second series, e655cd2 | 286, 277, 285 | 402, 395, 384 | 490, 474, 499 | 709, 734, 780 |
+| a23bdae | 1231, 1191, 1342 | 1958, 1918, 2052 | 1517, 1553, 1529 | 4674, 4419, 4588 |
+| e655cd2 preloaded, once on each of three machines with 8 cores | 253, 307, 270 | 437, 659, 463 | 486, 486, 581 | 707, 1024, 945 |
+
+### On 8 cores
+
+The rows of a workload alternated on one machine. The first workload's machine became slower during its series:
+the CPU time per wake of all four builds rose by a fifth or more.
+
+| Case | p50 | p99 | Requests | MB down | CPU |
+|---|---|---|---|---|---|
+| Cold, ee1d0e2 | 131, 133, 141 | 223, 242, 242 | 26.6 | 16.2 | 46, 45, 57 |
+| Its tenants up to 30 MB | | 174, 204, 221 | | | |
+| a23bdae | 165, 166, 174 | 268, 262, 2210 | 16.8 | 2.2 | 48, 56, 65 |
+| fd1fa6e | 167, 169, 173 | 253, 271, 288 | 18.3 | 2.3 | 46, 52, 58 |
+| `baseline` | 168, 175, 171 | 365, 369, 417 | 17.8 | 1.5 | 25, 33, 32 |
+| `correlated`, ee1d0e2 | 145, 143, 142 | 296, 279, 280 | 18.4 | 16.5 | 42, 36, 36 |
+| Preloaded | 125, 123, 128 | 163, 164, 161 | 12.4 | 16.2 | 43, 41, 41 |
+| `correlated`, e655cd2 (as are all rows below) | 148, 144, 152 | 292, 281, 297 | 17.4 | 14.8 | 41, 39, 40 |
+| Preloaded | 126, 128, 129 | 164, 163, 164 | 12.0 | 15.1 | 37, 38, 39 |
+| `--no-hydration` | 162, 162, 161 | 249, 251, 247 | 18.3 | 2.3 | 19, 19, 19 |
+| 2 GB only | 227, 226, 230 | 298, 300, 300 | 83 | 31 | 93, 90, 88 |
+| Its slower join | | 301, 306, 307 | | | |
+| Preloaded | 137, 130, 131 | 213, 202, 218 | 99 | 20 | 122, 115, 110 |
+| Applications | 127, 130, 131 | 323, 329, 359 | 44 | 55 | 106, 103, 121 |
+| Preloaded | 95, 93, 94 | 231, 233, 239 | 39 | 54 | 103, 107, 109 |
+| 800 wakes after 100 | 136, 136, 135 | 244, 228, 242 | 27.4 | 16.7 | 63, 58, 51 |
+| `--no-fleet-state` | 139, 137, 143 | 371, 335, 363 | 25.7 | 15.4 | 59, 59, 60 |
+| `--max-copies=1` | 148, 153, 149 | 299, 307, 294 | 18.8 | 16.1 | 54, 56, 53 |
+| `heavy-tail` | 141, 141, 135 | 261, 252, 239 | 27.9 | 15.9 | 58, 58, 53 |
+| `realistic` | 136, 139, 136 | 236, 235, 240 | 27.8 | 17.0 | 62, 61, 54 |
+
+Alternating with those applications, a23bdae had a p50 of 155, 160 and 155, and a p99 of 345, 344 and 352.
+
+| Pages, e655cd2 | Cold median | Cold maximum | Preloaded median | Preloaded maximum |
+|---|---|---|---|---|
+| Six reads, 30 MB | 187, 177, 178 | 445, 276, 262 | 165, 167, 171 | 201, 222, 212 |
+| 200 MB | 260, 264, 253 | 373, 342, 330 | 185, 187, 186 | 244, 377, 260 |
+| 2 GB | 844, 805, 821 | 979, 979, 980 | 609, 601, 605 | 731, 735, 831 |
+| A read and a write | 289, 286, 288 | 399, 424, 423 | 242, 249, 249 | 348, 360, 319 |
+
+The three sizes were shuffled into one trace. The last row keeps only the pages that have a write.
+
+| Warm reads a second per core | New | a23bdae | fd1fa6e | `baseline` |
+|---|---|---|---|---|
+| ee1d0e2 | 12165, 15557, 15108 | 15295, 18241, 18195 | 16500, 15416, 18582 | 11385, 9425, 13201 |
+| e655cd2 | 13397, 12503, 14021 | 14748, 22785, 14457 | 21107, 17869, 16352 | 11304, 10475, 11786 |
+| e655cd2, on 4 of 32 busy cores | 10453, 14546, 10715 | 13988, 14993, 10627 | | |
+
+The new build is below a23bdae in eight of nine pairs, by a median of 15%. The cause was not investigated.
+
+| 200 commits for each size | p50 | p99 | kB per commit at 5, 12, 30, 80, 200, 600 and 2,000 MB |
+|---|---|---|---|
+| ee1d0e2 | 99, 98, 97 | 152 | 53, 63, 116, 212, 213, 219, 30 |
+| a23bdae | 95, 97, 98 | 152 | 40, 37, 53, 50, 54, 58, 30 |
+| fd1fa6e | 100, 98, 100 | 152 | 40, 36, 53, 35, 40, 52, 29 |
+
+The extra upload is about one hydration copy for each tenant, 32 MB from 80 to 600 MB, so it probably depends on
+the number of commits before a database closes. `baseline` has no `commits --warm`.
+
+| Extension, median / maximum of 30 | ee1d0e2 | a23bdae |
+|---|---|---|
+| 5 MB | 211 / 270, 191 / 298, 212 / 281 | 201 / 244, 203 / 264, 208 / 259 |
+| 30 MB | 218 / 276, 218 / 267, 226 / 285 | 218 / 325, 231 / 287, 232 / 273 |
+| 200 MB | 247 / 346, 265 / 327, 270 / 353 | 245 / 337, 245 / 320, 257 / 356 |
+| 600 MB | 297 / 507, 302 / 539, 338 / 558 | 312 / 490, 307 / 530, 308 / 498 |
+| 2 GB | 349 / 486, 336 / 489, 382 / 563 | 318 / 461, 352 / 554, 326 / 529 |
+
+| p50 / p99 | The other design | Coldpage |
+|---|---|---|
+| Litestream, against the extension of ee1d0e2 | 3903 / 18787, 3978 / 17257, 4031 / 17328 | 228 / 414, 222 / 409, 240 / 450 |
+| One page per request, on 300 of 600 wakes | 2776 / 18083, 2627 / 18639, 2691 / 19276 | 133 / 219, 134 / 264, 130 / 229 |
+| Whole download, on the same 300 | 157 / 1623, 158 / 1570, 158 / 1768 | The same |
+| At 30 MB | 159 / 168, 161 / 167, 161 / 171 | 133 / 175, 132 / 213, 129 / 174 |
+| At 80 MB | 164 / 195, 165 / 194, 165 / 241 | 138 / 179, 149 / 217, 141 / 188 |
+| At 200 MB | 217 / 279, 202 / 274, 199 / 331 | 161 / 220, 166 / 282, 152 / 285 |
+| At 600 MB | 490 / 649, 510 / 688, 557 / 683 | 159 / 279, 169 / 273, 162 / 240 |
+| At 2 GB | 2006 / 3801, 1697 / 4014, 1802 / 3033 | 198 / 280, 183 / 282, 205 / 283 |
+
+Eight cores probably limit the download of 2 GB: it took 761 ms on 32 cores without TLS. Litestream needs an empty
+`AWS_CA_BUNDLE`, and takes the rig's certificate from `SSL_CERT_FILE`.
+
+The jemalloc soak of [fetch-memory.md](fetch-memory.md#a-fragmented-heap), on an earlier commit, ended after 16,000
+sessions with no wrong answer, error or refusal. Its means for each 10 minutes of the first hour were 886, 1025, 1060,
+1047, 1059 and 1067 MiB: about 1% an hour from minute 20, which is within their variation.
