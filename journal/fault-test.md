@@ -617,8 +617,14 @@ write, in seconds. The run from a23bdae has its isolated faults before the upgra
 | e655cd2 | 3 | 428,324 | 0.34; 2.10 | 0.40; 3.65 | 8.6; 28.9 | 1.05 | 1 | None |
 | e655cd2 | 4, from a23bdae, with a rollback | 361,114 | 0.51; 4.76 | 0.19; 1.97 | 10.1; 46.5 | 1.01 | | None |
 | e655cd2 | 5, from fd1fa6e | 476,941 | 0.35; 2.25 | 0.33; 2.56 | 7.2; 32.8 | 1.01 | 2 | None |
+| 8331efc | 1 | 428,284 | 0.30; 1.87 | 0.31; 4.10 | 12.3; 29.7 | 1.04 | 7 | None |
+| 8331efc | 2 | 367,257 | 0.34; 1.85 | 0.38; 4.23 | 10.6; 31.8 | 1.05 | 3 | None, although 31 is not fixed |
+| 8331efc | 3 | 420,178 | 0.32; 1.67 | 0.35; 1.96 | 11.7; 26.3 | 1.05 | 2 | None. Cleanup took 58 of 60 s. |
+| 8331efc | 4, from a23bdae, with a rollback | 408,287 | 0.57; 4.71 | 0.20; 1.85 | 9.6; 29.5 | 1.01 | | **1 irreversible delete, P4** (32) |
+| 8331efc | 5, from fd1fa6e | 490,673 | 0.33; 2.58 | 0.32; 1.81 | 9.6; 30.7 | 1.00 | 2 | None |
 
 e655cd2 still had fault 30, and none of its five runs found it: each reads only 72 to 102 tenants of its backups.
+On both commits, 2,000 schedules of each simulator workload pass.
 
 The upgrade from fd1fa6e had these errors. Scripts start after its first stage, and the CLI and the extension after its last.
 
@@ -627,10 +633,13 @@ The upgrade from fd1fa6e had these errors. Scripts start after its first stage, 
 | e655cd2 | To a23bdae | 34,877 | 255 | 186 | 0 |
 | e655cd2 | To this release | 45,383 | 114 | 301 | 0 |
 | e655cd2 | Finalization | 14,333 | 3 | 0 | 0 |
+| 8331efc | To a23bdae | 39,476 | 252 | 253 | 0 |
+| 8331efc | To this release | 51,296 | 137 | 394 | 0 |
+| 8331efc | Finalization | 14,002 | 3 | 0 | 0 |
 
-### Faults 26 to 31
+### Faults 26 to 32
 
-None lost data, and only fault 30 gave a wrong answer.
+Fault 30 gave a wrong answer, and fault 32 lost a deleted database. The others only failed requests.
 
 | # | Symptom | Cause | Result |
 |---|---|---|---|
@@ -640,6 +649,7 @@ None lost data, and only fault 30 gave a wrong answer.
 | 29 | A command of the cleanup phase failed with `SNAPSHOT_EXPIRED` | Inferred from the source: `gc` read a manifest copy that a node's cleanup had just expired and deleted | Fixed by 53e3617 |
 | 30 | After a backup run without an error, a purged tenant was still readable in the backup | The name had an unfinished import, which the backup counted as unchanged. A killed import reproduced it. | Fixed by 0728dcc |
 | 31 | At the end of another node's pause, a queued transaction got `SQLITE_BUSY` 0.23 s after its start | A transaction with an expired lease had sent its stale write 20 ms earlier. Inferred from the source: `WaitForCurrentWriter` releases the writer lock before the upgrade, which does not wait, and the other transaction held it then. | **Open.** The upgrade should keep the lock from that wait. |
+| 32 | 3 s after the finalization, a delete succeeded, and its undelete 1 s later got `NOT_FOUND` | During the delete, the node logged that `format` was damaged, and assumed format 2, in which a delete retains nothing. | **Open.** A damaged `format` should be read again, and then fail a delete. |
 
 ### Review of the test changes from 599f396 to 96fe756
 
@@ -673,6 +683,7 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
+- Fault 32: a damaged read of `format` makes a delete irreversible, in a process that has not yet seen format 3.
 - Fault 31: a stale deferred write can cause one `SQLITE_BUSY` of the transaction that has the lease.
 - Fault 23 can recur if the peer network stalls for over 450 ms.
 - Fault 20, and the limits below that concern placement, returns and holds, ended with [routing.md](routing.md).
