@@ -683,7 +683,8 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
-- Fault 32: a damaged read of `format` makes a delete irreversible, in a process that has not yet seen format 3.
+- Fault 32 was fixed after the last runs: a damaged read of `format` now fails a delete with `UNAVAILABLE`. No full run
+  has that fix.
 - Fault 31: a stale deferred write can cause one `SQLITE_BUSY` of the transaction that has the lease.
 - Fault 23 can recur if the peer network stalls for over 450 ms.
 - Fault 20, and the limits below that concern placement, returns and holds, ended with [routing.md](routing.md).

@@ -107,6 +107,7 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
                       const DeleteOptions& options) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   EngineContext& context = database->GetEngine();
+  RETURN_IF_ERROR(context.probe.WaitForResult());  // RefreshFormat does nothing before that.
   RETURN_IF_ERROR(context.store_format.RefreshFormat());
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     if (manifest.state() != Manifest::CREATING) RETURN_IF_ERROR(CheckIsLive(manifest));

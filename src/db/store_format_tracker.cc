@@ -17,6 +17,7 @@ constexpr uint32_t kRootListingKeyCount = 100;
 struct FormatObject {
   std::string etag;  // Empty if the object does not exist.
   StoreFormat format = kPreviousStoreFormat;
+  bool is_damaged = false;
 };
 
 FetchOptions MakeFormatFetchOptions() {
@@ -33,7 +34,7 @@ Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
   if (reader.ok()) return FormatObject{response->etag, format};
   GetLogger().warn("the object \"{}\" is damaged; assuming store format {}", kFormatKey,
                    kPreviousStoreFormat);
-  return FormatObject{response->etag};
+  return FormatObject{.etag = response->etag, .is_damaged = true};
 }
 
 // Replaces the object with ETag `etag`, or creates it if `etag` is empty. Returns the stored
@@ -100,7 +101,11 @@ Status StoreFormatTracker::CheckMemberFormats() const {
 Status StoreFormatTracker::RefreshFormat() {
   if (!is_prepared_ || format_ == kNewestStoreFormat) return {};
   ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
-  return AdoptFormat(object.format);
+  if (!object.is_damaged) return AdoptFormat(object.format);
+  return MakeError(
+      StatusCode::kUnavailable,
+      "the object {:?} is damaged; if that persists, run `coldpage upgrade --finalize`",
+      kFormatKey);
 }
 
 Result<StoreFormat> StoreFormatTracker::ReadStoreFormat() {

@@ -142,6 +142,14 @@ TEST_F(UpgradeTest, FinalizationReplacesADamagedObject) {
   EXPECT_EQ(ReadStoredFormat(), 3);
 }
 
+TEST_F(UpgradeTest, DamagedObjectFailsADelete) {
+  ASSERT_OK(CreateDatabase(*tool_->engine, "kept"));
+  PutObject("format", "damaged");
+  const TestProcess& node = StartNode("a");
+  EXPECT_STATUS(DeleteDatabase(*node.engine, "kept"), kUnavailable);
+  EXPECT_OK(InspectDatabase(*node.engine, "kept"));
+}
+
 TEST_F(UpgradeTest, OptionSetsTheFormatWithoutARequest) {
   options_.store_format = 3;
   const TestProcess& node = StartNode("a");
