@@ -194,6 +194,22 @@ std::string FormatTableName(const WriteClauses& clauses) {
   return clauses.schema_name.empty() ? name : QuoteIdentifier(clauses.schema_name) + '.' + name;
 }
 
+// Returns the join of `target` with the FROM list `tables`. Joins associate to the left, so without
+// parentheses USING, NATURAL and RIGHT JOIN would apply to `target`. SQLite discards an alias
+// inside the parentheses of a single table, unless that table comes first.
+std::string FormatJoin(std::string_view target, std::string_view tables) {
+  SqlTokenizer tokenizer(tables);
+  while (const SqlToken token = ReadOuterToken(tokenizer)) {
+    if (token.MatchesAny({",", "JOIN"})) return fmt::format("{}, ({})", target, tables);
+  }
+  for (tokenizer = SqlTokenizer(tables); tokenizer.SkipToken("(");) {
+  }
+  while (const SqlToken token = ReadOuterToken(tokenizer)) {
+    if (token.MatchesAny({",", "JOIN"})) return fmt::format("{}, {}", target, tables);
+  }
+  return fmt::format("{}, {}", tables, target);
+}
+
 std::string FormatLimitedWrite(const WriteClauses& clauses, const std::string& key) {
   const std::string_view condition =
       clauses.where.empty() ? "1" : clauses.where.substr(std::string_view("WHERE").size());
@@ -203,8 +219,8 @@ std::string FormatLimitedWrite(const WriteClauses& clauses, const std::string& k
   if (clauses.from.empty()) {
     source += fmt::format(" WHERE {}", condition);
   } else {
-    source += fmt::format(", {} WHERE {} GROUP BY {}",
-                          clauses.from.substr(std::string_view("FROM").size()), condition, key);
+    const std::string_view tables = clauses.from.substr(std::string_view("FROM").size());
+    source = fmt::format("{} WHERE {} GROUP BY {}", FormatJoin(source, tables), condition, key);
     join_condition = fmt::format("({}) AND", condition);
   }
   return fmt::format("{} {} {} WHERE {} ({}) IN (SELECT {} FROM {} {} {} {}) {}", clauses.head,

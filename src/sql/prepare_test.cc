@@ -66,6 +66,24 @@ TEST_F(LimitedWriteTest, CountsRowsOfTargetInJoin) {
       "0 9 0 10 ");
 }
 
+TEST_F(LimitedWriteTest, JoinsTargetWithWholeFromList) {
+  RunScript(
+      "CREATE TABLE u(a, c); INSERT INTO u VALUES (7, 2), (8, 3), (9, 4);"
+      "CREATE TABLE v(a, b); INSERT INTO v VALUES (7, 7), (8, 8), (9, 9)");
+  for (const std::string tables :
+       {"u AS x JOIN v USING (a)", "u AS x NATURAL JOIN v", "v RIGHT JOIN u AS x ON 0", "u AS x",
+        "(u AS x)", "((u)) AS x", "(u AS x JOIN v ON b = x.a)", "u AS x, v ON b = x.a",
+        "(SELECT a, c FROM u) AS x", "(u JOIN v USING (a)) AS x"}) {
+    EXPECT_EQ(RunScript("UPDATE t SET b = 0; UPDATE t SET b = 1 FROM " + tables +
+                        " WHERE x.c = t.a ORDER BY t.a LIMIT 2; SELECT b FROM t"),
+              "0 1 1 0 ")
+        << tables;
+  }
+  EXPECT_EQ(RunScript("UPDATE t SET b = value FROM json_each(t.a) ORDER BY t.a LIMIT 2;"
+                      "SELECT b FROM t"),
+            "1 2 1 0 ");
+}
+
 TEST_F(LimitedWriteTest, UsesPrimaryKeyWithoutRowid) {
   EXPECT_EQ(RunScript("CREATE TABLE w(a, \"b\"\"\", c, PRIMARY KEY(\"b\"\"\", a)) WITHOUT ROWID;"
                       "INSERT INTO w VALUES (1, 1, 1), (1, 2, 2), (2, 1, 3);"

@@ -41,6 +41,8 @@ SCAN = "SELECT sum(size) FROM children"
     ("SELECT 99999, count(*), count(*) FROM children", 3840, 0),
     ("SELECT (SELECT count(*) FROM parents), (SELECT count(*) FROM children)", 4224, 0),
     ("SELECT count(*) FROM parents UNION ALL SELECT 99999", 384, 0),
+    ("SELECT count(*) FROM parents LIMIT 1", 384, 0),
+    ("SELECT (SELECT count(*) FROM parents) WHERE 0 UNION ALL SELECT 99999", 1, 0),
     ("SELECT coalesce(99999, (SELECT count(*) FROM parents))", 1, 0),
     ("INSERT INTO audit SELECT name FROM parents", 384, 384),
     ("UPDATE parents SET name = 'x' WHERE id = 1", 1, 2),

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <charconv>
+#include <cstdlib>
 #include <utility>
 
 #include "server/admission/limits.h"
@@ -40,6 +41,17 @@ std::string DecodeBase64(std::string_view text) {
   return bytes;
 }
 
+// get_double of simdjson 3.0.1 overflows on 20 digits after "0.", and refuses the infinity 1e999.
+double ParseFloat(json::value value) {
+  const std::string_view token = value.raw_json_token();
+  const std::string text(token.substr(0, token.find_last_not_of(" \t\r\n") + 1));
+  char* end = nullptr;
+  const double number = std::strtod(text.c_str(), &end);
+  Require(*end == '\0' && text.find_first_not_of("+-.0123456789Ee") == std::string::npos,
+          "float value {:?} is not a number", token.substr(0, 32));
+  return number;
+}
+
 SqlValue ParseValue(json::object object) {
   std::string_view type;
   std::optional<std::string_view> text;
@@ -50,7 +62,7 @@ SqlValue ParseValue(json::object object) {
     if (key == "base64") base64 = value.get_string().value();
     if (key != "value") return;
     if (value.type() == json::json_type::number) {
-      number = value.get_double().value();
+      number = ParseFloat(value);
     } else {
       text = value.get_string().value();
     }

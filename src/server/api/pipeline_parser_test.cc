@@ -1,5 +1,6 @@
 #include "server/api/pipeline_parser.h"
 
+#include <cmath>
 #include <random>
 
 #include "server/admission/limits.h"
@@ -32,6 +33,17 @@ TEST(PipelineParserTest, ParsesValuesWithFieldsInAnyOrder) {
   EXPECT_EQ(ParseValue(R"({"type":"float","value":100000000000000000000})"), SqlValue(1e20));
   EXPECT_EQ(ParseValue(R"({"type":"blob","base64":"YWI"})"), SqlValue(Blob{"ab"}));
   EXPECT_EQ(ParseValue(R"({"type":"blob","base64":"YQ=="})"), SqlValue(Blob{"a"}));
+}
+
+TEST(PipelineParserTest, ParsesFloatsOfAnyLengthAndRange) {
+  EXPECT_EQ(ParseValue(R"({"value": -0.95000000000000000000 ,"type":"float"})"), SqlValue(-0.95));
+  EXPECT_EQ(ParseValue(R"({"type":"float","value":-1e999})"), SqlValue(-HUGE_VAL));
+  EXPECT_EQ(ParseValue(R"({"type":"float","value":5e-324})"), SqlValue(5e-324));
+  EXPECT_EQ(ParseValue(R"({"type":"float","value":1e-999})"), SqlValue(0.0));
+  for (const std::string text : {"-nan", "-inf", "0x10", "1e", "-", "1.5.2", "1 2"}) {
+    EXPECT_STATUS(Parse(WrapValue(R"({"type":"float","value":)" + text + "}")), kInvalidArgument)
+        << text;
+  }
 }
 
 TEST(PipelineParserTest, ReplacesUnpairedSurrogates) {

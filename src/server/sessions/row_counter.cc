@@ -11,6 +11,9 @@ namespace {
 // SQLite adds each cursor step to the counter that the instruction's P5 selects. That is zero
 // unless the loop is a full scan or builds an automatic index. sqlite3.h has no name for it.
 constexpr int kRangeStepCounter = 0;
+// More than a table can hold. SQLite can recompile a statement after its plan was made, and another
+// value can then be in the cell of a count.
+constexpr int64_t kMaxTableRowCount = int64_t{1} << 40;
 
 // The instruction Count steps no cursor. In a program without loops and conditions, this follows
 // its result through the registers to a result column.
@@ -21,12 +24,18 @@ std::set<std::pair<uint64_t, int>> FindTableCountCells(sqlite3* connection, std:
   std::set<std::pair<uint64_t, int>> cells;
   std::set<int> count_registers;
   uint64_t row_index = 0;
+  int prologue_address = 0;  // The instructions from there on run first, and jump to address 1.
   while (program && sqlite3_step(program.get()) == SQLITE_ROW) {
     const auto* const name = reinterpret_cast<const char*>(sqlite3_column_text(program.get(), 1));
     const SqlToken opcode{.text = name != nullptr ? name : ""};
+    const int address = sqlite3_column_int(program.get(), 0);
     const int p1 = sqlite3_column_int(program.get(), 2);
     const int p2 = sqlite3_column_int(program.get(), 3);
-    if (opcode.Matches("Count")) {
+    if (opcode.Matches("Init")) {
+      prologue_address = p2;
+    } else if (opcode.MatchesAny({"DecrJumpZero", "Goto"})) {
+      if (p2 != (address < prologue_address ? address + 1 : 1)) return {};
+    } else if (opcode.Matches("Count")) {
       count_registers.insert(p2);
     } else if (opcode.MatchesAny({"Copy", "SCopy"})) {
       for (int offset = sqlite3_column_int(program.get(), 4); offset >= 0; --offset) {
@@ -40,9 +49,8 @@ std::set<std::pair<uint64_t, int>> FindTableCountCells(sqlite3* connection, std:
       ++row_index;
     } else if (opcode.MatchesAny({"Integer", "Null", "String8", "Variable"})) {
       count_registers.erase(p2);
-    } else if (!opcode.MatchesAny({"BeginSubrtn", "Close", "DecrJumpZero", "Explain", "Goto",
-                                   "Halt", "Init", "Noop", "Once", "OpenRead", "Return",
-                                   "Transaction"})) {
+    } else if (!opcode.MatchesAny({"BeginSubrtn", "Close", "Explain", "Halt", "Noop", "Once",
+                                   "OpenRead", "Return", "Transaction"})) {
       return {};
     }
   }
@@ -82,7 +90,8 @@ void RowCounter::RecordReturnedRow() {
   const auto& cells = plan_.table_count_cells;
   for (auto cell = cells.lower_bound({returned_row_count_, 0});
        cell != cells.end() && cell->first == returned_row_count_; ++cell) {
-    other_step_count_ += sqlite3_column_int64(statement_, cell->second);
+    const int64_t row_count = sqlite3_column_int64(statement_, cell->second);
+    if (0 < row_count && row_count < kMaxTableRowCount) other_step_count_ += row_count;
   }
   ++returned_row_count_;
 }
