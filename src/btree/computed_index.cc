@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "btree/error_recording_source.h"
 #include "sql/tokenizer.h"
 
 namespace coldpage {
@@ -232,8 +233,8 @@ Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages) {
   ASSIGN_OR_RETURN(const Bytes first_page, pages.ReadPage(1));
   const Result<DatabaseHeader> header = ParseDatabaseHeader(first_page.view());
   if (!header.ok() || header->page_size != pages.GetPageSize()) return std::vector<ComputedIndex>();
-  const Result<std::vector<SchemaEntry>> schema = ReadSchema(pages, *header);
-  if (schema.status().code() == StatusCode::kCorrupt) return std::vector<ComputedIndex>();
+  const Result<std::vector<SchemaEntry>> schema =
+      ReadUnlessMalformed(pages, [&](PageSource& source) { return ReadSchema(source, *header); });
   RETURN_IF_ERROR(schema);
   return ListComputedIndexes(*schema);
 }

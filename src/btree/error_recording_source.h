@@ -36,4 +36,15 @@ class ErrorRecordingSource : public PageSource {
   Status read_status_ GUARDED_BY(mutex_);
 };
 
+// Returns the result of `read(pages)`, or an empty value if `read` finds a malformed structure. A
+// failed page read stays an error, although a damaged store reply is kCorrupt too.
+template <typename Reader>
+auto ReadUnlessMalformed(PageSource& pages, const Reader& read) -> decltype(read(pages)) {
+  ErrorRecordingSource recording_pages(pages);
+  auto result = read(recording_pages);
+  if (result.status().code() != StatusCode::kCorrupt) return result;
+  RETURN_IF_ERROR(recording_pages.GetReadStatus());
+  return std::remove_cvref_t<decltype(*result)>();
+}
+
 }  // namespace coldpage

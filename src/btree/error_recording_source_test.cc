@@ -13,7 +13,7 @@ struct PartlyUnavailableSource final : PageSource {
   uint32_t GetPageCount() const override { return 2; }
   Result<Bytes> ReadPage(PageNumber page_number) override {
     if (page_number == 1) return Bytes(std::string(GetPageSize(), '\0'));
-    return MakeError(StatusCode::kUnavailable, "page {} is unavailable", page_number);
+    return MakeError(error_code, "page {} is unavailable", page_number);
   }
   Status ReadPages(std::span<const PageNumber> page_numbers,
                    const PageConsumer& consume_page) override {
@@ -22,6 +22,7 @@ struct PartlyUnavailableSource final : PageSource {
   }
 
   int batch_count = 0;
+  StatusCode error_code = StatusCode::kUnavailable;
 };
 
 TEST(ErrorRecordingSourceTest, ForwardsBatchesAndRecordsOnlyReadErrors) {
@@ -36,6 +37,19 @@ TEST(ErrorRecordingSourceTest, ForwardsBatchesAndRecordsOnlyReadErrors) {
   EXPECT_TRUE(source.ReadPage(1).ok());
   EXPECT_EQ(source.GetReadStatus().code(), StatusCode::kUnavailable);
   EXPECT_EQ(pages.batch_count, 2);
+}
+
+TEST(ErrorRecordingSourceTest, DamagedReplyIsNotAMalformedStructure) {
+  PartlyUnavailableSource pages;
+  pages.error_code = StatusCode::kCorrupt;
+  const auto parse_page = [&](PageNumber page_number) {
+    return ReadUnlessMalformed(pages, [&](PageSource& source) -> Result<int> {
+      RETURN_IF_ERROR(source.ReadPage(page_number));
+      return Status(StatusCode::kCorrupt, "malformed page");
+    });
+  };
+  EXPECT_TRUE(parse_page(1).ok());
+  EXPECT_EQ(parse_page(2).status().code(), StatusCode::kCorrupt);
 }
 
 }  // namespace

@@ -84,10 +84,14 @@ class ScriptRunner {
   StatementCallbacks MakeCallbacks(const RowVisitor& visit_row) {
     const auto step_statement = [this, &visit_row](sqlite3_stmt* statement) {
       int result_code = SQLITE_OK;
-      while ((result_code = sqlite3_step(statement)) == SQLITE_ROW) {
+      connection_.ClearEndedTransactionError();
+      while ((result_code = sqlite3_step(statement)) == SQLITE_ROW &&
+             connection_.GetTransactionError().ok()) {
         if (visit_row) visit_row(statement);
       }
-      if (result_code != SQLITE_DONE) error_ = GetConnectionError(connection_);
+      if (result_code != SQLITE_DONE || !connection_.GetTransactionError().ok()) {
+        error_ = GetConnectionError(connection_);
+      }
       return error_.ok();
     };
     return {step_statement, [this] { error_ = GetConnectionError(connection_); },
@@ -126,6 +130,7 @@ class ScriptRunner {
 Status GetConnectionError(Connection& connection) {
   sqlite3* handle = connection.GetHandle();
   Status cause = connection.TakeVfsError();
+  RETURN_IF_ERROR(connection.GetTransactionError());
   switch (sqlite3_errcode(handle) & 0xff) {
     case SQLITE_IOERR:
     case SQLITE_BUSY:

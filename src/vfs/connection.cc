@@ -52,6 +52,7 @@ class SqliteConnection final : public Connection {
   Status BeginRequest(const RequestOptions& options) override {
     file_in_request = &file_;
     GetLastError() = {};
+    file_.ClearEndedTransactionError();
     RETURN_IF_ERROR(session_.BeginRequest(options));
     RETURN_IF_ERROR(PrepareIndexes(options));
     const std::optional<DatabaseVersion>& version = session_.GetRequestVersion();
@@ -69,6 +70,7 @@ class SqliteConnection final : public Connection {
   void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) override {
     session_.SetStatementIndex(statement_index);
     file_.SetTakesWriterLock(takes_writer_lock);
+    file_.ClearEndedTransactionError();
   }
 
   void SetReadOnly(bool is_read_only) override { file_.SetReadOnly(is_read_only); }
@@ -94,6 +96,9 @@ class SqliteConnection final : public Connection {
   }
 
   Status TakeVfsError() override { return std::exchange(GetLastError(), {}); }
+  Status GetTransactionError() const override { return file_.GetTransactionError(); }
+  void FailTransaction(Status reason) override { file_.FailTransaction(std::move(reason)); }
+  void ClearEndedTransactionError() override { file_.ClearEndedTransactionError(); }
   CommitOutcome TakeCommitOutcome() override { return session_.TakeCommitOutcome(); }
   uint64_t GetVersion() const override { return session_.GetVersionNumber(); }
   uint64_t GetSavedCommitCount() const override { return session_.GetSavedCommitCount(); }

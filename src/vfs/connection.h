@@ -56,6 +56,15 @@ class Connection {
 
   // Returns and clears the cause of the last SQLITE_IOERR or SQLITE_BUSY that the VFS returned.
   virtual Status TakeVfsError() = 0;
+  // Returns the first failure of the current or last transaction. SQLite ignores some failures, so
+  // check it after every step: the statement has then failed, and an open transaction must be
+  // rolled back.
+  virtual Status GetTransactionError() const = 0;
+  // Makes the page reads and the commit of the current transaction fail. It calls no SQLite
+  // function. It does not apply to a transaction that has not read yet.
+  virtual void FailTransaction(Status reason) = 0;
+  // Clears the transaction error, unless SQLite still has that transaction's lock.
+  virtual void ClearEndedTransactionError() = 0;
   // Returns the outcome of the commits since the last call. SQLite's result code does not tell it.
   virtual CommitOutcome TakeCommitOutcome() = 0;
   // The manifest version of the last transaction.

@@ -52,6 +52,20 @@ TEST_F(ConnectionTest, ColdWriteReadsManifestOnceAndOwnerReadsWithNoRequest) {
   EXPECT_EQ(CountManifestRequests(StoreMethod::kGet), 1);
 }
 
+TEST_F(ConnectionTest, FailedTransactionNeitherReadsNorCommits) {
+  const auto connection = Connect(*engine_);
+  sqlite3* const handle = connection->GetHandle();
+  for (const char* sql : {"SELECT max(body) FROM t", "COMMIT"}) {
+    RunSql(handle, "BEGIN; DELETE FROM t WHERE id = 1");
+    connection->FailTransaction({StatusCode::kCancelled, "the request was cancelled"});
+    connection->ClearEndedTransactionError();
+    EXPECT_EQ(TrySql(handle, sql) & 0xff, SQLITE_IOERR);
+    EXPECT_STATUS(connection->GetTransactionError(), kCancelled);
+  }
+  EXPECT_EQ(RunSql(handle, "SELECT count(*) FROM t"), "300");
+  EXPECT_OK(connection->GetTransactionError());
+}
+
 TEST_F(ConnectionTest, TransactionSpansRequests) {
   const auto reader = Connect(*engine_);
   EXPECT_EQ(RunRequest(*reader, "BEGIN; SELECT count(*) FROM t"), "300");

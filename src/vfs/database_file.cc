@@ -98,8 +98,26 @@ std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
   return GetBoundStatement(statement);
 }
 
+void DatabaseFile::FailTransaction(Status&& reason) {
+  if (transaction_error_.ok()) transaction_error_ = std::move(reason);
+}
+
+void DatabaseFile::ClearEndedTransactionError() {
+  if (!IsLocked()) transaction_error_ = {};
+}
+
+int DatabaseFile::ReportTransactionError() const {
+  // Never SQLITE_BUSY: a caller that steps again would receive the earlier rows twice.
+  const bool is_corrupt = transaction_error_.code() == StatusCode::kCorrupt;
+  return ReportError(is_corrupt ? SQLITE_IOERR_DATA : SQLITE_IOERR_READ, transaction_error_);
+}
+
 int DatabaseFile::Lock(int level) {
   if (level >= SQLITE_LOCK_RESERVED && !AllowsWrites()) return SQLITE_READONLY;
+  ClearEndedTransactionError();
+  if (lock_level_ == SQLITE_LOCK_SHARED && !transaction_error_.ok()) {
+    return ReportTransactionError();
+  }
   Runtime& runtime = session_.GetEngine().GetRuntime();
   const TimePoint start_time = runtime.GetTime();
   last_lock_timeout_ = {};
@@ -181,6 +199,7 @@ int DatabaseFile::RestartTransaction() {
   host_.ResetLockingMode();
   write_buffer_.reset();
   session_.EndTransaction();
+  transaction_error_ = {};
   invalidator_.InvalidateAll();
   if (Status status = BeginTransaction(); !status.ok()) {
     lock_level_ = SQLITE_LOCK_NONE;
@@ -224,6 +243,7 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
 // Without a lock the file reads as empty, so that an open makes no store request. SQLite reads the
 // header again in its first transaction.
 int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
+  if (!transaction_error_.ok()) return ReportTransactionError();
   if (EmulatesFirstPage()) return exclusive_mode_guard_.ReadEmulatedPage(offset, output);
   const std::span<char> part = ClipToFileSize(offset, output, GetSize());
   Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
@@ -231,9 +251,8 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
     status = index_guard_.CheckRead(session_, host_.GetHandle(), offset);
   }
   if (!status.ok()) {
-    // Never SQLITE_BUSY: a caller that steps again would receive the earlier rows twice.
-    const bool is_corrupt = status.code() == StatusCode::kCorrupt;
-    return ReportError(is_corrupt ? SQLITE_IOERR_DATA : SQLITE_IOERR_READ, std::move(status));
+    FailTransaction(std::move(status));
+    return ReportTransactionError();
   }
   return part.size() == output.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
 }
@@ -342,6 +361,7 @@ void DatabaseFile::DiscardCachedState() {
 }
 
 Status DatabaseFile::PublishWriteBuffer() {
+  RETURN_IF_ERROR(transaction_error_);
   const auto has_changes = [](File& file) {
     const auto* database_file = dynamic_cast<DatabaseFile*>(&file);
     return database_file != nullptr && database_file->write_buffer_.has_value();

@@ -25,6 +25,9 @@ namespace coldpage {
 //
 // A commit that fails in phase two returns SQLITE_IOERR or SQLITE_FULL. After any other code SQLite
 // would keep the refused pages in its cache, and merge them into its next commit.
+//
+// SQLite ignores some failed reads, and can roll back without telling the running statement. So the
+// first failure also fails every later read, write lock and commit until the file is unlocked.
 class DatabaseFile : public File {
  public:
   DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
@@ -37,6 +40,11 @@ class DatabaseFile : public File {
   int Lock(int level) override;
   int Unlock(int level) override;
   int Control(int opcode, void* argument) override;
+
+  // See Connection.
+  void FailTransaction(Status&& reason) override;
+  const Status& GetTransactionError() const { return transaction_error_; }
+  void ClearEndedTransactionError();
 
   // The journal must not outlive this file.
   std::unique_ptr<File> CreateJournal();
@@ -77,6 +85,7 @@ class DatabaseFile : public File {
   Status EnsureWriterLock();
   int RestartTransaction();
   int ReadRange(uint64_t offset, std::span<char> output);
+  int ReportTransactionError() const;
   bool EmulatesFirstPage() const;
   int PrepareWriteBuffer(uint32_t write_length);
   // Returns the size in the header that a commit has written. Such a header has a new change
@@ -101,6 +110,7 @@ class DatabaseFile : public File {
   PragmaFilter pragma_filter_;
   ExclusiveModeGuard exclusive_mode_guard_;
   std::optional<WriteBuffer> write_buffer_;
+  Status transaction_error_;
   Status commit_error_;           // Of `write_buffer_`.
   Duration last_lock_timeout_{};  // The wait that the current call of Lock was allowed.
   int lock_level_ = SQLITE_LOCK_NONE;

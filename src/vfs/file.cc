@@ -21,8 +21,11 @@ int CallMethod(sqlite3_file* handle, const Method& method) noexcept {
     }
     return method(*file);
   } catch (const std::bad_alloc&) {
+    // This message is short enough to need no allocation.
+    GetFilePointer(handle)->FailTransaction({StatusCode::kOverloaded, "out of memory"});
     return SQLITE_IOERR_NOMEM;
   } catch (const std::exception& exception) {
+    GetFilePointer(handle)->FailTransaction({StatusCode::kInternal, exception.what()});
     return ReportError(SQLITE_IOERR, {StatusCode::kInternal, exception.what()});
   }
 }

@@ -22,6 +22,8 @@ class File {
   virtual int Lock(int /*level*/) { return SQLITE_OK; }
   virtual int Unlock(int /*level*/) { return SQLITE_OK; }
   virtual int Control(int /*opcode*/, void* /*argument*/) { return SQLITE_NOTFOUND; }
+  // Called with the cause of an exception from another method.
+  virtual void FailTransaction(Status&& /*reason*/) {}
 
   // Returns whether an ancestor of this process opened the file.
   bool IsInherited() const { return fork_generation_ != GetForkGeneration(); }

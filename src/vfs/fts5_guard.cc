@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "btree/error_recording_source.h"
 #include "btree/sqlite_coding.h"
 #include "btree/virtual_table_definition.h"
 #include "util/checksum.h"
@@ -23,8 +24,8 @@ Status WriteHashField(WriteBuffer& changes, uint32_t hash) {
 // The `sql` of each entry is that of its virtual table.
 Result<std::vector<SchemaEntry>> ListFts5DataTables(PageSource& pages,
                                                     const DatabaseHeader& header) {
-  Result<std::vector<SchemaEntry>> entries = ReadSchema(pages, header);
-  if (entries.status().code() == StatusCode::kCorrupt) return std::vector<SchemaEntry>();
+  Result<std::vector<SchemaEntry>> entries =
+      ReadUnlessMalformed(pages, [&](PageSource& source) { return ReadSchema(source, header); });
   RETURN_IF_ERROR(entries);
   std::map<std::string, std::string> sql_by_name;
   for (const SchemaEntry& entry : *entries) {

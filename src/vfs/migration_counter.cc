@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
+#include "btree/error_recording_source.h"
 #include "btree/sqlite_coding.h"
 #include "btree/tree.h"
 
@@ -10,8 +11,8 @@ namespace coldpage {
 namespace {
 
 // A malformed tree counts as absent, so that it does not block commits to other tables.
-Result<uint32_t> IgnoreCorruption(Result<uint32_t> result) {
-  return result.status().code() == StatusCode::kCorrupt ? Result<uint32_t>(0U) : std::move(result);
+Result<uint32_t> IgnoreCorruption(const auto& read, PageSource& pages, const auto& argument) {
+  return ReadUnlessMalformed(pages, [&](PageSource& source) { return read(source, argument); });
 }
 
 Result<PageNumber> ReadMigrationRootPage(PageSource& pages, const DatabaseHeader& header) {
@@ -60,7 +61,7 @@ Result<uint32_t> ReadExpectedMigrationCount(PageSource& pages) {
 Result<PageNumber> MigrationCounter::FindRootPage(PageSource& pages) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   if (schema_cookie_ != header.schema_cookie) {
-    ASSIGN_OR_RETURN(root_page_, IgnoreCorruption(ReadMigrationRootPage(pages, header)));
+    ASSIGN_OR_RETURN(root_page_, IgnoreCorruption(ReadMigrationRootPage, pages, header));
     schema_cookie_ = header.schema_cookie;
   }
   return root_page_;
@@ -78,8 +79,8 @@ Status MigrationCounter::UpdateHeader(const DatabaseVersion& base, WriteBuffer& 
   // Counting can need store requests, so it is skipped while the root page is unchanged.
   if (new_root != base_root || std::ranges::binary_search(changes.ListChangedPages(), new_root)) {
     ASSIGN_OR_RETURN(const uint32_t base_count,
-                     IgnoreCorruption(CountTreeRows(*base_pages, base_root)));
-    ASSIGN_OR_RETURN(const uint32_t new_count, IgnoreCorruption(CountTreeRows(changes, new_root)));
+                     IgnoreCorruption(CountTreeRows, *base_pages, base_root));
+    ASSIGN_OR_RETURN(const uint32_t new_count, IgnoreCorruption(CountTreeRows, changes, new_root));
     expected_count = std::max(expected_count, base_count);
     if (new_count >= expected_count) expected_count = 0;
   }
