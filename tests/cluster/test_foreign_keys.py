@@ -267,6 +267,37 @@ def test_check_uses_affinity_and_collation_of_parent_key(client: HranaClient, co
         'DROP TABLE [p"]', 'ALTER TABLE n RENAME TO [p"]', "COMMIT"]) == failed_statements
 
 
+@pytest.mark.parametrize("parent_type, parent_key, child_type, child_key", [
+    ("", "'1'", "INTEGER", "1"), ("TEXT", "'01'", "INTEGER", "1"), ("", "1", "TEXT", "'1'"),
+    ("INTEGER", "1", "TEXT", "'01'"), ("TEXT", "'1.0'", "REAL", "1")])
+@pytest.mark.parametrize("action", ["CASCADE", "SET NULL"])
+def test_rebuild_keeps_children_of_other_affinity(client: HranaClient, parent_type: str,
+                                                  parent_key: str, child_type: str, child_key: str,
+                                                  action: str) -> None:
+    client.execute_script(
+        f"{DISABLE}; CREATE TABLE parent(id {parent_type} PRIMARY KEY);"
+        f"CREATE TABLE child(parent_id {child_type} REFERENCES parent ON DELETE {action});"
+        f"INSERT INTO parent VALUES ({parent_key}); INSERT INTO child VALUES ({child_key})")
+    send_as_transaction(client, REBUILD)
+    assert client.execute(SELECT_JOINED_IDS) == [(1,)]
+
+
+def test_rebuild_commits_no_orphan_of_self_reference(client: HranaClient) -> None:
+    client.execute_script("CREATE TABLE tree(id INTEGER PRIMARY KEY, parent_id REFERENCES tree);"
+                          "INSERT INTO tree VALUES (1, NULL), (2, 1)")
+    assert list_failed_statements(client, [
+        "BEGIN", DISABLE, "CREATE TABLE copy(id INTEGER PRIMARY KEY, parent_id REFERENCES copy)",
+        "INSERT INTO copy SELECT * FROM tree WHERE id = 2", "DROP TABLE tree",
+        "ALTER TABLE copy RENAME TO tree", "COMMIT"]) == ["COMMIT"]
+
+
+def test_unenforced_write_after_enforced_write_is_checked(client: HranaClient) -> None:
+    client.execute_script(SCHEMA.format(action="CASCADE"))
+    assert list_failed_statements(client, [
+        "BEGIN", *REBUILD, "DELETE FROM items", DISABLE, "DELETE FROM parent",
+        "COMMIT"]) == ["COMMIT"]
+
+
 def test_restored_parent_rows_do_not_hide_other_violations(client: HranaClient) -> None:
     client.execute_script(f"{SCHEMA.format(action=f'NO ACTION {DEFERRED}')};"
                           f"CREATE TABLE other(item_id REFERENCES items {DEFERRED})")

@@ -23,7 +23,7 @@ REFERENCES_SQL = """
     SELECT child.name, key."from", key.on_delete,
       (SELECT name FROM pragma_table_info(?1, 'main') WHERE ifnull(name = key."to", pk))
     FROM sqlite_schema child, pragma_foreign_key_list(child.name, 'main') key
-    WHERE child.type = 'table' AND key."table" = ?1 AND child.name IS NOT ?2"""
+    WHERE child.type = 'table' AND key."table" = ?1"""
 
 
 class AllowedDifferences:
@@ -89,7 +89,8 @@ class AllowedDifferences:
         # Difference: automatic rollback.
         self.is_transaction_closed &= not TRANSACTION_PATTERN.match(sql)
         if (self.is_transaction_closed and self.protocol_version == 2
-                and not self.connection.describe_statement(sql)["is_readonly"]):
+                and (not self.connection.describe_statement(sql)["is_readonly"]
+                     or sql.startswith("SAVEPOINT"))):
             raise SqlError("TRANSACTION_CLOSED")
 
     def execute_with_foreign_keys(self, statement: Statement) -> Outcome:
@@ -121,27 +122,28 @@ class AllowedDifferences:
         return int(self.connection.query_rows("PRAGMA schema_version")[0][0] or 0)
 
     def list_child_rows(self, parent_name: str, has_parent: bool) -> list[Row]:
-        """Returns the key and ON DELETE action of the child rows with, or without, a parent row."""
-        excluded_name = parent_name if has_parent else None  # Its rows are dropped with it.
+        """Returns the key, ON DELETE action and table of the child rows with, or without, a parent
+        row."""
         rows = []
         for table_name, column_name, action, parent_column_name in self.connection.query_rows(
-                REFERENCES_SQL, parent_name, excluded_name):
+                REFERENCES_SQL, parent_name):
             keys = f"SELECT {parent_column_name!s} FROM {parent_name}" if parent_column_name else ""
             rows += self.connection.query_rows(
-                f"SELECT {column_name!s} AS key, ? FROM main.{table_name!s}"
-                f" WHERE key NOT NULL AND (key IN ({keys}) IS TRUE) = ?", action, has_parent)
+                f"SELECT {column_name!s} AS key, ?, ? FROM main.{table_name!s}"
+                f" WHERE key NOT NULL AND (key IN ({keys}) IS TRUE) = ?", action, table_name,
+                has_parent)
         return rows
 
     def list_delete_actions(self, name: str) -> set[str]:
-        """Returns the actions that SQLite would apply to rows of other tables on DROP TABLE."""
+        """Returns the actions that SQLite would apply to child rows on DROP TABLE."""
         is_enforced = self.are_foreign_keys_suspended or self.connection.configure_foreign_keys()
         temporary_names = self.connection.query_rows("SELECT name FROM sqlite_temp_schema")
         if not is_enforced or (name,) in temporary_names:
             return set()
-        return {str(action) for _, action in self.list_child_rows(name, has_parent=True)}
+        return {str(action) for _, action, _ in self.list_child_rows(name, has_parent=True)}
 
     def count_orphans(self, parent_name: str) -> Counter[SqlValue]:
-        return Counter(key for key, _ in self.list_child_rows(parent_name, has_parent=False))
+        return Counter(key for key, _, _ in self.list_child_rows(parent_name, has_parent=False))
 
     def has_new_orphans(self) -> bool:
         return not self.has_restored_parents and any(
@@ -154,7 +156,9 @@ class AllowedDifferences:
         if has_violations and actions <= {"NO ACTION", "RESTRICT"}:
             return self.connection.execute_statement(statement)
         [(is_query_only,)] = self.connection.query_rows("PRAGMA query_only")
-        if has_violations or (self.connection.is_autocommit() and not is_query_only):
+        leaves_orphans = any(row[2] != name for row in self.list_child_rows(name, has_parent=True))
+        if has_violations or (self.connection.is_autocommit() and leaves_orphans
+                              and not is_query_only):
             raise SqlError("SQLITE_CONSTRAINT")
         if not self.orphans_before_drop:
             self.schema_version_before_drop = self.read_schema_version()
@@ -187,6 +191,7 @@ class AllowedDifferences:
                 return self.connection.execute_statement(statement)
         if DML_PATTERN.match(sql) and self.connection.configure_foreign_keys():
             self.update_checked_tables()
+        self.has_restored_parents &= self.connection.configure_foreign_keys()
         outcome = self.connection.execute_statement(statement)
         if sql.startswith("ROLLBACK TO"):
             self.has_restored_parents = False

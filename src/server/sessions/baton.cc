@@ -63,7 +63,7 @@ std::optional<PortableStreamState> DecodeStatelessBaton(std::string_view baton,
   state.counts.total_change_count = std::min(ConsumeBatonField(payload), kMaxTotalChangeCount);
   state.foreign_keys_setting = static_cast<ForeignKeySetting>(
       std::clamp(ConsumeBatonField(payload), static_cast<int64_t>(ForeignKeySetting::kDefault),
-                 static_cast<int64_t>(ForeignKeySetting::kOn)));
+                 static_cast<int64_t>(ForeignKeySetting::kOnAfterOff)));
   state.has_empty_transaction = ConsumeBatonField(payload) != 0;
   // This verifies the syntax, the ranges and the checksum at once.
   if (baton != EncodeStatelessBaton(*node_id, database_name, state)) return std::nullopt;

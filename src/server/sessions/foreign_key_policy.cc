@@ -11,6 +11,10 @@ constexpr std::string_view kOrphanRemedy =
     "or run PRAGMA foreign_keys=OFF on the same connection before the transaction";
 constexpr std::string_view kDeferredViolationRemedy =
     "resolve them first, or run PRAGMA foreign_keys=OFF before the transaction";
+constexpr std::string_view kDisabledActionsRemedy =
+    "a Drizzle migration runs with foreign keys off, as in drizzle-kit, so no ON DELETE or ON "
+    "UPDATE "
+    "action applies; make the migration delete or update those rows itself";
 
 // Returns whether `status` is OK.
 bool RecordCheckResult(const Status& status, const StatementCallbacks& callbacks,
@@ -68,6 +72,19 @@ std::optional<QualifiedTableName> FindDroppedTable(sqlite3* connection, SqlToken
   return table;
 }
 
+bool IsRowChange(const SqlToken& keyword) {
+  return keyword.MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"});
+}
+
+bool CanCreateOrphans(SqlTokenizer tokenizer) {
+  if (tokenizer.SkipToken("DROP")) return tokenizer.SkipToken("TABLE");
+  if (!tokenizer.SkipToken("ALTER")) return IsRowChange(tokenizer.ReadToken());
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"REFERENCES", "RENAME"})) return true;
+  }
+  return false;
+}
+
 bool HasDeferredViolations(sqlite3* connection) {
   int has_violations = 0;
   int maximum = 0;
@@ -88,12 +105,23 @@ void ForeignKeyPolicy::SetStreamSetting(sqlite3* connection, ForeignKeySetting s
   using enum ForeignKeySetting;
   connection_ = connection;
   ClearEndedTransaction();
-  SetEnforcement(setting == kDefault ? is_on_by_default_ : setting == kOn);
+  SetEnforcement(setting == kDefault ? is_on_by_default_ : setting != kOff);
 }
 
 ForeignKeySetting ForeignKeyPolicy::GetStreamSetting() const {
   if (connection_ == nullptr) return ForeignKeySetting::kDefault;
   return is_suspended_ || IsEnforced() ? ForeignKeySetting::kOn : ForeignKeySetting::kOff;
+}
+
+ForeignKeySetting ForeignKeyPolicy::GetBatonSetting() const {
+  const ForeignKeySetting setting = GetStreamSetting();
+  return setting == ForeignKeySetting::kOn && is_on_by_default_ ? ForeignKeySetting::kDefault
+                                                                : setting;
+}
+
+void ForeignKeyPolicy::DisableActions() {
+  are_actions_disabled_ = true;
+  SetEnforcement(false);
 }
 
 bool ForeignKeyPolicy::IsEnforced() const {
@@ -111,6 +139,7 @@ void ForeignKeyPolicy::ClearEndedTransaction() {
   if (sqlite3_get_autocommit(connection_) == 0) return;
   if (std::exchange(is_suspended_, false)) SetEnforcement(true);
   orphan_checks_.clear();
+  is_savepoint_transaction_ = false;
   may_have_new_orphans_ = false;
 }
 
@@ -124,13 +153,17 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
   const bool is_autocommit = sqlite3_get_autocommit(connection_) != 0;
   const SqlTokenizer tokenizer = TokenizeFirstStatement(sqlite3_sql(statement));
   const SqlToken keyword = tokenizer.PeekToken();
+  is_savepoint_transaction_ |= is_autocommit && keyword.Matches("SAVEPOINT");
 
-  if (actions.foreign_keys_value.has_value() && !is_autocommit) {
+  if ((are_actions_disabled_ || !orphan_checks_.empty()) && !IsEnforced() &&
+      CanCreateOrphans(tokenizer)) {
+    if (!RecordCheckResult(PrepareUnenforcedChange(), callbacks, "delete those rows first")) return;
+  } else if (actions.foreign_keys_value.has_value() && !is_autocommit) {
     const Status status = ApplyPragmaInTransaction(*actions.foreign_keys_value);
     if (!RecordCheckResult(status, callbacks, kDeferredViolationRemedy)) return;
   } else if (keyword.MatchesAny({"COMMIT", "END"})) {
     if (!CheckCommit(callbacks)) return;
-  } else if (keyword.MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"})) {
+  } else if (IsRowChange(keyword)) {
     if (!RecordCheckResult(PrepareRowChange(), callbacks)) return;
   }
 
@@ -141,7 +174,7 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
     } else {
       RunDropInTransaction(statement, *dropped_table, callbacks);
     }
-  } else if (keyword.Matches("RELEASE")) {
+  } else if (keyword.Matches("RELEASE") && is_savepoint_transaction_) {
     RunRelease(statement, callbacks);
   } else if (callbacks.step_statement(statement) && !orphan_checks_.empty()) {
     if (keyword.Matches("ROLLBACK")) {
@@ -158,6 +191,7 @@ void ForeignKeyPolicy::RunStatement(sqlite3_stmt* statement, const StatementActi
 }
 
 Status ForeignKeyPolicy::ApplyPragmaInTransaction(bool value) {
+  if (are_actions_disabled_) return {};
   if (!is_transaction_implicit_ && GetStreamSetting() == ForeignKeySetting::kOff) return {};
   // Without enforcement, SQLite would not update its count of these violations.
   if (!value && HasDeferredViolations(connection_)) {
@@ -179,7 +213,14 @@ Status ForeignKeyPolicy::VerifyNoNewOrphans() {
 }
 
 bool ForeignKeyPolicy::CheckCommit(const StatementCallbacks& callbacks) {
-  return RecordCheckResult(VerifyNoNewOrphans(), callbacks);
+  return RecordCheckResult(VerifyNoNewOrphans(), callbacks,
+                           are_actions_disabled_ ? kDisabledActionsRemedy : kOrphanRemedy);
+}
+
+Status ForeignKeyPolicy::PrepareUnenforcedChange() {
+  may_have_new_orphans_ = true;
+  if (!are_actions_disabled_) return {};
+  return orphan_checks_.try_emplace("main", connection_, "main").first->second.AddAllParents();
 }
 
 // SQLite keeps one count of violations for all keys, and has not counted the orphans of rule 2. A

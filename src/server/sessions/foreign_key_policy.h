@@ -9,8 +9,9 @@
 
 namespace coldpage {
 
-// A stream's value of PRAGMA foreign_keys. Batons hold these numbers.
-enum class ForeignKeySetting { kDefault = -1, kOff, kOn };
+// A stream's value of PRAGMA foreign_keys. Batons hold these numbers. Only a node of store format 2
+// issues kOnAfterOff, which acts as kOn.
+enum class ForeignKeySetting { kDefault = -1, kOff, kOn, kOnAfterOff };
 
 struct StatementCallbacks {
   // Steps a statement to its end. After an error, it records the error and returns false.
@@ -33,8 +34,8 @@ bool DiscardsDeferredViolations(sqlite3* connection, int action, const char* fir
 // foreign_keys=OFF, but HTTP clients send it inside a transaction, where SQLite ignores it, or on
 // another stream. There are two differences from SQLite (journal/foreign-keys.md):
 //  1. Inside a transaction, OFF applies until ON or the end of the transaction.
-//  2. DROP TABLE does not change the rows of other tables that reference its rows. The commit is
-//     refused if they have no parent row by then.
+//  2. DROP TABLE runs no ON DELETE action. The commit is refused if the child rows have
+//     no parent row by then.
 class ForeignKeyPolicy {
  public:
   // With `is_transaction_implicit`, the transaction is not the user's, and pragmas act as they do
@@ -46,6 +47,12 @@ class ForeignKeyPolicy {
   void SetStreamSetting(sqlite3* connection, ForeignKeySetting setting);
   // Returns the setting that applies outside a transaction.
   ForeignKeySetting GetStreamSetting() const;
+  // As GetStreamSetting, but kDefault if it is on and so is the default. In a baton, kOn makes DROP
+  // TABLE cascade on a node of store format 2.
+  ForeignKeySetting GetBatonSetting() const;
+  // Runs the rest of the implicit transaction as libSQL's migrate() does: with foreign keys off,
+  // whatever its pragmas say. Unlike there, its commit is refused if it leaves new orphans.
+  void DisableActions();
 
   // Runs `statement`, or refuses it. A later recorded error replaces an earlier one.
   // `remaining_sql` is the rest of the script, if any, and is followed by a NUL character. Outside
@@ -64,6 +71,7 @@ class ForeignKeyPolicy {
   Status ApplyPragmaInTransaction(bool value);
   Status VerifyNoNewOrphans();
   Status PrepareRowChange();
+  Status PrepareUnenforcedChange();
   void RunRelease(sqlite3_stmt* statement, const StatementCallbacks& callbacks);
   bool RunDropInTransaction(sqlite3_stmt* statement, const QualifiedTableName& table,
                             const StatementCallbacks& callbacks);
@@ -80,6 +88,8 @@ class ForeignKeyPolicy {
   bool is_suspended_ = false;                         // By rule 1.
   std::map<std::string, OrphanCheck> orphan_checks_;  // For rule 2, by the schema's name.
   bool may_have_new_orphans_ = false;
+  bool are_actions_disabled_ = false;
+  bool is_savepoint_transaction_ = false;  // It began with SAVEPOINT, so a RELEASE can commit it.
 };
 
 }  // namespace coldpage

@@ -24,6 +24,10 @@ struct ForeignKeyDefinition {
   std::vector<std::string> parent_columns;  // Empty for the primary key.
 };
 
+// SQLite finds a parent row with the parent's affinity, but the rows that an ON DELETE action
+// changes with the child's. Both use the parent's collation.
+enum class ChildRowSet { kOrphans, kWithParent, kActionTargets };
+
 std::string GetColumnString(sqlite3_stmt* row, int column) {
   const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(row, column));
   return text == nullptr ? std::string() : std::string(text, sqlite3_column_bytes(row, column));
@@ -35,7 +39,10 @@ Status VisitQueryRows(sqlite3* connection, const std::string& sql,
   int result_code = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
   const StatementHandle handle(statement);
   while (handle && (result_code = sqlite3_step(statement)) == SQLITE_ROW) {
-    RETURN_IF_ERROR(visit_row(statement));
+    const Status status = visit_row(statement);
+    // A column whose text cannot be allocated reads as NULL.
+    if (sqlite3_errcode(connection) == SQLITE_NOMEM) break;
+    RETURN_IF_ERROR(status);
   }
   if (result_code == SQLITE_DONE) return {};
   return {StatusCode::kIoError, sqlite3_errmsg(connection)};
@@ -87,18 +94,21 @@ class ForeignKeyReader {
     return keys;
   }
 
-  // Returns whether any child row has a parent row.
+  // Returns whether any child row matches a parent row, in either of SQLite's comparisons.
   Result<bool> HasMatchingRow(const ForeignKeyDefinition& key) const {
-    ASSIGN_OR_RETURN(const std::string rows, FormatChildRows(key, /*has_parent_row=*/true));
-    ASSIGN_OR_RETURN(const auto values,
-                     QueryFirstColumn(connection_, fmt::format("SELECT 1 {} LIMIT 1", rows)));
-    return !values.empty();
+    for (const ChildRowSet row_set : {ChildRowSet::kWithParent, ChildRowSet::kActionTargets}) {
+      ASSIGN_OR_RETURN(const std::string rows, FormatChildRows(key, row_set));
+      ASSIGN_OR_RETURN(const auto values,
+                       QueryFirstColumn(connection_, fmt::format("SELECT 1 {} LIMIT 1", rows)));
+      if (!values.empty()) return true;
+    }
+    return false;
   }
 
   // The hash is that of the values as text, because a rebuild can change a column's affinity.
   Status VisitOrphans(const ForeignKeyDefinition& key,
                       const std::function<Status(uint64_t key_hash)>& visit_orphan) const {
-    ASSIGN_OR_RETURN(const std::string rows, FormatChildRows(key, /*has_parent_row=*/false));
+    ASSIGN_OR_RETURN(const std::string rows, FormatChildRows(key, ChildRowSet::kOrphans));
     std::string columns;
     for (const std::string& name : key.child_columns) {
       columns += fmt::format("{}child.{}", columns.empty() ? "" : ", ", QuoteIdentifier(name));
@@ -144,20 +154,23 @@ class ForeignKeyReader {
   }
 
   // Returns FROM and WHERE clauses. They omit the rows with a NULL in the key.
-  Result<std::string> FormatChildRows(const ForeignKeyDefinition& key, bool has_parent_row) const {
+  Result<std::string> FormatChildRows(const ForeignKeyDefinition& key, ChildRowSet row_set) const {
+    const bool has_parent_row = row_set != ChildRowSet::kOrphans;
+    const bool uses_child_affinity = row_set == ChildRowSet::kActionTargets;
     ASSIGN_OR_RETURN(const auto parent_columns, ResolveParentColumns(key));
     std::string sql =
         fmt::format("FROM {}.{} AS child", quoted_schema_name_, QuoteIdentifier(key.child.name));
     if (!parent_columns.empty()) {
-      sql += fmt::format(" {} JOIN {}.{} AS parent ON 1", has_parent_row ? "CROSS" : "LEFT",
-                         quoted_schema_name_, QuoteIdentifier(key.parent_name));
+      if (!uses_child_affinity) sql += has_parent_row ? " CROSS" : " LEFT";
+      sql += fmt::format(" JOIN {}.{} AS parent ON 1", quoted_schema_name_,
+                         QuoteIdentifier(key.parent_name));
     }
     std::string parent_value = "NULL";
     for (size_t index = 0; index < parent_columns.size(); ++index) {
       parent_value = "parent." + QuoteIdentifier(parent_columns[index]);
-      // With the unary plus, the parent's affinity and collation apply, as in a foreign key.
-      sql += fmt::format(" AND {} = +child.{}", parent_value,
-                         QuoteIdentifier(key.child_columns[index]));
+      // A unary plus removes its operand's affinity.
+      sql += fmt::format(" AND {}{} = {}child.{}", uses_child_affinity ? "+" : "", parent_value,
+                         uses_child_affinity ? "" : "+", QuoteIdentifier(key.child_columns[index]));
     }
     sql += fmt::format(" WHERE {} {}", parent_value, has_parent_row ? "NOTNULL" : "ISNULL");
     for (const std::string& name : key.child_columns) {
@@ -179,8 +192,7 @@ Result<std::optional<ChildTable>> FindChildTable(sqlite3* connection,
   std::partition(keys.begin(), keys.end(),
                  [](const auto& key) { return key.child.has_delete_action; });
   for (const ForeignKeyDefinition& key : keys) {
-    const bool is_self_reference = ConvertToLowerCase(key.child.name) == key.parent_name;
-    if (key.parent_name != parent.table_name || is_self_reference) continue;
+    if (key.parent_name != parent.table_name) continue;
     ASSIGN_OR_RETURN(const bool has_matching_row, reader.HasMatchingRow(key));
     if (has_matching_row) return std::optional(key.child);
   }
@@ -244,8 +256,8 @@ Status OrphanCheck::VerifyNoNewOrphans() const {
     RETURN_IF_ERROR(reader.VisitOrphans(key, [&](uint64_t key_hash) {
       if (--counts[key_hash] >= 0) return Status();
       return MakeError(StatusCode::kPreconditionFailed,
-                       "after DROP TABLE, rows of table {} would have no parent row in table {}",
-                       key.child.name, key.parent_name);
+                       "rows of table {} would have no parent row in table {}", key.child.name,
+                       key.parent_name);
     }));
   }
   return {};

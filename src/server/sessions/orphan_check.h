@@ -24,8 +24,8 @@ struct ChildTable {
   bool has_delete_action = false;  // CASCADE, SET NULL or SET DEFAULT.
 };
 
-// Returns another table with a row that references a row of `parent`, preferably one with a delete
-// action.
+// Returns a table with a row that references a row of `parent`, preferably one with a delete
+// action. It can be `parent` itself.
 Result<std::optional<ChildTable>> FindChildTable(sqlite3* connection,
                                                  const QualifiedTableName& parent);
 

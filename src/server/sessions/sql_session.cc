@@ -35,6 +35,12 @@ bool HasReadOnlyToken(sqlite3* connection, std::string_view begin_sql) {
   return result != SQLITE_OK;
 }
 
+ApiError MakeClosedTransactionError() {
+  return {"TRANSACTION_CLOSED",
+          "an earlier error rolled the transaction back; send ROLLBACK or BEGIN before the next "
+          "write or savepoint"};
+}
+
 }  // namespace
 
 SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionOptions& options,
@@ -275,11 +281,7 @@ std::optional<ApiError> SqlSession::CheckWriteIsAllowed() const {
     return ApiError{"SQLITE_READONLY", "attempt to write with a read-only token"};
   }
   if (!write_refusal_.ok()) return ToStatementError(write_refusal_);
-  if (has_undetected_rollback_) {
-    return ApiError{"TRANSACTION_CLOSED",
-                    "an earlier error rolled the transaction back; send ROLLBACK or BEGIN before "
-                    "the next write"};
-  }
+  if (has_undetected_rollback_) return MakeClosedTransactionError();
   return std::nullopt;
 }
 
@@ -313,6 +315,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   const bool was_autocommit = IsAutocommit();
   if (!is_explain && (prepared.actions.begins_transaction || prepared.actions.ends_transaction)) {
     has_undetected_rollback_ = false;
+  }
+  // SAVEPOINT would begin a new transaction, and the client's COMMIT would then succeed.
+  if (has_undetected_rollback_ && prepared.actions.begins_savepoint && !is_explain) {
+    return {MakeClosedTransactionError()};
   }
   if (is_write) {
     if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
@@ -443,7 +449,7 @@ bool SqlSession::HasEmptyTransaction() const {
 }
 
 PortableStreamState SqlSession::GetPortableState() const {
-  return {GetChangeCounts(handle_), foreign_keys_.GetStreamSetting(), HasEmptyTransaction()};
+  return {GetChangeCounts(handle_), foreign_keys_.GetBatonSetting(), HasEmptyTransaction()};
 }
 
 Status SqlSession::SetPortableState(const PortableStreamState& state) {

@@ -25,6 +25,9 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
       begins_transaction = std::string_view(first) == "BEGIN";
       ends_transaction = !begins_transaction;
       break;
+    case SQLITE_SAVEPOINT:
+      begins_savepoint = std::string_view(first) == "BEGIN";
+      break;
     case SQLITE_DROP_TABLE:
     case SQLITE_DROP_TEMP_TABLE:
     case SQLITE_DROP_VIEW:

@@ -14,6 +14,7 @@ struct StatementActions {
   bool reads_table_without_columns = false;
   bool calls_count = false;
   bool begins_transaction = false;
+  bool begins_savepoint = false;
   bool ends_transaction = false;           // COMMIT, END, or ROLLBACK without TO.
   bool drops_table = false;                // Also a view or a virtual table.
   std::optional<bool> foreign_keys_value;  // The argument of PRAGMA foreign_keys.
