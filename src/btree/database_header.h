@@ -21,7 +21,7 @@ inline constexpr size_t kSchemaCookieOffset = 40;
 inline constexpr size_t kVersionValidForOffset = 92;
 
 // Coldpage's own fields are in the header's reserved bytes. SQLite ignores those bytes, but its
-// file format requires zeros, so export clears them.
+// file format requires zeros, so export clears all but a count of migrations.
 inline constexpr size_t kReservedFieldsOffset = 72;
 inline constexpr size_t kReservedFieldsSize = 20;
 // This tag and a big-endian count of migrations.

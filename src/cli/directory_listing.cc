@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <regex>
 #include <set>
 #include <vector>
 
@@ -21,7 +22,9 @@ std::string RemoveSuffix(std::string name, std::initializer_list<std::string_vie
 }
 
 std::string RemoveJournalSuffix(const std::string& name) {
-  return RemoveSuffix(name, {"-wal", "-shm", "-journal"});
+  // The last one is the super-journal of a transaction that writes several files.
+  static const std::regex kPattern("-(wal|shm|journal|mj[0-9A-F]{9})$");
+  return std::regex_replace(name, kPattern, "");
 }
 
 std::string RemoveDatabaseSuffix(const std::string& name) {
@@ -33,6 +36,11 @@ bool HasDatabaseMagic(const fs::directory_entry& entry) {
   std::string bytes(kDatabaseMagic.size(), '?');
   std::ifstream(entry.path(), std::ios::binary).read(bytes.data(), kDatabaseMagic.size());
   return bytes == kDatabaseMagic;
+}
+
+bool IsJournalFile(const fs::directory_entry& entry) {
+  const std::string name = entry.path().filename();
+  return RemoveJournalSuffix(name) != name && !HasDatabaseMagic(entry);
 }
 
 // Such as a lock file, which SQLite would read as an empty database.
@@ -75,9 +83,8 @@ class DirectoryLister {
       if (HasDatabaseMagic(entry)) ReportOmission(entry, "its name starts with a dot");
       return {};
     }
-    const std::string main_file_name = RemoveJournalSuffix(file_name);
-    if (main_file_name != file_name && !HasDatabaseMagic(entry)) {
-      if (!fs::exists(directory_ / main_file_name)) {
+    if (IsJournalFile(entry)) {
+      if (!fs::exists(directory_ / RemoveJournalSuffix(file_name))) {
         ReportOmission(entry, "its database file is missing");
       }
       return {};
@@ -110,13 +117,15 @@ class DirectoryLister {
              entry(subdirectory, fs::directory_options::follow_directory_symlink),
          end;
          entry != end; ++entry) {
+      const std::string file_name = entry->path().filename();
+      // A journal can disappear at any time.
+      if (!entry->is_directory() && IsJournalFile(*entry)) continue;
       // Symbolic links can repeat a file or form a cycle.
       if (!visited_paths.insert(fs::weakly_canonical(*entry)).second) {
         entry.disable_recursion_pending();
         continue;
       }
       // An empty, damaged or encrypted database counts, so that no backup is imported in its place.
-      const std::string file_name = entry->path().filename();
       if (HasDatabaseMagic(*entry) || (!entry->is_directory() && !file_name.starts_with('.') &&
                                        RemoveDatabaseSuffix(file_name) != file_name)) {
         paths.push_back(entry->path().lexically_relative(directory_));

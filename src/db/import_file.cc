@@ -21,6 +21,7 @@ Result<ImportFile> ImportFile::Open(const EngineContext& engine, const std::stri
   const uint64_t file_bytes = std::filesystem::file_size(path, error);
   if (options.file_copy_memory != nullptr && !error &&
       (!can_block_writers || file_bytes <= kMaxCopyMemoryBytes)) {
+    file_options.can_block_writers = false;
     file_options.max_memory_bytes = std::min(file_bytes, kMaxCopyMemoryBytes);
     file_options.max_wal_bytes = kMaxWalMemoryBytes;
     uint64_t wal_bytes = std::filesystem::file_size(path + "-wal", error);

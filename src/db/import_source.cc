@@ -1,20 +1,13 @@
 #include "db/import_source.h"
 
 #include <filesystem>
-#include <fstream>
 
-#include "btree/database_header.h"
 #include "db/transfer.h"
 #include "db/version_history.h"
 #include "pack/file_metadata.h"
-#include "pack/page_reader.h"
 
 namespace coldpage {
 namespace {
-
-// A WAL database accepts commits during its import, and they need not change its page 1.
-constexpr auto kMaxWalImportDuration = std::chrono::minutes(10);
-constexpr uint32_t kComparedSamplePageCount = 8;
 
 FileMetadata ReadSourceFileMetadata(const std::string& path) {
   std::error_code ignored;
@@ -24,44 +17,22 @@ FileMetadata ReadSourceFileMetadata(const std::string& path) {
   return ReadFileMetadata(resolved_path, {"", "-journal", "-wal", "-shm"});
 }
 
-bool IsRollbackJournalFile(const std::string& path) {
-  std::string start(kDatabaseHeaderSize, '\0');
-  std::ifstream(path, std::ios::binary).read(start.data(), kDatabaseHeaderSize);
-  const Result<DatabaseHeader> header = ParseDatabaseHeader(start);
-  return header.ok() && !header->is_wal;
-}
-
-// If `is_file_older` than the import and has the same change counter, a sample is compared.
-Result<bool> HasEqualPages(PageSource& file, PageSource& imported, bool is_file_older) {
-  const uint32_t page_count = file.GetPageCount();
-  if (page_count == 0) return true;
-  ASSIGN_OR_RETURN(const Bytes file_page, file.ReadPage(1));
-  ASSIGN_OR_RETURN(const Bytes imported_page, imported.ReadPage(1));
-  std::vector<PageNumber> page_numbers = ListAllPages(page_count);
-  if (is_file_older && file_page.view() == imported_page.view()) {
-    const uint32_t stride = std::max(page_count / kComparedSamplePageCount, 1U);
-    std::erase_if(page_numbers, [&](PageNumber page_number) { return page_number % stride != 0; });
-  }
-  ASSIGN_OR_RETURN(const uint64_t file_checksum, SumPageChecksums(file, page_numbers));
-  ASSIGN_OR_RETURN(const uint64_t imported_checksum, SumPageChecksums(imported, page_numbers));
-  return file_checksum == imported_checksum;
-}
-
 // For a manifest without a valid import source. Compares `file` with each retained version that
 // has no commits, as that of an import has.
 Result<bool> MatchesRetainedImport(DatabaseHandle& database, const Manifest& manifest,
-                                   PageSource& file, const std::string& file_path) {
+                                   const ImportFile& file) {
   const FetchContext context{.priority = Priority::kLarge, .reason = "compare with file"};
-  WallTime change_time = ReadSourceFileMetadata(file_path).change_time;
-  if (!IsRollbackJournalFile(file_path)) change_time += kMaxWalImportDuration;
   ArchiveReader archive(database.GetEngine().scheduler, context, /*caches_nodes=*/true);
   bool is_match = false;
   const auto compare_version = [&](const RetainedVersion& retained) -> Status {
-    if (retained.commit_number() != 0 || retained.page_count() != file.GetPageCount()) return {};
+    if (retained.commit_number() != 0 || retained.page_count() != file.pages->GetPageCount()) {
+      return {};
+    }
     ASSIGN_OR_RETURN(const DatabaseVersion version,
                      database.BeginReadAt(std::to_string(retained.version()), context));
-    ASSIGN_OR_RETURN(is_match, HasEqualPages(file, *CreatePageSource(version.snapshot, context),
-                                             change_time < version.time));
+    ASSIGN_OR_RETURN(const PageChecksums checksums,
+                     DownloadPageChecksums(database.GetEngine(), version.snapshot));
+    is_match = checksums == file.page_checksums;
     return is_match ? Status(StatusCode::kCancelled, "the search is complete") : Status();
   };
   const Status status = VisitVersions(archive, manifest, "", UINT64_MAX, compare_version);
@@ -110,8 +81,7 @@ Status CheckFileIsImported(Engine& engine, const std::string& file_path,
     if (file.source.page_checksum() == source.page_checksum()) return {};
     return MakeFileMismatchError(manifest, "the file differs from the one that was imported");
   }
-  ASSIGN_OR_RETURN(const bool is_match,
-                   MatchesRetainedImport(*database, manifest, *file.pages, file_path));
+  ASSIGN_OR_RETURN(const bool is_match, MatchesRetainedImport(*database, manifest, file));
   if (is_match) return {};
   return MakeFileMismatchError(manifest, "the file matches no import among its retained versions");
 }

@@ -27,16 +27,6 @@ FetchOptions MakePageChecksumOptions(const std::string& database_name) {
 
 }  // namespace
 
-Result<uint64_t> SumPageChecksums(PageSource& pages, std::span<const PageNumber> page_numbers) {
-  uint64_t sum = 0;
-  const auto add_page = [&](PageNumber page_number, std::string_view page) {
-    sum += ComputePageChecksum(page_number, page);
-    return Status();
-  };
-  RETURN_IF_ERROR(VisitPages(pages, page_numbers, add_page));
-  return sum;
-}
-
 Result<PageChecksums> ComputePageChecksums(Runtime& runtime, PageSource& pages,
                                            size_t concurrency) {
   PageChecksums checksums(pages.GetPageCount());

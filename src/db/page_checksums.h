@@ -13,7 +13,6 @@ namespace coldpage {
 using PageChecksums = std::vector<uint64_t>;  // Starts with page 1.
 
 // The checksum of page 1 ignores the header's counters and reserved bytes.
-Result<uint64_t> SumPageChecksums(PageSource& pages, std::span<const PageNumber> page_numbers);
 Result<PageChecksums> ComputePageChecksums(Runtime& runtime, PageSource& pages, size_t concurrency);
 
 // Returns whether the manifest's `import_source` describes the last replacement of its pages.

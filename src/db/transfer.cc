@@ -212,7 +212,9 @@ Status ImportDatabase(Engine& engine, const std::string& file_path,
   ASSIGN_OR_RETURN(ImportFile file,
                    ImportFile::Open(context, file_path, options, /*can_block_writers=*/true));
   if (options.should_overwrite && file.pages->GetPageCount() == 0) check_manifest = CheckHasNoPages;
-  if (latest->manifest.state() == Manifest::LIVE || latest->manifest.deletion_time() != 0) {
+  // A forced import also replaces a database that is still being created.
+  if (latest->manifest.deletion_time() != 0 ||
+      (options.should_overwrite && latest->manifest.state() != Manifest::ABSENT)) {
     file.source.set_required_path_hash(HashFilePath(file_path));
   }
   RETURN_IF_ERROR(file.PrepareIndexes(database->GetEngine()));

@@ -82,8 +82,9 @@ class DatabaseUpdate {
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
     if (updatable.ok() && source.page_checksum() == file_.source.page_checksum()) return false;
     if (file_.pages->GetPageCount() == 0) RETURN_IF_ERROR(CheckHasNoPages(base_));
-    if (updatable.ok() && !options_.should_overwrite) {
-      file_.source.set_required_path_hash(source.required_path_hash());
+    if (!is_new) {
+      file_.source.set_required_path_hash(options_.should_overwrite ? HashFilePath(file_path)
+                                                                    : source.required_path_hash());
     }
     RETURN_IF_ERROR(FindChangedPages());
     if (!ShouldPackAllPages()) StartCommitRequests();

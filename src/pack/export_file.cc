@@ -65,8 +65,13 @@ class PageWriter {
     std::string first_page;
     if (page_number == 1 && page.starts_with(kDatabaseMagic)) {
       first_page = page;
-      page =
-          first_page.replace(kReservedFieldsOffset, kReservedFieldsSize, kReservedFieldsSize, '\0');
+      // Without the count of lost ids, an import would let those migrations run again.
+      const size_t kept_size = page.substr(kMigrationFieldOffset).starts_with(kMigrationFieldTag)
+                                   ? kMigrationFieldSize
+                                   : 0;
+      std::fill_n(&first_page[kReservedFieldsOffset + kept_size], kReservedFieldsSize - kept_size,
+                  '\0');
+      page = first_page;
     }
     const uint64_t offset = (page_number - 1) * page_size_;
     if (options_.observe_write) RETURN_IF_ERROR(options_.observe_write(offset, page));
@@ -170,20 +175,38 @@ Status CopyOwnerAndMode(const ReplacedFile& replaced, const FileDescriptor& file
   return fchmod(file.get(), replaced.mode) == 0 ? Status() : MakeErrnoError("set file mode");
 }
 
+// Replaces the file at `path`, and removes its journals. After a failure, it has them again.
+Status ReplaceFile(const std::string& temporary_path, const std::string& path) {
+  Status status;
+  for (const char* suffix : kJournalSuffixes) {
+    if (std::rename((path + suffix).c_str(), (temporary_path + suffix).c_str()) != 0 &&
+        errno != ENOENT) {
+      status = MakeErrnoError(fmt::format("rename {}{}", path, suffix));
+      break;
+    }
+  }
+  if (status.ok() && std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    status = MakeErrnoError("rename file");
+  }
+  for (const char* suffix : kJournalSuffixes) {
+    const std::string journal_path = temporary_path + suffix;
+    if (status.ok()) {
+      unlink(journal_path.c_str());
+    } else if (access(journal_path.c_str(), F_OK) == 0 &&
+               std::rename(journal_path.c_str(), (path + suffix).c_str()) != 0) {
+      status = MakeError(status.code(), "{}; rename {} to {}{} before opening the file",
+                         status.message(), journal_path, path, suffix);
+    }
+  }
+  return status;
+}
+
 Status PublishFile(const std::string& temporary_path, const std::string& path,
                    bool should_overwrite) {
   const FileDescriptor directory(open(fs::path(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
   if (!directory.IsOpen()) return MakeErrnoError("open directory");
-  if (should_overwrite) {
-    for (const char* suffix : kJournalSuffixes) {
-      if (unlink((path + suffix).c_str()) != 0 && errno != ENOENT) {
-        return MakeErrnoError(fmt::format("remove {}{}", path, suffix));
-      }
-    }
-  } else {
-    RETURN_IF_ERROR(CheckPathIsUnused(path));
-  }
-  if (std::rename(temporary_path.c_str(), path.c_str()) != 0) return MakeErrnoError("rename file");
+  if (!should_overwrite) RETURN_IF_ERROR(CheckPathIsUnused(path));
+  RETURN_IF_ERROR(ReplaceFile(temporary_path, path));
   if (fsync(directory.get()) != 0) return MakeErrnoError("sync directory");
   return {};
 }

@@ -9,6 +9,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <set>
 
 #include "btree/database_header.h"
 #include "btree/sqlite_coding.h"
@@ -57,7 +58,13 @@ Status WaitForSharedLock(const FileDescriptor& file) {
   const TimePoint deadline = runtime.GetTime() + kLockTimeout;
   while (true) {
     Status status = AcquireSharedLock(file);
-    if (status.code() != StatusCode::kBusy || runtime.GetTime() > deadline) return status;
+    if (status.code() != StatusCode::kBusy) return status;
+    if (runtime.GetTime() > deadline) {
+      return MakeError(StatusCode::kBusy,
+                       "{}; retry after its transaction has ended, or close it if it uses "
+                       "locking_mode=EXCLUSIVE",
+                       status.message());
+    }
     runtime.SleepFor(kLockRetryInterval);
   }
 }
@@ -117,22 +124,56 @@ Status RecoverCopy(const std::string& copy_path) {
   return {};
 }
 
+// SQLite reads pages past the end of a file as zeros. So each page of its copy that is past the end
+// of the file at `path` must come from the WAL. A hot journal adds none, because a commit shortens
+// a file only after it has removed the journal.
+Status CheckCopyIsComplete(const std::string& path, const std::string& copy_path) {
+  struct stat status = {};
+  if (stat(path.c_str(), &status) != 0) return MakeErrnoError("stat file");
+  ASSIGN_OR_RETURN(FileDescriptor copy_file, OpenRegularFile(copy_path));
+  ASSIGN_OR_RETURN(const auto copy, CreateFileSource(std::move(copy_file)));
+  const uint32_t page_size = copy->GetPageSize();
+  const uint64_t file_page_count = status.st_size / page_size;
+  if (copy->GetPageCount() <= file_page_count) return {};
+  std::set<PageNumber> complete_pages = {static_cast<PageNumber>(kPendingByte / page_size + 1)};
+  const Result<FileDescriptor> wal = OpenRegularFile(path + "-wal");
+  if (wal.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(wal);
+  std::string frame(kWalFrameHeaderSize + page_size, '\0');
+  for (uint64_t offset = kWalHeaderSize; wal.ok(); offset += frame.size()) {
+    ASSIGN_OR_RETURN(const size_t byte_count, ReadAt(*wal, offset, frame));
+    if (byte_count < frame.size()) break;
+    const PageNumber page_number = LoadBigEndian32(frame.data());
+    if (page_number <= file_page_count || page_number > copy->GetPageCount()) continue;
+    ASSIGN_OR_RETURN(const Bytes page, copy->ReadPage(page_number));
+    if (frame.ends_with(page.view())) complete_pages.insert(page_number);
+  }
+  for (PageNumber page_number = file_page_count + 1; page_number <= copy->GetPageCount();
+       ++page_number) {
+    if (complete_pages.contains(page_number)) continue;
+    return MakeError(StatusCode::kInvalidArgument,
+                     "truncated: the file has {} bytes, and lacks page {} of {}", status.st_size,
+                     page_number, copy->GetPageCount());
+  }
+  return {};
+}
+
 // Starts a read transaction, and returns its schema cookie.
 Result<uint32_t> BeginReadTransaction(sqlite3* connection) {
   uint32_t schema_cookie = 0;
   const auto store_cookie = [](void* output, int, char** values, char**) {
+    if (values[0] == nullptr) return 1;
     *static_cast<uint32_t*>(output) = std::strtol(values[0], nullptr, 10);
     return 0;
   };
   const int code = sqlite3_exec(connection, "BEGIN; PRAGMA schema_version", store_cookie,
                                 &schema_cookie, nullptr);
-  if (code != SQLITE_OK) return MakeSqliteError(connection, "read the WAL database");
+  if (code != SQLITE_OK) return MakeSqliteError(connection, "read the database");
   return schema_cookie;
 }
 
-// Copies a WAL database inside one read transaction, which does not block its writers. Returns the
-// schema cookie, which SQLite does not copy.
-Result<uint32_t> BackUpDatabase(const std::string& path, const std::string& copy_path) {
+// Copies a database inside one read transaction, which does not block the writers of a WAL
+// database.
+Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
   ASSIGN_OR_RETURN(const SqliteHandle source, OpenConnection(path, SQLITE_OPEN_READONLY));
   ASSIGN_OR_RETURN(const uint32_t schema_cookie, BeginReadTransaction(source.get()));
   ASSIGN_OR_RETURN(const SqliteHandle copy,
@@ -141,8 +182,14 @@ Result<uint32_t> BackUpDatabase(const std::string& path, const std::string& copy
   sqlite3_backup* backup = sqlite3_backup_init(copy.get(), "main", source.get(), "main");
   const int code = backup == nullptr ? SQLITE_ERROR : sqlite3_backup_step(backup, -1);
   sqlite3_backup_finish(backup);
-  if (code != SQLITE_DONE) return MakeSqliteError(copy.get(), "copy the WAL database");
-  return schema_cookie;
+  if (code != SQLITE_DONE) return MakeSqliteError(copy.get(), "copy the database");
+  RETURN_IF_ERROR(CheckCopyIsComplete(path, copy_path));
+  // SQLite does not copy the schema cookie.
+  const FileDescriptor copy_file(open(copy_path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!copy_file.IsOpen()) return MakeErrnoError(fmt::format("open {}", copy_path));
+  std::string field(sizeof(schema_cookie), '\0');
+  StoreBigEndian32(field.data(), schema_cookie);
+  return WriteAt(copy_file, kSchemaCookieOffset, field);
 }
 
 // Returns a value that changes when the database file is written or its WAL restarts.
@@ -161,29 +208,25 @@ Result<FileDescriptor> CreateRecoveredCopy(const FileDescriptor& file, const std
     ScratchDirectory directory;
     ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
     RETURN_IF_ERROR(CopyWithJournals(path, copy_path));
+    Status status = RecoverCopy(copy_path);
+    if (status.ok()) status = CheckCopyIsComplete(path, copy_path);
     ASSIGN_OR_RETURN(const std::string new_fingerprint, GetFileFingerprint(file, path));
     if (new_fingerprint == fingerprint) {
-      RETURN_IF_ERROR(RecoverCopy(copy_path));
+      RETURN_IF_ERROR(status);
       return OpenRegularFile(copy_path);
     }
   }
   ScratchDirectory directory;
   ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
-  ASSIGN_OR_RETURN(const uint32_t schema_cookie, BackUpDatabase(path, copy_path));
-  FileDescriptor copy(open(copy_path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!copy.IsOpen()) return MakeErrnoError(fmt::format("open {}", copy_path));
-  std::string field(sizeof(schema_cookie), '\0');
-  StoreBigEndian32(field.data(), schema_cookie);
-  RETURN_IF_ERROR(WriteAt(copy, kSchemaCookieOffset, field));
-  return copy;
+  RETURN_IF_ERROR(BackUpDatabase(path, copy_path));
+  return OpenRegularFile(copy_path);
 }
 
 Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path,
                                                      const SqliteFileOptions& options) {
   ASSIGN_OR_RETURN(FileDescriptor file, OpenRegularFile(path));
-  ASSIGN_OR_RETURN(const struct stat status, GetFileStatus(file));
   std::shared_ptr<FileCopy> copy;
-  if (!options.can_block_writers || std::cmp_less_equal(status.st_size, options.max_memory_bytes)) {
+  if (!options.can_block_writers) {
     copy = std::make_shared<FileCopy>(options.max_memory_bytes, options.concurrency);
     ASSIGN_OR_RETURN(auto source, CopyWithoutLock(file, path, copy, options.max_wal_bytes));
     if (source) return source;
@@ -211,6 +254,17 @@ Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path,
       OpenResolvedPath(error ? path : resolved_path, options);
   if (!source.ok()) return source.status().AddContext(path);
   return source;
+}
+
+Status RunWithSqliteCopy(const std::string& path,
+                         const std::function<Status(const std::string& copy_path)>& run) {
+  std::error_code error;
+  const std::string resolved_path = fs::canonical(path, error);
+  if (error) return MakeError(StatusCode::kIoError, "{}: {}", path, error.message());
+  ScratchDirectory directory;
+  ASSIGN_OR_RETURN(const std::string copy_path, directory.Create());
+  const Status status = BackUpDatabase(resolved_path, copy_path);
+  return status.ok() ? run(copy_path) : status.AddContext(path);
 }
 
 Result<std::unique_ptr<PageSource>> CreateModifiedCopy(

@@ -13,8 +13,8 @@ namespace coldpage {
 struct SqliteFileOptions {
   uint64_t max_memory_bytes = 0;  // For a copy of the file.
   uint64_t max_wal_bytes = 0;     // For a copy of its WAL, in addition.
-  // Whether a rollback-journal file above `max_memory_bytes` is read in place, which makes its
-  // writers wait until the source is destroyed. Otherwise the rest of its copy is in TMPDIR.
+  // Whether a rollback-journal file is read in place, which makes its writers wait until the source
+  // is destroyed. Otherwise the part of its copy above `max_memory_bytes` is in TMPDIR.
   bool can_block_writers = true;
   size_t concurrency = 1;  // Tasks that copy the file.
 };
@@ -31,6 +31,11 @@ struct SqliteFileOptions {
 // truncated, or kBusy if a writer holds an exclusive lock for too long. Blocks.
 Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path,
                                                    const SqliteFileOptions& options = {});
+
+// Lets SQLite copy the file at `path` to TMPDIR, which keeps the locks of this process's
+// connections, and calls `run` with the copy. Blocks.
+Status RunWithSqliteCopy(const std::string& path,
+                         const std::function<Status(const std::string& copy_path)>& run);
 
 // Copies `pages` to TMPDIR, calls `modify` inside a write transaction on the copy, and returns the
 // committed result. Blocks.

@@ -1,13 +1,14 @@
 #include "pack/sqlite_locks.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cerrno>
+#include <filesystem>
 
 namespace coldpage {
 namespace {
 
-constexpr off_t kPendingByte = 0x40000000;
 constexpr off_t kReservedByte = kPendingByte + 1;
 constexpr off_t kFirstSharedByte = kPendingByte + 2;
 constexpr off_t kSharedByteCount = 510;
@@ -56,6 +57,22 @@ Result<bool> IsWalIndexInUse(const std::string& path) {
   if (file.IsOpen()) return IsByteLocked(file, kWalIndexConnectionByte);
   if (errno == ENOENT) return false;
   return MakeErrnoError(fmt::format("open {}-shm", path));
+}
+
+Result<bool> IsFileOpenInProcess(const std::string& path) {
+  struct stat file_status = {};
+  if (stat(path.c_str(), &file_status) != 0 || file_status.st_size == 0) return false;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
+       entry.increment(error)) {
+    struct stat status = {};
+    if (stat(entry->path().c_str(), &status) == 0 && status.st_dev == file_status.st_dev &&
+        status.st_ino == file_status.st_ino) {
+      return true;
+    }
+  }
+  if (error) return MakeError(StatusCode::kIoError, "list /proc/self/fd: {}", error.message());
+  return false;
 }
 
 }  // namespace coldpage

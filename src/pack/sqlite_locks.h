@@ -11,6 +11,7 @@
 namespace coldpage {
 
 inline constexpr std::chrono::milliseconds kLockRetryInterval(1);
+inline constexpr off_t kPendingByte = 0x40000000;  // SQLite never writes its page.
 
 // The byte-range locks of SQLite's unix VFS. They are held until `file` is closed. Both return
 // kBusy if another connection holds a conflicting lock.
@@ -22,5 +23,8 @@ Result<bool> HasReservedLock(const FileDescriptor& file);
 Result<bool> HasExclusiveLock(const FileDescriptor& file);
 // Returns whether a connection has the WAL index (-shm) of the database at `path` open.
 Result<bool> IsWalIndexInUse(const std::string& path);
+// Returns whether this process has a descriptor of the nonempty file at `path`. Closing another one
+// would then release the POSIX locks of its SQLite connections. Does not open the file.
+Result<bool> IsFileOpenInProcess(const std::string& path);
 
 }  // namespace coldpage

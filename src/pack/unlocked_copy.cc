@@ -2,7 +2,9 @@
 //  1. The file did not change during an interval in which it had no exclusive lock, no hot journal
 //     and no WAL. A recent file's times can repeat, so two passes must also read the same bytes.
 //  2. The WAL's header is the same before the pass and after the WAL was read. The WAL then did not
-//     restart, so it has every page that a checkpoint wrote during the pass.
+//     restart, so it has every page that a checkpoint wrote during the pass. While a
+//     connection is open, only the WAL index tells which frames are committed. A connection with an
+//     exclusive lock can keep that index in its own memory.
 
 #include "pack/unlocked_copy.h"
 
@@ -17,10 +19,9 @@ namespace {
 
 constexpr std::chrono::seconds kUnlockedCopyTimeout(1);  // From the end of the first attempt.
 
-// Returns null if `wal_bytes` does not complete `copy`, which leaves the diagnosis to SQLite.
+// Returns null if `wal` does not complete `copy`, which leaves the diagnosis to the caller.
 Result<std::unique_ptr<PageSource>> CreateWalSource(const std::shared_ptr<FileCopy>& copy,
-                                                    const Bytes& wal_bytes) {
-  std::optional<WalPages> wal = ParseWalPages(wal_bytes);
+                                                    std::optional<WalPages> wal) {
   ASSIGN_OR_RETURN(const Bytes start, copy->ReadRange(0, kDatabaseHeaderSize));
   const Result<DatabaseHeader> header = ParseDatabaseHeader(start.view());
   if (!wal || !header.ok() || header->page_size != wal->page_size) return nullptr;
@@ -56,17 +57,23 @@ Result<std::unique_ptr<PageSource>> CopyWithoutLock(const FileDescriptor& file,
     };
     const Result<JournalState> state = ReadJournalState(file, path);
     ASSIGN_OR_RETURN(const bool is_locked, HasExclusiveLock(file));
-    if (state.ok() && *state == JournalState::kWal) {
+    if (is_locked) {
+      runtime.SleepFor(kLockRetryInterval);
+    } else if (state.ok() && *state == JournalState::kWal) {
+      ASSIGN_OR_RETURN(const bool was_in_use, IsWalIndexInUse(path));
       ASSIGN_OR_RETURN(const std::string first_header, ReadFilePrefix(wal_path, kWalHeaderSize));
       RETURN_IF_ERROR(copy->CopyChangedChunks(file));
+      ASSIGN_OR_RETURN(const std::string index_header,
+                       ReadFilePrefix(path + "-shm", kWalIndexHeaderSize));
       ASSIGN_OR_RETURN(std::string wal, ReadFilePrefix(wal_path, max_wal_bytes + 1));
       if (wal.size() > max_wal_bytes) break;
       ASSIGN_OR_RETURN(const std::string last_header, ReadFilePrefix(wal_path, kWalHeaderSize));
-      if (!first_header.empty() && first_header == last_header) {
-        return CreateWalSource(copy, Bytes(std::move(wal)));
+      ASSIGN_OR_RETURN(const bool is_in_use, IsWalIndexInUse(path));
+      if (!first_header.empty() && first_header == last_header && was_in_use == is_in_use) {
+        const Bytes wal_bytes(std::move(wal));
+        return CreateWalSource(copy, is_in_use ? ParseIndexedWalPages(wal_bytes, index_header)
+                                               : ParseWalPages(wal_bytes));
       }
-    } else if (is_locked) {
-      runtime.SleepFor(kLockRetryInterval);
     } else if (state.ok() && *state != JournalState::kHotJournal) {
       ASSIGN_OR_RETURN(const bool has_changed, copy->CopyChangedChunks(file));
       const bool is_repeated =

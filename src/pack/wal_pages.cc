@@ -1,5 +1,7 @@
 #include "pack/wal_pages.h"
 
+#include <cstring>
+
 #include "btree/sqlite_coding.h"
 #include "format/frame.h"
 
@@ -8,7 +10,6 @@ namespace {
 
 constexpr uint32_t kLittleEndianWalMagic = 0x377f0682;
 constexpr uint32_t kWalFormatVersion = 3007000;
-constexpr size_t kWalFrameHeaderSize = 24;
 
 // Covers the WAL's header and all frames so far.
 class WalChecksum {
@@ -59,10 +60,31 @@ std::optional<WalPages> ParseWalPages(const Bytes& wal) {
     uncommitted_pages.emplace_back(page_number, wal.Slice(page));
     if (const uint32_t page_count = LoadBigEndian32(&frame[4]); page_count != 0) {
       result.page_count = page_count;
+      result.committed_bytes = offset + frame_size;
       for (auto& [number, image] : uncommitted_pages) result.pages[number] = std::move(image);
       uncommitted_pages.clear();
     }
   }
+  return result;
+}
+
+std::optional<WalPages> ParseIndexedWalPages(const Bytes& wal, std::string_view index_header) {
+  constexpr size_t kFrameCountOffset = 16;
+  constexpr size_t kSaltOffset = 32;
+  if (index_header.size() != kWalIndexHeaderSize || wal.size() < kWalHeaderSize)
+    return std::nullopt;
+  // The header has two copies, which differ while a writer updates them.
+  const std::string_view header = index_header.substr(kWalIndexHeaderSize / 2);
+  if (!index_header.starts_with(header) ||
+      header.substr(kSaltOffset, 8) != wal.view().substr(16, 8)) {
+    return std::nullopt;
+  }
+  uint32_t frame_count = 0;  // In native byte order.
+  std::memcpy(&frame_count, &header[kFrameCountOffset], sizeof(frame_count));
+  const size_t committed_bytes =
+      kWalHeaderSize + frame_count * (kWalFrameHeaderSize + LoadBigEndian32(&wal.view()[8]));
+  std::optional<WalPages> result = ParseWalPages(wal.Slice(wal.view().substr(0, committed_bytes)));
+  if (result && result->committed_bytes != committed_bytes) return std::nullopt;
   return result;
 }
 

@@ -1,5 +1,6 @@
 """Empty files, and files that changed after their import, give an error and lose no rows."""
 
+import os
 import shutil
 import sqlite3
 import time
@@ -80,6 +81,14 @@ def test_database_of_other_origin_is_not_skipped(programs: Programs, path: Path)
     programs.run_command("create", "acme")
     programs.run_sql("acme", "CREATE TABLE counter(value)")
     assert_is_refused(programs, path)
+
+
+def test_truncated_wal_file_in_use_is_refused(programs: Programs, path: Path) -> None:
+    create_sqlite_file(path, "CREATE TABLE blobs AS SELECT randomblob(100000) AS body")
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.executescript(f"PRAGMA journal_mode=WAL; {UPDATE_SQL}")
+        os.truncate(path, path.stat().st_size - 5000)
+        assert "truncated" in programs.run_command("import", path.parent, exit_code=1).stderr
 
 
 def test_lock_file_is_not_imported(programs: Programs, path: Path) -> None:

@@ -35,15 +35,17 @@ def test_loss_of_ids_in_extension_is_detected(programs: Programs, reset_sql: str
     assert programs.run_sql("tenant", "PRAGMA integrity_check") == "ok"
 
 
-def test_loss_is_not_exported_and_ends_with_repair(programs: Programs, tmp_path: Path) -> None:
+def test_loss_is_exported_and_ends_with_repair(programs: Programs, tmp_path: Path) -> None:
     programs.run_sql("tenant", RELEASED_RECORD_SQL)
     run_in_extension(programs, "DROP TABLE _coldpage_migrations")
     programs.run_command("export", "tenant", tmp_path / "copy.db")
-    assert (tmp_path / "copy.db").read_bytes()[72:92] == bytes(20)  # Reserved by SQLite.
+    assert (tmp_path / "copy.db").read_bytes()[72:92] == b"CPmg\0\0\0\2" + bytes(12)
     check_migration_is_refused(programs, "deleted migration ids (0 of 2 remain)")
     programs.run_sql("tenant", RELEASED_RECORD_SQL)
     assert apply_migration(programs) == "5"
     assert apply_migration(programs, "--migration-id", "0043") == "500"
+    programs.run_command("export", "tenant", tmp_path / "copy.db", "--force")
+    assert (tmp_path / "copy.db").read_bytes()[72:92] == bytes(20)  # Reserved by SQLite.
 
 
 def test_migrations_continue_while_one_copy_remains(programs: Programs) -> None:

@@ -2,6 +2,8 @@
 
 #include "db/deletion.h"
 #include "format/keys.h"
+#include "pack/sqlite_file.h"
+#include "pack/sqlite_locks.h"
 #include "util/sqlite_api.h"
 #include "version/build_version.h"
 #include "vfs/extension/engine_registry.h"
@@ -118,15 +120,24 @@ COLDPAGE_API int coldpage_undelete(const char* store_url, const char* database_n
 
 COLDPAGE_API int coldpage_import(const char* store_url, const char* file_path,
                                  const char* database_name, int flags) {
-  return CallWithEngine(store_url, [&](Engine& engine) {
-    return ImportDatabase(engine, ToString(file_path), ToString(database_name),
-                          MakeTransferOptions(flags));
+  return CallWithEngine(store_url, [&](Engine& engine) -> Status {
+    const auto import_file = [&](const std::string& path) {
+      return ImportDatabase(engine, path, ToString(database_name), MakeTransferOptions(flags));
+    };
+    const std::string path = ToString(file_path);
+    ASSIGN_OR_RETURN(const bool is_open, IsFileOpenInProcess(path));
+    return is_open ? RunWithSqliteCopy(path, import_file) : import_file(path);
   });
 }
 
 COLDPAGE_API int coldpage_export(const char* store_url, const char* database_name,
                                  const char* file_path, int flags) {
-  return CallWithEngine(store_url, [&](Engine& engine) {
+  return CallWithEngine(store_url, [&](Engine& engine) -> Status {
+    ASSIGN_OR_RETURN(const bool is_open, IsFileOpenInProcess(ToString(file_path)));
+    if (is_open && (flags & COLDPAGE_OVERWRITE) != 0) {
+      return MakeError(StatusCode::kBusy, "this process has {} open; close it before the export",
+                       file_path);
+    }
     return ExportDatabase(engine, ToString(database_name), ToString(file_path),
                           MakeTransferOptions(flags));
   });
