@@ -240,21 +240,25 @@ Status ObjectDirectory::PublishFile(const StoreRequest& request,
   const fs::path path = root_path_ / request.key;
   RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
   bool is_new_object = false;
-  RETURN_IF_ERROR(RunWithDirectoryLock(path.parent_path(), [&]() -> Status {
+  Status outcome = RunWithDirectoryLock(path.parent_path(), [&]() -> Status {
     const Result<ListedObject> current = ReadMetadata(path);
     is_new_object = current.status().code() == StatusCode::kNotFound;
     if (!is_new_object) RETURN_IF_ERROR(current);
     RETURN_IF_ERROR(CheckWriteConditions(request, is_new_object ? "" : current->etag));
     return rename(staged_path.c_str(), path.c_str()) == 0 ? Status() : MakeFileError("write", path);
-  }));
+  });
+  // The refusal of a repeated write tells its sender to look for the first copy, so that must be
+  // durable.
+  const bool is_refused = outcome.code() == StatusCode::kPreconditionFailed;
+  if (!is_refused) RETURN_IF_ERROR(outcome);
   // Another writer may have created a parent directory and not synced it yet.
   fs::path directory_key = request.key;
   do {
     directory_key = directory_key.parent_path();
     const Status status = SyncDirectory(root_path_ / directory_key);
     if (!status.ok()) return {StatusCode::kUnavailable, status.message()};
-  } while (is_new_object && !directory_key.empty());
-  return {};
+  } while ((is_new_object || is_refused) && !directory_key.empty());
+  return outcome;
 }
 
 Status ObjectDirectory::DeleteObject(const std::string& key) const {

@@ -57,6 +57,10 @@ bool IsExpiredTokenCode(std::string_view code) {
   return code == "ExpiredToken" || code == "TokenRefreshRequired";
 }
 
+bool IsWriteRequest(const StoreRequest& request) {
+  return request.method != StoreMethod::kGet && request.method != StoreMethod::kList;
+}
+
 StatusCode ClassifyError(const StoreRequest& request, int status_code, std::string_view code) {
   // KMS, which S3 calls for each request to an encrypted object, throttles with status 400.
   if (status_code == 429 || status_code == 503 || code == "SlowDown" ||
@@ -79,16 +83,13 @@ StatusCode ClassifyError(const StoreRequest& request, int status_code, std::stri
   if (status_code == 404 && code == "NoSuchKey") {
     return request.if_match.empty() ? StatusCode::kNotFound : StatusCode::kPreconditionFailed;
   }
-  return StatusCode::kInvalidArgument;
+  // kInvalidArgument would count as an error in the client's SQL. A refused write never applies.
+  return IsWriteRequest(request) ? StatusCode::kPermissionDenied : StatusCode::kIoError;
 }
 
 Status ParseError(const S3Config& config, const StoreRequest& request,
                   const HttpClientResponse& response) {
-  auto [code, message] = ParseErrorBody(response.body);
-  // A listing or an unconditional write has no key that could be missing.
-  const bool needs_object = request.method != StoreMethod::kList &&
-                            (request.method != StoreMethod::kPut || !request.if_match.empty());
-  if (needs_object && response.status_code == 404 && response.body.empty()) code = "NoSuchKey";
+  const auto [code, message] = ParseErrorBody(response.body);
   std::string description = fmt::format("HTTP {} {} {}", response.status_code, code, message);
   const std::string_view region = response.GetHeader("x-amz-bucket-region");
   if (!region.empty() && region != config.region) {
@@ -157,7 +158,9 @@ Result<StoreResponse> ParseListResponse(const S3Config& config, const StoreReque
            ParseUtcTime(entry.child_value("LastModified")).value_or(WallTime())});
     }
   }
-  if (!root.child("IsTruncated").text().as_bool()) return page;
+  const std::string_view is_truncated = TrimWhitespace(root.child_value("IsTruncated"));
+  if (is_truncated == "false") return page;
+  if (is_truncated != "true") return MakeProtocolError("IsTruncated is neither true nor false");
   page.continuation_token = root.child_value("NextContinuationToken");
   if (page.continuation_token.empty() || page.continuation_token == request.continuation_token) {
     return MakeProtocolError("a truncated listing has no new NextContinuationToken");
@@ -225,8 +228,7 @@ Result<StoreResponse> ParseS3Response(const S3Config& config, const StoreRequest
     if (error.code() == StatusCode::kNotFound && method == StoreMethod::kDelete) {
       return StoreResponse{};
     }
-    const bool is_write = method != StoreMethod::kGet && method != StoreMethod::kList;
-    if (!is_write || !response.was_resent) return error;
+    if (!IsWriteRequest(request) || !response.was_resent) return error;
     return MakeError(StatusCode::kUnavailable, "a first copy of the request got no reply, then: {}",
                      error.message());
   }

@@ -89,12 +89,15 @@ class S3Store final : public ObjectStore {
     ASSIGN_OR_RETURN(const auto credentials, credential_cache_->GetCredentials());
     HttpClientRequest request = BuildS3Request(config_, call.request);
     call.is_unsigned = credentials->access_key_id.empty();
-    if (call.is_unsigned) return request;
-    // TLS already protects the body.
-    const std::string payload_hash = config_.UsesTls() && !request.body.empty()
-                                         ? std::string(kUnsignedPayload)
-                                         : ComputeSha256Hex(request.body.view());
-    signer_.SignRequest(request, payload_hash, *credentials, GetSystemRuntime().GetWallTime());
+    // The store checks a digest of each body, because TLS can end at a gateway in front of it.
+    if (!call.is_unsigned) {
+      signer_.SignRequest(request, ComputeSha256Hex(request.body.view()), *credentials,
+                          GetSystemRuntime().GetWallTime());
+    } else if (call.request.method == StoreMethod::kPut) {
+      request.headers.emplace_back("content-md5", ComputeMd5Base64(request.body.view()));
+    }
+    // A proxy can change this header, so it is not signed.
+    if (request.method == "GET") request.headers.emplace_back("cache-control", "no-cache");
     return request;
   }
 

@@ -51,7 +51,7 @@ TEST_F(S3StoreTest, ClassifiesErrors) {
   const std::tuple<int, const char*, StatusCode> cases[] = {
       {412, "PreconditionFailed", StatusCode::kPreconditionFailed},
       {404, "NoSuchKey", StatusCode::kPreconditionFailed},
-      {404, "NoSuchBucket", StatusCode::kInvalidArgument},
+      {404, "NoSuchBucket", StatusCode::kPermissionDenied},
       {409, "ConditionalRequestConflict", StatusCode::kUnavailable},
       {400, "RequestTimeout", StatusCode::kUnavailable},
       {500, "InternalError", StatusCode::kUnavailable},
@@ -69,25 +69,26 @@ TEST_F(S3StoreTest, ClassifiesErrors) {
     EXPECT_TRUE(HasStatusCode(result, expected_code));
     EXPECT_THAT(result.status().message(), HasSubstr(code));
   }
-  EXPECT_STATUS(ExecuteWithReply({.key = "key"}, 404, "", "<html>missing</html>"),
-                kInvalidArgument);
+  EXPECT_STATUS(ExecuteWithReply({.key = "key"}, 404, "", "<html>missing</html>"), kIoError);
   EXPECT_THAT(ExecuteWithReply({.key = "key"}, 301, "x-amz-bucket-region: eu-west-1\r\n", "")
                   .status()
                   .message(),
               HasSubstr("AWS_REGION=eu-west-1"));
 }
 
-TEST_F(S3StoreTest, EmptyNotFoundReplyMeansMissingObjectOnlyIfRequestNeedsOne) {
-  EXPECT_STATUS(ExecuteWithReply({.key = "key"}, 404, "", ""), kNotFound);
-  EXPECT_STATUS(ExecuteWithReply({.method = StoreMethod::kList}, 404, "", ""), kInvalidArgument);
-  EXPECT_STATUS(ExecuteWithReply(MakePutRequest("key", "1"), 404, "", ""), kInvalidArgument);
+TEST_F(S3StoreTest, EmptyNotFoundReplyProvesNoAbsence) {
+  EXPECT_STATUS(ExecuteWithReply({.key = "key"}, 404, "", ""), kIoError);
+  EXPECT_STATUS(ExecuteWithReply({.method = StoreMethod::kList}, 404, "", ""), kIoError);
+  EXPECT_STATUS(ExecuteWithReply(MakePutRequest("key", "1"), 404, "", ""), kPermissionDenied);
+  EXPECT_STATUS(ExecuteWithReply({.method = StoreMethod::kDelete, .key = "key"}, 404, "", ""),
+                kPermissionDenied);
 }
 
 TEST_F(S3StoreTest, ListsKeysWithCharacterReferences) {
   const StoreResponse page = GetValueOrThrow(
       ExecuteWithReply({.method = StoreMethod::kList}, 200, "",
                        "<ListBucketResult><Contents><Key>prefix/a&#x1;&amp;+%20 </Key></Contents>"
-                       "</ListBucketResult>"));
+                       "<IsTruncated>false</IsTruncated></ListBucketResult>"));
   EXPECT_EQ(page.objects.at(0).key, "a\x01&+%20 ");
 }
 
@@ -128,6 +129,7 @@ TEST_F(S3StoreTest, RefusesIncompleteAndOversizedReplies) {
   EXPECT_STATUS(ExecuteWithReply({.key = "key"}, 200, "", "no ETag"), kUnavailable);
   for (const char* body :
        {"<ListBucketResult><Contents>",
+        "<ListBucketResult><IsTruncated>urue</IsTruncated></ListBucketResult>",
         "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"}) {
     EXPECT_STATUS(ExecuteWithReply({.method = StoreMethod::kList}, 200, "", body), kUnavailable);
   }

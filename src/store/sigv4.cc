@@ -59,6 +59,15 @@ std::string ComputeSha256Hex(std::string_view bytes) {
   return EncodeHex(digest);
 }
 
+std::string ComputeMd5Base64(std::string_view bytes) {
+  unsigned char digest[EVP_MAX_MD_SIZE];
+  size_t digest_size = 0;
+  COLDPAGE_CHECK(
+      EVP_Q_digest(nullptr, "MD5", "-fips", bytes.data(), bytes.size(), digest, &digest_size) == 1);
+  unsigned char text[2 * EVP_MAX_MD_SIZE];
+  return {text, text + EVP_EncodeBlock(text, digest, static_cast<int>(digest_size))};
+}
+
 void RequestSigner::SignRequest(HttpClientRequest& request, std::string_view payload_hash,
                                 const AwsCredentials& credentials, WallTime time) {
   const std::string_view url = request.url;

@@ -5,13 +5,13 @@
 
 namespace coldpage {
 
-inline constexpr std::string_view kUnsignedPayload = "UNSIGNED-PAYLOAD";
-
 // The state of HMAC-SHA256 after its key. It is copied for each message.
 using HmacKey = std::shared_ptr<EVP_MAC_CTX>;
 
 // Returns the SHA-256 of `bytes` in lower-case hexadecimal.
 std::string ComputeSha256Hex(std::string_view bytes);
+// Returns the value of Content-MD5, which protects the body of a request without a signature.
+std::string ComputeMd5Base64(std::string_view bytes);
 
 // Signs S3 requests with AWS Signature Version 4. Thread-safe.
 class RequestSigner {

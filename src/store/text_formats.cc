@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include <algorithm>
+#include <cstring>
 #include <ctime>
 
 #include "util/checksum.h"
@@ -27,9 +28,12 @@ bool HasControlCharacter(std::string_view text) {
 
 std::optional<WallTime> ParseUtcTime(const std::string& text) {
   std::tm fields{};
-  if (strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields) == nullptr) return std::nullopt;
+  const char* suffix = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
+  if (suffix == nullptr) return std::nullopt;
+  std::tm zone{};  // Stays zero without an offset.
+  strptime(suffix + std::strspn(suffix, ".0123456789"), "%z", &zone);
   return std::chrono::system_clock::from_time_t(
-      std::clamp<time_t>(timegm(&fields), 0, kMaxSeconds));
+      std::clamp<time_t>(timegm(&fields) - zone.tm_gmtoff, 0, kMaxSeconds));
 }
 
 std::optional<WallTime> ParseHttpDate(const std::string& text) {
