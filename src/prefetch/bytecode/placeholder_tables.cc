@@ -63,6 +63,21 @@ bool CreatePlaceholderModule(sqlite3* connection, const std::string& name, Colum
          SQLITE_OK;
 }
 
+// Replacing a real module frees state that its SQL functions still use.
+bool IsModuleNameUnused(sqlite3* connection, const std::string& name) {
+  sqlite3_stmt* handle = nullptr;
+  sqlite3_prepare_v2(connection, "PRAGMA module_list", -1, &handle, nullptr);
+  const StatementHandle statement(handle);
+  // A build without this pragma compiles it to a statement without columns.
+  if (sqlite3_column_count(handle) == 0) return false;
+  int result_code = SQLITE_ROW;
+  while ((result_code = sqlite3_step(handle)) == SQLITE_ROW) {
+    const auto* module_name = reinterpret_cast<const char*>(sqlite3_column_text(handle, 0));
+    if (module_name == nullptr || sqlite3_stricmp(module_name, name.c_str()) == 0) return false;
+  }
+  return result_code == SQLITE_DONE;
+}
+
 std::string GetUnqualifiedName(std::string_view name) {
   // SQLite reports a double-quoted name with its quotes and a suggestion.
   if (name.starts_with('"')) return ConvertToLowerCase(name.substr(1, name.rfind('"') - 1));
@@ -76,6 +91,7 @@ bool PlaceholderTables::DefineMissingName(sqlite3* connection) {
   bool is_defined = false;
   if (const auto table_name = FindErrorSubject(connection, {"no such table: "})) {
     last_table_name_ = GetUnqualifiedName(*table_name);
+    if (!IsModuleNameUnused(connection, last_table_name_)) return false;
     const auto [entry, is_new] = columns_by_table_.try_emplace(last_table_name_);
     is_defined = is_new && CreatePlaceholderModule(connection, entry->first, entry->second);
   } else if (const auto column_name =

@@ -251,7 +251,7 @@ int PlannerConnection::AuthorizeAction(int action, const char* name) {
   if (action != SQLITE_PRAGMA) return action == SQLITE_ATTACH ? SQLITE_DENY : SQLITE_OK;
   // Most pragmas take effect when they are compiled. FTS5 itself runs data_version.
   for (const char* pragma :
-       {"integrity_check", "quick_check", "foreign_key_check", "data_version"}) {
+       {"integrity_check", "quick_check", "foreign_key_check", "data_version", "module_list"}) {
     if (sqlite3_stricmp(name, pragma) == 0) return SQLITE_OK;
   }
   return SQLITE_DENY;

@@ -20,6 +20,8 @@ constexpr int kTermPageColumn = 2;  // Twice the leaf number, plus 1 with a docl
 constexpr int64_t kWorkUnitLeafCount = 64;
 // The segments of a merge advance at about equal rates, but it stops only at the end of a doclist.
 constexpr int64_t kMergeMarginFactor = 2;
+// The query of a LIKE or GLOB pattern has a phrase for each character, and takes quadratic time.
+constexpr size_t kMaxConvertedPatternBytes = 2 * kKiB;
 
 // The options in %_config that affect writes, with their defaults.
 struct Fts5Settings {
@@ -95,9 +97,11 @@ FullTextQuery Fts5Index::DecodePlan(int plan_flags, std::string_view plan, Key a
     Register expression = argument;
     // SQLite would also test a pattern against the content of each row that the index returns.
     if (ValueContext& values = state_.values; kind != 'M' && argument.IsExact()) {
-      expression =
-          values.CreateText(ConvertPatternToQuery(values.ConvertToUtf8Text(argument), kind == 'G'));
-      if (expression.bytes.empty()) continue;
+      expression = argument.bytes.size() > kMaxConvertedPatternBytes || state_.budget.IsFull()
+                       ? Register::CreateUnknown(1)
+                       : values.CreateText(ConvertPatternToQuery(values.ConvertToUtf8Text(argument),
+                                                                 kind == 'G'));
+      if (expression.IsExact() && expression.bytes.empty()) continue;
     }
     query.AddCondition(schema_.GetColumnName(column), "MATCH", expression);
     query.expressions.push_back(expression);

@@ -2,6 +2,7 @@
 
 #include "util/checksum.h"
 #include "util/coding.h"
+#include "util/thread_cpu_time.h"
 
 namespace coldpage {
 namespace {
@@ -14,6 +15,15 @@ constexpr size_t kMatchStepCount = 4;
 constexpr size_t kScoreStepCount = 48;
 constexpr size_t kMaxRankedRowCount = 2'000'000;
 constexpr size_t kMaxKeptRankedRowCount = 32'768;
+
+// A module merges the doclists of a prefix inside one instruction, so only the CPU time until its
+// first row shows that work. The limit keeps one search from exhausting a batch.
+size_t ConvertMergeTimeToSteps(Duration cpu_time) {
+  constexpr Duration kUnitTime = std::chrono::milliseconds(10);
+  constexpr size_t kUnitStepCount = 300'000;
+  constexpr size_t kMaxUnitCount = 6;
+  return std::min<size_t>(cpu_time / kUnitTime, kMaxUnitCount) * kUnitStepCount;
+}
 
 }  // namespace
 
@@ -30,16 +40,24 @@ bool FullTextMatches::VisitRows(const std::string& columns, Key parameters, size
   Row arguments(parameters.begin(), parameters.end());
   arguments.insert(arguments.end(), arguments_.begin(), arguments_.end());
   size_t row_count = 0;
+  const Duration start_time = ReadThreadCpuClock();
+  Duration first_row_time{};
   const bool has_succeeded = connection_.VisitRows(
       fmt::format("SELECT {} {}", columns, from_clause_), arguments, state_.values,
       static_cast<int>(std::max(max_row_count, kMaxRowCount) * kMaxInstructionsPerMatch),
       [&](Key row) {
+        if (row_count == 0) first_row_time = ReadThreadCpuClock();
         visit(row);
         return ++row_count < max_row_count && !state_.budget.IsFull() &&
                memory_charge_.TryRaiseTo((scores_.size() + 1) * rowids_.size() * sizeof(int64_t));
       });
   state_.budget.AddSteps(kSearchStepCount + std::min(row_count, kMaxRowCount) * kMatchStepCount);
-  if (columns != "rowid") state_.budget.AddQuerySteps(row_count * kScoreStepCount);
+  if (columns != "rowid") {
+    state_.budget.AddQuerySteps(row_count * kScoreStepCount);
+  } else {
+    state_.budget.AddSteps(ConvertMergeTimeToSteps(
+        (row_count == 0 ? ReadThreadCpuClock() : first_row_time) - start_time));
+  }
   return has_succeeded;
 }
 
