@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "cli/terminal.h"
+#include "server/api/api_error.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -33,6 +34,13 @@ class RateLimiter {
   Mutex mutex_;
   TimePoint next_time_ GUARDED_BY(mutex_);
 };
+
+// The exit code is that of the most severe failure.
+int GetFailureSeverity(StatusCode code) {
+  if (code == StatusCode::kCommitUnknown) return 3;
+  if (code == StatusCode::kPartiallySaved) return 2;
+  return code == StatusCode::kOk || IsRetryableByClient(code) ? 0 : 1;
+}
 
 }  // namespace
 
@@ -93,9 +101,9 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
     line_time = now;
     const double seconds = ToSeconds(now - start_time);
     progress.Erase();
-    fmt::print(stderr, "{}: {} of {}{}, {} failed, {:.0f} s remaining\n", labels.action,
-               finished_count, names.size(), format_throughput(seconds), failed_count,
-               seconds / finished_count * (names.size() - finished_count));
+    PrintDiagnostic("{}: {} of {}{}, {} failed, {:.0f} s remaining\n", labels.action,
+                    finished_count, names.size(), format_throughput(seconds), failed_count,
+                    seconds / finished_count * (names.size() - finished_count));
   };
   const auto run_and_count = [&](size_t index) {
     rate_limiter.WaitForTurn();
@@ -105,19 +113,19 @@ Status RunBulkJob(std::span<const std::string> names, const BulkOptions& options
       ++(*outcome == ItemOutcome::kDone ? done_count : skipped_count);
     } else {
       ++failed_count;
-      // No later failure may hide that a commit can be saved.
-      if (error_code != StatusCode::kCommitUnknown) error_code = outcome.status().code();
+      const StatusCode code = outcome.status().code();
+      if (GetFailureSeverity(code) >= GetFailureSeverity(error_code)) error_code = code;
       progress.Erase();
-      fmt::print(stderr, "coldpage: {}: {}\n", names[index], outcome.status().ToString());
+      PrintDiagnostic("coldpage: {}: {}\n", names[index], outcome.status().ToString());
     }
     report_progress(done_count + skipped_count + failed_count);
     return Status();
   };
   RETURN_IF_ERROR(RunInParallel(runtime, names.size(), options.job_count, run_and_count));
   progress.Erase();
-  fmt::print(stderr, "{}: {} done, {} skipped ({}), {} failed{}\n", labels.action, done_count,
-             skipped_count, labels.skipped, failed_count,
-             format_throughput(ToSeconds(runtime.GetTime() - start_time)));
+  PrintDiagnostic("{}: {} done, {} skipped ({}), {} failed{}\n", labels.action, done_count,
+                  skipped_count, labels.skipped, failed_count,
+                  format_throughput(ToSeconds(runtime.GetTime() - start_time)));
   if (failed_count == 0) return {};
   return MakeError(error_code, "{} of {} databases failed; run the command again to resume",
                    failed_count, names.size());

@@ -1,8 +1,7 @@
 #include "cli/command_line.h"
 
-#include <cstdio>
-
 #include "cli/sqlite_extensions.h"
+#include "cli/terminal.h"
 #include "server/api/api_error.h"
 #include "util/exceptions.h"
 #include "version/build_version.h"
@@ -73,17 +72,15 @@ int CommandLine::Run(int argument_count, const char* const* arguments) {
     return application_.exit(error) == 0 ? 0 : kExitUsage;
   }
   if (!selected_command_) {
-    fmt::print(stderr, "{}", application_.help());
+    PrintDiagnostic("{}", application_.help());
     return kExitUsage;
   }
   Status status = CatchExceptions([this]() -> Status {
     RETURN_IF_ERROR(LoadSqliteExtensions(sqlite_extensions_));
     return selected_command_();
   });
-  if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && status.ok()) {
-    status = MakeErrnoError("write to standard output");
-  }
-  if (!status.ok()) fmt::print(stderr, "coldpage: {}\n", status.ToString());
+  if (Status flushed = FlushOutput(); status.ok()) status = std::move(flushed);
+  if (!status.ok()) PrintDiagnostic("coldpage: {}\n", status.ToString());
   return GetExitCode(status.code());
 }
 

@@ -29,7 +29,7 @@ Status CleanUpAllDatabases(Engine& engine, bool is_dry_run) {
     if (!report.ok()) {
       ++failed_count;
       last_error = report.status();
-      fmt::print(stderr, "coldpage: {}: {}\n", name, last_error.ToString());
+      PrintDiagnostic("coldpage: {}: {}\n", name, last_error.ToString());
     } else if (report->deleted_object_count + report->expired_version_count > 0) {
       PrintCleanupReport(name, *report, is_dry_run);
       total.deleted_object_count += report->deleted_object_count;

@@ -1,69 +1,15 @@
 #include "cli/migration_directory.h"
 
 #include <fstream>
-#include <regex>
-#include <sstream>
 
 #include "cli/migration_files.h"
+#include "cli/migration_sections.h"
 #include "cli/script_validation.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
-
-// Longer comment lines are not searched, since std::regex recurses for each character.
-constexpr size_t kMaxSectionMarkerLength = 200;
-
-struct SectionMarker {
-  size_t offset = 0;
-  bool is_up = false;
-  bool names_tool = false;  // Otherwise it can be an ordinary comment.
-};
-
-// Finds the comment lines with which dbmate, goose, sql-migrate and others divide one file.
-std::vector<SectionMarker> FindSectionMarkers(std::string_view sql) {
-  static const std::regex kPattern(
-      R"(^\s*--\W*?(?:(migrate:|\+goose|\+migrate)\s*(up|down)\b|(up|down)s?( migration)?\W*$))",
-      std::regex::icase);
-  std::vector<SectionMarker> markers;
-  const size_t text_offset = sql.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
-  SqlTokenizer tokenizer(sql.substr(text_offset));
-  for (bool has_token = true; has_token;) {
-    const char* const start = tokenizer.GetRemainingText().data();
-    const SqlToken token = tokenizer.ReadToken();
-    has_token = static_cast<bool>(token);
-    std::istringstream comments(std::string(start, token.text.data()));
-    size_t offset = start - sql.data();
-    for (std::string line; std::getline(comments, line); offset += line.size() + 1) {
-      if (offset != text_offset && sql[offset - 1] != '\n') continue;  // It follows a token.
-      std::smatch match;
-      if (line.size() <= kMaxSectionMarkerLength && std::regex_search(line, match, kPattern)) {
-        markers.push_back(
-            {offset, ConvertToLowerCase(match.str(2) + match.str(3)) == "up", match[1].matched});
-      }
-    }
-  }
-  return markers;
-}
-
-Status RemoveDownSection(std::string& sql) {
-  const std::vector<SectionMarker> markers = FindSectionMarkers(sql);
-  const auto down = std::ranges::find(markers, false, &SectionMarker::is_up);
-  if (down == markers.end()) return {};
-  const bool follows_up_section =
-      (down->names_tool || (down != markers.begin() && !HasStatement(std::string_view(sql).substr(
-                                                           0, markers.front().offset)))) &&
-      std::none_of(down, markers.end(), std::mem_fn(&SectionMarker::is_up));
-  if (!follows_up_section && HasStatement(std::string_view(sql).substr(down->offset))) {
-    return MakeError(StatusCode::kInvalidArgument,
-                     "line {} starts a down section, which must follow the up section; put the "
-                     "migration first, after the line \"-- Up\", or reword the comment",
-                     GetLineNumber(sql, down->offset));
-  }
-  sql.resize(down->offset);
-  return {};
-}
 
 // A migration is one transaction, so this replaces its own BEGIN and COMMIT by spaces.
 Status RemoveTransactionStatements(std::string& sql) {
@@ -98,6 +44,20 @@ Status RemoveTransactionStatements(std::string& sql) {
   return open_begin.empty() ? Status() : make_error(open_begin, "BEGIN without COMMIT");
 }
 
+// Flyway, whose names are such as V1__init, substitutes variables by default.
+Status CheckHasNoPlaceholder(const DirectoryMigration& migration) {
+  const size_t offset = migration.sql.find("${");
+  if (offset == std::string::npos || !migration.id.starts_with('V') ||
+      migration.id.find("__") == std::string::npos) {
+    return {};
+  }
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "line {} has a placeholder, but variable substitution is not supported; write its "
+      "value into the file, or '$' || '{{' for that text",
+      GetLineNumber(migration.sql, offset));
+}
+
 Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file) {
   std::ifstream input(file.path, std::ios::binary);
   if (!input) return MakeErrnoError("open the file");
@@ -106,7 +66,17 @@ Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file) {
       .id = file.id, .alternative_ids = whole_file.ids, .sql = whole_file.sql};
   if (!file.number.empty()) migration.alternative_ids.push_back(file.number);
   migration.alternative_ids.push_back(file.id + ".sql");
-  RETURN_IF_ERROR(RemoveDownSection(migration.sql));
+  ASSIGN_OR_RETURN(const UpSection section, FindUpSection(migration.sql));
+  migration.sql.resize(section.size);
+  const Status text_ambiguity =
+      section.ambiguity.ok() ? CheckHasNoPlaceholder(migration) : section.ambiguity;
+  migration.ambiguity =
+      text_ambiguity.ok()
+          ? file.ambiguity
+          : MakeError(
+                text_ambiguity.code(),
+                "{}: {}; databases that already have the migration then need --mark-applied {}",
+                file.path.string(), text_ambiguity.message(), file.id);
   RETURN_IF_ERROR(ValidateScript(migration.sql));
   migration.sql_hashes = Migration(migration.sql).sql_hashes;
   std::ranges::copy(whole_file.sql_hashes, std::back_inserter(migration.sql_hashes));

@@ -12,6 +12,8 @@ struct DirectoryMigration {
   std::vector<std::string> alternative_ids;
   std::vector<std::string> sql_hashes;  // As in Migration.
   std::string sql;  // Without a down section, BEGIN and COMMIT. Its lines keep their numbers.
+  // Not ok if the file can have another meaning. Only a database that lacks the migration fails.
+  Status ambiguity;
 };
 
 // Reads and validates every migration of `directory`, and returns them in order.

@@ -66,19 +66,79 @@ std::optional<MigrationFile> RecognizeMigrationFile(const std::filesystem::path&
   return std::nullopt;
 }
 
+// The parts of a name such as 0007_add_tags_down.sql, in lower case.
+struct MigrationNameParts {
+  std::string description;
+  std::string direction;  // "up", "down", "undo", "rollback" or empty.
+
+  bool HasDownSuffix() const { return !direction.empty() && direction != "up"; }
+};
+
+MigrationNameParts SplitMigrationName(const MigrationFile& file) {
+  static const std::regex kPattern("(.*?)(?:(?:^|[-_ ]+)(up|down|undo|rollback))?");
+  std::string name =
+      ConvertToLowerCase(file.id.substr(file.id.find(file.number) + file.number.size()));
+  name.erase(0, name.find_first_not_of("-_ "));
+  std::smatch match;
+  // NAME.up.sql and the file of a directory are up migrations whatever their names are.
+  if (file.path.stem() != file.id || !std::regex_match(name, match, kPattern)) return {name, ""};
+  return {match.str(1), match.str(2)};
+}
+
+// Returns whether the name of `down` marks it as the reversal of `up`.
+bool IsDownFileOf(const MigrationFile& down, const MigrationFile& up) {
+  const MigrationNameParts down_name = SplitMigrationName(down);
+  const MigrationNameParts up_name = SplitMigrationName(up);
+  return down_name.HasDownSuffix() && !up_name.HasDownSuffix() &&
+         (down_name.description.empty() || down_name.description == up_name.description ||
+          (down_name.direction == "down" && up_name.direction == "up"));
+}
+
+// No other file of `files` has the number of `file`.
+Status CheckIsNoDownFile(const MigrationFile& file, const std::vector<MigrationFile>& files) {
+  const MigrationNameParts name = SplitMigrationName(file);
+  if (!name.HasDownSuffix() || (name.direction != "down" &&
+                                std::ranges::none_of(files, std::bind_front(IsDownFileOf, file)))) {
+    return {};
+  }
+  return MakeError(StatusCode::kInvalidArgument,
+                   "{} is named like a down file, but no up migration has its number; give it that "
+                   "number, or rename it to {}.up.sql if it must run",
+                   file.path.string(), file.id);
+}
+
+// By their parts, 2030-06-01 precedes 20300105.
+Status CheckTimestampOrder(const MigrationFile& first, const MigrationFile& second) {
+  constexpr size_t kDateDigitCount = 8;
+  const auto get_digits = [](std::string number) {
+    std::erase_if(number, std::not_fn(IsDigit));
+    return number;
+  };
+  const MigrationSortKey first_key = ComputeMigrationSortKey(first.number);
+  const std::string first_digits = get_digits(first.number);
+  if (first_key.size() == 1 || first_digits.size() < kDateDigitCount ||
+      first_key[0].first == ComputeMigrationSortKey(second.number)[0].first ||
+      first_key[0].first < 4 || first_digits < get_digits(second.number)) {
+    return {};
+  }
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "{} has an earlier time than {}, but would run after it; write both numbers with the same "
+      "separators. Databases that already have a renamed migration then need --mark-applied",
+      second.path.string(), first.path.string());
+}
+
 // `paths` are all entries with one number.
 Result<MigrationFile> SelectUpMigration(const PathSet& paths) {
   static const std::regex kDownPattern = CompileNamePattern(R"(^u|\.(down|undo|rollback)(\.|$))");
-  static const std::regex kDownSuffix = CompileNamePattern("[-_](down|undo|rollback)$");
   std::vector<MigrationFile> files;
   for (const std::filesystem::path& path : paths) {
     std::optional<MigrationFile> file = RecognizeMigrationFile(path);
     if (file && !std::regex_search(file->id, kDownPattern)) files.push_back(*std::move(file));
   }
-  // By itself, 0007_scale_down.sql is an up migration.
-  if (files.size() > 1) {
-    std::erase_if(files, [](const auto& file) { return std::regex_search(file.id, kDownSuffix); });
-  }
+  std::erase_if(files, [candidates = files](const MigrationFile& file) {
+    return std::ranges::any_of(candidates, std::bind_front(IsDownFileOf, file));
+  });
   if (files.size() == 1) return files.front();
   if (files.empty()) {
     return MakeError(StatusCode::kInvalidArgument,
@@ -87,7 +147,8 @@ Result<MigrationFile> SelectUpMigration(const PathSet& paths) {
                      paths.begin()->string());
   }
   return MakeError(StatusCode::kInvalidArgument,
-                   "{} and {} have the same number; renumber one, or remove it if it is a copy",
+                   "{} and {} have the same number; renumber one, remove it if it is a copy, or "
+                   "end its name in .down.sql if it must not run",
                    files[0].path.string(), files[1].path.string());
 }
 
@@ -108,6 +169,12 @@ Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths) {
   std::vector<MigrationFile> files;
   for (const auto& [key, numbered_paths] : paths_by_number) {
     ASSIGN_OR_RETURN(files.emplace_back(), SelectUpMigration(numbered_paths));
+  }
+  for (size_t index = 0; index < files.size(); ++index) {
+    Status& ambiguity = files[index].ambiguity;
+    ambiguity = CheckIsNoDownFile(files[index], files);
+    if (ambiguity.ok() && index > 0)
+      ambiguity = CheckTimestampOrder(files[index - 1], files[index]);
   }
   return files;
 }

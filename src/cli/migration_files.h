@@ -12,6 +12,7 @@ struct MigrationFile {
   std::string id;      // The name of the file without its suffix, or that of its directory.
   std::string number;  // The start of `id`, such as "0042" or "2030-01-31". Can be empty.
   std::filesystem::path path;
+  Status ambiguity;  // Not ok if the name can be a down file's, or can imply another order.
 };
 
 // Returns the up migrations of `directory`, in order. Fails if an entry may be a migration that

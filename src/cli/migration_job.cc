@@ -7,6 +7,7 @@
 
 #include "cli/command_line.h"
 #include "cli/migration_steps.h"
+#include "cli/terminal.h"
 #include "db/lifecycle.h"
 #include "server/api/json_writer.h"
 
@@ -79,7 +80,7 @@ class MigrationJobRun {
       return RunBulkJob(names, job_.bulk, {"sql", skip_reason}, run_steps);
     }
     ASSIGN_OR_RETURN(const ItemOutcome outcome, run_steps(*job_.database_name));
-    if (outcome == ItemOutcome::kSkipped) fmt::print(stderr, "sql: skipped ({})\n", skip_reason);
+    if (outcome == ItemOutcome::kSkipped) PrintDiagnostic("sql: skipped ({})\n", skip_reason);
     return {};
   }
 
@@ -116,8 +117,8 @@ class MigrationJobRun {
         "not reported");
     for (const DirectoryMigration& migration : migrations_) {
       if (database_count == 0) break;
-      fmt::print(stderr, "{}: applied to {} of {} databases\n", migration.id,
-                 applied_counts[migration.id], database_count);
+      PrintDiagnostic("{}: applied to {} of {} databases\n", migration.id,
+                      applied_counts[migration.id], database_count);
     }
     return status;
   }

@@ -1,5 +1,7 @@
 #include "cli/migration_runner.h"
 
+#include "cli/terminal.h"
+#include "server/api/api_error.h"
 #include "util/backoff.h"
 
 namespace coldpage {
@@ -31,19 +33,28 @@ class MigrationAttempt {
     ASSIGN_OR_RETURN(connection_, Connection::Open(engine, database_name_));
     Status status = RunRequest(*connection_, {.statements = {&announced_statement_, 1}},
                                [this] { return RunSteps(); });
-    for (const auto& [text, commit_index] : rows_) {
-      if (status.ok() || commit_index < connection_->GetSavedCommitCount()) printer_.PrintRow(text);
+    for (const ResultRow& row : rows_) {
+      if (!status.ok() && row.commit_index >= connection_->GetSavedCommitCount()) {
+        unprinted_record_count_ = row.record_count;
+        break;
+      }
+      printer_.PrintRow(row.text);
     }
     has_effect_ = status.ok() ? has_effect_ : connection_->GetSavedCommitCount() != 0;
     return status;
   }
 
   bool HasEffect() const { return has_effect_; }
+  // Both count the database's migration records: before the first step, and before the first step
+  // whose rows were not printed.
+  size_t GetInitialRecordCount() const { return initial_record_count_.value_or(0); }
+  size_t GetUnprintedRecordCount() const { return unprinted_record_count_; }
 
  private:
   struct ResultRow {
     std::string text;
     uint64_t commit_index = 0;
+    size_t record_count = 0;
   };
 
   Status RunSteps() {
@@ -55,6 +66,8 @@ class MigrationAttempt {
       if (ReadMigrationRecords(connection_->GetHandle(), transaction.records) != SQLITE_OK) {
         return GetConnectionError(*connection_);
       }
+      record_count_ = transaction.records.size();
+      if (!initial_record_count_) initial_record_count_ = record_count_;
       ASSIGN_OR_RETURN(outcome, step_(transaction));
       if (result_bytes_ > kMaxResultBytes) {
         return MakeError(StatusCode::kLimitExceeded, "the result exceeds {} bytes",
@@ -69,7 +82,8 @@ class MigrationAttempt {
   void AddRow(sqlite3_stmt* statement) {
     if (result_bytes_ > kMaxResultBytes) return;
     rows_.push_back({printer_.FormatRow(statement, database_name_),
-                     connection_->GetSavedCommitCount() + connection_->GetUnsavedCommitCount()});
+                     connection_->GetSavedCommitCount() + connection_->GetUnsavedCommitCount(),
+                     record_count_});
     result_bytes_ += sizeof(ResultRow) + rows_.back().text.size();
   }
 
@@ -81,6 +95,9 @@ class MigrationAttempt {
   std::unique_ptr<Connection> connection_;
   std::vector<ResultRow> rows_;
   uint64_t result_bytes_ = 0;
+  size_t record_count_ = 0;
+  std::optional<size_t> initial_record_count_;
+  size_t unprinted_record_count_ = SIZE_MAX;
   bool has_effect_ = false;
 };
 
@@ -99,7 +116,9 @@ Status MigrationTransaction::RecordId(const std::string& id, const std::string& 
 Result<ItemOutcome> RunMigrationSteps(Engine& engine, LeasedEngine& leased_engine,
                                       const std::string& database_name, const MigrationStep& step,
                                       RowPrinter& printer, const std::string& expected_sql) {
+  if (const Status status = FlushOutput(); !status.ok()) return status.AddContext("no SQL was run");
   Result<Engine*> attempt_engine = &engine;
+  size_t unprinted_record_count = SIZE_MAX;
   Status unknown_outcome;
   bool has_effect = false;
   for (int attempt_count = 1;; ++attempt_count) {
@@ -107,12 +126,30 @@ Result<ItemOutcome> RunMigrationSteps(Engine& engine, LeasedEngine& leased_engin
     MigrationAttempt attempt(database_name, step, attempt_count > 1, printer);
     Status status =
         attempt_engine.ok() ? attempt.Run(**attempt_engine, expected_sql) : attempt_engine.status();
-    if (status.code() == StatusCode::kCommitUnknown) unknown_outcome = status;
+    if (attempt.GetInitialRecordCount() > unprinted_record_count) {
+      return MakeError(StatusCode::kPartiallySaved,
+                       "a migration was saved after an unknown outcome, and its rows were not "
+                       "printed; read the earlier version with --at");
+    }
+    if (status.code() == StatusCode::kCommitUnknown) {
+      unknown_outcome = status;
+      unprinted_record_count = attempt.GetUnprintedRecordCount();
+    }
     has_effect |= attempt.HasEffect() || !unknown_outcome.ok();
-    if (status.ok()) return has_effect ? ItemOutcome::kDone : ItemOutcome::kSkipped;
+    if (status.ok()) {
+      if (const Status flushed = FlushOutput(); !flushed.ok()) {
+        return flushed.AddContext("the SQL was run and saved, but its rows can be missing");
+      }
+      return has_effect ? ItemOutcome::kDone : ItemOutcome::kSkipped;
+    }
     if (attempt_count == kMaxAttemptCount || !IsRetryable(status.code())) {
       // Only a successful attempt resolves the outcome of an earlier one.
-      return unknown_outcome.ok() ? status : unknown_outcome;
+      RETURN_IF_ERROR(unknown_outcome);
+      if (!has_effect || !IsRetryableByClient(status.code())) return status;
+      return MakeError(StatusCode::kPartiallySaved,
+                       "earlier migrations are saved, and the next failed with {}; run the command "
+                       "again to resume",
+                       status.ToString());
     }
     if (status.code() == StatusCode::kFenced) attempt_engine = leased_engine.GetEngine();
     Runtime& runtime = engine.GetRuntime();

@@ -93,16 +93,18 @@ Result<std::string> FindSchemaEntry(Connection& connection, std::string_view con
 
 // The migrations that another tool applied before the import would run a second time.
 Status CheckHasNoOtherHistory(Connection& connection) {
-  ASSIGN_OR_RETURN(const std::string table_name,
-                   FindSchemaEntry(connection,
-                                   "name IN ('_prisma_migrations', '__drizzle_migrations', "
-                                   "'schema_migrations', '__diesel_schema_migrations', "
-                                   "'_sqlx_migrations', 'goose_db_version', 'gorp_migrations', "
-                                   "'flyway_schema_history', 'd1_migrations')"));
+  ASSIGN_OR_RETURN(const std::string table_name, FindSchemaEntry(connection, R"(
+      type = 'table' AND name != '_coldpage_migrations' AND EXISTS (
+        SELECT 1 FROM (VALUES ('%migrat%'), ('%schemaversion%'), ('%schemarevision%'),
+          ('%schemahistory'), ('%schemachange%'), ('schemainfo'), ('%dbversion%'),
+          ('databaseversion%'), ('alembicversion%'), ('versioninfo'), ('changelog'),
+          ('databasechangelog'), ('playevolutions'), ('sequelizemeta'))
+        WHERE replace(replace(lower(name), '_', ''), 'immigra', '') LIKE column1))"));
   if (table_name.empty()) return {};
   return MakeError(StatusCode::kPreconditionFailed,
                    "table {} shows that another tool has migrated the database; name the last "
-                   "migration that it has with --baseline ID",
+                   "migration that it has with --baseline ID. If it has none of this directory, "
+                   "add an empty first migration, and name that",
                    table_name);
 }
 
@@ -132,6 +134,10 @@ Result<StepOutcome> ApplyNextMigration(std::span<const DirectoryMigration> migra
   if (index == migrations.size()) return StepOutcome::kSkipped;
   if (std::ranges::count(matches, MigrationState::kApplied, &MigrationMatch::state) == 0) {
     RETURN_IF_ERROR(CheckHasNoOtherHistory(transaction.connection));
+  }
+  for (size_t later_index = index; later_index < migrations.size(); ++later_index) {
+    if (matches[later_index].state != MigrationState::kPending) continue;
+    RETURN_IF_ERROR(migrations[later_index].ambiguity);
   }
   const DirectoryMigration& migration = migrations[index];
   Status status = HasStatement(migration.sql) ? transaction.RunSql(migration.sql) : Status();

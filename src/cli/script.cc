@@ -58,10 +58,11 @@ class ScriptRunner {
       }
       if (!result.statement) continue;
       has_statement = true;
-      const Status status =
-          RunStatement(result.statement.get(), actions_, remaining_sql, callbacks);
+      Status status = RunStatement(result.statement.get(), actions_, remaining_sql, callbacks);
+      if (status.ok() && options_.finish_statement) {
+        status = options_.finish_statement(sql.size() - remaining_sql.size());
+      }
       if (!status.ok()) return AddLineNumber(status, sql, statement_sql);
-      if (options_.finish_statement) options_.finish_statement();
       if (is_autocommit && sqlite3_get_autocommit(handle_) == 0) {
         is_in_write_transaction = AnalyzeSql(remaining_sql, /*stops_at_transaction_end=*/true)
                                       .writes_before_transaction_end;

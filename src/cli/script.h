@@ -11,9 +11,10 @@ using RowVisitor = std::function<void(sqlite3_stmt*)>;
 
 struct ScriptOptions {
   bool takes_writer_lock = false;
-  bool is_transaction_implicit = false;    // The caller has begun one, and the SQL must not end it.
-  bool defers_commits = false;             // See Connection::SetDefersNextCommit.
-  std::function<void()> finish_statement;  // Optional. Called after each successful statement.
+  bool is_transaction_implicit = false;  // The caller has begun one, and the SQL must not end it.
+  bool defers_commits = false;           // See Connection::SetDefersNextCommit.
+  // Optional. Called after each successful statement, with its end. An error stops the script.
+  std::function<Status(size_t end_offset)> finish_statement;
 };
 
 // Returns the error of the last SQLite call: the VFS's cause if there is one, and kInvalidArgument

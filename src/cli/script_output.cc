@@ -1,5 +1,7 @@
 #include "cli/script_output.h"
 
+#include "cli/terminal.h"
+
 namespace coldpage {
 namespace {
 
@@ -14,15 +16,21 @@ void ScriptOutput::AddRow(sqlite3_stmt* statement) {
       sqlite3_get_autocommit(connection_.GetHandle()) != 0) {
     returning_rows_.push_back(std::move(text));
   } else {
+    has_read_rows_ = true;
     BufferRow(std::move(text));
   }
 }
 
-void ScriptOutput::FinishStatement() {
+Status ScriptOutput::FinishStatement() {
   for (; !returning_rows_.empty(); returning_rows_.pop_front()) {
     BufferRow(std::move(returning_rows_.front()));
   }
+  // The next statement can delete those rows.
+  if (std::exchange(has_read_rows_, false) && !buffered_rows_.empty()) {
+    RETURN_IF_ERROR(connection_.WaitForDeferredCommits());
+  }
   PrintSavedRows();
+  return FlushOutput();
 }
 
 void ScriptOutput::BufferRow(std::string text) {

@@ -14,8 +14,8 @@ class ScriptOutput {
       : connection_(connection), printer_(printer) {}
 
   void AddRow(sqlite3_stmt* statement);
-  // Call it after each successful statement.
-  void FinishStatement();
+  // Call it after each successful statement. Fails if a row could not be written.
+  Status FinishStatement();
   // Call it after the request has ended.
   void PrintSavedRows();
   bool HasPrintedRows() const { return has_printed_rows_; }
@@ -34,6 +34,7 @@ class ScriptOutput {
   std::deque<BufferedRow> buffered_rows_;
   uint64_t buffered_bytes_ = 0;
   bool has_printed_rows_ = false;
+  bool has_read_rows_ = false;  // The running statement has rows that need no commit of its own.
 };
 
 }  // namespace coldpage

@@ -34,6 +34,11 @@ class ScriptValidator {
       RETURN_IF_ERROR(ValidateComments({remaining_text.begin(), token.text.begin()}));
       if (!token) return {};
       RETURN_IF_ERROR(ValidateCharacters(token));
+      if (token.kind == SqlTokenKind::kIllegal) {
+        return MakeLineError(
+            token.text, fmt::format("the unrecognized token {:?}; correct it, or close its quote",
+                                    token.text.substr(0, 64)));
+      }
       // EXPLAIN evaluates no parameter, and a virtual table module parses its own arguments.
       if (is_statement_start) {
         allows_parameters = token.Matches("EXPLAIN") ||
@@ -81,7 +86,10 @@ class ScriptValidator {
                                                "convert the SQL to UTF-8",
                                                static_cast<uint8_t>(text.front())));
       }
-      if (token.kind == SqlTokenKind::kWord && IsTypographicSpaceOrQuote(code_point)) {
+      const bool is_unquoted = token.kind == SqlTokenKind::kWord ||
+                               (token.kind == SqlTokenKind::kIllegal &&
+                                token.text.find_first_of("'\"`[") == std::string_view::npos);
+      if (is_unquoted && IsTypographicSpaceOrQuote(code_point)) {
         return MakeLineError(text,
                              fmt::format("U+{:04X}, which SQLite reads as part of a name; use "
                                          "an ASCII space or quote, or quote the name",

@@ -1,6 +1,5 @@
+#include <cstdio>
 #include <filesystem>
-#include <iostream>
-#include <iterator>
 
 #include "cli/command_engine.h"
 #include "cli/commands.h"
@@ -24,9 +23,18 @@ struct SqlArguments {
   MigrationJob job;
 };
 
-std::string ReadSql(const std::string& argument) {
+Result<std::string> ReadSql(const std::string& argument) {
   if (argument != "-") return argument;
-  return {std::istreambuf_iterator<char>(std::cin), {}};
+  std::string sql;
+  for (char buffer[BUFSIZ]; std::feof(stdin) == 0;) {
+    const size_t byte_count = std::fread(buffer, 1, sizeof(buffer), stdin);
+    if (std::ferror(stdin) != 0) {
+      return MakeError(StatusCode::kIoError, "{}; no SQL was run, so pass it again from a file",
+                       MakeErrnoError("read standard input").message());
+    }
+    sql.append(buffer, byte_count);
+  }
+  return sql;
 }
 
 struct ScriptOutcome {
@@ -40,24 +48,41 @@ ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const 
   const auto connection = Connection::Open(engine, database_name, options);
   if (!connection.ok()) return {connection.status()};
   ScriptOutput output(**connection, printer);
+  std::vector<size_t> commit_end_offsets;
+  const auto finish_statement = [&](size_t end_offset) {
+    const uint64_t commit_count =
+        (*connection)->GetSavedCommitCount() + (*connection)->GetUnsavedCommitCount();
+    if (commit_count > commit_end_offsets.size())
+      commit_end_offsets.resize(commit_count, end_offset);
+    return output.FinishStatement();
+  };
   const Status status = RunRequest(**connection, sql, {}, [&] {
     return RunStatements(**connection, sql, [&](sqlite3_stmt* row) { output.AddRow(row); },
                          {.takes_writer_lock = takes_writer_lock,
                           .defers_commits = true,
-                          .finish_statement = [&] { output.FinishStatement(); }});
+                          .finish_statement = finish_statement});
   });
   output.PrintSavedRows();
   const bool has_rows = output.HasPrintedRows();
   const auto commit_count = (*connection)->GetSavedCommitCount();
   if (status.ok() || commit_count == 0) return {status, has_rows};
+  commit_end_offsets.resize(std::min<size_t>(commit_count, commit_end_offsets.size()));
+  const std::string position =
+      commit_end_offsets.empty()
+          ? ""
+          : fmt::format("; the last saved statement ends on line {}, at byte {}",
+                        GetLineNumber(sql, commit_end_offsets.back() - 1),
+                        commit_end_offsets.back());
   if (!IsRetryableByClient(status.code())) {
-    return {status.AddContext(fmt::format("after {} saved commits", commit_count)), true};
+    return {MakeError(status.code(), "after {} saved commits: {}{}", commit_count, status.message(),
+                      position),
+            true};
   }
   // Repeating the script would save those commits again.
   return {MakeError(StatusCode::kPartiallySaved,
                     "the first {} commits of the script are saved; the next transaction failed "
-                    "with {}",
-                    commit_count, status.ToString()),
+                    "with {}{}",
+                    commit_count, status.ToString(), position),
           true};
 }
 
@@ -83,7 +108,7 @@ Status ResolvePositionals(SqlArguments& arguments) {
   }
   if (!arguments.selects_all) job.database_name = first;
   if (!takes_sql) return {};
-  job.sql = ReadSql(second ? *second : *first);
+  ASSIGN_OR_RETURN(job.sql, ReadSql(second ? *second : *first));
   std::error_code error;
   if (std::string_view sql = job.sql; ConsumeStatement(sql).kind == StatementKind::kInvalid &&
                                       std::filesystem::exists(job.sql, error)) {

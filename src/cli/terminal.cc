@@ -2,7 +2,8 @@
 
 #include <unistd.h>
 
-#include <cstdio>
+#include <atomic>
+#include <cerrno>
 
 namespace coldpage {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kRedrawInterval = std::chrono::milliseconds(100);
 constexpr size_t kBarWidth = 24;
 constexpr const char* kEraseLine = "\r\x1b[K";
+
+std::atomic<int> output_error_number = 0;
 
 }  // namespace
 
@@ -24,10 +27,19 @@ std::string FormatByteCount(uint64_t byte_count) {
 }
 
 void PrintWarning(std::string_view subject, std::string_view message) {
-  std::fputs(fmt::format("warning: {}: {}\n", subject, message).c_str(), stderr);
+  PrintDiagnostic("warning: {}: {}\n", subject, message);
 }
 
-void PrintText(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
+void PrintText(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) output_error_number = errno;
+}
+
+Status FlushOutput() {
+  if (std::fflush(stdout) != 0) output_error_number = errno;
+  if (std::ferror(stdout) == 0) return {};
+  errno = output_error_number == 0 ? EIO : output_error_number.load();
+  return MakeErrnoError("write to standard output");
+}
 
 ProgressBar::ProgressBar(std::string label, Unit unit)
     : label_(std::move(label)),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdio>
 #include <string>
 
 #include "db/lifecycle.h"
@@ -16,6 +17,15 @@ void PrintText(std::string_view text);
 template <typename... Args>
 void PrintLine(fmt::format_string<Args...> format, Args&&... args) {
   PrintText(fmt::format(format, std::forward<Args>(args)...) + '\n');
+}
+
+// Returns an error if any write to standard output has failed.
+Status FlushOutput();
+
+// Writes to standard error, and ignores a failure. Thread-safe.
+template <typename... Args>
+void PrintDiagnostic(fmt::format_string<Args...> format, Args&&... args) {
+  std::fputs(fmt::format(format, std::forward<Args>(args)...).c_str(), stderr);
 }
 
 // Writes "warning: SUBJECT: MESSAGE" to standard error. Thread-safe.

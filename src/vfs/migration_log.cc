@@ -27,7 +27,8 @@ class StatementRunner {
 
   void VisitRows(const std::string& sql, std::function<void(char** values)> visit_row) {
     const auto call_visitor = [](void* visitor, int, char** values, char**) {
-      (*static_cast<decltype(visit_row)*>(visitor))(values);
+      // With PRAGMA empty_result_callbacks, an empty result has one call without values.
+      if (values != nullptr) (*static_cast<decltype(visit_row)*>(visitor))(values);
       return SQLITE_OK;
     };
     if (result_code_ == SQLITE_OK) {
@@ -60,7 +61,11 @@ int CopyMigrationIds(sqlite3* connection) {
         "CREATE TABLE main._coldpage_sequence(id INTEGER PRIMARY KEY AUTOINCREMENT);"
         "DROP TABLE main._coldpage_sequence");
   }
+  // An UPDATE of all sequences also changes the copies.
   runner.RunSql(
+      "UPDATE main.sqlite_sequence SET seq = sql_hash FROM main._coldpage_migrations "
+      "WHERE name GLOB '_coldpage_migrations:*' AND id = substr(name, instr(name, ':') + 1) AND "
+      "seq IS NOT sql_hash;"
       "INSERT INTO main.sqlite_sequence "
       "SELECT '_coldpage_migrations:' || id, sql_hash FROM main._coldpage_migrations "
       "EXCEPT SELECT name, seq FROM main.sqlite_sequence");
@@ -127,10 +132,13 @@ int RecordMigration(sqlite3* connection, const std::string& id, const std::strin
 int ProtectMigrationIds(sqlite3_stmt* statement) {
   SqlTokenizer tokenizer = TokenizeFirstStatement(sqlite3_sql(statement));
   if (tokenizer.SkipToken("VACUUM")) return RestoreMigrationTable(sqlite3_db_handle(statement));
-  if (!tokenizer.ReadToken().MatchesAny({"DROP", "ALTER", "DELETE"})) return SQLITE_OK;
+  const bool is_update = tokenizer.SkipToken("UPDATE");
+  if (!is_update && !tokenizer.ReadToken().MatchesAny({"DROP", "ALTER", "DELETE"}))
+    return SQLITE_OK;
   for (int index = 0; index < kMaxTargetTokenCount; ++index) {
     const std::string name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
-    if (name == kMigrationTableName) return CopyMigrationIds(sqlite3_db_handle(statement));
+    if (!is_update && name == kMigrationTableName)
+      return CopyMigrationIds(sqlite3_db_handle(statement));
     if (name == "sqlite_sequence") return RestoreMigrationTable(sqlite3_db_handle(statement));
   }
   return SQLITE_OK;

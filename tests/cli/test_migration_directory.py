@@ -63,7 +63,8 @@ def test_restored_and_new_databases_get_missing_migrations(programs: Programs,
 
 
 @pytest.mark.parametrize("names, omitted_names", [
-    (["1_a.sql", "2_2fa.SQL", "9_scale_down.sql", "010_it's.sql", "11 é.sql"],
+    (["1_a.sql", "2_2fa.SQL", "8_undo_log_undo.sql", "9_scale_down.up.sql", "010_it's.sql",
+      "11 é.sql"],
      ["1_a.sql~", "#1_a.sql#", ".1_a.sql.swp", "._1_a.sql", "3_x.sql.bak", "1_a.sql.orig",
       "README.md", "1_a.md", "down/1_a.sql"]),
     (["0_init/migration.sql", "20300131120000_b/migration.sql"],
@@ -101,13 +102,46 @@ def test_drizzle_journal_selects_and_orders_files(migrations: Migrations) -> Non
     ("2_b.sql", "BEGIN\nDELETE FROM log; COMMIT", "without a semicolon"),
     ("2_b.sql", "BEGIN; DELETE FROM log;\nROLLBACK", "line 2 has VACUUM or ROLLBACK"),
     ("2_b.sql", "SELECT 1;\n-- Down\nDROP TABLE log", "line 2 starts a down section"),
-    ("2_b.sql", "-- migrate:down\nSELECT 1;\n-- migrate:up", "line 1 starts a down section")])
+    ("2_b.sql", "-- migrate:down\nSELECT 1;\n-- migrate:up", "line 1 starts a down section"),
+    ("2_b.sql", "SELECT 1;\n/* DOWN */\nDROP TABLE log", "line 2 may start a down section"),
+    ("2_b.sql", "SELECT 1;\n-- Rollback of the above:\nDROP TABLE log", "line 2 may start"),
+    ("2_b.sql", "SELECT 1; -- migrate:down\nDROP TABLE log", "line 1 may start"),
+    ("2_b.sql", "-- 2 down\nDROP TABLE log;\n-- 2 up\nSELECT 1", "line 1 may start"),
+    ("2_b.sql", "-- 2 up\n-- 2 down\nDROP TABLE log", "line 2 may start"),
+    ("2_b.sql", "-- Up\nSELECT 1;\n-- It is rounded\n-- down.\nSELECT 2", "line 4 may start"),
+    ("2_b.sql", "-- Up\nSELECT 1;\n-- down\nSELECT 2;\n-- Down\nSELECT 3", "line 5 may start"),
+    ("V2__b.sql", "INSERT INTO log VALUES ('${host}')", "line 1 has a placeholder"),
+    ("2_b.sql", "SELECT 1\u00a0+ 1", "U+00A0"),
+    ("2_b_down.sql", "", "rename it to 2_b_down.up.sql"),
+    ("2_a_rollback.sql", "", "is named like a down file"),
+    ("1_b_rollback/migration.sql", "", "have the same number")])
 def test_invalid_directory_applies_nothing(migrations: Migrations, name: str, text: str,
                                            expected_text: str) -> None:
     migrations.add_files("1_a.sql")
     migrations.write_file(name, text)
     assert expected_text in migrations.run_command(exit_code=1).stderr
     assert migrations.read_log() == []
+
+
+def test_ambiguous_file_blocks_only_databases_without_it(programs: Programs,
+                                                         migrations: Migrations) -> None:
+    sql = f"{make_log_sql(1)}-- Undo log\n{make_log_sql(2)}"
+    programs.run_command("sql", "tenant", sql, "--migration-id", "1_scale_down")
+    migrations.write_file("1_scale_down.sql", sql)
+    migrations.add_files("2.sql")
+    programs.run_command("create", "new")
+    assert "1 done, 0 skipped" in migrations.run_command("--all", exit_code=1).stderr
+    assert migrations.read_log() == ["1", "2", "2.sql"]
+    assert migrations.read_log("new") == []
+
+
+def test_sequence_reset_keeps_migration_ids(programs: Programs, migrations: Migrations) -> None:
+    statements = ["UPDATE sqlite_sequence SET seq = 0", "DROP TABLE _coldpage_migrations"]
+    for index, ordered_statements in enumerate([statements, statements[::-1], ["SELECT 1"]]):
+        migrations.add_files(f"{index}.sql")
+        migrations.run_command()
+        programs.run_sql("tenant", ";".join(ordered_statements))
+    assert migrations.read_log() == ["0.sql", "1.sql", "2.sql"]
 
 
 def test_file_forms(migrations: Migrations) -> None:

@@ -1,0 +1,23 @@
+# Down sections ran, and comments cut up sections
+
+**Found by:** a model testing migrations. Reports: `cutover/down_section_runs`,
+`known/down_marker_invisible_characters`, `cutover/comment_truncates_migration`,
+`reports/migration_variable_stored_literally`.
+
+**Symptom:** Rows were deleted, statements were skipped, or a variable's name was stored, with exit code 0.
+
+**Cause:** Each comment was either a known marker or ignored.
+
+**Fix:** A third class, the possible marker, refuses the file if reading it as a marker would select other statements.
+Bytes outside ASCII count as spaces, and a CR ends a line. Variables of goose and Flyway are refused. The refusal
+applies only to a database for which the file is pending, so applied directories keep working.
+
+**Failed or rejected attempts:** More tool names would miss the next tool. Refusing while the directory is read would
+stop fleets that already have the file.
+
+**Cost:** Some ordinary comments, such as `-- Undo log` between statements, must be reworded before a new database
+gets the file.
+
+**Tests:** `test_comment_truncates_migration`, `test_down_marker_invisible_characters`, `test_down_section_runs`,
+`test_migration_variable_stored_literally` in tests/regressions. Further cases are in
+tests/cli/test_migration_directory.py.
