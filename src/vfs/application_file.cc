@@ -100,11 +100,15 @@ int ApplicationFile::Lock(int level) {
 int ApplicationFile::Unlock(int level) {
   const int result_code = DatabaseFile::Unlock(level);
   machine_lock_.Release();
+  const bool is_rollback = !std::exchange(is_committing_, false) && level == SQLITE_LOCK_SHARED;
+  // After a failed read the statement can still be running, and SQLite rolls back again at its end.
+  if (is_rollback && GetTransactionError().ok()) GetHost().CompleteRollback();
   return result_code;
 }
 
 int ApplicationFile::Control(int opcode, void* argument) {
   if (opcode == SQLITE_FCNTL_SYNC && argument == nullptr) return CommitInPhaseOne();
+  is_committing_ |= opcode == SQLITE_FCNTL_COMMIT_PHASETWO;
   return DatabaseFile::Control(opcode, argument);
 }
 

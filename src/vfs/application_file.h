@@ -52,6 +52,7 @@ class ApplicationFile final : public DatabaseFile {
   TimePoint transaction_start_time_;
   uint64_t base_epoch_ = 0;  // When the write transaction began.
   bool refuses_attach_ = false;
+  bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;
 };
 

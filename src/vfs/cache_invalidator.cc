@@ -28,7 +28,8 @@ void CacheInvalidator::SelectVersion(const DatabaseVersion& version) {
   lineage_id_ = version.lineage_id;
 }
 
-void CacheInvalidator::RecordOwnCommit(const DatabaseVersion& version) {
+void CacheInvalidator::RecordOwnCommit(const DatabaseVersion& version, uint32_t cookie_increase) {
+  cookie_offset_ -= cookie_increase;
   state_id_ = version.state_id;
   lineage_id_ = version.lineage_id;
 }
@@ -58,20 +59,20 @@ void CacheInvalidator::TranslateReadHeader(std::span<char> header) {
   }
   StoreCookie(header, stored_cookie + cookie_offset_);
   max_cookie_ = std::max(max_cookie_, stored_cookie + cookie_offset_);
-  std::ranges::copy(header.subspan(kCheckOffset, kCheckLength), check_bytes_.emplace().begin());
+  RecordHeader(header);
 }
 
 void CacheInvalidator::TranslateWrittenHeader(std::span<char> header) {
-  if (is_schema_stale_ && !is_page_cache_stale_) {
-    // SQLite read no header, so it is initializing an empty database. It can do so without
-    // discarding its schema, so the next transaction has to read the header.
-    cookie_offset_ = 0;
-    is_page_cache_stale_ = true;
-  }
   if (ClearWalFlags(header)) is_page_cache_stale_ = true;
   max_cookie_ = std::max(max_cookie_, LoadCookie(header));
   StoreCookie(header, LoadCookie(header) - cookie_offset_);
+  RecordHeader(header);
+}
+
+void CacheInvalidator::RecordHeader(std::span<const char> header) {
   std::ranges::copy(header.subspan(kCheckOffset, kCheckLength), check_bytes_.emplace().begin());
+  const Result<DatabaseHeader> parsed_header = ParseDatabaseHeader({header.data(), header.size()});
+  if (parsed_header.ok()) last_header_ = *parsed_header;
 }
 
 }  // namespace coldpage

@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 
+#include "btree/database_header.h"
 #include "db/database.h"
 
 namespace coldpage {
@@ -21,8 +22,9 @@ class CacheInvalidator {
 
   // Called when a transaction starts to read `version`.
   void SelectVersion(const DatabaseVersion& version);
-  // Called after this connection's commit, whose pages are those in SQLite's cache.
-  void RecordOwnCommit(const DatabaseVersion& version);
+  // Called after this connection's commit, whose pages are those in SQLite's cache, except that
+  // `cookie_increase` was added to the stored schema cookie.
+  void RecordOwnCommit(const DatabaseVersion& version, uint32_t cookie_increase);
   // Called when SQLite may hold pages and a schema that will never be published.
   void InvalidateAll();
 
@@ -32,8 +34,13 @@ class CacheInvalidator {
   void TranslateReadHeader(std::span<char> header);
   // Turns a header that SQLite writes into the one to store. Also clears its WAL flags.
   void TranslateWrittenHeader(std::span<char> header);
+  // Returns the header that SQLite has last read or written.
+  const std::optional<DatabaseHeader>& GetLastHeader() const { return last_header_; }
 
  private:
+  void RecordHeader(std::span<const char> header);
+
+  std::optional<DatabaseHeader> last_header_;
   std::optional<uint64_t> state_id_;
   std::optional<uint64_t> lineage_id_;
   bool is_page_cache_stale_ = false;

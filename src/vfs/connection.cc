@@ -55,11 +55,19 @@ class SqliteConnection final : public Connection {
     file_.ClearEndedTransactionError();
     RETURN_IF_ERROR(session_.BeginRequest(options));
     RETURN_IF_ERROR(PrepareIndexes(options));
-    const std::optional<DatabaseVersion>& version = session_.GetRequestVersion();
-    if (version && version->snapshot && sqlite3_get_autocommit(handle_.get()) != 0) {
-      RefreshSchemaIfChanged(*version);
+    if (sqlite3_get_autocommit(handle_.get()) != 0) {
+      SetCurrentStatement(0, false);
+      RefreshSchema();  // After a failure, the next call reports the cause.
     }
     return {};
+  }
+
+  int RefreshSchema() override {
+    if (sqlite3_txn_state(handle_.get(), "main") != SQLITE_TXN_NONE) {
+      return RefreshSchemaIfChanged(session_.GetVersion());
+    }
+    const std::optional<DatabaseVersion>& version = session_.GetRequestVersion();
+    return version ? RefreshSchemaIfChanged(*version) : SQLITE_OK;
   }
 
   bool IsDatabaseReplaced() const override {
@@ -165,7 +173,18 @@ class SqliteConnection final : public Connection {
 
   // SQLite verifies its schema when a statement runs. It rejects some statements before that, such
   // as an INSERT with a value for a column that another connection added.
-  void RefreshSchemaIfChanged(const DatabaseVersion& version) {
+  int RefreshSchemaIfChanged(const DatabaseVersion& version) {
+    if (version.snapshot) SelectSchemaVersion(version);
+    if (!needs_refresh_) return SQLITE_OK;
+    // An unknown name also makes SQLite verify its schema. Unlike a read, that does not start a
+    // deferred transaction, which could then not wait for the writer lock.
+    const int result_code = sqlite3_exec(handle_.get(), "SELECT unknown_column FROM sqlite_schema",
+                                         nullptr, nullptr, nullptr);
+    needs_refresh_ = result_code != SQLITE_ERROR;
+    return needs_refresh_ ? result_code : SQLITE_OK;
+  }
+
+  void SelectSchemaVersion(const DatabaseVersion& version) {
     if (last_version_ && last_version_->state_id == version.state_id) return;
     const Result<DatabaseHeader> header =
         ParseDatabaseHeader(version.snapshot->FindResidentPage(1).view());
@@ -175,13 +194,9 @@ class SqliteConnection final : public Connection {
     const std::optional<SchemaVersion> previous = std::exchange(last_version_, current);
     if (!previous) first_version_ = current;
     // PRAGMA page_size reports the default until SQLite has read the header.
-    const bool needs_refresh = previous ? previous->lineage_id != current.lineage_id ||
-                                              previous->schema_cookie != current.schema_cookie
-                                        : header.ok() && header->page_size != kDefaultPageSize;
-    if (!needs_refresh) return;
-    SetCurrentStatement(0, false);
-    // After a failure, the request's own statements report the cause.
-    sqlite3_exec(handle_.get(), "SELECT 1 FROM sqlite_schema LIMIT 0", nullptr, nullptr, nullptr);
+    needs_refresh_ |= previous ? !header.ok() || previous->lineage_id != current.lineage_id ||
+                                     previous->schema_cookie != current.schema_cookie
+                               : header.ok() && header->page_size != kDefaultPageSize;
   }
 
   void RollBack() {
@@ -194,8 +209,9 @@ class SqliteConnection final : public Connection {
   SqliteHandle handle_;
   DatabaseFile& file_;  // Owned by `handle_`.
   Session& session_;
-  std::optional<SchemaVersion> last_version_;  // Of the last request outside a transaction.
+  std::optional<SchemaVersion> last_version_;  // Of the last call of RefreshSchema.
   SchemaVersion first_version_;
+  bool needs_refresh_ = false;
 };
 
 }  // namespace

@@ -35,6 +35,9 @@ class Connection {
   // Names the statement that runs next. With `takes_writer_lock`, a transaction that it starts
   // takes the writer lock first and reads the newest state, so it never fails as stale.
   virtual void SetCurrentStatement(size_t statement_index, bool takes_writer_lock) = 0;
+  // Call it before a prepare. Loads the schema again if the last statement has moved to a version
+  // with another one, as BEGIN IMMEDIATE can. Returns a SQLite result code.
+  virtual int RefreshSchema() = 0;
   // Refuses writes in the VFS. PRAGMA optimize and the FTS function optimize() write, although
   // sqlite3_stmt_readonly is true for them.
   virtual void SetReadOnly(bool is_read_only) = 0;

@@ -2,6 +2,7 @@
 
 #include "btree/database_header.h"
 #include "btree/sqlite_coding.h"
+#include "vfs/empty_database.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
 #include "vfs/running_statement.h"
@@ -115,8 +116,13 @@ int DatabaseFile::ReportTransactionError() const {
 int DatabaseFile::Lock(int level) {
   if (level >= SQLITE_LOCK_RESERVED && !AllowsWrites()) return SQLITE_READONLY;
   ClearEndedTransactionError();
-  if (lock_level_ == SQLITE_LOCK_SHARED && !transaction_error_.ok()) {
-    return ReportTransactionError();
+  if (lock_level_ == SQLITE_LOCK_SHARED) {
+    if (!transaction_error_.ok()) return ReportTransactionError();
+    if (HasOutdatedPageCount()) {
+      has_seen_pages_ = true;
+      may_assume_empty_file_ = false;
+      return SQLITE_SCHEMA;  // sqlite3_step unlocks the file, and runs the statement again.
+    }
   }
   Runtime& runtime = session_.GetEngine().GetRuntime();
   const TimePoint start_time = runtime.GetTime();
@@ -128,6 +134,13 @@ int DatabaseFile::Lock(int level) {
   return ReportError(result_code, std::move(status));
 }
 
+// SQLite takes the page count of its previous transaction to decide whether a rollback to the
+// outermost savepoint empties the file. Autocommit mode has no such savepoint.
+bool DatabaseFile::HasOutdatedPageCount() const {
+  return may_assume_empty_file_ && sqlite3_get_autocommit(host_.GetHandle()) == 0 &&
+         !host_.HasTransaction();
+}
+
 Status DatabaseFile::RaiseLock(int level) {
   if (lock_level_ < SQLITE_LOCK_RESERVED) host_.ResetLockingMode();
   if (lock_level_ == SQLITE_LOCK_NONE) {
@@ -135,6 +148,7 @@ Status DatabaseFile::RaiseLock(int level) {
     RETURN_IF_ERROR(BeginTransaction());
     lock_level_ = SQLITE_LOCK_SHARED;
     expects_cache_check_ = true;
+    may_assume_empty_file_ = !has_seen_pages_ && GetSize() != 0;
   }
   if (level >= SQLITE_LOCK_RESERVED) RETURN_IF_ERROR(EnsureWriterLock());
   lock_level_ = std::max(lock_level_, level);
@@ -208,9 +222,11 @@ int DatabaseFile::RestartTransaction() {
   return SQLITE_OK;
 }
 
+// Once SQLite has seen a header, the file never appears empty again: only a header's cookie can
+// invalidate the schema, and SQLite would keep the earlier page count for one transaction.
 bool DatabaseFile::EmulatesFirstPage() const {
-  return exclusive_mode_guard_.EmulatesFirstPage() && lock_level_ != SQLITE_LOCK_NONE &&
-         !write_buffer_ && session_.GetFileSize() == 0;
+  return (exclusive_mode_guard_.EmulatesFirstPage() || invalidator_.GetLastHeader()) &&
+         lock_level_ != SQLITE_LOCK_NONE && !write_buffer_ && session_.GetFileSize() == 0;
 }
 
 uint64_t DatabaseFile::GetSize() {
@@ -235,6 +251,8 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
   if (offset == 0 && output.size() >= kDatabaseHeaderSize && GetSize() != 0 &&
       (result_code == SQLITE_OK || result_code == SQLITE_IOERR_SHORT_READ)) {
     invalidator_.TranslateReadHeader(output);
+    // After a read with another page size, SQLite unlocks and starts again.
+    has_seen_pages_ |= EmulatesFirstPage() || output.size() == session_.GetPageSize();
     return exclusive_mode_guard_.CheckFirstPageRead(host_, output);
   }
   return result_code;
@@ -244,7 +262,14 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
 // header again in its first transaction.
 int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
   if (!transaction_error_.ok()) return ReportTransactionError();
-  if (EmulatesFirstPage()) return exclusive_mode_guard_.ReadEmulatedPage(offset, output);
+  if (EmulatesFirstPage()) {
+    const std::optional<DatabaseHeader>& header = invalidator_.GetLastHeader();
+    if (offset != 0 || !header || exclusive_mode_guard_.EmulatesFirstPage()) {
+      return exclusive_mode_guard_.ReadEmulatedPage(offset, output);
+    }
+    FormatEmptyDatabase(output, header->is_auto_vacuum, header->is_incremental_vacuum);
+    return SQLITE_OK;
+  }
   const std::span<char> part = ClipToFileSize(offset, output, GetSize());
   Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
   if (status.ok() && offset >= kDatabaseHeaderSize && !part.empty()) {
@@ -309,7 +334,7 @@ bool DatabaseFile::CommitOnce() {
     return false;
   }
   write_buffer_.reset();
-  invalidator_.RecordOwnCommit(session_.GetVersion());
+  has_seen_pages_ = true;
   return true;
 }
 
@@ -321,11 +346,12 @@ std::optional<uint64_t> DatabaseFile::FindCommittedSize() {
   }
   const Result<DatabaseHeader> header = ParseDatabaseHeader(header_bytes);
   if (!header.ok() || header->page_count == 0) return std::nullopt;
-  if (session_.GetFileSize() != 0 &&
-      (!session_.Read(0, header_bytes).ok() ||
-       LoadBigEndian32(&header_bytes[kChangeCounterOffset]) == header->change_counter)) {
-    return std::nullopt;
+  uint32_t base_change_counter = 0;  // As in an emulated page.
+  if (session_.GetFileSize() != 0) {
+    if (!session_.Read(0, header_bytes).ok()) return std::nullopt;
+    base_change_counter = LoadBigEndian32(&header_bytes[kChangeCounterOffset]);
   }
+  if (header->change_counter == base_change_counter) return std::nullopt;
   return uint64_t{header->page_count} * header->page_size;
 }
 
@@ -368,10 +394,15 @@ Status DatabaseFile::PublishWriteBuffer() {
   };
   if (host_.HasOtherFile(has_changes)) return MakeMultipleFileError();
   RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
+  ASSIGN_OR_RETURN(
+      const uint32_t cookie_increase,
+      schema_cookie_guard_.UpdateHeader(session_.GetVersion(), host_.GetHandle(), *write_buffer_));
   RETURN_IF_ERROR(migration_counter_.UpdateHeader(session_.GetVersion(), *write_buffer_));
   RETURN_IF_ERROR(index_guard_.UpdateHeader(session_, host_.GetHandle(), *write_buffer_));
   RETURN_IF_ERROR(fts5_guard_.CheckCommit(session_.GetVersion(), *write_buffer_));
-  return SaveChanges(*write_buffer_);
+  RETURN_IF_ERROR(SaveChanges(*write_buffer_));
+  invalidator_.RecordOwnCommit(session_.GetVersion(), cookie_increase);
+  return {};
 }
 
 int DatabaseFile::Control(int opcode, void* argument) {

@@ -9,6 +9,7 @@
 #include "vfs/index_guard.h"
 #include "vfs/migration_counter.h"
 #include "vfs/pragma_filter.h"
+#include "vfs/schema_cookie_guard.h"
 #include "vfs/session.h"
 #include "vfs/write_buffer.h"
 
@@ -63,6 +64,7 @@ class DatabaseFile : public File {
   void ResetTransferredBytes() { transferred_bytes_ = 0; }
 
  protected:
+  const HostConnection& GetHost() const { return host_; }
   bool IsAttached() const { return host_.IsAttached(); }
   bool IsLocked() const { return lock_level_ != SQLITE_LOCK_NONE; }
   // Takes over the SQLite connection of `previous`, which must not be locked.
@@ -79,6 +81,8 @@ class DatabaseFile : public File {
  private:
   bool AllowsWrites() const { return !is_read_only_ && session_.AllowsWrites(); }
   Status RaiseLock(int level);
+  // Returns whether SQLite is beginning a write transaction with the page count of an empty file.
+  bool HasOutdatedPageCount() const;
   // Returns nullopt unless the transaction takes the writer lock before it reads.
   std::optional<Duration> ChooseWriterLockTimeout() const;
   Status BeginTransaction();
@@ -104,6 +108,7 @@ class DatabaseFile : public File {
   HostConnection host_;
   Session session_;
   CacheInvalidator invalidator_;
+  SchemaCookieGuard schema_cookie_guard_;
   MigrationCounter migration_counter_;
   IndexGuard index_guard_;
   Fts5Guard fts5_guard_;
@@ -114,7 +119,9 @@ class DatabaseFile : public File {
   Status commit_error_;           // Of `write_buffer_`.
   Duration last_lock_timeout_{};  // The wait that the current call of Lock was allowed.
   int lock_level_ = SQLITE_LOCK_NONE;
-  bool expects_cache_check_ = false;  // True between lock SHARED and the first read.
+  bool expects_cache_check_ = false;    // True between lock SHARED and the first read.
+  bool has_seen_pages_ = false;         // Whether SQLite's last page count is certainly above zero.
+  bool may_assume_empty_file_ = false;  // The transaction has pages, and began without that.
   bool is_read_only_ = false;
   bool takes_writer_lock_ = false;
   int busy_count_ = 0;    // Consecutive attempts to write that failed as busy or stale.

@@ -4,6 +4,7 @@
 #include "vfs/empty_database.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
+#include "vfs/running_statement.h"
 
 namespace coldpage {
 namespace {
@@ -13,6 +14,12 @@ Status MakeAttachError(std::string_view condition) {
                    "a Coldpage database cannot be attached to a local database {}; open it as the "
                    "main database",
                    condition);
+}
+
+Status MakeSchemaLoadError() {
+  return MakeAttachError(
+      "while the connection cannot load its schemas or set cache_size (if a cursor is open, close "
+      "it, or first query a table of the attached database)");
 }
 
 // In exclusive locking mode, the only call of a rollback can be the one that voids its journal.
@@ -44,6 +51,11 @@ std::unique_ptr<File> ExclusiveModeGuard::CreateJournal(std::shared_ptr<Temporar
 
 Status ExclusiveModeGuard::PrepareTransaction(const HostConnection& host,
                                               PragmaFilter& pragma_filter) {
+  // With a second active statement, SQLite would not end the nested transaction. The outer one
+  // would then take another reference to page 1, and the file would never be unlocked.
+  if (is_running_pragma_ && ListBusyStatements(host.GetHandle()).size() > 1) {
+    return MakeSchemaLoadError();
+  }
   if (is_running_pragma_ || !host.BypassesPragmaFilter()) return {};
   if (sqlite3_compileoption_used("ENABLE_MEMORY_MANAGEMENT") != 0) {
     return MakeAttachError("in a SQLite with SQLITE_ENABLE_MEMORY_MANAGEMENT");
@@ -57,10 +69,10 @@ Status ExclusiveModeGuard::PrepareTransaction(const HostConnection& host,
   is_running_pragma_ = true;
   if (state_ == State::kPageCacheEnabled && host.DisablePageCache())
     state_ = State::kVersionSelected;
-  if (was_empty_) auto_vacuum_mode_ = host.GetAutoVacuumMode();
+  if (was_empty_) auto_vacuum_mode_ = host.GetAutoVacuumMode().value_or(auto_vacuum_mode_);
   is_running_pragma_ = false;
   if (state_ != State::kPageCacheEnabled) return {};
-  return MakeAttachError("while the connection cannot load its schemas or set cache_size");
+  return MakeSchemaLoadError();
 }
 
 Status ExclusiveModeGuard::SelectVersion(const HostConnection& host, uint64_t file_size,

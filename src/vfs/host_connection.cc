@@ -1,5 +1,7 @@
 #include "vfs/host_connection.h"
 
+#include "vfs/running_statement.h"
+
 namespace coldpage {
 
 File* FindSchemaFile(sqlite3* connection, const char* schema_name) {
@@ -81,6 +83,22 @@ Status HostConnection::ResetAllLockingModes() const {
           "the local one, as in PRAGMA main.locking_mode=EXCLUSIVE"};
 }
 
+void HostConnection::CompleteRollback() const {
+  std::vector<sqlite3_stmt*> statements = ListBusyStatements(GetHandle());
+  const size_t blob_count = std::erase_if(statements, [](sqlite3_stmt* statement) {
+    return sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) == 0 &&
+           sqlite3_stmt_readonly(statement) != 0;
+  });
+  // Any other statement, such as ROLLBACK, ends the transaction when it ends.
+  if (blob_count == 0 || statements.size() != 1 || sqlite3_stmt_readonly(statements[0]) != 0)
+    return;
+  // Every statement then loads the schema first, with a query whose end unlocks the file.
+  int is_schema_writable = 0;
+  sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, -1, &is_schema_writable);
+  SetPragma("writable_schema=RESET");
+  sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_schema_writable, nullptr);
+}
+
 bool HostConnection::HasTransaction() const {
   return sqlite3_txn_state(GetHandle(), sqlite3_db_name(GetHandle(), FindSchemaIndex())) !=
          SQLITE_TXN_NONE;
@@ -94,8 +112,9 @@ bool HostConnection::HasOtherWriteTransaction() const {
   return false;
 }
 
-int HostConnection::GetAutoVacuumMode() const {
-  return std::atoi(QueryPragma(FormatPragma("auto_vacuum").c_str()).c_str());
+std::optional<int> HostConnection::GetAutoVacuumMode() const {
+  const std::string text = QueryPragma(FormatPragma("auto_vacuum").c_str());
+  return text.empty() ? std::nullopt : std::optional(std::atoi(text.c_str()));
 }
 
 Duration HostConnection::GetBusyTimeout() const {

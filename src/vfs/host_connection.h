@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "util/runtime.h"
 #include "vfs/file.h"
@@ -39,10 +40,13 @@ class HostConnection {
   // Undoes exclusive locking mode while SQLite loads a schema, when a pragma cannot name one.
   // Fails if that would also end the exclusive mode of a local file.
   Status ResetAllLockingModes() const;
+  // Called during a rollback. If a failed statement causes it while a virtual table has a blob
+  // open, SQLite keeps the read transaction. This makes the next statement end it before it reads.
+  void CompleteRollback() const;
   bool HasTransaction() const;
   bool HasOtherWriteTransaction() const;
-  // Returns the value of PRAGMA auto_vacuum. It can load a schema.
-  int GetAutoVacuumMode() const;
+  // Returns the value of PRAGMA auto_vacuum, unless the schema load that it can need fails.
+  std::optional<int> GetAutoVacuumMode() const;
   // Zero if the connection has no busy handler, or its own.
   Duration GetBusyTimeout() const;
   static int HandleCall(void* argument);

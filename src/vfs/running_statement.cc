@@ -102,6 +102,15 @@ sqlite3_stmt* FindBusyStatement(sqlite3* connection, bool (*predicate)(sqlite3_s
 
 }  // namespace
 
+std::vector<sqlite3_stmt*> ListBusyStatements(sqlite3* connection) {
+  std::vector<sqlite3_stmt*> statements;
+  for (sqlite3_stmt* statement = sqlite3_next_stmt(connection, nullptr); statement != nullptr;
+       statement = sqlite3_next_stmt(connection, statement)) {
+    if (sqlite3_stmt_busy(statement) != 0) statements.push_back(statement);
+  }
+  return statements;
+}
+
 sqlite3_stmt* FindRunningStatement(sqlite3* connection) {
   return FindBusyStatement(connection, HasNoRow);
 }

@@ -3,11 +3,16 @@
 // Finds out, from inside a VFS call, what a connection is executing.
 
 #include <string_view>
+#include <vector>
 
 #include "prefetch/prefetcher.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
+
+// Returns all statements that have begun and not ended. Open blobs and SQLite's schema queries are
+// among them, and have no text.
+std::vector<sqlite3_stmt*> ListBusyStatements(sqlite3* connection);
 
 // Returns the statement that is inside sqlite3_step, or null during a prepare or a backup.
 sqlite3_stmt* FindRunningStatement(sqlite3* connection);

@@ -1,0 +1,23 @@
+# SQLite kept a read transaction without a statement
+
+Found by models testing the extension and its known issues: `extension/attached_stale_forever`,
+`known/stale_read_after_rtree_error`. In both, later statements read an old version without any call of the VFS.
+
+**Attached database.** To disable the page cache, `ExclusiveModeGuard` can load the schema inside `xLock`. With
+another cursor open, SQLite kept that nested transaction, and the outer one leaked a reference to page 1. The
+nested lock now fails in that case. Failing the outer lock afterwards is no alternative: the pager would unlock
+under a B-tree that still has a transaction. Cost: if the schemas were discarded, a cursor is open and the first
+statement on the attached database names no table, it gets an error that names the remedies.
+
+**R-tree.** A failed write rolls back while the R-tree has a blob open, which counts as a second reader. SQLite
+closes the blob afterwards, and leaves the transaction open. The VFS's last call is the `xUnlock(SHARED)` of that
+rollback. There it now discards the schemas, with `PRAGMA writable_schema=RESET`. The next statement loads them
+again, which ends the old transaction before the statement begins its own. Cost: one schema load after such an error.
+
+Rejected: resetting the blob's statement leaves its handle with a freed cursor. Dropping the page cache misses
+statements that return a row before their first read.
+
+**Not fixed.** If the R-tree is in another file and the statement only reads the Coldpage database, SQLite makes
+no call of this VFS at the rollback. An authorizer that denies the pragma also keeps the old behavior.
+
+**Tests.** The regression tests of those names, and `ConnectionStateTest.FailedRtreeWriteLeavesNoStaleTransaction`.
