@@ -21,6 +21,7 @@ struct MessageState {
   HttpHead head;
   const BodyConsumer* consume_body = nullptr;
   Status consumer_status;
+  uint64_t parsed_head_bytes = 0;
   uint64_t received_body_bytes = 0;
 };
 
@@ -33,16 +34,24 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
   }
 
  private:
-  void on_request_impl(http::verb, BeastString method, BeastString target, int,
+  void on_request_impl(http::verb, BeastString method, BeastString target, int version,
                        error_code&) override {
+    is_http_1_0_ = version < 11;
     state_.head.method = method;
     state_.head.target = target;
   }
   void on_response_impl(int status_code, BeastString, int, error_code&) override {
     state_.head.status_code = status_code;
   }
-  void on_field_impl(http::field, BeastString name, BeastString value, error_code&) override {
-    if (!this->is_header_done()) state_.head.fields.emplace_back(name, value);
+  void on_field_impl(http::field field, BeastString name, BeastString value,
+                     error_code& error) override {
+    if (this->is_header_done()) return;
+    state_.head.fields.emplace_back(name, value);
+    // Beast gives a request with any other coding no body, so it would parse that as a request.
+    if (kIsRequest && field == http::field::transfer_encoding &&
+        (is_http_1_0_ || !boost::beast::iequals(value, "chunked"))) {
+      error = http::error::bad_transfer_encoding;
+    }
   }
   void on_header_impl(error_code&) override {
     state_.head.is_keep_alive = this->keep_alive();
@@ -60,6 +69,7 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
   void on_finish_impl(error_code&) override {}
 
   MessageState& state_;
+  bool is_http_1_0_ = false;
 };
 
 Status MakeClosedError() { return {StatusCode::kIoError, "connection closed"}; }
@@ -76,6 +86,7 @@ class HttpConnection::Parser {
     state.head.fields.clear();
     state.head.content_length.reset();
     state.consumer_status = {};
+    state.parsed_head_bytes = 0;
     state.received_body_bytes = 0;
     request_.reset();
     response_.reset();
@@ -166,7 +177,13 @@ uint64_t HttpConnection::EstimateMemoryBytes() const {
 Status HttpConnection::AdvanceParser() {
   RETURN_IF_ERROR(WaitForMessage());
   error_code error;
-  input_start_ += parser_->Parse({input_.data() + input_start_, input_end_ - input_start_}, error);
+  const bool was_head_done = parser_->IsHeadDone();
+  const size_t size =
+      parser_->Parse({input_.data() + input_start_, input_end_ - input_start_}, error);
+  input_start_ += size;
+  // Beast applies its limit only to the bytes of one call.
+  if (!was_head_done) parser_->state.parsed_head_bytes += size;
+  if (parser_->state.parsed_head_bytes > kMaxHttpHeadBytes) error = http::error::header_limit;
   if (!error) return parser_->state.consumer_status;
   if (error == http::error::need_more) return ReceiveMore();
   if (error == http::error::header_limit) {
