@@ -19,6 +19,8 @@ class OwnerLocator {
       : membership_(membership),
         transport_(token, std::move(tls_context), kIdleConnectionTimeout, runtime) {}
 
+  void SetStoreIdentity(uint64_t identity) { transport_.SetStoreIdentity(identity); }
+
   // Implements LeaseOptions::locate_owner.
   OwnerLocation LocateOwner(EngineContext& engine, const Owner& owner);
 

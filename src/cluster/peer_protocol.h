@@ -11,6 +11,8 @@ namespace coldpage {
 
 // The id of the node for which the request is meant.
 inline constexpr std::string_view kTargetNodeField = "Coldpage-Target-Node";
+// Identifies the sender's store. Earlier builds neither send nor check it.
+inline constexpr std::string_view kStoreIdentityField = "Coldpage-Store";
 // Present if the client on whose behalf the request is forwarded must not write.
 inline constexpr std::string_view kReadOnlyField = "Coldpage-Read-Only";
 // When the token of that client was issued, in milliseconds since 1970. Absent for an admin.
@@ -44,6 +46,8 @@ inline constexpr std::string_view kLeavePath = "/internal/leave";
 inline constexpr std::string_view kProbePath = "/internal/probe";
 inline constexpr std::string_view kIndirectProbePath = "/internal/indirect-probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
+// Followed by a baton.
+inline constexpr std::string_view kCloseStreamPathPrefix = "/internal/close-stream/";
 
 // After this many nodes have failed to run a request, it goes only to the database's owner.
 inline constexpr size_t kMaxFailedNodeCount = 8;

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxIdleConnectionCount = 2048;
 constexpr uint64_t kMaxResponseBytes = kGiB;
 
+Status MakeNotServingError() { return {StatusCode::kCancelled, "the node is not serving"}; }
+
 bool IsCongested(const PeerRequest& request) {
   return request.is_congested && request.is_congested();
 }
@@ -92,7 +94,23 @@ Result<bool> Exchange(HttpConnection& connection, const PeerRequest& request, Pe
   return head->is_keep_alive;
 }
 
+Status CheckKeySupport(HttpConnection& connection, const Member& peer, PeerRequest probe) {
+  probe.target = kProbePath;
+  probe.body = {};
+  probe.waits_for_continue = false;
+  probe.check_progress = nullptr;
+  PeerReply reply;
+  ASSIGN_OR_RETURN(const bool is_reusable, Exchange(connection, probe, reply));
+  if (reply.response.status_code == 200 && !reply.build) return MakeKeyUnsupportedError(peer);
+  return reply.build && is_reusable ? Status() : MakeNotServingError();
+}
+
 }  // namespace
+
+Status MakeKeyUnsupportedError(const Member& member) {
+  return MakeError(StatusCode::kUnsupported, "node {} must be upgraded for Idempotency-Key",
+                   member.node_id);
+}
 
 PeerRequest MakeProbeRequest(Duration timeout) {
   return {.target = kProbePath, .connect_timeout = timeout, .inactivity_timeout = timeout};
@@ -108,6 +126,8 @@ PeerTransport::PeerTransport(const std::string& token, TlsContext tls_context,
 PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
   request.fields.Add("Host", std::string_view(peer.url).substr(peer.url.rfind('/') + 1));
   request.fields.Add(kTargetNodeField, peer.node_id);
+  if (store_identity_ != 0)
+    request.fields.Add(kStoreIdentityField, std::to_string(store_identity_));
   if (!authorization_.empty()) request.fields.Add("Authorization", authorization_);
   if (request.waits_for_continue) request.fields.Add("Expect", "100-continue");
 
@@ -133,6 +153,10 @@ PeerReply PeerTransport::Send(const Member& peer, PeerRequest request) {
 
 PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connection,
                                           const Member& peer, const PeerRequest& request) {
+  if (request.needs_key_support) {
+    const Status status = CheckKeySupport(*connection, peer, request);
+    if (!status.ok()) return {PeerOutcome::kNotRun, status};
+  }
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
   if (!is_reusable.ok()) {
@@ -143,7 +167,7 @@ PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connec
   }
   if (reply.response.status_code == kNotServingStatusCode) {
     return {.outcome = PeerOutcome::kNotRun,
-            .error = {StatusCode::kCancelled, "the node is not serving"},
+            .error = MakeNotServingError(),
             .is_stalled = reply.is_stalled,
             .uptime = reply.uptime,
             .build = reply.build};

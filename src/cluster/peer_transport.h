@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "cluster/member_build.h"
 #include "net/http_connection.h"
 #include "util/idle_pool.h"
@@ -26,6 +28,9 @@ struct PeerRequest {
   // If true, the body follows the peer's "100 Continue", so a peer that failed earlier is kNotRun.
   bool waits_for_continue = false;
   bool keeps_connection = true;
+  // If true, a probe on the same connection must first show that the peer saves idempotency keys.
+  // Otherwise the outcome is kNotRun, with MakeKeyUnsupportedError.
+  bool needs_key_support = false;
   // Optional. Called before a connect and at a timeout. True adds kCongestionTimeout.
   std::function<bool()> is_congested;
   // Optional. Called for each heartbeat with kStalledField. True abandons the request.
@@ -37,6 +42,8 @@ struct PeerRequest {
 
 // The request checks whether its receiver serves.
 PeerRequest MakeProbeRequest(Duration timeout);
+
+Status MakeKeyUnsupportedError(const Member& member);
 
 enum class PeerOutcome {
   kReplied,
@@ -67,6 +74,8 @@ class PeerTransport {
                 Duration idle_timeout = std::chrono::minutes(4),
                 Runtime& runtime = GetSystemRuntime());
 
+  // Only nodes of the same store accept the later requests. See ReadStoreIdentity.
+  void SetStoreIdentity(uint64_t identity) { store_identity_ = identity; }
   PeerReply Send(const Member& peer, PeerRequest request);
 
  private:
@@ -77,6 +86,7 @@ class PeerTransport {
   const std::string authorization_;
   const TlsContext tls_context_;
   const Duration idle_timeout_;
+  std::atomic<uint64_t> store_identity_ = 0;
   IdlePool<HttpConnection> idle_connections_;  // By URL.
 };
 

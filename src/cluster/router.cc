@@ -35,6 +35,7 @@ bool CanResend(const RoutedRequest& request) {
 
 // Returns an error if the request must not be sent again after `reply`.
 Status CheckResend(const RoutedRequest& request, const Member& peer, const PeerReply& reply) {
+  if (reply.error.code() == StatusCode::kUnsupported) return reply.error;
   if (reply.outcome == PeerOutcome::kNotRun) return {};
   if (CanResend(request)) return reply.outcome == PeerOutcome::kAbandoned ? reply.error : Status();
   return MakeError(StatusCode::kCommitUnknown,
@@ -308,7 +309,8 @@ PeerReply Router::SendCopy(const Hop& hop, RoutedRequest& request) {
     } else {
       return reply;
     }
-  } else if (reply.outcome != PeerOutcome::kAbandoned) {
+  } else if (reply.outcome != PeerOutcome::kAbandoned &&
+             reply.error.code() != StatusCode::kUnsupported) {
     AddFailedNode(request, hop.peer.node_id);
     locator_.ForgetNextHop(hop.peer.node_id);
     // After an outage of the store, all nodes would otherwise suspect each other.

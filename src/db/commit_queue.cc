@@ -120,7 +120,9 @@ Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
   const bool is_absent = request.lookup.kind == RequestLookup::Kind::kAbsent;
   if (!is_commit) {
     if (is_absent) request_records_.RecordAbort(request.identity.id);
-    return {};
+    if (!is_absent || !request.is_stream_lost || !request.identity.key) return {};
+    return request_records_.RecordLostStream(*request.identity.key,
+                                             ReadClocks(engine_.scheduler).GetLatest());
   }
   if (!is_absent) return {StatusCode::kOverloaded, "another copy of the request may have run"};
   const ClockReadings clocks = ReadClocks(engine_.scheduler);

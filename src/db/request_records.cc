@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "util/checksum.h"
 #include "util/coding.h"
 
 namespace coldpage {
@@ -12,6 +13,11 @@ auto* FindRequestRecord(Records& records, uint64_t identifier) {
   const auto record = std::ranges::find_if(
       records, [&](const auto& candidate) { return candidate.identifier == identifier; });
   return record == records.end() ? nullptr : &*record;
+}
+
+// Earlier builds read a record under the key's own hash as a commit, and never look this one up.
+uint64_t GetLostStreamIdentifier(const IdempotencyKey& key) {
+  return ComputeChecksum(std::to_string(key.body_hash), key.key_hash);
 }
 
 }  // namespace
@@ -29,9 +35,11 @@ RequestLookup RequestRecords::LookUpRequest(const RequestIdentity& identity,
     return {record->body_hash == key->body_hash ? Kind::kCommitted : Kind::kKeyReused,
             record->position};
   }
+  if (key && FindRequestRecord(keys_, GetLostStreamIdentifier(*key)) != nullptr) {
+    return {Kind::kStreamLost};
+  }
   if (const Record* record = FindRequestRecord(ids_, identity.id.nonce)) {
-    return {record->position.statement_count == 0 ? Kind::kAborted : Kind::kCommitted,
-            record->position};
+    return {record->IsEmpty() ? Kind::kAborted : Kind::kCommitted, record->position};
   }
   if (is_admitted || identity.id.time >= min_request_time_) return {};
   return {.kind = Kind::kExpired,
@@ -41,15 +49,31 @@ RequestLookup RequestRecords::LookUpRequest(const RequestIdentity& identity,
 Status RequestRecords::RecordCommit(const RequestIdentity& identity, SavedPosition position,
                                     uint64_t now) {
   if (const std::optional<IdempotencyKey>& key = identity.key) {
-    if (keys_.size() >= kMaxKeyCount && FindRequestRecord(keys_, key->key_hash) == nullptr) {
-      return MakeError(StatusCode::kOverloaded,
-                       "the database holds {} idempotency keys that have not expired",
-                       keys_.size());
-    }
-    InsertRecord(keys_, {now, key->key_hash, key->body_hash, position});
+    RETURN_IF_ERROR(InsertKeyRecord({now, key->key_hash, key->body_hash, position}));
   }
   InsertRecord(ids_, {identity.id.time, identity.id.nonce, 0, position});
   return {};
+}
+
+Status RequestRecords::RecordLostStream(const IdempotencyKey& key, uint64_t now) {
+  return InsertKeyRecord({now, GetLostStreamIdentifier(key)});
+}
+
+Status RequestRecords::InsertKeyRecord(const Record& record) {
+  if (keys_.size() >= kMaxKeyCount && FindRequestRecord(keys_, record.identifier) == nullptr) {
+    return MakeError(StatusCode::kOverloaded,
+                     "the database holds {} idempotency keys that have not expired", keys_.size());
+  }
+  InsertRecord(keys_, record);
+  return {};
+}
+
+uint64_t RequestRecords::FindDisplacementTime() const {
+  size_t key_count = 0;
+  for (const Record& record : keys_) {
+    if (!record.IsEmpty() && key_count++ == kRetainedKeyCount) return record.time;
+  }
+  return UINT64_MAX;
 }
 
 void RequestRecords::InsertRecord(RecordList& records, const Record& record) {
@@ -67,8 +91,7 @@ void RequestRecords::RemoveExpiredRecords(uint64_t now) {
   }
   for (; !keys_.empty(); keys_.pop_front()) {
     const uint64_t time = keys_.front().time;
-    const uint64_t displaced_time =
-        keys_.size() > kRetainedKeyCount ? keys_[kRetainedKeyCount].time : UINT64_MAX;
+    const uint64_t displaced_time = keys_.front().IsEmpty() ? 0 : FindDisplacementTime();
     const uint64_t expiry_time =
         std::min(std::max(displaced_time, time + kMinKeyRetention), time + kMaxKeyRetention);
     // A repetition that was sent before `expiry_time` can arrive at any later time.
@@ -91,7 +114,8 @@ std::string RequestRecords::EncodeRecords(const RecordList& records) {
   for (const Record& record : records) {
     AppendVarint(bytes, record.time - std::exchange(previous_time, record.time));
     AppendFixed(bytes, record.identifier);
-    AppendVarint(bytes, record.body_hash);
+    // Earlier builds ignore the upper half.
+    AppendVarint(bytes, uint64_t{record.position.error_count} << 32 | record.body_hash);
     AppendVarint(bytes, record.position.request_index);
     AppendVarint(bytes, record.position.statement_count);
   }
@@ -104,7 +128,9 @@ RequestRecords::RecordList RequestRecords::DecodeRecords(std::string_view bytes)
   for (ByteReader reader(bytes); !reader.IsAtEnd();) {
     record.time += reader.ReadVarint();
     record.identifier = reader.ReadFixed<uint64_t>();
-    record.body_hash = static_cast<uint32_t>(reader.ReadVarint());
+    const uint64_t count_and_hash = reader.ReadVarint();
+    record.body_hash = static_cast<uint32_t>(count_and_hash);
+    record.position.error_count = static_cast<uint32_t>(count_and_hash >> 32);
     record.position.request_index = reader.ReadVarint();
     record.position.statement_count = reader.ReadVarint();
     if (reader.ok()) records.push_back(record);

@@ -41,15 +41,17 @@ struct RequestIdentity {
 struct SavedPosition {
   size_t request_index = 0;
   size_t statement_count = 0;  // Of that batch or sequence, through the one that committed.
+  uint32_t error_count = 0;    // Only in a record: the earlier statements that failed.
 };
 
 struct RequestLookup {
   enum class Kind {
     kAbsent,
-    kExpired,    // The id is below `min_request_time`, so its record may have been removed.
-    kAborted,    // The id has an empty record, so no copy of it commits.
-    kCommitted,  // Another copy, or a request with the same key and body, has committed.
-    kKeyReused,  // A request with the same key and another body has committed.
+    kExpired,     // The id is below `min_request_time`, so its record may have been removed.
+    kAborted,     // The id has an empty record, so no copy of it commits.
+    kCommitted,   // Another copy, or a request with the same key and body, has committed.
+    kKeyReused,   // A request with the same key and another body has committed.
+    kStreamLost,  // A request with the same key and body was told that its stream has expired.
   };
 
   Kind kind = Kind::kAbsent;
@@ -67,6 +69,7 @@ struct TrackedRequest {
   bool may_have_committed = false;  // A commit was saved or has an unknown outcome.
   bool has_saved_commit = false;
   bool is_last_commit_saved = false;  // False if there is none.
+  bool is_stream_lost = false;        // Its baton names no stream.
 };
 
 // Not thread-safe. Times are in the unit of the manifest.
@@ -86,6 +89,9 @@ class RequestRecords {
   // Adds or updates the records of the id and the key. Returns kOverloaded at kMaxKeyCount.
   Status RecordCommit(const RequestIdentity& identity, SavedPosition position, uint64_t now);
   void RecordAbort(const RequestId& id) { InsertRecord(ids_, {id.time, id.nonce}); }
+  // Keeps every request with this key and body from committing, for longer than a baton is valid.
+  // Returns kOverloaded at kMaxKeyCount.
+  Status RecordLostStream(const IdempotencyKey& key, uint64_t now);
   void RemoveExpiredRecords(uint64_t now);
   RequestLog EncodeLog() const;
 
@@ -95,12 +101,17 @@ class RequestRecords {
     uint64_t identifier = 0;  // RequestId::nonce or IdempotencyKey::key_hash.
     uint32_t body_hash = 0;
     SavedPosition position;  // Zero in an empty record.
+
+    bool IsEmpty() const { return position.statement_count == 0; }
   };
   using RecordList = std::deque<Record>;  // Sorted by time.
 
   static RecordList DecodeRecords(std::string_view bytes);
   static std::string EncodeRecords(const RecordList& records);
   static void InsertRecord(RecordList& records, const Record& record);
+  Status InsertKeyRecord(const Record& record);
+  // Returns the time of the key that follows kRetainedKeyCount others, or the maximum.
+  uint64_t FindDisplacementTime() const;
 
   RecordList ids_;
   RecordList keys_;

@@ -10,7 +10,7 @@ class RequestRecordsTest : public EngineFixture {
  protected:
   TrackedRequest CreateRequest(std::optional<IdempotencyKey> key = {}) {
     const auto time = runtime_.GetWallTime().time_since_epoch() / 1ms;
-    return {{{static_cast<uint64_t>(time), runtime_.GenerateRandom()}, key}, {2, 3}};
+    return {{{static_cast<uint64_t>(time), runtime_.GenerateRandom()}, key}, {2, 3, 4}};
   }
   static Status Commit(const TestProcess& process, TrackedRequest& request) {
     WriterSession session{.request = &request};
@@ -33,7 +33,7 @@ TEST_F(RequestRecordsTest, CopyDoesNotCommitAtAnyAge) {
   const TrackedRequest request = CreateRequest();
   EXPECT_EQ(CommitCopy(request), LookupKind::kAbsent);
   EXPECT_EQ(CommitCopy(request), LookupKind::kCommitted);
-  EXPECT_THAT(FenceCopies(request).position, testing::FieldsAre(2, 3));
+  EXPECT_THAT(FenceCopies(request).position, testing::FieldsAre(2, 3, 4));
   runtime_.SleepFor(31s);
   ASSERT_OK(tool_->Increment());
   EXPECT_EQ(GetManifest().request_log().id_records(), "");
@@ -45,6 +45,16 @@ TEST_F(RequestRecordsTest, EmptyRecordRefusesADelayedCopy) {
   const TrackedRequest request = CreateRequest();
   EXPECT_EQ(FenceCopies(request).kind, LookupKind::kAbsent);
   EXPECT_EQ(CommitCopy(request), LookupKind::kAborted);
+}
+
+TEST_F(RequestRecordsTest, LostStreamRefusesOnlyTheSameKeyAndBody) {
+  TrackedRequest repetition = CreateRequest(IdempotencyKey{7, 8});
+  repetition.is_stream_lost = true;
+  EXPECT_EQ(FenceCopies(repetition).kind, LookupKind::kAbsent);
+  runtime_.SleepFor(100s);
+  ASSERT_OK(tool_->Increment());
+  EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 8})), LookupKind::kStreamLost);
+  EXPECT_EQ(CommitCopy(CreateRequest(IdempotencyKey{7, 9})), LookupKind::kAbsent);
 }
 
 TEST_F(RequestRecordsTest, UnresolvedCommitRefusesACopy) {

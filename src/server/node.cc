@@ -1,5 +1,6 @@
 #include "server/node.h"
 
+#include "cluster/store_identity.h"
 #include "server/admission/slot_releasing_runtime.h"
 #include "server/process_memory.h"
 #include "util/log.h"
@@ -104,6 +105,8 @@ Status Node::CreateEngine(const NodeOptions& options, Resources& resources) {
       .check_member_formats = std::bind_front(&Membership::CheckMemberFormats, membership)};
   ASSIGN_OR_RETURN(resources.engine, Engine::Create(std::move(engine_options)));
   resources.membership->SetStoreFormat(resources.engine->GetWritableFormat());
+  ASSIGN_OR_RETURN(resources.store_identity,
+                   ReadStoreIdentity(resources.engine->GetScheduler(), options.store_url));
   return {};
 }
 
@@ -156,6 +159,7 @@ Node::Node(NodeOptions options, Resources resources)
       own_urls_{listen_url_, membership_->GetLocalMember().url},
       locator_(std::move(resources.locator)),
       engine_(std::move(resources.engine)),
+      store_identity_(resources.store_identity),
       authenticator_(options_.credentials),
       memory_budget_(GetRequestMemoryBytes(options_)),
       request_budget_(options_.max_request_count, kTenantRequestFraction),
@@ -169,11 +173,14 @@ Node::Node(NodeOptions options, Resources resources)
       runner_(*engine_, options_.node_id,
               AddTemporaryBudgets(options_.query, temporary_directory_.GetBudgets()),
               memory_budget_, metrics_, quarantine_),
-      hrana_endpoint_(
-          {*engine_, *membership_, router_, heartbeats_, runner_, memory_budget_, metrics_}),
+      hrana_endpoint_({*engine_, *membership_, router_, heartbeats_, runner_, stream_closer_,
+                       memory_budget_, metrics_}),
       admin_endpoint_(*engine_, *membership_, router_, heartbeats_, runner_.GetAdmission(),
                       temporary_directory_),
-      server_(std::move(resources.server)) {}
+      server_(std::move(resources.server)) {
+  transport_.SetStoreIdentity(store_identity_);
+  locator_->SetStoreIdentity(store_identity_);
+}
 
 Node::~Node() {
   server_->Stop();
@@ -185,6 +192,11 @@ Status Node::StartServer() {
   UpdateTemporaryLimit();
   service_ = {.route_request = std::bind_front(&Node::RouteRequest, this),
               .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
+              .handle_refused_body =
+                  [this](std::string_view body) {
+                    const std::string baton = FindHeldBaton(body);
+                    if (!baton.empty()) stream_closer_.TryCloseStream(baton);
+                  },
               .count_detached_connections = [this] { return websockets_.GetConnectionCount(); },
               .memory_budget = &memory_budget_,
               .request_budget = &request_budget_};

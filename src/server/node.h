@@ -34,6 +34,7 @@ class Node {
     std::unique_ptr<Membership> membership;
     std::unique_ptr<OwnerLocator> locator;
     std::unique_ptr<Engine> engine;
+    uint64_t store_identity = 0;
   };
 
   static Status BindServer(const NodeOptions& options, Resources& resources);
@@ -45,6 +46,8 @@ class Node {
   HttpRouteOrResponse RouteRequest(HttpExchange& exchange);
   std::optional<HttpResponse> ApplyOriginPolicy(HttpExchange& exchange);
   std::optional<HttpResponse> HandleTokenlessRequest(HttpExchange& exchange);
+  // Refuses a peer's request that is meant for another node, or for a node of another store.
+  std::optional<HttpResponse> RefuseMisdirectedRequest(const HttpHead& head);
   HttpRouteOrResponse RouteDatabaseRequest(const HttpExchange& exchange, Access access);
   // Calls HandleAdminRequest, and logs a request that changes or exports something.
   HttpResponse RunAdminAction(const Access& access, HttpExchange& exchange);
@@ -72,6 +75,7 @@ class Node {
   const std::vector<std::string> own_urls_;
   const std::unique_ptr<OwnerLocator> locator_;
   const std::unique_ptr<Engine> engine_;
+  const uint64_t store_identity_;
   Authenticator authenticator_;
   Metrics metrics_;
   MemoryBudget memory_budget_;
@@ -85,6 +89,9 @@ class Node {
   Router router_;
   HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
   QueryRunner runner_;
+  StreamCloser stream_closer_{
+      *engine_,  *membership_,         transport_,
+      *locator_, runner_.GetStreams(), options_.query.transaction_idle_timeout};
   HranaEndpoint hrana_endpoint_;
   AdminEndpoint admin_endpoint_;
   ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};
@@ -99,6 +106,7 @@ class Node {
   std::atomic<bool> needs_announcement_ = false;  // Other nodes may have removed this one.
   // False while the node drains or has lost its lease. Other nodes then take its databases.
   std::atomic<bool> is_serving_ = true;
+  std::atomic<bool> has_reported_other_store_ = false;
   std::atomic<uint64_t> resident_bytes_ = 0;
   TimePoint next_purge_time_;      // Only PurgeIfDue uses it.
   double next_trim_fraction_ = 0;  // Of the memory limit. Only ReclaimMemory uses it.

@@ -11,6 +11,8 @@
 #include "server/http/origin_policy.h"
 #include "server/monitoring/structured_log.h"
 #include "server/node.h"
+#include "util/log.h"
+#include "util/text.h"
 #include "version/build_version.h"
 
 namespace coldpage {
@@ -102,6 +104,19 @@ std::optional<HttpResponse> Node::HandleTokenlessRequest(HttpExchange& exchange)
   return AcceptHranaWebSocket(websockets_, service_, exchange);
 }
 
+std::optional<HttpResponse> Node::RefuseMisdirectedRequest(const HttpHead& head) {
+  // Another node can have taken over the address that the sender knows.
+  if (head.FindField(kTargetNodeField) != options_.node_id) {
+    return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node has another id"});
+  }
+  const std::string_view identity = head.FindField(kStoreIdentityField);
+  if (identity.empty() || ParseUnsigned(identity) == store_identity_) return std::nullopt;
+  if (!has_reported_other_store_.exchange(true)) {
+    GetLogger().error("refusing the requests of a node that has another store; check --store");
+  }
+  return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node has another store"});
+}
+
 HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
@@ -116,9 +131,8 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
     if (!target_node_id.empty()) response.fields.Add(kPeerRefusedField, "true");
     return response;
   }
-  // Another node can have taken over the address that the sender knows.
-  if (access->is_admin && !target_node_id.empty() && target_node_id != options_.node_id) {
-    return MakeErrorResponse(kNotServingStatusCode, {"NOT_SERVING", "the node has another id"});
+  if (access->is_admin && !target_node_id.empty()) {
+    if (auto response = RefuseMisdirectedRequest(head)) return *std::move(response);
   }
   // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
   if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
@@ -210,6 +224,8 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
     return {.status_code =
                 locator_->ProbeForPeer(*engine_, exchange.GetHead().FindField(kNodeIdField))};
   }
+  if (is_post && path.starts_with(kCloseStreamPathPrefix))
+    return stream_closer_.HandleRequest(path);
   if (is_post && path.starts_with("/internal/")) {
     const Status status = HandlePeerRequest(exchange);
     return path == kJoinPath && status.ok() ? router_.MakeProbeResponse()

@@ -70,8 +70,10 @@ void AppendApiError(std::string& output, const ApiError& error) {
   output += R"({"message":)";
   AppendJsonString(output, error.message);
   if (const std::optional<SavedPosition>& saved = error.saved_position) {
-    output += fmt::format(R"(,"saved":{{"request_index":{},"statement_count":{}}})",
+    output += fmt::format(R"(,"saved":{{"request_index":{},"statement_count":{})",
                           saved->request_index, saved->statement_count);
+    if (saved->error_count != 0) output += fmt::format(R"(,"error_count":{})", saved->error_count);
+    output += '}';
   }
   output.append(R"(,"code":")").append(error.code).append(R"("})");
 }
@@ -94,6 +96,14 @@ HttpResponse MakeErrorResponse(int status_code, const ApiError& error) {
   AppendJsonString(response.body += R"("error":)", error.message);
   response.body += '}';
   return response;
+}
+
+// An earlier request with the same baton may have committed, so the message claims no rollback.
+HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
+  return MakeErrorResponse(
+      400,
+      {"STREAM_EXPIRED",
+       fmt::format("the stream cannot be continued, and this request did not run: {}", reason)});
 }
 
 HttpResponse MakeQueryErrorResponse(const Status& status) {

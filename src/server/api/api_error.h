@@ -27,6 +27,7 @@ void AppendApiError(std::string& output, const ApiError& error);
 // Returns the HTTP status for the code of a statement's error.
 int GetStatementHttpStatus(std::string_view code);
 HttpResponse MakeErrorResponse(int status_code, const ApiError& error);
+HttpResponse MakeStreamExpiredResponse(std::string_view reason);
 // These choose the HTTP status from the StatusCode.
 HttpResponse MakeQueryErrorResponse(const Status& status);  // See ToStatementError.
 HttpResponse MakeErrorResponse(const Status& status);

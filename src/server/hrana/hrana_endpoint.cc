@@ -17,14 +17,6 @@ namespace {
 
 constexpr std::string_view kPathPrefix = "/db/";
 
-// An earlier request with the same baton may have committed, so the message claims no rollback.
-HttpResponse MakeStreamExpiredResponse(std::string_view reason) {
-  return MakeErrorResponse(
-      400,
-      {"STREAM_EXPIRED",
-       fmt::format("the stream cannot be continued, and this request did not run: {}", reason)});
-}
-
 std::optional<uint64_t> GetTokenIssueTime(const HttpHead& head, const Access& access) {
   if (!access.is_admin) return access.grant.issue_milliseconds;
   const std::string_view text = head.FindField(kTokenIssueTimeField);
@@ -122,15 +114,17 @@ class RoutedQuery {
   bool IsResendSettled() const { return is_forwarded_ && was_dispatched_ && request_.IsResent(); }
 
  private:
+  // Returns whether the request has a key that a node of the previous release could ignore.
+  bool MayLoseKey() const {
+    return request_.can_commit && identity_ && identity_->key && !CanResendWrites(node_.engine);
+  }
+
   Status CheckMembersSaveKeys() const {
-    if (!request_.can_commit || !identity_ || !identity_->key || CanResendWrites(node_.engine)) {
-      return {};
-    }
+    if (!MayLoseKey()) return {};
     for (const Member& member : node_.membership.GetActiveMembers()) {
       const std::optional<BuildInfo> build = node_.membership.FindBuild(member.node_id);
       if (!build || build->max_format >= kNewestStoreFormat) continue;
-      return MakeError(StatusCode::kUnsupported, "node {} must be upgraded for Idempotency-Key",
-                       member.node_id);
+      return MakeKeyUnsupportedError(member);
     }
     return {};
   }
@@ -232,6 +226,9 @@ class RoutedQuery {
                                              query_.database_name, query_.stream_state));
     }
     copy.body = exchange_.GetBody();
+    // The peer can have restarted with another build since its last probe, but not with its
+    // streams.
+    copy.needs_key_support = MayLoseKey() && !query_.pipeline.baton;
     if (!query_.allows_writes) copy.fields.Add(kReadOnlyField, "true");
     if (query_.token_issue_time) {
       copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
@@ -278,9 +275,9 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   const std::string_view path = exchange.GetPath();
   const std::string_view database_name = GetDatabaseName(path);
   const std::string_view endpoint = GetEndpoint(path);
-  const bool is_cursor = endpoint == "/v3/cursor";
-  const bool is_query = head.method == "POST" &&
-                        (endpoint == "/v2/pipeline" || endpoint == "/v3/pipeline" || is_cursor);
+  const bool is_query =
+      head.method == "POST" &&
+      (endpoint == "/v2/pipeline" || endpoint == "/v3/pipeline" || endpoint == "/v3/cursor");
   const bool is_dump = head.method == "GET" && endpoint == "/dump";
   if (!is_query && !is_dump) return MakeUnknownPathResponse(endpoint);
   if (!access.is_admin && access.grant.database_name != database_name) {
@@ -291,13 +288,25 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
     return MakeErrorResponse(status);
   }
   if (is_dump) return StreamDump(node_.runner, exchange, access);
+  RoutingHistory history = access.is_admin ? ParseRoutingHistory(head) : RoutingHistory();
+  const bool is_forwarded = history.is_forwarded;  // Its sender can resend it with the same baton.
+  HttpResponse response = HandleQuery(exchange, access, std::move(history));
+  if (response.status_code == 200 || is_forwarded) return response;
+  if (const std::string baton = FindHeldBaton(exchange.GetBody());
+      FindBatonNode(baton, database_name)) {
+    node_.stream_closer.CloseStream(baton);
+  }
+  return response;
+}
+
+HttpResponse HranaEndpoint::HandleQuery(HttpExchange& exchange, const Access& access,
+                                        RoutingHistory history) {
   try {
     Query query = MakeQuery(exchange, access);
-    RoutedQuery routed_query(node_, exchange, query,
-                             access.is_admin ? ParseRoutingHistory(head) : RoutingHistory());
-    Result<HttpResponse> response = routed_query.Run(is_cursor);
+    RoutedQuery routed_query(node_, exchange, query, std::move(history));
+    Result<HttpResponse> response = routed_query.Run(exchange.GetPath().ends_with("/cursor"));
     if (response.ok()) {
-      AdaptResponseToClient(head, *response);
+      AdaptResponseToClient(exchange.GetHead(), *response);
     } else {
       response = MakeQueryErrorResponse(response.status());
     }

@@ -3,6 +3,7 @@
 #include "cluster/router.h"
 #include "server/auth/authenticator.h"
 #include "server/hrana/query_runner.h"
+#include "server/hrana/stream_closer.h"
 #include "server/http/heartbeat_sender.h"
 #include "server/http/http_exchange.h"
 
@@ -21,6 +22,7 @@ class HranaEndpoint {
     Router& router;
     HeartbeatSender& heartbeats;
     QueryRunner& runner;
+    StreamCloser& stream_closer;
     MemoryBudget& budget;
     Metrics& metrics;
   };
@@ -33,6 +35,9 @@ class HranaEndpoint {
   HttpResponse HandleRequest(HttpExchange& exchange, const Access& access);
 
  private:
+  // Requires that the body is buffered.
+  HttpResponse HandleQuery(HttpExchange& exchange, const Access& access, RoutingHistory history);
+
   const Dependencies node_;
 };
 

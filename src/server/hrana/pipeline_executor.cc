@@ -59,6 +59,12 @@ bool EvaluateCondition(const BatchCondition& condition, std::span<const Statemen
   return !step.is_skipped && step.error.has_value() == (condition.type == Type::kError);
 }
 
+// True for an error of the SQL itself, and for a read whose result the node cannot return.
+bool AllowsLaterWrites(StatusCode code, bool is_read) {
+  return code == StatusCode::kInvalidArgument ||
+         (is_read && (code == StatusCode::kLimitExceeded || code == StatusCode::kUnsupported));
+}
+
 class PipelineRun {
  public:
   PipelineRun(const Pipeline& pipeline, SqlSession& session, const ExecutionOptions& options)
@@ -91,11 +97,13 @@ class PipelineRun {
     COLDPAGE_CHECK(session_.GetUnsavedCommitCount() <= commits_.size());
     commits_.resize(commits_.size() - session_.GetUnsavedCommitCount());
     // The client must not continue a transaction that has lost a statement or was rolled back.
+    is_transaction_failed_ |= !ended.ok() && !session_.IsAutocommit();
     const bool has_failed_transaction = is_transaction_failed_ && !outcome_.is_stream_closed;
     if (!ended.ok() && failure_.code() != StatusCode::kCommitUnknown) failure_ = ended;
     // Unlike a null baton, which @libsql/client ignores, an HTTP error ends a stream in every
     // client.
-    if (commits_.empty() && (!ended.ok() || has_failed_transaction || ShouldRestart())) {
+    if (commits_.empty() && (!ended.ok() || has_failed_transaction || ShouldRestart()) &&
+        !failure_.ok()) {
       return failure_;
     }
     if (!ended.ok()) DiscardUnpublishedResults(failure_);
@@ -176,6 +184,10 @@ class PipelineRun {
         call.consume_row = [this, &outcome](sqlite3_stmt* row) { return AddRow(row, outcome); };
       }
       record_result(session_.Execute(call, outcome.summary));
+      // OR FAIL and RAISE(FAIL) commit the rows before the one that fails.
+      if (outcome.error && outcome.commit == CommitOutcome::kSaved) {
+        outcome.error->saved_position = commits_.back().position;
+      }
       // These rows could lack an earlier write of the request, which is saved later.
       if (failure_.code() == StatusCode::kCommitUnknown && !outcome.error &&
           outcome.summary.columns_json.find('{') != std::string::npos) {
@@ -232,7 +244,7 @@ class PipelineRun {
 
   void SetCommitPosition(size_t number) const {
     if (options_.tracked_request == nullptr) return;
-    options_.tracked_request->position = {outcome_.executed_request_count, number};
+    options_.tracked_request->position = {outcome_.executed_request_count, number, error_count_};
   }
 
   // Records one SQL statement of `pipeline_.statements[index]`. `number` counts from 1 within its
@@ -247,7 +259,12 @@ class PipelineRun {
     if (result.commit == CommitOutcome::kSaved) {
       commits_.push_back({{outcome_.executed_request_count, number}, index + 1});
     }
-    if (result.error) RecordError(*result.error, was_autocommit);
+    if (result.error) {
+      ++error_count_;
+      RecordError(*result.error, was_autocommit, pipeline_.settings[index].analysis.is_repeatable);
+    }
+    // The stream closes after an interruption, whatever the statement has returned.
+    is_transaction_failed_ |= session_.IsInterrupted() && !session_.IsAutocommit();
     // An interrupted session prepares nothing, and its stream closes with either form of reply.
     if (session_.IsInterrupted() ? pipeline_.settings[index].analysis.ends_transaction
                                  : result.ends_transaction && session_.IsAutocommit()) {
@@ -256,14 +273,17 @@ class PipelineRun {
     outcome.error = std::move(result.error);
   }
 
-  void RecordError(const ApiError& error, bool was_autocommit) {
+  void RecordError(const ApiError& error, bool was_autocommit, bool is_read) {
     const StatusCode code = error.status_code;
     // A rollback that the SQL asked for, as with OR ROLLBACK, has SQLite's usual consequences.
-    const bool is_rolled_back = !was_autocommit && code != StatusCode::kInvalidArgument &&
-                                (session_.IsAutocommit() || session_.IsInterrupted());
-    if (!IsRetryableByClient(code) && code != StatusCode::kCommitUnknown && !is_rolled_back) return;
+    const bool is_rolled_back =
+        !was_autocommit && (session_.IsInterrupted() ||
+                            (session_.IsAutocommit() && code != StatusCode::kInvalidArgument));
+    if (AllowsLaterWrites(code, is_read) && !is_rolled_back) return;
+    const bool is_temporary = IsRetryableByClient(code) || code == StatusCode::kCommitUnknown;
     // A transaction that could not take the writer lock has no changes, and continues as in SQLite.
-    is_transaction_failed_ |= is_rolled_back || (!was_autocommit && code != StatusCode::kBusy);
+    is_transaction_failed_ |=
+        is_rolled_back || (!was_autocommit && is_temporary && code != StatusCode::kBusy);
     if (!failure_.ok()) return;
     failure_ = error.ToStatus();
     session_.RefuseWrites(failure_.AddContext("refused after the error of an earlier statement"));
@@ -355,6 +375,7 @@ class PipelineRun {
   std::vector<CommitPoint> commits_;    // Saved or deferred. After EndRequest, only the saved ones.
   Status failure_;                      // The error after which the pipeline saves nothing more.
   bool is_transaction_failed_ = false;  // Until the client's COMMIT or ROLLBACK.
+  uint32_t error_count_ = 0;
   std::optional<Status> page_limit_status_;
   uint64_t result_bytes_ = 0;
   uint64_t charged_bytes_ = 0;

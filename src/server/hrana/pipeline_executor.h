@@ -47,7 +47,7 @@ struct ExecutionOptions {
 //
 // Invariants:
 //  1. Every result and SQL error in the outcome derives only from saved commits.
-//  2. After a retryable error or a commit of unknown outcome, the pipeline saves nothing more.
+//  2. After an error of the node or the store, the pipeline saves nothing more.
 //  3. No error is retryable if a commit of the pipeline is saved, or may be.
 //
 // After an error the caller must close the session. Nothing was saved, unless it is kCommitUnknown.

@@ -212,7 +212,15 @@ void QueryRunner::UpdateLease(Stream& stream) {
   }
 }
 
+void QueryRunner::CloseTransactionsAfterLeaseLoss() {
+  const uint64_t loss_count = engine_.GetContext().lease->GetLossCount();
+  if (loss_count == handled_lease_loss_count_) return;
+  streams_.CloseStreamsIf([](const Stream& stream) { return !stream.session->IsAutocommit(); });
+  handled_lease_loss_count_ = loss_count;
+}
+
 void QueryRunner::CloseExpiredStreams() {
+  CloseTransactionsAfterLeaseLoss();
   streams_.CloseExpiredStreams(std::bind_front(IsReleasing, std::ref(engine_)));
 }
 
@@ -221,6 +229,7 @@ bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {
 }
 
 void QueryRunner::DetachStream(Query& query, size_t body_bytes) {
+  CloseTransactionsAfterLeaseLoss();
   if (!query.pipeline.baton) return;
   std::optional<Stream> stream =
       streams_.TakeStream(*query.pipeline.baton, [&](const Stream& held) {
@@ -269,7 +278,13 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
                                                const PipelineOutcome& outcome, RequestCopy* copy) {
   using Admission = StreamRegistry::Admission;
   const SqlSession& session = *stream.session;
-  if (!query.pipeline.baton) stream.stored_sql = std::move(query.stored_sql);
+  if (!query.pipeline.baton) {
+    // After a store error, an isolated node discards this reply and routes the query again.
+    StoredSql& stored_sql = query.stored_sql;
+    stream.stored_sql = std::exchange(
+        stored_sql,
+        query.has_store_error ? StoredSql{stored_sql.texts, stored_sql.byte_count} : StoredSql());
+  }
   // If nobody receives the baton, a write transaction would only keep the writer lock.
   const bool is_abandoned =
       !outcome.is_stream_closed && session.IsInWriteTransaction() &&

@@ -96,6 +96,8 @@ class QueryRunner {
   Result<Stream> OpenStream(Query& query);
   // Waits for a write transaction that has outlasted its lease in the TransactionQueue.
   Status WaitForCurrentWriter(const std::string& database_name);
+  // Once this node's lease was revoked, other nodes report its transactions as rolled back.
+  void CloseTransactionsAfterLeaseLoss();
   // Call it before and after each request.
   void UpdateLease(Stream& stream);
   // Returns the next baton, which is empty if the stream is closed.
@@ -123,6 +125,7 @@ class QueryRunner {
   ReplyCache replies_{GetSystemRuntime()};
   RunningQueries running_queries_;
   UsageMeter usage_meter_{engine_.GetScheduler(), node_id_};
+  std::atomic<uint64_t> handled_lease_loss_count_ = 0;
   std::atomic<bool> has_memory_pressure_ = false;
 };
 

@@ -114,7 +114,8 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
   if (request_.may_have_committed || is_routed_again) return response;
 
   if (!settlement_ && is_abandoned_) settlement_ = MakeCancellationError();
-  if (!settlement_) settlement_ = SettleRecord(false, code == StatusCode::kNotFound);
+  request_.is_stream_lost = code == StatusCode::kNotFound && query_.pipeline.baton;
+  if (!settlement_) settlement_ = SettleRecord(/*holds_writer_lock=*/false);
   if (settlement_->ok()) return IsAbsent() ? std::move(response) : MakeLookupResponse();
   if (!request_.identity.is_resent || settlement_->code() == StatusCode::kFenced) {
     return *settlement_;
@@ -127,12 +128,12 @@ Result<HttpResponse> RequestCopy::RunUnlessRecorded(
 Status RequestCopy::ConfirmOutcome(bool holds_writer_lock) {
   if (request_.may_have_committed || !query_.allows_writes) return {};
   if (is_abandoned_) return MakeCancellationError();
-  settlement_ = SettleRecord(holds_writer_lock, /*is_stream_lost=*/false);
+  settlement_ = SettleRecord(holds_writer_lock);
   RETURN_IF_ERROR(*settlement_);
   return IsAbsent() ? Status() : Status(StatusCode::kAlreadyExists, "the request has a record");
 }
 
-Status RequestCopy::SettleRecord(bool holds_writer_lock, bool is_stream_lost) {
+Status RequestCopy::SettleRecord(bool holds_writer_lock) {
   using Kind = RequestLookup::Kind;
   if (!request_.identity.is_resent) {
     if (!request_.identity.key) return {};
@@ -140,7 +141,9 @@ Status RequestCopy::SettleRecord(bool holds_writer_lock, bool is_stream_lost) {
       // The statements can have failed because they read the commit of the same key.
       RETURN_IF_ERROR(AdmitRequest(engine_, query_.database_name, request_));
     }
-    if (request_.lookup.kind != Kind::kCommitted && !is_stream_lost) return {};
+    // A lookup also finds the records of commits that are not saved yet.
+    const bool has_record = !IsAbsent() && request_.lookup.kind != Kind::kExpired;
+    if (!has_record && !request_.is_stream_lost) return {};
   }
   return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
 }
@@ -150,6 +153,9 @@ Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
   const RequestLookup& lookup = request_.lookup;
   if (lookup.kind == Kind::kAborted) {
     return Status(StatusCode::kUnavailable, "the request saved nothing, and its reply was lost");
+  }
+  if (lookup.kind == Kind::kStreamLost) {
+    return MakeStreamExpiredResponse("a request with the same Idempotency-Key found it closed");
   }
   if (lookup.kind == Kind::kKeyReused) {
     return MakeErrorResponse(422,
@@ -168,6 +174,10 @@ Result<HttpResponse> RequestCopy::MakeLookupResponse() const {
       "the request has run, and its reply was lost; its last saved commit is statement {} of "
       "requests[{}]",
       lookup.position.statement_count, lookup.position.request_index));
+  if (lookup.position.error_count != 0) {
+    error.message += fmt::format("; {} of its statements before that commit failed",
+                                 lookup.position.error_count);
+  }
   error.saved_position = lookup.position;
   return MakeErrorResponse(has_key ? 409 : 500, error);
 }

@@ -43,7 +43,7 @@ class RequestCopy {
   std::optional<HttpResponse> FindCachedReply() const;
   Result<HttpResponse> RunUnlessRecorded(const std::function<Result<HttpResponse>()>& run_query);
   // Fences the other copies if the reply depends on them.
-  Status SettleRecord(bool holds_writer_lock, bool is_stream_lost);
+  Status SettleRecord(bool holds_writer_lock);
   Result<HttpResponse> MakeLookupResponse() const;
   bool IsAbsent() const { return request_.lookup.kind == RequestLookup::Kind::kAbsent; }
 

@@ -12,6 +12,7 @@ constexpr Duration kBlockingTimeout = std::chrono::milliseconds(100);
 // Discarding a longer body costs more than a new connection.
 constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
 constexpr size_t kDiscardBufferBytes = 256 * kKiB;
+constexpr size_t kRefusedBodyEdgeBytes = kKiB;  // Kept of its start, and of its end.
 
 void SetSocketTimeouts(Socket& socket, Duration timeout) {
   socket.SetReceiveTimeout(timeout);
@@ -62,6 +63,8 @@ std::optional<ClientConnection::Event> ClientConnection::RunState() {
       return ReceiveBody();
     case State::kSkippedBody:
       return SkipBody();
+    case State::kRefused:
+      return Event::kRequestReceived;
     case State::kResponse:
       return SendResponse();
     case State::kLingering:
@@ -92,7 +95,7 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveHead() {
   }
   HttpRouteOrResponse result = service_.route_request(exchange_.emplace(connection_, **head));
   if (auto* const response = std::get_if<HttpResponse>(&result)) {
-    SetResponse(std::move(*response));
+    RefuseRequest(std::move(*response));
     return std::nullopt;
   }
   route_ = std::get<HttpRoute>(std::move(result));
@@ -106,13 +109,14 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
   const Status status = exchange_->BufferBody(*service_.memory_budget, route_.tenant);
   if (status.ok()) return Event::kRequestReceived;
   if (WouldBlock(status)) return Event::kWouldBlock;
-  SetResponse(MakeErrorResponse(status));
+  RefuseRequest(MakeErrorResponse(status));
   return std::nullopt;
 }
 
 void ClientConnection::RunHandler() {
+  if (state_ == State::kRefused) return ReportRefusedBody();
   const auto running_request = service_.ReserveRunningRequest(route_.tenant);
-  if (!running_request.ok()) return SetResponse(MakeErrorResponse(running_request.status()));
+  if (!running_request.ok()) return RefuseRequest(MakeErrorResponse(running_request.status()));
   if (!route_.buffers_body) {
     AllowBlocking();
     SetSocketTimeouts(GetSocket(), kTransferProgressTimeout);
@@ -130,14 +134,57 @@ void ClientConnection::SetResponse(HttpResponse response) {
   state_ = State::kSkippedBody;
 }
 
+void ClientConnection::RefuseRequest(HttpResponse response) {
+  if (response.status_code >= 400 && exchange_->GetHead().method == "POST" &&
+      exchange_->GetHead().content_length != 0) {
+    refused_body_.emplace();
+    KeepRefusedBytes(exchange_->GetBody());
+  }
+  SetResponse(std::move(response));
+}
+
+void ClientConnection::KeepRefusedBytes(std::string_view bytes) {
+  if (!refused_body_) return;
+  std::string& body = *refused_body_;
+  const std::string_view start =
+      bytes.substr(0, kRefusedBodyEdgeBytes - std::min(body.size(), kRefusedBodyEdgeBytes));
+  bytes.remove_prefix(start.size());
+  body.append(start).append(
+      bytes.substr(bytes.size() - std::min(bytes.size(), kRefusedBodyEdgeBytes)));
+  if (body.size() > 2 * kRefusedBodyEdgeBytes) {
+    body.erase(kRefusedBodyEdgeBytes, body.size() - 2 * kRefusedBodyEdgeBytes);
+  }
+}
+
+void ClientConnection::ReportRefusedBody() {
+  const bool is_request_read = connection_.IsBodyRead();
+  if (!is_request_read) {
+    // Only an authenticated client can keep a thread waiting for the start of its body.
+    GetSocket().SetBlocking(route_.handle && exchange_->GetHead().content_length);
+    std::ignore = connection_.ReadBody(UINT64_MAX, [this](std::string_view bytes) {
+      KeepRefusedBytes(bytes);
+      return Status(StatusCode::kCancelled, "the request is refused");
+    });
+  }
+  service_.handle_refused_body(std::exchange(refused_body_, {}).value_or(""));
+  StartResponse(is_request_read);
+}
+
 std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
   if (exchange_->IsResponseStreamed()) return Event::kClosed;
   if (!connection_.IsBodyRead() && exchange_->CanSkipBody(kMaxSkippedBodyBytes)) {
     const Status status =
-        connection_.ReadBody(kMaxSkippedBodyBytes, [](std::string_view) { return Status(); });
+        connection_.ReadBody(kMaxSkippedBodyBytes, [this](std::string_view bytes) {
+          KeepRefusedBytes(bytes);
+          return Status();
+        });
     if (WouldBlock(status)) return Event::kWouldBlock;
   }
-  StartResponse(connection_.IsBodyRead());
+  if (refused_body_) {
+    state_ = State::kRefused;
+  } else {
+    StartResponse(connection_.IsBodyRead());
+  }
   return std::nullopt;
 }
 

@@ -29,6 +29,9 @@ struct HttpService {
   // Receives each request whose head has arrived. Must not block.
   std::function<HttpRouteOrResponse(HttpExchange&)> route_request;
   std::function<void(int status_code)> record_error_response;
+  // Receives the start and the end of a POST's body, as far as it has arrived, before an error that
+  // no handler has produced is sent. May block.
+  std::function<void(std::string_view)> handle_refused_body = [](std::string_view) {};
   // Counts the open connections that HttpExchange::DetachSocket has taken. Must not block.
   std::function<size_t()> count_detached_connections = [] { return 0; };
   MemoryBudget* memory_budget = nullptr;
@@ -71,7 +74,7 @@ class ClientConnection {
   uint64_t EstimateMemoryBytes();
 
  private:
-  enum class State { kIdle, kHead, kBody, kSkippedBody, kResponse, kLingering };
+  enum class State { kIdle, kHead, kBody, kSkippedBody, kRefused, kResponse, kLingering };
 
   // One function for each state. Each returns nullopt if the next state can run at once.
   std::optional<Event> RunState();
@@ -83,6 +86,10 @@ class ClientConnection {
   std::optional<Event> DiscardInput();
 
   void SetResponse(HttpResponse response);
+  // As SetResponse, for a request whose handler does not run.
+  void RefuseRequest(HttpResponse response);
+  void KeepRefusedBytes(std::string_view bytes);
+  void ReportRefusedBody();
   void StartResponse(bool is_request_read);
   void EndRequest();
 
@@ -95,6 +102,7 @@ class ClientConnection {
   std::optional<HttpExchange> exchange_;
   HttpRoute route_;  // `handle` is set from routing until the response is sent.
   HttpResponse response_;
+  std::optional<std::string> refused_body_;  // See HttpService::handle_refused_body.
   bool is_request_read_ = false;
   bool is_keep_alive_ = false;
 };

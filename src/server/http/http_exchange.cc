@@ -89,7 +89,11 @@ Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {
       const size_t capacity =
           std::min(2 * size, head_.content_length.value_or(kMaxRequestBodyBytes)) +
           kJsonPaddingBytes;
-      RETURN_IF_ERROR(account_->Add(capacity - body_.capacity()));
+      if (Status status = account_->Add(capacity - body_.capacity()); !status.ok()) {
+        // For HttpService::handle_refused_body.
+        if (body_.empty()) body_ = bytes.substr(0, kKiB);
+        return status;
+      }
       std::string resized_body;  // On `body_`, reserve would round up to twice the old capacity.
       resized_body.reserve(capacity);
       resized_body.append(body_).swap(body_);

@@ -93,7 +93,10 @@ std::optional<Stream> StreamRegistry::TakeStream(
     const std::string& baton, const std::function<bool(const Stream&)>& condition) {
   const MutexLock lock(mutex_);
   const auto entry = entries_.find(baton);
-  if (entry == entries_.end()) return std::nullopt;
+  // After a pause, a request can run before CloseExpiredStreams.
+  if (entry == entries_.end() || entry->second.expiry_time <= GetSystemRuntime().GetTime()) {
+    return std::nullopt;
+  }
   if (condition && !condition(entry->second.stream)) return std::nullopt;
   return RemoveEntry(entry);
 }
@@ -114,13 +117,16 @@ void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck&
 }
 
 void StreamRegistry::CloseDatabaseStreams(const std::string& database_name) {
+  CloseStreamsIf(
+      [&](const Stream& stream) { return stream.session->GetDatabaseName() == database_name; });
+}
+
+void StreamRegistry::CloseStreamsIf(const std::function<bool(const Stream&)>& condition) {
   std::vector<Stream> closed;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
-  for (auto next = entries_.begin(); next != entries_.end() && usages_.contains(database_name);) {
+  for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
-    if (entry->second.stream.session->GetDatabaseName() == database_name) {
-      closed.push_back(RemoveEntry(entry));
-    }
+    if (condition(entry->second.stream)) closed.push_back(RemoveEntry(entry));
   }
 }
 

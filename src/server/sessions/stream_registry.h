@@ -12,8 +12,9 @@ namespace coldpage {
 struct Stream {
   std::unique_ptr<SqlSession> session;
   StoredSql stored_sql;
-  uint64_t transaction_fingerprint = 0;  // Zero outside a transaction.
-  TransactionQueue::LeasePointer lease;  // Null outside a transaction.
+  uint64_t transaction_fingerprint = 0;      // Zero outside a transaction.
+  TransactionQueue::LeasePointer lease;      // Null outside a transaction.
+  std::optional<uint64_t> token_issue_time;  // Of its last request. See RequestOptions.
 };
 
 // The streams that hold a transaction, stored SQL or session state, and wait for their next
@@ -62,6 +63,7 @@ class StreamRegistry {
   }
   void CloseAllStreams() { CloseStreams(kNoDeadline, nullptr); }
   void CloseDatabaseStreams(const std::string& database_name);
+  void CloseStreamsIf(const std::function<bool(const Stream&)>& condition);
   bool HasNonPortableStream(const std::string& database_name) const;
   size_t GetStreamCount() const;
 

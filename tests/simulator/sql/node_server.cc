@@ -36,7 +36,9 @@ class NodeServer {
         membership_(membership),
         locator_(locator),
         runner_(engine_, membership.GetLocalMember().node_id, options, budget_, metrics_,
-                quarantine_) {}
+                quarantine_),
+        stream_closer_(engine_, membership, transport_, locator, runner_.GetStreams(),
+                       options.transaction_idle_timeout) {}
 
   void ServeUntilStopped(Network& network, uint16_t port) {
     network.Listen(port, process_, [this](int descriptor) {
@@ -100,6 +102,9 @@ class NodeServer {
     if (exchange.GetPath().starts_with("/db/")) {
       return endpoint_.HandleRequest(exchange, {.is_admin = true});
     }
+    if (exchange.GetPath().starts_with(kCloseStreamPathPrefix)) {
+      return stream_closer_.HandleRequest(exchange.GetPath());
+    }
     if (exchange.GetPath() == kIndirectProbePath) {
       return {.status_code =
                   locator_.ProbeForPeer(engine_, exchange.GetHead().FindField(kNodeIdField))};
@@ -122,7 +127,9 @@ class NodeServer {
   Router router_{engine_, transport_, membership_, locator_, [this] { return is_serving_; }};
   HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
   QueryRunner runner_;
-  HranaEndpoint endpoint_{{engine_, membership_, router_, heartbeats_, runner_, budget_, metrics_}};
+  StreamCloser stream_closer_;
+  HranaEndpoint endpoint_{
+      {engine_, membership_, router_, heartbeats_, runner_, stream_closer_, budget_, metrics_}};
 };
 
 }  // namespace

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "fetch/fetch_scheduler.h"
+
+namespace coldpage {
+
+// Returns the content of `key`, which is `initial_value` if the object did not exist. Blocks.
+Result<std::string> ReadOrCreateValue(FetchScheduler& scheduler, const std::string& key,
+                                      const std::string& initial_value);
+// Returns the random id of the store. A backup has another one. Blocks.
+Result<std::string> ReadOrCreateStoreId(FetchScheduler& scheduler);
+
+}  // namespace coldpage

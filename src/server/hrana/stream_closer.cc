@@ -1,0 +1,120 @@
+#include "server/hrana/stream_closer.h"
+
+#include <algorithm>
+
+#include "cluster/peer_protocol.h"
+#include "format/keys.h"
+
+namespace coldpage {
+namespace {
+
+constexpr size_t kMaxBatonBytes = 512;
+constexpr Duration kCloseRetryInterval = std::chrono::seconds(1);
+constexpr Duration kLeaseEndPollInterval = std::chrono::milliseconds(20);
+
+// Removes white space and `symbol` from the start of `json`, if they are there.
+bool ConsumeJsonSymbol(std::string_view& json, char symbol) {
+  const size_t offset = json.find_first_not_of(" \t\r\n");
+  if (offset == std::string_view::npos || json[offset] != symbol) return false;
+  json.remove_prefix(offset + 1);
+  return true;
+}
+
+std::string GetBatonNodeId(std::string_view baton) {
+  return std::string(baton.substr(0, baton.find(':')));
+}
+
+bool IsHeldBaton(std::string_view baton) {
+  const auto is_baton_character = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '.' || character == '_' ||
+           character == '-' || character == ':';
+  };
+  return baton.size() <= kMaxBatonBytes && std::ranges::all_of(baton, is_baton_character) &&
+         baton.find('_', baton.rfind(':')) != std::string_view::npos &&
+         ValidateDatabaseName(GetBatonNodeId(baton)).ok();
+}
+
+bool MayHoldStreams(const ObservedLease& lease) {
+  if (!lease.record) return !lease.etag.empty();
+  return lease.record->state != LeaseState::kEnded && !lease.record->url.empty();
+}
+
+}  // namespace
+
+std::string FindHeldBaton(std::string_view body) {
+  // Inside a JSON string, both quotation marks would be escaped.
+  constexpr std::string_view kKey = R"("baton")";
+  for (size_t offset = body.find(kKey); offset != std::string_view::npos;
+       offset = body.find(kKey)) {
+    body.remove_prefix(offset + kKey.size());
+    if (!ConsumeJsonSymbol(body, ':') || !ConsumeJsonSymbol(body, '"')) continue;
+    const std::string_view baton = body.substr(0, body.find('"'));
+    if (IsHeldBaton(baton)) return std::string(baton);
+  }
+  return {};
+}
+
+bool StreamCloser::TryCloseStream(const std::string& baton) {
+  const std::string node_id = GetBatonNodeId(baton);
+  if (node_id == membership_.GetLocalMember().node_id) {
+    streams_.TakeStream(baton);
+    return true;
+  }
+  const std::optional<Member> holder = membership_.FindActiveMember(node_id);
+  return holder && SendCloseRequests({*holder}, baton);
+}
+
+void StreamCloser::CloseStream(const std::string& baton) {
+  Runtime& runtime = GetSystemRuntime();
+  const TimePoint deadline = runtime.GetTime() + transaction_idle_timeout_;
+  if (TryCloseStream(baton) || GetTransactionFingerprint(baton) == 0) return;
+  EngineContext& context = engine_.GetContext();
+  const std::string node_id = GetBatonNodeId(baton);
+  while (runtime.GetTime() < deadline) {
+    const TimePoint retry_time = std::min(deadline, runtime.GetTime() + kCloseRetryInterval);
+    const Result<ObservedLease> lease = ReadLease(context.scheduler, node_id);
+    if (lease.ok() && !MayHoldStreams(*lease)) return;
+    std::vector<Member> peers = membership_.RankPeers(baton, kMaxProberCount);
+    uint64_t incarnation = 0;
+    if (const auto record = lease.ok() ? lease->record : std::nullopt) {
+      incarnation = record->incarnation;
+      peers.push_back({node_id, record->url});
+      // As for a write, these revoke the lease of a node that has failed.
+      locator_.LocateOwner(context, GetHolder(*record));
+      if (peers.size() == 1) context.revoker.StartRequest(GetHolder(*record), "");
+    }
+    if (context.revoker.HasEnded(incarnation) || SendCloseRequests(peers, baton)) return;
+    for (; runtime.GetTime() < retry_time; runtime.SleepFor(kLeaseEndPollInterval)) {
+      if (context.revoker.HasEnded(incarnation)) return;
+    }
+  }
+}
+
+HttpResponse StreamCloser::HandleRequest(std::string_view path) {
+  const std::string baton(path.substr(kCloseStreamPathPrefix.size()));
+  return {.status_code =
+              IsHeldBaton(baton) && TryCloseStream(baton) ? 200 : kRelayFailedStatusCode};
+}
+
+bool StreamCloser::SendCloseRequests(const std::vector<Member>& peers, const std::string& baton) {
+  const std::string target = std::string(kCloseStreamPathPrefix) + baton;
+  PeerRequest request = MakeProbeRequest(kProbeTimeout);
+  request.target = target;
+  std::atomic<bool> is_closed = false;
+  std::ignore =
+      RunInParallel(GetSystemRuntime(), peers.size(), kBroadcastConcurrency, [&](size_t index) {
+        const PeerReply reply = transport_.Send(peers[index], request);
+        const int status_code =
+            reply.outcome == PeerOutcome::kReplied ? reply.response.status_code : 0;
+        // A holder of an earlier build lacks the endpoint, and closes only the streams that fail on
+        // it.
+        if (status_code == 200 ||
+            (status_code == 404 && peers[index].node_id == GetBatonNodeId(baton))) {
+          is_closed = true;
+        }
+        return Status();
+      });
+  return is_closed;
+}
+
+}  // namespace coldpage

@@ -1,0 +1,47 @@
+#pragma once
+
+// An HTTP error tells a client that its stream has ended, also if the request never reached that
+// stream. Some clients keep their baton, so the stream is closed before the error is sent.
+
+#include "cluster/owner_locator.h"
+#include "server/sessions/stream_registry.h"
+
+namespace coldpage {
+
+// Returns the baton in a request's body if it is one of a held stream, or else an empty string.
+// `body` can be malformed or incomplete.
+std::string FindHeldBaton(std::string_view body);
+
+// Closes a held stream on any node. Thread-safe. Every function can block.
+class StreamCloser {
+ public:
+  StreamCloser(Engine& engine, Membership& membership, PeerTransport& transport,
+               OwnerLocator& locator, StreamRegistry& streams, Duration transaction_idle_timeout)
+      : engine_(engine),
+        membership_(membership),
+        transport_(transport),
+        locator_(locator),
+        streams_(streams),
+        transaction_idle_timeout_(transaction_idle_timeout) {}
+
+  // Sends at most one request, and none to a suspected node. Returns whether the stream has ended.
+  bool TryCloseStream(const std::string& baton);
+  // If the stream has a transaction, returns only once that has ended: its node has confirmed it,
+  // the node's lease has ended, or the idle timeout has passed.
+  void CloseStream(const std::string& baton);
+  // Handles a peer's request. Requires that `path` starts with kCloseStreamPathPrefix.
+  HttpResponse HandleRequest(std::string_view path);
+
+ private:
+  // Returns whether one of `peers` has closed the stream. One that does not hold it relays.
+  bool SendCloseRequests(const std::vector<Member>& peers, const std::string& baton);
+
+  Engine& engine_;
+  Membership& membership_;
+  PeerTransport& transport_;
+  OwnerLocator& locator_;
+  StreamRegistry& streams_;
+  const Duration transaction_idle_timeout_;
+};
+
+}  // namespace coldpage
