@@ -5,7 +5,7 @@ BUILD_DIRECTORY := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOB_COUNT ?= $(shell nproc)
 PYTHON := /usr/bin/python3
 
-.PHONY: all configure install package demo test lint clean
+.PHONY: all configure install package demo test test-slow lint clean
 
 all: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) \
@@ -30,7 +30,16 @@ test: configure
 	scripts/install_npm_packages.sh
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure --timeout 900
-	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest --numprocesses=auto --maxprocesses=8
+	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest --numprocesses=auto --maxprocesses=8 \
+	  -m 'not slow and not load'
+
+test-slow: all
+	scripts/install_packages.sh test
+	scripts/install_npm_packages.sh
+	JOB_COUNT=$(JOB_COUNT) scripts/build_previous_release.sh
+	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest --numprocesses=auto --maxprocesses=8 \
+	  -m 'slow and not load'
+	COLDPAGE_BUILD_DIRECTORY=$(BUILD_DIRECTORY) $(PYTHON) -m pytest -m load
 
 lint: configure
 	scripts/install_packages.sh ci

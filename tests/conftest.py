@@ -2,12 +2,14 @@
 
 COLDPAGE_BUILD_DIRECTORY selects the binaries (default: build/). COLDPAGE_TEST_STORE selects a store
 URL, below which each test uses a unique prefix; without it the tests start their own stores.
+PREVIOUS_BUILD_DIRECTORY selects the binaries of the release with storage format 2 (default: the
+output of scripts/build_previous_release.sh).
 """
 
 import os
 import shutil
 import uuid
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Iterator
 
@@ -15,17 +17,41 @@ import pytest
 
 from support.cluster import Cluster, Node
 from support.cold_scans import ScannedCluster
+from support.deployment import Deployment
 from support.hrana import HranaClient
-from support.processes import ServerProcess
 from support.programs import Programs
+from support.rig import Rig
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parent.parent
+LOAD_TEST_CPU_COUNT = 4
 
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line(
         "markers", "after_cold_scans: nodes and programs use a coldpage-store with delays, and "
         "each node runs a cold scan when it starts")
+    config.addinivalue_line(
+        "markers", "slow: waits for a long time, or needs a released build; not in `make test`")
+    config.addinivalue_line(
+        "markers", "load: needs much CPU time, memory or disk space, or measures a latency; not in "
+        "`make test`")
+
+
+def pytest_itemcollected(item: pytest.Item) -> None:
+    if "previous_release" in getattr(item, "fixturenames", ()):
+        item.add_marker("slow")
+
+
+@pytest.fixture(autouse=True)
+def load_test_affinity(request: pytest.FixtureRequest) -> Iterator[None]:
+    """Confines a test with the marker `load` to CPUs that no other worker has, if there are any."""
+    cpu_ids = sorted(os.sched_getaffinity(0))
+    if request.node.get_closest_marker("load"):
+        worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+        first_index = worker_index * LOAD_TEST_CPU_COUNT % len(cpu_ids)
+        os.sched_setaffinity(0, (cpu_ids * 2)[first_index:first_index + LOAD_TEST_CPU_COUNT])
+    yield
+    os.sched_setaffinity(0, cpu_ids)
 
 
 def needs_cold_scans(request: pytest.FixtureRequest) -> bool:
@@ -50,12 +76,9 @@ def store_url(tmp_path: Path) -> str:
 @contextmanager
 def run_rig(build_directory: Path, directory: Path, profile: str) -> Iterator[dict[str, str]]:
     """Runs coldpage-store, and returns the AWS variables that reach it."""
-    rig = ServerProcess([build_directory / "bin" / "coldpage-store", "--listen", "127.0.0.1:0",
-                         "--data", directory / "data", "--profile", profile],
-                        os.environ, directory / "rig.log")
+    rig = Rig(build_directory, directory, "--profile", profile)
     try:
-        yield {"AWS_ENDPOINT_URL": rig.url, "AWS_REGION": "us-east-1",
-               "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
+        yield rig.environment
     finally:
         rig.kill()
 
@@ -144,3 +167,22 @@ def node(module_cluster: Cluster) -> Node:
 def client(node: Node) -> HranaClient:
     """A client of a new database on `node`. See Node.create_items_database."""
     return node.create_items_database(f"db-{uuid.uuid4().hex}")
+
+
+@pytest.fixture
+def deployment(build_directory: Path, tmp_path: Path) -> Iterator[Deployment]:
+    """A coldpage-store of this test alone. Afterwards, only the logs remain in `tmp_path`."""
+    with closing(Deployment(build_directory, tmp_path)) as created_deployment:
+        yield created_deployment
+
+
+@pytest.fixture
+def previous_release(deployment: Deployment) -> Programs:
+    """The programs of the release with storage format 2, on the store of `deployment`."""
+    directory = REPOSITORY_DIRECTORY / os.environ.get("PREVIOUS_BUILD_DIRECTORY",
+                                                      "build-previous/build")
+    released_programs = Programs(directory, {})
+    released_programs.environment = deployment.environment
+    if not released_programs.executable.exists():
+        pytest.skip("needs scripts/build_previous_release.sh")
+    return released_programs

@@ -7,7 +7,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.hrana import HranaClient, expect_error, send_request
-from support.javascript import MODULES_DIRECTORY, SecuredCluster, needs_npm_packages
+from support.javascript import SecuredCluster, find_vector_extension, needs_npm_packages
 from support.tokens import ADMIN_TOKEN, create_token
 
 pytestmark = needs_npm_packages
@@ -24,7 +24,7 @@ SEARCH_SQL = "SELECT rowid FROM vectors WHERE embedding MATCH '[2000.1, 0]' AND 
 
 @pytest.fixture
 def extension_path() -> Path:
-    return next(MODULES_DIRECTORY.glob("sqlite-vec-*/vec0.so"))
+    return find_vector_extension()
 
 
 def run_command(cluster: Cluster, *arguments: str | Path) -> subprocess.CompletedProcess[str]:

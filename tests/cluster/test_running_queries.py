@@ -2,10 +2,6 @@
 
 import http.client
 import json
-import os
-import shutil
-import socket
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -14,6 +10,7 @@ from typing import Iterator
 import pytest
 
 from support.cluster import Cluster, Node
+from support.haproxy import run_haproxy
 from support.hrana import HranaClient, Json, make_execute_request, send_request
 from support.processes import wait_until
 from support.programs import Programs, create_sqlite_file
@@ -34,22 +31,8 @@ def nodes(cluster: Cluster) -> list[Node]:
 
 @pytest.fixture
 def haproxy_url(nodes: list[Node], tmp_path: Path) -> Iterator[str]:
-    """Runs packaging/haproxy.cfg with only its addresses replaced."""
-    executable = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
-    assert executable, "haproxy is not installed"
-    text = (Path(__file__).parents[2] / "packaging" / "haproxy.cfg").read_text()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        replacements = {"bind :80": f"bind fd@{listener.fileno()}", "/dev/log": "stderr"}
-        for number, node in enumerate(nodes, 1):
-            replacements[f"node-{number}.internal:8080"] = node.url.removeprefix("http://")
-        for original, replacement in replacements.items():
-            assert original in text
-            text = text.replace(original, replacement)
-        (tmp_path / "haproxy.cfg").write_text(text)
-        with subprocess.Popen([executable, "-db", "-n", "100", "-f", tmp_path / "haproxy.cfg"],
-                              pass_fds=[listener.fileno()]) as process:
-            yield f"http://127.0.0.1:{listener.getsockname()[1]}"
-            process.kill()
+    with run_haproxy(nodes, tmp_path) as url:
+        yield url
 
 
 def list_queries(node: Node) -> list[Json]:

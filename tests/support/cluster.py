@@ -1,11 +1,13 @@
 """Node processes that share one store."""
 
+import http.client
 import os
 from pathlib import Path
 from typing import Any, Mapping, Sequence
 
-from support.hrana import HranaClient, send_request
+from support.hrana import HranaClient, HttpResponse, Json, Row, send_request
 from support.processes import ServerProcess
+from support.streams import CLOSE_REQUEST, Reply, Stream
 
 
 class Node(ServerProcess):
@@ -18,6 +20,43 @@ class Node(ServerProcess):
     def connect(self, database_name: str) -> HranaClient:
         return HranaClient(self.url, database_name, self.token)
 
+    def open_stream(self, database_name: str, token: str | None = None,
+                    baton: str | None = None) -> Stream:
+        return Stream(self.url, database_name, token or self.token, baton)
+
+    def send_sql(self, database_name: str, *requests: str | Json, token: str | None = None,
+                 baton: str | None = None, **options: Any) -> Reply:
+        """Sends one pipeline that closes its stream. `options` are those of Stream.send_sql."""
+        stream = self.open_stream(database_name, token, baton)
+        return stream.send_sql(*requests, CLOSE_REQUEST, **options)
+
+    def run_sql(self, database_name: str, *requests: str | Json, **options: Any) -> list[Row]:
+        """As send_sql, but returns the rows of the last statement, or raises HranaError."""
+        return self.send_sql(database_name, *requests, **options).get_rows()
+
+    def send_request(self, method: str, path: str, body: bytes | None = None,
+                     **options: Any) -> HttpResponse:
+        return send_request(method, self.url + path, body, **{"token": self.token, **options})
+
+    def is_healthy(self) -> bool:
+        try:
+            return self.send_request("GET", "/health").status == 200
+        except (OSError, http.client.HTTPException):
+            return False
+
+    def cancel_queries(self, sql_fragment: str = "") -> int:
+        """Cancels the running queries that contain `sql_fragment`, and returns their count."""
+        queries = self.send_request("GET", "/admin/queries").parse_json()["queries"]
+        query_ids = [query["id"] for query in queries if sql_fragment in str(query)]
+        for query_id in query_ids:
+            self.send_request("DELETE", f"/admin/queries/{query_id}")
+        return len(query_ids)
+
+    def find_placed_name(self) -> str:
+        """Returns a database name whose placement node is this one."""
+        return next(name for name in (f"tenant{index}" for index in range(1000))
+                    if self.call_admin("GET", f"{name}/placement")["node_id"] == self.node_id)
+
     def call_admin(self, method: str, path: str, body: bytes | None = None,
                    expected_status: int = 200) -> Any:
         """Sends a request to /admin/databases/`path`, and returns its JSON reply."""
@@ -25,8 +64,10 @@ class Node(ServerProcess):
         assert response.status == expected_status, response.body
         return response.parse_json()
 
-    def create_database(self, database_name: str) -> None:
+    def create_database(self, database_name: str, script: str = "") -> None:
         self.call_admin("PUT", database_name)
+        if script:
+            self.connect(database_name).execute_script(script)
 
     def create_items_database(self, database_name: str) -> HranaClient:
         """Creates a database with the table items(id, name) and the row (1, 'first')."""
@@ -59,10 +100,11 @@ class Cluster:
         self.nodes: list[Node] = []
 
     def start_node(self, *options: str | Path, node_id: str | None = None,
-                   command_prefix: Sequence[str] = (), address: str = "127.0.0.1:0") -> Node:
+                   command_prefix: Sequence[str] = (), address: str = "127.0.0.1:0",
+                   executable: Path | None = None) -> Node:
         node_id = node_id or f"node-{len(self.nodes)}"
         arguments: list[str | Path] = [
-            *command_prefix, self.executable, "serve", "--listen", address,
+            *command_prefix, executable or self.executable, "serve", "--listen", address,
             "--node-id", node_id, "--cache-dir", self.work_directory / node_id, *options]
         log_path = self.work_directory / f"{node_id}.log"
         self.nodes.append(Node(node_id, arguments, self.environment, log_path))

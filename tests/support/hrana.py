@@ -27,14 +27,14 @@ class HttpResponse:
 
 
 def send_request(method: str, url: str, body: bytes | None = None, token: str | None = None,
-                 headers: Mapping[str, str] | None = None,
-                 ca_file: str | None = None) -> HttpResponse:
+                 headers: Mapping[str, str] | None = None, ca_file: str | None = None,
+                 timeout_seconds: float = REQUEST_TIMEOUT_SECONDS) -> HttpResponse:
     """Sends one request on a new connection."""
     parts = urllib.parse.urlsplit(url)
-    connection = http.client.HTTPConnection(parts.netloc, timeout=REQUEST_TIMEOUT_SECONDS)
+    connection = http.client.HTTPConnection(parts.netloc, timeout=timeout_seconds)
     if parts.scheme == "https":
         connection = http.client.HTTPSConnection(
-            parts.netloc, timeout=REQUEST_TIMEOUT_SECONDS,
+            parts.netloc, timeout=timeout_seconds,
             context=ssl.create_default_context(cafile=ca_file))
     all_headers = dict(headers or {})
     if token is not None:

@@ -17,6 +17,15 @@ MODULES_DIRECTORY = CLIENTS_DIRECTORY / "node_modules"
 needs_npm_packages = pytest.mark.skipif(not MODULES_DIRECTORY.is_dir(),
                                         reason="needs scripts/install_npm_packages.sh")
 
+BETTER_SQLITE3_DIRECTORY = (CLIENTS_DIRECTORY.parents[1]
+                            / "examples/javascript/node_modules/better-sqlite3")
+needs_better_sqlite3 = pytest.mark.skipif(not BETTER_SQLITE3_DIRECTORY.is_dir(),
+                                          reason="needs the optional npm package better-sqlite3")
+
+
+def find_vector_extension() -> Path:
+    return next(MODULES_DIRECTORY.glob("sqlite-vec-*/vec0.so"))
+
 
 class SecuredCluster:
     """Three nodes, and the database "tenant" of Node.create_items_database."""

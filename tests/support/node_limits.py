@@ -3,8 +3,11 @@
 import http.client
 import json
 import os
+import threading
+import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Callable, TypeVar
 
@@ -29,6 +32,23 @@ def run_concurrently(function: Callable[[int], Value], count: int) -> list[Value
 def read_process_status(node: Node, field: str) -> int:
     lines = Path(f"/proc/{node.process.pid}/status").read_text().splitlines()
     return next(int(line.split()[1]) for line in lines if line.startswith(f"{field}:"))
+
+
+class MemoryMonitor:
+    """Samples the anonymous memory of `node` until it exits, and kills it above MAX_MIB."""
+
+    MAX_MIB = 2048
+
+    def __init__(self, node: Node) -> None:
+        self.peak_mib = 0
+        threading.Thread(target=self.sample_memory, args=[node], daemon=True).start()
+
+    def sample_memory(self, node: Node) -> None:
+        with suppress(OSError, StopIteration):
+            while self.peak_mib <= self.MAX_MIB:
+                self.peak_mib = max(self.peak_mib, read_process_status(node, "RssAnon") // 1024)
+                time.sleep(0.005)
+            node.process.kill()
 
 
 def create_tenants(node: Node, ca_file: str | None = None) -> None:

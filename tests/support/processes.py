@@ -6,19 +6,41 @@ import signal
 import subprocess
 import time
 from pathlib import Path
-from typing import Callable, Mapping, Sequence
+from typing import Callable, Iterator, Mapping, Sequence
 
 START_TIMEOUT_SECONDS = 60.0
 STOP_TIMEOUT_SECONDS = 60.0
 
 
-def wait_until(is_satisfied: Callable[[], bool], timeout_seconds: float = 60.0) -> None:
-    """Polls `is_satisfied` until it returns True, or raises TimeoutError."""
+def poll_until(is_satisfied: Callable[[], bool], timeout_seconds: float,
+               interval_seconds: float = 0.02) -> bool:
+    """Returns whether `is_satisfied` became true within `timeout_seconds`."""
     deadline = time.monotonic() + timeout_seconds
     while not is_satisfied():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"condition is still false after {timeout_seconds} s")
-        time.sleep(0.02)
+            return False
+        time.sleep(interval_seconds)
+    return True
+
+
+def wait_until(is_satisfied: Callable[[], bool], timeout_seconds: float = 60.0) -> None:
+    """Polls `is_satisfied` until it returns True, or raises TimeoutError."""
+    if not poll_until(is_satisfied, timeout_seconds):
+        raise TimeoutError(f"condition is still false after {timeout_seconds} s")
+
+
+def repeat_for(duration_seconds: float, interval_seconds: float = 0.0) -> Iterator[None]:
+    """Yields until `duration_seconds` have elapsed, and sleeps after each iteration."""
+    deadline = time.monotonic() + duration_seconds
+    while time.monotonic() < deadline:
+        yield
+        time.sleep(interval_seconds)
+
+
+def measure_seconds(function: Callable[..., object], *arguments: object) -> float:
+    start_time = time.monotonic()
+    function(*arguments)
+    return time.monotonic() - start_time
 
 
 class ServerProcess:
@@ -40,6 +62,11 @@ class ServerProcess:
             self.kill()
             raise RuntimeError(f"{arguments[0]} did not start: {self.read_log()}")
         self.url = match.group(1)
+        self.address = self.url.partition("://")[2]
+        self.port = int(self.address.rpartition(":")[2])
+
+    def is_running(self) -> bool:
+        return self.process.poll() is None
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")

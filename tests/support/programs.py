@@ -18,8 +18,9 @@ loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
 loader.close()
-def connect(name, parameters=""):
-    return sqlite3.connect(f"file:{name}?vfs=coldpage{parameters}", uri=True, isolation_level=None)
+def connect(name, parameters="", **options):
+    uri = f"file:{name}?vfs=coldpage{parameters}"
+    return sqlite3.connect(uri, uri=True, isolation_level=None, **options)
 def get_last_error():
     return sqlite3.connect(":memory:").execute("SELECT coldpage_last_error()").fetchone()[0]
 """
@@ -34,7 +35,7 @@ def create_sqlite_file(path: Path, script: str) -> Path:
 
 
 class Programs:
-    """Each method asserts the exit code of its process."""
+    """Each method asserts the exit code of its process, unless `exit_code` is None."""
 
     def __init__(self, build_directory: Path, store_environment: Mapping[str, str]) -> None:
         self.executable = build_directory / "bin" / "coldpage"
@@ -42,15 +43,23 @@ class Programs:
         self.environment = {**os.environ, **store_environment}
 
     def run_process(self, arguments: Sequence[str | Path], input_text: str = "",
-                    exit_code: int = 0) -> Completed:
+                    exit_code: int | None = 0) -> Completed:
         completed = subprocess.run(arguments, env=self.environment, input=input_text, text=True,
                                    capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS)
-        assert completed.returncode == exit_code, completed.stderr
+        assert exit_code in (None, completed.returncode), completed.stderr
         return completed
 
     def run_command(self, *arguments: str | Path, input_text: str = "",
-                    exit_code: int = 0) -> Completed:
+                    exit_code: int | None = 0) -> Completed:
         return self.run_process([self.executable, *arguments], input_text, exit_code)
+
+    def try_command(self, *arguments: str | Path, input_text: str = "") -> Completed:
+        return self.run_command(*arguments, input_text=input_text, exit_code=None)
+
+    def create_database(self, database_name: str, script: str = "") -> None:
+        self.run_command("create", database_name)
+        if script:
+            self.run_command("sql", database_name, "-", input_text=script)
 
     def query_json(self, *arguments: str | Path) -> Any:
         return json.loads(self.run_command(*arguments, "--json").stdout)
@@ -62,7 +71,9 @@ class Programs:
         """Runs `script` in the sqlite3 shell, after loading the extension."""
         return self.run_process(["sqlite3"], f".load '{self.extension}'\n{script}", exit_code)
 
-    def run_python(self, program: str) -> Completed:
+    def make_python_command(self, program: str) -> list[str | Path]:
+        return [sys.executable, "-c", PYTHON_PROLOGUE + textwrap.dedent(program), self.extension]
+
+    def run_python(self, program: str, exit_code: int | None = 0) -> Completed:
         """Runs `program` in a new process, after PYTHON_PROLOGUE."""
-        source = PYTHON_PROLOGUE + textwrap.dedent(program)
-        return self.run_process([sys.executable, "-c", source, self.extension])
+        return self.run_process(self.make_python_command(program), exit_code=exit_code)

@@ -5,6 +5,7 @@ import hashlib
 import hmac
 import json
 import subprocess
+import time
 
 from support.cluster import Cluster
 from support.hrana import Json
@@ -23,6 +24,11 @@ def sign_token(claims: Json, key: str = JWT_KEY, algorithm: str = "HS256",
     message = ".".join(encode(json.dumps(part).encode()) for part in (header, claims))
     signature = hmac.digest(key.encode(), message.encode(), hashlib.sha256)
     return f"{message}.{'' if algorithm == 'none' else encode(signature)}"
+
+
+def sign_database_token(database_name: str, access: str = "rw", **claims: float) -> str:
+    return sign_token({"db": database_name, "access": access, "iat": time.time(),
+                       "exp": time.time() + 3600, **claims})
 
 
 def create_token(cluster: Cluster, *arguments: str) -> str:

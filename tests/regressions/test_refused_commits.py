@@ -1,0 +1,178 @@
+"""In the extension, a refused commit must not be stored, stay visible or be reported as saved."""
+
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from support.deployment import Deployment
+from support.host_process import open_database, run_in_host_process, try_statements
+from support.javascript import BETTER_SQLITE3_DIRECTORY, needs_better_sqlite3
+from support.node_limits import make_series
+from support.processes import repeat_for
+
+SCHEMA = "CREATE TABLE notes(body); CREATE TABLE events(id);"
+
+
+def replace_writer(deployment: Deployment) -> None:
+    deployment.run_sql("acme", "INSERT INTO events VALUES (1)")
+
+
+def make_better_sqlite3_command(deployment: Deployment, program: str) -> list[str | Path]:
+    return ["node", "-e", """
+        process.env.SQLITE_USE_URI = "1";
+        const [packagePath, extensionPath, commandPath] = process.argv.slice(1);
+        const Database = require(packagePath);
+        new Database(":memory:").loadExtension(extensionPath).close();""" + program,
+            BETTER_SQLITE3_DIRECTORY, deployment.extension, deployment.executable]
+
+
+@run_in_host_process
+def test_rolled_back_write_is_merged(deployment: Deployment) -> None:
+    connection = open_database("acme")
+    connection.executescript(f"CREATE TABLE jobs AS VALUES (1), (2), (3); {SCHEMA}")
+    cursor = connection.execute("SELECT * FROM jobs")
+    connection.execute("BEGIN")
+    connection.execute("INSERT INTO events VALUES (1)")
+    deployment.run_command("snapshot", "acme", "nightly")  # Replaces the writer; changes no page.
+    assert try_statements(connection, "COMMIT") != []
+    # After an automatic rollback, the INSERT would commit by itself.
+    if connection.in_transaction:
+        try_statements(connection, "INSERT INTO notes VALUES ('rolled-back')")
+    connection.rollback()
+    is_saved = try_statements(connection, "INSERT INTO notes VALUES ('committed')") == []
+    cursor.close()
+    assert deployment.run_sql("acme", "SELECT body FROM notes") == ("committed" if is_saved else "")
+
+
+@needs_better_sqlite3
+def test_refused_backup_reports_success(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE notes(body)")
+    deployment.create_file("source.db", f"CREATE TABLE notes AS {make_series(1000)} "
+                                        "SELECT randomblob(1000) AS body FROM series")
+    outcome, errors = deployment.start_process(make_better_sqlite3_command(deployment, """
+        let callCount = 0;
+        function progress() {
+          if (callCount++ === 0) {
+            child_process.execFileSync(commandPath, ["sql", "acme", "INSERT INTO notes SELECT 1"]);
+          }
+        }
+        new Database("source.db").backup("file:acme?vfs=coldpage", { progress })
+          .then(() => console.log("resolved"), () => console.log("rejected"));
+        """)).communicate(timeout=60)
+    row_count = int(deployment.run_sql("acme", "SELECT count(*) FROM notes"))
+    assert outcome == "rejected\n" or row_count >= 1000, errors
+
+
+@run_in_host_process
+def test_retry_after_failed_release(deployment: Deployment) -> None:
+    connection = open_database("acme")
+    connection.executescript(f"{SCHEMA} CREATE TEMP TABLE pending(body)")
+    statements = ["SAVEPOINT change", "INSERT INTO temp.pending VALUES ('retried')",
+                  "INSERT INTO notes VALUES ('retried')"]
+    assert try_statements(connection, *statements) == []
+    replace_writer(deployment)
+    if error_name := try_statements(connection, "RELEASE change"):
+        if error_name != "SQLITE_IOERR_LOCK":  # That code means "already rolled back".
+            connection.rollback()
+        assert try_statements(connection, *statements, "RELEASE change") == []
+    connection.execute("INSERT INTO notes VALUES ('later')")
+    connection.close()
+    assert deployment.run_sql("acme", "SELECT body FROM notes").split() == ["retried", "later"]
+
+
+@pytest.mark.parametrize("source", ["temporary_table", "wal_file"])
+@run_in_host_process
+def test_replaced_commit_partly_applied(deployment: Deployment, source: str) -> None:
+    deployment.create_database("acme", SCHEMA)
+    if source == "temporary_table":
+        connection = open_database("empty")
+        connection.executescript(
+            "CREATE TEMP TABLE outbox(id); ATTACH 'file:acme?vfs=coldpage' AS tenant")
+    else:
+        connection = open_database("acme")
+        connection.execute("ATTACH ? AS local", [str(deployment.work_directory / "local.db")])
+        connection.executescript("PRAGMA local.journal_mode=WAL; CREATE TABLE local.outbox(id)")
+    connection.execute("INSERT INTO outbox VALUES (1), (2), (3)")
+    statements = ["BEGIN", "INSERT INTO notes SELECT id FROM outbox", "DELETE FROM outbox"]
+    assert try_statements(connection, *statements) == []
+    replace_writer(deployment)
+    if try_statements(connection, "COMMIT"):
+        connection.rollback()
+        try_statements(connection, *statements, "COMMIT")
+        connection.rollback()
+    [(outbox_count,)] = connection.execute("SELECT count(*) FROM outbox")
+    assert outbox_count + int(deployment.run_sql("acme", "SELECT count(*) FROM notes")) == 3
+
+
+@needs_better_sqlite3
+@pytest.mark.slow
+def test_returning_hides_failed_commit(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    node = deployment.start_node()
+    deployment.rig.set_profile("reference")
+    host = deployment.start_process(make_better_sqlite3_command(deployment, """
+        const database = new Database("file:acme?vfs=coldpage");
+        database.pragma("journal_mode = WAL");
+        const insertNote = database.prepare("INSERT INTO notes VALUES (?) RETURNING body");
+        for (let index = 0; index < 40; ++index) {
+          try {
+            console.log(insertNote.get(`note-${index}`).body);
+          } catch (error) {
+            if (!error.code.startsWith("SQLITE_")) throw error;
+          }
+        }"""), stderr=None)
+    for _ in repeat_for(50, 0.2):
+        if host.poll() is not None:
+            break
+        node.send_sql("acme", "INSERT INTO events VALUES (1)")
+    returned_bodies = set(host.communicate(timeout=60)[0].split())
+    assert host.returncode == 0 and returned_bodies
+    assert returned_bodies <= set(deployment.run_sql("acme", "SELECT body FROM notes").split())
+
+
+def test_saved_commit_reported_unsaved(deployment: Deployment) -> None:
+    """The journal exceeds 2 MiB, so it is a file, and its truncation fails."""
+    deployment.create_database("acme", f"CREATE TABLE accounts AS {make_series(3000)} "
+                                       "SELECT 100 AS balance, randomblob(1000) FROM series")
+    error_name = deployment.run_process([
+        "strace", "-qq", "-e", "trace=ftruncate", "-e", "inject=ftruncate:error=EIO",
+        *deployment.make_python_command("""
+            connection = connect("acme")
+            connection.execute("PRAGMA journal_mode=TRUNCATE")
+            try:
+                connection.execute("UPDATE accounts SET balance = balance + 1")
+            except sqlite3.OperationalError as error:
+                print(error.sqlite_errorname)""")]).stdout.strip()
+    expected = {"": ["101"], "SQLITE_IOERR_FSYNC": ["100", "101"]}.get(error_name, ["100"])
+    assert deployment.run_sql("acme", "SELECT max(balance) FROM accounts") in expected
+
+
+@run_in_host_process
+def test_zeros_after_refused_commit(deployment: Deployment) -> None:
+    connection = open_database("acme")
+    connection.executescript(f"PRAGMA auto_vacuum=FULL; {SCHEMA}")
+    expected_rows = [(bytes([65 + index]) * 4500,) for index in range(10)]
+    connection.executemany("INSERT INTO notes VALUES (?)", expected_rows)
+    connection.execute("SAVEPOINT change")
+    connection.execute("DELETE FROM notes WHERE rowid <= 5")
+    replace_writer(deployment)
+    with pytest.raises(sqlite3.OperationalError):
+        connection.execute("RELEASE change")
+    outcome = try_statements(connection, "ROLLBACK TO change", "SELECT body FROM notes")
+    assert outcome != "SQLITE_CORRUPT"
+    assert isinstance(outcome, str) or outcome == expected_rows
+
+
+@run_in_host_process
+def test_refused_header_stays_visible(deployment: Deployment) -> None:
+    connection = open_database("acme")
+    connection.executescript(f"{SCHEMA} INSERT INTO notes VALUES (1), (2), (3)")
+    cursor = connection.execute("SELECT body FROM notes")
+    for sql in ("BEGIN", "CREATE TEMP TABLE scratch(id)", "PRAGMA user_version=5"):
+        connection.execute(sql)
+    replace_writer(deployment)
+    try_statements(connection, "COMMIT")
+    connection.rollback()
+    assert try_statements(connection, "PRAGMA user_version") != [(5,)]
+    cursor.close()

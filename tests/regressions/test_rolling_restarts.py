@@ -1,0 +1,150 @@
+"""SIGTERM must fail no request, and a running node must stay a member."""
+
+import http.client
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Node
+from support.deployment import Deployment
+from support.processes import ServerProcess, repeat_for
+from support.programs import Programs
+from support.sockets import encode_request, start_request
+from support.streams import make_sequence_request
+
+WRITE_SQL = "INSERT INTO items VALUES (1)"
+
+
+@pytest.fixture
+def nodes(deployment: Deployment) -> list[Node]:
+    deployment.rig.set_profile("reference")
+    return deployment.start_nodes(3)
+
+
+@pytest.fixture
+def database_name(nodes: list[Node]) -> str:
+    """A database of nodes[0]."""
+    name = nodes[0].find_placed_name()
+    nodes[0].create_database(name, "CREATE TABLE items(value); CREATE TABLE events(value)")
+    return name
+
+
+@pytest.mark.load
+def test_sigterm_fails_deferred_transaction(deployment: Deployment) -> None:
+    owner, entry_node = deployment.start_nodes(2)
+    name = owner.find_placed_name()
+    time.sleep(3)
+    owner.create_database(name, "CREATE TABLE items(value)")
+
+    def run_transaction() -> str | None:
+        stream = entry_node.open_stream(name)
+        error_code = stream.run_each("BEGIN", "SELECT * FROM items")
+        time.sleep(0.4)
+        return error_code or stream.run_each(WRITE_SQL, "COMMIT")
+
+    assert run_transaction() is None
+    first_stream = entry_node.open_stream(name)
+    assert first_stream.run_each("BEGIN", "SELECT * FROM items", WRITE_SQL) is None
+    owner.process.terminate()
+    time.sleep(0.2)
+    with ThreadPoolExecutor() as executor:
+        second_error_code = executor.submit(run_transaction)
+        time.sleep(0.2)
+        assert [first_stream.run_each("COMMIT"), second_error_code.result()] == [None, None]
+
+
+@pytest.mark.load
+def test_sigterm_fails_admin_requests(deployment: Deployment, nodes: list[Node]) -> None:
+    path = deployment.create_file("acme.db", "CREATE TABLE notes AS SELECT randomblob(100000)")
+    request = encode_request("PUT", "/admin/databases/uploaded/file", path.read_bytes())
+    with start_request(nodes[0], request[:4096]) as connection:
+        time.sleep(0.5)
+        nodes[0].process.terminate()
+        time.sleep(0.5)
+        connection.sendall(request[4096:])
+        creation_status = nodes[0].send_request("PUT", "/admin/databases/signup").status
+        upload_response = http.client.HTTPResponse(connection)
+        upload_response.begin()
+    assert (upload_response.status, creation_status) == (200, 200)
+
+
+@pytest.mark.load
+def test_sigterm_fails_waiting_write(nodes: list[Node], database_name: str) -> None:
+    """The transaction's 13 s are within --drain-timeout and the timeout of the writer lock."""
+    stream = nodes[1].open_stream(database_name)
+    stream.run_sql("BEGIN IMMEDIATE")
+    nodes[0].process.terminate()
+    time.sleep(0.3)
+    with ThreadPoolExecutor() as executor:
+        waiting_write = executor.submit(nodes[1].send_sql, database_name, WRITE_SQL)
+        for _ in repeat_for(12.7, 0.1):
+            assert stream.send_sql(WRITE_SQL).error_code is None
+        assert stream.send_sql("COMMIT").error_code is None
+    assert waiting_write.result().error_code is None
+
+
+@pytest.mark.load
+def test_sigterm_interrupts_script(nodes: list[Node], database_name: str) -> None:
+    """The script takes about 7 s."""
+    with ThreadPoolExecutor() as executor:
+        script_reply = executor.submit(nodes[1].send_sql, database_name,
+                                       make_sequence_request(f"{WRITE_SQL};" * 6000))
+        time.sleep(0.5)
+        nodes[0].process.terminate()
+        while not script_reply.done():
+            time.sleep(0.2)
+            assert nodes[2].send_sql(database_name, "INSERT INTO events VALUES (1)").error is None
+    assert script_reply.result().error_code is None
+    assert nodes[1].run_sql(database_name, "SELECT count(*) FROM items") == [(6000,)]
+
+
+@pytest.mark.load
+def test_duplicate_node_id_displaces_node(deployment: Deployment, nodes: list[Node],
+                                          database_name: str, tmp_path: Path) -> None:
+    with suppress(RuntimeError):  # The process may refuse to start.
+        deployment.exit_stack.callback(ServerProcess(
+            [deployment.executable, "serve", "--listen", "127.0.0.1:0", "--node-id",
+             nodes[0].node_id, "--cache-dir", tmp_path / "duplicate"],
+            deployment.environment, tmp_path / "duplicate.log").kill)
+    for _ in repeat_for(15, 0.3):
+        nodes[1].get_member_ids()
+        stream = nodes[1].open_stream(database_name)
+        assert stream.send_sql("BEGIN IMMEDIATE", WRITE_SQL).error_code is None
+        assert stream.send_sql("COMMIT").error_code is None
+    assert nodes[0].is_healthy()
+
+
+def test_finalize_beside_restarted_old_node(deployment: Deployment,
+                                            previous_release: Programs) -> None:
+    old_node = deployment.start_node(executable=previous_release.executable)
+    deployment.start_node()
+    time.sleep(2)
+    old_node.kill()
+    deployment.start_node(node_id=old_node.node_id, address=old_node.address,
+                          executable=previous_release.executable)
+    time.sleep(1)
+    assert deployment.try_command("upgrade", "--finalize").returncode != 0
+
+
+def test_damaged_listing_allows_finalize(deployment: Deployment,
+                                         previous_release: Programs) -> None:
+    """The store damages a random byte. A long node id makes it likely to be in the lease's key."""
+    previous_release.create_database("acme")
+    deployment.start_node(node_id="n" * 120, executable=previous_release.executable)
+    time.sleep(2)
+    deployment.run_command("upgrade", "--finalize", exit_code=4)
+    for _ in zip(range(300), repeat_for(70)):
+        with deployment.rig.inject_fault("damaged_body", method="LIST", key="*nodes/*", count=2):
+            assert deployment.try_command("upgrade", "--finalize").returncode != 0
+
+
+def test_finalize_saved_with_exit_4(deployment: Deployment, previous_release: Programs) -> None:
+    previous_release.create_database("acme")
+    deployment.run_sql("acme", "CREATE TABLE notes(body)")
+    earlier_status = deployment.run_command("upgrade").stdout
+    with deployment.rig.inject_fault("lost_reply", method="PUT", key="*/format"):
+        exit_code = deployment.try_command("upgrade", "--finalize").returncode
+    assert exit_code in (0, 5) or deployment.run_command("upgrade").stdout == earlier_status
