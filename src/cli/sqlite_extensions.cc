@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "server/sessions/sqlite_account.h"
 #include "util/sqlite_api.h"
 #include "util/text.h"
 
@@ -19,9 +20,33 @@ std::vector<ExtensionEntryPoint>& GetExtensionEntryPoints() {
   return *entry_points;
 }
 
+const sqlite3_api_routines* unwrapped_routines = nullptr;
+
+template <auto Routine, typename... Arguments>
+void* AllocateWithReserve(Arguments... arguments) {
+  const ScopedReserveAccess reserve_access;
+  return (unwrapped_routines->*Routine)(arguments...);
+}
+
+// The error paths of an extension are rarely tested. sqlite-vec 0.1.9 frees uninitialized pointers
+// after a failed allocation, and clears the bindings of a statement that it failed to prepare.
+sqlite3_api_routines WrapExtensionRoutines(const sqlite3_api_routines* routines) {
+  unwrapped_routines = routines;
+  sqlite3_api_routines wrapped = *routines;
+  wrapped.malloc = AllocateWithReserve<&sqlite3_api_routines::malloc>;
+  wrapped.malloc64 = AllocateWithReserve<&sqlite3_api_routines::malloc64>;
+  wrapped.realloc = AllocateWithReserve<&sqlite3_api_routines::realloc>;
+  wrapped.realloc64 = AllocateWithReserve<&sqlite3_api_routines::realloc64>;
+  wrapped.clear_bindings = [](sqlite3_stmt* statement) {
+    return statement == nullptr ? SQLITE_MISUSE : unwrapped_routines->clear_bindings(statement);
+  };
+  return wrapped;
+}
+
 int InitializeExtensions(sqlite3* connection, char** error, const sqlite3_api_routines* routines) {
+  static const sqlite3_api_routines wrapped_routines = WrapExtensionRoutines(routines);
   for (const ExtensionEntryPoint entry_point : GetExtensionEntryPoints()) {
-    const int result_code = entry_point(connection, error, routines);
+    const int result_code = entry_point(connection, error, &wrapped_routines);
     if (result_code != SQLITE_OK && result_code != SQLITE_OK_LOAD_PERMANENTLY) return result_code;
   }
   return SQLITE_OK;

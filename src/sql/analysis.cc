@@ -88,6 +88,22 @@ StatementAnalysis ConsumeStatement(std::string_view& sql) {
   return analysis;
 }
 
+bool IsReadOnlyPragma(std::string_view sql) {
+  SqlTokenizer tokenizer = TokenizeFirstStatement(sql);
+  if (!tokenizer.SkipToken("PRAGMA")) return false;
+  SqlToken name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
+  if (const SqlToken next = tokenizer.ReadToken(); !next || next.Matches(";")) {
+    return name.kind == SqlTokenKind::kWord &&
+           !name.MatchesAny({"incremental_vacuum", "optimize", "wal_checkpoint"});
+  }
+  return name.MatchesAny({"busy_timeout", "cache_size", "case_sensitive_like", "foreign_key_check",
+                          "foreign_key_list", "foreign_keys", "index_info", "index_list",
+                          "index_xinfo", "integrity_check", "mmap_size", "query_only",
+                          "quick_check", "recursive_triggers", "synchronous", "table_info",
+                          "table_list", "table_xinfo", "temp_store"});
+}
+
 SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
   SqlAnalysis analysis;
   // Most requests are a single SELECT, whose later tokens cannot change the result.
@@ -100,7 +116,8 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
     if (kind == StatementKind::kNone) break;
     const bool is_write = kind == StatementKind::kWrite;
     analysis.is_repeatable &=
-        !is_write && kind != StatementKind::kConfiguration && kind != StatementKind::kInvalid;
+        !is_write && kind != StatementKind::kInvalid &&
+        (kind != StatementKind::kConfiguration || IsReadOnlyPragma(statement.text));
     analysis.writes_before_transaction_end |= is_write && !analysis.ends_transaction;
     analysis.ends_transaction |= kind == StatementKind::kEndTransaction;
     analysis.begins_with_lock |= kind == StatementKind::kBeginWithLock;

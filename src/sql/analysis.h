@@ -33,9 +33,14 @@ inline bool HasStatement(std::string_view sql) {
   return ConsumeStatement(sql).kind != StatementKind::kNone;
 }
 
+// Returns whether the first statement of `sql` is a pragma that never writes a database on a node.
+// It can change a setting of its connection.
+bool IsReadOnlyPragma(std::string_view sql);
+
 // A summary of the statements of one text.
 struct SqlAnalysis {
-  // The text holds only queries and transaction control, so on a new stream it changes nothing.
+  // The text holds only queries, read-only pragmas and transaction control, so on a new stream it
+  // saves nothing.
   bool is_repeatable = true;
   // A statement changes rows or the schema before the first COMMIT, END or ROLLBACK.
   bool writes_before_transaction_end = false;

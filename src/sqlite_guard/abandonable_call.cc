@@ -51,6 +51,21 @@ void HandleStopSignal(int /*signal_number*/, siginfo_t* /*info*/, void* signal_c
   }
 }
 
+// Such an access changes no memory. A call of a null function is excluded, because the unwinder
+// would fault on its frame.
+bool IsNullDereference(const siginfo_t& info, const void* signal_context) {
+  constexpr uintptr_t kNullPageBytes = 4096;
+  const mcontext_t& registers = static_cast<const ucontext_t*>(signal_context)->uc_mcontext;
+#ifdef __aarch64__
+  const uintptr_t instruction_address = registers.pc;
+#else
+  const uintptr_t instruction_address = registers.gregs[REG_RIP];
+#endif
+  return info.si_code == SEGV_MAPERR &&
+         reinterpret_cast<uintptr_t>(info.si_addr) < kNullPageBytes &&
+         instruction_address >= kNullPageBytes;
+}
+
 void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context) {
   const bool is_from_kernel = info->si_code > 0;
   if (is_from_kernel && thread_stack_reserve != nullptr &&
@@ -60,6 +75,9 @@ void HandleFaultSignal(int signal_number, siginfo_t* info, void* signal_context)
                                  : AbandonReason::kStackNotCharged,
                              signal_context);
     return;
+  }
+  if (IsNullDereference(*info, signal_context)) {
+    AbandonFromSignalHandler(AbandonReason::kNullDereference, signal_context);
   }
   // Any other fault is fatal. The previous handler needs the original sender of the signal.
   if ((previous_fault_action.sa_flags & SA_SIGINFO) != 0) {

@@ -15,6 +15,7 @@ enum class AbandonReason {
   kStackNotCharged,  // The stack has grown. The call continues if its memory account accepts that.
   kStackExhausted,
   kStopRequested,
+  kNullDereference,  // By SQLite's own code.
 };
 
 // A call into SQLite that can end with a jump to `jump_buffer` instead of a return. The jump

@@ -42,8 +42,11 @@ void* InitializeBlock(void* memory, ConnectionResources* owner, int64_t block_si
   return header + 1;
 }
 
+int RoundUpBlockSize(int size) { return (size + 7) & ~7; }
+
 void* AllocateBlock(int size) {
   PollSafePoint();
+  size = RoundUpBlockSize(size);  // fts3InitVtab reads the last, partial word of a block whole.
   // What SQLite allocates under a mutex is process-wide state.
   ConnectionResources* const owner =
       HoldsSqliteMutex() ? nullptr : ConnectionResources::current_owner;
@@ -140,7 +143,7 @@ void TrackMemoryBlocks() {
       .xFree = FreeBlock,
       .xRealloc = ReallocateBlock,
       .xSize = [](void* block) { return static_cast<int>(GetBlockHeader(block)->block_size); },
-      .xRoundup = [](int size) { return (size + 7) & ~7; },
+      .xRoundup = RoundUpBlockSize,
       .xInit = [](void*) { return SQLITE_OK; },
       .xShutdown = [](void*) {}};
   // SQLite's own statistics take a process-wide mutex for each allocation.

@@ -35,6 +35,7 @@ bool IsAbandoned(const ConnectionResources* resources) {
 
 int GetAbandonmentCode(const ConnectionResources& resources) {
   if (resources.abandon_reason == AbandonReason::kStackNotCharged) return SQLITE_NOMEM;
+  if (resources.abandon_reason == AbandonReason::kNullDereference) return SQLITE_INTERNAL;
   return resources.abandon_reason == AbandonReason::kStackExhausted ? SQLITE_TOOBIG
                                                                     : SQLITE_INTERRUPT;
 }
@@ -50,6 +51,10 @@ const char* GetErrorMessage(sqlite3* connection) {
   const ConnectionResources* const resources = FindResources(connection);
   if (!IsAbandoned(resources)) return original_routines.errmsg(connection);
   if (GetAbandonmentCode(*resources) == SQLITE_NOMEM) return sqlite3_errstr(SQLITE_NOMEM);
+  if (GetAbandonmentCode(*resources) == SQLITE_INTERNAL) {
+    return "SQLite dereferenced a null pointer; write the statement differently, and run PRAGMA "
+           "integrity_check";
+  }
   return resources->abandon_reason == AbandonReason::kStackExhausted
              ? "SQLite exceeded its stack limit: the statement, or a view, trigger or value that "
                "it uses, is nested too deeply"
@@ -214,7 +219,9 @@ bool IsSqliteGuardInstalled() { return sqlite3_api == &guarded_routines; }
 
 Status CheckNotAbandoned(sqlite3* connection) {
   if (!IsSqliteGuardInstalled() || !IsAbandoned(FindResources(connection))) return {};
-  return {StatusCode::kLimitExceeded, GetErrorMessage(connection)};
+  const bool is_internal = GetAbandonmentCode(*FindResources(connection)) == SQLITE_INTERNAL;
+  return {is_internal ? StatusCode::kInternal : StatusCode::kLimitExceeded,
+          GetErrorMessage(connection)};
 }
 
 }  // namespace coldpage

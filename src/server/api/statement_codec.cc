@@ -62,6 +62,14 @@ Status AppendBytesValue(std::string& output, sqlite3_stmt* statement, int column
   return {};
 }
 
+// `name` can be null.
+Status AppendName(std::string& output, const char* name, const SizeReserver& reserve_size) {
+  const size_t size = output.size() + (name != nullptr ? GetJsonStringSize(name) : 0);
+  if (reserve_size && size > kMaxUnreservedValueBytes) RETURN_IF_ERROR(reserve_size(size));
+  AppendNullableJsonString(output, name);
+  return {};
+}
+
 }  // namespace
 
 Result<std::string_view> ReadColumnBytes(sqlite3_stmt* row, int column, bool is_text) {
@@ -99,28 +107,32 @@ Status BindArguments(sqlite3_stmt* statement, const BoundStatement& source) {
   return {};
 }
 
-void AppendColumns(std::string& output, sqlite3_stmt* statement) {
+Status AppendColumns(std::string& output, sqlite3_stmt* statement,
+                     const SizeReserver& reserve_size) {
   output += '[';
   for (int column = 0; column < sqlite3_column_count(statement); ++column) {
     output += column == 0 ? R"({"name":)" : R"(,{"name":)";
-    AppendNullableJsonString(output, sqlite3_column_name(statement, column));
+    RETURN_IF_ERROR(AppendName(output, sqlite3_column_name(statement, column), reserve_size));
     output += R"(,"decltype":)";
-    AppendNullableJsonString(output, sqlite3_column_decltype(statement, column));
+    RETURN_IF_ERROR(AppendName(output, sqlite3_column_decltype(statement, column), reserve_size));
     output += '}';
   }
   output += ']';
+  return {};
 }
 
-Status AppendDescription(std::string& output, sqlite3_stmt* statement) {
+Status AppendDescription(std::string& output, sqlite3_stmt* statement,
+                         const SizeReserver& reserve_size) {
   output += R"({"params":[)";
   for (int number = 1; number <= sqlite3_bind_parameter_count(statement); ++number) {
     RETURN_IF_ERROR(CheckNotStopped());
     output += number == 1 ? R"({"name":)" : R"(,{"name":)";
-    AppendNullableJsonString(output, sqlite3_bind_parameter_name(statement, number));
+    RETURN_IF_ERROR(
+        AppendName(output, sqlite3_bind_parameter_name(statement, number), reserve_size));
     output += '}';
   }
   output += R"(],"cols":)";
-  AppendColumns(output, statement);
+  RETURN_IF_ERROR(AppendColumns(output, statement, reserve_size));
   output +=
       fmt::format(R"(,"is_explain":{},"is_readonly":{}}})", sqlite3_stmt_isexplain(statement) != 0,
                   sqlite3_stmt_readonly(statement) != 0);

@@ -1,5 +1,7 @@
 #include "server/sessions/pragma_reply.h"
 
+#include <fmt/format.h>
+
 #include "sql/tokenizer.h"
 
 namespace coldpage {
@@ -15,7 +17,7 @@ std::string MakePragmaReplySql(sqlite3_stmt* statement, std::string_view sql) {
   if (name == "mmap_size") return "SELECT 0 AS mmap_size";
   if (const char* const column_name = sqlite3_column_name(statement, 0)) {
     if (name != "journal_mode" || name == column_name) return {};
-    return FormatSql("SELECT %Q AS journal_mode", column_name);
+    return fmt::format("SELECT '{}' AS journal_mode", column_name);
   }
   const bool returns_new_value = name_token.MatchesAny(
       {"busy_timeout", "journal_size_limit", "locking_mode", "threads", "wal_autocheckpoint"});

@@ -5,6 +5,7 @@
 
 #include "server/admission/limits.h"
 #include "server/sessions/foreign_key_policy.h"
+#include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
@@ -69,6 +70,7 @@ bool IsTemporarySchema(const char* schema_name) {
 int64_t QueryIntegerPragma(sqlite3* connection, const std::string& sql) {
   int64_t value = 0;
   const auto read_row = [](void* output, int, char** texts, char**) {
+    if (texts[0] == nullptr) return SQLITE_NOMEM;
     *static_cast<int64_t*>(output) = std::strtoll(texts[0], nullptr, 10);
     return SQLITE_OK;
   };
@@ -114,7 +116,7 @@ Status Sandbox::Install(sqlite3* connection) {
 
 void Sandbox::LimitCacheSizes(sqlite3* connection, int64_t max_bytes) {
   for (const std::string& schema_name : resized_schema_names_) {
-    const std::string prefix = FormatSql("PRAGMA \"%w\".", schema_name.c_str());
+    const std::string prefix = fmt::format("PRAGMA {}.", QuoteIdentifier(schema_name));
     const int64_t size = QueryIntegerPragma(connection, prefix + "cache_size");
     const int64_t byte_count =
         size < 0 ? -size * 1024 : size * QueryIntegerPragma(connection, prefix + "page_size");
@@ -162,11 +164,13 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
 }
 
 int Sandbox::AuthorizePragma(const char* name, const char* argument) {
-  // The value of foreign_keys is part of PortableStreamState.
-  if (ContainsName(kStatelessPragmas, name) || ContainsName({"foreign_keys"}, name))
-    return SQLITE_OK;
-  if (ContainsName(kSessionPragmas, name)) {
-    has_session_state_ |= argument != nullptr;
+  if (ContainsName(kStatelessPragmas, name)) return SQLITE_OK;
+  const bool is_portable = ContainsName({"foreign_keys"}, name);  // See PortableStreamState.
+  if (is_portable || ContainsName(kSessionPragmas, name)) {
+    if (argument == nullptr) return SQLITE_OK;
+    actions_.changes_setting = true;
+    if (ignores_settings_) return SQLITE_IGNORE;
+    has_session_state_ |= !is_portable;
     return SQLITE_OK;
   }
   if (ContainsName(kIgnoredPragmas, name)) return argument == nullptr ? SQLITE_OK : SQLITE_IGNORE;

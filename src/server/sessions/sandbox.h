@@ -21,6 +21,8 @@ class Sandbox {
   // VACUUM attaches a temporary database while it steps. An ATTACH statement is refused before
   // that, when it is prepared.
   void SetStepping(bool is_stepping) { is_stepping_ = is_stepping; }
+  // While it is true, a pragma that changes a setting compiles to an empty statement.
+  void SetIgnoresSettings(bool ignores_settings) { ignores_settings_ = ignores_settings; }
   // Returns whether SQL has left state on the connection that is not in PortableStreamState.
   bool HasSessionState() const { return has_session_state_; }
   // Returns whether SQL has prepared an ANALYZE, which PRAGMA optimize can do too.
@@ -42,6 +44,7 @@ class Sandbox {
   StatementActions actions_;
   std::set<std::string> resized_schema_names_;
   bool is_stepping_ = false;
+  bool ignores_settings_ = false;
   bool has_session_state_ = false;
   bool has_prepared_analyze_ = false;
   std::string denial_reason_;

@@ -15,6 +15,10 @@ namespace {
 constexpr int kProgressInstructionCount = 500;
 // An idle SQLite connection above this size is not kept for later requests.
 constexpr int64_t kMaxReusedSessionBytes = 4 * kMiB;
+// A message can quote any value.
+constexpr size_t kMaxErrorMessageBytes = 64 * kKiB;
+// For each column. No account covers cached JSON, so it must be smaller than SQLite's own copy.
+constexpr size_t kMaxCachedColumnBytes = 256;
 // Of a stream's memory. A statement can have several page caches and sorters of this size.
 constexpr int64_t kMaxCacheSizeDivisor = 16;
 
@@ -33,6 +37,15 @@ bool HasReadOnlyToken(sqlite3* connection, std::string_view begin_sql) {
   const int result = sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
   sqlite3_finalize(statement);
   return result != SQLITE_OK;
+}
+
+// For a pragma that takes effect when it is prepared. The connection closes with the statement.
+// Returns null after an error.
+StatementHandle PrepareOnNewConnection(std::string_view sql) {
+  sqlite3* connection = nullptr;
+  const int result_code = sqlite3_open_v2(":memory:", &connection, SQLITE_OPEN_READWRITE, nullptr);
+  const SqliteHandle handle(connection);
+  return result_code == SQLITE_OK ? PrepareFirstStatement(connection, sql).statement : nullptr;
 }
 
 ApiError MakeClosedTransactionError() {
@@ -68,7 +81,11 @@ Status SqlSession::OpenConnection() {
   RETURN_IF_ERROR(sandbox_.Install(handle));
   sqlite3_progress_handler(
       handle, kProgressInstructionCount,
-      [](void* self) { return static_cast<SqlSession*>(self)->HandleProgress() ? 1 : 0; }, this);
+      [](void* self) {
+        SqlSession& session = *static_cast<SqlSession*>(self);
+        return session.HandleProgress() || !session.statement_error_.ok() ? 1 : 0;
+      },
+      this);
   statement_cache_ = {};
   connection_ = std::move(connection);
   handle_ = handle;
@@ -78,7 +95,7 @@ Status SqlSession::OpenConnection() {
 
 Status SqlSession::BeginRequest(const RequestOptions& options,
                                 const ProgressCheck& check_progress) {
-  account_scope_.emplace(account_);
+  account_scope_.emplace(account_, [this] { FailStatement(account_.GetLastError()); });
   request_ = &options;
   has_stepped_ = false;
   write_refusal_ = {};
@@ -96,7 +113,7 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   // This follows the repair of indexes, which continues without its client.
   vfs_session_->SetCancellationCheck([this] {
     // Unlike HandleProgress, this must not wait for a CPU slot.
-    if (interruption_.ok() && check_progress_ != nullptr) interruption_ = (*check_progress_)(false);
+    CheckProgress(/*is_stepping=*/false);
     return IsInterrupted();
   });
   was_last_statement_begin_ |= has_empty_transaction;
@@ -111,6 +128,7 @@ Status SqlSession::EndRequest() {
   has_had_io_error_ |= !status.ok();
   is_read_only_transaction_ &= !IsAutocommit();
   account_scope_.reset();
+  statement_error_ = {};
   return status;
 }
 
@@ -119,12 +137,52 @@ void SqlSession::RefuseWrites(const Status& reason) {
   connection_->RefuseCommits(reason);
 }
 
+void SqlSession::FailStatement(const Status& reason) {
+  if (statement_error_.ok()) statement_error_ = reason;
+  connection_->FailTransaction(reason);
+  // The VFS does not see a commit of temporary tables.
+  sqlite3_commit_hook(
+      handle_, [](void* error) { return static_cast<Status*>(error)->ok() ? 0 : 1; },
+      &statement_error_);
+}
+
+bool SqlSession::HasStatementFailed() {
+  if (statement_error_.ok()) statement_error_ = connection_->GetTransactionError();
+  return !statement_error_.ok();
+}
+
+void SqlSession::FinishStatement(const StatementCall& call, bool was_autocommit,
+                                 StatementResult& result) {
+  const bool has_failed = HasStatementFailed();
+  statement_error_ = {};
+  connection_->ClearEndedTransactionError();
+  if (account_scope_->HoldsReserve() && !IsInterrupted()) interruption_ = account_.GetLastError();
+  if (!result.error) return;
+  if (has_failed) {
+    statement_cache_.InvalidateStatements();
+    if (!IsAutocommit() && !IsInterrupted()) interruption_ = RunInternalSql("ROLLBACK");
+    statement_error_ = {};
+    is_read_only_transaction_ &= !IsAutocommit();
+  }
+  has_undetected_rollback_ |= !call.client_detects_rollback && !result.ends_transaction &&
+                              !was_autocommit && IsAutocommit();
+  if (std::string& message = result.error->message; message.size() > kMaxErrorMessageBytes) {
+    message = message.substr(0, kMaxErrorMessageBytes) + "...";
+  }
+}
+
+void SqlSession::CheckProgress(bool is_stepping) {
+  if (IsInterrupted() || check_progress_ == nullptr) return;
+  interruption_ = (*check_progress_)(is_stepping);
+  if (IsInterrupted()) FailStatement(interruption_);
+}
+
 bool SqlSession::HandleProgress() {
   // SQLite also calls the handler after a statement has committed, and would report it as failed.
   const bool has_halted = running_statement_ != nullptr && !sqlite3_stmt_busy(running_statement_);
   if (check_progress_ == nullptr || has_halted) return false;
   if (row_counter_) row_counter_->CollectSteps();
-  if (interruption_.ok()) interruption_ = (*check_progress_)(has_stepped_);
+  CheckProgress(has_stepped_);
   return !interruption_.ok();
 }
 
@@ -149,11 +207,8 @@ ApiError SqlSession::MakeSqliteError(int result_code) {
   }
   // The outcome of a commit takes precedence over everything that happened after it.
   if (vfs_error.code() == StatusCode::kCommitUnknown) return ToApiError(vfs_error);
-  if ((primary_code == SQLITE_INTERRUPT || primary_code == SQLITE_TOOBIG ||
-       vfs_error.code() == StatusCode::kCancelled) &&
-      IsInterrupted()) {
-    return ToApiError(interruption_);
-  }
+  if (IsInterrupted()) return ToApiError(interruption_);
+  if (HasStatementFailed()) return ToStatementError(statement_error_);
   if (primary_code == SQLITE_NOMEM) return ToApiError(account_.GetLastError());
   if (!vfs_error.ok()) return ToStatementError(vfs_error);
   if (primary_code == SQLITE_BUSY) {
@@ -170,13 +225,20 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   const char* const text_start = sql.data();
   sandbox_.TakeActions();
   PrepareResult result = PrepareFirstStatement(handle_, sql);
+  prepared.actions = sandbox_.TakeActions();
+  // The end of a transaction resets this pragma, but expires no statement that was compiled under
+  // it. Such a statement has no statement journal, and so keeps its rows after a violation.
+  may_have_deferred_keys_ |= prepared.actions.defers_foreign_keys;
+  // SQLite expires statements only if the pragma also runs.
+  if (prepared.actions.changes_setting || prepared.actions.defers_foreign_keys) {
+    statement_cache_.InvalidateStatements();
+  }
   if (result.result_code != SQLITE_OK) {
     ApiError error = MakeSqliteError(result.result_code);
     error.message += FindLibsqlSyntaxHint(sql);
     return error;
   }
   prepared.handle = std::move(result.statement);
-  prepared.actions = sandbox_.TakeActions();
   prepared.row_count_plan = MakeRowCountPlan(prepared.handle.get(), prepared.actions);
   const std::string_view text(text_start, sql.data());
   prepared.begins_read_only_transaction =
@@ -184,13 +246,6 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
   const SqlToken keyword = TokenizeFirstStatement(text).ReadToken();
   prepared.is_dml = !sqlite3_stmt_readonly(prepared.handle.get()) &&
                     keyword.MatchesAny({"INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"});
-  // The end of a transaction resets this pragma, but expires no statement that was compiled under
-  // it. Such a statement has no statement journal, and so keeps its rows after a violation.
-  if (keyword.Matches("PRAGMA") &&
-      ConvertToLowerCase(text).find("defer_foreign_keys") != std::string::npos) {
-    may_have_deferred_keys_ = true;
-    statement_cache_.InvalidateStatements();
-  }
   // Many pragmas take effect while they are prepared, and the actions of DDL depend on the schema.
   prepared.is_cacheable =
       !result.is_rewritten && !(prepared.is_dml && may_have_deferred_keys_) &&
@@ -203,6 +258,7 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
     if (result.result_code != SQLITE_OK) return MakeSqliteError(result.result_code);
     prepared.handle = std::move(result.statement);
   }
+  if (HasStatementFailed()) return MakeSqliteError(SQLITE_ERROR);
   return std::nullopt;
 }
 
@@ -223,6 +279,13 @@ void SqlSession::ValidateStatementCache() {
 }
 
 StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary& summary) {
+  const bool was_autocommit = IsAutocommit();
+  StatementResult result = ExecuteSingle(call, summary);
+  FinishStatement(call, was_autocommit, result);
+  return result;
+}
+
+StatementResult SqlSession::ExecuteSingle(const StatementCall& call, StatementSummary& summary) {
   const BoundStatement& source = request_->statements[call.index];
   ValidateStatementCache();
   PreparedStatement* const cached = statement_cache_.FindStatement(source.sql);
@@ -230,7 +293,12 @@ StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary&
   PreparedStatement uncached;
   if (!is_cached) {
     SelectStatement(call, /*is_write=*/false);
-    if (auto error = PrepareSingle(call.index, uncached)) return {std::move(error)};
+    // SQLite applies PRAGMA foreign_keys when it prepares it.
+    const ForeignKeySetting setting = foreign_keys_.GetStreamSetting();
+    if (auto error = PrepareSingle(call.index, uncached)) {
+      if (IsAutocommit()) foreign_keys_.SetStreamSetting(handle_, setting);
+      return {std::move(error)};
+    }
   } else if (HandleProgress()) {
     return {ToApiError(interruption_)};
   }
@@ -244,6 +312,11 @@ StatementResult SqlSession::Execute(const StatementCall& call, StatementSummary&
     result.error = ToApiError(HandleProgress() ? interruption_ : bound);
   }
   sqlite3_clear_bindings(prepared.handle.get());
+  if (prepared.columns_json.size() >
+      kMaxCachedColumnBytes * (sqlite3_column_count(prepared.handle.get()) + 1)) {
+    std::string().swap(prepared.columns_json);
+    prepared.columns_prepare_count = -1;
+  }
   if (!is_cached) statement_cache_.AddStatement(source.sql, std::move(uncached));
   return result;
 }
@@ -253,22 +326,42 @@ std::optional<StatementResult> SqlSession::ExecuteNext(const StatementCall& call
   SelectStatement(call, /*is_write=*/false);
   while (!sql.empty()) {
     PreparedStatement prepared;
-    if (auto error = PrepareFirst(sql, prepared)) return StatementResult{std::move(error)};
-    if (prepared.handle) return RunStatement(call, prepared, nullptr, sql);
+    const bool was_autocommit = IsAutocommit();
+    StatementResult result{PrepareFirst(sql, prepared)};
+    if (!result.error && !prepared.handle) continue;
+    if (!result.error) result = RunStatement(call, prepared, nullptr, sql);
+    FinishStatement(call, was_autocommit, result);
+    return result;
   }
   return std::nullopt;
 }
 
-std::optional<ApiError> SqlSession::Describe(size_t statement_index,
-                                             std::string& description_json) {
-  SelectStatement({.index = statement_index}, /*is_write=*/false);
+std::optional<ApiError> SqlSession::Describe(size_t statement_index, std::string& description_json,
+                                             const SizeReserver& reserve_bytes) {
+  const StatementCall call{.index = statement_index};
+  SelectStatement(call, /*is_write=*/false);
+  const bool was_autocommit = IsAutocommit();
+  sandbox_.SetIgnoresSettings(true);
+  StatementResult result{DescribeStatement(statement_index, description_json, reserve_bytes)};
+  sandbox_.SetIgnoresSettings(false);
+  FinishStatement(call, was_autocommit, result);
+  return std::move(result.error);
+}
+
+std::optional<ApiError> SqlSession::DescribeStatement(size_t statement_index,
+                                                      std::string& description_json,
+                                                      const SizeReserver& reserve_bytes) {
   PreparedStatement prepared;
-  // SQLite applies PRAGMA foreign_keys when it prepares it.
-  const ForeignKeySetting setting = foreign_keys_.GetStreamSetting();
-  std::optional<ApiError> error = PrepareSingle(statement_index, prepared);
-  if (IsAutocommit()) foreign_keys_.SetStreamSetting(handle_, setting);
-  if (error) return error;
-  const Status described = AppendDescription(description_json, prepared.handle.get());
+  if (auto error = PrepareSingle(statement_index, prepared)) return error;
+  if (prepared.actions.changes_setting) {
+    prepared.handle = PrepareOnNewConnection(request_->statements[statement_index].sql);
+    if (!prepared.handle && !HasStatementFailed())
+      return ApiError{"SQLITE_ERROR", "the pragma has an invalid argument"};
+  }
+  const Status described =
+      prepared.handle ? AppendDescription(description_json, prepared.handle.get(), reserve_bytes)
+                      : Status();
+  if (HasStatementFailed()) return MakeSqliteError(SQLITE_ERROR);
   if (described.ok()) return std::nullopt;
   return ToApiError(HandleProgress() ? interruption_ : described);
 }
@@ -311,8 +404,8 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
                                          std::string_view& remaining_sql) {
   sqlite3_stmt* const statement = prepared.handle.get();
   const bool is_explain = sqlite3_stmt_isexplain(statement) != 0;
-  const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain;
-  const bool was_autocommit = IsAutocommit();
+  const bool is_write = !sqlite3_stmt_readonly(statement) && !is_explain &&
+                        (prepared.is_dml || !IsReadOnlyPragma(sqlite3_sql(statement)));
   if (!is_explain && (prepared.actions.begins_transaction || prepared.actions.ends_transaction)) {
     has_undetected_rollback_ = false;
   }
@@ -323,9 +416,19 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   if (is_write) {
     if (auto refusal = CheckWriteIsAllowed()) return {std::move(refusal)};
   }
+  // This precedes the step, since a saved commit cannot be refused.
+  if (summary != nullptr) {
+    if (const Status status = UpdateColumns(prepared, call.reserve_bytes); !status.ok()) {
+      return {ToApiError(status)};
+    }
+  }
   SelectStatement(call, is_write);
   connection_->SetReadOnly(is_read_only_transaction_);
   if (is_write) {
+    const auto& version = vfs_session_->GetRequestVersion();
+    has_written_empty_database_ |=
+        version ? !version->snapshot || version->snapshot->GetPageCount() == 0
+                : vfs_session_->GetFileSize() == 0;
     if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;
   }
 
@@ -340,18 +443,18 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   }
   has_uncommitted_ddl_ &= !IsAutocommit();
   result.ends_transaction = prepared.actions.ends_transaction && !is_explain;
-  has_undetected_rollback_ |= !call.client_detects_rollback && result.error &&
-                              !result.ends_transaction && !was_autocommit && IsAutocommit();
   is_read_only_transaction_ |=
       prepared.begins_read_only_transaction && !result.error && !is_explain;
   is_read_only_transaction_ &= !IsAutocommit();
   was_last_statement_begin_ = prepared.actions.begins_transaction && !result.error && !is_explain;
   if (result.error || summary == nullptr) return result;
 
-  const int prepare_count = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_REPREPARE, 0);
-  if (std::exchange(prepared.columns_prepare_count, prepare_count) != prepare_count) {
-    prepared.columns_json.clear();
-    AppendColumns(prepared.columns_json, statement);
+  // The step can have recompiled the statement. A write can no longer be refused for its columns.
+  const Status encoded = UpdateColumns(prepared, is_write ? SizeReserver() : call.reserve_bytes);
+  if (!encoded.ok()) result.error = ToApiError(encoded);
+  if (HasStatementFailed()) {
+    prepared.columns_prepare_count = -1;
+    if (result.commit == CommitOutcome::kNotSaved) result.error = MakeSqliteError(SQLITE_ERROR);
   }
   summary->columns_json = prepared.columns_json;
   summary->step_count =
@@ -359,6 +462,17 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
   if (is_write) summary->last_insert_rowid = sqlite3_last_insert_rowid(handle_);
   if (prepared.is_dml) summary->affected_row_count = sqlite3_changes64(handle_);
   return result;
+}
+
+Status SqlSession::UpdateColumns(PreparedStatement& prepared, const SizeReserver& reserve_bytes) {
+  const int prepare_count =
+      sqlite3_stmt_status(prepared.handle.get(), SQLITE_STMTSTATUS_REPREPARE, 0);
+  if (prepared.columns_prepare_count == prepare_count) return {};
+  std::string columns_json;
+  RETURN_IF_ERROR(AppendColumns(columns_json, prepared.handle.get(), reserve_bytes));
+  prepared.columns_json = std::move(columns_json);
+  prepared.columns_prepare_count = prepare_count;
+  return {};
 }
 
 StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
@@ -388,6 +502,7 @@ StatementResult SqlSession::StepWithForeignKeyPolicy(const StatementCall& call,
 StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPlan& row_count_plan,
                                       const RowConsumer& consume_row) {
   sandbox_.LimitCacheSizes(handle_, account_.GetLimitBytes() / kMaxCacheSizeDivisor);
+  if (HasStatementFailed()) return {MakeSqliteError(SQLITE_ERROR)};
   // An earlier error that SQLite ignored must not become the cause of this statement's error.
   std::ignore = connection_->TakeVfsError();
   std::ignore = sandbox_.TakeDenialReason();
@@ -400,17 +515,18 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
   int result = SQLITE_OK;
   while (consumed.ok() && (result = sqlite3_step(statement)) == SQLITE_ROW) {
     row_counter.RecordReturnedRow();
-    if (consume_row) consumed = consume_row(statement);
+    if (consume_row && !HasStatementFailed()) consumed = consume_row(statement);
+    if (!statement_error_.ok()) consumed = statement_error_;
   }
   std::optional<ApiError> error;
   if (!consumed.ok()) {
-    error = ToApiError(consumed);
+    error = HasStatementFailed() ? MakeSqliteError(SQLITE_ERROR) : ToApiError(consumed);
     // A reset alone would commit the changes of a statement with RETURNING.
     if (!sqlite3_stmt_readonly(statement)) {
       sqlite3_interrupt(handle_);
       sqlite3_step(statement);
     }
-  } else if (result != SQLITE_DONE) {
+  } else if (result != SQLITE_DONE || HasStatementFailed()) {
     error = MakeSqliteError(result);
   }
   sqlite3_reset(statement);
@@ -421,8 +537,11 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
   if (error) CompleteRollback(was_in_write_transaction);
 
   const CommitOutcome commit = connection_->TakeCommitOutcome();
+  // A query continues after the commit of a function, such as optimize() of FTS4.
+  const bool is_query = sqlite3_stmt_readonly(statement) && sqlite3_column_count(statement) != 0;
   // OR FAIL and RAISE(FAIL) report a constraint error and keep earlier changes by definition.
-  if (commit == CommitOutcome::kSaved && consumed.ok() && (result & 0xff) != SQLITE_CONSTRAINT) {
+  if (commit == CommitOutcome::kSaved && !is_query && consumed.ok() &&
+      (result & 0xff) != SQLITE_CONSTRAINT) {
     error.reset();
   }
   if (commit == CommitOutcome::kUnknown &&
@@ -463,7 +582,8 @@ Status SqlSession::SetPortableState(const PortableStreamState& state) {
 
 bool SqlSession::ResetForNextStream() {
   if (!CheckNotAbandoned(handle_).ok()) return false;
-  if (IsInterrupted() || has_had_io_error_ || !IsStreamPortable()) return false;
+  if (IsInterrupted() || has_had_io_error_ || has_written_empty_database_ || !IsStreamPortable())
+    return false;
   // Once SQLite has opened the temporary database, PRAGMA database_list shows it.
   if (sqlite3_db_readonly(handle_, "temp") != -1) return false;
   const ScopedSqliteAccount account_scope(account_);

@@ -5,6 +5,7 @@
 
 #include "server/admission/memory_budget.h"
 #include "server/api/pipeline.h"
+#include "server/api/statement_codec.h"
 #include "server/sessions/baton.h"
 #include "server/sessions/foreign_key_policy.h"
 #include "server/sessions/sandbox.h"
@@ -35,6 +36,7 @@ struct StatementCall {
   bool client_detects_rollback = true;  // See Pipeline.
   bool defers_commit = false;           // See Connection::SetDefersNextCommit.
   RowConsumer consume_row;              // Optional.
+  SizeReserver reserve_bytes;           // Optional. For the JSON of the columns.
 };
 
 struct StatementSummary {
@@ -46,8 +48,8 @@ struct StatementSummary {
 
 // The outcome of one SQL statement.
 struct StatementResult {
-  // With kSaved, it can only be the constraint error of OR FAIL or RAISE(FAIL). With kUnknown, it
-  // is kCommitUnknown.
+  // With kSaved, it can only be the constraint error of OR FAIL or RAISE(FAIL), or the error of a
+  // query whose function committed. With kUnknown, it is kCommitUnknown.
   std::optional<ApiError> error;
   CommitOutcome commit = CommitOutcome::kNotSaved;
   bool ends_transaction = false;         // See StatementActions.
@@ -72,7 +74,8 @@ class SqlSession {
   // Runs the first statement of `sql`, a suffix of the call's text, and removes it from `sql`.
   // Returns nullopt if there is none.
   std::optional<StatementResult> ExecuteNext(const StatementCall& call, std::string_view& sql);
-  std::optional<ApiError> Describe(size_t statement_index, std::string& description_json);
+  std::optional<ApiError> Describe(size_t statement_index, std::string& description_json,
+                                   const SizeReserver& reserve_bytes = nullptr);
   // Makes every later write and commit of this request fail with `reason`.
   void RefuseWrites(const Status& reason);
 
@@ -124,11 +127,24 @@ class SqlSession {
                                            std::string_view& remaining_sql);
   StatementResult StepToEnd(sqlite3_stmt* statement, const RowCountPlan& row_count_plan,
                             const RowConsumer& consume_row);
+  // Encodes the columns of `prepared`, unless they are current.
+  static Status UpdateColumns(PreparedStatement& prepared, const SizeReserver& reserve_bytes);
+  std::optional<ApiError> DescribeStatement(size_t statement_index, std::string& description_json,
+                                            const SizeReserver& reserve_bytes);
+  StatementResult ExecuteSingle(const StatementCall& call, StatementSummary& summary);
+  // Makes the current statement fail, and its transaction unable to commit, whatever SQLite
+  // returns. It can be called inside any call of SQLite.
+  void FailStatement(const Status& reason);
+  // Includes the failures of the VFS.
+  bool HasStatementFailed();
+  // Ends each statement of the client, also one that was not prepared.
+  void FinishStatement(const StatementCall& call, bool was_autocommit, StatementResult& result);
   // Call it after a statement has failed.
   void CompleteRollback(bool was_in_write_transaction);
   // Runs SQL that is not the client's.
   Status RunInternalSql(const char* sql);
   ApiError MakeSqliteError(int result_code);
+  void CheckProgress(bool is_stepping);
   // Returns whether SQLite should interrupt the running statement.
   bool HandleProgress();
 
@@ -150,6 +166,8 @@ class SqlSession {
   bool has_undetected_rollback_ = false;
   // After a failed commit, the VFS changes the schema cookie that this connection sees.
   bool has_had_io_error_ = false;
+  // SQLite then keeps the page size, auto_vacuum and the encoding, also after a rollback.
+  bool has_written_empty_database_ = false;
 
   // The state of the current request.
   std::optional<ScopedSqliteAccount> account_scope_;
@@ -160,6 +178,7 @@ class SqlSession {
   RowCounts row_counts_;
   bool has_stepped_ = false;
   Status interruption_;
+  Status statement_error_;  // See FailStatement.
   Status write_refusal_;
 };
 

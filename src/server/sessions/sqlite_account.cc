@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "db/fifo_semaphore.h"
+#include "server/admission/slot_releasing_runtime.h"
 #include "sql/cpu_limit.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "sqlite_guard/statement_watch.h"
@@ -10,7 +10,13 @@
 namespace coldpage {
 namespace {
 
-thread_local MemoryAccount* current_account = nullptr;
+// Twice the largest chunk of sqlite-vec. A failed statement reads no page, so it fills little of
+// it.
+constexpr int64_t kMaxReserveBytes = 256 * kMiB;
+constexpr Duration kReserveTimeout = std::chrono::seconds(30);
+
+thread_local ScopedSqliteAccount* current_account = nullptr;
+thread_local bool has_reserve_access = false;
 
 // Counts the memory of one thread's work on a schema. It waits instead of failing when the memory
 // is in use, since a failure would cause a false warning or the loss of a join index.
@@ -68,9 +74,39 @@ void InstallSqliteMemoryAccounting(uint64_t max_schema_bytes) {
   });
 }
 
-ScopedSqliteAccount::ScopedSqliteAccount(MemoryAccount& account)
-    : previous_account_(std::exchange(current_account, &account)) {}
+ScopedSqliteAccount::ScopedSqliteAccount(MemoryAccount& account,
+                                         std::function<void()> handle_refusal)
+    : account_(account),
+      handle_refusal_(std::move(handle_refusal)),
+      previous_account_(std::exchange(current_account, this)) {}
 
 ScopedSqliteAccount::~ScopedSqliteAccount() { current_account = previous_account_; }
+
+bool ScopedSqliteAccount::TryAdd(int64_t byte_count) {
+  if (byte_count < 0 && HoldsReserve()) {
+    const int64_t returned_bytes = std::min(-byte_count, reserve_bytes_);
+    byte_count += returned_bytes;
+    reserve_bytes_ -= returned_bytes;
+    if (!HoldsReserve()) reserve_permit_.reset();
+  }
+  if (account_.TryAdd(byte_count)) return true;
+  if (!handle_refusal_) return false;
+  handle_refusal_();
+  return has_reserve_access && TryAddToReserve(byte_count);
+}
+
+bool ScopedSqliteAccount::TryAddToReserve(int64_t byte_count) {
+  // The holder can need a CPU slot, and any of SQLite's mutexes.
+  static auto* const semaphore = new FifoSemaphore(GetSlotReleasingRuntime(), 1);
+  if (reserve_bytes_ + byte_count > kMaxReserveBytes) return false;
+  if (!reserve_permit_ && !HoldsSqliteMutex())
+    reserve_permit_ = semaphore->Acquire(kReserveTimeout);
+  if (reserve_permit_) reserve_bytes_ += byte_count;
+  return reserve_permit_ != nullptr;
+}
+
+ScopedReserveAccess::ScopedReserveAccess() { has_reserve_access = true; }
+
+ScopedReserveAccess::~ScopedReserveAccess() { has_reserve_access = false; }
 
 }  // namespace coldpage

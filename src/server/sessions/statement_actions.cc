@@ -17,6 +17,7 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
       calls_count |= sqlite3_stricmp(second, "count") == 0;
       break;
     case SQLITE_PRAGMA:
+      defers_foreign_keys |= second != nullptr && sqlite3_stricmp(first, "defer_foreign_keys") == 0;
       if (second != nullptr && sqlite3_stricmp(first, "foreign_keys") == 0) {
         foreign_keys_value = ParsePragmaBoolean(second);
       }

@@ -34,7 +34,14 @@ TransactionHints FindTransactionHints(const Pipeline& pipeline, bool is_in_trans
     for (std::string_view sql = source.sql; hints.first_query.empty();) {
       const StatementAnalysis statement = ConsumeStatement(sql);
       if (statement.kind == StatementKind::kNone) break;
-      if (statement.kind == StatementKind::kQuery) hints.first_query = statement.text;
+      // A pragma can take the snapshot too, and so can a write that is only described.
+      const bool may_read = statement.kind == StatementKind::kConfiguration ||
+                            statement.kind == StatementKind::kWrite;
+      if (statement.kind == StatementKind::kQuery || (is_in_transaction && may_read)) {
+        hints.first_query = statement.text;
+      }
+      is_in_transaction |=
+          statement.kind == StatementKind::kBegin || statement.kind == StatementKind::kSavepoint;
       if (statement.kind != StatementKind::kBegin) continue;
       SqlTokenizer tokenizer(statement.text);
       while (const SqlToken token = tokenizer.ReadToken()) {
