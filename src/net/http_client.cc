@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "util/cancellation.h"
 #include "util/future.h"
 
 namespace coldpage {
@@ -104,8 +105,15 @@ Result<HttpClientResponse> ExecuteHttpRequest(const HttpClientRequest& request,
   client->Submit(
       TrafficClass::kControl, [&request] { return request; },
       [future](Result<HttpClientResponse> result) { future.SetValue(std::move(result)); });
-  if (request.timeout.count() > 0 && !future.WaitUntil(runtime.GetTime() + request.timeout)) {
-    return MakeError(StatusCode::kUnavailable, "timeout after {} ms", request.timeout.count());
+  const TimePoint deadline =
+      request.timeout.count() > 0 ? runtime.GetTime() + request.timeout : kNoDeadline;
+  const CancellationCheck* const is_cancelled = CancellationScope::GetCurrentCheck();
+  while (!future.WaitUntil(std::min(deadline, runtime.GetTime() + kCancellationCheckInterval))) {
+    if (runtime.GetTime() >= deadline) {
+      return MakeError(StatusCode::kUnavailable, "timeout after {} ms", request.timeout.count());
+    }
+    if (is_cancelled != nullptr && (*is_cancelled)())
+      return Status(StatusCode::kCancelled, "the request was cancelled");
   }
   return future.WaitForValue();
 }

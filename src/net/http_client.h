@@ -54,7 +54,7 @@ class HttpClient {
   std::atomic<size_t> unstarted_request_count_ = 0;
 };
 
-// Sends one request on a new client, and blocks until its result.
+// Sends one request on a new client, and blocks until its result. Obeys the CancellationScope.
 Result<HttpClientResponse> ExecuteHttpRequest(const HttpClientRequest& request,
                                               HttpClientOptions options);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "util/backoff.h"
+#include "util/cancellation.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -11,6 +12,7 @@ namespace {
 // Instance roles offer new credentials at least five minutes before the old ones expire.
 constexpr Duration kRefreshLeadTime = std::chrono::minutes(4);
 constexpr Duration kMinRefreshInterval = std::chrono::seconds(1);
+constexpr Duration kRefreshStopTimeout = std::chrono::seconds(2);
 constexpr int kMaxInitialAttemptCount = 3;
 constexpr Backoff kInitialLoadBackoff{std::chrono::milliseconds(200)};
 
@@ -32,11 +34,14 @@ Result<std::shared_ptr<CredentialCache>> CredentialCache::Create(Runtime& runtim
 Result<std::shared_ptr<const AwsCredentials>> CredentialCache::GetCredentials() {
   const WallTime now = runtime_.GetWallTime();
   const MutexLock lock(mutex_);
-  if (now >= refresh_time_ && runtime_.GetTime() >= earliest_refresh_time_) {
+  if (now >= refresh_time_ && runtime_.GetTime() >= earliest_refresh_time_ && !is_stopped_) {
     earliest_refresh_time_ = kNoDeadline;
     runtime_.Spawn([self = shared_from_this()] {
+      const CancellationCheck is_stopped = [&] { return self->is_stopped_.load(); };
+      const CancellationScope scope(&is_stopped);
       const Status status = self->RefreshCredentials();
-      if (!status.ok()) GetLogger().warn("cannot refresh AWS credentials: {}", status.message());
+      if (status.ok() || is_stopped()) return;
+      GetLogger().warn("cannot refresh AWS credentials: {}", status.message());
     });
   }
   if (now < credentials_->expiration_time || credentials_->is_usable_after_expiration) {
@@ -53,11 +58,20 @@ bool CredentialCache::RequestRefresh() {
   return true;
 }
 
+void CredentialCache::StopRefreshes() {
+  MutexLock lock(mutex_);
+  is_stopped_ = true;
+  refresh_ended_->WaitUntil(lock, runtime_.GetTime() + kRefreshStopTimeout, [&]() REQUIRES(mutex_) {
+    return earliest_refresh_time_ != kNoDeadline;
+  });
+}
+
 Status CredentialCache::RefreshCredentials() {
   Result<AwsCredentials> loaded = load_credentials_();
   const MutexLock lock(mutex_);
   refresh_status_ = loaded.status();
   earliest_refresh_time_ = runtime_.GetTime() + kMinRefreshInterval;
+  refresh_ended_->NotifyAll();
   RETURN_IF_ERROR(loaded);
   const Duration lifetime = loaded->expiration_time - runtime_.GetWallTime();
   refresh_time_ =

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "store/aws_credentials.h"
 
 namespace coldpage {
@@ -17,6 +19,8 @@ class CredentialCache : public std::enable_shared_from_this<CredentialCache> {
   Result<std::shared_ptr<const AwsCredentials>> GetCredentials();
   // Reports that the store found the credentials expired. Returns whether a refresh can help.
   bool RequestRefresh();
+  // Cancels a refresh and waits for its end, since exit() frees the state of OpenSSL. None follows.
+  void StopRefreshes();
 
  private:
   CredentialCache(Runtime& runtime, Loader load_credentials)
@@ -26,7 +30,9 @@ class CredentialCache : public std::enable_shared_from_this<CredentialCache> {
 
   Runtime& runtime_;
   const Loader load_credentials_;
+  std::atomic<bool> is_stopped_ = false;
   Mutex mutex_;
+  const std::unique_ptr<Condition> refresh_ended_ = runtime_.CreateCondition();
   std::shared_ptr<const AwsCredentials> credentials_ GUARDED_BY(mutex_);
   Status refresh_status_ GUARDED_BY(mutex_);
   WallTime refresh_time_ GUARDED_BY(mutex_);

@@ -41,6 +41,7 @@ class S3Store final : public ObjectStore {
         signer_(config_.region),
         handshake_thread_count_(handshake_thread_count),
         client_(std::move(client)) {}
+  ~S3Store() override { credential_cache_->StopRefreshes(); }
 
   StoreRequestId Submit(StoreRequest request, StoreCallback callback) override {
     client_->SetSaturated(request.is_saturated);
@@ -60,7 +61,10 @@ class S3Store final : public ObjectStore {
 
   void OpenConnections(size_t request_count) override { client_->OpenConnections(request_count); }
 
-  void CloseConnections() override { client_->Close(); }
+  void CloseConnections() override {
+    credential_cache_->StopRefreshes();
+    client_->Close();
+  }
 
   std::string GetEndpoint() const override { return config_.bucket_url; }
 
