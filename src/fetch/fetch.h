@@ -13,8 +13,9 @@ struct Attempt {
   TimePoint start_time;
   std::optional<TimePoint> first_byte_time;
   std::optional<BandwidthModel::Transfer> transfer;
-  uint64_t received_bytes = 0;  // Of an unfinished optional transfer.
-  bool is_in_flight = true;     // False once it has ended or was cancelled.
+  uint64_t received_bytes = 0;   // Of an unfinished optional transfer.
+  uint64_t extension_bytes = 0;  // Received when a background transfer last extended its timeouts.
+  bool is_in_flight = true;      // False once it has ended or was cancelled.
 };
 
 // One request that was submitted to FetchDispatcher, whose mutex guards it.

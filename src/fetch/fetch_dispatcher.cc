@@ -6,6 +6,8 @@
 namespace coldpage {
 namespace {
 
+constexpr uint64_t kMinProgressBytes = 16 * kKiB;
+constexpr Duration kProgressTimeout = std::chrono::seconds(15);
 constexpr int kMaxCopyCount = 3;
 // The assumed size of a GET without an estimate, and the cost of a request in the fair queue.
 constexpr uint64_t kNominalRequestBytes = 64 * kKiB;
@@ -235,7 +237,18 @@ void FetchDispatcher::HandleProgress(const FetchPointer& fetch, size_t attempt_i
   const TimePoint now = runtime_.GetTime();  // The wait for `mutex_` is no delay of the transfer.
   const MutexLock lock(mutex_);
   Attempt& attempt = fetch->attempts[attempt_index];
-  if (!attempt.is_in_flight || !attempt.transfer || is_shut_down_) return;
+  if (!attempt.is_in_flight || is_shut_down_) return;
+  if (!fetch->IsOptional()) {
+    // Concurrent transfers share a link, so one that advances is not stalled at any rate.
+    if (fetch->state != Fetch::State::kActive ||
+        received_bytes < attempt.extension_bytes + kMinProgressBytes)
+      return;
+    attempt.extension_bytes = received_bytes;
+    fetch->deadline = std::max(fetch->deadline, now + kProgressTimeout);
+    fetch->state_end_time = std::max(fetch->state_end_time, now + kProgressTimeout);
+    return;
+  }
+  if (!attempt.transfer) return;
   attempt.received_bytes = received_bytes;
   load_monitor_.ReportLoad(bandwidth_model_.RecordProgress(*attempt.transfer, received_bytes, now));
 }
@@ -347,7 +360,7 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
     request.on_headers = [self, fetch, index](uint64_t body_size) {
       self->HandleHeaders(fetch, index, body_size);
     };
-    if (fetch->IsOptional()) {
+    if (fetch->options.context.priority >= Priority::kBackground) {
       request.on_progress = std::bind_front(&FetchDispatcher::HandleProgress, self, fetch, index);
     }
   }
