@@ -24,6 +24,21 @@ void SkipStatementList(ByteReader& reader) {
   }
 }
 
+// Returns the last column of the table that has the most.
+std::set<JoinColumn>::const_iterator SelectEvictedColumn(const std::set<JoinColumn>& columns) {
+  auto evicted = columns.begin();
+  std::string_view table_name;
+  size_t column_count = 0;
+  size_t max_column_count = 0;
+  for (auto column = columns.begin(); column != columns.end(); ++column) {
+    if (std::exchange(table_name, column->table_name) != column->table_name) column_count = 0;
+    if (++column_count < max_column_count) continue;
+    max_column_count = column_count;
+    evicted = column;
+  }
+  return evicted;
+}
+
 }  // namespace
 
 JoinColumnTable JoinColumnTable::Decode(std::string_view bytes) {
@@ -50,8 +65,10 @@ std::string JoinColumnTable::Encode() const {
 }
 
 bool JoinColumnTable::RecordColumn(const JoinColumn& column) {
-  return columns_.size() < kMaxJoinColumnCount && column.table_name.size() <= kMaxTableNameBytes &&
-         columns_.insert(column).second;
+  if (column.table_name.size() > kMaxTableNameBytes || !columns_.insert(column).second)
+    return false;
+  if (columns_.size() > kMaxJoinColumnCount) columns_.erase(SelectEvictedColumn(columns_));
+  return columns_.contains(column);
 }
 
 bool JoinColumnTable::Merge(const JoinColumnTable& other) {

@@ -8,7 +8,8 @@
 namespace coldpage {
 
 // The columns that plans used and that had no section. Merging is commutative and idempotent until
-// the table is full, at about 0.5 MB. Not thread-safe.
+// the table is full, at about 0.5 MB. The SQL table with the most columns then loses one. Not
+// thread-safe.
 class JoinColumnTable {
  public:
   // Malformed bytes give an empty table.
