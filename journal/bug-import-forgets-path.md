@@ -15,4 +15,4 @@ file system snapshots use that.
 
 **Cost:** After `--update --force`, an update from a moved directory needs `--force` once.
 
-**Tests:** `test_update_other_path` in tests/regressions. `test_update_keeps_concurrent_change` for the second report.
+**Tests:** `test_update_other_path` in tests/regressions. `test_first_update_keeps_concurrent_import` for the second report.

@@ -19,14 +19,6 @@ std::regex CompileNamePattern(const char* pattern) {
   return std::regex(pattern, std::regex::icase);
 }
 
-// Flyway's names start with V, or with U for a down migration.
-std::string ParseMigrationNumber(const std::string& name) {
-  static const std::regex kPattern =
-      CompileNamePattern(R"(^[vu]?(\d+(?:[-._t]\d+(?![a-su-z\d]|t\D))*))");
-  std::smatch match;
-  return std::regex_search(name, match, kPattern) ? match.str(1) : "";
-}
-
 MigrationSortKey ComputeMigrationSortKey(const std::string& number) {
   static const std::regex kPattern = CompileNamePattern(R"(0*(\d+))");
   MigrationSortKey key;
@@ -212,6 +204,14 @@ Result<std::vector<MigrationFile>> OrderByJournal(const std::filesystem::path& d
 }
 
 }  // namespace
+
+// Flyway's names start with V, or with U for a down migration.
+std::string ParseMigrationNumber(const std::string& name) {
+  static const std::regex kPattern =
+      CompileNamePattern(R"(^[vu]?(\d+(?:[-._t]\d+(?![a-su-z\d]|t\D))*))");
+  std::smatch match;
+  return std::regex_search(name, match, kPattern) ? match.str(1) : "";
+}
 
 Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const PathSet paths, ListVisibleEntries(directory));

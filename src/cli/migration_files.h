@@ -15,6 +15,9 @@ struct MigrationFile {
   Status ambiguity;  // Not ok if the name can be a down file's, or can imply another order.
 };
 
+// Returns the number that `name` starts with, or an empty string.
+std::string ParseMigrationNumber(const std::string& name);
+
 // Returns the up migrations of `directory`, in order. Fails if an entry may be a migration that
 // would be omitted, or if the order is ambiguous.
 Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory);

@@ -1,5 +1,6 @@
 #include "cli/migration_steps.h"
 
+#include "cli/migration_files.h"
 #include "cli/terminal.h"
 #include "sql/analysis.h"
 
@@ -52,6 +53,30 @@ size_t FindFirstPendingIndex(const std::vector<MigrationMatch>& matches) {
          matches.begin();
 }
 
+Status MakeOrderError(const std::string& pending_id, const std::string& applied_id) {
+  return MakeError(StatusCode::kPreconditionFailed,
+                   "migration {} is pending, but the later {} is applied; give it a number "
+                   "after the applied ones, or pass --allow-out-of-order",
+                   pending_id, applied_id);
+}
+
+// A record without a file can be of another branch, or of one script with any id. Only an id whose
+// number has the same form is comparable.
+Status CheckHasNoLaterRecord(const std::string& pending_id, const MigrationRecords& other_records) {
+  const std::string pending_number = ParseMigrationNumber(pending_id);
+  const auto has_same_form = [](char left, char right) { return IsDigit(left) == IsDigit(right); };
+  for (const auto& [id, sql_hash] : other_records) {
+    const std::string number = ParseMigrationNumber(id);
+    const bool is_hash = id.size() == sql_hash.size() &&
+                         id.find_first_not_of("0123456789abcdef") == std::string::npos;
+    if (!is_hash && std::ranges::equal(number, pending_number, has_same_form) &&
+        number > pending_number) {
+      return MakeOrderError(pending_id, id);
+    }
+  }
+  return {};
+}
+
 Status CheckMigrationHistory(std::span<const DirectoryMigration> migrations,
                              bool allows_out_of_order, const std::vector<MigrationMatch>& matches) {
   const size_t pending_index = FindFirstPendingIndex(matches);
@@ -71,10 +96,7 @@ Status CheckMigrationHistory(std::span<const DirectoryMigration> migrations,
                        id, recorded_id);
     }
     if (state == MigrationState::kApplied && index > pending_index && !allows_out_of_order) {
-      return MakeError(StatusCode::kPreconditionFailed,
-                       "migration {} is pending, but the later {} is applied; give it a number "
-                       "after the applied ones, or pass --allow-out-of-order",
-                       migrations[pending_index].id, id);
+      return MakeOrderError(migrations[pending_index].id, id);
     }
   }
   return {};
@@ -128,7 +150,8 @@ MigrationReport CompareMigrations(std::span<const DirectoryMigration> migrations
 Result<StepOutcome> ApplyNextMigration(std::span<const DirectoryMigration> migrations,
                                        bool allows_out_of_order,
                                        const MigrationTransaction& transaction) {
-  const std::vector<MigrationMatch> matches = MatchMigrations(migrations, transaction.records);
+  MigrationRecords other_records = transaction.records;
+  const std::vector<MigrationMatch> matches = MatchMigrationRecords(migrations, other_records);
   RETURN_IF_ERROR(CheckMigrationHistory(migrations, allows_out_of_order, matches));
   const size_t index = FindFirstPendingIndex(matches);
   if (index == migrations.size()) return StepOutcome::kSkipped;
@@ -140,6 +163,7 @@ Result<StepOutcome> ApplyNextMigration(std::span<const DirectoryMigration> migra
     RETURN_IF_ERROR(migrations[later_index].ambiguity);
   }
   const DirectoryMigration& migration = migrations[index];
+  if (!allows_out_of_order) RETURN_IF_ERROR(CheckHasNoLaterRecord(migration.id, other_records));
   Status status = HasStatement(migration.sql) ? transaction.RunSql(migration.sql) : Status();
   if (status.ok()) status = transaction.RecordId(migration.id, migration.sql_hashes.front());
   if (status.ok()) status = CheckMigrationIdsAreComplete(transaction.connection.GetHandle());
@@ -168,6 +192,7 @@ Result<StepOutcome> MarkMigrationsApplied(std::span<const DirectoryMigration> mi
     if (matches[index].state == MigrationState::kApplied) continue;
     RETURN_IF_ERROR(
         transaction.RecordId(migrations[index].id, migrations[index].sql_hashes.front()));
+    RETURN_IF_ERROR(CheckMigrationIdsAreComplete(connection.GetHandle()));
     outcome = StepOutcome::kDone;
   }
   return outcome;

@@ -169,9 +169,14 @@ Result<ReplacedFile> LockReplacedFile(const std::string& path) {
 
 Status CopyOwnerAndMode(const ReplacedFile& replaced, const FileDescriptor& file) {
   if (!replaced.lock.IsOpen()) return {};
-  // Only root can set the user, but any member of the group can set that.
+  // An owner who is not in the file's group keeps access without it.
   std::ignore = fchown(file.get(), -1, replaced.group_id);
-  std::ignore = fchown(file.get(), replaced.user_id, -1);
+  if (fchown(file.get(), replaced.user_id, -1) != 0) {
+    return MakeError(
+        StatusCode::kPermissionDenied,
+        "cannot keep the file's owner, user {}; export as that user, or remove the file first",
+        replaced.user_id);
+  }
   return fchmod(file.get(), replaced.mode) == 0 ? Status() : MakeErrnoError("set file mode");
 }
 

@@ -125,13 +125,22 @@ class SchemaChecker {
     SqlTokenizer tokenizer(table.sql);
     if (!tokenizer.SkipToken("CREATE") || !tokenizer.SkipToken("TABLE")) {
       // FTS5 loads its tokenizer at the first search.
-      if (ReadModuleName(tokenizer) == "fts5") {
-        QueryText(fmt::format("SELECT 1 FROM {}('\"\"')", name), 0);
+      const std::string module_name = ReadModuleName(tokenizer);
+      if (module_name == "fts5") QueryText(fmt::format("SELECT 1 FROM {}('\"\"')", name), 0);
+      // FTS4 resolves its uncompress function at the first read.
+      if (module_name == "fts4" &&
+          ConvertToLowerCase(table.sql).find("uncompress=") != std::string::npos) {
+        QueryText(fmt::format("SELECT 1 FROM {} WHERE docid = 0", name), 0);
       }
       return;
     }
     // A read-only connection drops CHECK constraints, so their functions are found on another one.
     PrepareWithPlaceholderFunctions(empty_connection_.get(), table.sql, &unknown_functions_);
+    const std::string_view message = sqlite3_errmsg(empty_connection_.get());
+    if (message.starts_with("wrong number of arguments")) {
+      problems_.push_back(fmt::format("nodes cannot read any table: {} has {}",
+                                      DescribeEntry(table), QuoteText(message)));
+    }
     // An INSERT compiles the defaults, the generated columns and the indexes.
     for (const bool enforces_foreign_keys : {true, false}) {
       SetOption(SQLITE_DBCONFIG_ENABLE_FKEY, enforces_foreign_keys);

@@ -228,6 +228,23 @@ def test_new_file_before_applied_one_is_refused(migrations: Migrations) -> None:
     assert migrations.read_log() == ["1.sql", "3.sql", "2_b.sql", "4.sql"]
 
 
+def test_later_migration_without_file_is_noticed(migrations: Migrations) -> None:
+    migrations.add_files("1_a.sql", "3_c.sql")
+    migrations.run_command()
+    (migrations.directory / "3_c.sql").unlink()
+    migrations.add_files("2_b.sql")
+    assert "2_b is pending, but the later 3_c" in migrations.run_command(exit_code=1).stderr
+
+
+def test_baseline_does_not_hide_lost_ids(programs: Programs, migrations: Migrations) -> None:
+    programs.run_command("sql", "--all", make_log_sql("script"))
+    programs.run_python('connect("tenant").executescript('
+                        '"DROP TABLE _coldpage_migrations; DELETE FROM sqlite_sequence")')
+    migrations.add_files("1.sql")
+    refusal = migrations.run_command("tenant", "--baseline", "1", exit_code=1)
+    assert "deleted migration ids" in refusal.stderr
+
+
 def test_single_file_runs_count(programs: Programs, migrations: Migrations) -> None:
     names = ["01_a.sql", "02_b.sql", "03_c.sql", "04_d.sql", "05_e.sql"]
     migrations.add_files(*names)

@@ -1,0 +1,17 @@
+# Two checks of the migration history could be bypassed
+
+**Found by:** a model testing the operator's tools. Reports: `baseline_forgets_lost_ids`,
+`migration_order_ignores_other_ids`.
+
+**Symptom:** A script ran twice after `--baseline`. A migration ran after a later one whose file was absent.
+
+**Cause:** Marking did not check for lost ids. Records without a file were not compared.
+
+**Fix:** Marking has that check. A record without a file counts as later if its number has the same form and is
+greater.
+
+**Failed or rejected attempts:** Comparing all ids would let one script with a date as its id block a directory.
+
+**Cost:** Such a database needs `--allow-out-of-order`.
+
+**Tests:** `test_baseline_does_not_hide_lost_ids`, `test_later_migration_without_file_is_noticed`.
