@@ -75,7 +75,7 @@ def test_websocket_stored_sql_stall(deployment: Deployment) -> None:
     other = open_websocket(deployment, node, "other")
     senders = [open_websocket(deployment, node, "heavy") for _ in range(300)]
     for sender in senders:
-        sender.run_request(make_store_request("SELECT 1 --" + "b" * 32_000))
+        sender.run_request(make_store_request("SELECT 1 AS a --" + "b" * 32_000))
     frame = encode_websocket_request(
         {"type": "batch", "batch": {"steps": [{"stmt": {"sql_id": 1}}] * 1000}})
     with ThreadPoolExecutor() as executor:
