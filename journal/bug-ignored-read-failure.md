@@ -24,3 +24,13 @@ now separates the two.
 
 **Tests.** The regression tests of those names, `ConnectionTest.FailedTransactionNeitherReadsNorCommits` and
 `ErrorRecordingSourceTest.DamagedReplyIsNotAMalformedStructure`.
+
+## In the extension
+
+No code of ours runs after the application's step. A failed read during an integrity check therefore interrupts the
+connection (`tests/extension/test_read_errors.py`).
+
+`sqlite3_serialize` fills an unreadable page with zeros (`extension/serialize_returns_zero_pages`), and can fail only
+in its `PRAGMA "main".page_count`. The lock of a statement with exactly that text now reads all pages first, which
+costs memory for a second image. Not fixed: inside a transaction or beside an open cursor, SQLite takes no lock. The
+VFS then sees only the pragma's name, and would have to fetch the database for every `PRAGMA page_count`.

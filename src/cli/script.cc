@@ -47,6 +47,7 @@ class ScriptRunner {
       is_in_write_transaction &= !is_autocommit;
       // A transaction that reads first, as a virtual table does, could not wait for another writer.
       connection_.SetCurrentStatement(0, options_.takes_writer_lock || is_in_write_transaction);
+      if (connection_.RefreshSchema() != SQLITE_OK) return GetConnectionError(connection_);
       actions_ = {};
       const std::string_view statement_sql = remaining_sql;
       const PrepareResult result = PrepareFirstStatement(handle_, remaining_sql);

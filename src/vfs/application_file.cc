@@ -6,12 +6,23 @@
 #include "util/mutex.h"
 #include "vfs/closing_work.h"
 #include "vfs/last_error.h"
+#include "vfs/running_statement.h"
 
 namespace coldpage {
 namespace {
 
 // The previous owner can publish a flush, a compaction and an expiry of history.
 constexpr int kMaxRepeatedTakeoverCount = 3;
+constexpr Duration kMaxOpeningVersionAge = std::chrono::seconds(1);
+
+// An integrity check reports a failed read as a row that describes damage.
+bool IsCheckingIntegrity(sqlite3* connection) {
+  return std::ranges::any_of(ListBusyStatements(connection), [](sqlite3_stmt* statement) {
+    const char* sql = sqlite3_sql(statement);
+    return sql != nullptr && (sqlite3_strlike("%PRAGMA%integrity_check%", sql, 0) == 0 ||
+                              sqlite3_strlike("%PRAGMA%quick_check%", sql, 0) == 0);
+  });
+}
 
 // Adds `change` to the number of open files of `database`, and returns the new number.
 int ChangeOpenFileCount(const Database& database, int change) {
@@ -47,15 +58,13 @@ Result<std::unique_ptr<ApplicationFile>> ApplicationFile::Open(const Source& sou
   return file;
 }
 
-void ApplicationFile::LoadSchema(sqlite3* connection) {
+void ApplicationFile::LoadHeader(sqlite3* connection) {
   auto* file = dynamic_cast<ApplicationFile*>(FindSchemaFile(connection, "main"));
   if (file == nullptr || !file->opening_version_) return;
-  // No row reaches the application, and each statement checks the schema against its own version.
-  file->GetSession().BeginRequestAt(*file->opening_version_);
-  sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, "SELECT 1 FROM sqlite_schema", -1, &statement, nullptr);
-  sqlite3_finalize(statement);
-  (void)file->EndRequest();
+  file->is_loading_header_ = true;
+  sqlite3_exec(connection, "PRAGMA schema_version", nullptr, nullptr, nullptr);
+  file->is_loading_header_ = false;
+  file->opening_time_ = GetSystemRuntime().GetTime();
   // Clears an error, which would fail the open. The first statement reports it again.
   sqlite3_exec(connection, "", nullptr, nullptr, nullptr);
 }
@@ -82,6 +91,41 @@ ApplicationFile::~ApplicationFile() {
   });
 }
 
+int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
+  if (offset >= kDatabaseHeaderSize && offset + output.size() <= serialized_image_.size()) {
+    serialized_image_.copy(output.data(), output.size(), offset);
+    return SQLITE_OK;
+  }
+  const int result_code = DatabaseFile::Read(offset, output);
+  if (!GetTransactionError().ok() && IsCheckingIntegrity(GetHost().GetHandle())) {
+    sqlite3_interrupt(GetHost().GetHandle());
+  }
+  return result_code;
+}
+
+// sqlite3_serialize fills an unreadable page with zeros. Only its lock can fail.
+int ApplicationFile::ReadImageForSerialization() {
+  const uint64_t file_size = GetSession().GetFileSize();
+  const uint32_t page_size = GetSession().GetPageSize();
+  if (file_size > INT_MAX) return SQLITE_OK;  // SQLite cannot allocate that image.
+  std::string image(file_size, '\0');
+  for (uint64_t offset = 0; offset < file_size; offset += page_size) {
+    const int result_code = ReadRange(offset, {&image[offset], page_size});
+    if (result_code != SQLITE_OK) return result_code;
+  }
+  serialized_image_ = std::move(image);
+  return SQLITE_OK;
+}
+
+// Saves the first statement a round. Only the header or the schema is read, and never a row.
+bool ApplicationFile::CanReadOpeningVersion() const {
+  if (!opening_version_) return false;
+  return is_loading_header_ ||
+         (transaction_start_time_ - opening_time_ < kMaxOpeningVersionAge &&
+          !machine_lock_.HasCommitSince(opening_time_) &&
+          ListBusyStatements(GetHost().GetHandle()).empty() && GetHost().IsLoadingSchema());
+}
+
 int ApplicationFile::Lock(int level) {
   if (refuses_attach_ && IsAttached()) {
     return ReportError(SQLITE_CANTOPEN,
@@ -90,9 +134,18 @@ int ApplicationFile::Lock(int level) {
                                  "'file:{0}?vfs=coldpage' to create it in the store",
                                  GetSession().GetDatabase().GetName()));
   }
-  opening_version_.reset();
-  if (!IsLocked()) transaction_start_time_ = GetSystemRuntime().GetTime();
-  const int result_code = DatabaseFile::Lock(level);
+  std::string().swap(serialized_image_);
+  const bool begins_transaction = !IsLocked();
+  if (begins_transaction) {
+    transaction_start_time_ = GetSystemRuntime().GetTime();
+    reads_opening_version_ = CanReadOpeningVersion();
+    if (!reads_opening_version_) opening_version_.reset();
+    if (opening_version_) GetSession().BeginRequestAt(*opening_version_);
+  }
+  int result_code = DatabaseFile::Lock(level);
+  if (result_code == SQLITE_OK && begins_transaction && GetHost().IsSerializing()) {
+    result_code = ReadImageForSerialization();
+  }
   if (result_code != SQLITE_OK) machine_lock_.Release();
   return result_code;
 }
@@ -100,6 +153,8 @@ int ApplicationFile::Lock(int level) {
 int ApplicationFile::Unlock(int level) {
   const int result_code = DatabaseFile::Unlock(level);
   machine_lock_.Release();
+  std::string().swap(serialized_image_);
+  if (std::exchange(reads_opening_version_, false)) std::ignore = EndRequest();
   const bool is_rollback = !std::exchange(is_committing_, false) && level == SQLITE_LOCK_SHARED;
   // After a failed read the statement can still be running, and SQLite rolls back again at its end.
   if (is_rollback && GetTransactionError().ok()) GetHost().CompleteRollback();

@@ -23,9 +23,10 @@ class ApplicationFile final : public DatabaseFile {
 
   // Blocks for one read of the manifest.
   static Result<std::unique_ptr<ApplicationFile>> Open(const Source& source);
-  // If the main database of the new `connection` is an ApplicationFile, parses its schema with no
-  // store request. Call it before sqlite3_open returns.
-  static void LoadSchema(sqlite3* connection);
+  // If the main database of the new `connection` is an ApplicationFile, makes SQLite read its page
+  // size, with no store request. Call it before sqlite3_open returns. The schema is parsed later,
+  // because SQLite checks it against the functions and settings that the connection then has.
+  static void LoadHeader(sqlite3* connection);
 
   ApplicationFile(Engine& engine, std::shared_ptr<Database> database, Source source);
   ~ApplicationFile() override;
@@ -36,6 +37,7 @@ class ApplicationFile final : public DatabaseFile {
     refuses_attach_ = opening_version_ && !opening_version_->snapshot;
   }
 
+  int Read(uint64_t offset, std::span<char> output) override;
   int Lock(int level) override;
   int Unlock(int level) override;
   int Control(int opcode, void* argument) override;
@@ -43,6 +45,9 @@ class ApplicationFile final : public DatabaseFile {
 
  private:
   static Result<std::unique_ptr<ApplicationFile>> Create(const Source& source);
+  bool CanReadOpeningVersion() const;
+  // Returns a result code.
+  int ReadImageForSerialization();
   Status BeginWrite(Duration lock_timeout) override;
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
@@ -54,6 +59,10 @@ class ApplicationFile final : public DatabaseFile {
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;
+  TimePoint opening_time_;  // When sqlite3_open returned.
+  bool is_loading_header_ = false;
+  bool reads_opening_version_ = false;  // In the current transaction.
+  std::string serialized_image_;        // The whole file, during sqlite3_serialize.
 };
 
 }  // namespace coldpage

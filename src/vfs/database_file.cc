@@ -89,7 +89,8 @@ void DatabaseFile::AdoptConnection(const DatabaseFile& previous) {
 }
 
 std::unique_ptr<File> DatabaseFile::CreateJournal() {
-  return ExclusiveModeGuard::CreateJournal(temporary_space_, host_);
+  return ExclusiveModeGuard::CreateJournal(temporary_space_, host_,
+                                           [this] { return CheckTransaction(); });
 }
 
 std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {
@@ -108,9 +109,21 @@ void DatabaseFile::ClearEndedTransactionError() {
 }
 
 int DatabaseFile::ReportTransactionError() const {
+  if (transaction_error_.code() == StatusCode::kFenced) {
+    return ReportError(SQLITE_IOERR_LOCK, transaction_error_);
+  }
   // Never SQLITE_BUSY: a caller that steps again would receive the earlier rows twice.
   const bool is_corrupt = transaction_error_.code() == StatusCode::kCorrupt;
   return ReportError(is_corrupt ? SQLITE_IOERR_DATA : SQLITE_IOERR_READ, transaction_error_);
+}
+
+int DatabaseFile::CheckTransaction() {
+  // A commit with auto-vacuum drops pages without a journal. Only a full rollback undoes that.
+  const std::optional<DatabaseHeader>& header = invalidator_.GetLastHeader();
+  if (write_buffer_ && !commit_error_.ok() && header && header->is_auto_vacuum) {
+    FailTransaction(Status(commit_error_));
+  }
+  return transaction_error_.ok() ? SQLITE_OK : ReportTransactionError();
 }
 
 int DatabaseFile::Lock(int level) {
@@ -118,6 +131,13 @@ int DatabaseFile::Lock(int level) {
   ClearEndedTransactionError();
   if (lock_level_ == SQLITE_LOCK_SHARED) {
     if (!transaction_error_.ok()) return ReportTransactionError();
+    // SQLite has checked the size in an earlier transaction.
+    if (session_.GetFileSize() != 0 && host_.IsVacuumOutput()) {
+      return ReportError(SQLITE_CANTOPEN,
+                         MakeError(StatusCode::kAlreadyExists,
+                                   "the output of VACUUM INTO, database {}, is not empty",
+                                   session_.GetDatabase().GetName()));
+    }
     if (HasOutdatedPageCount()) {
       has_seen_pages_ = true;
       may_assume_empty_file_ = false;
@@ -196,6 +216,13 @@ Status DatabaseFile::EnsureWriterLock() {
 }
 
 int DatabaseFile::Unlock(int level) {
+  // An open cursor delays the check of SQLite's cache, which can have pages that the commit
+  // dropped.
+  if (write_buffer_ && !commit_error_.ok() && level == SQLITE_LOCK_SHARED &&
+      !ListBusyStatements(host_.GetHandle()).empty()) {
+    sqlite3_db_release_memory(host_.GetHandle());
+  }
+  is_commit_saved_ = false;
   write_buffer_.reset();
   if (index_guard_.TakeUncheckedPageFlag()) invalidator_.InvalidateAll();
   if (level == SQLITE_LOCK_NONE) {
@@ -214,6 +241,7 @@ int DatabaseFile::RestartTransaction() {
   write_buffer_.reset();
   session_.EndTransaction();
   transaction_error_ = {};
+  is_commit_saved_ = false;
   invalidator_.InvalidateAll();
   if (Status status = BeginTransaction(); !status.ok()) {
     lock_level_ = SQLITE_LOCK_NONE;
@@ -233,7 +261,7 @@ uint64_t DatabaseFile::GetSize() {
   // SQLite rounds the size up to one page of the size that the connection has chosen.
   if (EmulatesFirstPage()) return kDatabaseHeaderSize;
   if (write_buffer_) return write_buffer_->GetSize();
-  return lock_level_ == SQLITE_LOCK_NONE ? 0 : session_.GetFileSize();
+  return session_.GetFileSize();  // Without a lock, as in VACUUM INTO, the last transaction's.
 }
 
 int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
@@ -248,7 +276,7 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
   }
   transferred_bytes_ += output.size();
   const int result_code = ReadRange(offset, output);
-  if (offset == 0 && output.size() >= kDatabaseHeaderSize && GetSize() != 0 &&
+  if (offset == 0 && output.size() >= kDatabaseHeaderSize && IsLocked() && GetSize() != 0 &&
       (result_code == SQLITE_OK || result_code == SQLITE_IOERR_SHORT_READ)) {
     invalidator_.TranslateReadHeader(output);
     // After a read with another page size, SQLite unlocks and starts again.
@@ -261,7 +289,7 @@ int DatabaseFile::Read(uint64_t offset, std::span<char> output) {
 // Without a lock the file reads as empty, so that an open makes no store request. SQLite reads the
 // header again in its first transaction.
 int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
-  if (!transaction_error_.ok()) return ReportTransactionError();
+  if (const int code = CheckTransaction(); code != SQLITE_OK) return code;
   if (EmulatesFirstPage()) {
     const std::optional<DatabaseHeader>& header = invalidator_.GetLastHeader();
     if (offset != 0 || !header || exclusive_mode_guard_.EmulatesFirstPage()) {
@@ -270,7 +298,7 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
     FormatEmptyDatabase(output, header->is_auto_vacuum, header->is_incremental_vacuum);
     return SQLITE_OK;
   }
-  const std::span<char> part = ClipToFileSize(offset, output, GetSize());
+  const std::span<char> part = ClipToFileSize(offset, output, IsLocked() ? GetSize() : 0);
   Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
   if (status.ok() && offset >= kDatabaseHeaderSize && !part.empty()) {
     status = index_guard_.CheckRead(session_, host_.GetHandle(), offset);
@@ -284,6 +312,13 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
 
 int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
   if (write_buffer_) return SQLITE_OK;
+  if (is_commit_saved_) {  // SQLite is rolling back, and this error makes it discard its cache.
+    DiscardCachedState();
+    return ReportError(
+        SQLITE_IOERR_WRITE,
+        {StatusCode::kPartiallySaved,
+         "the Coldpage database has saved the commit, but another file has failed to"});
+  }
   if (is_read_only_) {  // The transaction began with an exclusive lock.
     return ReportError(SQLITE_IOERR_WRITE,
                        {StatusCode::kPermissionDenied, "the transaction is read-only"});
@@ -356,23 +391,29 @@ std::optional<uint64_t> DatabaseFile::FindCommittedSize() {
 }
 
 int DatabaseFile::CommitInPhaseOne() {
-  // The phase one of another file can still fail, and exclusive mode keeps the change counter.
-  if (host_.BypassesPragmaFilter() || host_.HasOtherWriteTransaction()) return SQLITE_OK;
   const std::optional<uint64_t> size = FindCommittedSize();
   if (!size) return SQLITE_OK;
+  if (const int code = host_.FlushLaterFiles(); code != SQLITE_OK) return code;
   if (*size < write_buffer_->GetSize()) write_buffer_->Truncate(*size);
-  if (CommitOnce()) return SQLITE_OK;
-  if (commit_error_.code() != StatusCode::kFenced) {
-    return ReportError(GetCommitResultCode(commit_error_.code()), commit_error_);
-  }
-  // SQLITE_BUSY keeps the transaction of a COMMIT open, so a driver cannot skip a repeated commit()
-  // as needless. A backup, which has no statement, would repeat that code without end.
-  const bool has_statement = FindRunningStatement(host_.GetHandle()) != nullptr;
-  return ReportError(has_statement ? SQLITE_BUSY : SQLITE_BUSY_SNAPSHOT, commit_error_);
+  is_commit_saved_ = CommitOnce();
+  if (is_commit_saved_) return SQLITE_OK;
+  const bool is_busy = commit_error_.code() == StatusCode::kFenced && KeepsReplacedTransaction();
+  return ReportError(is_busy ? SQLITE_BUSY : GetCommitResultCode(commit_error_.code()),
+                     commit_error_);
+}
+
+// While the transaction is open, a driver cannot skip a repeated commit() as needless.
+bool DatabaseFile::KeepsReplacedTransaction() const {
+  // After any other error of RELEASE, SQLite rolls back and still leaves autocommit mode off.
+  if (HasBusyStatement(host_.GetHandle(), "RELEASE")) return !host_.HasEarlierLocalWrite();
+  // To a backup, which has no statement, SQLITE_BUSY means progress.
+  return FindRunningStatement(host_.GetHandle()) != nullptr && !host_.BypassesPragmaFilter() &&
+         !host_.HasOtherWriteTransaction();
 }
 
 int DatabaseFile::CommitInPhaseTwo() {
   host_.ResetLockingMode();
+  is_commit_saved_ = false;
   if (!write_buffer_ || CommitOnce()) return SQLITE_OK;
   write_buffer_.reset();
   return ReportError(GetCommitResultCode(commit_error_.code()), commit_error_);
@@ -388,11 +429,7 @@ void DatabaseFile::DiscardCachedState() {
 
 Status DatabaseFile::PublishWriteBuffer() {
   RETURN_IF_ERROR(transaction_error_);
-  const auto has_changes = [](File& file) {
-    const auto* database_file = dynamic_cast<DatabaseFile*>(&file);
-    return database_file != nullptr && database_file->write_buffer_.has_value();
-  };
-  if (host_.HasOtherFile(has_changes)) return MakeMultipleFileError();
+  if (host_.HasOtherChangedFile()) return MakeMultipleFileError();
   RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
   ASSIGN_OR_RETURN(
       const uint32_t cookie_increase,

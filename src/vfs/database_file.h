@@ -69,9 +69,10 @@ class DatabaseFile : public File {
   bool IsLocked() const { return lock_level_ != SQLITE_LOCK_NONE; }
   // Takes over the SQLite connection of `previous`, which must not be locked.
   void AdoptConnection(const DatabaseFile& previous);
-  // Handles SQLITE_FCNTL_SYNC, the last call after which SQLite can recover from SQLITE_BUSY. Does
-  // nothing in a rollback, and leaves a commit to phase two if SQLite can still abandon it.
+  // Handles SQLITE_FCNTL_SYNC, the last call after which SQLite can roll back all of its files.
+  // Does nothing in a rollback, and leaves a commit that keeps the change counter to phase two.
   int CommitInPhaseOne();
+  int ReadRange(uint64_t offset, std::span<char> output);
 
   // As in Session.
   virtual Status BeginWrite(Duration lock_timeout) { return session_.BeginWrite(lock_timeout); }
@@ -88,13 +89,16 @@ class DatabaseFile : public File {
   Status BeginTransaction();
   Status EnsureWriterLock();
   int RestartTransaction();
-  int ReadRange(uint64_t offset, std::span<char> output);
   int ReportTransactionError() const;
+  // Returns an error code if the transaction can neither read nor change another page.
+  int CheckTransaction();
   bool EmulatesFirstPage() const;
   int PrepareWriteBuffer(uint32_t write_length);
   // Returns the size in the header that a commit has written. Such a header has a new change
   // counter, and a rollback restores the old one.
   std::optional<uint64_t> FindCommittedSize();
+  // Returns whether a replaced transaction gets SQLITE_BUSY, which keeps it open.
+  bool KeepsReplacedTransaction() const;
   int CommitInPhaseTwo();
   // Returns whether the write buffer was saved. After an error, it is never published again.
   bool CommitOnce();
@@ -122,6 +126,7 @@ class DatabaseFile : public File {
   bool expects_cache_check_ = false;    // True between lock SHARED and the first read.
   bool has_seen_pages_ = false;         // Whether SQLite's last page count is certainly above zero.
   bool may_assume_empty_file_ = false;  // The transaction has pages, and began without that.
+  bool is_commit_saved_ = false;        // Until the next call of Unlock or of phase two.
   bool is_read_only_ = false;
   bool takes_writer_lock_ = false;
   int busy_count_ = 0;    // Consecutive attempts to write that failed as busy or stale.

@@ -1,6 +1,7 @@
 #include "vfs/exclusive_mode_guard.h"
 
 #include "btree/database_header.h"
+#include "vfs/database_file.h"
 #include "vfs/empty_database.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
@@ -8,6 +9,8 @@
 
 namespace coldpage {
 namespace {
+
+constexpr std::string_view kJournalMagic = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7";
 
 Status MakeAttachError(std::string_view condition) {
   return MakeError(StatusCode::kUnsupported,
@@ -25,10 +28,17 @@ Status MakeSchemaLoadError() {
 // In exclusive locking mode, the only call of a rollback can be the one that voids its journal.
 class Journal final : public PrivateFile {
  public:
-  Journal(std::shared_ptr<TemporarySpace> space, const HostConnection& host)
-      : PrivateFile(std::move(space)), host_(host) {}
+  Journal(std::shared_ptr<TemporarySpace> space, const HostConnection& host,
+          std::function<int()> check_write)
+      : PrivateFile(std::move(space)), host_(host), check_write_(std::move(check_write)) {}
 
   int Write(uint64_t offset, std::string_view bytes) override {
+    // A header of zeros voids the journal. That can follow a saved commit, and must not fail.
+    if (offset == 0 && bytes.find_first_not_of('\0') == std::string_view::npos) return Truncate(0);
+    // This ends the name of a super-journal. The local file's rollback would delete that file, and
+    // SQLite would then skip this journal as committed.
+    if (bytes == kJournalMagic) return ReportError(SQLITE_IOERR_WRITE, MakeMultipleFileError());
+    if (const int result_code = check_write_(); result_code != SQLITE_OK) return result_code;
     if (offset == 0) host_.ResetLockingMode();
     return PrivateFile::Write(offset, bytes);
   }
@@ -40,13 +50,15 @@ class Journal final : public PrivateFile {
 
  private:
   const HostConnection& host_;
+  const std::function<int()> check_write_;
 };
 
 }  // namespace
 
 std::unique_ptr<File> ExclusiveModeGuard::CreateJournal(std::shared_ptr<TemporarySpace> space,
-                                                        const HostConnection& host) {
-  return std::make_unique<Journal>(std::move(space), host);
+                                                        const HostConnection& host,
+                                                        std::function<int()> check_write) {
+  return std::make_unique<Journal>(std::move(space), host, std::move(check_write));
 }
 
 Status ExclusiveModeGuard::PrepareTransaction(const HostConnection& host,

@@ -26,9 +26,11 @@ class ExclusiveModeGuard {
   bool EmulatesFirstPage() const { return state_ != State::kPageCacheEnabled; }
   int ReadEmulatedPage(uint64_t offset, std::span<char> output) const;
 
-  // Returns a rollback journal that ends exclusive mode. It must not outlive `host`.
+  // Returns a rollback journal that ends exclusive mode. It must not outlive `host`. A write fails
+  // with the result code of `check_write`.
   static std::unique_ptr<File> CreateJournal(std::shared_ptr<TemporarySpace> space,
-                                             const HostConnection& host);
+                                             const HostConnection& host,
+                                             std::function<int()> check_write);
 
  private:
   enum class State {

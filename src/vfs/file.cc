@@ -6,6 +6,9 @@ namespace coldpage {
 namespace {
 
 constexpr int kSectorSize = 512;
+// With SAFE_APPEND, a journal has no record count. A refused commit would finalize that count, and
+// a rollback would then miss the pages that were changed afterwards.
+constexpr int kDeviceCharacteristics = SQLITE_IOCAP_POWERSAFE_OVERWRITE | SQLITE_IOCAP_SAFE_APPEND;
 
 File*& GetFilePointer(sqlite3_file* handle) { return reinterpret_cast<FileHandle*>(handle)->file; }
 
@@ -90,7 +93,7 @@ constexpr sqlite3_io_methods kMethods = {
     .xCheckReservedLock = CheckReservedLock,
     .xFileControl = ControlFile,
     .xSectorSize = [](sqlite3_file*) { return kSectorSize; },
-    .xDeviceCharacteristics = [](sqlite3_file*) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; },
+    .xDeviceCharacteristics = [](sqlite3_file*) { return kDeviceCharacteristics; },
 };
 
 }  // namespace

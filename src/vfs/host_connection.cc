@@ -1,13 +1,22 @@
 #include "vfs/host_connection.h"
 
+#include "vfs/database_file.h"
 #include "vfs/running_statement.h"
 
 namespace coldpage {
+namespace {
+
+// `opcode` selects the database file or its journal. Returns null unless that is open.
+sqlite3_file* FindOpenFile(sqlite3* connection, const char* schema_name, int opcode) {
+  sqlite3_file* handle = nullptr;
+  sqlite3_file_control(connection, schema_name, opcode, &handle);
+  return handle != nullptr && handle->pMethods != nullptr ? handle : nullptr;
+}
+
+}  // namespace
 
 File* FindSchemaFile(sqlite3* connection, const char* schema_name) {
-  sqlite3_file* handle = nullptr;
-  sqlite3_file_control(connection, schema_name, SQLITE_FCNTL_FILE_POINTER, &handle);
-  return GetFile(handle);
+  return GetFile(FindOpenFile(connection, schema_name, SQLITE_FCNTL_FILE_POINTER));
 }
 
 int HostConnection::FindSchemaIndex() const {
@@ -66,11 +75,14 @@ int HostConnection::ResetLockingMode() const {
 
 bool HostConnection::DisablePageCache() const { return SetPragma("cache_size=-1") == SQLITE_OK; }
 
+bool HostConnection::IsLocalFile(const char* schema_name) const {
+  const char* path = sqlite3_db_filename(GetHandle(), schema_name);
+  return path != nullptr && *path != '\0' && FindSchemaFile(GetHandle(), schema_name) == nullptr;
+}
+
 bool HostConnection::HasLocalFile() const {
   for (int index = 0; const char* name = sqlite3_db_name(GetHandle(), index); ++index) {
-    const char* path = sqlite3_db_filename(GetHandle(), name);
-    if (path != nullptr && *path != '\0' && FindSchemaFile(GetHandle(), name) == nullptr)
-      return true;
+    if (IsLocalFile(name)) return true;
   }
   return false;
 }
@@ -112,6 +124,44 @@ bool HostConnection::HasOtherWriteTransaction() const {
   return false;
 }
 
+bool HostConnection::HasEarlierLocalWrite() const {
+  for (int index = FindSchemaIndex() - 1; index >= 0; --index) {
+    const char* name = sqlite3_db_name(GetHandle(), index);
+    if (IsLocalFile(name) && sqlite3_txn_state(GetHandle(), name) == SQLITE_TXN_WRITE) return true;
+  }
+  return false;
+}
+
+int HostConnection::FlushLaterFiles() const {
+  for (int index = FindSchemaIndex() + 1; const char* name = sqlite3_db_name(GetHandle(), index);
+       ++index) {
+    if (sqlite3_txn_state(GetHandle(), name) == SQLITE_TXN_WRITE &&
+        FindOpenFile(GetHandle(), name, SQLITE_FCNTL_FILE_POINTER) != nullptr) {
+      return sqlite3_db_cacheflush(GetHandle());
+    }
+  }
+  return SQLITE_OK;
+}
+
+bool HostConnection::IsVacuumOutput() const {
+  return IsAttached() && sqlite3_db_name(GetHandle(), FindSchemaIndex() + 1) == nullptr &&
+         HasBusyStatement(GetHandle(), "VACUUM");
+}
+
+bool HostConnection::IsSerializing() const {
+  // Statements are listed from the newest.
+  sqlite3_stmt* statement = sqlite3_next_stmt(GetHandle(), nullptr);
+  const char* sql = sqlite3_sql(statement);
+  return sql != nullptr && sqlite3_stmt_busy(statement) != 0 && FormatPragma("page_count") == sql;
+}
+
+bool HostConnection::IsLoadingSchema() const {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(GetHandle(), "PRAGMA busy_timeout", -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  return statement != nullptr && sqlite3_sql(statement) == nullptr;  // It then keeps no text.
+}
+
 std::optional<int> HostConnection::GetAutoVacuumMode() const {
   const std::string text = QueryPragma(FormatPragma("auto_vacuum").c_str());
   return text.empty() ? std::nullopt : std::optional(std::atoi(text.c_str()));
@@ -125,16 +175,19 @@ Duration HostConnection::GetBusyTimeout() const {
 bool HostConnection::HasJournal() const {
   const int index = FindSchemaIndex();
   if (index <= 0) return true;
-  sqlite3_file* journal = nullptr;
-  sqlite3_file_control(GetHandle(), sqlite3_db_name(GetHandle(), index),
-                       SQLITE_FCNTL_JOURNAL_POINTER, &journal);
-  return journal != nullptr && journal->pMethods != nullptr;
+  return FindOpenFile(GetHandle(), sqlite3_db_name(GetHandle(), index),
+                      SQLITE_FCNTL_JOURNAL_POINTER) != nullptr;
 }
 
-bool HostConnection::HasOtherFile(const std::function<bool(File&)>& predicate) const {
+bool HostConnection::HasOtherChangedFile() const {
   for (int index = 0; const char* name = sqlite3_db_name(GetHandle(), index); ++index) {
-    File* file = FindSchemaFile(GetHandle(), name);
-    if (file != nullptr && file != &file_ && predicate(*file)) return true;
+    const File* file = FindDatabaseFile(GetHandle(), name);
+    if (file == nullptr || file == &file_) continue;
+    sqlite3_int64 journal_size = 0;
+    if (sqlite3_file* journal = FindOpenFile(GetHandle(), name, SQLITE_FCNTL_JOURNAL_POINTER)) {
+      journal->pMethods->xFileSize(journal, &journal_size);
+    }
+    if (journal_size > 0) return true;
   }
   return false;
 }

@@ -45,6 +45,16 @@ class HostConnection {
   void CompleteRollback() const;
   bool HasTransaction() const;
   bool HasOtherWriteTransaction() const;
+  // Returns whether SQLite commits a local database before this one.
+  bool HasEarlierLocalWrite() const;
+  // Makes the files that SQLite commits after this one write their changed pages now, so that a
+  // full disk fails the whole transaction. Returns a result code.
+  int FlushLaterFiles() const;
+  // Returns whether the file is the output of a running VACUUM INTO.
+  bool IsVacuumOutput() const;
+  // Returns whether the running statement has the text of the one in sqlite3_serialize.
+  bool IsSerializing() const;
+  bool IsLoadingSchema() const;
   // Returns the value of PRAGMA auto_vacuum, unless the schema load that it can need fails.
   std::optional<int> GetAutoVacuumMode() const;
   // Zero if the connection has no busy handler, or its own.
@@ -52,8 +62,8 @@ class HostConnection {
   static int HandleCall(void* argument);
   // Returns whether the write transaction has a rollback journal. Valid after its first change.
   bool HasJournal() const;
-  // Returns whether `predicate` holds for another of the connection's files in a Coldpage VFS.
-  bool HasOtherFile(const std::function<bool(File&)>& predicate) const;
+  // Returns whether the transaction has changed another Coldpage database.
+  bool HasOtherChangedFile() const;
 
  private:
   // Calls `function` inside sqlite3_file_control, which restores the retry count of the busy
@@ -65,6 +75,7 @@ class HostConnection {
   int SetPragma(const char* assignment) const;
   // Returns the first value of `sql`, or an empty string.
   std::string QueryPragma(const char* sql) const;
+  bool IsLocalFile(const char* schema_name) const;
   bool HasLocalFile() const;
   // Returns the index for sqlite3_db_name, or -1 while the file is being attached.
   int FindSchemaIndex() const;

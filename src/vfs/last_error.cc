@@ -14,7 +14,9 @@ std::atomic<bool> logs_errors = false;
 
 int ReportError(int result_code, Status cause) {
   sqlite3_log(result_code, "coldpage: %s", cause.ToString().c_str());
-  if (logs_errors && (result_code & 0xff) != SQLITE_BUSY) GetLogger().warn("{}", cause.ToString());
+  const bool is_contention =
+      (result_code & 0xff) == SQLITE_BUSY && cause.code() != StatusCode::kFenced;
+  if (logs_errors && !is_contention) GetLogger().warn("{}", cause.ToString());
   GetLastError() = std::move(cause);
   return result_code;
 }

@@ -17,6 +17,11 @@ constexpr Duration kLockPollInterval = std::chrono::milliseconds(2);
 // After this time without a holder, the earlier waiters count as paused.
 constexpr Duration kPausedWaiterTimeout = std::chrono::milliseconds(100);
 
+FileDescriptor OpenLockObject() {
+  return FileDescriptor(
+      shm_open(fmt::format("/coldpage-writers-{}", geteuid()).c_str(), O_RDWR | O_CREAT, 0600));
+}
+
 }  // namespace
 
 MachineLock::MachineLock(std::string_view name)
@@ -40,8 +45,7 @@ bool MachineLock::IsLockedByOthers(off_t offset, off_t length) const {
 
 Status MachineLock::Acquire(Duration timeout) {
   if (file_.IsOpen()) return {};
-  file_ = FileDescriptor(
-      shm_open(fmt::format("/coldpage-writers-{}", geteuid()).c_str(), O_RDWR | O_CREAT, 0600));
+  file_ = OpenLockObject();
   if (!file_.IsOpen()) return {};
   Runtime& runtime = GetSystemRuntime();
   const TimePoint start_time = runtime.GetTime();
@@ -80,7 +84,7 @@ void MachineLock::RecordCommit() const {
 
 bool MachineLock::HasCommitSince(TimePoint time) const {
   TimePoint commit_time;
-  return pread(file_.get(), &commit_time, sizeof(commit_time), commit_time_offset_) ==
+  return pread(OpenLockObject().get(), &commit_time, sizeof(commit_time), commit_time_offset_) ==
              sizeof(commit_time) &&
          commit_time >= time;
 }

@@ -24,7 +24,7 @@ class MachineLock {
   Status Acquire(Duration timeout);
   void Release();
 
-  // These require the lock. HasCommitSince can also report a commit under another name.
+  // RecordCommit requires the lock. HasCommitSince can also report a commit under another name.
   void RecordCommit() const;
   bool HasCommitSince(TimePoint time) const;
 

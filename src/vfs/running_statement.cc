@@ -111,6 +111,13 @@ std::vector<sqlite3_stmt*> ListBusyStatements(sqlite3* connection) {
   return statements;
 }
 
+bool HasBusyStatement(sqlite3* connection, std::string_view keyword) {
+  return std::ranges::any_of(ListBusyStatements(connection), [&](sqlite3_stmt* statement) {
+    const char* sql = sqlite3_sql(statement);
+    return sql != nullptr && TokenizeFirstStatement(sql).ReadToken().Matches(keyword);
+  });
+}
+
 sqlite3_stmt* FindRunningStatement(sqlite3* connection) {
   return FindBusyStatement(connection, HasNoRow);
 }

@@ -13,6 +13,8 @@ namespace coldpage {
 // Returns all statements that have begun and not ended. Open blobs and SQLite's schema queries are
 // among them, and have no text.
 std::vector<sqlite3_stmt*> ListBusyStatements(sqlite3* connection);
+// Returns whether one of them starts with `keyword`.
+bool HasBusyStatement(sqlite3* connection, std::string_view keyword);
 
 // Returns the statement that is inside sqlite3_step, or null during a prepare or a backup.
 sqlite3_stmt* FindRunningStatement(sqlite3* connection);

@@ -65,6 +65,12 @@ Status SpillFile::Write(uint64_t offset, std::string_view bytes) {
 }
 
 Status SpillFile::Resize(uint64_t size) {
+  // This must not fail, because SQLite empties its journal after the commit is saved.
+  if (size == 0) {
+    file_ = FileDescriptor();
+    open_files_.TryResize(0);
+    disk_bytes_.TryResize(0);
+  }
   RETURN_IF_ERROR(SetSize(size));
   if (file_.IsOpen() && ftruncate(file_.get(), static_cast<off_t>(size)) != 0) {
     return MakeFileError("resize a temporary file");

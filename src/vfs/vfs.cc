@@ -14,7 +14,8 @@ struct Vfs {
   VfsOptions* options;
 };
 
-Vfs& GetVfs(sqlite3_vfs* vfs) { return *reinterpret_cast<Vfs*>(vfs); }
+// `vfs` can be a copy of `base`, in a VFS that derives from this one.
+Vfs& GetVfs(sqlite3_vfs* vfs) { return *static_cast<Vfs*>(vfs->pAppData); }
 
 // ATTACH and VACUUM INTO use the VFS of the main database also for paths.
 bool IsLocalPath(const Vfs& vfs, const char* name) {
@@ -32,9 +33,20 @@ bool BelongsToDefaultVfs(const Vfs& vfs, const char* name, int flags) {
 Result<std::unique_ptr<File>> CreateFile(const VfsOptions& options, const char* name, int& flags) {
   if (name == nullptr) return std::make_unique<PrivateFile>(options.get_temporary_space());
   if ((flags & SQLITE_OPEN_MAIN_JOURNAL) != 0) {
-    return static_cast<DatabaseFile*>(GetFile(sqlite3_database_file_object(name)))->CreateJournal();
+    File* const database_file = GetFile(sqlite3_database_file_object(name));
+    if (database_file == nullptr) {
+      return Status(
+          StatusCode::kUnsupported,
+          "a Coldpage database cannot be written through another VFS; open it with vfs=coldpage");
+    }
+    return static_cast<DatabaseFile*>(database_file)->CreateJournal();
   }
-  if ((flags & SQLITE_OPEN_SUPER_JOURNAL) != 0) return MakeMultipleFileError();
+  if ((flags & SQLITE_OPEN_SUPER_JOURNAL) != 0) {
+    return MakeError(
+        StatusCode::kUnsupported,
+        "{}. To write two local files in one transaction, open one of them as the main database",
+        MakeMultipleFileError().message());
+  }
   if ((flags & SQLITE_OPEN_MAIN_DB) == 0) {
     return MakeError(StatusCode::kUnsupported, "{}: a Coldpage database has no WAL file", name);
   }
@@ -121,6 +133,7 @@ void RegisterVfs(VfsOptions options) {
       .xCurrentTimeInt64 = Forward<&sqlite3_vfs::xCurrentTimeInt64, sqlite3_int64*>,
   };
   auto* vfs = new Vfs{base, default_vfs, new VfsOptions(std::move(options))};
+  vfs->base.pAppData = vfs;
   sqlite3_vfs_register(&vfs->base, /*makeDflt=*/0);
 }
 

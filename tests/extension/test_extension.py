@@ -60,6 +60,7 @@ def test_sql_functions(programs: Programs) -> None:
     ("tenant", "&memory_cache_size=much", "512MiB"),
     ("tenant", "&lease=perhaps", "on or off"),
     ("tenant", "&version=", "parameter version"),
+    ("tenant", "&store=", "parameter store"),
     ("tenant", "&store=ftp://x", "ftp"),
     ("tenant", "&version=missing", "missing"),
     ("/tmp/tenant", "", "/tmp/tenant"),

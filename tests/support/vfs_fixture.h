@@ -80,7 +80,7 @@ class VfsTest : public testing::Test {
     const int result_code = sqlite3_open_v2(uri.c_str(), &opened, flags, nullptr);
     SqliteHandle connection(opened);
     if (result_code != SQLITE_OK) throw std::runtime_error(GetLastError().ToString());
-    ApplicationFile::LoadSchema(opened);
+    ApplicationFile::LoadHeader(opened);
     return connection;
   }
   SqliteHandle Open(const std::string& uri = kUri) { return Open(*engine_, uri); }

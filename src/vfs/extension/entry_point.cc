@@ -37,7 +37,7 @@ int InitializeConnection(sqlite3* connection, char** /*error_message*/,
                          const sqlite3_api_routines* /*api*/) {
   RegisterVersionFunction(connection);
   RegisterProcessFunctions(connection);
-  ApplicationFile::LoadSchema(connection);
+  ApplicationFile::LoadHeader(connection);
   return SQLITE_OK;
 }
 

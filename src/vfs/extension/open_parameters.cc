@@ -38,6 +38,10 @@ Result<bool> ParseBoolean(const char* file_name, const char* name) {
 Status ParseParameter(const char* file_name, const char* name, OpenParameters& parameters) {
   const std::string_view key = name;
   const std::string value = sqlite3_uri_parameter(file_name, name);
+  // These would select the default store, and the current version with writes.
+  if (value.empty() && (key == "store" || key == "version")) {
+    return {StatusCode::kInvalidArgument, "the value is empty; omit the parameter for its default"};
+  }
   if (key == "store") {
     parameters.store.url = value;
   } else if (key == "memory_cache_size") {
@@ -53,8 +57,6 @@ Status ParseParameter(const char* file_name, const char* name, OpenParameters& p
   } else if (key == "node_id") {
     parameters.store.node_id = value;
   } else if (key == "version") {
-    // It would select the current version, and allow writes.
-    if (value.empty()) return {StatusCode::kInvalidArgument, "the value is empty"};
     parameters.connection.version_selector = value;
   } else if (key == "temp_dir") {
     parameters.connection.temporary_directory = value;

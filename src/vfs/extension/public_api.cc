@@ -70,7 +70,8 @@ TransferOptions MakeTransferOptions(int flags) {
 Result<int> OpenConnection(const std::string& store_url, const std::string& database_name,
                            int flags, sqlite3** connection) {
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-  std::string uri = fmt::format("file:{}?vfs=coldpage&store=", database_name);
+  std::string uri = fmt::format("file:{}?vfs=coldpage", database_name);
+  if (!store_url.empty()) uri += "&store=";
   for (const unsigned char byte : store_url) uri += fmt::format("%{:02X}", byte);
   const int result_code =
       sqlite3_open_v2(uri.c_str(), connection, flags | SQLITE_OPEN_URI, nullptr);
