@@ -14,6 +14,9 @@ Found by a model testing the extension. Each report has a regression test of its
 Publishing in phase one exposed another bug. When a super-journal is refused, the local file's rollback deletes it, and
 SQLite then skips our journal as committed. The refusal now precedes the end of the super-journal's name in the journal.
 
+Another model saw the backup of an empty database fail with a false `journal_mode=OFF` error. SQLite pads the file after it
+has closed the journal. That write follows the publication, and is now ignored (`test_backup_of_empty_database_succeeds`).
+
 **Rejected.** Failing all reads after every refused commit would end the open cursors of applications that roll back
 and retry correctly.
 

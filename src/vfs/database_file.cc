@@ -343,6 +343,8 @@ int DatabaseFile::PrepareWriteBuffer(uint32_t write_length) {
 }
 
 int DatabaseFile::Write(uint64_t offset, std::string_view bytes) {
+  // The backup of an empty database pads the file to the page size of its source in phase two.
+  if (is_commit_saved_ && offset >= GetSize()) return SQLITE_OK;
   if (const int code = PrepareWriteBuffer(bytes.size()); code != SQLITE_OK) return code;
   transferred_bytes_ += bytes.size();
   if (offset != 0 || bytes.size() < kDatabaseHeaderSize) {

@@ -2,11 +2,17 @@
 
 #include <cstring>
 
+#include "format/keys.h"
 #include "vfs/last_error.h"
 #include "vfs/private_file.h"
 
 namespace coldpage {
 namespace {
+
+// SQLite shares a cache without calling xOpen, and so ignores URI parameters such as `store`, if
+// the result of xFullPathname equals the name of an open file. To prevent that, xFullPathname sets
+// this bit in the first byte, and xOpen clears it in the pager's copy.
+constexpr unsigned char kUnopenedNameBit = 0x80;
 
 struct Vfs {
   sqlite3_vfs base;
@@ -50,6 +56,8 @@ Result<std::unique_ptr<File>> CreateFile(const VfsOptions& options, const char* 
   if ((flags & SQLITE_OPEN_MAIN_DB) == 0) {
     return MakeError(StatusCode::kUnsupported, "{}: a Coldpage database has no WAL file", name);
   }
+  if ((*name & kUnopenedNameBit) != 0)
+    *const_cast<char*>(name) = static_cast<char>(*name ^ kUnopenedNameBit);
   // With these, SQLite never calls xLock, so no transaction would have a version.
   for (const char* parameter : {"nolock", "immutable"}) {
     if (sqlite3_uri_boolean(name, parameter, 0) != 0) {
@@ -98,7 +106,10 @@ int GetFullPath(sqlite3_vfs* base, const char* name, int capacity, char* output)
   if (IsLocalPath(vfs, name)) {
     return vfs.default_vfs->xFullPathname(vfs.default_vfs, name, capacity, output);
   }
+  if ((*name & kUnopenedNameBit) != 0)
+    return ReportError(SQLITE_CANTOPEN, ValidateDatabaseName(name));
   sqlite3_snprintf(capacity, output, "%s", name);
+  if (*output != '\0') *output = static_cast<char>(*output | kUnopenedNameBit);
   return SQLITE_OK;
 }
 
