@@ -62,8 +62,10 @@ Result<DirectoryMigration> ReadMigrationFile(const MigrationFile& file) {
   std::ifstream input(file.path, std::ios::binary);
   if (!input) return MakeErrnoError("open the file");
   const Migration whole_file(std::string(std::istreambuf_iterator<char>(input), {}));
-  DirectoryMigration migration{
-      .id = file.id, .alternative_ids = whole_file.ids, .sql = whole_file.sql};
+  DirectoryMigration migration{.id = file.id,
+                               .alternative_ids = whole_file.ids,
+                               .sql = whole_file.sql,
+                               .is_drizzle = file.is_drizzle};
   if (!file.number.empty()) migration.alternative_ids.push_back(file.number);
   migration.alternative_ids.push_back(file.id + ".sql");
   ASSIGN_OR_RETURN(const UpSection section, FindUpSection(migration.sql));

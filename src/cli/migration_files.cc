@@ -190,6 +190,7 @@ Result<std::vector<MigrationFile>> OrderByJournal(const std::filesystem::path& d
   std::vector<MigrationFile> files;
   for (const std::string& tag : tags) {
     files.push_back({tag, ParseMigrationNumber(tag), directory / (tag + ".sql")});
+    files.back().is_drizzle = true;
     if (paths.erase(files.back().path) == 0) {
       return MakeError(StatusCode::kInvalidArgument, "{} is missing, or is listed twice in {}",
                        files.back().path.string(), journal_path.string());

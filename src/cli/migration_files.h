@@ -12,7 +12,8 @@ struct MigrationFile {
   std::string id;      // The name of the file without its suffix, or that of its directory.
   std::string number;  // The start of `id`, such as "0042" or "2030-01-31". Can be empty.
   std::filesystem::path path;
-  Status ambiguity;  // Not ok if the name can be a down file's, or can imply another order.
+  Status ambiguity;         // Not ok if the name can be a down file's, or can imply another order.
+  bool is_drizzle = false;  // Drizzle's journal lists it.
 };
 
 // Returns the number that `name` starts with, or an empty string.

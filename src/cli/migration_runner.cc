@@ -103,9 +103,12 @@ class MigrationAttempt {
 
 }  // namespace
 
-Status MigrationTransaction::RunSql(const std::string& sql) const {
+Status MigrationTransaction::RunSql(const std::string& sql,
+                                    bool disables_foreign_key_actions) const {
   announced_sql = sql;
-  return RunStatements(connection, sql, visit_row, {.is_transaction_implicit = true});
+  return RunStatements(connection, sql, visit_row,
+                       {.is_transaction_implicit = true,
+                        .disables_foreign_key_actions = disables_foreign_key_actions});
 }
 
 Status MigrationTransaction::RecordId(const std::string& id, const std::string& sql_hash) const {

@@ -12,7 +12,7 @@ enum class StepOutcome { kSkipped, kDone, kHasNextStep };
 
 // An open transaction, which the runner commits.
 struct MigrationTransaction {
-  Status RunSql(const std::string& sql) const;
+  Status RunSql(const std::string& sql, bool disables_foreign_key_actions = false) const;
   Status RecordId(const std::string& id, const std::string& sql_hash) const;
 
   Connection& connection;

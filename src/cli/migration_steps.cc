@@ -164,7 +164,9 @@ Result<StepOutcome> ApplyNextMigration(std::span<const DirectoryMigration> migra
   }
   const DirectoryMigration& migration = migrations[index];
   if (!allows_out_of_order) RETURN_IF_ERROR(CheckHasNoLaterRecord(migration.id, other_records));
-  Status status = HasStatement(migration.sql) ? transaction.RunSql(migration.sql) : Status();
+  Status status = HasStatement(migration.sql)
+                      ? transaction.RunSql(migration.sql, migration.is_drizzle)
+                      : Status();
   if (status.ok()) status = transaction.RecordId(migration.id, migration.sql_hashes.front());
   if (status.ok()) status = CheckMigrationIdsAreComplete(transaction.connection.GetHandle());
   if (!status.ok()) return status.AddContext("migration " + migration.id);

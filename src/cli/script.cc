@@ -33,6 +33,7 @@ class ScriptRunner {
         foreign_keys_(/*is_on_by_default=*/true, options.is_transaction_implicit) {
     sqlite3_set_authorizer(handle_, AuthorizeAction, this);
     foreign_keys_.SetStreamSetting(handle_, ForeignKeySetting::kDefault);
+    if (options.disables_foreign_key_actions) foreign_keys_.DisableActions();
   }
   ScriptRunner(const ScriptRunner&) = delete;
   ScriptRunner& operator=(const ScriptRunner&) = delete;

@@ -13,6 +13,8 @@ struct ScriptOptions {
   bool takes_writer_lock = false;
   bool is_transaction_implicit = false;  // The caller has begun one, and the SQL must not end it.
   bool defers_commits = false;           // See Connection::SetDefersNextCommit.
+  // See ForeignKeyPolicy::DisableActions.
+  bool disables_foreign_key_actions = false;
   // Optional. Called after each successful statement, with its end. An error stops the script.
   std::function<Status(size_t end_offset)> finish_statement;
 };

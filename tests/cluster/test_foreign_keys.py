@@ -298,6 +298,22 @@ def test_unenforced_write_after_enforced_write_is_checked(client: HranaClient) -
         "COMMIT"]) == ["COMMIT"]
 
 
+@pytest.mark.parametrize("parent_columns, reference, statements", [
+    ("id, PRIMARY KEY(id COLLATE NOCASE)", "parent", []),
+    ("id COLLATE NOCASE PRIMARY KEY", "parent(id)", ["CREATE VIEW parent AS SELECT 'A' AS id"])])
+def test_check_finds_parent_rows_as_sqlite_does(client: HranaClient, parent_columns: str,
+                                                reference: str, statements: list[str]) -> None:
+    client.execute_script(f"CREATE TABLE parent({parent_columns}); INSERT INTO parent VALUES ('a');"
+                          f"CREATE TABLE child(parent_id REFERENCES {reference});"
+                          "INSERT INTO child VALUES ('A')")
+    assert list_failed_statements(
+        client, ["BEGIN", "DROP TABLE parent", *statements, "COMMIT"]) == ["COMMIT"]
+
+
+def test_conditional_drop_ignores_missing_schema(client: HranaClient) -> None:
+    assert client.execute("DROP TABLE IF EXISTS missing.items") == []
+
+
 def test_restored_parent_rows_do_not_hide_other_violations(client: HranaClient) -> None:
     client.execute_script(f"{SCHEMA.format(action=f'NO ACTION {DEFERRED}')};"
                           f"CREATE TABLE other(item_id REFERENCES items {DEFERRED})")

@@ -69,6 +69,8 @@ std::optional<QualifiedTableName> FindDroppedTable(sqlite3* connection, SqlToken
   QualifiedTableName table = ReadQualifiedTableName(tokenizer);
   if (table.schema_name.empty())
     table.schema_name = FindSchemaOfTable(connection, table.table_name);
+  if (sqlite3_db_readonly(connection, table.schema_name.c_str()) == -1)
+    return std::nullopt;  // No such schema.
   return table;
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "sql/tokenizer.h"
@@ -19,7 +20,8 @@ constexpr size_t kMaxOrphanKeyCount = 250'000;
 
 struct ForeignKeyDefinition {
   ChildTable child;
-  std::string parent_name;  // In lower case.
+  std::string parent_name;        // In lower case.
+  bool has_parent_table = false;  // A view or a virtual table does not count.
   std::vector<std::string> child_columns;
   std::vector<std::string> parent_columns;  // Empty for the primary key.
 };
@@ -91,6 +93,9 @@ class ForeignKeyReader {
       RETURN_IF_ERROR(
           VisitQueryRows(connection_, FormatPragma("foreign_key_list", table_name), add_column));
     }
+    std::set<std::string> lower_case_names;
+    for (const std::string& name : table_names) lower_case_names.insert(ConvertToLowerCase(name));
+    for (auto& key : keys) key.has_parent_table = lower_case_names.contains(key.parent_name);
     return keys;
   }
 
@@ -131,6 +136,7 @@ class ForeignKeyReader {
 
   // Returns no columns if the parent table, or a column of its key, does not exist.
   Result<std::vector<std::string>> ResolveParentColumns(const ForeignKeyDefinition& key) const {
+    if (!key.has_parent_table) return std::vector<std::string>();
     std::map<size_t, std::string> names;  // By the index in the key.
     const auto add_column = [&](sqlite3_stmt* row) {
       enum { kName = 1, kNumberInPrimaryKey = 5 };
@@ -153,6 +159,28 @@ class ForeignKeyReader {
     return columns;
   }
 
+  // Returns the collations of the primary key's index if `key` names no parent columns. SQLite
+  // searches that index even if they are not those of its columns.
+  Result<std::vector<std::string>> ListKeyCollations(const ForeignKeyDefinition& key) const {
+    enum { kIndexName = 1, kOrigin = 3, kCollation };
+    std::vector<std::string> names;
+    if (!key.has_parent_table || !key.parent_columns.empty()) return names;
+    const auto add_collation = [&](sqlite3_stmt* column) {
+      names.push_back(GetColumnString(column, kCollation));
+      return Status();
+    };
+    std::string index_name;
+    RETURN_IF_ERROR(VisitQueryRows(connection_, FormatPragma("index_list", key.parent_name),
+                                   [&](sqlite3_stmt* index) {
+                                     if (GetColumnString(index, kOrigin) == "pk")
+                                       index_name = GetColumnString(index, kIndexName);
+                                     return Status();
+                                   }));
+    RETURN_IF_ERROR(
+        VisitQueryRows(connection_, FormatPragma("index_xinfo", index_name), add_collation));
+    return names;
+  }
+
   // Returns FROM and WHERE clauses. They omit the rows with a NULL in the key.
   Result<std::string> FormatChildRows(const ForeignKeyDefinition& key, ChildRowSet row_set) const {
     const bool has_parent_row = row_set != ChildRowSet::kOrphans;
@@ -165,12 +193,16 @@ class ForeignKeyReader {
       sql += fmt::format(" JOIN {}.{} AS parent ON 1", quoted_schema_name_,
                          QuoteIdentifier(key.parent_name));
     }
+    ASSIGN_OR_RETURN(const auto collations, ListKeyCollations(key));
     std::string parent_value = "NULL";
     for (size_t index = 0; index < parent_columns.size(); ++index) {
       parent_value = "parent." + QuoteIdentifier(parent_columns[index]);
       // A unary plus removes its operand's affinity.
       sql += fmt::format(" AND {}{} = {}child.{}", uses_child_affinity ? "+" : "", parent_value,
                          uses_child_affinity ? "" : "+", QuoteIdentifier(key.child_columns[index]));
+      if (!uses_child_affinity && index < collations.size()) {
+        sql += " COLLATE " + QuoteIdentifier(collations[index]);
+      }
     }
     sql += fmt::format(" WHERE {} {}", parent_value, has_parent_row ? "NOTNULL" : "ISNULL");
     for (const std::string& name : key.child_columns) {
