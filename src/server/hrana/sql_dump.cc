@@ -3,20 +3,28 @@
 #include <simdjson.h>
 
 #include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
 #include "server/api/statement_codec.h"
 #include "server/hrana/single_request.h"
+#include "sql/prepare.h"
 #include "sql/tokenizer.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
 
 constexpr size_t kDumpChunkBytes = 64 * kKiB;
+constexpr size_t kMaxResultColumnCount = 2000;  // SQLITE_MAX_COLUMN.
 
 // Older versions of SQLite misread some numbers in their shortest form.
 std::string FormatRealLiteral(double value) {
   if (std::isinf(value)) return value > 0 ? "1e999" : "-1e999";
+  // SQLite 3.40 misrounds the smallest numbers. A division by a power of two is exact.
+  if (value != 0 && std::abs(value) < 1e-280) {
+    return fmt::format("{0:.17g}/{1}/{1}/{1}", std::ldexp(value, 3 * 62), int64_t{1} << 62);
+  }
   std::string text = fmt::format("{:.17g}", value);
   return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
 }
@@ -25,6 +33,61 @@ std::string FormatRealLiteral(double value) {
 bool CanQuoteText(std::string_view text) {
   return text.find('\0') == std::string_view::npos && text.find('\r') == std::string_view::npos &&
          simdjson::validate_utf8(text.data(), text.size());
+}
+
+// Returns an equivalent of `sql` that the shell reads unchanged. It takes "/" or "go" alone on a
+// line as a semicolon.
+std::string EscapeForShell(std::string_view sql) {
+  std::string escaped;
+  SqlTokenizer tokenizer(sql);
+  const char* previous_end = sql.data();
+  bool is_in_raise = false;  // Older versions of SQLite accept only a literal there.
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    const std::string_view separator(previous_end, token.text.begin());
+    previous_end = token.text.end();
+    escaped += separator;
+    if (token.MatchesAny({"/", "go"}) && separator.find('\n') != std::string_view::npos)
+      escaped += "/**/";
+    is_in_raise = token.Matches("RAISE") || (is_in_raise && !token.Matches(")"));
+    if (token.kind == SqlTokenKind::kString && !is_in_raise &&
+        token.text.find("\r\n") != std::string_view::npos) {
+      std::string marker = "\\r0;";
+      for (int number = 1; token.text.find(marker) != std::string_view::npos; ++number) {
+        marker = fmt::format("\\r{};", ComputeChecksum(token.text, number));
+      }
+      escaped +=
+          fmt::format("(replace({},'{}',char(13)))",
+                      boost::replace_all_copy(std::string(token.text), "\r", marker), marker);
+    } else {
+      escaped += token.text;
+    }
+  }
+  return escaped;
+}
+
+bool HasAutoincrement(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  SqlToken token = tokenizer.ReadToken();
+  while (token && !token.Matches("AUTOINCREMENT")) token = tokenizer.ReadToken();
+  return static_cast<bool>(token);
+}
+
+// Lets `connection` scan tables with a value above a node's limit, or with an application's
+// collation. A scan compares no keys.
+void ConfigureForDump(sqlite3* connection) {
+  sqlite3_limit(connection, SQLITE_LIMIT_LENGTH, INT32_MAX);
+  sqlite3_collation_needed(connection, nullptr, [](void*, sqlite3* caller, int, const char* name) {
+    sqlite3_create_collation(caller, name, SQLITE_UTF8, nullptr,
+                             [](void*, int, const void*, int, const void*) { return 0; });
+  });
+}
+
+Result<std::string> QueryRowid(sqlite3* connection, std::string_view sql) {
+  const StatementHandle statement = PrepareFirstStatement(connection, sql).statement;
+  if (!statement || sqlite3_step(statement.get()) != SQLITE_ROW) {
+    return MakeError(StatusCode::kInternal, "read a rowid: {}", sqlite3_errmsg(connection));
+  }
+  return std::to_string(sqlite3_column_int64(statement.get(), 0));
 }
 
 class SqlDump {
@@ -39,6 +102,11 @@ class SqlDump {
 
   Status WriteDatabase() {
     RETURN_IF_ERROR(QueryTextRows("BEGIN"));
+    // No other stream gets a connection that has run this pragma.
+    RETURN_IF_ERROR(RunStatement("PRAGMA data_version", [](sqlite3_stmt* row) {
+      ConfigureForDump(sqlite3_db_handle(row));
+      return Status();
+    }));
     // Triggers follow the rows, so that they do not fire. sqlite_sequence follows the inserts that
     // change it.
     ASSIGN_OR_RETURN(
@@ -47,6 +115,11 @@ class SqlDump {
                       "NOT NULL ORDER BY type != 'table', name = 'sqlite_sequence', rowid"));
     // After exactly these two statements, the shell allows writes to the schema and shadow tables.
     output_ = "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\n";
+    ASSIGN_OR_RETURN(const TextRows encoding, QueryTextRows("PRAGMA encoding"));
+    if (const std::string& name = encoding.at(0).at(0); name != "UTF-8") {
+      is_utf16_ = true;
+      output_ += fmt::format("PRAGMA encoding='{}';\n", name);
+    }
     // A stored row can fail its CHECK, such as one that compares it with CURRENT_TIMESTAMP.
     output_ += "PRAGMA ignore_check_constraints=ON;\n";
     for (const std::vector<std::string>& object : objects) {
@@ -57,7 +130,7 @@ class SqlDump {
       } else if (object[3] == "0") {
         WriteVirtualTable(name, sql);
       } else if (name == "sqlite_sequence") {
-        RETURN_IF_ERROR(WriteRows(name, "DELETE FROM sqlite_sequence;\n"));
+        RETURN_IF_ERROR(WriteSequences(objects));
       } else if (name == "sqlite_stat1") {
         RETURN_IF_ERROR(WriteRows(name, "ANALYZE sqlite_schema;\n"));
       } else if (!name.starts_with("sqlite_")) {
@@ -108,7 +181,24 @@ class SqlDump {
 
   // A definition can end in a comment, which would hide the semicolon.
   void WriteDefinition(std::string_view sql) {
-    output_.append(ConsumeStatement(sql).text) += ";\n";
+    output_.append(EscapeForShell(ConsumeStatement(sql).text)) += ";\n";
+  }
+
+  // Only a table with AUTOINCREMENT creates sqlite_sequence, which outlives it.
+  Status WriteSequences(const TextRows& objects) {
+    std::set<std::string> names;
+    for (const std::vector<std::string>& object : objects) {
+      names.insert(ConvertToLowerCase(object[1]));
+      if (object[3] == "0" || !HasAutoincrement(object[2])) continue;
+      output_ += "DELETE FROM sqlite_sequence;\n";
+      return WriteRows("sqlite_sequence", "");
+    }
+    std::string name = "_coldpage_dump";
+    while (names.contains(name)) name += '_';
+    return WriteRows("sqlite_sequence",
+                     fmt::format("CREATE TABLE {0}(id INTEGER PRIMARY KEY AUTOINCREMENT);\n"
+                                 "DROP TABLE {0};\nDELETE FROM sqlite_sequence;\n",
+                                 name));
   }
 
   // CREATE VIRTUAL TABLE would need the module, and would create the shadow tables itself.
@@ -121,7 +211,7 @@ class SqlDump {
 
   // Returns the columns that are not generated. They include the rowid unless a column is its
   // alias, since a full-text index with external content refers to it.
-  Result<std::string> ListStoredColumns(const std::string& quoted_name) {
+  Result<std::vector<std::string>> ListStoredColumns(const std::string& quoted_name) {
     const auto query_pragma = [&](const char* pragma) {
       return QueryTextRows(fmt::format("PRAGMA {}({})", pragma, quoted_name));
     };
@@ -145,26 +235,39 @@ class SqlDump {
           std::ranges::any_of(indexes, [](const auto& index) { return index.at(3) == "pk"; });
     }
     if (has_separate_rowid && !rowid_names.empty()) names.insert(names.begin(), rowid_names[0]);
-    return fmt::to_string(fmt::join(names, ","));
+    return names;
   }
 
   // `setup_sql` precedes the first row.
   Status WriteRows(const std::string& table_name, std::string_view setup_sql) {
     const std::string quoted_name = QuoteIdentifier(table_name);
-    ASSIGN_OR_RETURN(const std::string columns, ListStoredColumns(quoted_name));
+    ASSIGN_OR_RETURN(std::vector<std::string> columns, ListStoredColumns(quoted_name));
     const std::string insert_prefix =
-        fmt::format("INSERT INTO {}({}) VALUES", quoted_name, columns);
+        fmt::format("INSERT INTO {}({}) VALUES", quoted_name, fmt::join(columns, ","));
+    // The rowid of a table with the most columns needs a query of its own.
+    std::string rowid_sql;
+    if (columns.size() > kMaxResultColumnCount) {
+      rowid_sql =
+          fmt::format("SELECT min({0}) FROM {1} NOT INDEXED WHERE {0} > ", columns[0], quoted_name);
+      columns.erase(columns.begin());
+    }
+    std::string rowid = "-1e999";
     const auto write_row = [&](sqlite3_stmt* row) -> Status {
-      output_.append(std::exchange(setup_sql, {})).append(insert_prefix);
+      output_.append(std::exchange(setup_sql, {})).append(insert_prefix) += '(';
+      if (!rowid_sql.empty()) {
+        ASSIGN_OR_RETURN(rowid, QueryRowid(sqlite3_db_handle(row), rowid_sql + rowid));
+        output_.append(rowid) += ',';
+      }
       for (int column = 0; column < sqlite3_column_count(row); ++column) {
-        output_ += column == 0 ? '(' : ',';
+        if (column != 0) output_ += ',';
         RETURN_IF_ERROR(WriteValue(row, column));
       }
       output_ += ");\n";
       return FlushFullChunk();
     };
-    return RunStatement(fmt::format("SELECT {} FROM {} NOT INDEXED", columns, quoted_name),
-                        write_row);
+    return RunStatement(
+        fmt::format("SELECT {} FROM {} NOT INDEXED", fmt::join(columns, ","), quoted_name),
+        write_row);
   }
 
   Status WriteValue(sqlite3_stmt* row, int column) {
@@ -176,11 +279,17 @@ class SqlDump {
     } else if (type == SQLITE_FLOAT) {
       output_ += FormatRealLiteral(sqlite3_column_double(row, column));
     } else {
+      // CAST takes the bytes in the database's encoding, and reading the text converts them.
+      std::string stored_bytes;
+      if (is_utf16_ && type == SQLITE_TEXT) {
+        ASSIGN_OR_RETURN(stored_bytes, ReadColumnBytes(row, column, /*is_text=*/false));
+      }
       ASSIGN_OR_RETURN(const std::string_view bytes,
                        ReadColumnBytes(row, column, type == SQLITE_TEXT));
       const bool is_cast = type == SQLITE_TEXT && !CanQuoteText(bytes);
       if (is_cast) output_ += "CAST(";
-      RETURN_IF_ERROR(WriteLiteral(bytes, /*is_blob=*/is_cast || type == SQLITE_BLOB));
+      RETURN_IF_ERROR(WriteLiteral(is_cast && is_utf16_ ? std::string_view(stored_bytes) : bytes,
+                                   /*is_blob=*/is_cast || type == SQLITE_BLOB));
       if (is_cast) output_ += " AS TEXT)";
     }
     return {};
@@ -222,6 +331,7 @@ class SqlDump {
   std::optional<std::string> baton_;
   std::string output_;
   bool has_virtual_table_ = false;
+  bool is_utf16_ = false;
 };
 
 }  // namespace
