@@ -5,7 +5,7 @@ Models testing applications, clients and the core found these. A report's test i
 
 | Report | Symptom | Cause and fix |
 |---|---|---|
-| `application/read_only_pragma_ends_transaction`, `core/read_with_pragma_waits_for_failover` | `PRAGMA integrity_check` ended another client's idle transaction. A read with a pragma waited for a failover. | Every pragma counted as able to commit. `IsReadOnlyPragma` accepts those without an argument, except the three that write, and a list of others. A test runs each of SQLite's pragmas, and checks that an accepted one leaves the file unchanged. |
+| `application/read_only_pragma_ends_transaction`, `core/read_with_pragma_waits_for_failover` | `PRAGMA integrity_check` ended another client's idle transaction. A read with a pragma waited for a failover. | Every pragma counted as able to commit. `IsReadOnlyPragma` accepts those without an argument, except the three that write, and a list of others. A test runs each of SQLite's pragmas, and checks that an accepted one commits nothing. |
 | A read-only token could not read `PRAGMA journal_mode` | `SQLITE_READONLY` | `sqlite3_stmt_readonly` is false for it. The same function now decides. |
 | `clients/pragma_read_not_queued` | A transaction whose first read was a pragma, or a `describe` of a write, got `SQLITE_BUSY`. | Only queries took a lease. Inside a transaction, these do too. |
 | `application/described_pragma_expires_stream` | A stream expired although it had run no pragma. | SQLite applies a setting when it prepares it. `describe` now prepares such a pragma on a scratch connection. |

@@ -122,11 +122,19 @@ class LayeredView final : public ContentView {
     return patches;
   }
 
-  size_t GetMemoryBytes() const override {
+  size_t GetMemoryBytes(std::unordered_set<const void*>* counted_parts) const override {
+    const auto is_uncounted = [&](const void* part) {
+      return counted_parts == nullptr || counted_parts->insert(part).second;
+    };
+    if (!is_uncounted(this)) return 0;
     // The Content, and the copy of its diffs in the log index.
     size_t byte_count = 2 * content_.ByteSizeLong();
-    for (const Layer& layer : state_.layers) byte_count += layer.segment->GetMemoryBytes();
-    for (const auto& entry : state_.log.GetEntries()) byte_count += entry.page->GetMemoryBytes();
+    for (const Layer& layer : state_.layers) {
+      if (is_uncounted(layer.segment.get())) byte_count += layer.segment->GetMemoryBytes();
+    }
+    for (const auto& entry : state_.log.GetEntries()) {
+      if (is_uncounted(entry.page.get())) byte_count += entry.page->GetMemoryBytes();
+    }
     return byte_count;
   }
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <unordered_set>
 #include <vector>
 
 #include "format/content.pb.h"
@@ -76,8 +77,9 @@ class ContentView {
   virtual Bytes GetJoinIndexDirectory() const = 0;
   // The join index patches of the overlay and of each later commit, oldest first.
   virtual std::vector<Bytes> GetJoinIndexPatches() const = 0;
-  // Approximate heap bytes of this view and its segments, stored and decoded.
-  virtual size_t GetMemoryBytes() const = 0;
+  // Approximate heap bytes of this view and its segments, stored and decoded. Views share parts:
+  // with `counted_parts`, this omits those in the set, and inserts the others.
+  virtual size_t GetMemoryBytes(std::unordered_set<const void*>* counted_parts = nullptr) const = 0;
 
   // The rest serves src/pack. Its results depend on the content only, not on earlier reads.
   virtual Result<PagePlacement> GetPlacement(PageNumber page_number) const = 0;

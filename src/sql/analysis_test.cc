@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "util/sqlite_api.h"
+
 namespace coldpage {
 namespace {
 
@@ -11,6 +13,38 @@ TEST(SqlAnalysisTest, QueriesAreRepeatable) {
         "SELECT ';DELETE', \";DROP\", [;x]",
         "WITH a AS (SELECT replace(x, 'into', '')) SELECT * FROM a", "BEGIN; SELECT 1; COMMIT"}) {
     EXPECT_TRUE(AnalyzeSql(sql).is_repeatable) << sql;
+  }
+}
+
+TEST(SqlAnalysisTest, RepeatablePragmasDoNotCommit) {
+  const auto open_database = [](const char* sql) {
+    sqlite3* connection = nullptr;
+    sqlite3_open(":memory:", &connection);
+    EXPECT_EQ(sqlite3_exec(connection, sql, nullptr, nullptr, nullptr), SQLITE_OK);
+    return SqliteHandle(connection);
+  };
+  std::vector<std::string> statements;
+  const auto add_statements = [](void* output, int, char** names, char**) {
+    for (const char* suffix : {"", " = 2", "(t)"}) {
+      static_cast<decltype(statements)*>(output)->push_back(std::string("PRAGMA ") + names[0] +
+                                                            suffix);
+    }
+    return 0;
+  };
+  sqlite3_exec(open_database("").get(), "PRAGMA pragma_list", add_statements, &statements, nullptr);
+  std::erase_if(statements, [](const auto& sql) { return !AnalyzeSql(sql).is_repeatable; });
+  EXPECT_GT(statements.size(), 80U);
+  for (const std::string& sql : statements) {
+    for (const char* schema : {"",
+                               "PRAGMA auto_vacuum = 2; CREATE TABLE t(a UNIQUE); INSERT INTO t "
+                               "VALUES (1), (zeroblob(99999)); DELETE FROM t WHERE a > 1"}) {
+      const SqliteHandle connection = open_database(schema);
+      sqlite3_commit_hook(
+          connection.get(), [](void*) { return 1; }, nullptr);
+      EXPECT_NE(sqlite3_exec(connection.get(), sql.c_str(), nullptr, nullptr, nullptr),
+                SQLITE_CONSTRAINT)
+          << sql;
+    }
   }
 }
 

@@ -284,5 +284,11 @@ TEST_F(SqliteGuardTest, OtherFaultsStayFatal) {
   EXPECT_DEATH(raise(SIGSEGV), "");
 }
 
+TEST_F(SqliteGuardTest, RoundsBlocksUpToWholeWords) {
+  void* const block = sqlite3_malloc(10);
+  EXPECT_EQ(sqlite3_msize(block), 16U);
+  sqlite3_free(block);
+}
+
 }  // namespace
 }  // namespace coldpage

@@ -38,6 +38,8 @@ constexpr Duration kMinQueueDelay = milliseconds(100);
 // requests below this mean cost get many more slots (journal/http-threading.md).
 constexpr Duration kMinScheduledCost = std::chrono::microseconds(200);
 constexpr size_t kUnscheduledSlotFactor = 64;
+// Twice the interval at which an ordinary statement yields.
+constexpr Duration kMaxCheapSliceTime = milliseconds(4);
 constexpr Duration kDispatchInterval = milliseconds(4);
 
 thread_local AdmissionController::Ticket* current_ticket = nullptr;
@@ -204,7 +206,11 @@ AdmissionController::Ticket* AdmissionController::PopTicket(QueueClass queue_cla
   ClassQueue& queue = queues_[queue_class];
   // Requests that lost their slot still count here, so one tenant cannot accumulate them.
   const auto entry = std::ranges::find_if(queue.tenants, [&](const auto& candidate) {
-    return candidate.second->running_count <= max_running_count;
+    const Tenant& tenant = *candidate.second;
+    // Nothing preempts a request inside a slow function, so the mean cost no longer applies.
+    return tenant.running_count <= max_running_count &&
+           (tenant.running_count <= options_.cpu_count + 1 ||
+            now - tenant.slice_start_times.front() <= kMaxCheapSliceTime);
   });
   if (entry == queue.tenants.end()) return nullptr;
   std::list<Ticket*>& tickets = entry->second->waiting_tickets[queue_class];
@@ -293,6 +299,8 @@ void AdmissionController::StartRunning(Ticket& ticket, TimePoint now) {
   ticket.is_running_ = true;
   ticket.state_start_time_ = now;
   ticket.slot_ = slot_holders_.insert(slot_holders_.end(), &ticket);
+  std::list<TimePoint>& start_times = ticket.tenant_->slice_start_times;
+  ticket.slice_ = start_times.insert(start_times.end(), now);
   scan_slot_count_ += ticket.is_scan_;
   running_tenant_count_ += ticket.tenant_->running_count++ == 0;
   SetRunningCount(running_count_ + 1);
@@ -302,6 +310,7 @@ void AdmissionController::StartRunning(Ticket& ticket, TimePoint now) {
 void AdmissionController::StopRunning(Ticket& ticket) {
   if (!std::exchange(ticket.is_running_, false)) return;
   ReleaseSlot(ticket);
+  ticket.tenant_->slice_start_times.erase(ticket.slice_);
   running_tenant_count_ -= --ticket.tenant_->running_count == 0;
   SetRunningCount(running_count_ - 1);
 }

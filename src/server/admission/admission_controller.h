@@ -91,7 +91,8 @@ class AdmissionController {
     bool is_running_ = false;
     // Empty for a running request that did not call AcquireSlot in time.
     std::optional<std::list<Ticket*>::iterator> slot_;
-    TimePoint state_start_time_;  // Of the present wait or time slice.
+    std::list<TimePoint>::iterator slice_;  // In Tenant::slice_start_times, while it runs.
+    TimePoint state_start_time_;            // Of the present wait or time slice.
   };
 
   AdmissionController(Runtime& runtime, LoadMonitor& load_monitor, AdmissionOptions options);
@@ -110,6 +111,7 @@ class AdmissionController {
   struct Tenant {
     size_t request_count = 0;
     size_t running_count = 0;
+    std::list<TimePoint> slice_start_times;  // Of its running requests, oldest first.
     std::array<std::list<Ticket*>, kClassCount> waiting_tickets;
   };
 
@@ -132,7 +134,8 @@ class AdmissionController {
   Status CheckAdmission(const Ticket& ticket, const Tenant& tenant, QueueClass queue_class,
                         TimePoint now) const REQUIRES(mutex_);
   void PushTicket(Ticket& ticket, QueueClass queue_class, TimePoint now) REQUIRES(mutex_);
-  // Skips the tenants with more than `max_running_count` running requests. Can return null.
+  // Skips the tenants with more than `max_running_count` running requests, or with more than
+  // the CPUs need while one of them is late to yield. Can return null.
   Ticket* PopTicket(QueueClass queue_class, size_t max_running_count, TimePoint now)
       REQUIRES(mutex_);
   void Dispatch(TimePoint now) REQUIRES(mutex_);

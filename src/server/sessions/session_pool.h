@@ -10,7 +10,13 @@ namespace coldpage {
 class SessionPool {
  public:
   SessionPool(Engine& engine, SessionOptions options, MemoryBudget& budget, uint64_t max_bytes)
-      : engine_(engine), options_(std::move(options)), budget_(budget), max_bytes_(max_bytes) {}
+      : engine_(engine),
+        options_(std::move(options)),
+        budget_(budget),
+        max_bytes_(max_bytes),
+        reader_snapshots_(budget.GetLimit() / 5 * 2) {
+    options_.reader_snapshots = &reader_snapshots_;
+  }
 
   bool HasIdleSession(const std::string& database_name) const {
     return sessions_.Contains(database_name);
@@ -33,9 +39,10 @@ class SessionPool {
 
  private:
   Engine& engine_;
-  const SessionOptions options_;
+  SessionOptions options_;
   MemoryBudget& budget_;
   const uint64_t max_bytes_;
+  ReaderSnapshots reader_snapshots_;
   IdlePool<SqlSession> sessions_;
 };
 

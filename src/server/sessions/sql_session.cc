@@ -15,6 +15,8 @@ namespace {
 constexpr int kProgressInstructionCount = 500;
 // An idle SQLite connection above this size is not kept for later requests.
 constexpr int64_t kMaxReusedSessionBytes = 4 * kMiB;
+// A shorter request is not counted in ReaderSnapshots, unless its transaction stays open.
+constexpr Duration kMinReaderDuration = std::chrono::milliseconds(20);
 // A message can quote any value.
 constexpr size_t kMaxErrorMessageBytes = 64 * kKiB;
 // For each column. No account covers cached JSON, so it must be smaller than SQLite's own copy.
@@ -61,6 +63,7 @@ SqlSession::SqlSession(Engine& engine, std::string database_name, const SessionO
     : engine_(engine),
       database_name_(std::move(database_name)),
       connection_options_(options.connection),
+      reader_snapshots_(options.reader_snapshots),
       account_(budget, database_name_, options.max_memory_bytes),
       foreign_keys_(options.enforces_foreign_keys) {}
 
@@ -98,6 +101,7 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   account_scope_.emplace(account_, [this] { FailStatement(account_.GetLastError()); });
   request_ = &options;
   has_stepped_ = false;
+  request_start_time_ = engine_.GetRuntime().GetTime();
   write_refusal_ = {};
   check_progress_ = &check_progress;
   // The connection refreshes its schema only outside a transaction, so an empty one begins again.
@@ -127,6 +131,7 @@ Status SqlSession::EndRequest() {
   Status status = connection_->EndRequest();
   has_had_io_error_ |= !status.ok();
   is_read_only_transaction_ &= !IsAutocommit();
+  UpdateReader();
   account_scope_.reset();
   statement_error_ = {};
   return status;
@@ -171,6 +176,19 @@ void SqlSession::FinishStatement(const StatementCall& call, bool was_autocommit,
   }
 }
 
+void SqlSession::UpdateReader() {
+  // A writer reads the newest version.
+  const int state = sqlite3_txn_state(handle_, "main");
+  const auto& request_version = vfs_session_->GetRequestVersion();
+  const DatabaseVersion* version = state == SQLITE_TXN_READ ? &vfs_session_->GetVersion() : nullptr;
+  if (state == SQLITE_TXN_NONE && request_version) version = &*request_version;
+  if (reader_snapshots_ == nullptr || version == nullptr || !version->snapshot) {
+    reader_.reset();
+  } else if (!reader_ || reader_->GetSnapshot() != version->snapshot) {
+    reader_.emplace(*reader_snapshots_, version->snapshot);
+  }
+}
+
 void SqlSession::CheckProgress(bool is_stepping) {
   if (IsInterrupted() || check_progress_ == nullptr) return;
   interruption_ = (*check_progress_)(is_stepping);
@@ -183,6 +201,16 @@ bool SqlSession::HandleProgress() {
   if (check_progress_ == nullptr || has_halted) return false;
   if (row_counter_) row_counter_->CollectSteps();
   CheckProgress(has_stepped_);
+  if (running_statement_ != nullptr && !IsInterrupted() &&
+      engine_.GetRuntime().GetTime() - request_start_time_ > kMinReaderDuration) {
+    UpdateReader();
+    if (IsReaderExpired()) {
+      interruption_ = {StatusCode::kOverloaded,
+                       "the old versions that the database's readers use exceed the node's memory "
+                       "for them; repeat the transaction"};
+      FailStatement(interruption_);
+    }
+  }
   return !interruption_.ok();
 }
 
@@ -589,6 +617,7 @@ bool SqlSession::ResetForNextStream() {
   const ScopedSqliteAccount account_scope(account_);
   if (!IsAutocommit() && !RunInternalSql("ROLLBACK").ok()) return false;
   if (sqlite3_txn_state(handle_, nullptr) != SQLITE_TXN_NONE) return false;
+  reader_.reset();
   if (account_.GetUsedBytes() <= kMaxReusedSessionBytes) return true;
   sqlite3_db_release_memory(handle_);
   return account_.GetUsedBytes() <= kMaxReusedSessionBytes;

@@ -8,6 +8,7 @@
 #include "server/api/statement_codec.h"
 #include "server/sessions/baton.h"
 #include "server/sessions/foreign_key_policy.h"
+#include "server/sessions/reader_snapshots.h"
 #include "server/sessions/sandbox.h"
 #include "server/sessions/sqlite_account.h"
 #include "server/sessions/statement_cache.h"
@@ -20,8 +21,9 @@ class Session;
 
 struct SessionOptions {
   ConnectionOptions connection;
-  uint64_t max_memory_bytes = 256 * kMiB;  // Of SQLite's allocations for one connection.
-  bool enforces_foreign_keys = true;       // The setting with which each stream starts.
+  uint64_t max_memory_bytes = 256 * kMiB;       // Of SQLite's allocations for one connection.
+  bool enforces_foreign_keys = true;            // The setting with which each stream starts.
+  ReaderSnapshots* reader_snapshots = nullptr;  // Optional. Outlives the session.
 };
 
 // Called for each row. After an error the statement is aborted, and its changes are rolled back.
@@ -91,6 +93,11 @@ class SqlSession {
   bool IsInterrupted() const { return !interruption_.ok(); }
   const std::string& GetDatabaseName() const { return database_name_; }
   uint64_t GetMemoryBytes() const { return account_.GetUsedBytes(); }
+  // See ReaderSnapshots.
+  bool IsReaderExpired() const { return reader_ && reader_->IsExpired(); }
+  bool IsAnyReaderExpired() const {
+    return reader_snapshots_ != nullptr && reader_snapshots_->HasExpiredReader();
+  }
 
   bool HasSessionState() const { return sandbox_.HasSessionState(); }
   // Returns whether the stream has no state other than GetPortableState.
@@ -144,6 +151,8 @@ class SqlSession {
   // Runs SQL that is not the client's.
   Status RunInternalSql(const char* sql);
   ApiError MakeSqliteError(int result_code);
+  // Makes `reader_` that of the version that the session keeps alive.
+  void UpdateReader();
   void CheckProgress(bool is_stepping);
   // Returns whether SQLite should interrupt the running statement.
   bool HandleProgress();
@@ -151,6 +160,8 @@ class SqlSession {
   Engine& engine_;
   const std::string database_name_;
   const ConnectionOptions connection_options_;
+  ReaderSnapshots* const reader_snapshots_;
+  std::optional<ReaderSnapshots::Reader> reader_;
   MemoryAccount account_;
   Sandbox sandbox_;
   ForeignKeyPolicy foreign_keys_;
@@ -177,6 +188,7 @@ class SqlSession {
   std::optional<RowCounter> row_counter_;  // Of `running_statement_`.
   RowCounts row_counts_;
   bool has_stepped_ = false;
+  TimePoint request_start_time_;
   Status interruption_;
   Status statement_error_;  // See FailStatement.
   Status write_refusal_;
