@@ -12,12 +12,15 @@ statement on the attached database names no table, it gets an error that names t
 **R-tree.** A failed write rolls back while the R-tree has a blob open, which counts as a second reader. SQLite
 closes the blob afterwards, and leaves the transaction open. The VFS's last call is the `xUnlock(SHARED)` of that
 rollback. There it now discards the schemas, with `PRAGMA writable_schema=RESET`. The next statement loads them
-again, which ends the old transaction before the statement begins its own. Cost: one schema load after such an error.
+again, which ends the old transaction before the statement begins its own. That load ends nothing after a `BEGIN`. So the
+page cache is emptied too, and such a transaction's first read fails if its version is outdated. Cost: one schema load
+or manifest read after such an error.
 
-Rejected: resetting the blob's statement leaves its handle with a freed cursor. Dropping the page cache misses
+Rejected: resetting the blob's statement leaves its handle with a freed cursor. Only dropping the page cache misses
 statements that return a row before their first read.
 
-**Not fixed.** If the R-tree is in another file and the statement only reads the Coldpage database, SQLite makes
+**Not fixed.** A read of only page 1 that needs no schema, such as `PRAGMA user_version`, is still outdated once.
+If the R-tree is in another file and the statement only reads the Coldpage database, SQLite makes
 no call of this VFS at the rollback. An authorizer that denies the pragma also keeps the old behavior.
 
 **Tests.** The regression tests of those names, and `ConnectionStateTest.FailedRtreeWriteLeavesNoStaleTransaction`.

@@ -91,7 +91,21 @@ ApplicationFile::~ApplicationFile() {
   });
 }
 
+// BEGIN continues the transaction of the failed statement, and takes no lock.
+Status ApplicationFile::ValidateKeptTransaction() {
+  sqlite3* const connection = GetHost().GetHandle();
+  if (!has_kept_transaction_ || sqlite3_get_autocommit(connection) != 0) return {};
+  has_kept_transaction_ = false;
+  // A blob that is still open is the application's, which expects its version.
+  if (std::ranges::any_of(ListBusyStatements(connection), IsReadOnlyBlob)) return {};
+  ASSIGN_OR_RETURN(const DatabaseVersion current, GetSession().ReadCurrentVersion());
+  if (current.state_id == GetSession().GetVersion().state_id) return {};
+  return {StatusCode::kStaleSnapshot,
+          "SQLite has kept the outdated version of a failed statement; retry the transaction"};
+}
+
 int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
+  if (Status status = ValidateKeptTransaction(); !status.ok()) FailTransaction(std::move(status));
   if (offset >= kDatabaseHeaderSize && offset + output.size() <= serialized_image_.size()) {
     serialized_image_.copy(output.data(), output.size(), offset);
     return SQLITE_OK;
@@ -157,7 +171,7 @@ int ApplicationFile::Unlock(int level) {
   if (std::exchange(reads_opening_version_, false)) std::ignore = EndRequest();
   const bool is_rollback = !std::exchange(is_committing_, false) && level == SQLITE_LOCK_SHARED;
   // After a failed read the statement can still be running, and SQLite rolls back again at its end.
-  if (is_rollback && GetTransactionError().ok()) GetHost().CompleteRollback();
+  has_kept_transaction_ = is_rollback && GetTransactionError().ok() && GetHost().CompleteRollback();
   return result_code;
 }
 

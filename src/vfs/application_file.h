@@ -46,6 +46,7 @@ class ApplicationFile final : public DatabaseFile {
  private:
   static Result<std::unique_ptr<ApplicationFile>> Create(const Source& source);
   bool CanReadOpeningVersion() const;
+  Status ValidateKeptTransaction();
   // Returns a result code.
   int ReadImageForSerialization();
   Status BeginWrite(Duration lock_timeout) override;
@@ -59,7 +60,8 @@ class ApplicationFile final : public DatabaseFile {
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;
-  TimePoint opening_time_;  // When sqlite3_open returned.
+  TimePoint opening_time_;             // When sqlite3_open returned.
+  bool has_kept_transaction_ = false;  // See HostConnection::CompleteRollback.
   bool is_loading_header_ = false;
   bool reads_opening_version_ = false;  // In the current transaction.
   std::string serialized_image_;        // The whole file, during sqlite3_serialize.

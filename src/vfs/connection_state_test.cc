@@ -110,6 +110,11 @@ TEST_F(ConnectionStateTest, FailedRtreeWriteLeavesNoStaleTransaction) {
     EXPECT_EQ(sqlite3_column_int(query.get(), 0), ++row_count);
     sqlite3_reset(query.get());
   }
+  EXPECT_EQ(TrySql(connection.get(), "INSERT INTO boxes VALUES (2, 0, 1), (1, 0, 1)"),
+            SQLITE_CONSTRAINT);
+  RunSql(Open().get(), MakeInsertSql(1));
+  EXPECT_EQ(TrySql(connection.get(), "BEGIN; SELECT count(*) FROM t"), SQLITE_IOERR_READ);
+  EXPECT_EQ(RunSql(connection.get(), "BEGIN; SELECT count(*) FROM t"), "3");
 }
 
 }  // namespace

@@ -95,20 +95,20 @@ Status HostConnection::ResetAllLockingModes() const {
           "the local one, as in PRAGMA main.locking_mode=EXCLUSIVE"};
 }
 
-void HostConnection::CompleteRollback() const {
+bool HostConnection::CompleteRollback() const {
   std::vector<sqlite3_stmt*> statements = ListBusyStatements(GetHandle());
-  const size_t blob_count = std::erase_if(statements, [](sqlite3_stmt* statement) {
-    return sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) == 0 &&
-           sqlite3_stmt_readonly(statement) != 0;
-  });
+  const size_t blob_count = std::erase_if(statements, IsReadOnlyBlob);
   // Any other statement, such as ROLLBACK, ends the transaction when it ends.
-  if (blob_count == 0 || statements.size() != 1 || sqlite3_stmt_readonly(statements[0]) != 0)
-    return;
+  if (blob_count == 0 || statements.size() != 1 || sqlite3_stmt_readonly(statements[0]) != 0) {
+    return false;
+  }
   // Every statement then loads the schema first, with a query whose end unlocks the file.
   int is_schema_writable = 0;
   sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, -1, &is_schema_writable);
   SetPragma("writable_schema=RESET");
   sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_schema_writable, nullptr);
+  sqlite3_db_release_memory(GetHandle());
+  return true;
 }
 
 bool HostConnection::HasTransaction() const {

@@ -41,8 +41,9 @@ class HostConnection {
   // Fails if that would also end the exclusive mode of a local file.
   Status ResetAllLockingModes() const;
   // Called during a rollback. If a failed statement causes it while a virtual table has a blob
-  // open, SQLite keeps the read transaction. This makes the next statement end it before it reads.
-  void CompleteRollback() const;
+  // open, SQLite keeps the read transaction. Returns true in that case, and makes the next
+  // statement in autocommit mode end it before it reads a table.
+  bool CompleteRollback() const;
   bool HasTransaction() const;
   bool HasOtherWriteTransaction() const;
   // Returns whether SQLite commits a local database before this one.

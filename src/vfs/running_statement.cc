@@ -118,6 +118,11 @@ bool HasBusyStatement(sqlite3* connection, std::string_view keyword) {
   });
 }
 
+bool IsReadOnlyBlob(sqlite3_stmt* statement) {
+  return sqlite3_sql(statement) == nullptr && sqlite3_column_count(statement) == 0 &&
+         sqlite3_stmt_readonly(statement) != 0;
+}
+
 sqlite3_stmt* FindRunningStatement(sqlite3* connection) {
   return FindBusyStatement(connection, HasNoRow);
 }

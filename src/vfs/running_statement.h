@@ -15,6 +15,7 @@ namespace coldpage {
 std::vector<sqlite3_stmt*> ListBusyStatements(sqlite3* connection);
 // Returns whether one of them starts with `keyword`.
 bool HasBusyStatement(sqlite3* connection, std::string_view keyword);
+bool IsReadOnlyBlob(sqlite3_stmt* statement);
 
 // Returns the statement that is inside sqlite3_step, or null during a prepare or a backup.
 sqlite3_stmt* FindRunningStatement(sqlite3* connection);
