@@ -6,6 +6,7 @@
 #include "cli/serve_command.h"
 #include "server/monitoring/crash_reporter.h"
 #include "sqlite_guard/sqlite_guard.h"
+#include "util/file_descriptor.h"
 #include "util/linked_sqlite.h"
 
 namespace {
@@ -24,6 +25,7 @@ void ResetInheritedSignals() {
 // NOLINTNEXTLINE(bugprone-exception-escape): only a programming error in an option throws.
 int main(int argc, char** argv) {
   ResetInheritedSignals();
+  coldpage::ReserveStandardDescriptors();
   coldpage::RequireBundledSqliteVersion();
   coldpage::InitializeLinkedSqlite();
   coldpage::InstallCrashHandler();

@@ -16,7 +16,7 @@ constexpr size_t kMaxLabelLength = 64;
 }  // namespace
 
 Status ValidateLabel(const std::string& label) {
-  static const std::regex pattern("(?![0-9]+$)[A-Za-z0-9][A-Za-z0-9._-]*");
+  static const std::regex& pattern = *new std::regex("(?![0-9]+$)[A-Za-z0-9][A-Za-z0-9._-]*");
   if (label.size() <= kMaxLabelLength && std::regex_match(label, pattern)) return {};
   return MakeError(StatusCode::kInvalidArgument,
                    "label {:?} must match [A-Za-z0-9][A-Za-z0-9._-]{{0,63}} and not be a number",
@@ -24,7 +24,7 @@ Status ValidateLabel(const std::string& label) {
 }
 
 std::optional<int64_t> ParseTime(const std::string& text) {
-  static const std::regex pattern(
+  static const std::regex& pattern = *new std::regex(
       R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(?:\.(\d+))?)"
       R"((?:[Zz]|([+-])([01]\d|2[0-3]):([0-5]\d)))");
   std::smatch match;

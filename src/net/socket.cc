@@ -11,6 +11,7 @@
 #include <unistd.h>
 
 #include "util/bytes.h"
+#include "util/file_descriptor.h"
 
 namespace coldpage {
 namespace {
@@ -43,7 +44,8 @@ Result<std::unique_ptr<Socket>> Socket::Connect(const Address& address,
   ASSIGN_OR_RETURN(const ResolvedAddresses addresses, ResolveAddress(address));
   Status error;
   for (const addrinfo* entry = addresses.get(); entry != nullptr; entry = entry->ai_next) {
-    const int descriptor = ::socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    const int descriptor =
+        FileDescriptor(::socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0)).release();
     if (descriptor < 0) {
       error = MakeErrnoError("create socket");
       continue;
@@ -69,8 +71,9 @@ Result<std::unique_ptr<Socket>> Socket::Connect(const Address& address,
 
 Result<std::unique_ptr<Socket>> Socket::StartConnect(const SocketAddress& address) {
   const auto* const native_address = reinterpret_cast<const sockaddr*>(address.bytes.data());
-  const int descriptor =
-      ::socket(native_address->sa_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  const int descriptor = FileDescriptor(::socket(native_address->sa_family,
+                                                 SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0))
+                             .release();
   if (descriptor < 0) return MakeErrnoError("create socket");
   auto socket = std::make_unique<Socket>(descriptor);
   socket->is_blocking_ = false;

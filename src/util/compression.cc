@@ -4,6 +4,8 @@
 
 #include <memory>
 
+#include "util/thread_instance.h"
+
 namespace coldpage {
 namespace {
 
@@ -12,34 +14,42 @@ struct ContextDeleter {
   void operator()(ZSTD_DCtx* context) const { ZSTD_freeDCtx(context); }
 };
 
+template <typename Context>
+Context* GetThreadContext(Context* (*create_context)()) {
+  auto& context = GetThreadInstance<std::unique_ptr<Context, ContextDeleter>>();
+  if (!context) context.reset(create_context());
+  if (!context) throw std::bad_alloc();
+  return context.get();
+}
+
 }  // namespace
 
 std::string Compress(std::string_view input, int level, std::string_view prefix) {
-  thread_local const std::unique_ptr<ZSTD_CCtx, ContextDeleter> context(ZSTD_createCCtx());
-  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_and_parameters);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
-  if (!prefix.empty()) ZSTD_CCtx_refPrefix(context.get(), prefix.data(), prefix.size());
+  ZSTD_CCtx* const context = GetThreadContext(ZSTD_createCCtx);
+  ZSTD_CCtx_reset(context, ZSTD_reset_session_and_parameters);
+  ZSTD_CCtx_setParameter(context, ZSTD_c_compressionLevel, level);
+  if (!prefix.empty()) ZSTD_CCtx_refPrefix(context, prefix.data(), prefix.size());
   std::string frame(ZSTD_compressBound(input.size()), '\0');
   const size_t frame_size =
-      ZSTD_compress2(context.get(), frame.data(), frame.size(), input.data(), input.size());
+      ZSTD_compress2(context, frame.data(), frame.size(), input.data(), input.size());
   COLDPAGE_CHECK(!ZSTD_isError(frame_size));
   frame.resize(frame_size);
   return frame;
 }
 
 Result<std::string> Decompress(std::string_view frame, size_t max_bytes, std::string_view prefix) {
-  thread_local const std::unique_ptr<ZSTD_DCtx, ContextDeleter> context(ZSTD_createDCtx());
+  ZSTD_DCtx* const context = GetThreadContext(ZSTD_createDCtx);
   // The error values of ZSTD_getFrameContentSize are the two largest integers.
   const uint64_t content_size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (content_size >= ZSTD_CONTENTSIZE_ERROR || content_size > max_bytes) {
     return MakeError(StatusCode::kCorrupt, "zstd frame has no content size within max_bytes={}",
                      max_bytes);
   }
-  ZSTD_DCtx_reset(context.get(), ZSTD_reset_session_and_parameters);
-  if (!prefix.empty()) ZSTD_DCtx_refPrefix(context.get(), prefix.data(), prefix.size());
+  ZSTD_DCtx_reset(context, ZSTD_reset_session_and_parameters);
+  if (!prefix.empty()) ZSTD_DCtx_refPrefix(context, prefix.data(), prefix.size());
   std::string content(content_size, '\0');
-  const size_t result = ZSTD_decompressDCtx(context.get(), content.data(), content.size(),
-                                            frame.data(), frame.size());
+  const size_t result =
+      ZSTD_decompressDCtx(context, content.data(), content.size(), frame.data(), frame.size());
   if (result != content_size) {
     return MakeError(StatusCode::kCorrupt, "malformed zstd frame: {}", ZSTD_getErrorName(result));
   }

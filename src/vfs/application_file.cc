@@ -200,6 +200,7 @@ Status ApplicationFile::UpgradeToWrite() {
 }
 
 Status ApplicationFile::SaveChanges(PageChanges& changes) {
+  RETURN_IF_ERROR(CheckStoresAreOpen());
   Status status = DatabaseFile::SaveChanges(changes);
   // In the same epoch, nobody has replaced this writer: its takeover lost to a write of the owner.
   // The upgrade succeeds only if that has changed no page.

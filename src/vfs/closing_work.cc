@@ -1,9 +1,24 @@
 #include "vfs/closing_work.h"
 
+#include <atomic>
+
 #include "util/exceptions.h"
 #include "util/future.h"
 
 namespace coldpage {
+namespace {
+
+std::atomic<bool> are_stores_closed = false;
+
+}  // namespace
+
+void MarkStoresClosed() { are_stores_closed = true; }
+
+Status CheckStoresAreOpen() {
+  if (!are_stores_closed) return {};
+  return {StatusCode::kUnsupported,
+          "the process is exiting and has closed the store; commit before main returns"};
+}
 
 void RunClosingWork(Engine& engine, Task task) {
   constexpr Duration kStoreCheckInterval = std::chrono::milliseconds(100);

@@ -9,4 +9,8 @@ namespace coldpage {
 // call.
 void RunClosingWork(Engine& engine, Task task);
 
+// Called when the process's exit has closed the stores. CheckStoresAreOpen then returns an error.
+void MarkStoresClosed();
+Status CheckStoresAreOpen();
+
 }  // namespace coldpage

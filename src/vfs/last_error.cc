@@ -4,6 +4,7 @@
 
 #include "util/log.h"
 #include "util/sqlite_api.h"
+#include "util/thread_instance.h"
 
 namespace coldpage {
 namespace {
@@ -22,8 +23,10 @@ int ReportError(int result_code, Status cause) {
 }
 
 Status& GetLastError() {
-  thread_local Status last_error;
-  return last_error;
+  struct LastError {
+    Status status;
+  };
+  return GetThreadInstance<LastError>().status;
 }
 
 void EnableErrorLogging() { logs_errors = true; }

@@ -4,6 +4,7 @@
 #include <map>
 #include <thread>
 
+#include "util/file_descriptor.h"
 #include "util/fork_safety.h"
 #include "util/log.h"
 #include "util/mutex.h"
@@ -29,6 +30,7 @@ struct Registry {
 Registry& GetRegistry() { return GetProcessInstance<Registry>(); }
 
 void ShutDownEngines() {
+  MarkStoresClosed();
   // The thread-local objects of the exiting thread are already destroyed.
   std::thread([] {
     const MutexLock lock(GetRegistry().mutex);
@@ -109,6 +111,7 @@ Result<Engine*> GetProcessEngine(StoreSettings settings) {
   ASSIGN_OR_RETURN(settings.url, ResolveStoreUrl(settings.url));
   const std::string key = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
   EnableForkSafety();
+  ReserveStandardDescriptors();
   Registry& registry = GetRegistry();
   const MutexLock lock(registry.mutex);
   if (const auto found = registry.engines.find(key); found != registry.engines.end()) {

@@ -5,6 +5,7 @@
 #include "pack/sqlite_file.h"
 #include "pack/sqlite_locks.h"
 #include "util/sqlite_api.h"
+#include "util/thread_instance.h"
 #include "version/build_version.h"
 #include "vfs/extension/engine_registry.h"
 #include "vfs/last_error.h"
@@ -153,7 +154,10 @@ COLDPAGE_API int coldpage_fork(const char* store_url, const char* source_name,
 }
 
 COLDPAGE_API const char* coldpage_get_last_error() {
-  thread_local std::string text;
+  struct LastErrorText {
+    std::string text;
+  };
+  std::string& text = GetThreadInstance<LastErrorText>().text;
   if (GetLastError().ok()) return nullptr;
   text = GetLastError().ToString();
   return text.c_str();
