@@ -157,6 +157,7 @@ int Sandbox::Authorize(int action, const char* first, const char* second, const 
       return Deny(fmt::format("function {} is not allowed on a node", second));
     case SQLITE_INSERT:  // Every temporary object is a row of the temporary schema table.
       has_session_state_ |= IsTemporarySchema(schema_name);
+      may_have_changed_fts5_config_ |= is_stepping_ && std::string_view(first).ends_with("_config");
       return SQLITE_OK;
     default:
       return SQLITE_OK;

@@ -27,6 +27,8 @@ class Sandbox {
   bool HasSessionState() const { return has_session_state_; }
   // Returns whether SQL has prepared an ANALYZE, which PRAGMA optimize can do too.
   bool HasPreparedAnalyze() const { return has_prepared_analyze_; }
+  // FTS5 keeps its options on the connection, even if their transaction is rolled back.
+  bool MayHaveChangedFts5Config() const { return may_have_changed_fts5_config_; }
   // Lowers to `max_bytes` each larger cache_size that SQL has set since the last call. SQLite lets
   // a page cache and each sorter grow to that size, and fails if it cannot allocate it.
   void LimitCacheSizes(sqlite3* connection, int64_t max_bytes);
@@ -47,6 +49,7 @@ class Sandbox {
   bool ignores_settings_ = false;
   bool has_session_state_ = false;
   bool has_prepared_analyze_ = false;
+  bool may_have_changed_fts5_config_ = false;
   std::string denial_reason_;
 };
 

@@ -1,6 +1,7 @@
 #include "server/sessions/sql_session.h"
 
 #include "server/api/statement_codec.h"
+#include "server/sessions/fts5_state.h"
 #include "server/sessions/pragma_reply.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
@@ -250,6 +251,9 @@ std::optional<ApiError> SqlSession::PrepareFirst(std::string_view& sql,
                                                  PreparedStatement& prepared) {
   if (HandleProgress()) return ToApiError(interruption_);
   was_last_statement_begin_ = false;  // A pragma takes effect when it is prepared.
+  if (const int code = connection_->RefreshSchema(); code != SQLITE_OK) {
+    return MakeSqliteError(code);
+  }
   const char* const text_start = sql.data();
   sandbox_.TakeActions();
   PrepareResult result = PrepareFirstStatement(handle_, sql);
@@ -460,6 +464,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
     if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;
   }
 
+  if (prepared.actions.checks_integrity && !is_explain) {
+    const int result_code = DiscardFts5Structures(handle_);
+    if (result_code != SQLITE_OK) return {MakeSqliteError(result_code)};
+  }
   connection_->SetDefersNextCommit(call.defers_commit);
   const uint32_t earlier_step_count = sqlite3_stmt_status(statement, SQLITE_STMTSTATUS_VM_STEP, 0);
   StatementResult result = StepWithForeignKeyPolicy(call, prepared, remaining_sql);
@@ -612,6 +620,7 @@ bool SqlSession::ResetForNextStream() {
   if (!CheckNotAbandoned(handle_).ok()) return false;
   if (IsInterrupted() || has_had_io_error_ || has_written_empty_database_ || !IsStreamPortable())
     return false;
+  if (sandbox_.MayHaveChangedFts5Config()) return false;
   // Once SQLite has opened the temporary database, PRAGMA database_list shows it.
   if (sqlite3_db_readonly(handle_, "temp") != -1) return false;
   const ScopedSqliteAccount account_scope(account_);

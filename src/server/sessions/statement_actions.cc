@@ -8,6 +8,11 @@
 namespace coldpage {
 
 void StatementActions::RecordAction(int action, const char* first, const char* second) {
+  // As a table, the pragma's name has a prefix.
+  if ((action == SQLITE_PRAGMA || action == SQLITE_READ) && first != nullptr) {
+    checks_integrity |= sqlite3_strlike("%integrity_check", first, 0) == 0 ||
+                        sqlite3_strlike("%quick_check", first, 0) == 0;
+  }
   switch (action) {
     case SQLITE_READ:
       reads_table = true;

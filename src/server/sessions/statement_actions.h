@@ -13,6 +13,7 @@ struct StatementActions {
   bool reads_table = false;
   bool reads_table_without_columns = false;
   bool calls_count = false;
+  bool checks_integrity = false;
   bool begins_transaction = false;
   bool begins_savepoint = false;
   bool ends_transaction = false;  // COMMIT, END, or ROLLBACK without TO.
