@@ -30,6 +30,14 @@ def test_nodes_match_sqlite(build_directory: Path, first_seed: int) -> None:
     assert {"contended_writes", "refused_commits", "replaced_nodes"} <= counts.keys()
 
 
+@pytest.mark.parametrize("seed", [1150306, *(
+    pytest.param(seed, marks=pytest.mark.xfail(reason="journal/bug-sqlite-differences.md"))
+    for seed in (90313, 710111, 932050, 1040691, 1041942))])
+def test_reported_session_matches_sqlite(build_directory: Path, seed: int) -> None:
+    run_session_test(build_directory, "--first-seed", str(seed), "--statements", "1",
+                     "--minimize-timeout-s", "0")
+
+
 def test_nodes_match_sqlite_on_delayed_store(build_directory: Path) -> None:
     output = run_session_test(build_directory, "--store-profile", "reference", "--statements", "1")
     assert parse_counts(output)["sessions"] == 1

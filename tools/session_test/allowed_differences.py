@@ -146,9 +146,12 @@ class AllowedDifferences:
         return Counter(key for key, _, _ in self.list_child_rows(parent_name, has_parent=False))
 
     def has_new_orphans(self) -> bool:
+        names = set(self.orphans_before_drop)
+        if self.checks_all_tables:
+            names |= {str(name) for name, in self.connection.query_rows(PARENT_NAMES_SQL)}
         return not self.has_restored_parents and any(
-            self.count_orphans(name) - orphans
-            for name, orphans in self.orphans_before_drop.items())
+            self.count_orphans(name) - self.orphans_before_drop.get(name, Counter())
+            for name in names)
 
     def drop_parent_table(self, statement: Statement, name: str, actions: set[str]) -> Outcome:
         self.connection.describe_statement(statement.sql)  # It compiles the children's triggers.

@@ -16,11 +16,14 @@ Result<std::unique_ptr<SqlSession>> SessionPool::OpenSession(const std::string& 
 
 void SessionPool::ReleaseSession(std::unique_ptr<SqlSession> session) {
   // Other connections keep their statistics after ANALYZE, which need not change the schema.
+  const size_t name_hash = std::hash<std::string>()(session->GetDatabaseName());
+  std::atomic<TimePoint>& analysis_time = analysis_times_[name_hash % analysis_times_.size()];
   if (session->HasPreparedAnalyze()) {
+    analysis_time = engine_.GetRuntime().GetTime();
     CloseIdleSessions(session->GetDatabaseName());
     return;
   }
-  if (!session->ResetForNextStream()) return;
+  if (session->GetOpenTime() < analysis_time.load() || !session->ResetForNextStream()) return;
   const std::string& database_name = session->GetDatabaseName();
   const uint64_t byte_count = session->GetMemoryBytes() + kSessionOverheadBytes;
   sessions_.Add(database_name, std::move(session), byte_count);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "server/sessions/sql_session.h"
 #include "util/idle_pool.h"
 
@@ -42,6 +44,8 @@ class SessionPool {
   SessionOptions options_;
   MemoryBudget& budget_;
   const uint64_t max_bytes_;
+  // When the last stream with an ANALYZE ended, by the hash of its database's name.
+  std::array<std::atomic<TimePoint>, 1024> analysis_times_{};
   ReaderSnapshots reader_snapshots_;
   IdlePool<SqlSession> sessions_;
 };

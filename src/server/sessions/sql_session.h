@@ -108,6 +108,7 @@ class SqlSession {
   PortableStreamState GetPortableState() const;
   // Each stream starts with this call.
   Status SetPortableState(const PortableStreamState& state);
+  TimePoint GetOpenTime() const { return open_time_; }
   bool HasPreparedAnalyze() const { return sandbox_.HasPreparedAnalyze(); }
   // Releases memory. Returns false if the session cannot be reused.
   bool ResetForNextStream();
@@ -158,6 +159,7 @@ class SqlSession {
   bool HandleProgress();
 
   Engine& engine_;
+  const TimePoint open_time_ = engine_.GetRuntime().GetTime();
   const std::string database_name_;
   const ConnectionOptions connection_options_;
   ReaderSnapshots* const reader_snapshots_;
