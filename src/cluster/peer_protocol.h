@@ -46,7 +46,9 @@ inline constexpr std::string_view kLeavePath = "/internal/leave";
 inline constexpr std::string_view kProbePath = "/internal/probe";
 inline constexpr std::string_view kIndirectProbePath = "/internal/indirect-probe";
 inline constexpr std::string_view kCrashesPath = "/internal/crashes";
-// Followed by a baton.
+inline constexpr std::string_view kDatabaseCrashesPath = "/internal/database-crashes";
+// Each is followed by a baton.
+inline constexpr std::string_view kRenewStreamPathPrefix = "/internal/renew-stream/";
 inline constexpr std::string_view kCloseStreamPathPrefix = "/internal/close-stream/";
 
 // After this many nodes have failed to run a request, it goes only to the database's owner.

@@ -1,8 +1,11 @@
 #include "cluster/request_quarantine.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <charconv>
 
+#include "cluster/crash_report.h"
 #include "cluster/peer_protocol.h"
 #include "util/log.h"
 
@@ -11,14 +14,8 @@ namespace {
 
 // The key of a refused request is this prefix and its fingerprint.
 constexpr std::string_view kQuarantinePrefix = "quarantine/";
-constexpr Duration kReportTimeout = std::chrono::milliseconds(200);
 
 thread_local uint64_t thread_fingerprint = 0;
-
-FetchOptions MakeQuarantineFetchOptions() {
-  return {.context = {.priority = Priority::kControl, .reason = "quarantine"},
-          .timeout = std::chrono::seconds(2)};
-}
 
 std::string FormatRecordKey(const CrashRecord& record) {
   return fmt::format("{}{:016x}", kQuarantinePrefix, record.fingerprint);
@@ -36,22 +33,32 @@ bool IsRefused(const CrashRecord& record) {
 
 }  // namespace
 
-RequestQuarantine::Execution::Execution(RequestQuarantine& quarantine, const CrashRecord& record)
+RequestQuarantine::Execution::Execution(RequestQuarantine& quarantine, const CrashRecord& record,
+                                        const std::string& database_name)
     : quarantine_(quarantine) {
+  thread_local const pid_t thread_id = gettid();
   const MutexLock lock(quarantine_.mutex_);
-  record_ = quarantine_.running_records_.insert(quarantine_.running_records_.end(), record);
+  state_ = quarantine_.executions_.insert(
+      quarantine_.executions_.end(),
+      {++quarantine_.execution_count_, record, database_name, thread_id});
   thread_fingerprint = record.fingerprint;
 }
 
 RequestQuarantine::Execution::~Execution() {
   thread_fingerprint = 0;
   const MutexLock lock(quarantine_.mutex_);
-  quarantine_.running_records_.erase(record_);
+  quarantine_.executions_.erase(state_);
 }
 
 uint64_t RequestQuarantine::GetThreadFingerprint() { return thread_fingerprint; }
 
+std::vector<RequestQuarantine::ExecutionState> RequestQuarantine::ListExecutions() const {
+  const MutexLock lock(mutex_);
+  return {executions_.begin(), executions_.end()};
+}
+
 Status RequestQuarantine::LoadRecords() {
+  RETURN_IF_ERROR(databases_.LoadRecords());
   const auto load_page = [this](const StoreResponse& page) -> Status {
     for (const ListedObject& object : page.objects) {
       const std::optional<CrashRecord> record = ParseRecordKey(object.key);
@@ -95,34 +102,33 @@ void RequestQuarantine::ReportCompletedRequest(uint64_t fingerprint) {
 }
 
 void RequestQuarantine::ReportOwnCrash(uint64_t fingerprint) {
-  std::vector<CrashRecord> records = {{fingerprint, CrashRecord::kRefusedCount}};
-  if (fingerprint == 0) {
-    const MutexLock lock(mutex_);
-    records.assign(running_records_.begin(), running_records_.end());
-    for (CrashRecord& record : records) ++record.crash_count;
+  std::vector<CrashRecord> records;
+  for (const ExecutionState& execution : ListExecutions()) {
+    if (fingerprint == 0) {
+      ++records.emplace_back(execution.record).crash_count;
+    } else if (execution.record.fingerprint == fingerprint) {
+      records = {{fingerprint, CrashRecord::kRefusedCount}};
+      // Copies of a request that run before its refusal is known count as one crash.
+      const uint64_t record_id =
+          fingerprint + runtime_.GetWallTime().time_since_epoch() / CrashTable::kRecordLifetime;
+      tasks_.Spawn(
+          [this, record = DatabaseQuarantine::FormatRecord(execution.database_name, record_id)] {
+            databases_.PublishRecord(record);
+          });
+      break;
+    }
   }
   if (!records.empty()) PublishRecords(records);
+  tasks_.WaitForTasks();
 }
 
 void RequestQuarantine::PublishRecords(const std::vector<CrashRecord>& records) {
-  const std::vector<Member> peers = membership_.RankPeers("", SIZE_MAX);
-  const std::string body = EncodeCrashRecords(records);
-  const PeerRequest request{.target = kCrashesPath,
-                            .body = body,
-                            .connect_timeout = kReportTimeout,
-                            .inactivity_timeout = kReportTimeout};
-  std::vector<CrashRecord> refused_records;
-  std::ranges::copy_if(records, std::back_inserter(refused_records), IsRefused);
-  const auto send_request = [&](size_t index) {
-    if (index < refused_records.size()) {
-      StoreRecord(refused_records[index]);
-    } else {
-      transport_.Send(peers[index - refused_records.size()], request);
-    }
-    return Status();
-  };
-  std::ignore = RunInParallel(runtime_, refused_records.size() + peers.size(),
-                              kBroadcastConcurrency, send_request);
+  std::vector<Task> store_tasks;
+  for (const CrashRecord& record : records) {
+    if (IsRefused(record)) store_tasks.emplace_back([this, record] { StoreRecord(record); });
+  }
+  BroadcastCrashReport(runtime_, transport_, membership_, kCrashesPath, EncodeCrashRecords(records),
+                       store_tasks);
 }
 
 Result<StoreResponse> RequestQuarantine::SendStoreRequest(StoreMethod method,

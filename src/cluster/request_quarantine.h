@@ -1,9 +1,11 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <list>
 
 #include "cluster/crash_table.h"
-#include "cluster/membership.h"
+#include "cluster/database_quarantine.h"
 #include "db/task_group.h"
 #include "fetch/fetch_scheduler.h"
 
@@ -19,17 +21,25 @@ namespace coldpage {
 // journal/crash-containment.md.
 class RequestQuarantine {
  public:
+  struct ExecutionState {
+    uint64_t sequence_number = 0;
+    CrashRecord record;
+    std::string database_name;
+    pid_t thread_id = 0;
+  };
+
   // Marks the calling thread as running a request. `record` is the result of CheckRequest.
   class Execution {
    public:
-    Execution(RequestQuarantine& quarantine, const CrashRecord& record);
+    Execution(RequestQuarantine& quarantine, const CrashRecord& record,
+              const std::string& database_name);
     Execution(const Execution&) = delete;
     Execution& operator=(const Execution&) = delete;
     ~Execution();
 
    private:
     RequestQuarantine& quarantine_;
-    std::list<CrashRecord>::iterator record_;
+    std::list<ExecutionState>::iterator state_;
   };
 
   // Returns the fingerprint of the calling thread's Execution, or zero. Async-signal-safe.
@@ -38,6 +48,9 @@ class RequestQuarantine {
   RequestQuarantine(FetchScheduler& scheduler, PeerTransport& transport, Membership& membership)
       : scheduler_(scheduler), transport_(transport), membership_(membership) {}
   ~RequestQuarantine() { tasks_.WaitForTasks(); }
+
+  DatabaseQuarantine& GetDatabaseQuarantine() { return databases_; }
+  std::vector<ExecutionState> ListExecutions() const;
 
   // Reads the stored records, and deletes those that have expired. Blocks.
   Status LoadRecords();
@@ -62,9 +75,11 @@ class RequestQuarantine {
   Membership& membership_;
   Runtime& runtime_ = scheduler_.GetRuntime();
   CrashTable table_;
+  DatabaseQuarantine databases_{scheduler_, transport_, membership_};
   TaskGroup tasks_{runtime_};
   mutable Mutex mutex_;
-  std::list<CrashRecord> running_records_ GUARDED_BY(mutex_);
+  std::list<ExecutionState> executions_ GUARDED_BY(mutex_);
+  uint64_t execution_count_ GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace coldpage

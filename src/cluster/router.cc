@@ -122,6 +122,21 @@ bool Router::IsOwnedRemotely(const RoutedRequest& request) const {
          ChooseOwnerHop(request, FindKnownOwner(engine_, request.database_name)).has_value();
 }
 
+bool Router::IsOwnerDraining(const std::string& database_name) {
+  const auto database = engine_.OpenHandle(database_name);
+  if (!database.ok() || (*database)->CanReadUnderLease() || !AcceptsRequests() ||
+      membership_.GetSuspectedMembers().empty() ||
+      !(*database)->GetReader().GetTracker().Refresh().ok()) {
+    return false;
+  }
+  const std::optional<Member> owner =
+      membership_.FindMember(FindKnownOwner(engine_, database_name).node_id);
+  if (!owner || owner == membership_.GetLocalMember()) return false;
+  const Future<ProbeResult> probe = locator_.JoinDirectProbe(engine_.GetContext(), *owner);
+  return probe.WaitUntil(GetSystemRuntime().GetTime() + kInactivityTimeout) &&
+         probe.WaitForValue() == ProbeResult::kNotServing;
+}
+
 Result<HttpResponse> Router::RouteRequest(RoutedRequest& request, const LocalHandler& run_locally) {
   const RoutingHistory& history = request.history;
   const bool is_for_owner = !history.owner.node_id.empty();

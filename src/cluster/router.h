@@ -66,6 +66,9 @@ class Router {
   // Returns whether RouteRequest would now send `request` to another node that owns its database.
   // False while this node does not serve.
   bool IsOwnedRemotely(const RoutedRequest& request) const;
+  // Returns whether another node owns the database, and replies that it does not serve. Blocks for
+  // a manifest read and a probe, but only while a member is suspected.
+  bool IsOwnerDraining(const std::string& database_name);
 
   // Returns whether this node's heartbeats should make their receivers resend.
   bool IsStalled() const;

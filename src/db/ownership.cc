@@ -18,6 +18,12 @@ constexpr Duration kRunningRequestTimeout = std::chrono::seconds(3);
 constexpr Duration kIncarnationTimeout = std::chrono::seconds(1);
 // A running owner is verified in less time, and its pages would be loaded for nothing.
 constexpr Duration kPageLoadDelay = std::chrono::milliseconds(300);
+// An operator's change lets transactions finish for this long. It is below `takeover_timeout`.
+constexpr Duration kPreemptionDelay = std::chrono::seconds(5);
+
+bool CanPreempt(const AccessRequest& request) {
+  return request.starts_new_epoch && !request.is_background;
+}
 
 }  // namespace
 
@@ -133,9 +139,40 @@ Result<WriterLock> Ownership::LockWriter(Duration timeout, bool is_background) {
                    ToMilliseconds(timeout));
 }
 
+std::shared_ptr<void> Ownership::StartPreemption() {
+  ++preemption_count_;
+  return {this, [](Ownership* self) { --self->preemption_count_; }};
+}
+
+Result<WriterLock> Ownership::LockWriterOrPreempt(const AccessRequest& request) {
+  if (!engine_.IsNode() || !CanPreempt(request))
+    return LockWriter(request.lock_timeout, request.is_background);
+  if (auto lock = LockWriter(kPreemptionDelay, /*is_background=*/false); lock.ok()) return lock;
+  // A change that will be refused, such as the creation of an existing database, ends nothing.
+  if (request.check_manifest)
+    RETURN_IF_ERROR(request.check_manifest(reader_->GetTracker().GetLatest()->manifest));
+  const std::shared_ptr<void> preemption = StartPreemption();
+  return LockWriter(request.lock_timeout, /*is_background=*/false);
+}
+
+Status Ownership::PreemptAndRelease() {
+  const std::shared_ptr<void> preemption = StartPreemption();
+  // Release returns at once while an earlier one waits for this lock.
+  RETURN_IF_ERROR(LockWriter(kReleaseLockTimeout, /*is_background=*/false));
+  return Release(/*is_requested=*/true);
+}
+
+Duration Ownership::GetTakeoverTimeout(const AccessRequest& request) const {
+  const Duration timeout = engine_.options.limits.takeover_timeout;
+  // A client's request waits for a transaction on a draining node as long as for one on this node.
+  const bool is_client_request =
+      engine_.IsNode() && request.live_owner_action <= LiveOwnerAction::kRouteToNode;
+  return is_client_request ? std::max(timeout, request.lock_timeout) : timeout;
+}
+
 Result<WriterLock> Ownership::LockWriterUnlessReleased(const AccessRequest& request) {
   const uint64_t release_count = release_count_;
-  ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriter(request.lock_timeout, request.is_background));
+  ASSIGN_OR_RETURN(WriterLock writer_lock, LockWriterOrPreempt(request));
   MutexLock lock(mutex_);
   if (!request.is_restartable ||
       (state_ != OwnershipState::kReleasing && release_count_ == release_count)) {
@@ -168,7 +205,7 @@ Result<WriteAccess> Ownership::Acquire(const AccessRequest& request) {
     const ManifestPointer latest = reader_->GetTracker().GetLatest();
     writer_lock.head.reset();
     const Status status = WaitForOwner(request, latest->manifest,
-                                       awaited_epoch == latest->manifest.epoch(), deadline);
+                                       awaited_epoch == latest->manifest.epoch(), start_time);
     if (!status.ok()) {
       const MutexLock lock(mutex_);
       if (state_ == OwnershipState::kAcquiring && state_queue_ == nullptr) {
@@ -237,7 +274,8 @@ OwnerLocation Ownership::LocateOwner(const Owner& owner) {
 }
 
 Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& manifest,
-                               bool is_repeated, TimePoint deadline) {
+                               bool is_repeated, TimePoint start_time) {
+  const TimePoint deadline = start_time + GetTakeoverTimeout(request);
   const Owner& owner = manifest.owner();
   const auto make_busy_error = [&](const Status& cause) {
     return MakeError(engine_.is_isolated ? StatusCode::kFenced : StatusCode::kBusy,
@@ -294,9 +332,13 @@ Status Ownership::WaitForOwner(const AccessRequest& request, const Manifest& man
     if (latest->manifest.owner().id() != owner.id()) return {};
   }
   requested_epoch_ = manifest.epoch();
-  const Status status = RequestRelease(
-      engine_, *holder, manifest.database_name(),
-      is_conditional ? ReleaseCondition::kIfClosed : ReleaseCondition::kAlways, has_wait_ended);
+  ReleaseCondition condition =
+      is_conditional ? ReleaseCondition::kIfClosed : ReleaseCondition::kAlways;
+  if (CanPreempt(request) && engine_.runtime.GetTime() >= start_time + kPreemptionDelay) {
+    condition = ReleaseCondition::kPreempt;
+  }
+  const Status status =
+      RequestRelease(engine_, *holder, manifest.database_name(), condition, has_wait_ended);
   // Not kBusy, which callers retry.
   if (status.code() == StatusCode::kPermissionDenied) {
     return {status.code(), make_busy_error(status).message()};
@@ -323,20 +365,30 @@ Result<WriteAccess> Ownership::AcquireForRelease() {
     return IsOwner(manifest) ? Status() : Status(StatusCode::kFenced, "not the owner");
   };
   const TimePoint deadline = engine_.runtime.GetTime() + kRunningRequestTimeout;
+  const auto is_idle = [&]() REQUIRES(mutex_) { return running_request_count_ == 0; };
+  // A draining node starts no request, and its shutdown ends this wait.
+  const auto ignores_deadline = [&] {
+    return engine_.is_draining && !engine_.shutdown.IsSet() && !IsPreempted();
+  };
   for (;;) {
+    MutexLock lock(mutex_);
+    while (ignores_deadline() &&
+           !state_changed_->WaitUntil(lock, engine_.runtime.GetTime() + kManifestPollInterval,
+                                      is_idle)) {
+    }
+    lock.unlock();
     // Requests register under the writer lock, so a count of zero is stable only while it is held.
     ASSIGN_OR_RETURN(WriteAccess access, Acquire({.lock_timeout = kReleaseLockTimeout,
                                                   .is_exclusive = true,
                                                   .check_manifest = check_manifest}));
-    MutexLock lock(mutex_);
-    if (running_request_count_ == 0 || engine_.runtime.GetTime() >= deadline) {
+    lock.lock();
+    if (is_idle() || (engine_.runtime.GetTime() >= deadline && !ignores_deadline())) {
       // An upgrade of a read transaction fails at once on this permit, but waits for the head.
       access.writer_lock.transaction.reset();
       return access;
     }
     access.writer_lock.Release();
-    state_changed_->WaitUntil(lock, deadline,
-                              [&]() REQUIRES(mutex_) { return running_request_count_ == 0; });
+    state_changed_->WaitUntil(lock, deadline, is_idle);
   }
 }
 

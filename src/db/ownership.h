@@ -82,6 +82,11 @@ class Ownership {
   // Writes `owner = none` if this process is the owner, after a bounded wait for the running
   // requests. `is_requested` reserves the database for the process that asked for it. Blocks.
   Status Release(bool is_requested);
+  // As a requested Release, during which IsPreempted is true.
+  Status PreemptAndRelease();
+  // Returns whether an operator's change, which starts a new epoch, has waited for too long. A node
+  // then ends each transaction that holds the writer lock. Takes no lock.
+  bool IsPreempted() const { return preemption_count_ != 0; }
   RunningRequest RegisterRunningRequest();
   // Applies the outcomes of manifest writes and the loss of the lease, and returns the state.
   OwnershipState UpdateState();
@@ -97,6 +102,9 @@ class Ownership {
 
  private:
   void SetState(OwnershipState state, std::string_view reason) REQUIRES(mutex_);
+  // IsPreempted is true while the result exists.
+  std::shared_ptr<void> StartPreemption();
+  Result<WriterLock> LockWriterOrPreempt(const AccessRequest& request);
   // As LockWriter. A restartable request that overlaps a release waits for its end without the
   // lock, and gets kFenced.
   Result<WriterLock> LockWriterUnlessReleased(const AccessRequest& request);
@@ -110,7 +118,8 @@ class Ownership {
                                                     const Owner& identity);
   // Returns when the manifest is worth another look.
   Status WaitForOwner(const AccessRequest& request, const Manifest& manifest, bool is_repeated,
-                      TimePoint deadline);
+                      TimePoint start_time);
+  Duration GetTakeoverTimeout(const AccessRequest& request) const;
   // Returns exclusive access once no request is running, or the wait for that has timed out.
   // Returns kFenced if this process is not the owner.
   Result<WriteAccess> AcquireForRelease();
@@ -120,6 +129,7 @@ class Ownership {
   const uint64_t unleased_writer_id_;
   FifoSemaphore transaction_lock_;
   FifoSemaphore head_lock_;
+  std::atomic<size_t> preemption_count_ = 0;
   std::atomic<uint64_t> release_count_ = 0;
   std::atomic<uint64_t> outdated_version_ = 0;
   mutable Mutex mutex_;

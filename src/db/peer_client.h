@@ -8,10 +8,12 @@
 namespace coldpage {
 
 // Background work requests only the release of a database that its owner does not have open.
-enum class ReleaseCondition { kAlways, kIfClosed };
+// kPreempt also ends the transactions that delay the release. See Ownership::IsPreempted.
+enum class ReleaseCondition { kAlways, kIfClosed, kPreempt };
 
 // Returns the path of a release request, without the database's name.
 constexpr std::string_view GetReleasePathPrefix(ReleaseCondition condition) {
+  if (condition == ReleaseCondition::kPreempt) return "/internal/preempt/";
   return condition == ReleaseCondition::kAlways ? "/internal/release/"
                                                 : "/internal/release-closed/";
 }

@@ -27,6 +27,11 @@ bool IsReleasing(Engine& engine, const std::string& database_name) {
   return database && database->GetOwnership().UpdateState() == OwnershipState::kReleasing;
 }
 
+Status PreemptAndRelease(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  return database->GetOwnership().PreemptAndRelease();
+}
+
 Status CheckNoRoutableOwner(Engine& engine, const std::string& database_name) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   if (database->CanReadUnderLease()) return {};

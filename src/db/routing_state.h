@@ -21,6 +21,9 @@ void ForgetOwner(Engine& engine, const std::string& database_name, uint64_t mani
 uint64_t GetLocalIncarnation(Engine& engine);
 bool IsReleasing(Engine& engine, const std::string& database_name);
 
+// Calls Ownership::PreemptAndRelease. Blocks.
+Status PreemptAndRelease(Engine& engine, const std::string& database_name);
+
 // Reads the manifest, and returns kFenced if another node owns the database and can be reached.
 Status CheckNoRoutableOwner(Engine& engine, const std::string& database_name);
 

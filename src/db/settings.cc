@@ -57,4 +57,29 @@ Status CheckSettingsAllowCommit(const Manifest& manifest, uint64_t base_bytes, u
                    manifest.database_name(), new_bytes, settings.max_bytes());
 }
 
+Status CheckTokenIssueTime(const std::string& database_name, uint64_t revocation_time,
+                           std::optional<uint64_t> issue_time) {
+  if (revocation_time == 0 || issue_time.value_or(UINT64_MAX) > revocation_time) return {};
+  return MakeError(
+      StatusCode::kTokenRevoked,
+      R"(database {:?} was deleted earlier or had its tokens revoked, so a token needs an "iat" above {}.{:03})",
+      database_name, revocation_time / 1000, revocation_time % 1000);
+}
+
+Status CheckTokenIsNotRevoked(Engine& engine, const std::string& database_name,
+                              std::optional<uint64_t> issue_time, bool needs_current_manifest) {
+  if (!issue_time) return {};
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  ManifestTracker& tracker = database->GetReader().GetTracker();
+  const auto check_latest_manifest = [&] {
+    const ManifestPointer latest = tracker.GetLatest();
+    return CheckTokenIssueTime(database_name, latest ? GetTokenRevocationTime(latest->manifest) : 0,
+                               issue_time);
+  };
+  // An undelete makes tokens valid again.
+  if (!needs_current_manifest && check_latest_manifest().ok()) return {};
+  if (!database->CanReadUnderLease()) RETURN_IF_ERROR(tracker.Refresh());
+  return check_latest_manifest();
+}
+
 }  // namespace coldpage

@@ -1,5 +1,6 @@
 #include "server/node.h"
 
+#include "cluster/peer_protocol.h"
 #include "cluster/store_identity.h"
 #include "server/admission/slot_releasing_runtime.h"
 #include "server/process_memory.h"
@@ -124,6 +125,13 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     GetLogger().warn("cannot list the quarantined requests: {}", status.ToString());
   }
   self->discovery_.IdentifyMembers();
+  if (self->IsNodeIdInUse()) {
+    GetLogger().error(
+        "another process runs with --node-id {}; this one serves once that has stopped",
+        self->options_.node_id);
+  } else {
+    self->lease_deadline_ = self->start_time_ + kLeaseAcquisitionTime;
+  }
   self->UpdateServingState();
   RETURN_IF_ERROR(self->StartServer());
   if (self->is_serving_) {
@@ -148,7 +156,10 @@ Result<std::unique_ptr<Node>> Node::Start(NodeOptions options) {
     if (self->PurgeIfDue()) self->runner_.GetUsageMeter().StoreDueCounts();
   });
   self->periodic_tasks_.emplace_back(kMaintenanceInterval, [self] { self->RunMaintenance(); });
-  self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] { self->ReclaimMemory(); });
+  self->periodic_tasks_.emplace_back(kMemoryCheckInterval, [self] {
+    self->memory_monitor_.CheckMemory();
+    self->ReclaimMemory();
+  });
   return node;
 }
 
@@ -187,19 +198,29 @@ Node::~Node() {
   websockets_.Stop();
 }
 
+bool Node::IsNodeIdInUse() {
+  if (GetLocalIncarnation(*engine_) != 0) return false;
+  const Result<ObservedLease> lease = ReadLease(engine_->GetScheduler(), options_.node_id);
+  const std::string url = lease.ok() ? lease->record.value_or(LeaseRecord()).url : "";
+  return !url.empty() && url != membership_->GetLocalMember().url &&
+         transport_.Send({options_.node_id, url}, MakeProbeRequest(kProbeTimeout)).uptime;
+}
+
 Status Node::StartServer() {
   RETURN_IF_ERROR(temporary_directory_.Prepare());
   UpdateTemporaryLimit();
-  service_ = {.route_request = std::bind_front(&Node::RouteRequest, this),
-              .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
-              .handle_refused_body =
-                  [this](std::string_view body) {
-                    const std::string baton = FindHeldBaton(body);
-                    if (!baton.empty()) stream_closer_.TryCloseStream(baton);
-                  },
-              .count_detached_connections = [this] { return websockets_.GetConnectionCount(); },
-              .memory_budget = &memory_budget_,
-              .request_budget = &request_budget_};
+  service_ = {
+      .route_request = std::bind_front(&Node::RouteRequest, this),
+      .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
+      .handle_refused_body =
+          [this](std::string_view body) {
+            const std::string baton = FindHeldBaton(body);
+            if (!baton.empty()) stream_closer_.TryCloseStream(baton);
+          },
+      .handle_partial_body = std::bind_front(&StreamRenewer::RecordPartialBody, &stream_renewer_),
+      .count_detached_connections = [this] { return websockets_.GetConnectionCount(); },
+      .memory_budget = &memory_budget_,
+      .request_budget = &request_budget_};
   return server_->Start(service_, options_.http);
 }
 
@@ -220,6 +241,8 @@ void Node::RefreshMembers() {
   const bool is_lease_stable = std::exchange(had_valid_lease_, has_valid_lease) && has_valid_lease;
   const Status status = discovery_.Refresh(is_lease_stable && discovery_.ShouldListMembers());
   if (!status.ok()) GetLogger().warn("the members were not refreshed: {}", status.ToString());
+  // After an error, the next refusal causes another attempt.
+  std::ignore = quarantine_.GetDatabaseQuarantine().ReloadAfterRefusal();
 }
 
 void Node::AnnounceIfNeeded() {
@@ -254,6 +277,7 @@ bool Node::PurgeIfDue() {
 void Node::RunMaintenance() {
   UpdateServingState();
   UpdateTemporaryLimit();
+  stream_renewer_.StartRenewals();
   runner_.CloseExpiredStreams();
   runner_.GetSessions().CloseExpiredSessions();
   runner_.GetReplies().RemoveExpiredReplies();
@@ -287,8 +311,8 @@ void Node::UpdateTemporaryLimit() {
 }
 
 void Node::UpdateServingState() {
-  const bool can_own_databases = engine_->GetStats().has_valid_lease ||
-                                 GetSystemRuntime().GetTime() < start_time_ + kLeaseAcquisitionTime;
+  const bool can_own_databases =
+      engine_->GetStats().has_valid_lease || GetSystemRuntime().GetTime() < lease_deadline_;
   membership_->SetStoreFormat(engine_->GetWritableFormat());
   const Status format_status = membership_->CheckMemberFormats();
   const MutexLock lock(state_mutex_);
@@ -317,15 +341,18 @@ Status Node::Shutdown() {
     const MutexLock lock(state_mutex_);
     is_draining_ = true;
   }
-  UpdateServingState();
   StartDraining(*engine_);
+  std::vector<RunningRequest> delayed_releases = runner_.DelayReleases();
+  UpdateServingState();
   server_->DisableKeepAlive();
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.
-  WaitUntil(start_time + options_.drain_timeout, [this] {
+  WaitUntil(start_time + options_.drain_timeout, [&] {
+    delayed_releases = runner_.DelayReleases();
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };
     return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
   });
+  delayed_releases.clear();
   runner_.GetStreams().CloseAllStreams();
   const auto store_usage = [this] {
     if (const Status status = runner_.GetUsageMeter().StoreCounts(); !status.ok()) {
@@ -334,10 +361,13 @@ Status Node::Shutdown() {
   };
   // A node with no peer runs queries itself, so it needs its lease until the port has closed.
   const bool has_peers = !membership_->GetActiveMembers().empty();
+  // A creation or an import is not forwarded, so it needs this node's lease.
+  WaitUntil(start_time + options_.drain_time, [] { return false; });
+  WaitUntil(start_time + options_.drain_time + options_.drain_timeout,
+            [this] { return admin_request_count_ == 0; });
   store_usage();  // A report does not ask a node whose lease has ended.
   Status status = has_peers ? engine_->Shutdown() : Status();
 
-  WaitUntil(start_time + options_.drain_time, [] { return false; });
   server_->StopAccepting();
   websockets_.StartDraining();  // Any earlier, a client could reconnect to this node.
   WaitUntil(GetSystemRuntime().GetTime() + options_.drain_timeout,

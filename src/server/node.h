@@ -4,8 +4,10 @@
 #include "server/admin/activity_endpoint.h"
 #include "server/admin/admin_endpoint.h"
 #include "server/hrana/hrana_endpoint.h"
+#include "server/hrana/stream_renewer.h"
 #include "server/http/http_server.h"
 #include "server/monitoring/crash_reporter.h"
+#include "server/monitoring/memory_growth_monitor.h"
 #include "server/node_options.h"
 #include "server/periodic_task.h"
 
@@ -41,6 +43,8 @@ class Node {
   static Status CreateEngine(const NodeOptions& options, Resources& resources);
   Node(NodeOptions options, Resources resources);
   Status StartServer();
+  // Returns whether a process at another URL holds this node's lease, and replies. Blocks.
+  bool IsNodeIdInUse();
 
   // Defined in node_routes.cc.
   HttpRouteOrResponse RouteRequest(HttpExchange& exchange);
@@ -48,7 +52,8 @@ class Node {
   std::optional<HttpResponse> HandleTokenlessRequest(HttpExchange& exchange);
   // Refuses a peer's request that is meant for another node, or for a node of another store.
   std::optional<HttpResponse> RefuseMisdirectedRequest(const HttpHead& head);
-  HttpRouteOrResponse RouteDatabaseRequest(const HttpExchange& exchange, Access access);
+  HttpRouteOrResponse RouteDatabaseRequest(const HttpExchange& exchange, Access access,
+                                           Duration delay);
   // Calls HandleAdminRequest, and logs a request that changes or exports something.
   HttpResponse RunAdminAction(const Access& access, HttpExchange& exchange);
   HttpResponse HandleAdminRequest(HttpExchange& exchange);
@@ -71,6 +76,7 @@ class Node {
   const NodeOptions options_;
   const std::string listen_url_;
   const TimePoint start_time_ = GetSystemRuntime().GetTime();
+  TimePoint lease_deadline_;  // Until then, the node serves without a lease. Only Start sets it.
   const std::unique_ptr<Membership> membership_;
   const std::vector<std::string> own_urls_;
   const std::unique_ptr<OwnerLocator> locator_;
@@ -86,12 +92,14 @@ class Node {
   MemberDiscovery discovery_;
   RequestQuarantine quarantine_;
   CrashReporter crash_reporter_{quarantine_};
+  MemoryGrowthMonitor memory_monitor_{quarantine_, options_.memory_limit_bytes};
   Router router_;
   HeartbeatSender heartbeats_{[this] { return router_.IsStalled(); }};
   QueryRunner runner_;
   StreamCloser stream_closer_{
       *engine_,  *membership_,         transport_,
       *locator_, runner_.GetStreams(), options_.query.transaction_idle_timeout};
+  StreamRenewer stream_renewer_{*membership_, transport_, runner_.GetStreams()};
   HranaEndpoint hrana_endpoint_;
   AdminEndpoint admin_endpoint_;
   ActivityEndpoint activity_endpoint_{*engine_, *membership_, transport_, runner_};
@@ -107,6 +115,7 @@ class Node {
   // False while the node drains or has lost its lease. Other nodes then take its databases.
   std::atomic<bool> is_serving_ = true;
   std::atomic<bool> has_reported_other_store_ = false;
+  std::atomic<size_t> admin_request_count_ = 0;  // Of those that are running in `admin_endpoint_`.
   std::atomic<uint64_t> resident_bytes_ = 0;
   TimePoint next_purge_time_;      // Only PurgeIfDue uses it.
   double next_trim_fraction_ = 0;  // Of the memory limit. Only ReclaimMemory uses it.

@@ -120,7 +120,10 @@ std::optional<HttpResponse> Node::RefuseMisdirectedRequest(const HttpHead& head)
 HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   const HttpHead& head = exchange.GetHead();
   const std::string_view path = exchange.GetPath();
-  if (path == "/health") return MakeHealthResponse(*membership_, *engine_, is_serving_);
+  if (path == "/health") {
+    UpdateServingState();  // After a pause, this request can precede the periodic update.
+    return MakeHealthResponse(*membership_, *engine_, is_serving_);
+  }
   if (auto response = ApplyOriginPolicy(exchange)) return *std::move(response);
   if (auto response = HandleTokenlessRequest(exchange)) return *std::move(response);
   Result<Access> access = authenticator_.Authenticate(head.FindField("Authorization"),
@@ -136,30 +139,36 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
   }
   // A busy node must not fail a probe, so the reply needs no worker and no share of a budget.
   if (access->is_admin && path == kProbePath) return router_.MakeProbeResponse();
+  // One clock that is behind must not refuse new tokens.
+  const Result<Duration> delay = GetDelayUntilIssueTime(
+      access->grant,
+      std::max(GetSystemRuntime().GetWallTime(), engine_->GetScheduler().GetClock().GetTime()));
+  if (!delay.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", delay.status().message()});
+  if (!access->is_admin) exchange.SetTokenExpiryTime(access->grant.expiry_seconds);
   if (access->grant.allows_creation) {
     if (!AdminEndpoint::IsCreation(exchange)) {
       return MakeErrorResponse(403, {"FORBIDDEN", "this token can only create databases"});
     }
   } else if (path.starts_with("/db/")) {
-    return RouteDatabaseRequest(exchange, *std::move(access));
+    return RouteDatabaseRequest(exchange, *std::move(access), *delay);
   } else if (!access->is_admin) {
     return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
   }
-  return HttpRoute{.tenant = GetAdminTenant(path),
-                   .buffers_body = false,
-                   .handle = std::bind_front(&Node::RunAdminAction, this, *std::move(access))};
+  return HttpRoute{
+      .tenant = GetAdminTenant(path),
+      .buffers_body = false,
+      .handle = [this, access = *std::move(access), delay = *delay](HttpExchange& exchange) {
+        if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
+        return RunAdminAction(access, exchange);
+      }};
 }
 
-HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Access access) {
+HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Access access,
+                                               Duration delay) {
   const std::string_view path = exchange.GetPath();
   // The holder of a database token cannot spend another database's share by naming it in the path.
   std::string tenant(access.is_admin ? HranaEndpoint::GetDatabaseName(path)
                                      : access.grant.database_name);
-  // One clock that is behind must not refuse new tokens.
-  const Result<Duration> delay = GetDelayUntilIssueTime(
-      access.grant,
-      std::max(GetSystemRuntime().GetWallTime(), engine_->GetScheduler().GetClock().GetTime()));
-  if (!delay.ok()) return MakeErrorResponse(401, {"UNAUTHORIZED", delay.status().message()});
   const std::string_view endpoint = HranaEndpoint::GetEndpoint(path);
   if (exchange.GetHead().method == "POST" &&
       (endpoint == "/v1/execute" || endpoint == "/v1/batch")) {
@@ -169,7 +178,7 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Acc
   return HttpRoute{
       .tenant = std::move(tenant),
       .buffers_body = endpoint != "/dump",  // A streamed response needs a blocking socket.
-      .handle = [this, access = std::move(access), delay = *delay](HttpExchange& exchange) {
+      .handle = [this, access = std::move(access), delay](HttpExchange& exchange) {
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
         return hrana_endpoint_.HandleRequest(exchange, access);
       }};
@@ -200,7 +209,12 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
   const bool is_get = exchange.GetHead().method == "GET";
   const bool is_post = exchange.GetHead().method == "POST";
   if (auto response = activity_endpoint_.HandleRequest(exchange)) return *std::move(response);
-  if (path.starts_with(AdminEndpoint::kPathPrefix)) return admin_endpoint_.HandleRequest(exchange);
+  if (path.starts_with(AdminEndpoint::kPathPrefix)) {
+    ++admin_request_count_;
+    const std::shared_ptr<void> registration(this,
+                                             [](Node* self) { --self->admin_request_count_; });
+    return admin_endpoint_.HandleRequest(exchange);
+  }
   if (is_get && path == "/metrics") return MakeMetricsResponse();
   if (path.starts_with("/admin/")) {
     std::vector<std::string_view> parameter_names;
@@ -236,22 +250,30 @@ HttpResponse Node::HandleAdminRequest(HttpExchange& exchange) {
 
 Status Node::HandlePeerRequest(HttpExchange& exchange) {
   const std::string_view path = exchange.GetPath();
-  if (path == kCrashesPath) {
+  if (path == kCrashesPath || path == kDatabaseCrashesPath) {
     std::string body;
     RETURN_IF_ERROR(exchange.ReadBody(kMiB, [&body](std::string_view bytes) {
       body.append(bytes);
       return Status();
     }));
-    return quarantine_.HandleReport(body);
+    return path == kCrashesPath ? quarantine_.HandleReport(body)
+                                : quarantine_.GetDatabaseQuarantine().HandleReport(body);
+  }
+  if (path.starts_with(kRenewStreamPathPrefix)) {
+    runner_.GetStreams().RenewStream(std::string(path.substr(kRenewStreamPathPrefix.size())));
+    return {};
   }
   if (path.starts_with(kErasePathPrefix))
     return ErasePurgedDatabase(path.substr(kErasePathPrefix.size()));
-  for (const auto condition : {ReleaseCondition::kAlways, ReleaseCondition::kIfClosed}) {
+  for (const auto condition :
+       {ReleaseCondition::kAlways, ReleaseCondition::kIfClosed, ReleaseCondition::kPreempt}) {
     const std::string_view prefix = GetReleasePathPrefix(condition);
     if (!path.starts_with(prefix)) continue;
     const std::string database_name(path.substr(prefix.size()));
     RETURN_IF_ERROR(ValidateDatabaseName(database_name));
-    return engine_->ReleaseDatabase(database_name, condition);
+    return condition == ReleaseCondition::kPreempt
+               ? PreemptAndRelease(*engine_, database_name)
+               : engine_->ReleaseDatabase(database_name, condition);
   }
   if (path != kJoinPath && path != kLeavePath) return {StatusCode::kNotFound, "no such endpoint"};
   const Member sender{std::string(exchange.GetHead().FindField(kNodeIdField)),
@@ -260,7 +282,7 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
   RETURN_IF_ERROR(ParseNodeUrl(sender.url));
   if (path == kJoinPath) {
     discovery_.HandleJoin(sender, ParseBuildFields(exchange.GetHead()));
-  } else {
+  } else if (membership_->FindMember(sender.node_id) == sender) {
     membership_->SetSuspected(sender.node_id, true);
   }
   return {};

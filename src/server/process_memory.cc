@@ -1,9 +1,11 @@
 #include "server/process_memory.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 #include <sstream>
 
 // Only the sanitizers define the first function, and only jemalloc the second.
@@ -34,6 +36,23 @@ uint64_t ReadAnonymousResidentBytes() {
   uint64_t shared_count = 0;
   std::istringstream(text.data()) >> total_count >> resident_count >> shared_count;
   return (resident_count - shared_count) * sysconf(_SC_PAGESIZE);
+}
+
+uint64_t ReadProcessFaultCount() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_minflt;
+}
+
+uint64_t ReadThreadFaultCount(pid_t thread_id) {
+  constexpr int kSkippedFieldCount = 7;  // Between the thread's name and minflt. See proc(5).
+  std::string line;
+  std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/stat"), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int index = 0; index < kSkippedFieldCount; ++index) fields >> line;
+  uint64_t fault_count = 0;
+  fields >> fault_count;
+  return fault_count;
 }
 
 void ReleaseFreeMemory() {

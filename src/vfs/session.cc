@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "db/lifecycle.h"
+#include "db/settings.h"
 #include "prefetch/analysis/statement_keys.h"
 
 namespace coldpage {
@@ -125,15 +126,9 @@ Result<DatabaseVersion> Session::ReadCurrentVersion() {
 }
 
 Status Session::CheckToken(const DatabaseVersion& version) const {
-  if (version.token_revocation_time == 0 || !request_ ||
-      request_->token_issue_time.value_or(UINT64_MAX) > version.token_revocation_time) {
-    return {};
-  }
-  return MakeError(
-      StatusCode::kTokenRevoked,
-      R"(database {:?} was deleted earlier or had its tokens revoked, so a token needs an "iat" above {}.{:03})",
-      database_->GetName(), version.token_revocation_time / 1000,
-      version.token_revocation_time % 1000);
+  if (!request_) return {};
+  return CheckTokenIssueTime(database_->GetName(), version.token_revocation_time,
+                             request_->token_issue_time);
 }
 
 void Session::SetVersion(DatabaseVersion version) {
@@ -214,6 +209,8 @@ Status Session::CreateMissingDatabase(Duration lock_timeout) {
 
 Status Session::CheckCommitIsAllowed() {
   RETURN_IF_ERROR(commit_refusal_);
+  // Another request has begun the transaction, and an exclusive one takes no further lock.
+  if (!AllowsWrites()) return {StatusCode::kPermissionDenied, "a read-only token cannot commit"};
   if (request_ && !request_->allows_commit) {
     confirmation_status_ = {StatusCode::kCommitNotAllowed,
                             "the request was sent as a read, but it commits a change"};

@@ -1,5 +1,6 @@
-"""A request that crashes a node is refused afterwards, and no other request is."""
+"""A request that crashes a node is refused afterwards, and after two crashes its database."""
 
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -69,6 +70,31 @@ def test_fatal_signal_quarantines_request(cluster: Cluster, placement_node: Node
     placement_node.process.wait(60)
     assert len(list_live_nodes(cluster)) >= 2
     assert_quarantine_survives_restart(cluster, sql, signal_number)
+
+
+@pytest.mark.parametrize("argument", [int(signal.SIGSEGV), -220], ids=["signal", "memory"])
+def test_varied_requests_end_two_nodes(cluster: Cluster, crash_injector: None, tmp_path: Path,
+                                       argument: int) -> None:
+    cluster.environment["COLDPAGE_STORE"] = f"file://{tmp_path}/store"
+    nodes = cluster.start_nodes(4, "--memory-limit", "256MiB")
+    for database_name in ("tenant", "other"):
+        nodes[0].create_items_database(database_name)
+    for row_limit, node in enumerate(nodes * 2, 1):
+        retry_through_nodes([node], f"{READ_SQL} LIMIT {row_limit}", argument)
+    wait_until(lambda: len(list_live_nodes(cluster)) <= 2)
+    assert len(list_live_nodes(cluster)) == 2
+    for node in (*list_live_nodes(cluster), cluster.start_node()):
+        with expect_error("REQUEST_QUARANTINED"):
+            node.connect("tenant").execute("SELECT 1")
+        assert node.connect("other").execute("SELECT name FROM items") == [("first",)]
+
+    def is_accepted() -> bool:
+        with suppress(HranaError):
+            return node.connect("tenant").execute("SELECT 1") == [(1,)]
+        return False
+
+    shutil.rmtree(tmp_path / "store" / "quarantine" / "databases" / "tenant")
+    wait_until(is_accepted)
 
 
 def test_request_is_not_resent_after_two_kills(cluster: Cluster, placement_node: Node) -> None:

@@ -1,4 +1,4 @@
-"""A store error without a retryable code must stop the later writes of its request."""
+"""An error of the store or the node stops the later writes and commits of its request."""
 
 import json
 import uuid
@@ -61,3 +61,17 @@ def test_failed_begin_immediate_saves_no_part_of_transaction(cluster: Cluster) -
 
     assert error_codes
     assert client.execute("SELECT name FROM items") == [("first",)], error_codes
+
+
+def test_commit_fails_after_refused_write(client: HranaClient) -> None:
+    client.execute("BEGIN", keeps_open=True)
+    client.execute("SELECT * FROM items", keeps_open=True)
+    HranaClient(client.node_url, client.database_name).execute("UPDATE items SET name = 'other'")
+
+    results = client.send_pipeline([make_execute_request(sql) for sql in [
+        "INSERT INTO items VALUES (2, 'stale')", "ROLLBACK",
+        "BEGIN", "INSERT INTO items VALUES (3, 'refused')", "COMMIT"]])
+
+    assert results[0]["error"]["code"] == "SQLITE_BUSY"
+    assert client.execute("SELECT id FROM items") == [(1,)]
+    assert results[-1]["type"] == "error"

@@ -51,7 +51,7 @@ def check_record(arguments: argparse.Namespace, other_violations: Sequence[Viola
                                                   f"--min-commits {arguments.min_commits}"))
     report.print_operations(operations)
     report.print_recoveries(recoveries)
-    report.print_exemptions(operations, faults)
+    report.print_exemptions(faults)
     report.print_upgrade_errors(operations, faults)
     print(f"\n{len(operations)} operations, {commit_count} commits, {len(faults)} faults")
     report.print_violations(violations)

@@ -40,16 +40,7 @@ def is_busy_after_lease(error: Operation, queued_writes: list[Operation]) -> boo
         for _, send_time, names in item.requests)
 
 
-def is_busy_after_shutdown(error: Operation, fault: Fault) -> bool:
-    """A queued transaction that reads while its tenant leaves the target may get SQLITE_BUSY."""
-    return (error.kind == "queued_write" and error.error_code == "SQLITE_BUSY"
-            and fault.kind.startswith("terminate") and error.tenant in fault.affected_tenants
-            and fault.start_time < error.end_time < fault.end_time)
-
-
 def is_error_allowed(operation: Operation, fault: Fault) -> bool:
-    if is_busy_after_shutdown(operation, fault):
-        return True
     if operation.kind == "upgraded_write" and operation.error_code.startswith("SQLITE_BUSY"):
         return True  # Another writer came first, as it can on a local file.
     is_sent_to_target = any(url == fault.target for url, _, _ in operation.requests)

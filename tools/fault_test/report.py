@@ -3,7 +3,7 @@
 import statistics
 from collections import Counter, defaultdict
 
-from fault_test.availability import Recovery, is_busy_after_shutdown
+from fault_test.availability import Recovery
 from fault_test.key_checks import count_resolved_outcomes, merge_attempts
 from fault_test.observations import Violation
 from fault_test.record import FAILED, OK, UNKNOWN, Fault, Operation, is_acknowledged_commit
@@ -40,14 +40,10 @@ def print_recoveries(recoveries: list[Recovery]) -> None:
               f"{statistics.median(writes):>11.2f}{max(writes):>7.2f}")
 
 
-def print_exemptions(operations: list[Operation], faults: list[Fault]) -> None:
+def print_exemptions(faults: list[Fault]) -> None:
     print("Tenants of the target of each isolated kill or pause:",
           *(len(item.affected_tenants) for item in faults
             if item.is_isolated and item.kind in ("kill", "pause")))
-    isolated_faults = [item for item in faults if item.is_isolated]
-    print("Queued transactions that got SQLITE_BUSY at their owner's SIGTERM:",
-          sum(any(is_busy_after_shutdown(item, fault) for fault in isolated_faults)
-              for item in operations if item.outcome != OK))
 
 
 def print_upgrade_errors(operations: list[Operation], faults: list[Fault]) -> None:

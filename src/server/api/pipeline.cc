@@ -8,7 +8,7 @@
 namespace coldpage {
 namespace {
 
-// The node and the bucket of the hash table, and the allocator's headers.
+// The map's node and the allocator's headers.
 constexpr uint64_t kStoredSqlOverheadBytes = 96;
 
 std::optional<ApiError> StoreSqlText(StreamRequest& request, StoredSql& stored_sql) {

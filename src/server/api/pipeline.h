@@ -3,8 +3,8 @@
 // A Hrana pipeline or cursor request. The statements of all its requests form one array, so that
 // they can be planned together.
 
+#include <map>
 #include <optional>
-#include <unordered_map>
 
 #include "prefetch/prefetcher.h"
 #include "server/admission/memory_budget.h"
@@ -69,7 +69,7 @@ struct Pipeline {
 struct StoredSql {
   uint64_t GetMemoryBytes() const;
 
-  std::unordered_map<int32_t, std::string> texts;
+  std::map<int32_t, std::string> texts;  // A client's ids could all collide in a hash table.
   uint64_t byte_count = 0;
   std::unique_ptr<MemoryAccount> account;  // Counts the texts between requests. May be null.
 };

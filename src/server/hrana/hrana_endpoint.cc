@@ -58,8 +58,17 @@ HttpResponse StreamDump(QueryRunner& runner, HttpExchange& exchange, const Acces
   const Status status =
       exchange.StreamResponse("text/plain; charset=utf-8", [&](const BodyConsumer& write) {
         RETURN_IF_ERROR(ValidateDatabaseName(MakeQuery(exchange, access).database_name));
-        return DumpDatabase(
-            runner, [&] { return MakeQuery(exchange, access); }, write);
+        TimePoint deadline = kNoDeadline;
+        const auto make_query = [&] {
+          deadline = GetSystemRuntime().GetTime() + runner.GetQueryTimeout();
+          return MakeQuery(exchange, access);
+        };
+        // A query checks its timeout only between rows.
+        return DumpDatabase(runner, make_query, [&](std::string_view bytes) {
+          return GetSystemRuntime().GetTime() < deadline
+                     ? write(bytes)
+                     : MakeQueryTimeoutError(runner.GetQueryTimeout());
+        });
       });
   return status.ok() ? HttpResponse() : MakeErrorResponse(status);
 }
@@ -80,6 +89,7 @@ class RoutedQuery {
     query.is_forwarded = is_forwarded_;
     query.fetch_remote_reply = [this] { return node_.router.FetchCachedReply(request_); };
     query.is_owned_remotely = [this] { return node_.router.IsOwnedRemotely(request_); };
+    query.is_owner_draining = [this] { return node_.router.IsOwnerDraining(query_.database_name); };
   }
 
   Result<HttpResponse> Run(bool is_cursor) {

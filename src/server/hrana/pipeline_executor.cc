@@ -5,6 +5,7 @@
 #include "server/admission/limits.h"
 #include "server/api/statement_codec.h"
 #include "sql/page_limit.h"
+#include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
@@ -160,7 +161,9 @@ class PipelineRun {
                        .precedes_write = precedes_write_[index],
                        .client_detects_rollback = pipeline_.client_detects_rollback,
                        .defers_commit = index < last_write_index_};
+    call.reserve_bytes = [this](size_t size) { return ReserveResultBytes(result_bytes_ + size); };
     const auto record_result = [&](StatementResult result) {
+      RefuseCommitAfterFailure(pipeline_.statements[index].sql, outcome.was_autocommit, result);
       RecordResult(std::move(result), index, index - request.first_statement_index + 1,
                    outcome.was_autocommit);
     };
@@ -173,7 +176,7 @@ class PipelineRun {
     } else if (request.type == RequestType::kSequence) {
       RunSequence(call);
     } else if (request.type == RequestType::kDescribe) {
-      record_result({session_.Describe(index, outcome.json)});
+      record_result({session_.Describe(index, outcome.json, call.reserve_bytes)});
       result_bytes_ += outcome.json.size();
     } else if (Status limit = CheckPageLimit(index, pipeline_.statements[index].sql); !limit.ok()) {
       record_result({ToApiError(limit)});
@@ -200,8 +203,18 @@ class PipelineRun {
     if (outcome.error) {
       result_bytes_ -= outcome.json.size();
       std::string().swap(outcome.json);
-      result_bytes_ += outcome.error->message.size();
+      ChargeErrorMessage(*outcome.error);
     }
+  }
+
+  // The error keeps its code, since that states what the statement has saved.
+  void ChargeErrorMessage(ApiError& error) {
+    std::string json;
+    AppendApiError(json, error);
+    const Status status = ChargeResultBytes(json.size());
+    if (status.ok() || json.size() <= kKiB) return;
+    result_bytes_ -= json.size();
+    status.AddContext("the error's message is omitted").ToString().swap(error.message);
   }
 
   void RunSequence(StatementCall call) {
@@ -211,12 +224,14 @@ class PipelineRun {
     for (size_t number = 1; !outcome.error; ++number) {
       call.defers_commit = sql.size() > undeferred_size;
       const bool was_autocommit = session_.IsAutocommit();
+      const std::string_view statement_sql = sql;
       SetCommitPosition(number);
       const Status status = CheckPageLimit(call.index, sql);
       std::optional<StatementResult> result =
           status.ok() ? session_.ExecuteNext(call, sql) : StatementResult{ToApiError(status)};
       if (!result) return;
       if (result->includes_next_statement) ++number;
+      RefuseCommitAfterFailure(statement_sql, was_autocommit, *result);
       RecordResult(*std::move(result), call.index, number, was_autocommit);
       // The rest of the script is classified once for each transaction that it begins.
       if (was_autocommit && !session_.IsAutocommit()) {
@@ -245,6 +260,21 @@ class PipelineRun {
   void SetCommitPosition(size_t number) const {
     if (options_.tracked_request == nullptr) return;
     options_.tracked_request->position = {outcome_.executed_request_count, number, error_count_};
+  }
+
+  Status GetWriteRefusal() const {
+    return failure_.AddContext("refused after the error of an earlier statement");
+  }
+
+  // A transaction whose writes were refused is empty, so SQLite reports its commit as a success.
+  void RefuseCommitAfterFailure(std::string_view sql, bool was_autocommit,
+                                StatementResult& result) const {
+    if (failure_.ok() || result.error || was_autocommit || !session_.IsAutocommit() ||
+        TokenizeFirstStatement(sql).ReadToken().Matches("ROLLBACK")) {
+      return;
+    }
+    result.error = ToStatementError(GetWriteRefusal());
+    result.ends_transaction = true;
   }
 
   // Records one SQL statement of `pipeline_.statements[index]`. `number` counts from 1 within its
@@ -286,7 +316,7 @@ class PipelineRun {
         is_rolled_back || (!was_autocommit && is_temporary && code != StatusCode::kBusy);
     if (!failure_.ok()) return;
     failure_ = error.ToStatus();
-    session_.RefuseWrites(failure_.AddContext("refused after the error of an earlier statement"));
+    session_.RefuseWrites(GetWriteRefusal());
   }
 
   Status AddRow(sqlite3_stmt* row, StatementOutcome& outcome) {

@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "db/routing_state.h"
+#include "db/settings.h"
 #include "fleet/statement_fingerprint.h"
 #include "server/hrana/moved_stream.h"
 #include "server/hrana/pipeline_encoder.h"
@@ -82,6 +83,11 @@ Status CheckStreamCanStay(const Query& query, const SqlSession& session,
   return {StatusCode::kNotFound, "its database has moved to another node"};
 }
 
+Status MakePreemptionError() {
+  return {StatusCode::kCancelled,
+          "an operator's change of the database has ended this transaction"};
+}
+
 }  // namespace
 
 void Query::ResolveStatelessBaton() {
@@ -90,6 +96,11 @@ void Query::ResolveStatelessBaton() {
     stream_state = *state;
     pipeline.baton.reset();
   }
+}
+
+Status MakeQueryTimeoutError(Duration timeout) {
+  return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
+                   ToMilliseconds(timeout));
 }
 
 Duration GetThreadCpuTime() {
@@ -128,6 +139,14 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
         StatusCode::kOverloaded,
         "the node is near its memory limit, and the database holds much of its request memory");
   }
+  RETURN_IF_ERROR(quarantine_.GetDatabaseQuarantine().CheckDatabase(query.database_name));
+  // A statement checks the token against the version that it reads.
+  const bool holds_stream_without_statement =
+      query.pipeline.statements.empty() && !ClosesStream(query.pipeline) &&
+      (query.pipeline.baton || query.is_detached_stream ||
+       query.stream_state.has_empty_transaction || !query.stored_sql.texts.empty());
+  RETURN_IF_ERROR(CheckTokenIsNotRevoked(engine_, query.database_name, query.token_issue_time,
+                                         holds_stream_without_statement));
   const auto trace = std::make_shared<QueryTrace>(query.start_time);
   const bool is_cold = is_new_stream && !sessions_.HasIdleSession(query.database_name);
   AdmissionController::Ticket ticket(
@@ -144,7 +163,9 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   ASSIGN_OR_RETURN(Stream stream, OpenStream(query));
   query.fingerprint = ComputeRequestFingerprint(query.database_name, query.pipeline);
   ASSIGN_OR_RETURN(const CrashRecord crash_record, quarantine_.CheckRequest(query.fingerprint));
-  const RequestQuarantine::Execution execution(quarantine_, crash_record);
+  const RequestQuarantine::Execution execution(quarantine_, crash_record, query.database_name);
+  ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(query.database_name));
+  const Ownership& ownership = database->GetOwnership();
 
   std::optional<StreamRegistry::LockWaiter> lock_waiter;
   if (MayNeedWriterLock(query)) lock_waiter.emplace(streams_, query.database_name);
@@ -152,15 +173,16 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
   if (query.allows_writes &&
       transactions_.BeginRequest(query.database_name, query.pipeline,
                                  !stream.session->IsAutocommit(), query.is_client_disconnected,
-                                 stream.lease) &&
+                                 stream.lease,
+                                 [&] { std::ignore = WaitForDrainingOwner(query); }) &&
       !stream.session->HoldsWriterLock()) {
     transactions_.RenewWriterLease(*stream.lease, transactions_.GetMaxWaitTime());
     // Without it, the transaction only risks SQLITE_BUSY.
     std::ignore = WaitForCurrentWriter(query.database_name);
     transactions_.RenewWriterLease(*stream.lease);
   }
-  ASSIGN_OR_RETURN(const PipelineOutcome outcome,
-                   Execute(query, *stream.session, ticket, trace, copy));
+  ASSIGN_OR_RETURN(PipelineOutcome outcome,
+                   Execute(query, *stream.session, ownership, ticket, trace, copy));
   UpdateLease(stream);
   if (is_cold) RecordStepCounts(query.pipeline, outcome, engine_.GetFleetState());
   RETURN_IF_ERROR(CheckStreamCanStay(query, *stream.session, outcome));
@@ -173,6 +195,8 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
     if (query.consume_row) return statement.error->ToStatus();
   }
 
+  outcome.has_failed_transaction |=
+      !outcome.is_stream_closed && ownership.IsPreempted() && stream.session->HoldsWriterLock();
   ASSIGN_OR_RETURN(const std::string baton, ReleaseStream(query, std::move(stream), outcome, copy));
   RecordUsage(query, outcome, copy);
   HttpResponse response = EncodePipelineResponse(query.pipeline, outcome, baton);
@@ -222,6 +246,34 @@ void QueryRunner::CloseTransactionsAfterLeaseLoss() {
 void QueryRunner::CloseExpiredStreams() {
   CloseTransactionsAfterLeaseLoss();
   streams_.CloseExpiredStreams(std::bind_front(IsReleasing, std::ref(engine_)));
+  streams_.CloseStreamsIf([this](const Stream& stream) {
+    if (!stream.session->HoldsWriterLock()) return false;
+    const auto database = engine_.GetRegistry().Find(stream.session->GetDatabaseName());
+    return database && database->GetOwnership().IsPreempted();
+  });
+}
+
+std::vector<RunningRequest> QueryRunner::DelayReleases() {
+  std::vector<RunningRequest> requests;
+  for (const std::string& database_name : transactions_.ListDatabaseNames()) {
+    const std::shared_ptr<Database> database = engine_.GetRegistry().Find(database_name);
+    if (!database) continue;
+    // The second member is destroyed first.
+    requests.push_back(std::make_shared<std::pair<std::shared_ptr<Database>, RunningRequest>>(
+        database, database->RegisterRunningRequest()));
+  }
+  return requests;
+}
+
+Status QueryRunner::WaitForDrainingOwner(const Query& query) {
+  if (!query.is_owner_draining || !query.is_owner_draining()) return {};
+  ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(query.database_name));
+  return database->GetOwnership()
+      .Acquire({.lock_timeout = options_.session.connection.writer_lock_timeout,
+                .is_background = true,
+                .live_owner_action = LiveOwnerAction::kRouteToNode,
+                .check_manifest = CheckIsLive})
+      .status();
 }
 
 bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {
@@ -315,6 +367,7 @@ Result<std::string> QueryRunner::ReleaseStream(Query& query, Stream stream,
 }
 
 Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& session,
+                                             const Ownership& ownership,
                                              AdmissionController::Ticket& ticket,
                                              const std::shared_ptr<QueryTrace>& trace,
                                              RequestCopy* copy) {
@@ -332,14 +385,12 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
   const auto check_progress = [&](bool is_stepping) -> Status {
     if (entry.IsCancelled()) return {StatusCode::kCancelled, "an operator cancelled the query"};
     if (runtime.GetTime() < next_check_time) return {};
+    if (ownership.IsPreempted() && session.HoldsWriterLock()) return MakePreemptionError();
     if (is_cancelled()) {
       return copy != nullptr ? copy->MakeCancellationError()
                              : Status(StatusCode::kCancelled, "the client disconnected");
     }
-    if (runtime.GetTime() > deadline) {
-      return MakeError(StatusCode::kLimitExceeded, "the request ran for more than {} ms",
-                       ToMilliseconds(options_.query_timeout));
-    }
+    if (runtime.GetTime() > deadline) return MakeQueryTimeoutError(options_.query_timeout);
     if (!is_stepping) return {};
     ticket.AcquireSlot();
     next_check_time = runtime.GetTime() + kYieldInterval;
@@ -354,8 +405,10 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
     is_checking_indexes.store(false, std::memory_order_relaxed);
     return check_progress(is_stepping);
   };
+  const bool may_hold_writer_lock = session.HoldsWriterLock() || MayNeedWriterLock(query);
   const StatementWatch watch([&] {
-    return GetSystemRuntime().GetTime() > deadline || entry.IsCancelled() || is_cancelled();
+    return GetSystemRuntime().GetTime() > deadline || entry.IsCancelled() || is_cancelled() ||
+           (may_hold_writer_lock && ownership.IsPreempted());
   });
   return ExecutePipeline(query.pipeline, session,
                          {.allows_writes = query.allows_writes,

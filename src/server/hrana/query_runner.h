@@ -48,6 +48,7 @@ struct Query {
   MemoryAccount* account = nullptr;
   std::function<bool()> is_client_disconnected;
   std::function<bool()> is_owned_remotely;  // Optional. See Router::IsOwnedRemotely.
+  std::function<bool()> is_owner_draining;  // Optional. See Router::IsOwnerDraining.
   // Optional. See Router::FetchCachedReply.
   std::function<std::optional<HttpResponse>()> fetch_remote_reply;
   // If set, at most one copy of the query commits. See server/hrana/request_copy.h.
@@ -57,6 +58,7 @@ struct Query {
   RowConsumer consume_row;
 };
 
+Status MakeQueryTimeoutError(Duration timeout);
 // Returns the CPU time that the calling thread has used.
 Duration GetThreadCpuTime();
 
@@ -82,6 +84,9 @@ class QueryRunner {
   void CloseExpiredStreams();
   // Returns whether the database has a running request, or a stream that cannot move.
   bool IsDatabaseInUse(const std::string& database_name) const;
+  // While the result exists, a release waits for the transactions that are now queued or running.
+  std::vector<RunningRequest> DelayReleases();
+  Duration GetQueryTimeout() const { return options_.query_timeout; }
   SessionPool& GetSessions() { return sessions_; }
   StreamRegistry& GetStreams() { return streams_; }
   ReplyCache& GetReplies() { return replies_; }
@@ -94,6 +99,8 @@ class QueryRunner {
   // `copy` is null for a query without an identity.
   Result<HttpResponse> RunPipeline(Query& query, RequestCopy* copy);
   Result<Stream> OpenStream(Query& query);
+  // Waits until a draining owner, whose transactions this node cannot queue, has finished them.
+  Status WaitForDrainingOwner(const Query& query);
   // Waits for a write transaction that has outlasted its lease in the TransactionQueue.
   Status WaitForCurrentWriter(const std::string& database_name);
   // Once this node's lease was revoked, other nodes report its transactions as rolled back.
@@ -104,7 +111,7 @@ class QueryRunner {
   Result<std::string> ReleaseStream(Query& query, Stream stream, const PipelineOutcome& outcome,
                                     RequestCopy* copy);
   Result<PipelineOutcome> Execute(const Query& query, SqlSession& session,
-                                  AdmissionController::Ticket& ticket,
+                                  const Ownership& ownership, AdmissionController::Ticket& ticket,
                                   const std::shared_ptr<QueryTrace>& trace, RequestCopy* copy);
   // Counts the rows of `outcome`, unless the client will get the reply of another execution.
   void RecordUsage(const Query& query, const PipelineOutcome& outcome, const RequestCopy* copy);

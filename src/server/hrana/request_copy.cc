@@ -1,6 +1,7 @@
 #include "server/hrana/request_copy.h"
 
 #include "db/request_tracking.h"
+#include "db/settings.h"
 #include "server/hrana/query_runner.h"
 #include "server/hrana/request_identity.h"
 
@@ -32,7 +33,10 @@ RequestCopy::RequestCopy(Engine& engine, ReplyCache& replies, const Query& query
 Result<HttpResponse> RequestCopy::RunOnce(const std::function<Result<HttpResponse>()>& run_query) {
   Result<ReplyCache::KeyLock> lock = replies_.LockKey(shared_key_, query_.is_client_disconnected);
   if (!lock.ok()) return Status(StatusCode::kCommitUnknown, lock.status().message());
-  if (std::optional<HttpResponse> reply = FindCachedReply()) return *std::move(reply);
+  if (std::optional<HttpResponse> reply = FindCachedReply()) {
+    RETURN_IF_ERROR(CheckToken());
+    return *std::move(reply);
+  }
 
   Result<HttpResponse> response = query_.allows_writes ? RunUnlessRecorded(run_query) : run_query();
   const bool has_results = response.ok() && response->status_code == 200;
@@ -55,6 +59,12 @@ Result<HttpResponse> RequestCopy::WaitForCachedReply() {
                    replies_.LockKey(shared_key_, query_.is_client_disconnected));
   if (std::optional<HttpResponse> reply = FindCachedReply()) return *std::move(reply);
   return Status(StatusCode::kNotFound, "this node has no reply for the request's id");
+}
+
+Status RequestCopy::CheckToken() const {
+  if (request_.identity.is_resent) return {};
+  return CheckTokenIsNotRevoked(engine_, query_.database_name, query_.token_issue_time,
+                                /*needs_current_manifest=*/true);
 }
 
 std::optional<HttpResponse> RequestCopy::FindCachedReply() const {
@@ -145,6 +155,7 @@ Status RequestCopy::SettleRecord(bool holds_writer_lock) {
     const bool has_record = !IsAbsent() && request_.lookup.kind != Kind::kExpired;
     if (!has_record && !request_.is_stream_lost) return {};
   }
+  RETURN_IF_ERROR(CheckToken());
   return FenceRequest(engine_, query_.database_name, request_, holds_writer_lock, lock_timeout_);
 }
 

@@ -40,6 +40,9 @@ class RequestCopy {
   Status ConfirmOutcome(bool holds_writer_lock);
 
  private:
+  // For an effect that no statement precedes. A resent copy passes, since it must report the
+  // outcome of the earlier ones.
+  Status CheckToken() const;
   std::optional<HttpResponse> FindCachedReply() const;
   Result<HttpResponse> RunUnlessRecorded(const std::function<Result<HttpResponse>()>& run_query);
   // Fences the other copies if the reply depends on them.

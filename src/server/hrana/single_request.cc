@@ -8,10 +8,12 @@
 namespace coldpage {
 namespace {
 
-std::string StartBodyWithBaton(const std::string& baton) {
+std::string StartBodyWithBaton(const std::string& baton, const InlinedRequest& request) {
   std::string body = R"({"baton":)";
   AppendNullableJsonString(body, baton.empty() ? nullptr : baton.c_str());
-  return body + ',';
+  body += ',';
+  body.reserve(body.size() + request.GetSize() + 2 * kJsonPaddingBytes);
+  return body;
 }
 
 // Returns the text between the first `opening` and the last `closing`, or an empty string.
@@ -42,12 +44,19 @@ HttpHead MakePipelineHead(std::string_view database_name, std::string_view endpo
   return head;
 }
 
-std::string EncodeSingleRequest(const std::string& baton, std::string_view request_json) {
-  return fmt::format(R"({}"requests":[{}]}})", StartBodyWithBaton(baton), request_json);
+std::string EncodeSingleRequest(const std::string& baton, const InlinedRequest& request) {
+  std::string body = StartBodyWithBaton(baton, request);
+  request.AppendJson(body += R"("requests":[)");
+  body += "]}";
+  return body;
 }
 
-std::string EncodeCursorRequest(const std::string& baton, std::string_view request_json) {
-  return std::move(StartBodyWithBaton(baton).append(request_json.substr(1)));
+std::string EncodeCursorRequest(const std::string& baton, const InlinedRequest& request) {
+  std::string body = StartBodyWithBaton(baton, request);
+  const size_t brace_offset = body.size();
+  request.AppendJson(body);
+  body[brace_offset] = ' ';
+  return body;
 }
 
 SingleResult DecodeSingleResult(const HttpResponse& response) {

@@ -3,6 +3,7 @@
 // Hrana 1 over HTTP and Hrana over WebSocket have one request in each message. A node runs it as a
 // pipeline of its own, so it takes the same path as every other query.
 
+#include "server/hrana/inlined_request.h"
 #include "server/http/internal_request.h"
 
 namespace coldpage {
@@ -11,9 +12,9 @@ namespace coldpage {
 // on.
 HttpHead MakePipelineHead(std::string_view database_name, std::string_view endpoint,
                           const HttpHead& client_head);
-// `baton` is empty for a new stream. `request_json` is an object with a field.
-std::string EncodeSingleRequest(const std::string& baton, std::string_view request_json);
-std::string EncodeCursorRequest(const std::string& baton, std::string_view request_json);
+// `baton` is empty for a new stream. `request` is an object with a field.
+std::string EncodeSingleRequest(const std::string& baton, const InlinedRequest& request);
+std::string EncodeCursorRequest(const std::string& baton, const InlinedRequest& request);
 
 // The views point into the response.
 struct SingleResult {

@@ -20,10 +20,6 @@ bool ConsumeJsonSymbol(std::string_view& json, char symbol) {
   return true;
 }
 
-std::string GetBatonNodeId(std::string_view baton) {
-  return std::string(baton.substr(0, baton.find(':')));
-}
-
 bool IsHeldBaton(std::string_view baton) {
   const auto is_baton_character = [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '.' || character == '_' ||
@@ -40,6 +36,10 @@ bool MayHoldStreams(const ObservedLease& lease) {
 }
 
 }  // namespace
+
+std::string GetBatonNodeId(std::string_view baton) {
+  return std::string(baton.substr(0, baton.find(':')));
+}
 
 std::string FindHeldBaton(std::string_view body) {
   // Inside a JSON string, both quotation marks would be escaped.

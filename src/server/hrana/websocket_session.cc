@@ -8,8 +8,8 @@
 
 #include "server/hrana/websocket_session.h"
 
-#include <cstring>
 #include <list>
+#include <map>
 
 #include "format/keys.h"
 #include "server/admission/limits.h"
@@ -92,7 +92,7 @@ class WebSocketSession final : public WebSocketHandler {
   using MemoryCharge = std::shared_ptr<void>;
 
   struct SqlText {
-    std::string json;
+    std::shared_ptr<const SqlJson> json;
     MemoryCharge charge;
   };
 
@@ -110,7 +110,7 @@ class WebSocketSession final : public WebSocketHandler {
     int32_t request_id = 0;
     Status refusal;  // Reported in the request's turn, since the earlier ones must still run.
     bool may_begin_transaction = false;
-    std::string json;
+    InlinedRequest json;
     MemoryCharge charge;
     std::shared_ptr<const HttpHead> credentials;  // Of the last hello before the request.
     std::shared_ptr<Cursor> cursor;
@@ -202,13 +202,15 @@ class WebSocketSession final : public WebSocketHandler {
     RETURN_IF_ERROR(
         CheckStoredSqlLimits(sql_texts_.size() + 1, sql_bytes_ + message.sql_json.size()));
     ASSIGN_OR_RETURN(MemoryCharge charge, ChargeMemory(message.sql_json.size()));
-    sql_texts_.emplace(*message.sql_id, SqlText{std::string(message.sql_json), std::move(charge)});
+    sql_texts_.emplace(*message.sql_id,
+                       SqlText{std::make_shared<SqlJson>(message.sql_json), std::move(charge)});
     sql_bytes_ += message.sql_json.size();
     return {};
   }
 
   void CloseSql(int32_t sql_id) {
-    if (const auto entry = sql_texts_.extract(sql_id)) sql_bytes_ -= entry.mapped().json.size();
+    if (const auto entry = sql_texts_.extract(sql_id))
+      sql_bytes_ -= entry.mapped().json->text.size();
   }
 
   void CloseCursor(int32_t cursor_id) {
@@ -244,9 +246,7 @@ class WebSocketSession final : public WebSocketHandler {
       streams_.erase(entry);
     } else {
       request.refusal = PreparePipeline(message, *stream, request);
-      request.may_begin_transaction = !request.refusal.ok() ||
-                                      strcasestr(request.json.c_str(), "begin") != nullptr ||
-                                      strcasestr(request.json.c_str(), "savepoint") != nullptr;
+      request.may_begin_transaction = !request.refusal.ok() || request.json.MayBeginTransaction();
     }
     EnqueueRequest(stream, std::move(request));
     return {};
@@ -269,34 +269,29 @@ class WebSocketSession final : public WebSocketHandler {
     return {};
   }
 
-  // Sets `request.json`. An unknown sql_id stays, and so fails only its statement.
+  // Sets `request.json`.
   Status InlineStoredSql(const WebSocketMessage& message, QueuedRequest& request) {
-    std::vector<std::string_view> pieces;
-    const char* piece_start = message.request_json.begin();
-    for (const SqlIdField& field : message.sql_id_fields) {
-      const auto entry = sql_texts_.find(field.sql_id);
-      if (entry == sql_texts_.end()) continue;
-      pieces.insert(pieces.end(), {std::string_view(piece_start, field.value_json.begin()),
-                                   R"(null,"sql":)", entry->second.json});
-      piece_start = field.value_json.end();
+    if (message.sql_id_fields.size() > kMaxStatementCount) {
+      return MakeError(StatusCode::kLimitExceeded, "the number of statements exceeds {}",
+                       kMaxStatementCount);
     }
-    pieces.emplace_back(piece_start, message.request_json.end());
-    uint64_t byte_count = 0;
-    for (const std::string_view piece : pieces) byte_count += piece.size();
-    if (byte_count > kMaxRequestBodyBytes) {
+    InlinedRequest json(message, [this](int32_t sql_id) {
+      const auto entry = sql_texts_.find(sql_id);
+      return entry == sql_texts_.end() ? nullptr : entry->second.json;
+    });
+    if (json.GetSize() > kMaxRequestBodyBytes) {
       return MakeError(StatusCode::kLimitExceeded, "the request and its stored SQL exceed {} bytes",
                        kMaxRequestBodyBytes);
     }
-    ASSIGN_OR_RETURN(request.charge, ChargeMemory(byte_count));
-    request.json.reserve(byte_count);
-    for (const std::string_view piece : pieces) request.json += piece;
+    ASSIGN_OR_RETURN(request.charge, ChargeMemory(json.GetSize()));
+    request.json = std::move(json);
     return {};
   }
 
   void EnqueueRequest(const StreamPointer& stream, QueuedRequest request) {
     request.credentials = credentials_;
     ++pending_count_;
-    queued_bytes_ += request.json.size();
+    queued_bytes_ += request.json.GetSize();
     stream->requests.push_back(std::move(request));
     if (stream->requests.size() == 1) RunQueuedRequests(stream);
   }
@@ -322,11 +317,12 @@ class WebSocketSession final : public WebSocketHandler {
   // Returns false if the request has ended without a task.
   bool StartFirstRequest(const StreamPointer& stream) {
     QueuedRequest& request = stream->requests.front();
-    const std::string json = std::move(request.json);
-    queued_bytes_ -= json.size();
+    InlinedRequest json = std::move(request.json);
+    queued_bytes_ -= json.GetSize();
     request.charge.reset();  // The pipeline has its own account.
     if (request.action == Action::kCloseStream) {
-      if (stream->is_held && StartPipeline(stream, R"({"type":"close"})").ok()) return true;
+      if (stream->is_held && StartPipeline(stream, InlinedRequest(R"({"type":"close"})")).ok())
+        return true;
       SendEmptyResponse(request.request_id, "close_stream");
     } else if (request.action == Action::kFetchCursor) {
       SendCursorEntries(request);
@@ -334,7 +330,8 @@ class WebSocketSession final : public WebSocketHandler {
       SendError(request.request_id,
                 {"STREAM_EXPIRED", "an earlier error closed the stream; this request did not run"});
     } else {
-      const Status status = request.refusal.ok() ? StartPipeline(stream, json) : request.refusal;
+      const Status status =
+          request.refusal.ok() ? StartPipeline(stream, std::move(json)) : request.refusal;
       if (status.ok()) return true;
       RecordLostRequest(*stream);
       SendError(request.request_id, ToApiError(status));
@@ -348,17 +345,20 @@ class WebSocketSession final : public WebSocketHandler {
     stream.is_expired = stream.is_held || stream.requests.front().may_begin_transaction;
   }
 
-  Status StartPipeline(const StreamPointer& stream, std::string_view json) {
+  Status StartPipeline(const StreamPointer& stream, InlinedRequest json) {
     const QueuedRequest& request = stream->requests.front();
     const bool is_cursor = request.action == Action::kOpenCursor;
     const char* const pipeline_endpoint = version_ >= 3 ? "v3/pipeline" : "v2/pipeline";
     const auto pipeline = std::make_shared<InternalRequest>(
         MakePipelineHead(database_name_, is_cursor ? "v3/cursor" : pipeline_endpoint,
                          *request.credentials),
-        (is_cursor ? EncodeCursorRequest : EncodeSingleRequest)(stream->baton, json),
-        [this, is_cancellable = request.action != Action::kCloseStream] {
+        "", [this, is_cancellable = request.action != Action::kCloseStream] {
           return is_cancellable && socket_.IsDisconnected();
         });
+    const uint64_t body_bytes = json.GetSize();
+    pipeline->DeferBody(body_bytes,
+                        std::bind_front(is_cursor ? EncodeCursorRequest : EncodeSingleRequest,
+                                        stream->baton, std::move(json)));
     return socket_.StartTask([this, pipeline] { pipeline->Run(service_); },
                              [this, pipeline, stream] {
                                FinishPipeline(*stream, pipeline);
@@ -434,10 +434,11 @@ class WebSocketSession final : public WebSocketHandler {
   const std::string database_name_;
   const int version_;
   std::shared_ptr<const HttpHead> credentials_;  // Null before the first hello.
-  std::unordered_map<int32_t, StreamPointer> streams_;
+  // The client chooses the ids, so they could all collide in a hash table.
+  std::map<int32_t, StreamPointer> streams_;
   std::list<StreamPointer> paused_streams_;  // They wait until the client has read more replies.
-  std::unordered_map<int32_t, std::shared_ptr<Cursor>> cursors_;
-  std::unordered_map<int32_t, SqlText> sql_texts_;
+  std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
+  std::map<int32_t, SqlText> sql_texts_;
   uint64_t sql_bytes_ = 0;
   size_t pending_count_ = 0;   // Queued and running requests.
   uint64_t queued_bytes_ = 0;  // Of the requests that have not started.

@@ -108,7 +108,10 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
   if (!route_.buffers_body) return Event::kRequestReceived;
   const Status status = exchange_->BufferBody(*service_.memory_budget, route_.tenant);
   if (status.ok()) return Event::kRequestReceived;
-  if (WouldBlock(status)) return Event::kWouldBlock;
+  if (WouldBlock(status)) {
+    service_.handle_partial_body(exchange_->GetBody());
+    return Event::kWouldBlock;
+  }
   RefuseRequest(MakeErrorResponse(status));
   return std::nullopt;
 }

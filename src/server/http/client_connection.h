@@ -32,6 +32,8 @@ struct HttpService {
   // Receives the start and the end of a POST's body, as far as it has arrived, before an error that
   // no handler has produced is sent. May block.
   std::function<void(std::string_view)> handle_refused_body = [](std::string_view) {};
+  // Receives a buffered body whenever it has to wait for more bytes. Must not block.
+  std::function<void(std::string_view)> handle_partial_body = [](std::string_view) {};
   // Counts the open connections that HttpExchange::DetachSocket has taken. Must not block.
   std::function<size_t()> count_detached_connections = [] { return 0; };
   MemoryBudget* memory_budget = nullptr;

@@ -71,7 +71,12 @@ Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
     const Status status = connection_->WriteInterimResponse(100);
     if (!status.ok()) return {StatusCode::kIoError, status.message()};
   }
-  return connection_->ReadBody(max_bytes, consume);
+  return connection_->ReadBody(max_bytes, [&](std::string_view bytes) -> Status {
+    RETURN_IF_ERROR(consume(bytes));
+    const WallTime now = GetSystemRuntime().GetWallTime();
+    if (std::chrono::system_clock::to_time_t(now) < token_expiry_seconds_) return {};
+    return {StatusCode::kTokenRevoked, "the token expired before the request's body had arrived"};
+  });
 }
 
 Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {

@@ -26,6 +26,8 @@ class HttpExchange {
   // Returns an error unless each query parameter is one of `names`, and has a value.
   Status CheckQueryParameters(std::span<const std::string_view> names) const;
 
+  // Makes ReadBody refuse the bytes that arrive from then on. The time is in seconds since 1970.
+  void SetTokenExpiryTime(int64_t expiry_seconds) { token_expiry_seconds_ = expiry_seconds; }
   // Passes the body to `consume`, in pieces. After kUnavailable, another call continues.
   Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
   // Reads the rest of the body into memory. The first call opens the request's account for
@@ -61,6 +63,7 @@ class HttpExchange {
   HttpHeaders common_fields_;
   std::optional<MemoryAccount> account_;
   std::string body_;
+  int64_t token_expiry_seconds_ = INT64_MAX;
   bool has_started_body_ = false;
   bool is_streamed_ = false;
 };

@@ -1,6 +1,7 @@
 #include "server/http/http_server.h"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -20,6 +21,10 @@ constexpr std::chrono::milliseconds kResourceRetryDelay(10);
 constexpr int kListenBacklog = 8192;
 // Bounds the connections that can be evicted before any of them is read.
 constexpr int kMaxAcceptBatchCount = 16;
+// After Stop, a handler has this long to send its response.
+constexpr Duration kFinalResponseTimeout = std::chrono::seconds(2);
+// With a whole send buffer of unsent bytes, a slow reader's progress would cause no event in time.
+constexpr int kMaxUnsentBytes = 128 * kKiB;
 
 bool WatchDescriptor(int epoll, int operation, int descriptor, uint32_t events, uint64_t event_id) {
   epoll_event event{.events = events, .data = {.u64 = event_id}};
@@ -98,6 +103,12 @@ void HttpServer::Stop() {
   eventfd_write(wake_event_.get(), 1);
   for (auto& [connection_id, client] : clients_)
     shutdown(client.GetSocket().GetDescriptor(), SHUT_RD);
+  const auto deadline = std::chrono::steady_clock::now() + kFinalResponseTimeout;
+  while (worker_count_ != 0 && task_ended_.wait_until(lock, deadline) != std::cv_status::timeout) {
+  }
+  for (auto& [connection_id, client] : clients_) {
+    shutdown(client.GetSocket().GetDescriptor(), SHUT_RDWR);
+  }
   while (is_event_loop_running_ || worker_count_ != 0) task_ended_.wait(lock);
   while (!clients_.empty()) CloseConnection(clients_.begin()->first);
 }
@@ -144,6 +155,7 @@ bool HttpServer::AcceptConnection() {
     GetSystemRuntime().SleepFor(kResourceRetryDelay);
     return false;
   }
+  setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
   auto socket = std::make_unique<Socket>(descriptor);
   const MutexLock lock(mutex_);
   if (tls_context_ && !socket->AcceptTls(tls_context_).ok()) return true;

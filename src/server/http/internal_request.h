@@ -15,6 +15,11 @@ class InternalRequest {
   InternalRequest(const InternalRequest&) = delete;
   InternalRequest& operator=(const InternalRequest&) = delete;
 
+  // Makes Run produce the body, once it has charged `byte_count`. Requires an empty body.
+  void DeferBody(uint64_t byte_count, std::function<std::string()> make_body) {
+    deferred_byte_count_ = byte_count;
+    make_body_ = std::move(make_body);
+  }
   // Sets the response. Blocks. The caller counts as a running request of `service`.
   void Run(const HttpService& service);
   HttpResponse& GetResponse() { return response_; }
@@ -25,6 +30,8 @@ class InternalRequest {
   const HttpHead head_;
   HttpExchange exchange_;
   HttpResponse response_;
+  uint64_t deferred_byte_count_ = 0;
+  std::function<std::string()> make_body_;
 };
 
 }  // namespace coldpage

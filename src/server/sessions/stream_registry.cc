@@ -74,7 +74,7 @@ Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission
   ++usage.stream_count;
   usage.byte_count += byte_count;
   byte_count_ += byte_count;
-  entries_.emplace(baton, Entry{std::move(stream), has_transaction, now + timeout,
+  entries_.emplace(baton, Entry{std::move(stream), has_transaction, now, now + timeout,
                                 now + contended_timeout, byte_count});
   return baton;
 }
@@ -99,6 +99,16 @@ std::optional<Stream> StreamRegistry::TakeStream(
   }
   if (condition && !condition(entry->second.stream)) return std::nullopt;
   return RemoveEntry(entry);
+}
+
+void StreamRegistry::RenewStream(const std::string& baton) {
+  const MutexLock lock(mutex_);
+  const TimePoint now = GetSystemRuntime().GetTime();
+  const auto entry = entries_.find(baton);
+  if (entry == entries_.end() || entry->second.expiry_time <= now) return;
+  const Duration idle_time = now - std::exchange(entry->second.idle_start_time, now);
+  entry->second.expiry_time += idle_time;
+  entry->second.contended_expiry_time += idle_time;
 }
 
 void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck& is_releasing) {

@@ -12,9 +12,8 @@ namespace coldpage {
 struct Stream {
   std::unique_ptr<SqlSession> session;
   StoredSql stored_sql;
-  uint64_t transaction_fingerprint = 0;      // Zero outside a transaction.
-  TransactionQueue::LeasePointer lease;      // Null outside a transaction.
-  std::optional<uint64_t> token_issue_time;  // Of its last request. See RequestOptions.
+  uint64_t transaction_fingerprint = 0;  // Zero outside a transaction.
+  TransactionQueue::LeasePointer lease;  // Null outside a transaction.
 };
 
 // The streams that hold a transaction, stored SQL or session state, and wait for their next
@@ -55,6 +54,8 @@ class StreamRegistry {
   // Leaves a stream for which `condition`, if given, is false.
   std::optional<Stream> TakeStream(const std::string& baton,
                                    const std::function<bool(const Stream&)>& condition = nullptr);
+  // Restarts the idle timeouts of the stream, unless it has expired.
+  void RenewStream(const std::string& baton);
 
   // These roll back the streams' transactions. A release counts as a LockWaiter.
   using ReleaseCheck = std::function<bool(const std::string& database_name)>;
@@ -71,6 +72,7 @@ class StreamRegistry {
   struct Entry {
     Stream stream;
     bool has_transaction = false;
+    TimePoint idle_start_time;
     TimePoint expiry_time;
     TimePoint contended_expiry_time;
     uint64_t byte_count = 0;

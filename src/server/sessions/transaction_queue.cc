@@ -82,8 +82,8 @@ Duration TransactionQueue::GetMaxWaitTime() const { return kMaxAwaitedLeaseCount
 
 bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                                     bool is_in_transaction,
-                                    const std::function<bool()>& is_cancelled,
-                                    LeasePointer& lease) {
+                                    const std::function<bool()>& is_cancelled, LeasePointer& lease,
+                                    const Task& before_first_query) {
   const TransactionHints hints = FindTransactionHints(pipeline, is_in_transaction);
   if (lease) {
     if (!hints.writes) return false;
@@ -97,8 +97,25 @@ bool TransactionQueue::BeginRequest(const std::string& database_name, const Pipe
     query_hash = ComputeChecksum(database_name) + ComputeStatementFingerprint(hints.first_query);
   }
   lease.reset(new Lease{*this, database_name, query_hash});
-  if (!hints.begins_read_only) WaitForGrant(*lease, is_cancelled);
+  if (hints.begins_read_only) return false;
+  if (query_hash && before_first_query) {
+    MutexLock lock(mutex_);
+    if (IsPredictedReadOnly(*lease)) return false;
+    lock.unlock();
+    before_first_query();
+  }
+  WaitForGrant(*lease, is_cancelled);
   return false;
+}
+
+std::vector<std::string> TransactionQueue::ListDatabaseNames() {
+  const MutexLock lock(mutex_);
+  const TimePoint now = runtime_.GetTime();
+  std::vector<std::string> names;
+  for (const auto& [name, queue] : queues_) {
+    if (queue.leases.back()->expiry_time.value_or(kNoDeadline) > now) names.push_back(name);
+  }
+  return names;
 }
 
 bool TransactionQueue::HasQueryWritten(const Lease& lease) {

@@ -32,11 +32,14 @@ class TransactionQueue {
   // Call it before each request of a stream that may write. `lease` is that of the stream's open
   // transaction, or null. Blocks for a bounded time, or until `is_cancelled` returns true.
   // Returns whether the request writes after a first query that has led to a write before.
+  // `before_first_query`, if set, is called before a request waits for an exclusive lease.
   bool BeginRequest(const std::string& database_name, const Pipeline& pipeline,
                     bool is_in_transaction, const std::function<bool()>& is_cancelled,
-                    LeasePointer& lease);
+                    LeasePointer& lease, const Task& before_first_query = nullptr);
   void RenewWriterLease(Lease& lease, Duration extra_time = {});
   Duration GetMaxWaitTime() const;
+  // Returns the databases that have a waiting or unexpired lease.
+  std::vector<std::string> ListDatabaseNames();
 
  private:
   struct DatabaseQueue {

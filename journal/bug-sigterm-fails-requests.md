@@ -1,0 +1,20 @@
+# SIGTERM failed requests that fit in the drain timeout
+
+Found by the fault test (fault 27 of [fault-test.md](fault-test.md)), and by models that tested the core and checked
+recorded histories.
+
+| Report | Cause | Fix |
+|---|---|---|
+| `history/sigterm_fails_admin_requests`: signups and uploads got `OVERLOADED`. | The engine shut down once no query ran. | It runs until `--drain-time` has passed and the admin requests have ended. |
+| `history/sigterm_fails_waiting_write`: `SQLITE_BUSY` after 10 s. | The successor waited only for the takeover timeout. | On a node, the writer lock's timeout applies. |
+| `core/sigterm_interrupts_script`: `PARTIALLY_SAVED`. | A release gave running requests 3 s. | During a drain it waits for them. |
+| `known/sigterm_fails_deferred_transaction`: `SQLITE_BUSY`. | Two nodes queued the database's transactions independently. | A queued transaction's first read waits for a draining owner's release, and that release waits for the owner's queue. |
+
+The first read waits only if a probe shows that the owner runs and does not serve, so it does not wait for a failover.
+The fault test no longer allows `SQLITE_BUSY` at a SIGTERM.
+
+**Cost.** A terminated node keeps its lease for `--drain-time`, so a database's first write in that time needs a release. While
+a member is suspected, a queued transaction on a database that its node does not own reads the manifest once more.
+
+**Tests.** `test_sigterm_fails_admin_requests`, `test_sigterm_fails_waiting_write`, `test_sigterm_interrupts_script` and
+`test_sigterm_fails_deferred_transaction` in `tests/regressions/`.

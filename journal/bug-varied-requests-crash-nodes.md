@@ -1,0 +1,31 @@
+# A client that varied its requests could end every node
+
+Found by a model that tested the limits: in `limits/fts4_query_crash`, three queries that differed in `LIMIT` ended three
+nodes. [crash-containment.md](crash-containment.md) already named the other half: a request that makes the kernel
+kill a node was never refused, and killed two nodes for each retry.
+
+**Cause.** The quarantine identified a request by its SQL and arguments, and only a signal handler reported one.
+
+**Fix.** Two records within 24 hours refuse a database's queries for an hour (`cluster/database_quarantine`). A fatal signal in a
+request's own thread creates one. One crash refuses only its request, since corrupted memory can fail in another
+tenant's thread.
+
+A process cannot report a SIGKILL, so `server/monitoring/memory_growth_monitor` publishes the record in advance and
+withdraws it if the node survives. It divides each growth of the resident memory among the running requests by their
+threads' page faults. A record needs a node above 75% of its limit, and 30% from one database's requests.
+
+| Rejected by argument | Reason |
+|---|---|
+| A fingerprint without literals | A comment or an alias changes it. |
+| Counting the requests in flight at a kill | It once refused nine ordinary tenants. |
+| The memory accounts | A request that exhausts a node does so with memory that they miss. |
+
+**Cost.** A tenant whose SQL crashes two nodes loses all its queries for an hour, and any of its tokens can cause that.
+Records are under `quarantine/databases/`, and the peer endpoint `/internal/database-crashes` is new. Earlier builds
+ignore both.
+
+**What remains.** Each database can end two nodes, and then one an hour. Not attributed: crashes and memory in other
+threads, those of admin requests, and a kill below 75% of `--memory-limit` or within about 100 ms of reaching it.
+
+**Test.** `test_varied_requests_end_two_nodes` in `tests/cluster/test_crash_containment.py`. It emulates the kernel: an
+injected function fills memory and then sends SIGKILL.
