@@ -54,6 +54,9 @@ Stream StreamRegistry::EvictStreamForMemory() {
 }
 
 Result<std::string> StreamRegistry::AddStream(Stream stream, Admission admission) {
+  if (stream.session->IsAnyReaderExpired()) {
+    CloseStreamsIf([](const Stream& held) { return held.session->IsReaderExpired(); });
+  }
   const std::string& database_name = stream.session->GetDatabaseName();
   std::string baton = GenerateRandomBaton(node_id_, database_name, stream.transaction_fingerprint);
   const bool has_transaction = !stream.session->IsAutocommit();
@@ -118,7 +121,7 @@ void StreamRegistry::CloseStreams(TimePoint max_expiry_time, const ReleaseCheck&
     const auto entry = next++;
     const Entry& state = entry->second;
     const std::string& name = state.stream.session->GetDatabaseName();
-    if (state.expiry_time <= max_expiry_time ||
+    if (state.expiry_time <= max_expiry_time || state.stream.session->IsReaderExpired() ||
         (state.contended_expiry_time <= max_expiry_time &&
          (awaited_database_names_.contains(name) || is_releasing(name)))) {
       expired.push_back(RemoveEntry(entry));
