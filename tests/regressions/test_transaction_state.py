@@ -92,6 +92,7 @@ def test_expired_stream_stays_open(deployment: Deployment) -> None:
         assert rows == [(body,) for body in "abc" if errors[body] is None]
 
 
+@pytest.mark.slow
 def test_stream_expired_without_rollback(deployment: Deployment) -> None:
     deployment.rig.set_profile("reference")
     proxy = deployment.start_proxy()
