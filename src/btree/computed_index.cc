@@ -57,6 +57,21 @@ bool IsRealLiteral(const SqlToken& token) {
           token.text.size() > kMaxIntegerDigitCount);
 }
 
+// Returns whether `token` is a number that can exceed 31 bits.
+bool IsLongNumber(const SqlToken& token) {
+  constexpr size_t kMaxShortDigitCount = 9;
+  return token.kind == SqlTokenKind::kNumber && token.text.size() > kMaxShortDigitCount;
+}
+
+// `tokenizer` is behind the keyword DEFAULT.
+bool IsUnstableDefault(SqlTokenizer tokenizer, const DeclaredColumn& column) {
+  SqlToken token = tokenizer.ReadToken();
+  while (token.MatchesAny({"(", "+", "-"})) token = tokenizer.ReadToken();
+  return token.Matches("CAST") ||
+         (column.has_text_affinity && token.MatchesAny({"TRUE", "FALSE"})) ||
+         (IsLongNumber(token) && (token.text.starts_with('0') || IsRealLiteral(token)));
+}
+
 // Finds the expressions over one table's columns whose value can depend on the SQLite version.
 class ExpressionClassifier {
  public:
@@ -65,7 +80,8 @@ class ExpressionClassifier {
     // A generated column counts as dependent until it is classified, which avoids recursion.
     for (const DeclaredColumn& column : declared_columns) {
       columns_[ConvertToLowerCase(column.name)] = {
-          column.has_text_affinity, column.has_numeric_affinity, !column.expression.empty()};
+          column.has_text_affinity, column.has_numeric_affinity,
+          !column.expression.empty() || column.has_unstable_default};
     }
     for (const DeclaredColumn& column : declared_columns) {
       if (column.expression.empty()) continue;
@@ -109,19 +125,45 @@ class ExpressionClassifier {
     bool converts_to_number = false;
     bool can_read_text = false;
     bool can_read_real = false;
+    bool has_long_number = false;  // Old versions truncate the arguments of substr to 32 bits.
 
     bool IsDependent() const {
       return has_unstable_operation || reads_dependent_column ||
-             (converts_to_text && (can_read_real || converts_to_number)) ||
+             (converts_to_text && (can_read_real || converts_to_number || has_long_number)) ||
              (converts_to_number && can_read_text);
     }
   };
 
+  // Returns whether one term of `expression` has a comparison, a text column and a numeric column.
+  bool ComparesTextWithNumber(std::string_view expression) const {
+    bool has_comparison = false;
+    bool has_text = false;
+    bool has_number = false;
+    bool is_in_between = false;
+    SqlTokenizer tokenizer(expression);
+    while (const SqlToken token = tokenizer.ReadToken()) {
+      if (token.MatchesAny({"OR", "WHEN", "THEN", "ELSE"}) ||
+          (token.Matches("AND") && !std::exchange(is_in_between, false))) {
+        has_comparison = has_text = has_number = false;
+      }
+      is_in_between |= token.Matches("BETWEEN");
+      has_comparison |=
+          token.MatchesAny({"=", "==", "!=", "<>", "<", "<=", ">", ">=", "IS", "IN", "BETWEEN"});
+      const auto column = columns_.find(ConvertToLowerCase(token.GetUnquotedText()));
+      if (column == columns_.end() || token.IsLiteral()) continue;
+      has_text |= column->second.is_text;
+      has_number |= column->second.is_number;
+      if (has_comparison && has_text && has_number) return true;
+    }
+    return false;
+  }
+
   Uses FindUses(std::string_view expression) const {
-    Uses uses;
+    Uses uses{.has_unstable_operation = ComparesTextWithNumber(expression)};
     SqlTokenizer tokenizer(expression);
     for (SqlToken previous, token = tokenizer.ReadToken(); token;
          previous = std::exchange(token, tokenizer.ReadToken())) {
+      uses.has_long_number |= IsLongNumber(token);
       const bool is_call = token.IsName() && tokenizer.PeekToken().Matches("(");
       if (token.MatchesAny({"||", "LIKE", "GLOB"}) ||
           (is_call && token.MatchesAny({"lower", "upper", "length", "substr", "substring", "trim",
@@ -196,6 +238,8 @@ std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql) {
     ReadColumnType(tokenizer, column);
     while (const SqlToken token = tokenizer.ReadToken()) {
       column.is_in_unique_constraint |= token.Matches("UNIQUE");
+      if (token.Matches("DEFAULT"))
+        column.has_unstable_default |= IsUnstableDefault(tokenizer, column);
       if (!token.Matches("AS") || !tokenizer.PeekToken().Matches("(")) continue;
       column.expression = ReadListItems(tokenizer).front();
       column.is_stored = tokenizer.SkipToken("STORED");

@@ -43,6 +43,8 @@ struct DeclaredColumn {
   bool is_in_unique_constraint = false;
   std::string_view expression;  // Empty unless the column is generated.
   bool is_stored = false;
+  // Rows that are older than an added column compute its default whenever they are read.
+  bool has_unstable_default = false;
 };
 std::vector<DeclaredColumn> ParseDeclaredColumns(std::string_view sql);
 

@@ -21,7 +21,7 @@ TEST(ComputedIndexTest, OmitsStableExpressions) {
        {"(price DESC, name COLLATE NOCASE, untyped)", "(lower(\"name\"), price)",
         "(price * id + 1)", "(substr(name, -3) || 'x')",
         "(price) WHERE name IN ('round(', '1.5') AND (id IS NOT NULL)", "(coalesce(untyped, 0))",
-        "(folded)"}) {
+        "(folded)", "(id) WHERE name = 'a' AND price > 1700000000000"}) {
     EXPECT_THAT(ClassifyIndexSql(", folded TEXT AS (lower(name)), rounded AS (round(price))",
                                  "CREATE INDEX i ON t" + keys),
                 testing::IsEmpty())
@@ -33,7 +33,9 @@ TEST(ComputedIndexTest, ListsVersionDependentExpressions) {
   for (const std::string keys :
        {"(id, ROUND(price, 2))", "(\"round\"(price))", "(price || '')", "(length(untyped))",
         "(name + 0)", "(CAST(price AS TEXT))", "(name ->> 'a')", "(date(name))", "(price * 1.1)",
-        "(id) WHERE price > 1e-7", "(id) WHERE price LIKE '%5'", "([Label])", "(forward)"}) {
+        "(id) WHERE price > 1e-7", "(id) WHERE price LIKE '%5'", "([Label])", "(forward)",
+        "(substr(name, 2, 3000000000))", "(id) WHERE name IN (price)",
+        "(id) WHERE name BETWEEN 1 AND price"}) {
     EXPECT_THAT(ClassifyIndexSql(", forward AS (label), label TEXT AS (price)",
                                  "CREATE INDEX i ON t" + keys),
                 testing::SizeIs(1))

@@ -6,7 +6,9 @@
 
 #include <bit>
 #include <cmath>
+#include <set>
 
+#include "btree/compare.h"
 #include "btree/error_recording_source.h"
 #include "btree/page_source_connection.h"
 #include "btree/record.h"
@@ -19,19 +21,47 @@ namespace coldpage {
 namespace {
 
 // A record can store a whole real number as an integer, so the two have the same hash.
-uint64_t HashKeyValue(Value value, TextEncoding encoding, uint64_t seed) {
+uint64_t HashKeyValue(Value value, uint64_t seed) {
   if (value.type == ValueType::kReal && value.real == std::trunc(value.real) &&
       std::abs(value.real) < 0x1p63) {
     value = Value::CreateInteger(static_cast<int64_t>(value.real));
   }
   seed += static_cast<uint64_t>(value.type);
-  if (value.type == ValueType::kText && encoding != TextEncoding::kUtf8) {
-    return ComputeChecksum(ConvertToUtf8(value.bytes, encoding), seed);
-  }
   if (value.HasBytes()) return ComputeChecksum(value.bytes, seed);
   const auto bytes = std::bit_cast<std::array<char, 8>>(
       value.type == ValueType::kReal ? std::bit_cast<int64_t>(value.real) : value.integer);
   return ComputeChecksum({bytes.data(), bytes.size()}, seed);
+}
+
+// Identifies a multiset of keys.
+struct KeyHashes {
+  void AddValue(Value value, TextEncoding encoding = TextEncoding::kUtf8) {
+    std::string converted_text;
+    if (value.type == ValueType::kText) {
+      if (encoding != TextEncoding::kUtf8) {
+        converted_text = ConvertToUtf8(value.bytes, encoding);
+        value.bytes = converted_text;
+      }
+      if (std::ranges::any_of(value.bytes, [](char byte) { return (byte & 0x80) != 0; })) {
+        non_ascii_sum += ComputeChecksum(value.bytes);
+      }
+    }
+    key_hash = HashKeyValue(value, key_hash);
+  }
+  void FinishKey() { key_sum += std::exchange(key_hash, 0); }
+
+  uint64_t key_hash = 0;  // Of the unfinished key.
+  uint64_t key_sum = 0;
+  uint64_t non_ascii_sum = 0;  // Of the text values with a non-ASCII character.
+};
+
+// Applications often replace these functions by ones that also convert non-ASCII letters.
+bool CallsCaseFunction(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"lower", "upper"}) && tokenizer.PeekToken().Matches("(")) return true;
+  }
+  return false;
 }
 
 Value GetResultValue(sqlite3_stmt* statement, int column) {
@@ -54,6 +84,9 @@ std::string FormatStaleRowCondition(const std::vector<DeclaredColumn>& columns) 
     // The unary plus makes the comparison apply the column's affinity to the expression.
     condition += fmt::format(" OR {} COLLATE BINARY IS NOT +({})", QuoteIdentifier(column.name),
                              column.expression);
+    if (CallsCaseFunction(column.expression)) {
+      condition += fmt::format(" AND ({}) GLOB '*[^\x01-\x7f]*' IS NOT 1", column.expression);
+    }
   }
   return condition;
 }
@@ -70,6 +103,22 @@ Status MakeIndexError(sqlite3* connection, std::string_view operation, const Com
                    operation, index.name, std::string_view(sqlite3_errmsg(connection)));
 }
 
+// Returns the built-in functions that `connection` defines again.
+std::set<std::string> ListReplacedFunctions(sqlite3* connection) {
+  enum { kName, kIsBuiltIn };
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, "PRAGMA function_list", -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  std::set<std::string> built_in_names;
+  std::set<std::string> names;
+  while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
+    (sqlite3_column_int(statement, kIsBuiltIn) != 0 ? built_in_names : names)
+        .insert(ConvertToLowerCase(GetResultValue(statement, kName).bytes));
+  }
+  std::erase_if(names, [&](const std::string& name) { return !built_in_names.contains(name); });
+  return names;
+}
+
 class IndexChecker {
  public:
   IndexChecker(PageSource& pages, const DatabaseHeader& header, std::vector<SchemaEntry> schema,
@@ -82,40 +131,94 @@ class IndexChecker {
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
     // An object that this SQLite cannot parse must not prevent the check of the others.
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
+    sqlite3_collation_needed(connection_.get(), this, DefinePlaceholderCollation);
+  }
+  IndexChecker(const IndexChecker&) = delete;
+  IndexChecker& operator=(const IndexChecker&) = delete;
+
+  // Replaces each function that only `host` has replaced by a placeholder.
+  void IgnoreReplacedFunctions(sqlite3* host) {
+    const auto record_call = [](sqlite3_context* context, int, sqlite3_value**) {
+      static_cast<IndexChecker*>(sqlite3_user_data(context))->has_called_placeholder_ = true;
+    };
+    const std::set<std::string> own_names = ListReplacedFunctions(connection_.get());
+    for (const std::string& name : ListReplacedFunctions(host)) {
+      if (own_names.contains(name)) continue;
+      sqlite3_create_function(connection_.get(), name.c_str(), -1,
+                              SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, this,
+                              record_call, nullptr, nullptr);
+    }
   }
 
-  Result<bool> IsMismatched(const ComputedIndex& index) {
-    const SchemaEntry& table = schema_[index.table_entry_index];
-    const IndexExpressions expressions = ParseIndexExpressions(schema_[index.entry_index].sql);
-    // A table can shadow a table-valued pragma function, but not a PRAGMA statement.
-    const StatementHandle columns = Prepare(FormatSql("PRAGMA index_info(%Q)", index.name.c_str()));
-    if (!columns) return HandleError(index);
-    std::string sql = "SELECT ";
-    sql +=
-        index.uses_stored_column ? FormatStaleRowCondition(ParseDeclaredColumns(table.sql)) : "0";
-    size_t key_count = 0;
-    for (; sqlite3_step(columns.get()) == SQLITE_ROW; ++key_count) {
-      const Value name = GetResultValue(columns.get(), /*column=*/2);
-      const bool is_expression = !name.HasBytes() && key_count < expressions.keys.size();
-      sql += ", " + (is_expression ? std::string(expressions.keys[key_count])
-                                   : QuoteIdentifier(name.bytes));
-    }
-    if (sqlite3_reset(columns.get()) != SQLITE_OK) return HandleError(index);
-    // This SQLite cannot parse the index, so its ordinary connections reject the whole schema.
-    if (key_count == 0) return false;
-    const StatementHandle indexes = Prepare(FormatSql("PRAGMA index_list(%Q)", table.name.c_str()));
-    if (!indexes) return HandleError(index);
-    const std::string access_path = FormatTableAccessPath(indexes.get());
-    if (sqlite3_reset(indexes.get()) != SQLITE_OK) return HandleError(index);
-    const StatementHandle rows = Prepare(
-        fmt::format("{} FROM {} {} WHERE CASE WHEN {} THEN 1 END", sql, QuoteIdentifier(table.name),
-                    access_path, index.is_partial ? expressions.condition : "1"));
-    if (!rows && IsUnknownFunctionError()) return false;
-    if (!rows) return HandleError(index);
-    return CompareKeys(index, rows.get(), static_cast<int>(key_count));
+  Result<IndexMismatch> CheckIndex(const ComputedIndex& index) {
+    IndexMismatch mismatch{index};
+    const Status status = FindMismatch(mismatch);
+    // An index counts as mismatched if the database's contents prevent its check.
+    if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
+    mismatch.has_other_keys |= !status.ok();
+    return mismatch;
   }
 
  private:
+  // A query that computes consecutive columns of an index from its table.
+  struct KeyQuery {
+    std::string_view from_clause;
+    std::string_view stale_condition;
+    std::span<const std::string> keys;
+    size_t first_key_index = 0;
+  };
+
+  static void DefinePlaceholderCollation(void* checker, sqlite3* connection, int encoding,
+                                         const char* name) {
+    if (ParseCollation(name) != Collation::kUnknown) return;
+    const auto record_call = [](void* self, int, const void*, int, const void*) {
+      static_cast<IndexChecker*>(self)->has_called_placeholder_ = true;
+      return 0;
+    };
+    sqlite3_create_collation(connection, name, encoding, checker, record_call);
+  }
+
+  Status FindMismatch(IndexMismatch& index) {
+    enum { kName = 2, kCollation = 4, kIsKey = 5 };
+    const SchemaEntry& table = schema_[index.table_entry_index];
+    const IndexExpressions expressions = ParseIndexExpressions(schema_[index.entry_index].sql);
+    // A table can shadow a table-valued pragma function, but not a PRAGMA statement.
+    const StatementHandle columns =
+        Prepare(FormatSql("PRAGMA index_xinfo(%Q)", index.name.c_str()));
+    if (!columns) return MakeCheckError(index);
+    std::vector<std::string> keys;
+    while (sqlite3_step(columns.get()) == SQLITE_ROW) {
+      index.needs_application |=
+          ParseCollation(GetResultValue(columns.get(), kCollation).bytes) == Collation::kUnknown;
+      if (sqlite3_column_int(columns.get(), kIsKey) == 0) continue;
+      const Value name = GetResultValue(columns.get(), kName);
+      const bool is_expression = !name.HasBytes() && keys.size() < expressions.keys.size();
+      keys.push_back(is_expression ? std::string(expressions.keys[keys.size()])
+                                   : QuoteIdentifier(name.bytes));
+    }
+    if (sqlite3_reset(columns.get()) != SQLITE_OK) return MakeCheckError(index);
+    // This SQLite cannot parse the index, so its ordinary connections reject the whole schema.
+    if (keys.empty()) return {};
+    const StatementHandle indexes = Prepare(FormatSql("PRAGMA index_list(%Q)", table.name.c_str()));
+    if (!indexes) return MakeCheckError(index);
+    const std::string from_clause = fmt::format(
+        "FROM {} {} WHERE CASE WHEN {} THEN 1 END", QuoteIdentifier(table.name),
+        FormatTableAccessPath(indexes.get()), index.is_partial ? expressions.condition : "1");
+    if (sqlite3_reset(indexes.get()) != SQLITE_OK) return MakeCheckError(index);
+    const std::string stale_condition =
+        index.uses_stored_column ? FormatStaleRowCondition(ParseDeclaredColumns(table.sql)) : "0";
+    ASSIGN_OR_RETURN(const bool is_computable,
+                     CompareKeys({from_clause, stale_condition, keys}, index));
+    if (is_computable) return {};
+    index.needs_application = true;
+    if (index.uses_stored_column)
+      RETURN_IF_ERROR(CompareKeys({from_clause, stale_condition}, index));
+    for (size_t key_index = 0; key_index < keys.size(); ++key_index) {
+      RETURN_IF_ERROR(CompareKeys({from_clause, "0", {&keys[key_index], 1}, key_index}, index));
+    }
+    return {};
+  }
+
   StatementHandle Prepare(const std::string& sql) {
     sqlite3_stmt* statement = nullptr;
     sqlite3_prepare_v2(connection_.get(), sql.c_str(), -1, &statement, nullptr);
@@ -141,37 +244,48 @@ class IndexChecker {
     return message.starts_with("no such function: ") || message.starts_with("unknown function: ");
   }
 
-  // An index counts as mismatched if the database's contents prevent its check.
-  Result<bool> HandleError(const ComputedIndex& index) {
-    Status error = MakeIndexError(connection_.get(), "check", index);
-    if (error.code() == StatusCode::kInvalidArgument) return true;
-    return error;
+  Status MakeCheckError(const ComputedIndex& index) {
+    return MakeIndexError(connection_.get(), "check", index);
   }
 
-  // Each row of `rows` has a flag for a stale STORED column, and then the key.
-  Result<bool> CompareKeys(const ComputedIndex& index, sqlite3_stmt* rows, int key_count) {
-    uint64_t hash_sum = 0;
-    while (sqlite3_step(rows) == SQLITE_ROW) {
-      if (sqlite3_column_int(rows, 0) != 0) return true;
-      uint64_t hash = 0;
-      for (int column = 1; column <= key_count; ++column) {
-        hash = HashKeyValue(GetResultValue(rows, column), TextEncoding::kUtf8, hash);
+  // Adds the differences to `index`. Returns false instead if `query` needs a function or
+  // collation of the application.
+  Result<bool> CompareKeys(const KeyQuery& query, IndexMismatch& index) {
+    std::string sql = fmt::format("SELECT {}", query.stale_condition);
+    for (const std::string& key : query.keys) sql += ", " + key;
+    const StatementHandle rows = Prepare(fmt::format("{} {}", sql, query.from_clause));
+    if (!rows && IsUnknownFunctionError()) return false;
+    if (!rows) return MakeCheckError(index);
+    has_called_placeholder_ = false;
+    bool has_stale_column = false;
+    KeyHashes computed;
+    while (!has_called_placeholder_ && sqlite3_step(rows.get()) == SQLITE_ROW) {
+      has_stale_column |= sqlite3_column_int(rows.get(), 0) != 0;
+      for (int column = 1; std::cmp_less_equal(column, query.keys.size()); ++column) {
+        computed.AddValue(GetResultValue(rows.get(), column));
       }
-      hash_sum += hash;
+      computed.FinishKey();
     }
-    if (sqlite3_reset(rows) != SQLITE_OK) return HandleError(index);
-    const Result<uint64_t> stored_sum = SumStoredKeyHashes(index.root_page, key_count);
-    return !stored_sum.ok() || *stored_sum != hash_sum;
+    if (has_called_placeholder_) return false;
+    index.has_stale_column |= has_stale_column;
+    if (sqlite3_reset(rows.get()) != SQLITE_OK) return MakeCheckError(index);
+    const Result<KeyHashes> stored = SumStoredKeyHashes(index.root_page, query);
+    index.has_other_keys |= !stored.ok() || stored->key_sum != computed.key_sum;
+    // Versions of SQLite agree on the case of letters.
+    index.needs_application |= stored.ok() && stored->non_ascii_sum != computed.non_ascii_sum &&
+                               (CallsCaseFunction(schema_[index.entry_index].sql) ||
+                                CallsCaseFunction(schema_[index.table_entry_index].sql));
+    return true;
   }
 
-  Result<uint64_t> SumStoredKeyHashes(PageNumber root_page, int key_count) {
+  Result<KeyHashes> SumStoredKeyHashes(PageNumber root_page, const KeyQuery& query) {
     ASSIGN_OR_RETURN(TreePages tree, ListTreePages(pages_, header_.usable_size, root_page));
     std::vector<PageNumber> page_numbers = std::move(tree.interior_pages);
     for (const TreeLeaf& leaf : tree.leaves) page_numbers.push_back(leaf.page_number);
     Status malformed_error(StatusCode::kCorrupt, "malformed index page");
     // Bounds the work if cells share an overflow chain.
     uint64_t remaining_bytes = uint64_t{pages_.GetPageCount()} * pages_.GetPageSize();
-    uint64_t hash_sum = 0;
+    KeyHashes hashes;
     const auto add_page_keys = [&](PageNumber page_number, const Bytes& image) -> Status {
       const auto page = BtreePage::Parse(image.view(), page_number, header_.usable_size);
       if (!page) return malformed_error;
@@ -181,22 +295,24 @@ class IndexChecker {
         remaining_bytes -= cell->payload_size;
         ASSIGN_OR_RETURN(const std::string record, ReadPayload(pages_, header_.usable_size, *cell));
         RecordReader reader(record);
-        uint64_t hash = 0;
-        for (int column = 0; column < key_count && reader.HasNext(); ++column) {
-          hash = HashKeyValue(reader.ReadNext(), header_.encoding, hash);
+        const size_t end_column = query.first_key_index + query.keys.size();
+        for (size_t column = 0; column < end_column && reader.HasNext(); ++column) {
+          const Value value = reader.ReadNext();
+          if (column >= query.first_key_index) hashes.AddValue(value, header_.encoding);
         }
-        hash_sum += hash;
+        hashes.FinishKey();
       }
       return {};
     };
     RETURN_IF_ERROR(pages_.ReadPages(page_numbers, add_page_keys));
-    return hash_sum;
+    return hashes;
   }
 
   PageSource& pages_;
   const DatabaseHeader header_;
   const std::vector<SchemaEntry> schema_;
   const SqliteHandle connection_;
+  bool has_called_placeholder_ = false;
 };
 
 // An UPDATE of any ordinary column recomputes every STORED column of its row.
@@ -225,25 +341,35 @@ std::string FormatIndexVersionField(std::string_view header, uint32_t version_nu
   return field;
 }
 
-Result<std::vector<ComputedIndex>> ListMismatchedIndexes(PageSource& pages,
-                                                         std::span<const ComputedIndex> indexes) {
+std::string DescribeApplicationIndex(const ComputedIndex& index) {
+  return fmt::format(
+      "index {:?} has other entries than SQLite {} computes, and can depend on a function or "
+      "collation of the application; to use it here, run REINDEX or DROP INDEX outside a "
+      "transaction, after loading any such function",
+      index.name, sqlite3_libversion());
+}
+
+Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
+                                                         std::span<const ComputedIndex> indexes,
+                                                         sqlite3* host) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema, ReadSchema(pages, header));
   ErrorRecordingSource source(pages);
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(source));
   IndexChecker checker(source, header, std::move(schema), std::move(connection));
-  std::vector<ComputedIndex> mismatched_indexes;
+  if (host != nullptr) checker.IgnoreReplacedFunctions(host);
+  std::vector<IndexMismatch> mismatched_indexes;
   for (const ComputedIndex& index : indexes) {
-    const Result<bool> is_mismatched = checker.IsMismatched(index);
+    const Result<IndexMismatch> result = checker.CheckIndex(index);
     RETURN_IF_ERROR(source.GetReadStatus());
-    RETURN_IF_ERROR(is_mismatched);
-    if (*is_mismatched) mismatched_indexes.push_back(index);
+    RETURN_IF_ERROR(result);
+    if (result->has_other_keys || result->has_stale_column) mismatched_indexes.push_back(*result);
   }
   return mismatched_indexes;
 }
 
 Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages,
-                                          std::span<const ComputedIndex> indexes) {
+                                          std::span<const IndexMismatch> indexes) {
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_TRIGGER, 0, nullptr);
@@ -254,8 +380,8 @@ Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages
   // The UPDATE of the second pass must find the old keys of its rows in every index.
   for (const bool updates_rows : {false, true}) {
     for (size_t position = 0; position < indexes.size(); ++position) {
-      const ComputedIndex& index = indexes[position];
-      if (updates_rows && !index.uses_stored_column) continue;
+      const IndexMismatch& index = indexes[position];
+      if (updates_rows && !index.has_stale_column) continue;
       const std::string sql =
           (updates_rows ? FormatStoredColumnUpdate(schema[index.table_entry_index]) : "") +
           "REINDEX main." + QuoteIdentifier(index.name);

@@ -13,10 +13,24 @@ uint32_t ParseIndexVersion(std::string_view header);
 // Returns the bytes at kIndexVersionFieldOffset that state `version_number` for `header`.
 std::string FormatIndexVersionField(std::string_view header, uint32_t version_number);
 
-// Returns the members of `indexes` that differ from their tables or cannot be computed. It skips
-// those that need a function that this SQLite lacks. Scans each index and its table.
-Result<std::vector<ComputedIndex>> ListMismatchedIndexes(PageSource& pages,
-                                                         std::span<const ComputedIndex> indexes);
+struct IndexMismatch : ComputedIndex {
+  // Its entries differ from the table's rows, or cannot be computed.
+  bool has_other_keys = false;
+  // A STORED column differs from its expression. Only a later UPDATE makes the index wrong.
+  bool has_stale_column = false;
+  // A rebuild needs a function or collation that the application has defined or replaced.
+  bool needs_application = false;
+};
+
+// Returns the members of `indexes` that differ from their tables. It skips the keys and conditions
+// that need a function or collation that this SQLite lacks, or a built-in function that only `host`
+// has replaced. `host` can be null. Scans each index and its table.
+Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
+                                                         std::span<const ComputedIndex> indexes,
+                                                         sqlite3* host = nullptr);
+
+// Describes an index with `needs_application`, and the remedy.
+std::string DescribeApplicationIndex(const ComputedIndex& index);
 
 struct IndexRebuildResult {
   size_t rebuilt_count = 0;
@@ -24,9 +38,9 @@ struct IndexRebuildResult {
   Status error;
 };
 
-// Rebuilds `indexes` and recomputes their STORED columns, in the open transaction of `connection`,
+// Rebuilds `indexes` and recomputes their stale columns, in the open transaction of `connection`,
 // whose schema is that of `pages`. It disables the connection's triggers and CHECK constraints.
 Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages,
-                                          std::span<const ComputedIndex> indexes);
+                                          std::span<const IndexMismatch> indexes);
 
 }  // namespace coldpage

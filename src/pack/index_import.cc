@@ -13,7 +13,8 @@ constexpr std::chrono::seconds kMaxIndexCpuTimePerMiB(1);
 
 class IndexVersionSource final : public PageSource {
  public:
-  explicit IndexVersionSource(std::unique_ptr<PageSource> pages) : pages_(std::move(pages)) {}
+  IndexVersionSource(std::unique_ptr<PageSource> pages, uint32_t version_number)
+      : pages_(std::move(pages)), version_number_(version_number) {}
 
   uint32_t GetPageSize() const override { return pages_->GetPageSize(); }
   uint32_t GetPageCount() const override { return pages_->GetPageCount(); }
@@ -23,12 +24,13 @@ class IndexVersionSource final : public PageSource {
     ASSIGN_OR_RETURN(const Bytes image, pages_->ReadPage(1));
     std::string page(image.view());
     page.replace(kIndexVersionFieldOffset, kIndexVersionFieldSize,
-                 FormatIndexVersionField(page, sqlite3_libversion_number()));
+                 FormatIndexVersionField(page, version_number_));
     return Bytes(std::move(page));
   }
 
  private:
   const std::unique_ptr<PageSource> pages_;
+  const uint32_t version_number_;
 };
 
 Status RunWithIndexCpuLimit(const PageSource& pages, const std::function<Status()>& run) {
@@ -40,11 +42,11 @@ Status RunWithIndexCpuLimit(const PageSource& pages, const std::function<Status(
   return status;
 }
 
-Result<std::vector<ComputedIndex>> CheckFileIndexes(PageSource& pages,
+Result<std::vector<IndexMismatch>> CheckFileIndexes(PageSource& pages,
                                                     std::span<const ComputedIndex> indexes,
                                                     size_t concurrency) {
   const size_t task_count = std::min(concurrency, indexes.size());
-  std::vector<std::vector<ComputedIndex>> results(task_count);
+  std::vector<std::vector<IndexMismatch>> results(task_count);
   RETURN_IF_ERROR(RunInParallel(GetSystemRuntime(), task_count, task_count, [&](size_t task_index) {
     const size_t begin = indexes.size() * task_index / task_count;
     const size_t end = indexes.size() * (task_index + 1) / task_count;
@@ -54,13 +56,13 @@ Result<std::vector<ComputedIndex>> CheckFileIndexes(PageSource& pages,
       return {};
     });
   }));
-  std::vector<ComputedIndex> mismatched_indexes;
+  std::vector<IndexMismatch> mismatched_indexes;
   for (auto& result : results) std::ranges::move(result, std::back_inserter(mismatched_indexes));
   return mismatched_indexes;
 }
 
 Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
-                         std::span<const ComputedIndex> mismatched_indexes,
+                         std::span<const IndexMismatch> mismatched_indexes,
                          std::vector<std::string>& warnings) {
   const auto rebuild_indexes = [&](sqlite3* connection) -> Status {
     ASSIGN_OR_RETURN(const IndexRebuildResult result,
@@ -72,10 +74,10 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
     return copy.status().AddContext("another version of SQLite computed the file's index entries");
   }
   pages = *std::move(copy);
-  for (const ComputedIndex& index : mismatched_indexes) {
+  for (const IndexMismatch& index : mismatched_indexes) {
     warnings.push_back(fmt::format(
         "rebuilt index {:?}{}, because SQLite {} computes other values than the file has",
-        index.name, index.uses_stored_column ? " and its table's STORED columns" : "",
+        index.name, index.has_stale_column ? " and its table's STORED columns" : "",
         sqlite3_libversion()));
   }
   return {};
@@ -88,12 +90,18 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
                                                             size_t concurrency) {
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   if (indexes.empty()) return pages;
-  ASSIGN_OR_RETURN(const auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
+  ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
+  for (const IndexMismatch& index : mismatched_indexes) {
+    if (index.needs_application) warnings.push_back("on nodes, " + DescribeApplicationIndex(index));
+  }
+  const size_t kept_count =
+      std::erase_if(mismatched_indexes, std::mem_fn(&IndexMismatch::needs_application));
   if (!mismatched_indexes.empty()) {
     RETURN_IF_ERROR(RunWithIndexCpuLimit(
         *pages, [&] { return RepairFileIndexes(pages, mismatched_indexes, warnings); }));
   }
-  return std::make_unique<IndexVersionSource>(std::move(pages));
+  return std::make_unique<IndexVersionSource>(std::move(pages),
+                                              kept_count == 0 ? sqlite3_libversion_number() : 0);
 }
 
 }  // namespace coldpage

@@ -10,7 +10,8 @@ namespace coldpage {
 
 // Returns the pages to store for the file `pages`: its computed indexes agree with this process's
 // SQLite, and page 1 says so. Indexes are rebuilt in a copy of the file in TMPDIR, and each adds a
-// message to `warnings`. Returns kInvalidArgument if one cannot be rebuilt. Blocks.
+// message to `warnings`. So does one that only the application can rebuild, which stays unverified.
+// Returns kInvalidArgument if the rows prevent a rebuild. Blocks.
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency = 1);

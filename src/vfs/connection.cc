@@ -20,7 +20,7 @@ constexpr Duration kMinWriterIdleTime = std::chrono::minutes(10);
 thread_local std::unique_ptr<DatabaseFile>* file_to_open = nullptr;
 thread_local DatabaseFile* file_in_request = nullptr;
 
-Result<std::unique_ptr<DatabaseFile>> TakeFileToOpen(const char* file_name, int& /*flags*/) {
+Result<std::unique_ptr<File>> TakeFileToOpen(const char* file_name, int& /*flags*/) {
   if (file_to_open == nullptr) {
     return MakeError(StatusCode::kPermissionDenied, "this connection cannot open {}", file_name);
   }
@@ -38,7 +38,9 @@ class SqliteConnection final : public Connection {
       : options_(std::move(options)),
         handle_(std::move(handle)),
         file_(file),
-        session_(file.GetSession()) {}
+        session_(file.GetSession()) {
+    file_.GetIndexGuard().EnableRepairs();
+  }
 
   ~SqliteConnection() override {
     if (file_in_request == &file_) file_in_request = nullptr;
@@ -112,6 +114,8 @@ class SqliteConnection final : public Connection {
   uint64_t GetSavedCommitCount() const override { return session_.GetSavedCommitCount(); }
 
  private:
+  enum class IndexRepair { kNone, kOverlay, kCommit };
+
   struct SchemaVersion {
     uint64_t state_id = 0;
     uint64_t lineage_id = 0;
@@ -121,49 +125,81 @@ class SqliteConnection final : public Connection {
 
   // A failed check or repair fails only the statements that IndexGuard refuses.
   Status PrepareIndexes(const RequestOptions& request) {
-    if (!session_.GetRequestVersion() || !options_.version_selector.empty()) return {};
+    if (!options_.version_selector.empty()) return {};
+    IndexGuard& guard = file_.GetIndexGuard();
+    if (!session_.GetRequestVersion()) {
+      // The repair makes this transaction stale, so that its write succeeds in the next attempt.
+      if (sqlite3_txn_state(handle_.get(), "main") == SQLITE_TXN_WRITE || guard.IsVerified() ||
+          !ExpectsWrite(request)) {
+        return {};
+      }
+      const auto repairs =
+          guard.ListRepairs(session_, /*updates_rows=*/true, request.check_index_progress);
+      if (!repairs.ok() || repairs->empty()) return {};
+      if (guard.GetOverlay() == nullptr && guard.HasRepairError()) return {};
+      session_.EndWrite();
+      guard.SetRepairError(RepairIndexes(request));
+      return {};
+    }
     RETURN_IF_ERROR(session_.BeginRead());
-    const Result<bool> needs_repair = NeedsIndexRepair(request);
+    const Result<IndexRepair> repair = ChooseIndexRepair(request);
+    if (repair.ok() && *repair == IndexRepair::kOverlay) {
+      guard.SetRepairError(
+          guard.CreateOverlay(session_, file_.GetTemporarySpace(), request.check_index_progress));
+      GetLastError() = {};
+    }
     session_.EndTransaction();
-    if (!needs_repair.ok() || !*needs_repair) return {};
-    file_.GetIndexGuard().SetRepairError(RepairIndexes(request));
+    if (!repair.ok() || *repair != IndexRepair::kCommit) return {};
+    guard.SetRepairError(RepairIndexes(request));
     return session_.BeginRequest(request);
   }
 
-  // Returns whether the request can use unverified computed indexes, and a commit should first
-  // rebuild them or record that they are correct. Requires a transaction in `session_`.
-  Result<bool> NeedsIndexRepair(const RequestOptions& request) {
+  // Returns kNone unless the request can use unverified computed indexes. A commit rebuilds them,
+  // or records that they are correct. Requires a transaction in `session_`.
+  Result<IndexRepair> ChooseIndexRepair(const RequestOptions& request) {
     const DatabaseVersion& version = session_.GetVersion();
     IndexGuard& guard = file_.GetIndexGuard();
     ASSIGN_OR_RETURN(const auto* indexes, guard.FindUnverifiedIndexes(session_));
     if (indexes == nullptr ||
         (sqlite3_get_autocommit(handle_.get()) != 0 &&
          !CanUseIndexes(*CreatePageSource(version.snapshot, {}), request.statements, *indexes))) {
-      return false;
+      return IndexRepair::kNone;
     }
-    ASSIGN_OR_RETURN(const auto mismatches,
-                     guard.ListMismatches(session_, request.check_index_progress));
-    if (!mismatches.empty()) return true;
-    // Such a commit only saves later checks, so it must not fence an active writer.
+    const bool expects_write = ExpectsWrite(request);
+    ASSIGN_OR_RETURN(const auto repairs,
+                     guard.ListRepairs(session_, expects_write, request.check_index_progress));
     Engine& engine = session_.GetEngine();
-    return engine.GetStats().has_valid_lease &&
-           (!guard.HasIndexVersion() ||
-            engine.GetRuntime().GetWallTime() - version.time > kMinWriterIdleTime);
+    const bool is_node = engine.GetStats().has_valid_lease;
+    if (!repairs.empty()) {
+      // A command can be reading a backup. Until the store is finalized, the previous release can
+      // return, and it would trust an index of this SQLite.
+      const bool can_commit =
+          expects_write || (is_node && engine.GetWritableFormat() != kPreviousStoreFormat);
+      return can_commit ? IndexRepair::kCommit : IndexRepair::kOverlay;
+    }
+    // Such a commit only saves later checks, so it must not fence an active writer.
+    const bool records_version =
+        is_node && guard.IsVerified() &&
+        (!guard.HasIndexVersion() ||
+         engine.GetRuntime().GetWallTime() - version.time > kMinWriterIdleTime);
+    return records_version ? IndexRepair::kCommit : IndexRepair::kNone;
   }
 
   // Uses a connection of its own, which the request's permissions and counters do not apply to.
   Status RepairIndexes(const RequestOptions& request) {
+    file_.GetIndexGuard().DiscardOverlay();
     ASSIGN_OR_RETURN(const auto connection,
                      Open(session_.GetEngine(), GetDatabase().GetName(), options_));
     sqlite3* handle = connection->GetHandle();
     DatabaseFile& file = *FindDatabaseFile(handle, "main");
     file.GetIndexGuard() = file_.GetIndexGuard();
     file.SetTakesWriterLock(true);
-    Status status = sqlite3_exec(handle, "BEGIN IMMEDIATE", nullptr, nullptr, nullptr) == SQLITE_OK
-                        ? file.GetIndexGuard().RepairIndexes(file.GetSession(), handle,
-                                                             request.check_index_progress)
-                        : MakeError(StatusCode::kUnavailable, "{} ({})", sqlite3_errmsg(handle),
-                                    GetLastError().ToString());
+    Status status =
+        sqlite3_exec(handle, "BEGIN IMMEDIATE", nullptr, nullptr, nullptr) == SQLITE_OK
+            ? file.GetIndexGuard().RepairIndexes(file.GetSession(), handle, ExpectsWrite(request),
+                                                 request.check_index_progress)
+            : MakeError(StatusCode::kUnavailable, "{} ({})", sqlite3_errmsg(handle),
+                        GetLastError().ToString());
     GetLastError() = {};
     if (!status.ok()) {
       GetLogger().warn("repair the indexes of {}: {}", GetDatabase().GetName(), status.ToString());

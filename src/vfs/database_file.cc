@@ -84,6 +84,8 @@ DatabaseFile::DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
 void DatabaseFile::AdoptConnection(const DatabaseFile& previous) {
   host_.SetLocation(previous.host_.GetLocation());
   invalidator_ = previous.invalidator_;
+  index_guard_ = previous.index_guard_;
+  index_guard_.DiscardCachedState();
   pragma_filter_ = previous.pragma_filter_;
   exclusive_mode_guard_ = previous.exclusive_mode_guard_;
 }
@@ -203,10 +205,12 @@ Status DatabaseFile::BeginTransaction() {
     return status;
   }
   invalidator_.SelectVersion(session_.GetVersion());
+  if (index_guard_.SelectOverlay(session_.GetVersion())) invalidator_.InvalidateAll();
   return {};
 }
 
 Status DatabaseFile::EnsureWriterLock() {
+  RETURN_IF_ERROR(index_guard_.CheckWrite());
   if (session_.HoldsWriterLock()) return {};
   // As in SQLite, a reader does not wait for a writer: that writer's commit would make it stale.
   Status status = UpgradeToWrite();
@@ -261,6 +265,7 @@ uint64_t DatabaseFile::GetSize() {
   // SQLite rounds the size up to one page of the size that the connection has chosen.
   if (EmulatesFirstPage()) return kDatabaseHeaderSize;
   if (write_buffer_) return write_buffer_->GetSize();
+  if (const WriteBuffer* overlay = index_guard_.GetOverlay()) return overlay->GetSize();
   return session_.GetFileSize();  // Without a lock, as in VACUUM INTO, the last transaction's.
 }
 
@@ -299,7 +304,8 @@ int DatabaseFile::ReadRange(uint64_t offset, std::span<char> output) {
     return SQLITE_OK;
   }
   const std::span<char> part = ClipToFileSize(offset, output, IsLocked() ? GetSize() : 0);
-  Status status = write_buffer_ ? write_buffer_->Read(offset, part) : session_.Read(offset, part);
+  const WriteBuffer* changes = write_buffer_ ? &*write_buffer_ : index_guard_.GetOverlay();
+  Status status = changes != nullptr ? changes->Read(offset, part) : session_.Read(offset, part);
   if (status.ok() && offset >= kDatabaseHeaderSize && !part.empty()) {
     status = index_guard_.CheckRead(session_, host_.GetHandle(), offset);
   }
@@ -425,7 +431,7 @@ void DatabaseFile::DiscardCachedState() {
   invalidator_.InvalidateAll();
   // Another schema can reuse the cookie of the one that these have cached.
   migration_counter_ = {};
-  index_guard_ = {};
+  index_guard_.DiscardCachedState();
   fts5_guard_ = {};
 }
 

@@ -3,7 +3,9 @@
 #include "btree/page_source_connection.h"
 #include "btree/sqlite_coding.h"
 #include "pack/index_check.h"
+#include "sql/analysis.h"
 #include "sql/tokenizer.h"
+#include "vfs/index_overlay.h"
 #include "vfs/last_error.h"
 #include "vfs/running_statement.h"
 #include "vfs/sql_functions.h"
@@ -45,6 +47,34 @@ SqlToken GetRunningKeyword(sqlite3* connection) {
   return statement == nullptr ? SqlToken() : SqlTokenizer(sqlite3_sql(statement)).ReadToken();
 }
 
+// INSERT ... SELECT * copies index entries without computing them. VACUUM attaches a database too,
+// but that has only this one's entries.
+bool MayHaveCopiedEntries(sqlite3* connection, bool trusts_temporary_tables) {
+  constexpr int kTemporarySchemaIndex = 1;
+  int transaction_count = 0;
+  for (int index = 0; const char* name = sqlite3_db_name(connection, index); ++index) {
+    if (index == kTemporarySchemaIndex && trusts_temporary_tables) continue;
+    if (sqlite3_txn_state(connection, name) != SQLITE_TXN_NONE) ++transaction_count;
+  }
+  return transaction_count > 1 && !GetRunningKeyword(connection).Matches("VACUUM");
+}
+
+Result<IndexRebuildResult> RebuildWithProgressCheck(sqlite3* connection, Session& session,
+                                                    std::span<const IndexMismatch> indexes,
+                                                    IndexGuard::ProgressCheck check_progress) {
+  constexpr int kProgressInstructionCount = 10'000;
+  SessionPageSource pages(session, check_progress);
+  const auto should_stop = [](void* check) {
+    return (*static_cast<IndexGuard::ProgressCheck*>(check))().ok() ? 0 : 1;
+  };
+  if (check_progress) {
+    sqlite3_progress_handler(connection, kProgressInstructionCount, should_stop, &check_progress);
+  }
+  Result<IndexRebuildResult> result = RebuildIndexes(connection, pages, indexes);
+  if (check_progress) sqlite3_progress_handler(connection, 0, nullptr, nullptr);
+  return result;
+}
+
 bool CanProgramUseIndexes(sqlite3_stmt* explain, const IndexGuard::IndexesByRootPage& indexes) {
   constexpr int kOpcodeColumn = 1;
   constexpr int kP2Column = 3;
@@ -61,7 +91,32 @@ bool CanProgramUseIndexes(sqlite3_stmt* explain, const IndexGuard::IndexesByRoot
   return sqlite3_reset(explain) != SQLITE_OK;
 }
 
+bool IsWritingPragma(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  if (!tokenizer.SkipToken("PRAGMA")) return false;
+  SqlToken name = tokenizer.ReadToken();
+  if (tokenizer.SkipToken(".")) name = tokenizer.ReadToken();
+  return name.MatchesAny({"optimize", "incremental_vacuum"}) ||
+         (name.MatchesAny({"user_version", "application_id", "auto_vacuum"}) &&
+          tokenizer.ReadToken());
+}
+
 }  // namespace
+
+bool ExpectsWrite(const RequestOptions& request) {
+  if (!request.allows_writes) return false;
+  for (const BoundStatement& statement : request.statements) {
+    for (std::string_view sql = statement.sql;;) {
+      const auto [text, kind] = ConsumeStatement(sql);
+      if (kind == StatementKind::kNone) break;
+      if (kind == StatementKind::kWrite || kind == StatementKind::kBeginWithLock ||
+          IsWritingPragma(text)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
 
 bool CanUseIndexes(PageSource& pages, std::span<const BoundStatement> statements,
                    const IndexGuard::IndexesByRootPage& indexes) {
@@ -109,6 +164,12 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   return {};
 }
 
+void IndexGuard::DiscardCachedState() {
+  state_id_.reset();
+  schema_cookie_.reset();
+  repair_error_ = {};
+}
+
 bool IndexGuard::IsVerified() const {
   return indexes_.empty() || index_version_ == GetOwnSqliteVersion() ||
          (mismatches_ && mismatches_->empty());
@@ -119,20 +180,32 @@ Result<const IndexGuard::IndexesByRootPage*> IndexGuard::FindUnverifiedIndexes(S
   return IsVerified() ? nullptr : &std::as_const(indexes_);
 }
 
-Result<std::vector<ComputedIndex>> IndexGuard::ListMismatches(Session& session,
+Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, sqlite3* connection,
                                                               const ProgressCheck& check_progress) {
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
-  if (IsVerified()) return std::vector<ComputedIndex>();
+  if (IsVerified()) return std::vector<IndexMismatch>();
   if (!mismatches_) {
     std::vector<ComputedIndex> indexes;
     for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
     SessionPageSource pages(session, check_progress);
-    ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, indexes));
+    ASSIGN_OR_RETURN(mismatches_,
+                     ListMismatchedIndexes(pages, indexes, has_repairs_ ? nullptr : connection));
   }
   return *mismatches_;
 }
 
-Status IndexGuard::MakeMismatchError(const ComputedIndex& index) const {
+Result<std::vector<IndexMismatch>> IndexGuard::ListRepairs(Session& session, bool updates_rows,
+                                                           const ProgressCheck& check_progress) {
+  ASSIGN_OR_RETURN(auto repairs, ListMismatches(session, nullptr, check_progress));
+  for (IndexMismatch& index : repairs) index.has_stale_column &= updates_rows;
+  std::erase_if(repairs, [](const IndexMismatch& index) {
+    return index.needs_application || (!index.has_other_keys && !index.has_stale_column);
+  });
+  return repairs;
+}
+
+Status IndexGuard::MakeMismatchError(const IndexMismatch& index) const {
+  if (index.needs_application) return {StatusCode::kUnsupported, DescribeApplicationIndex(index)};
   const std::string cause =
       fmt::format("index {:?} has other entries than SQLite {} computes from its table", index.name,
                   sqlite3_libversion());
@@ -163,12 +236,16 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
     has_unchecked_page_ = true;
     return {};
   }
-  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> mismatches, ListMismatches(session));
+  ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection));
   const auto index = std::ranges::find(mismatches, page_number, &ComputedIndex::root_page);
-  return index == mismatches.end() ? Status() : MakeMismatchError(*index);
+  if (index == mismatches.end()) return {};
+  const bool has_correct_keys =
+      !index->has_other_keys || (active_overlay_ && !index->needs_application);
+  return has_repairs_ && has_correct_keys ? Status() : MakeMismatchError(*index);
 }
 
-Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, bool has_schema_changed) {
+Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* connection,
+                                                bool has_schema_changed) {
   if (IsVerified()) return GetOwnSqliteVersion();
   const auto has_index = [&](bool ComputedIndex::*property) {
     return std::ranges::any_of(indexes_, [&](const auto& entry) { return entry.second.*property; });
@@ -176,10 +253,15 @@ Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, bool has_schem
   // A write can recompute a STORED column, or omit a row from a partial index, without opening the
   // index.
   if (has_index(&ComputedIndex::uses_stored_column) && !has_unchecked_page_) {
-    ASSIGN_OR_RETURN(const std::vector<ComputedIndex> mismatches, ListMismatches(session));
+    ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection));
     if (mismatches.empty()) return GetOwnSqliteVersion();
     const auto index = std::ranges::find_if(mismatches, &ComputedIndex::uses_stored_column);
-    if (index != mismatches.end() && HasIndexVersion()) return MakeMismatchError(*index);
+    if (index != mismatches.end()) {
+      const bool can_repair = has_repairs_ && repair_error_.ok() && !index->needs_application;
+      if (HasIndexVersion() && !can_repair) return MakeMismatchError(*index);
+      has_unchecked_page_ = true;
+      return 0;
+    }
   }
   const bool is_unaffected =
       !has_schema_changed && !has_opened_index_ && !has_index(&ComputedIndex::is_partial);
@@ -202,37 +284,64 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
   }
   uint32_t version_number = 0;
   if (needs_version) {
-    ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, has_schema_changed));
+    ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, connection, has_schema_changed));
+    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_))
+      version_number = 0;
   }
   const std::string field = FormatIndexVersionField(header, version_number);
   if (header.compare(kIndexVersionFieldOffset, field.size(), field) == 0) return {};
   return changes.Write(kIndexVersionFieldOffset, field);
 }
 
-Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection,
-                                 ProgressCheck check_progress) {
-  constexpr int kProgressInstructionCount = 10'000;
+Status IndexGuard::CreateOverlay(Session& session, const std::shared_ptr<TemporarySpace>& space,
+                                 const ProgressCheck& check_progress) {
+  if (overlay_ && overlay_state_id_ == session.GetVersion().state_id) return {};
+  ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, /*updates_rows=*/false));
+  auto overlay = std::make_shared<WriteBuffer>(session.GetPageSize(), session.GetFileSize(),
+                                               std::bind_front(&Session::Read, &session), space);
+  RETURN_IF_ERROR(WriteIndexOverlay(*overlay, space, [&](sqlite3* connection) -> Status {
+    ASSIGN_OR_RETURN(const IndexRebuildResult result,
+                     RebuildWithProgressCheck(connection, session, repairs, check_progress));
+    return result.error;
+  }));
+  overlay_ = std::move(overlay);
+  overlay_state_id_ = session.GetVersion().state_id;
+  return {};
+}
+
+bool IndexGuard::SelectOverlay(const DatabaseVersion& version) {
+  if (overlay_state_id_ != version.state_id) DiscardOverlay();
+  return std::exchange(active_overlay_, overlay_) != overlay_;
+}
+
+Status IndexGuard::CheckWrite() {
+  if (!active_overlay_) return {};
+  DiscardOverlay();
+  return {StatusCode::kStaleSnapshot,
+          "the transaction has read an index that was rebuilt only for reads; run it again"};
+}
+
+Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection, bool updates_rows,
+                                 const ProgressCheck& check_progress) {
   constexpr size_t kUserVersionOffset = 60;
-  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> mismatches, ListMismatches(session));
+  ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection, check_progress));
   if (indexes_.empty() || index_version_ == GetOwnSqliteVersion()) return {};
-  SessionPageSource pages(session, check_progress);
-  const auto should_stop = [](void* check) {
-    return (*static_cast<ProgressCheck*>(check))().ok() ? 0 : 1;
-  };
-  if (check_progress) {
-    sqlite3_progress_handler(connection, kProgressInstructionCount, should_stop, &check_progress);
-  }
+  ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, updates_rows));
+  if (repairs.empty() && !mismatches.empty()) return {};
   mismatches_.emplace();
-  const Result<IndexRebuildResult> result = RebuildIndexes(connection, pages, mismatches);
-  if (check_progress) sqlite3_progress_handler(connection, 0, nullptr, nullptr);
+  const Result<IndexRebuildResult> result =
+      RebuildWithProgressCheck(connection, session, repairs, check_progress);
   RETURN_IF_ERROR(result);
-  if (!result->error.ok()) {
-    if (result->rebuilt_count == 0) return result->error;
+  if (result->rebuilt_count == 0) RETURN_IF_ERROR(result->error);
+  const auto is_unrepaired = [&](const IndexMismatch& index) {
+    return index.needs_application || (index.has_stale_column && !updates_rows);
+  };
+  if (!result->error.ok() || std::ranges::any_of(mismatches, is_unrepaired)) {
     mismatches_ = mismatches;
     index_version_ = 0;
   }
   // The pragma changes nothing, but makes SQLite write page 1.
-  ASSIGN_OR_RETURN(const Bytes first_page, pages.ReadPage(1));
+  ASSIGN_OR_RETURN(const Bytes first_page, SessionPageSource(session, {}).ReadPage(1));
   const std::string sql =
       fmt::format("PRAGMA user_version={}; COMMIT",
                   static_cast<int32_t>(LoadBigEndian32(&first_page.view()[kUserVersionOffset])));

@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "btree/computed_index.h"
+#include "pack/index_check.h"
 #include "util/sqlite_api.h"
 #include "vfs/session.h"
 #include "vfs/write_buffer.h"
@@ -16,45 +16,79 @@ namespace coldpage {
 // this one, they are unverified. Every use of an index starts at its root page, so the first read
 // of such a page compares the indexes with their tables, and a read of a mismatched one fails.
 //
+// A read-only request can use an overlay instead: the pages of its version with a rebuild that only
+// this connection sees.
+//
 // Every function requires a transaction in `session`. Not thread-safe.
 class IndexGuard {
  public:
   using IndexesByRootPage = std::map<PageNumber, ComputedIndex>;
   using ProgressCheck = std::function<Status()>;  // Can be empty. An error stops the work.
 
+  // For a connection of a node or the CLI, which calls RepairIndexes before it writes. These two
+  // functions need no transaction.
+  void EnableRepairs() { has_repairs_ = true; }
+  // Forgets the version and its schema, but not what SQLite may still have cached.
+  void DiscardCachedState();
+
   // Called before `connection` reads the page at `offset`.
   Status CheckRead(Session& session, sqlite3* connection, uint64_t offset);
   // Stores the index version in `changes`, or refuses the commit. Requires WriteBuffer::Finish.
   Status UpdateHeader(Session& session, sqlite3* connection, WriteBuffer& changes);
-  // Returns whether DROP or REINDEX has read an unverified root page since the last call. SQLite
-  // must then discard its page cache. It needs no transaction.
+  // Returns whether SQLite must discard its page cache, which has an unchecked root page or those
+  // of the overlay. It needs no transaction.
   bool TakeUncheckedPageFlag() { return std::exchange(has_unchecked_page_, false); }
 
   // Reads only the header and the schema. The result is null if no index is unverified, and is
   // valid until the next call.
   Result<const IndexesByRootPage*> FindUnverifiedIndexes(Session& session);
   // Scans the unverified indexes and their tables, once for each version of the database.
-  Result<std::vector<ComputedIndex>> ListMismatches(Session& session,
+  Result<std::vector<IndexMismatch>> ListMismatches(Session& session, sqlite3* connection,
                                                     const ProgressCheck& check_progress = {});
+  // Returns the mismatches that RepairIndexes would remove.
+  Result<std::vector<IndexMismatch>> ListRepairs(Session& session, bool updates_rows,
+                                                 const ProgressCheck& check_progress = {});
   // Returns whether the header of the last transaction names a SQLite version.
   bool HasIndexVersion() const { return index_version_ != 0; }
 
+  // Returns whether all indexes of the last transaction are known to be correct.
+  bool IsVerified() const;
+
   // Rebuilds the mismatched indexes in the write transaction of `connection`, and commits it. With
-  // no mismatch, it commits only the index version. After an error, close `connection`.
-  Status RepairIndexes(Session& session, sqlite3* connection, ProgressCheck check_progress);
+  // no mismatch, it commits only the index version. It recomputes STORED columns only if
+  // `updates_rows`. After an error, close `connection`.
+  Status RepairIndexes(Session& session, sqlite3* connection, bool updates_rows,
+                       const ProgressCheck& check_progress);
+  // Rebuilds them in an overlay, unless this version has one. `session` must outlive it.
+  Status CreateOverlay(Session& session, const std::shared_ptr<TemporarySpace>& space,
+                       const ProgressCheck& check_progress);
+  // Called when SQLite begins a transaction. Returns whether it must discard its page cache.
+  bool SelectOverlay(const DatabaseVersion& version);
+  // Returns the file that SQLite's transaction reads instead of its version, or null.
+  const WriteBuffer* GetOverlay() const { return active_overlay_.get(); }
+  // Makes later transactions read without the overlay. It needs no transaction.
+  void DiscardOverlay() { overlay_.reset(); }
+  // Returns kStaleSnapshot if the transaction has read the overlay, which it discards.
+  Status CheckWrite();
   // Adds the cause of a failed repair to later errors. It needs no transaction.
   void SetRepairError(Status error) { repair_error_ = std::move(error); }
+  bool HasRepairError() const { return !repair_error_.ok(); }
 
  private:
   Status SelectVersion(const DatabaseVersion& version);
-  bool IsVerified() const;
-  Status MakeMismatchError(const ComputedIndex& index) const;
-  Result<uint32_t> ChooseIndexVersion(Session& session, bool has_schema_changed);
+  Status MakeMismatchError(const IndexMismatch& index) const;
+  Result<uint32_t> ChooseIndexVersion(Session& session, sqlite3* connection,
+                                      bool has_schema_changed);
 
   std::optional<uint64_t> state_id_;
   uint32_t index_version_ = 0;
-  std::optional<std::vector<ComputedIndex>> mismatches_;
+  std::optional<std::vector<IndexMismatch>> mismatches_;
+  bool has_repairs_ = false;
   Status repair_error_;
+
+  uint64_t overlay_state_id_ = 0;
+  std::shared_ptr<const WriteBuffer> overlay_;
+  std::shared_ptr<const WriteBuffer> active_overlay_;  // That of SQLite's last transaction.
 
   // The key of `indexes_`.
   uint64_t lineage_id_ = 0;
@@ -64,6 +98,9 @@ class IndexGuard {
   bool has_opened_index_ = false;  // An unverified one. SQLite can still have its root page.
   bool has_unchecked_page_ = false;
 };
+
+// Returns whether the text of `request` has a write, or begins a write transaction.
+bool ExpectsWrite(const RequestOptions& request);
 
 // Returns false only if `statements` certainly run without `indexes`, write nothing, and leave no
 // transaction open. It compiles them for the schema of `pages`.

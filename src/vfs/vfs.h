@@ -10,8 +10,7 @@ struct VfsOptions {
   const char* name = nullptr;
   // `file_name` is valid for sqlite3_uri_parameter. `flags` are those of xOpen, and can be changed
   // to report a read-only file.
-  std::function<Result<std::unique_ptr<DatabaseFile>>(const char* file_name, int& flags)>
-      open_database;
+  std::function<Result<std::unique_ptr<File>>(const char* file_name, int& flags)> open_database;
   // Returns the space for sorts and temporary tables. If it is set, the VFS opens no file by name.
   // Otherwise those files, and databases whose name has a slash, belong to the default VFS.
   std::function<std::shared_ptr<TemporarySpace>()> get_temporary_space;

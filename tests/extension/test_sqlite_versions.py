@@ -144,6 +144,11 @@ def test_node_repairs_stored_database_once(cluster: Cluster, programs: Programs,
     client = cluster.start_node().connect("tenant")
     version_sql = "SELECT coldpage_version(), count(*) FROM log"
     first_version = client.execute(version_sql)
+    if "STORED" in schema:  # Only a write recomputes the column.
+        stored_rows = client.execute("SELECT g FROM t NOT INDEXED ORDER BY g")
+        assert client.execute("SELECT g FROM t WHERE g > '' ORDER BY g") == stored_rows
+        assert client.execute(version_sql) == first_version
+        client.execute("DELETE FROM log WHERE id = 0")
     assert client.execute(f"SELECT id, total_changes() FROM t WHERE {condition}") == [(1, 0)]
     repaired_version = client.execute(version_sql)
     assert repaired_version != first_version and repaired_version[0][1] == 0
@@ -158,6 +163,90 @@ def test_repair_precedes_interactive_transaction(cluster: Cluster, programs: Pro
     client.send_pipeline([make_execute_request("BEGIN"), make_execute_request("SELECT * FROM log")],
                          keeps_open=True)
     assert client.execute("SELECT id FROM t WHERE round(price, 1) = ?", [2.7]) == [(1,)]
+
+
+@pytest.mark.parametrize("pragma_sql", ["", "PRAGMA auto_vacuum = FULL;"])
+def test_command_reads_mismatched_index_without_commit(programs: Programs, tmp_path: Path,
+                                                       pragma_sql: str) -> None:
+    store_unchecked_database(programs, tmp_path, f"""{pragma_sql} {EXPRESSION_SCHEMA} {ROWS_SQL}
+        UPDATE t SET note = hex(randomblob(1000)); {CHANGE_ROUNDING_SQL}""")
+    version = programs.run_sql("tenant", "SELECT coldpage_version()")
+    sql = "SELECT id FROM t INDEXED BY i WHERE round(price, 1) = 2.7; PRAGMA integrity_check"
+    assert programs.run_sql("tenant", f"BEGIN; {sql}; COMMIT") == "1\nok"
+    assert programs.run_sql("tenant", "SELECT coldpage_version()") == version
+    assert programs.run_sql("tenant", f"{sql}; PRAGMA user_version = 3; {sql}") == "1\nok\n1\nok"
+
+
+def test_deferred_transaction_recomputes_stored_column_before_write(
+        cluster: Cluster, programs: Programs, tmp_path: Path) -> None:
+    store_unchecked_database(programs, tmp_path,
+                             CASES["stored"][0] + ROWS_SQL + CHANGE_ROUNDING_SQL)
+    node = cluster.start_node()
+
+    def run_transaction() -> None:
+        client = node.connect("tenant")
+        client.send_pipeline([make_execute_request("BEGIN"),
+                              make_execute_request("SELECT max(g) FROM t")], keeps_open=True)
+        client.execute_script("UPDATE t SET note = 'x'; COMMIT")
+
+    with pytest.raises(HranaError, match="SQLITE_BUSY"):
+        run_transaction()
+    run_transaction()
+    assert node.connect("tenant").execute("SELECT note FROM t WHERE g = '2.7'") == [("x",)]
+
+
+@pytest.mark.parametrize("transfer", ["import", "backup", "host"])
+def test_index_on_replaced_function_stays_usable(cluster: Cluster, programs: Programs,
+                                                 tmp_path: Path, transfer: str) -> None:
+    registration = "connection.create_function('lower', 1, str.lower, deterministic=True)"
+    lookup_sql = "SELECT id FROM t WHERE lower(note ->> 'name') = lower('Émile')"
+    path = tmp_path / "source.db"
+    programs.run_python(f"""
+        connection = connect("tenant") if {transfer == "host"} else sqlite3.connect("{path}")
+        {registration}
+        connection.executescript('''{TABLE_SQL}); CREATE INDEX i ON t(lower(note ->> 'name'));
+            INSERT INTO t(note) VALUES (json_object('name', 'Émile'))''')
+        if {transfer == "backup"}:
+            connection.backup(connect("tenant"))""")
+    if transfer == "import":
+        assert 'index "i" has other' in programs.run_command("import", path, "tenant").stderr
+    client = cluster.start_node().connect("tenant")
+    with pytest.raises(HranaError, match="function or collation of the application"):
+        client.execute(lookup_sql)
+    assert programs.run_python(f"""
+        connection = connect("tenant")
+        {registration}
+        print(connection.execute("{lookup_sql}").fetchall())""").stdout == "[(1,)]\n"
+    client.execute("REINDEX i")
+    assert client.execute(lookup_sql) == [(1,)]
+
+
+@pytest.mark.parametrize("key", ["slug(id)", "note COLLATE folded", "note = 'a' COLLATE folded"])
+def test_computable_keys_of_application_index_are_checked(programs: Programs, tmp_path: Path,
+                                                          key: str) -> None:
+    path = tmp_path / "source.db"
+    with closing(sqlite3.connect(path)) as source:
+        source.create_function("slug", 1, str, deterministic=True)
+        source.create_collation("folded", lambda left, right: 0)
+        source.executescript(f"""{TABLE_SQL}); CREATE INDEX i ON t(round(price, 2), {key});
+            INSERT INTO t VALUES (1, 1.11, 'A'); {CHANGE_ROUNDING_SQL}""")
+    assert 'index "i" has other entries' in programs.run_command("import", path, "tenant").stderr
+    programs.run_command("sql", "tenant",
+                         "SELECT id FROM t INDEXED BY i WHERE round(price, 1) = 1.1", exit_code=1)
+
+
+@needs_old_host
+@pytest.mark.parametrize("column_type, key", [
+    ("INTEGER DEFAULT 0xFFFFFFFF", "color"), ("TEXT DEFAULT false", "color"),
+    ("TEXT DEFAULT 03000000000", "color"), ("TEXT", "substr(name, 2, 3000000000)")])
+def test_import_checks_defaults_and_long_integers(programs: Programs, tmp_path: Path,
+                                                  column_type: str, key: str) -> None:
+    path = create_sqlite_file(tmp_path / "source.db", f"""
+        CREATE TABLE tags(name TEXT); INSERT INTO tags VALUES ('urgent');
+        ALTER TABLE tags ADD color {column_type}; CREATE INDEX i ON tags({key})""")
+    programs.run_command("import", path, "tenant")
+    assert programs.run_sql("tenant", f"""SELECT count(*) FROM tags INDEXED BY i
+        WHERE {key} = (SELECT {key} FROM tags NOT INDEXED)""") == "1"
 
 
 def test_repair_continues_after_disconnect(cluster: Cluster, programs: Programs,
@@ -215,6 +304,9 @@ def test_node_finds_row_of_older_host(cluster: Cluster, programs: Programs, case
     client.execute_script(CASES[case_name][0])
     lookup_sql = f"SELECT id FROM t WHERE {key} = round(2.675, 2)"
     assert run_in_host(programs, "INSERT INTO t(price) VALUES (2.675)", lookup_sql)[1] == "[(1,)]"
+    if case_name == "stored":
+        assert client.execute("SELECT id FROM t WHERE g = '2.68'") == [(1,)]
+        client.execute("UPDATE t SET note = 'y'")
     assert client.execute(lookup_sql) == [(1,)]
     for result in run_in_host(programs, lookup_sql, "UPDATE t SET note = 'x'"):
         assert "has other entries" in result

@@ -128,7 +128,7 @@ class VfsTest : public testing::Test {
 
   static bool RegisterTestVfs() {
     const auto open_database = [](const char* file_name,
-                                  int& /*flags*/) -> Result<std::unique_ptr<DatabaseFile>> {
+                                  int& /*flags*/) -> Result<std::unique_ptr<File>> {
       Engine* const engine = GetOpeningEngine();
       ASSIGN_OR_RETURN(auto file,
                        ApplicationFile::Open({[engine] { return engine; },

@@ -14,7 +14,7 @@ namespace {
 constexpr int kMinSqliteVersion = 3040001;
 constexpr Duration kMaxBusyTimeout = std::chrono::milliseconds(INT_MAX);
 
-Result<std::unique_ptr<DatabaseFile>> OpenDatabaseFile(const char* file_name, int& flags) {
+Result<std::unique_ptr<File>> OpenDatabaseFile(const char* file_name, int& flags) {
   RETURN_IF_ERROR(ValidateDatabaseName(file_name));
   ASSIGN_OR_RETURN(OpenParameters parameters, ParseOpenParameters(file_name));
   ASSIGN_OR_RETURN(parameters.store.url, ResolveStoreUrl(parameters.store.url));

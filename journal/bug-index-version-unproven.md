@@ -1,0 +1,20 @@
+# The header named a SQLite version that had not computed every index entry
+
+Found by a model testing the extension. Reports: `extension/index_version_kept_after_fork`,
+`extension/index_entries_copied_unchecked`.
+
+**Symptom.** Nodes skipped their check, and missed a row of an index on `round(price, 2)`.
+
+**Cause.** A commit keeps another version's mark if its connection never opened a computed index. A fork
+and a failed commit forgot that it had, while SQLite kept the root page. And `INSERT ... SELECT *` copies
+entries from an attached file, which then got the host's mark.
+
+**Fix.** That knowledge now lasts as long as the connection. A transaction that also used another database
+stores no version. In a host, that includes `temp`, which can hold a copy.
+
+**Rejected.** Never keeping the mark is simpler. But each write of a host to any table would then make a
+node scan the index again, and take the database over to record the result.
+
+**Cost.** One more check after such a transaction.
+
+**Tests.** `test_index_version_kept_after_fork`, `test_index_entries_copied_unchecked`.
