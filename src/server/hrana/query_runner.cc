@@ -3,7 +3,6 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
-#include <cstring>
 #include <ctime>
 
 #include "db/routing_state.h"
@@ -47,13 +46,6 @@ void RecordStepCounts(const Pipeline& pipeline, const PipelineOutcome& outcome,
     fleet_state.RecordStepCount(ComputeStatementFingerprint(pipeline.statements[index].sql),
                                 step_count);
   }
-}
-
-// FTS5's integrity check uses the index structure that its connection read last, and reports
-// corruption if another connection has changed it since.
-bool MayCheckIntegrity(const BoundStatement& statement) {
-  return strcasestr(statement.sql.c_str(), "integrity_check") != nullptr ||
-         strcasestr(statement.sql.c_str(), "quick_check") != nullptr;
 }
 
 bool MayNeedWriterLock(const Query& query) {
@@ -315,10 +307,7 @@ Result<Stream> QueryRunner::OpenStream(Query& query) {
     return *std::move(stream);
   }
   RETURN_IF_ERROR(charge_stored_sql(query.stored_sql));
-  std::unique_ptr<SqlSession> session;
-  if (std::ranges::none_of(query.pipeline.statements, MayCheckIntegrity)) {
-    session = sessions_.TakeIdleSession(query.database_name);
-  }
+  std::unique_ptr<SqlSession> session = sessions_.TakeIdleSession(query.database_name);
   if (!session) {
     ASSIGN_OR_RETURN(session, sessions_.OpenSession(query.database_name));
   }
