@@ -15,10 +15,11 @@ void AddCreateCommand(CommandLine& command_line) {
 }
 
 Status PrintDatabaseNames(Engine& engine) {
-  return ListDatabases(engine, [](const std::string& database_name) {
+  const auto print_name = [](const std::string& database_name) {
     PrintLine("{}", database_name);
     return Status();
-  });
+  };
+  return ListDatabases(engine, print_name, "", /*visits_unreadable=*/false);
 }
 
 void AddForkCommand(CommandLine& command_line) {

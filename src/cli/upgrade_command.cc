@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/terminal.h"
 #include "db/upgrade.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -33,8 +34,13 @@ void AddUpgradeCommand(CommandLine& command_line) {
   const auto should_finalize = std::make_shared<bool>(false);
   AddEngineCommand(command_line, "upgrade", "Show the store's format and the nodes' versions",
                    [should_finalize](Engine& engine) -> Status {
-                     if (*should_finalize) RETURN_IF_ERROR(FinalizeUpgrade(engine));
-                     return PrintUpgradeStatus(engine);
+                     if (!*should_finalize) return PrintUpgradeStatus(engine);
+                     RETURN_IF_ERROR(FinalizeUpgrade(engine));
+                     if (const Status status = PrintUpgradeStatus(engine); !status.ok()) {
+                       GetLogger().warn("the store is finalized, but its status cannot be read: {}",
+                                        status.ToString());
+                     }
+                     return {};
                    })
       .add_flag("--finalize", *should_finalize,
                 "Change the store to this build's format. No rollback is possible afterwards");

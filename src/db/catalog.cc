@@ -2,6 +2,7 @@
 
 #include "db/catalog.h"
 
+#include "db/confirmed_read.h"
 #include "db/exclusive_write.h"
 #include "db/lifecycle.h"
 #include "format/keys.h"
@@ -27,21 +28,23 @@ Status CreateDatabase(Engine& engine, const std::string& database_name) {
 Status ListDatabasePrefixes(
     FetchScheduler& scheduler,
     const std::function<Status(const std::vector<std::string>&)>& visit_names) {
-  return scheduler.ListAll({.method = StoreMethod::kList, .delimiter = "/"},
-                           {.context = {.priority = Priority::kLarge, .reason = "list"}},
-                           [&](const StoreResponse& page) {
-                             std::vector<std::string> names;
-                             for (const std::string& prefix : page.common_prefixes) {
-                               if (auto name = ParseDatabasePrefix(prefix)) names.push_back(*name);
-                             }
-                             return visit_names(names);
-                           });
+  return ListConfirmedPages(
+      scheduler, {.delimiter = "/"}, {.context = {.priority = Priority::kLarge, .reason = "list"}},
+      [](std::string_view prefix) { return ParseDatabasePrefix(prefix).has_value(); },
+      [&](const StoreResponse& page) {
+        std::vector<std::string> names;
+        for (const std::string& prefix : page.common_prefixes) {
+          if (auto name = ParseDatabasePrefix(prefix)) names.push_back(*name);
+        }
+        return visit_names(names);
+      });
 }
 
 Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
-                     std::string_view name_prefix) {
+                     std::string_view name_prefix, bool visits_unreadable) {
   FetchScheduler& scheduler = engine.GetScheduler();
-  return ListDatabasePrefixes(scheduler, [&](std::vector<std::string> names) -> Status {
+  Status read_error;
+  RETURN_IF_ERROR(ListDatabasePrefixes(scheduler, [&](std::vector<std::string> names) -> Status {
     std::erase_if(names, [&](const std::string& name) { return !name.starts_with(name_prefix); });
     std::vector<Future<Status>> results;
     for (const std::string& name : names) {
@@ -56,13 +59,16 @@ Status ListDatabases(Engine& engine, const std::function<Status(const std::strin
       const Status& status = results[index].WaitForValue();
       if (status.code() == StatusCode::kNoSuchDatabase) continue;
       // A database whose manifest cannot be decoded still exists.
-      if (status.code() != StatusCode::kCorrupt && status.code() != StatusCode::kUnsupported) {
-        RETURN_IF_ERROR(status);
+      if (status.ok() || visits_unreadable || status.code() == StatusCode::kCorrupt ||
+          status.code() == StatusCode::kUnsupported) {
+        RETURN_IF_ERROR(visit(names[index]));
+      } else {
+        read_error = status;
       }
-      RETURN_IF_ERROR(visit(names[index]));
     }
     return {};
-  });
+  }));
+  return read_error;
 }
 
 }  // namespace coldpage

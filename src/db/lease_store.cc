@@ -1,5 +1,7 @@
 #include "db/lease_store.h"
 
+#include "db/confirmed_read.h"
+
 namespace coldpage {
 namespace {
 
@@ -33,6 +35,18 @@ Result<std::vector<ListedObject>> ListNodeObjects(FetchScheduler& scheduler,
         objects.insert(objects.end(), page.objects.begin(), page.objects.end());
         return Status();
       }));
+  return objects;
+}
+
+Result<std::vector<ListedObject>> ListLeases(FetchScheduler& scheduler, Priority priority) {
+  std::vector<ListedObject> objects;
+  RETURN_IF_ERROR(ListConfirmedPages(scheduler, {.key = std::string(kLeasePrefix)},
+                                     {.context = {.priority = priority, .reason = "lease"}},
+                                     nullptr, [&](const StoreResponse& page) {
+                                       objects.insert(objects.end(), page.objects.begin(),
+                                                      page.objects.end());
+                                       return Status();
+                                     }));
   return objects;
 }
 

@@ -22,6 +22,8 @@ struct ObservedLease {
 Result<std::vector<ListedObject>> ListNodeObjects(FetchScheduler& scheduler,
                                                   std::string_view prefix,
                                                   const FetchOptions& options);
+// As ListNodeObjects for kLeasePrefix, but no damaged reply omits a lease.
+Result<std::vector<ListedObject>> ListLeases(FetchScheduler& scheduler, Priority priority);
 Result<ObservedLease> ReadLease(FetchScheduler& scheduler, const std::string& node_id);
 // Reads `known`, which must have a record, again. Does not block, and neither may `callback`, which
 // is not called after an error.

@@ -12,6 +12,8 @@ namespace coldpage {
 namespace {
 
 constexpr int kMaxDamagedReadCount = 3;
+// One `verify` or backup reads thousands of copies, and must not report any intact one as damaged.
+constexpr int kMaxDamagedCopyReadCount = 8;
 constexpr int kCopyCompressionLevel = 3;
 
 struct ManifestFetch {
@@ -171,7 +173,7 @@ Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& 
       copy = Status(StatusCode::kCorrupt, "the bytes belong to another object");
     }
     if (copy.ok()) return copy;
-    if (read_count == kMaxDamagedReadCount) return copy.status().AddContext(key);
+    if (read_count == kMaxDamagedCopyReadCount) return copy.status().AddContext(key);
   }
 }
 

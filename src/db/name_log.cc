@@ -1,5 +1,6 @@
 #include "db/name_log.h"
 
+#include "db/confirmed_read.h"
 #include "util/backoff.h"
 #include "util/checksum.h"
 #include "util/checksummed_payload.h"
@@ -34,6 +35,11 @@ std::optional<NameList> DecodeNameList(std::string_view bytes) {
   NameList list{.first_sequence = reader.ReadVarint()};
   while (!reader.IsAtEnd()) list.database_names.emplace_back(reader.ReadLengthPrefixed());
   return reader.ok() ? std::optional(std::move(list)) : std::nullopt;
+}
+
+Status ListPendingObjects(FetchScheduler& scheduler, const std::string& prefix,
+                          const std::function<Status(const StoreResponse&)>& visit_page) {
+  return scheduler.ListAll({.key = prefix}, MakeNameLogFetchOptions(), visit_page);
 }
 
 }  // namespace
@@ -85,8 +91,10 @@ Status NameLog::ReadPendingNames(const std::vector<ListedObject>& objects,
   std::vector<Bytes> bodies(objects.size());
   RETURN_IF_ERROR(RunInParallel(
       scheduler_.GetRuntime(), objects.size(), kPendingNameConcurrency, [&](size_t index) {
-        const Result<StoreResponse> response =
-            scheduler_.Execute({.key = objects[index].key}, MakeNameLogFetchOptions());
+        const Result<StoreResponse> response = ReadConfirmedObject(
+            scheduler_, objects[index].key, MakeNameLogFetchOptions(), [](std::string_view bytes) {
+              return OpenChecksummedPayload(bytes, kNameLogFormatVersion).ok();
+            });
         if (response.ok()) bodies[index] = response->body;
         // Another node has appended the names of a missing object.
         return response.status().code() == StatusCode::kNotFound ? Status() : response.status();
@@ -100,24 +108,25 @@ Status NameLog::ReadPendingNames(const std::vector<ListedObject>& objects,
 
 Result<std::set<std::string>> NameLog::ListPendingNames() {
   std::set<std::string> names;
-  RETURN_IF_ERROR(scheduler_.ListAll(
-      {.method = StoreMethod::kList, .key = pending_prefix_}, MakeNameLogFetchOptions(),
-      [&](const StoreResponse& page) { return ReadPendingNames(page.objects, names); }));
+  RETURN_IF_ERROR(ListPendingObjects(scheduler_, pending_prefix_, [&](const StoreResponse& page) {
+    return ReadPendingNames(page.objects, names);
+  }));
   return names;
 }
 
 Status NameLog::AppendPendingNames() {
-  const auto execute = [&](StoreMethod method, const std::string& key) {
-    return scheduler_.Execute({.method = method, .key = key}, MakeNameLogFetchOptions());
-  };
-  ASSIGN_OR_RETURN(const StoreResponse page, execute(StoreMethod::kList, pending_prefix_));
-  std::set<std::string> names;
-  RETURN_IF_ERROR(ReadPendingNames(page.objects, names));
-  if (!names.empty()) RETURN_IF_ERROR(TryAppendNames({names.begin(), names.end()}));
-  return RunInParallel(scheduler_.GetRuntime(), page.objects.size(), kPendingNameConcurrency,
-                       [&](size_t index) {
-                         return execute(StoreMethod::kDelete, page.objects[index].key).status();
-                       });
+  return ListPendingObjects(scheduler_, pending_prefix_, [&](const StoreResponse& page) -> Status {
+    std::set<std::string> names;
+    RETURN_IF_ERROR(ReadPendingNames(page.objects, names));
+    if (!names.empty()) RETURN_IF_ERROR(TryAppendNames({names.begin(), names.end()}));
+    return RunInParallel(
+        scheduler_.GetRuntime(), page.objects.size(), kPendingNameConcurrency, [&](size_t index) {
+          return scheduler_
+              .Execute({.method = StoreMethod::kDelete, .key = page.objects[index].key},
+                       MakeNameLogFetchOptions())
+              .status();
+        });
+  });
 }
 
 Status NameLog::TryAppendNames(const std::vector<std::string>& database_names, bool should_retry) {

@@ -42,8 +42,7 @@ class NameLog {
 
   Status StorePendingNames(const std::vector<std::string>& database_names);
   Result<std::set<std::string>> ListPendingNames();
-  // Moves one listing page of pending objects to the log. Returns kPreconditionFailed after a
-  // concurrent write.
+  // Moves the pending objects to the log. Returns kPreconditionFailed after a concurrent write.
   Status AppendPendingNames();
 
  private:

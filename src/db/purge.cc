@@ -111,8 +111,7 @@ Status RequestNodeErasure(const EngineContext& engine, const ObservedLease& leas
 Status EraseNodeCaches(EngineContext& engine, const std::string& database_name,
                        PurgeReport& report) {
   ASSIGN_OR_RETURN(std::vector<ListedObject> leases,
-                   ListNodeObjects(engine.scheduler, kLeasePrefix,
-                                   {.context = {.priority = Priority::kLarge, .reason = "purge"}}));
+                   ListLeases(engine.scheduler, Priority::kLarge));
   report.retired_node_count = std::erase_if(leases, [&](const ListedObject& lease) {
     return lease.last_modified + kRetiredLeaseAge < engine.scheduler.GetClock().GetTime();
   });

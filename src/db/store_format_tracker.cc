@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "db/confirmed_read.h"
 #include "db/upgrade.h"
+#include "fetch/retry_policy.h"
 #include "format/keys.h"
 #include "util/checksummed_payload.h"
 #include "util/log.h"
@@ -25,8 +27,10 @@ FetchOptions MakeFormatFetchOptions() {
 }
 
 Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
-  const Result<StoreResponse> response =
-      scheduler.Execute({.key = kFormatKey}, MakeFormatFetchOptions());
+  const Result<StoreResponse> response = ReadConfirmedObject(
+      scheduler, kFormatKey, MakeFormatFetchOptions(), [](std::string_view bytes) {
+        return OpenChecksummedPayload(bytes, kFormatChecksumSeed).ok();
+      });
   if (response.status().code() == StatusCode::kNotFound) return FormatObject();
   RETURN_IF_ERROR(response);
   ByteReader reader = OpenChecksummedPayload(response->body.view(), kFormatChecksumSeed);
@@ -117,9 +121,14 @@ Result<StoreFormat> StoreFormatTracker::ReadStoreFormat() {
 Status StoreFormatTracker::StoreNewestFormat() {
   ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
   if (object.format >= kNewestStoreFormat) return AdoptFormat(object.format);
-  ASSIGN_OR_RETURN(const StoreFormat format,
-                   WriteFormatObject(scheduler_, object.etag, kNewestStoreFormat));
-  if (format >= kNewestStoreFormat) return AdoptFormat(format);
+  const Result<StoreFormat> format = WriteFormatObject(scheduler_, object.etag, kNewestStoreFormat);
+  if (IsTransientError(format.status().code())) {
+    return MakeError(StatusCode::kCommitUnknown,
+                     "the store may or may not be finalized; finalize again: {}",
+                     format.status().message());
+  }
+  RETURN_IF_ERROR(format);
+  if (*format >= kNewestStoreFormat) return AdoptFormat(*format);
   return MakeError(StatusCode::kBusy, "another process wrote the object {:?}", kFormatKey);
 }
 

@@ -13,19 +13,44 @@ constexpr size_t kUpgradeCheckConcurrency = 32;
 // Bounds the requests before the first write of a command, whatever the cluster's size.
 constexpr size_t kMaxProbedNodeCount = 16;
 constexpr Duration kNodeProbeTimeout = std::chrono::milliseconds(500);
+constexpr int kMaxLeaseListingCount = 4;
+// A restarted node writes its lease within this time after that of its predecessor has ended.
+constexpr Duration kRestartedHolderDelay = std::chrono::milliseconds(1500);
 
-// Returns the unrevoked ones among the `max_count` most recently written leases, in that order.
+// Revokes those of `leases` whose holders have stopped. Returns kBusy, naming the others.
+Status RevokeStoppedHolders(EngineContext& context, const std::vector<LeaseRecord>& leases) {
+  std::vector<std::pair<const LeaseRecord*, Future<Status>>> revocations;
+  revocations.reserve(leases.size());
+  for (const LeaseRecord& lease : leases) {
+    revocations.emplace_back(&lease, context.revoker.StartRequest(GetHolder(lease), ""));
+  }
+  std::vector<std::string> live_holders;
+  for (const auto& [lease, revocation] : revocations) {
+    const Status& status = revocation.WaitForValue();
+    if (status.ok()) continue;
+    if (status.code() != StatusCode::kBusy) return status;
+    live_holders.push_back(fmt::format("{} ({})", lease->node_id, lease->build.version));
+  }
+  if (live_holders.empty()) return {};
+  std::ranges::sort(live_holders);
+  return MakeError(StatusCode::kBusy,
+                   "these running processes cannot read store format {}: {}. Upgrade or stop them, "
+                   "and finalize again",
+                   kNewestStoreFormat, fmt::join(live_holders, ", "));
+}
+
+}  // namespace
+
 Result<std::vector<LeaseRecord>> ReadUnrevokedLeases(FetchScheduler& scheduler, size_t max_count) {
-  ASSIGN_OR_RETURN(
-      std::vector<ListedObject> objects,
-      ListNodeObjects(scheduler, kLeasePrefix,
-                      {.context = {.priority = Priority::kControl, .reason = "lease"}}));
+  ASSIGN_OR_RETURN(std::vector<ListedObject> objects, ListLeases(scheduler, Priority::kControl));
   std::ranges::sort(objects, std::greater(), &ListedObject::last_modified);
   std::vector<ObservedLease> leases(std::min(objects.size(), max_count));
   RETURN_IF_ERROR(RunInParallel(
       scheduler.GetRuntime(), leases.size(), kUpgradeCheckConcurrency, [&](size_t index) -> Status {
-        ASSIGN_OR_RETURN(leases[index],
-                         ReadLease(scheduler, objects[index].key.substr(kLeasePrefix.size())));
+        const std::string node_id = objects[index].key.substr(kLeasePrefix.size());
+        ObservedLease& lease = leases[index];
+        ASSIGN_OR_RETURN(lease, ReadLease(scheduler, node_id));
+        if (!lease.record && !lease.etag.empty()) lease.record = LeaseRecord{.node_id = node_id};
         return {};
       }));
   std::vector<LeaseRecord> records;
@@ -35,8 +60,6 @@ Result<std::vector<LeaseRecord>> ReadUnrevokedLeases(FetchScheduler& scheduler, 
   }
   return records;
 }
-
-}  // namespace
 
 Status MakeObsoleteNodeError(const std::string& node_id) {
   return MakeError(
@@ -57,25 +80,20 @@ Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine) {
 Status FinalizeUpgrade(Engine& engine) {
   EngineContext& context = engine.GetContext();
   RETURN_IF_ERROR(context.probe.WaitForResult());
-  ASSIGN_OR_RETURN(const UpgradeStatus upgrade, ReadUpgradeStatus(engine));
-  std::vector<std::pair<const LeaseRecord*, Future<Status>>> revocations;
-  for (const LeaseRecord& lease : upgrade.leases) {
-    if (std::max(lease.build.max_format, upgrade.store_format) >= kNewestStoreFormat) continue;
-    revocations.emplace_back(&lease, context.revoker.StartRequest(GetHolder(lease), ""));
+  // A lease also ends when its holder restarts, so only another listing shows that none remains.
+  for (int listing_count = 0; listing_count < kMaxLeaseListingCount; ++listing_count) {
+    ASSIGN_OR_RETURN(UpgradeStatus upgrade, ReadUpgradeStatus(engine));
+    std::erase_if(upgrade.leases, [&](const LeaseRecord& lease) {
+      return std::max(lease.build.max_format, upgrade.store_format) >= kNewestStoreFormat;
+    });
+    if (upgrade.leases.empty()) return context.store_format.StoreNewestFormat();
+    RETURN_IF_ERROR(RevokeStoppedHolders(context, upgrade.leases));
+    context.runtime.SleepFor(kRestartedHolderDelay);
   }
-  std::vector<std::string> live_holders;
-  for (const auto& [lease, revocation] : revocations) {
-    const Status& status = revocation.WaitForValue();
-    if (status.ok()) continue;
-    if (status.code() != StatusCode::kBusy) return status;
-    live_holders.push_back(fmt::format("{} ({})", lease->node_id, lease->build.version));
-  }
-  if (live_holders.empty()) return context.store_format.StoreNewestFormat();
-  std::ranges::sort(live_holders);
-  return MakeError(StatusCode::kBusy,
-                   "these running processes cannot read store format {}: {}. Upgrade or stop them, "
-                   "and finalize again",
-                   kNewestStoreFormat, fmt::join(live_holders, ", "));
+  return MakeError(
+      StatusCode::kBusy,
+      "a process that cannot read store format {} keeps restarting; `coldpage upgrade` lists it",
+      kNewestStoreFormat);
 }
 
 Status CheckForObsoleteNodes(FetchScheduler& scheduler, PeerClient& peer_client) {

@@ -12,6 +12,10 @@ struct UpgradeStatus {
   std::vector<LeaseRecord> leases;
 };
 
+// Returns the unrevoked ones among the `max_count` most recently written leases, in that order. A
+// damaged lease counts as one of the previous release.
+Result<std::vector<LeaseRecord>> ReadUnrevokedLeases(FetchScheduler& scheduler, size_t max_count);
+
 // Writes nothing.
 Result<UpgradeStatus> ReadUpgradeStatus(Engine& engine);
 

@@ -12,7 +12,7 @@ namespace coldpage {
 namespace {
 
 constexpr size_t kMaxConcurrentFrameCount = 64;
-constexpr int kMaxAttemptCount = 3;
+constexpr int kMaxAttemptCount = 8;
 
 Result<Bytes> ReadObject(FetchScheduler& scheduler, const std::string& database_name,
                          const ObjectRef& object, std::optional<ByteRange> range) {
@@ -51,7 +51,7 @@ Status ContentVerifier::VerifyContent(const Content& content, size_t concurrency
   RETURN_IF_ERROR(VerifyObjects(content, concurrency));
   // A damaged object is reported once, and not again for each version that needs it.
   if (!problems_.empty()) return {};
-  Status status = VerifyWithRefetch([&] { return VerifyPages(content); });
+  Status status = VerifyPages(content);
   if (status.ok()) return status;
   return RecordProblem(status.AddContext(fmt::format("commit {}", content.commit_number())));
 }
@@ -103,8 +103,9 @@ Status ContentVerifier::VerifyPages(const Content& content) {
     ASSIGN_OR_RETURN(segments[index], DecodeSegment(reference, std::move(bytes)));
     return {};
   };
-  RETURN_IF_ERROR(RunInParallel(scheduler_.GetRuntime(), segments.size(), kMaxConcurrentFrameCount,
-                                read_segment));
+  RETURN_IF_ERROR(RunInParallel(
+      scheduler_.GetRuntime(), segments.size(), kMaxConcurrentFrameCount,
+      [&](size_t index) { return VerifyWithRefetch(std::bind_front(read_segment, index)); }));
   ASSIGN_OR_RETURN(const auto view, ContentView::Create(content, std::move(segments), nullptr));
   ASSIGN_OR_RETURN(const StoredPages stored, LocateAllPages(*view));
   const auto verify_page = [&](size_t index) -> Status {
@@ -116,8 +117,9 @@ Status ContentVerifier::VerifyPages(const Content& content) {
     ASSIGN_OR_RETURN(const Frame frame, DecodeFrame(bytes.view(), *location));
     return view->ReadPage(page_number, &frame).status();
   };
-  return RunInParallel(scheduler_.GetRuntime(), stored.other_pages.size(), kMaxConcurrentFrameCount,
-                       verify_page);
+  return RunInParallel(
+      scheduler_.GetRuntime(), stored.other_pages.size(), kMaxConcurrentFrameCount,
+      [&](size_t index) { return VerifyWithRefetch(std::bind_front(verify_page, index)); });
 }
 
 std::vector<GroupSummary> SummarizeGroups(const Content& content) {

@@ -63,7 +63,8 @@ Status StreamDatabaseNames(Engine& engine, HttpExchange& exchange) {
     const auto send_name = [&](const std::string& name) {
       return send(nlohmann::json({{"name", name}}).dump() + "\n");
     };
-    return ListDatabases(engine, send_name, exchange.GetQueryParameter("prefix"));
+    return ListDatabases(engine, send_name, exchange.GetQueryParameter("prefix"),
+                         /*visits_unreadable=*/false);
   });
 }
 
