@@ -7,6 +7,7 @@
 #include "cli/terminal.h"
 #include "db/import_source.h"
 #include "db/memory_pool.h"
+#include "db/recovery.h"
 
 namespace coldpage {
 namespace {
@@ -59,7 +60,7 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
                                                   options, arguments.bulk);
                          });
   }
-  return RunWithEngine(command_line, MakeTransferEngineOptions(), [&](Engine& engine) {
+  return RunWithEngine(command_line, MakeTransferEngineOptions(), [&](Engine& engine) -> Status {
     LoadObservedColumns(engine);
     ProgressBar progress("import", ProgressBar::Unit::kBytes);
     options.file_metadata_hash = HashFileMetadata(arguments.path);
@@ -68,6 +69,9 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
       progress.Erase();
       PrintWarning(arguments.database_name, message);
     };
+    if (options.should_overwrite && !arguments.directory.should_update) {
+      RETURN_IF_ERROR(PrepareRecovery(engine, arguments.path, arguments.database_name, options));
+    }
     return arguments.directory.should_update
                ? UpdateDatabase(engine, arguments.path, arguments.database_name, options).status()
                : ImportDatabase(engine, arguments.path, arguments.database_name, options);

@@ -71,6 +71,12 @@ std::string SerializeStoredState(Manifest manifest) {
 
 }  // namespace
 
+Result<bool> HasBackup(FetchScheduler& scheduler) {
+  const Status status = scheduler.Execute({.key = kStoreIdKey}, MakeBackupFetchOptions()).status();
+  if (status.code() != StatusCode::kNotFound) RETURN_IF_ERROR(status);
+  return status.ok();
+}
+
 Backup::Backup(Engine& source, FetchScheduler& destination, bool is_forced)
     : source_(source.GetContext()), destination_(destination), is_forced_(is_forced) {}
 

@@ -210,11 +210,11 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
   // The uploads of a takeover that was never published are sealed only after their epoch.
   const uint64_t min_epoch = manifest_.epoch() + (pending.has_later_epoch ? 2 : 0);
   const uint64_t listed_epoch = manifest_.epoch();
-  const uint64_t listed_lineage_id = manifest_.lineage_id();
+  const uint64_t listed_lineage_id = GetUniqueLineageId(manifest_);
   const uint64_t listed_end = GetArchiveEnd(manifest_);
   const auto drop_expired_leaves = [=](Manifest& next) {
     // An undelete can have brought back an older archive.
-    if (next.lineage_id() != listed_lineage_id) return;
+    if (GetUniqueLineageId(next) != listed_lineage_id) return;
     // A leaf that was added since the manifest was read can need the last of the expired bases.
     if (archive_start == listed_end && GetArchiveEnd(next) != listed_end) return;
     DropArchivePrefix(next, archive_start);

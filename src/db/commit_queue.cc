@@ -46,7 +46,7 @@ CommitQueue::CommitQueue(EngineContext& engine, std::shared_ptr<VersionReader> r
       publisher_finished_(engine.runtime.CreateCondition()),
       base_(std::move(base)),
       head_{.version = {.state_id = base_->manifest.state_id(),
-                        .lineage_id = base_->manifest.lineage_id(),
+                        .lineage_id = GetUniqueLineageId(base_->manifest),
                         .token_revocation_time = GetTokenRevocationTime(base_->manifest)}},
       request_records_(base_->manifest) {}
 
@@ -58,6 +58,7 @@ ManifestPointer CommitQueue::GetBase() const {
 bool CommitQueue::IsOpen() const {
   const ManifestPointer latest = reader_->GetTracker().GetLatest();
   const MutexLock lock(mutex_);
+  if (!ContinuesOrigin(base_->manifest, latest->manifest)) return false;
   return close_reason_.ok() && (latest->manifest.version() <= base_->manifest.version() ||
                                 latest->manifest.commit_id() == base_->manifest.commit_id() ||
                                 latest->manifest.commit_id() == in_flight_commit_id_);
@@ -131,7 +132,7 @@ Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
 }
 
 PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
-  if (change.is_final) reader_->StopLeaseReads(epoch_);
+  if (change.is_final) StopLeaseReads();
   const MutexLock lock(mutex_);
   Status refusal = close_reason_;
   if (refusal.ok() && change.request != nullptr) {
@@ -296,7 +297,7 @@ Result<ManifestPointer> CommitQueue::PublishGroup(const Group& group, uint64_t c
     return WriteAndInstallManifest(*base, std::move(next), group);
   } catch (const std::exception& exception) {
     // The request may have been sent, so the store can be ahead of the reader.
-    reader_->StopLeaseReads(epoch_);
+    StopLeaseReads();
     return MakeError(StatusCode::kCommitUnknown,
                      "a write of database {:?} may or may not be saved: {}", database_name_,
                      ReportException(exception).message());
@@ -320,10 +321,12 @@ Result<ManifestPointer> CommitQueue::WriteAndInstallManifest(const StoredManifes
   }
   if (outcome.other_manifest) {
     reader_->InstallVersion(outcome.other_manifest, nullptr);
+    // If that is no successor of the base, this adopts it or ends lease reads.
+    std::ignore = reader_->GetTracker().InstallReply(GetBase(), outcome.other_manifest);
   } else if (outcome.saved.ok()) {
     reader_->InstallVersion(*outcome.saved, group.is_final ? nullptr : group.snapshot);
   } else if (outcome.saved.status().code() == StatusCode::kCommitUnknown) {
-    reader_->StopLeaseReads(epoch_);
+    StopLeaseReads();
   }
   if (outcome.saved.ok() && base.manifest.epoch() != epoch_) ++engine_.counters.takeover_count;
   return std::move(outcome.saved);
@@ -382,6 +385,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   next.set_state_id(group.state_id);
   const uint64_t now = next.write_time();
   next.set_commit_id(commit_id);
+  if (base.state() == Manifest::ABSENT) next.set_origin_id(commit_id);
   next.clear_reserved_until();
   if (group.request_log.ByteSizeLong() != 0) *next.mutable_request_log() = group.request_log;
   next.set_epoch(epoch_);

@@ -108,6 +108,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   void AdmitRequestLocked(TrackedRequest& request) REQUIRES(mutex_);
   Status RecordRequest(TrackedRequest& request, bool is_commit) REQUIRES(mutex_);
   Status EncodeRequestLog(Group& group) REQUIRES(mutex_);
+  void StopLeaseReads() { reader_->StopLeaseReads(GetBase()->manifest.origin_id(), epoch_); }
   void StartPublisherLocked() REQUIRES(mutex_);
   void RunPublisher();
   // Returns an exception as kInternal before the write starts, and as kCommitUnknown afterwards.

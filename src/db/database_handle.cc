@@ -83,13 +83,13 @@ Result<DatabaseVersion> DatabaseHandle::BeginReadAt(const std::string& selector,
   ASSIGN_OR_RETURN(const Content content, ReadVersionContent(archive, manifest, found));
   DatabaseVersion version{.version = found.retained.version(),
                           .state_id = manifest.state_id(),
-                          .lineage_id = manifest.lineage_id(),
+                          .lineage_id = GetUniqueLineageId(manifest),
                           .token_revocation_time = GetTokenRevocationTime(manifest),
                           .time = ToWallTime(found.retained.time())};
   ASSIGN_OR_RETURN(version.snapshot, reader_->GetLoader().LoadSnapshot(content, context));
-  // Versions are never reused, so these ids are equal only for equal pages.
+  // An origin never reuses a version, so these ids are equal only for equal pages.
   if (version.version != manifest.state_version()) {
-    version.state_id = version.lineage_id = ~version.version;
+    version.state_id = version.lineage_id = ~version.version ^ manifest.origin_id();
   }
   return version;
 }
@@ -216,6 +216,14 @@ void DatabaseHandle::StartReleaseIfDue(const std::function<bool(const std::strin
   RecordUse();
   if (is_in_use(name_)) return;
   SpawnTask([this] { std::ignore = ownership_.Release(/*is_requested=*/false); });
+}
+
+void DatabaseHandle::StartOwnerValidation() {
+  ManifestTracker& tracker = reader_->GetTracker();
+  const ManifestPointer latest = tracker.GetLatest();
+  if (!latest || !ownership_.IsOwner(latest->manifest)) return;
+  tracker.StartRead({.context = {.priority = Priority::kLarge}},
+                    [](const Result<ManifestPointer>&) {});
 }
 
 void DatabaseHandle::RecordWrite() {

@@ -46,6 +46,8 @@ class DatabaseHandle final : public Database, public std::enable_shared_from_thi
   void RunIdleWork(bool is_nearly_evicted);
   // Releases the database in the background if it is idle, and placed on another node.
   void StartReleaseIfDue(const std::function<bool(const std::string&)>& is_in_use);
+  // Reads the manifest in the background if this process is its owner, which otherwise never does.
+  void StartOwnerValidation();
   // Runs `task` in the background, and keeps this handle open until it ends.
   void SpawnTask(Task task);
   void WaitForBackgroundTasks();

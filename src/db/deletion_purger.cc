@@ -100,6 +100,11 @@ std::vector<std::string> DeletionPurger::AdvancePurges(
       entry = pending_purges_.erase(entry);
       continue;
     }
+    // The name can belong to a lost manifest, whose owner no release request has reached.
+    if (const auto database = registry_.Find(database_name);
+        database && purge.state == State::kNew) {
+      database->StartOwnerValidation();
+    }
     close_connections(database_name);
     purge.state = registry_.TryClose(database_name) ? State::kClosed : State::kOpen;
     ++entry;

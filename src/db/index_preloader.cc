@@ -153,8 +153,12 @@ Status IndexPreloader::ApplyChanges(bool appends_pending_changes) {
     sequence = changes_.GetEndSequence();
   }
   for (; sequence < changes_.GetEndSequence(); ++sequence) {
-    table_.MarkStale(changes_.database_names[sequence - changes_.first_sequence],
-                     engine_.GetUnixMilliseconds());
+    const std::string& name = changes_.database_names[sequence - changes_.first_sequence];
+    table_.MarkStale(name, engine_.GetUnixMilliseconds());
+    // A process that creates a lost database again finds no owner to request a release from.
+    if (const auto database = registry_.Find(name); database) {
+      database->StartOwnerValidation();
+    }
   }
   next_sequence_ = sequence;
   return {};

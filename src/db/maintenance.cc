@@ -346,7 +346,7 @@ Status Maintenance::ReplaceHydrationCopy(const Manifest& manifest) {
   ASSIGN_OR_RETURN(const ManifestPointer current,
                    reader_->GetTracker().Refresh({.priority = Priority::kBackground}));
   if (CheckIsLive(current->manifest).ok() &&
-      current->manifest.lineage_id() == manifest.lineage_id()) {
+      GetUniqueLineageId(current->manifest) == GetUniqueLineageId(manifest)) {
     return status;
   }
   return DeleteHydrationCopy(engine_.scheduler, database_name_);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "db/confirmed_read.h"
 #include "db/retention.h"
 #include "format/keys.h"
 #include "util/coding.h"
@@ -93,6 +94,26 @@ Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::strin
   FetchManifest(scheduler, database_name, nullptr, {.context = {.priority = priority}},
                 [result](Result<ManifestPointer> stored) { result.SetValue(std::move(stored)); });
   return result.WaitForValue();
+}
+
+Result<ManifestPointer> ReadReplaceableManifest(FetchScheduler& scheduler,
+                                                const std::string& database_name) {
+  const ManifestFetch fetch{
+      scheduler,
+      database_name,
+      nullptr,
+      {.context = {.priority = Priority::kLarge, .reason = "manifest"}, .tenant = database_name}};
+  const Result<StoreResponse> response = ReadConfirmedObject(
+      scheduler, GetManifestKey(database_name), fetch.options,
+      [&](std::string_view bytes) { return DecodeManifest(bytes, database_name).ok(); });
+  Result<ManifestPointer> stored = DecodeResponse(fetch, response);
+  if (!response.ok() || (stored.status().code() != StatusCode::kCorrupt &&
+                         (stored.ok() || !HasDamagedFormatVersion(response->body.view())))) {
+    return stored;
+  }
+  auto damaged = std::make_shared<StoredManifest>(StoredManifest{.etag = response->etag});
+  damaged->manifest.set_database_name(database_name);
+  return damaged;
 }
 
 Result<std::string> EncodeStoredManifest(const StoredManifest& stored) {

@@ -31,6 +31,11 @@ void FetchManifest(FetchScheduler& scheduler, const std::string& database_name,
 Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::string& database_name,
                                      Priority priority);
 
+// As ReadManifest, for a caller that replaces the manifest. One that is damaged in the store, and
+// not only in replies, reads as ABSENT with its ETag.
+Result<ManifestPointer> ReadReplaceableManifest(FetchScheduler& scheduler,
+                                                const std::string& database_name);
+
 // The form of a manifest in a preload file.
 Result<std::string> EncodeStoredManifest(const StoredManifest& stored);
 Result<ManifestPointer> DecodeStoredManifest(std::string_view bytes,
@@ -38,6 +43,18 @@ Result<ManifestPointer> DecodeStoredManifest(std::string_view bytes,
 
 // Returns kNoSuchDatabase unless the state is LIVE.
 Status CheckIsLive(const Manifest& manifest);
+
+// Returns whether the version, epoch and lineage_id of `later` can be compared with `earlier`'s.
+inline bool ContinuesOrigin(const Manifest& earlier, const Manifest& later) {
+  return earlier.state() == Manifest::ABSENT ||
+         (later.state() != Manifest::ABSENT && earlier.origin_id() == later.origin_id());
+}
+
+// Returns a value that changes whenever all pages are replaced, also by a database of another
+// origin.
+inline uint64_t GetUniqueLineageId(const Manifest& manifest) {
+  return manifest.lineage_id() ^ manifest.origin_id();
+}
 
 // Returns the time up to which tokens are revoked, or zero.
 inline uint64_t GetTokenRevocationTime(const Manifest& manifest) {

@@ -18,7 +18,8 @@ ManifestPointer ManifestTracker::GetLatest() const {
 void ManifestTracker::Install(const ManifestPointer& stored) {
   ManifestPointer replaced;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
-  if (!latest_ || stored->manifest.version() > latest_->manifest.version()) {
+  if (!latest_ || (ContinuesOrigin(latest_->manifest, stored->manifest) &&
+                   stored->manifest.version() > latest_->manifest.version())) {
     replaced = std::exchange(latest_, stored);
   }
 }
@@ -62,8 +63,12 @@ Result<ManifestPointer> ManifestTracker::InstallReply(const ManifestPointer& kno
                                                       const Result<ManifestPointer>& reply) {
   RETURN_IF_ERROR(reply);
   const Manifest& manifest = (*reply)->manifest;
-  if (known && manifest.version() <= known->manifest.version() &&
+  const bool has_new_origin = manifest.state() != Manifest::ABSENT &&
+                              (!known || known->manifest.state() == Manifest::ABSENT ||
+                               known->manifest.origin_id() != manifest.origin_id());
+  if (known && !has_new_origin && manifest.version() <= known->manifest.version() &&
       manifest.commit_id() != known->manifest.commit_id()) {
+    is_latest_lost_ = true;
     return MakeError(
         manifest.state() == Manifest::ABSENT ? StatusCode::kNoSuchDatabase : StatusCode::kCorrupt,
         "the manifest of database {:?} was removed or replaced outside Coldpage: the store "
@@ -71,7 +76,18 @@ Result<ManifestPointer> ManifestTracker::InstallReply(const ManifestPointer& kno
         database_name_, manifest.version(), known->manifest.version());
   }
   Install(*reply);
-  return GetLatest();
+  ManifestPointer replaced;  // Destroyed after the lock is released.
+  const MutexLock lock(mutex_);
+  if (has_new_origin && !ContinuesOrigin(latest_->manifest, manifest)) {
+    // Nothing orders two origins that have both appeared during one request.
+    if (!known || known->manifest.origin_id() != latest_->manifest.origin_id()) {
+      return MakeError(StatusCode::kUnavailable,
+                       "database {:?} was lost and created again during the read", database_name_);
+    }
+    replaced = std::exchange(latest_, *reply);
+  }
+  is_latest_lost_ = false;
+  return latest_;
 }
 
 }  // namespace coldpage

@@ -3,9 +3,11 @@
 // The newest published manifest of one database that this process has seen.
 //
 // Invariants:
-//  1. Its version never decreases, in whatever order replies arrive.
+//  1. Its version never decreases, in whatever order replies arrive. The exception is a manifest
+//     of another origin, which replaces only one that was known before its request was sent.
 //  2. A validated read is answered by a request that was sent after the read began (P6).
 
+#include <atomic>
 #include <vector>
 
 #include "db/manifest_store.h"
@@ -20,8 +22,13 @@ class ManifestTracker : public std::enable_shared_from_this<ManifestTracker> {
 
   // Null before the first read.
   ManifestPointer GetLatest() const;
-  // Has no effect unless `stored` is newer than the latest manifest.
+  // Has no effect unless `stored` is a successor of the latest manifest.
   void Install(const ManifestPointer& stored);
+  // Installs the `reply` to a request that was sent while `known` was the latest manifest.
+  Result<ManifestPointer> InstallReply(const ManifestPointer& known,
+                                       const Result<ManifestPointer>& reply);
+  // Returns whether the last reply showed that the store has lost the latest manifest.
+  bool IsLatestLost() const { return is_latest_lost_; }
 
   // Starts a validated read. `callback` must not block.
   void StartRead(FetchOptions options, ManifestCallback callback);
@@ -35,11 +42,10 @@ class ManifestTracker : public std::enable_shared_from_this<ManifestTracker> {
   };
 
   void SendRequest(Request request);
-  Result<ManifestPointer> InstallReply(const ManifestPointer& known,
-                                       const Result<ManifestPointer>& reply);
 
   FetchScheduler& scheduler_;
   const std::string database_name_;
+  std::atomic<bool> is_latest_lost_ = false;
   mutable Mutex mutex_;
   ManifestPointer latest_ GUARDED_BY(mutex_);
   int in_flight_count_ GUARDED_BY(mutex_) = 0;

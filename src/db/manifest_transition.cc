@@ -25,6 +25,7 @@ bool CanBeUndelete(const Manifest& previous, const Manifest& next) {
 
 bool IsStateValid(const Manifest& previous, const Manifest& next) {
   if (next.database_name() != previous.database_name()) return false;
+  if (!ContinuesOrigin(previous, next)) return false;
   if (next.state() == Manifest::LIVE) {
     return ContinuesLineage(previous, next) || next.lineage_id() == next.epoch();
   }

@@ -45,8 +45,15 @@ std::optional<WriteOutcome> ResolveRefusal(EngineContext& engine, const StoredMa
     return WriteOutcome{MakeUnknownError(sent, current.status().message())};
   }
   if ((*current)->etag == base.etag) return std::nullopt;
-  if ((*current)->manifest.version() <= base.manifest.version() && may_have_applied) {
-    return WriteOutcome{MakeUnknownError(sent, "the store lost the manifest")};
+  if (!ContinuesOrigin(base.manifest, (*current)->manifest) ||
+      (*current)->manifest.version() <= base.manifest.version()) {
+    return WriteOutcome{
+        may_have_applied
+            ? MakeUnknownError(sent, "the store lost the manifest")
+            : MakeError(StatusCode::kFenced,
+                        "the store lost the manifest of database {:?}; the commit was refused",
+                        sent.database_name()),
+        *current};
   }
   if ((*current)->manifest.commit_id() == sent.commit_id()) return WriteOutcome{*current};
   const Status status = ResolveOutcome(sent, (*current)->manifest);

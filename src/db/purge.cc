@@ -9,6 +9,7 @@
 #include "db/cleanup.h"
 #include "db/deletion.h"
 #include "db/exclusive_write.h"
+#include "db/recovery.h"
 #include "db/references.h"
 #include "format/keys.h"
 
@@ -149,6 +150,7 @@ Status ErasePurgedDatabase(Engine& engine, const std::string& database_name, Pur
 Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name,
                                   bool is_forced) {
   PurgeReport report;
+  if (is_forced) RETURN_IF_ERROR(ReplaceLostManifest(engine, database_name));
   RETURN_IF_ERROR(DeleteIrreversibly(engine, database_name, is_forced, report));
   const Status status = ErasePurgedDatabase(engine, database_name, report);
   if (status.ok()) return report;

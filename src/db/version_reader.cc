@@ -30,7 +30,7 @@ DatabaseVersion MakeVersion(const Manifest& manifest, std::shared_ptr<Snapshot> 
   return {std::move(snapshot),
           manifest.version(),
           manifest.state_id(),
-          manifest.lineage_id(),
+          GetUniqueLineageId(manifest),
           GetTokenRevocationTime(manifest),
           ToWallTime(manifest.state_time())};
 }
@@ -55,7 +55,10 @@ std::optional<DatabaseVersion> VersionReader::ReadUnderLease() const {
   const MutexLock lock(mutex_);
   if (!latest || !loaded_.snapshot) return std::nullopt;
   const Manifest& manifest = loaded_.stored->manifest;
-  if (manifest.version() < latest->manifest.version() || manifest.epoch() <= released_epoch_ ||
+  if (tracker_->IsLatestLost() || !ContinuesOrigin(manifest, latest->manifest)) return std::nullopt;
+  const auto released = released_epochs_.find(manifest.origin_id());
+  if (manifest.version() < latest->manifest.version() ||
+      (released != released_epochs_.end() && manifest.epoch() <= released->second) ||
       !engine_.lease->IsValid(manifest.owner().id())) {
     return std::nullopt;
   }
@@ -247,17 +250,21 @@ void VersionReader::InstallVersion(const ManifestPointer& stored,
                                    std::shared_ptr<Snapshot> snapshot) {
   LoadedVersion replaced;  // Destroyed after the lock is released.
   const MutexLock lock(mutex_);
+  tracker_->Install(stored);
+  if (!ContinuesOrigin(tracker_->GetLatest()->manifest, stored->manifest)) return;
   const uint64_t min_version =
-      loaded_.stored ? loaded_.stored->manifest.version() + (loaded_.snapshot ? 1 : 0) : 0;
+      loaded_.stored && ContinuesOrigin(loaded_.stored->manifest, stored->manifest)
+          ? loaded_.stored->manifest.version() + (loaded_.snapshot ? 1 : 0)
+          : 0;
   if (snapshot && stored->manifest.version() >= min_version) {
     replaced = std::exchange(loaded_, {stored, std::move(snapshot)});
   }
-  tracker_->Install(stored);
 }
 
-void VersionReader::StopLeaseReads(uint64_t epoch) {
+void VersionReader::StopLeaseReads(uint64_t origin_id, uint64_t epoch) {
   const MutexLock lock(mutex_);
-  released_epoch_ = std::max(released_epoch_, epoch);
+  uint64_t& released_epoch = released_epochs_[origin_id];
+  released_epoch = std::max(released_epoch, epoch);
 }
 
 }  // namespace coldpage

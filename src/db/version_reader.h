@@ -7,9 +7,10 @@
 //  2. A lease read needs a manifest that names this node's incarnation, a lease that is valid after
 //     the read began, and an epoch that this node has not started to release.
 //  3. Every manifest that this process saves is installed here before it is acknowledged, and the
-//     visible version never decreases.
+//     visible version never decreases within an origin.
 
 #include <list>
+#include <map>
 
 #include "db/engine_context.h"
 #include "db/manifest_tracker.h"
@@ -50,8 +51,8 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   std::optional<DatabaseVersion> RestoreAndReadUnderLease(const FetchContext& context);
   // `snapshot` is optional.
   void InstallVersion(const ManifestPointer& stored, std::shared_ptr<Snapshot> snapshot);
-  // Ends lease reads for good in `epoch` and earlier epochs.
-  void StopLeaseReads(uint64_t epoch);
+  // Ends lease reads for good in `epoch` and earlier epochs of that origin.
+  void StopLeaseReads(uint64_t origin_id, uint64_t epoch);
 
  private:
   struct LoadedVersion {
@@ -93,7 +94,7 @@ class VersionReader : public std::enable_shared_from_this<VersionReader> {
   LoadedVersion loaded_ GUARDED_BY(mutex_);
   std::list<PendingRead> pending_reads_ GUARDED_BY(mutex_);
   std::optional<Content> hint_content_ GUARDED_BY(mutex_);  // Only while a read is pending.
-  uint64_t released_epoch_ GUARDED_BY(mutex_) = 0;
+  std::map<uint64_t, uint64_t> released_epochs_ GUARDED_BY(mutex_);  // By origin_id.
 };
 
 }  // namespace coldpage

@@ -97,6 +97,18 @@ Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view databas
   return manifest;
 }
 
+bool HasDamagedFormatVersion(std::string_view bytes) {
+  ByteReader reader(bytes);
+  reader.ReadBytes(kManifestMagic.size());
+  const auto stored_version = reader.ReadFixed<uint32_t>();
+  const auto checksum = reader.ReadFixed<uint64_t>();
+  for (uint32_t version = 1; reader.ok() && version <= kNewestManifestFormatVersion; ++version) {
+    if (ComputeChecksum(reader.GetRemaining(), version) == checksum)
+      return version != stored_version;
+  }
+  return false;
+}
+
 uint32_t GetManifestFormatVersion(std::string_view bytes) {
   return ByteReader(bytes.substr(kManifestMagic.size())).ReadFixed<uint32_t>();
 }

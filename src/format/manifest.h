@@ -28,6 +28,8 @@ Result<std::string> EncodeManifest(const Manifest& manifest);
 // Returns kUnsupported for a newer format, and kCorrupt for damaged bytes or for the manifest of a
 // database other than `database_name`.
 Result<Manifest> DecodeManifest(std::string_view bytes, std::string_view database_name);
+// Returns whether `bytes` are a manifest of a known format, except for a changed format version.
+bool HasDamagedFormatVersion(std::string_view bytes);
 // Requires that DecodeManifest accepts `bytes`.
 uint32_t GetManifestFormatVersion(std::string_view bytes);
 

@@ -1,0 +1,24 @@
+#pragma once
+
+// Frees a name whose manifest the store has lost or damaged. Every function blocks.
+//
+// Invariants:
+//  1. The name gets a tombstone of a new origin. Its epoch is above those of the remaining objects,
+//     so cleanup erases them.
+//  2. Which tokens the lost manifest revoked is unknown, so the tombstone revokes all earlier ones.
+//  3. Its owner is unknown too, so every lease holder gets a release request.
+
+#include "db/lifecycle.h"
+
+namespace coldpage {
+
+// Has no effect unless the manifest is damaged, or is missing beside other objects of the name.
+Status ReplaceLostManifest(Engine& engine, const std::string& database_name);
+
+// As ReplaceLostManifest, before a forced import of `file_path`, which it checks first. In a store
+// that has a backup, any missing manifest counts as lost, since that import is the documented
+// recovery.
+Status PrepareRecovery(Engine& engine, const std::string& file_path,
+                       const std::string& database_name, const TransferOptions& options);
+
+}  // namespace coldpage
