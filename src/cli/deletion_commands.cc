@@ -85,7 +85,8 @@ void AddDeletionCommands(CommandLine& command_line) {
       command_line, "delete", "Delete a database. It can be undeleted within the restore window",
       [arguments](Engine& engine) { return RunDelete(engine, *arguments); });
   AddDatabaseArgument(deletion, arguments->database_name);
-  deletion.add_flag("--force", arguments->is_forced, "Delete it even if it has labels");
+  deletion.add_flag("--force", arguments->is_forced,
+                    "Delete it even if it has labels, or the delete cannot be undone");
   CLI::Option* const purge = deletion.add_flag(
       "--purge", arguments->should_purge,
       "Irreversibly erase every database of this name from the store and the nodes");

@@ -84,6 +84,7 @@ class CleanupRun {
 Status CleanupRun::RefreshManifest() {
   ASSIGN_OR_RETURN(const ManifestPointer latest, database_.GetReader().GetTracker().Refresh());
   manifest_ = latest->manifest;
+  engine_.store_format.ExtendRestoreWindow(manifest_);
   CorrectTimes(manifest_, latest->save_time, ReadClocks(engine_.scheduler));
   return {};
 }
@@ -117,7 +118,8 @@ Status CleanupRun::ReadState() {
 
 Result<CleanupResult> CleanupRun::Run() {
   // The embedded store reports its time only for a write, such as the probe's.
-  if (!is_dry_run_) RETURN_IF_ERROR(engine_.probe.WaitForResult());
+  RETURN_IF_ERROR(is_dry_run_ ? engine_.store_format.RefreshRestoreWindow()
+                              : engine_.probe.WaitForResult());
   RETURN_IF_ERROR(ReadState());
   // The last writer ended before it could compact the garbage inside the current version.
   const bool is_compaction_due = IsIdleCompactionDue(manifest_.content());

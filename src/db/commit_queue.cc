@@ -376,6 +376,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
                                     uint64_t commit_id) const {
   const Manifest& base = stored.manifest;
   Manifest next = base;
+  engine_.store_format.ExtendRestoreWindow(next);
   // A tombstone of format 1 has the time of its deletion in `state_time` only.
   RecordDeletionTime(next);
   const std::vector<RetainedVersion> changes =

@@ -11,6 +11,7 @@
 #include "db/deletion.h"
 
 #include "db/exclusive_write.h"
+#include "db/manifest_times.h"
 #include "db/page_checksums.h"
 #include "db/version_selector.h"
 #include "util/log.h"
@@ -35,14 +36,26 @@ void RetainDeletedDatabase(const Manifest& source, const ObjectName& copy, Manif
 
 // Returns why a delete of `manifest` could not be undone, or an empty string.
 std::string ExplainIrreversibility(const EngineContext& engine, Manifest manifest) {
+  if (manifest.state() != Manifest::LIVE) return "";
   // The previous release's cleanup would delete the objects.
   if (engine.store_format.GetWritableFormat() < kNewestStoreFormat) {
     return "the store's upgrade is not finalized";
   }
+  engine.store_format.ExtendRestoreWindow(manifest);
   if (GetRestoreWindow(manifest, engine.options.retention) == 0) return "the restore window is 0";
-  ExpireRetainedVersions(manifest, engine.options.retention, engine.GetUnixMilliseconds());
+  ExpireRetainedVersions(manifest, engine.options.retention,
+                         ReadClocks(engine.scheduler).GetEarliest());
   if (manifest.deleted_databases_size() < kMaxDeletedDatabaseCount) return "";
   return fmt::format("{} deleted databases of this name are retained", kMaxDeletedDatabaseCount);
+}
+
+Status CheckIsReversible(const std::string& database_name,
+                         const std::string& irreversibility_reason) {
+  if (irreversibility_reason.empty()) return {};
+  return MakeError(StatusCode::kAlreadyExists,
+                   "a delete of database {:?} could not be undone, because {}; force it (--force, "
+                   "or force=true), or purge the database",
+                   database_name, irreversibility_reason);
 }
 
 Result<DeletedDatabase> FindDeletion(const Manifest& manifest, const UndeleteOptions& options) {
@@ -111,14 +124,18 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
   RETURN_IF_ERROR(context.store_format.RefreshFormat());
   const auto check_manifest = [&](const Manifest& manifest) -> Status {
     if (manifest.state() != Manifest::CREATING) RETURN_IF_ERROR(CheckIsLive(manifest));
-    return options.is_forced ? Status() : CheckHasNoLabels(manifest);
+    if (options.is_forced) return {};
+    RETURN_IF_ERROR(CheckHasNoLabels(manifest));
+    return CheckIsReversible(database_name, ExplainIrreversibility(context, manifest));
   };
   std::string irreversibility_reason;
   const auto publish_tombstone = [&](WriteAccess& access) -> Status {
     RETURN_IF_ERROR(context.probe.WaitForResult());  // It reads the store's format.
     const ManifestPointer base = access.queue->GetBase();
     const bool is_live = base->manifest.state() == Manifest::LIVE;
-    irreversibility_reason = is_live ? ExplainIrreversibility(context, base->manifest) : "";
+    irreversibility_reason = ExplainIrreversibility(context, base->manifest);
+    if (!options.is_forced)
+      RETURN_IF_ERROR(CheckIsReversible(database_name, irreversibility_reason));
     const auto uploads = access.queue->StartUploads(GetDeletionContext());
     std::optional<ObjectName> copy;
     RETURN_IF_ERROR(RunInParallel(context.runtime, 2, 2, [&](size_t index) -> Status {

@@ -45,7 +45,8 @@ struct PurgeReport {
 };
 
 // Erases the current and every deleted database of this name from the store and from the nodes.
-// Unless `is_forced`, returns kAlreadyExists if the current one has labels. Idempotent.
+// Unless `is_forced`, returns kAlreadyExists if the current one has labels, or was created
+// after an unconfirmed purge. Idempotent.
 Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name, bool is_forced);
 // Returns kPartiallySaved, with their ids, if `report` has unconfirmed nodes.
 Status CheckIsConfirmed(const PurgeReport& report);

@@ -102,8 +102,12 @@ TEST_F(DeletionTest, RepeatedDeletesKeepTheOldestDatabase) {
   ASSERT_OK(DeleteTenant());
   for (int index = 0; index < kMaxDeletedDatabaseCount; ++index) {
     ASSERT_OK(CreateDatabase(engine_, kTenant));
-    ASSERT_OK(DeleteDatabase(engine_, kTenant,
-                             {.report_warning = [&](const auto&) { ++warning_count; }}));
+    const bool is_irreversible = index + 1 == kMaxDeletedDatabaseCount;
+    if (is_irreversible) {
+      EXPECT_STATUS(DeleteDatabase(engine_, kTenant), kAlreadyExists);
+    }
+    ASSERT_OK(
+        DeleteDatabase(engine_, kTenant, {is_irreversible, [&](const auto&) { ++warning_count; }}));
   }
   EXPECT_EQ(warning_count, 1);
   const uint64_t version = GetValueOrThrow(ListDeletions(engine_, kTenant)).front().version;

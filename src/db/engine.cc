@@ -113,6 +113,9 @@ Status Engine::Start() {
     if (context_.IsNode())
       return CleanMarkedDatabases(
           {[this](const std::string& name, Duration) { return IsCleanupNode(name); }});
+    if (context_.counters.takeover_count > 0) {
+      RETURN_IF_ERROR(context_.store_format.RefreshRestoreWindow());
+    }
     RunDueCleanups(/*is_background=*/true);
     return context_.store_format.RefreshFormat();
   });

@@ -18,7 +18,8 @@ using ProgressCallback = std::function<void(uint64_t finished_count, uint64_t to
 Status CreateDatabase(Engine& engine, const std::string& database_name);
 
 struct DeleteOptions {
-  bool is_forced = false;  // Otherwise a database with labels is refused with kAlreadyExists.
+  // Otherwise a database with labels, or a delete that cannot be undone, gets kAlreadyExists.
+  bool is_forced = false;
   // Called if the delete cannot be undone. By default, that is logged.
   std::function<void(const std::string&)> report_warning;
 };

@@ -3,6 +3,8 @@
 //  2. Delete the hints, and the objects that the tombstone has sealed (P4).
 //  3. Store the name in the deletion log, which a node applies before it starts to serve.
 //  4. Ask each running node to erase its cached bytes, and repeat step 2 for their late writes.
+//  5. If all have confirmed, clear the `purge_state` of step 1. Until then, a purge of the name can
+//     be a repetition, and so does not erase a later database.
 
 #include <fmt/ranges.h>
 
@@ -27,13 +29,51 @@ constexpr Duration kPurgeRequestTimeout = 2 * kPurgeCloseTimeout;
 // that are later still.
 constexpr Duration kLateReplyDelay = std::chrono::milliseconds(500);
 
+bool IsEmptyTombstone(const Manifest& manifest) {
+  return manifest.state() == Manifest::DELETED && manifest.deleted_databases().empty();
+}
+
+Status CheckIsPurged(const Manifest& manifest) {
+  if (IsEmptyTombstone(manifest)) return {};
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "database {:?} was created again during its purge, which cleanup and the nodes will finish",
+      manifest.database_name());
+}
+
+// A command that differs from the unconfirmed one, or follows a delete with force, is no
+// repetition.
+Status CheckHasNoLaterDatabase(const Manifest& manifest, bool is_forced) {
+  const bool needs_delete = manifest.purge_state() == Manifest::UNCONFIRMED_FORCED_PURGE &&
+                            manifest.state() != Manifest::DELETED;
+  if (manifest.purge_state() == Manifest::NO_UNCONFIRMED_PURGE || IsEmptyTombstone(manifest) ||
+      (is_forced && !needs_delete)) {
+    return {};
+  }
+  return MakeError(
+      StatusCode::kAlreadyExists,
+      "database {:?} was created after an unconfirmed purge, which cleanup and the nodes finish by "
+      "themselves; to erase the new database too, {}force the purge (--force, or force=true)",
+      manifest.database_name(), needs_delete ? "delete it, and then " : "");
+}
+
+Status RecordPurgeConfirmation(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  return RunExclusiveWrite(*database, true, CheckIsPurged, [](WriteAccess& access) {
+    return access.queue->Publish({.edit = &Manifest::clear_purge_state, .is_final = true}).status();
+  });
+}
+
 Status PublishEmptyTombstone(DatabaseHandle& database, const ManifestCheck& check_manifest,
-                             PurgeReport& report) {
+                             bool is_forced, PurgeReport& report) {
   return RunExclusiveWrite(database, true, check_manifest, [&](WriteAccess& access) -> Status {
     database.GetMaintenance().ScheduleCleanup();
     const ManifestPointer base = access.queue->GetBase();
-    const auto edit = [](Manifest& next) {
+    const auto edit = [is_forced](Manifest& next) {
       ConvertToTombstone(next);
+      next.set_purge_state(std::max(next.purge_state(), is_forced
+                                                            ? Manifest::UNCONFIRMED_FORCED_PURGE
+                                                            : Manifest::UNCONFIRMED_PURGE));
       next.clear_deleted_databases();
     };
     RETURN_IF_ERROR(
@@ -66,22 +106,13 @@ Result<bool> DeletePurgedObjects(EngineContext& engine, const Manifest& tombston
 
 Status EraseStoredObjects(Engine& engine, const std::string& database_name, PurgeReport& report) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  const auto check_is_purged = [](const Manifest& manifest) {
-    if (manifest.state() == Manifest::DELETED && manifest.deleted_databases().empty()) {
-      return Status();
-    }
-    return MakeError(StatusCode::kAlreadyExists,
-                     "database {:?} was created again during its purge, which cleanup and the "
-                     "nodes will finish; another purge would erase the new database",
-                     manifest.database_name());
-  };
   for (int listing_count = 0; listing_count < kMaxPurgeListingCount; ++listing_count) {
     ASSIGN_OR_RETURN(const ManifestPointer stored, database->GetReader().GetTracker().Refresh());
-    RETURN_IF_ERROR(check_is_purged(stored->manifest));
+    RETURN_IF_ERROR(CheckIsPurged(stored->manifest));
     ASSIGN_OR_RETURN(const bool has_unsealed_object,
                      DeletePurgedObjects(database->GetEngine(), stored->manifest, report));
     if (!has_unsealed_object) return {};
-    RETURN_IF_ERROR(PublishEmptyTombstone(*database, check_is_purged, report));
+    RETURN_IF_ERROR(PublishEmptyTombstone(*database, CheckIsPurged, /*is_forced=*/false, report));
   }
   return MakeError(StatusCode::kBusy, "a writer still uploads objects of database {:?}",
                    database_name);
@@ -90,11 +121,12 @@ Status EraseStoredObjects(Engine& engine, const std::string& database_name, Purg
 Status DeleteIrreversibly(Engine& engine, const std::string& database_name, bool is_forced,
                           PurgeReport& report) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
-  const auto check_manifest = [&](const Manifest& manifest) {
+  const auto check_manifest = [&](const Manifest& manifest) -> Status {
     if (manifest.state() == Manifest::ABSENT) return CheckIsLive(manifest);
+    RETURN_IF_ERROR(CheckHasNoLaterDatabase(manifest, is_forced));
     return is_forced ? Status() : CheckHasNoLabels(manifest);
   };
-  RETURN_IF_ERROR(PublishEmptyTombstone(*database, check_manifest, report));
+  RETURN_IF_ERROR(PublishEmptyTombstone(*database, check_manifest, is_forced, report));
   AnnounceDeletion(*database);
   return {};
 }
@@ -153,6 +185,10 @@ Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_na
   if (is_forced) RETURN_IF_ERROR(ReplaceLostManifest(engine, database_name));
   RETURN_IF_ERROR(DeleteIrreversibly(engine, database_name, is_forced, report));
   const Status status = ErasePurgedDatabase(engine, database_name, report);
+  if (status.ok() && report.unconfirmed_nodes.empty()) {
+    // After a failure, the purge of the name's next database needs force.
+    std::ignore = RecordPurgeConfirmation(engine, database_name);
+  }
   if (status.ok()) return report;
   return MakeError(StatusCode::kPartiallySaved,
                    "database {:?} is deleted irreversibly, but its erasure is incomplete: {}",

@@ -33,12 +33,20 @@ void AddGracePeriod(Manifest& manifest, const ObjectName& copy, bool covers_late
   period.set_covers_later_versions(covers_later_versions);
 }
 
+uint64_t ChooseRestoreWindow(uint64_t recorded_window, const RetentionOptions& options) {
+  const uint64_t window = ToWholeMilliseconds(options.restore_window);
+  return options.can_shorten_restore_window ? window : std::max(window, recorded_window);
+}
+
 }  // namespace
 
 uint64_t GetRestoreWindow(const Manifest& manifest, const RetentionOptions& options) {
-  const uint64_t window = ToWholeMilliseconds(options.restore_window);
-  return options.can_shorten_restore_window ? window
-                                            : std::max(window, manifest.extended_restore_window());
+  return ChooseRestoreWindow(manifest.extended_restore_window(), options);
+}
+
+uint64_t GetExtendedRestoreWindow(uint64_t recorded_window, const RetentionOptions& options) {
+  const uint64_t window = ChooseRestoreWindow(recorded_window, options);
+  return window > ToWholeMilliseconds(RetentionOptions().restore_window) ? window : 0;
 }
 
 RetainedVersion DescribeDimensions(const Content& content) {
@@ -112,8 +120,7 @@ void RetainReplacedContent(const Manifest& source, const ArchiveUploads& uploads
 
 void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options, uint64_t now) {
   const uint64_t window = GetRestoreWindow(manifest, options);
-  const bool is_extended = window > ToWholeMilliseconds(RetentionOptions().restore_window);
-  manifest.set_extended_restore_window(is_extended ? window : 0);
+  manifest.set_extended_restore_window(GetExtendedRestoreWindow(window, options));
   const uint64_t grace_duration = GetGraceDuration(options);
   const uint64_t grace_cutoff = GetExpiryCutoff(manifest, grace_duration, now);
   const uint64_t version_cutoff = GetExpiryCutoff(manifest, window, now);

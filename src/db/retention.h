@@ -39,6 +39,10 @@ void EraseIf(Entries& entries, const Predicate& should_erase) {
 // Returns the window in milliseconds that a writer with `options` applies to the database.
 uint64_t GetRestoreWindow(const Manifest& manifest, const RetentionOptions& options);
 
+// Returns the `extended_restore_window` that a writer with `options` records after
+// `recorded_window`.
+uint64_t GetExtendedRestoreWindow(uint64_t recorded_window, const RetentionOptions& options);
+
 // Returns an entry with the commit number, page size and page count of `content`.
 RetainedVersion DescribeDimensions(const Content& content);
 // Returns the entry that describes the current pages of `manifest`.

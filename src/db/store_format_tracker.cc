@@ -19,6 +19,7 @@ constexpr uint32_t kRootListingKeyCount = 100;
 struct FormatObject {
   std::string etag;  // Empty if the object does not exist.
   StoreFormat format = kPreviousStoreFormat;
+  uint64_t restore_window = 0;  // As Manifest::extended_restore_window.
   bool is_damaged = false;
 };
 
@@ -35,29 +36,35 @@ Result<FormatObject> ReadFormatObject(FetchScheduler& scheduler) {
   RETURN_IF_ERROR(response);
   ByteReader reader = OpenChecksummedPayload(response->body.view(), kFormatChecksumSeed);
   const auto format = reader.ReadFixed<StoreFormat>();
-  if (reader.ok()) return FormatObject{response->etag, format};
+  const uint64_t restore_window = reader.IsAtEnd() ? 0 : reader.ReadFixed<uint64_t>();
+  if (reader.ok()) return FormatObject{response->etag, format, restore_window};
   GetLogger().warn("the object \"{}\" is damaged; assuming store format {}", kFormatKey,
                    kPreviousStoreFormat);
   return FormatObject{.etag = response->etag, .is_damaged = true};
 }
 
-// Replaces the object with ETag `etag`, or creates it if `etag` is empty. Returns the stored
-// format, which is another writer's if that write came first.
-Result<StoreFormat> WriteFormatObject(FetchScheduler& scheduler, const std::string& etag,
-                                      StoreFormat format) {
+// Replaces the object with the ETag of `object`, or creates it if that is empty. Returns the stored
+// object, which is another writer's if that write came first.
+Result<FormatObject> WriteFormatObject(FetchScheduler& scheduler, FormatObject object) {
   std::string payload;
-  AppendFixed(payload, format);
+  AppendFixed(payload, object.format);
+  if (object.restore_window != 0) AppendFixed(payload, object.restore_window);
   const Result<StoreResponse> response =
       scheduler.Execute({.method = StoreMethod::kPut,
                          .key = kFormatKey,
-                         .if_match = etag,
-                         .if_none_match = etag.empty() ? "*" : "",
+                         .if_match = object.etag,
+                         .if_none_match = object.etag.empty() ? "*" : "",
                          .body = Bytes(PrependChecksum(payload, kFormatChecksumSeed))},
                         MakeFormatFetchOptions());
-  if (response.ok()) return format;
-  if (response.status().code() != StatusCode::kPreconditionFailed) return response.status();
-  ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler));
-  return object.format;
+  if (response.status().code() == StatusCode::kPreconditionFailed)
+    return ReadFormatObject(scheduler);
+  RETURN_IF_ERROR(response);
+  object.etag = response->etag;
+  return object;
+}
+
+bool HasNodeUrl(const EngineOptions& options) {
+  return options.lease && !options.lease->url.empty();
 }
 
 // Returns the format of a store without the object. Only an earlier release can have written a
@@ -92,8 +99,7 @@ Status StoreFormatTracker::PrepareForWrites() {
   RETURN_IF_ERROR(AdoptFormat(format));
   is_prepared_ = true;
   // A node checks its members continuously, through CheckMemberFormats.
-  const bool is_node = options_.lease && !options_.lease->url.empty();
-  if (format == kNewestStoreFormat || is_node || !options_.peer_client) return {};
+  if (format == kNewestStoreFormat || HasNodeUrl(options_) || !options_.peer_client) return {};
   return CheckForObsoleteNodes(scheduler_, *options_.peer_client);
 }
 
@@ -121,22 +127,42 @@ Result<StoreFormat> StoreFormatTracker::ReadStoreFormat() {
 Status StoreFormatTracker::StoreNewestFormat() {
   ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
   if (object.format >= kNewestStoreFormat) return AdoptFormat(object.format);
-  const Result<StoreFormat> format = WriteFormatObject(scheduler_, object.etag, kNewestStoreFormat);
-  if (IsTransientError(format.status().code())) {
+  const Result<FormatObject> stored =
+      WriteFormatObject(scheduler_, {object.etag, kNewestStoreFormat, object.restore_window});
+  if (IsTransientError(stored.status().code())) {
     return MakeError(StatusCode::kCommitUnknown,
                      "the store may or may not be finalized; finalize again: {}",
-                     format.status().message());
+                     stored.status().message());
   }
-  RETURN_IF_ERROR(format);
-  if (*format >= kNewestStoreFormat) return AdoptFormat(*format);
+  RETURN_IF_ERROR(stored);
+  if (stored->format >= kNewestStoreFormat) return AdoptFormat(stored->format);
   return MakeError(StatusCode::kBusy, "another process wrote the object {:?}", kFormatKey);
 }
 
-Result<StoreFormat> StoreFormatTracker::ReadOrCreateObject() {
+void StoreFormatTracker::ExtendRestoreWindow(Manifest& manifest) const {
+  manifest.set_extended_restore_window(
+      std::max(manifest.extended_restore_window(), restore_window_.load()));
+}
+
+Status StoreFormatTracker::RefreshRestoreWindow() {
   ASSIGN_OR_RETURN(const FormatObject object, ReadFormatObject(scheduler_));
-  if (!object.etag.empty()) return object.format;
-  ASSIGN_OR_RETURN(const StoreFormat format, InferStoreFormat(scheduler_));
-  return WriteFormatObject(scheduler_, "", format);
+  if (!object.is_damaged) restore_window_ = object.restore_window;
+  return {};
+}
+
+Result<StoreFormat> StoreFormatTracker::ReadOrCreateObject() {
+  ASSIGN_OR_RETURN(FormatObject object, ReadFormatObject(scheduler_));
+  if (object.etag.empty()) {
+    ASSIGN_OR_RETURN(object.format, InferStoreFormat(scheduler_));
+    ASSIGN_OR_RETURN(object, WriteFormatObject(scheduler_, object));
+  }
+  const uint64_t window = GetExtendedRestoreWindow(object.restore_window, options_.retention);
+  if (HasNodeUrl(options_) && window != object.restore_window && !object.is_damaged &&
+      object.format <= kNewestStoreFormat) {
+    ASSIGN_OR_RETURN(object, WriteFormatObject(scheduler_, {object.etag, object.format, window}));
+  }
+  restore_window_ = object.restore_window;
+  return object.format;
 }
 
 Status StoreFormatTracker::AdoptFormat(StoreFormat format) {

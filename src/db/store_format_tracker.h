@@ -1,6 +1,7 @@
 #pragma once
 
-// The object `format`, which names the newest format that processes may write to the store.
+// The object `format`, which names the newest format that processes may write to the store, and
+// the nodes' restore window if that is longer than the default.
 //
 // Invariants:
 //  1. The stored format never decreases, so a process that has read an older value, or none, writes
@@ -13,6 +14,8 @@
 
 namespace coldpage {
 
+class Manifest;
+
 // Thread-safe.
 class StoreFormatTracker {
  public:
@@ -24,6 +27,9 @@ class StoreFormatTracker {
   // Returns the format that this process may write. Takes no lock and makes no request.
   StoreFormat GetWritableFormat() const { return format_; }
 
+  // Gives `manifest` the nodes' restore window, unless it has a longer one.
+  void ExtendRestoreWindow(Manifest& manifest) const;
+
   // Reads the object, or creates it: with kNewestStoreFormat if the store is unused. Returns an
   // error if this process must not write to the store. Blocks.
   Status PrepareForWrites();
@@ -31,6 +37,8 @@ class StoreFormatTracker {
   Status CheckMemberFormats() const;
   // Reads the object, if PrepareForWrites has found a format that can still increase. Blocks.
   Status RefreshFormat();
+  // Reads the object for ExtendRestoreWindow. Blocks.
+  Status RefreshRestoreWindow();
   // Returns the store's format, and writes nothing. Blocks.
   Result<StoreFormat> ReadStoreFormat();
   // Stores kNewestStoreFormat. Requires that every live member reads it. Blocks.
@@ -43,6 +51,7 @@ class StoreFormatTracker {
   const EngineOptions& options_;
   FetchScheduler& scheduler_;
   std::atomic<StoreFormat> format_;
+  std::atomic<uint64_t> restore_window_ = 0;
   std::atomic<bool> is_prepared_ = false;
 };
 

@@ -24,28 +24,35 @@ class DeletionWorker(LifecycleWorker):
         [tenant] = self.tenants
         while not stop_event.wait(random.uniform(0, MAX_PAUSE_SECONDS)):
             if random.random() >= PURGE_PROBABILITY:
-                self.record_command(Operation(tenant, "delete", new_state=schema.ABSENT_STATE),
-                                    ["delete", tenant], "DELETE", tenant)
+                self.delete_tenant(tenant)
                 time.sleep(random.uniform(0, MAX_DELETED_SECONDS))
                 if self.undelete_tenant(tenant):
                     continue
             # After the purge, no earlier delete of this name is recoverable.
-            while not self.purge_tenant(tenant) and not stop_event.is_set():
+            is_forced = False
+            while not self.purge_tenant(tenant, is_forced) and not stop_event.is_set():
                 time.sleep(ERROR_BACKOFF_SECONDS)
+                # A database that followed an unconfirmed purge needs a delete and force.
+                self.delete_tenant(tenant)
+                is_forced = True
             self.undelete_tenant(tenant)
             self.import_tenant(tenant)
+
+    def delete_tenant(self, tenant: str) -> None:
+        self.record_command(Operation(tenant, "delete", new_state=schema.ABSENT_STATE),
+                            ["delete", tenant], "DELETE", tenant)
 
     def undelete_tenant(self, tenant: str) -> bool:
         return self.record_command(Operation(tenant, "undelete", new_state=schema.UNDELETED_STATE),
                                    ["undelete", tenant], "POST", f"{tenant}/undelete")
 
-    def purge_tenant(self, tenant: str) -> bool:
+    def purge_tenant(self, tenant: str, is_forced: bool) -> bool:
         """A purge that a node has not confirmed counts as an acknowledged delete."""
         purge = Operation(tenant, "purge", new_state=schema.ABSENT_STATE)
         with self.recorder.record_operation(purge):
             try:
-                self.run_command(purge, ["delete", tenant, "--purge"], "DELETE",
-                                 f"{tenant}?purge=true")
+                self.run_command(purge, ["delete", tenant, "--purge"] + ["--force"] * is_forced,
+                                 "DELETE", f"{tenant}?purge=true" + "&force=true" * is_forced)
             except RequestError as error:
                 if error.code not in (PARTIALLY_SAVED_CODE, f"EXIT_{PARTIALLY_SAVED_EXIT_CODE}"):
                     raise
