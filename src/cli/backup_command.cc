@@ -2,6 +2,7 @@
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "db/backup.h"
+#include "format/keys.h"
 
 namespace coldpage {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 struct BackupArguments {
   std::string destination_url;
   std::string aws_profile;
+  std::vector<std::string> database_names;
   bool is_forced = false;
   BulkOptions bulk{.job_count = 128, .max_items_per_second = 1000};
 };
@@ -19,7 +21,16 @@ Status RunBackup(Engine& engine, const BackupArguments& arguments) {
   ASSIGN_OR_RETURN(auto store, OpenObjectStore(arguments.destination_url, store_options));
   FetchScheduler destination(engine.GetRuntime(), std::move(store));
   Backup backup(engine, destination, arguments.is_forced);
-  ASSIGN_OR_RETURN(std::vector<std::string> names, backup.ListDatabaseNames());
+  std::vector<std::string> names = arguments.database_names;
+  for (const std::string& name : names) {
+    RETURN_IF_ERROR(ValidateDatabaseName(name));
+    ASSIGN_OR_RETURN(const auto stored,
+                     ReadManifest(engine.GetScheduler(), name, Priority::kLarge));
+    if (stored->etag.empty()) return CheckIsLive(stored->manifest);
+  }
+  if (names.empty()) {
+    ASSIGN_OR_RETURN(names, backup.ListDatabaseNames());
+  }
   // A scheduled job without COLDPAGE_STORE would otherwise report success.
   if (names.empty()) return {StatusCode::kNotFound, "the source store has no database"};
   RETURN_IF_ERROR(backup.Prepare());
@@ -52,8 +63,13 @@ void AddBackupCommand(CommandLine& command_line) {
       .add_option("--profile", arguments->aws_profile,
                   "The AWS profile with the destination's credentials, region and endpoint")
       ->check(RefuseEmptyValue);
-  command.add_flag("--force", arguments->is_forced,
-                   "Also replace databases that this backup has not written");
+  command.add_flag(
+      "--force", arguments->is_forced,
+      "Also replace databases that this backup has not written, and check every copied object");
+  command
+      .add_option("--database", arguments->database_names, "Copy only this database. Repeatable")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   AddBulkOptions(command, arguments->bulk);
   AddShardOption(command, arguments->bulk.shard);
 }

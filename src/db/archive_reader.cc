@@ -22,8 +22,10 @@ Result<ArchiveReader::NodePointer> ArchiveReader::ReadNode(const Manifest& manif
       return cached->second;
     }
   }
-  ASSIGN_OR_RETURN(Manifest copy, ReadManifestCopy(scheduler_, manifest.database_name(),
-                                                   entry.object(), context_, entry.last_version()));
+  ASSIGN_OR_RETURN(Manifest copy,
+                   read_copy_ ? read_copy_(entry.object(), entry.last_version())
+                              : ReadManifestCopy(scheduler_, manifest.database_name(),
+                                                 entry.object(), context_, entry.last_version()));
   // Decreasing levels bound the depth of every traversal.
   if (std::ranges::any_of(copy.archive(), [&](const ArchiveEntry& child) {
         return child.level() >= entry.level();

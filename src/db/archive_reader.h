@@ -24,6 +24,9 @@ class ArchiveReader {
   ArchiveReader(FetchScheduler& scheduler, FetchContext context, bool caches_nodes = false)
       : scheduler_(scheduler), context_(std::move(context)), caches_nodes_(caches_nodes) {}
 
+  // Replaces ReadManifestCopy. It is called concurrently.
+  void SetCopyReader(CopyReader read_copy) { read_copy_ = std::move(read_copy); }
+
   // Visits the referenced entries, oldest first. Siblings are read together, so `select_action` is
   // called before that read and again before the visit, when it can change to kSkip.
   Status VisitEntries(const Manifest& manifest, const ActionSelector& select_action,
@@ -49,6 +52,7 @@ class ArchiveReader {
   FetchScheduler& scheduler_;
   const FetchContext context_;
   const bool caches_nodes_;
+  CopyReader read_copy_;
   Mutex mutex_;
   std::map<ObjectId, NodePointer> cached_nodes_ GUARDED_BY(mutex_);
 };

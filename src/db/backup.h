@@ -7,14 +7,17 @@
 //     against its checksum. The write is conditional on a manifest that was read before the
 //     source's, so concurrent backups never go back in time.
 //  2. An object is deleted only if it is dead in that manifest, and so in every later one.
-//  3. Unless forced, a backup replaces only what a backup of the same source has written.
+//  3. Unless forced, a backup replaces only what a backup of the same source has written, and only
+//     by a descendant of the same origin.
+//  4. `is_backup_unfinished` is set until the deletions have succeeded, so the next run repeats
+//  them
+//     although the source is unchanged. It stays set while both stores lack an object of a past
+//     version, the exception to 1.
 
+#include "db/backup_objects.h"
 #include "db/engine.h"
-#include "db/manifest_store.h"
 
 namespace coldpage {
-
-struct EngineContext;
 
 // Returns whether the store has been the source or destination of a backup. Blocks.
 Result<bool> HasBackup(FetchScheduler& scheduler);
@@ -30,23 +33,15 @@ class Backup {
   Result<std::vector<std::string>> ListDatabaseNames() const;
   // Returns false if the destination was current.
   Result<bool> CopyDatabase(const std::string& database_name);
-  const std::atomic<uint64_t>& GetCopiedBytes() const { return copied_bytes_; }
+  const std::atomic<uint64_t>& GetCopiedBytes() const { return stores_.copied_bytes; }
 
  private:
   Status CheckSourceIdentity();
-  Result<bool> TryCopyDatabase(const std::string& database_name);
-  // Returns the keys that the destination no longer needs once it has `manifest`.
-  Result<std::vector<std::string>> CopyObjects(const Manifest& manifest);
-  Status DeleteCopies(const std::vector<std::string>& keys);
-  Status CopyObject(const ListedObject& object,
-                    const std::function<bool(std::string_view)>& is_intact);
-  // As CopyObject, for an object that can be missing.
-  Status CopyHint(const ListedObject& object);
+  Result<bool> TryCopyDatabase(const std::string& database_name, bool is_repeated);
+  Result<ManifestPointer> WriteManifestCopy(const StoredManifest& previous, Manifest manifest,
+                                            bool is_unfinished) const;
 
-  EngineContext& source_;
-  FetchScheduler& destination_;
-  const bool is_forced_;
-  std::atomic<uint64_t> copied_bytes_ = 0;
+  BackupStores stores_;
 };
 
 }  // namespace coldpage

@@ -73,6 +73,8 @@ std::vector<ObjectName> ListManifestCopies(const Manifest& manifest);
 Result<Manifest> ReadManifestCopy(FetchScheduler& scheduler, const std::string& database_name,
                                   const ObjectName& name, const FetchContext& context,
                                   uint64_t archived_version = 0);
+using CopyReader =
+    std::function<Result<Manifest>(const ObjectName& name, uint64_t archived_version)>;
 
 // Epoch, sequence and nonce.
 using ObjectId = std::tuple<uint64_t, uint64_t, uint64_t>;

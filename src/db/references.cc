@@ -24,9 +24,14 @@ bool IsSealed(const ObjectName& name, const Manifest& manifest) {
 }
 
 Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifest,
-                              Priority priority, const ObjectVisitor& visit) {
+                              Priority priority, const ObjectVisitor& visit, CopyReader read_copy) {
   using Action = ArchiveReader::Action;
   const FetchContext context{.priority = priority, .reason = "retained manifest"};
+  if (!read_copy) {
+    read_copy = [&](const ObjectName& name, uint64_t archived_version) {
+      return ReadManifestCopy(scheduler, manifest.database_name(), name, context, archived_version);
+    };
+  }
   const auto visit_objects = [&](const auto& objects) {
     for (const ObjectRef& object : objects) visit(object.name(), &object);
   };
@@ -36,23 +41,22 @@ Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifes
     const ObjectName& name = deleted.manifest_copy();
     std::erase_if(names,
                   [&](const auto& other) { return GetObjectId(other) == GetObjectId(name); });
-    ASSIGN_OR_RETURN(Manifest copy,
-                     ReadManifestCopy(scheduler, manifest.database_name(), name, context));
+    ASSIGN_OR_RETURN(Manifest copy, read_copy(name, 0));
     copy.clear_deleted_databases();  // Bounds the recursion for any stored bytes.
     visit(name, nullptr);
-    RETURN_IF_ERROR(VisitReferencedObjects(scheduler, copy, priority, visit));
+    RETURN_IF_ERROR(VisitReferencedObjects(scheduler, copy, priority, visit, read_copy));
   }
   Mutex mutex;
-  RETURN_IF_ERROR(RunInParallel(
-      scheduler.GetRuntime(), names.size(), kCopyReadConcurrency, [&](size_t index) -> Status {
-        ASSIGN_OR_RETURN(const Manifest copy, ReadManifestCopy(scheduler, manifest.database_name(),
-                                                               names[index], context));
-        const MutexLock lock(mutex);
-        visit(names[index], nullptr);
-        visit_objects(copy.content().objects());
-        return {};
-      }));
+  RETURN_IF_ERROR(RunInParallel(scheduler.GetRuntime(), names.size(), kCopyReadConcurrency,
+                                [&](size_t index) -> Status {
+                                  ASSIGN_OR_RETURN(const Manifest copy, read_copy(names[index], 0));
+                                  const MutexLock lock(mutex);
+                                  visit(names[index], nullptr);
+                                  visit_objects(copy.content().objects());
+                                  return {};
+                                }));
   ArchiveReader reader(scheduler, context);
+  reader.SetCopyReader(read_copy);
   RETURN_IF_ERROR(reader.VisitEntries(
       manifest,
       [](const ArchiveEntry& entry) {

@@ -17,9 +17,10 @@ bool IsSealed(const ObjectName& name, const Manifest& manifest);
 using ObjectVisitor = std::function<void(const ObjectName& name, const ObjectRef* object)>;
 
 // Calls `visit` at least once for each object, never concurrently. Any failed read fails the call.
-// Blocks.
+// `read_copy` is optional: see ArchiveReader::SetCopyReader. Blocks.
 Status VisitReferencedObjects(FetchScheduler& scheduler, const Manifest& manifest,
-                              Priority priority, const ObjectVisitor& visit);
+                              Priority priority, const ObjectVisitor& visit,
+                              CopyReader read_copy = nullptr);
 
 // Returns whether the database's current manifest references the object. Blocks.
 Result<bool> IsObjectReferenced(FetchScheduler& scheduler, const std::string& database_name,

@@ -91,7 +91,34 @@ Result<StoreFormat> InferStoreFormat(FetchScheduler& scheduler) {
   return kNewestStoreFormat;
 }
 
+Status CheckIsKnownFormat(StoreFormat format) {
+  if (format <= kNewestStoreFormat) return {};
+  return MakeError(
+      StatusCode::kUnsupported,
+      "the store has format {}, but this build reads up to format {}; install a newer release",
+      format, kNewestStoreFormat);
+}
+
 }  // namespace
+
+Status CopyFormatObject(FetchScheduler& source, FetchScheduler& destination) {
+  ASSIGN_OR_RETURN(const FormatObject original, ReadFormatObject(source));
+  ASSIGN_OR_RETURN(const FormatObject copy, ReadFormatObject(destination));
+  const StoreFormat format = std::max(original.format, copy.format);
+  RETURN_IF_ERROR(CheckIsKnownFormat(format));
+  const bool is_current = !copy.etag.empty() && !copy.is_damaged && copy.format == format &&
+                          copy.restore_window == original.restore_window;
+  if (original.etag.empty() || original.is_damaged || is_current) return {};
+  ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(destination, SIZE_MAX));
+  for (const LeaseRecord& lease : leases) {
+    if (lease.build.max_format >= format || copy.format == format) continue;
+    return MakeError(StatusCode::kAlreadyExists,
+                     "process {:?} uses the destination, and cannot read store format {}; stop it, "
+                     "and run `coldpage upgrade --finalize` there",
+                     lease.node_id, format);
+  }
+  return WriteFormatObject(destination, {copy.etag, format, original.restore_window}).status();
+}
 
 Status StoreFormatTracker::PrepareForWrites() {
   if (options_.store_format) return {};
@@ -166,12 +193,7 @@ Result<StoreFormat> StoreFormatTracker::ReadOrCreateObject() {
 }
 
 Status StoreFormatTracker::AdoptFormat(StoreFormat format) {
-  if (format > kNewestStoreFormat) {
-    return MakeError(StatusCode::kUnsupported,
-                     "the store has format {}, but this build reads up to format {}; install a "
-                     "newer release",
-                     format, kNewestStoreFormat);
-  }
+  RETURN_IF_ERROR(CheckIsKnownFormat(format));
   if (format == kNewestStoreFormat) format_ = format;
   return {};
 }

@@ -16,6 +16,10 @@ namespace coldpage {
 
 class Manifest;
 
+// Gives the backup `destination` the format of `source`, unless it has a newer one. Returns an
+// error if a process there cannot read that format. Blocks.
+Status CopyFormatObject(FetchScheduler& source, FetchScheduler& destination);
+
 // Thread-safe.
 class StoreFormatTracker {
  public:

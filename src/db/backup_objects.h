@@ -1,0 +1,65 @@
+#pragma once
+
+// The objects of one database in one attempt of a backup. See db/backup.h.
+
+#include <map>
+
+#include "db/engine_context.h"
+#include "db/manifest_store.h"
+
+namespace coldpage {
+
+using ObjectListing = std::map<std::string, ListedObject>;
+
+FetchOptions MakeBackupFetchOptions(uint64_t expected_bytes = 0);
+
+// The two stores of a backup. Thread-safe. Every function blocks.
+struct BackupStores {
+  // Copies an object that has no known checksum, or deletes the copy if the source has none.
+  Status CopyHint(const ListedObject& object);
+  Status WriteCopy(const std::string& key, Bytes body);
+  Status DeleteCopy(const std::string& key) const;
+
+  EngineContext& source;
+  FetchScheduler& destination;
+  const bool is_forced;
+  std::atomic<uint64_t> copied_bytes = 0;
+};
+
+// Not thread-safe. Every function blocks.
+class BackupObjects {
+ public:
+  static constexpr size_t kConcurrency = 16;
+
+  // `manifest` will replace `previous` in the destination.
+  BackupObjects(BackupStores& stores, const Manifest& previous, const Manifest& manifest)
+      : stores_(stores), previous_(previous), manifest_(manifest) {}
+
+  // Gives the destination every object that the manifest references, and the changed hints.
+  Status CopyObjects(bool replaces_all_hints);
+
+  // These require CopyObjects.
+  bool HasCopiedObjects() const { return has_copied_objects_; }
+  bool HasUnneededObjects() const { return !unneeded_keys_.empty(); }
+  Status DeleteUnneededObjects() const;
+  // Returns kCorrupt if neither store has an object of a past version.
+  Status CheckIsComplete() const;
+
+ private:
+  Result<Manifest> ReadCopy(const ObjectName& name, uint64_t archived_version);
+  // `object` has no identity for a manifest copy.
+  Result<Bytes> ReadIntactObject(FetchScheduler& store, const ObjectRef& object) const;
+  Status CopyObject(const ObjectRef& object, bool has_copy);
+  // Returns `status`, unless the manifest may be published without the object.
+  Status RecordLostObject(const ObjectName& name, const Status& status);
+
+  BackupStores& stores_;
+  const Manifest& previous_;
+  const Manifest& manifest_;
+  std::atomic<bool> has_copied_objects_ = false;
+  std::vector<std::string> unneeded_keys_;
+  mutable Mutex mutex_;
+  std::set<std::string> lost_keys_ GUARDED_BY(mutex_);
+};
+
+}  // namespace coldpage
