@@ -370,6 +370,9 @@ Result<CleanupReport> CollectGarbage(Engine& engine, const std::string& database
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(const CleanupResult result,
                    CleanDatabase(*database, is_dry_run, LiveOwnerAction::kRequestRelease));
+  if (!is_dry_run && result.next_due_time) {
+    RETURN_IF_ERROR(WriteCleanupMarker(engine.GetContext(), database_name, *result.next_due_time));
+  }
   return result.report;
 }
 

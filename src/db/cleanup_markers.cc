@@ -39,9 +39,11 @@ FetchOptions GetMarkerFetchOptions() {
   return {.context = {.priority = Priority::kBackground, .reason = "cleanup marker"}};
 }
 
-Status SendMarkerRequest(EngineContext& engine, StoreMethod method, const Marker& marker) {
-  return engine.scheduler
-      .Execute({.method = method, .key = GetMarkerKey(marker)}, GetMarkerFetchOptions())
+Status SendMarkerRequest(EngineContext& engine, StoreMethod method, const Marker& marker,
+                         Duration timeout = FetchOptions().timeout) {
+  FetchOptions options = GetMarkerFetchOptions();
+  options.timeout = timeout;
+  return engine.scheduler.Execute({.method = method, .key = GetMarkerKey(marker)}, options)
       .status();
 }
 
@@ -53,7 +55,7 @@ uint64_t GetGarbageDueTime(const EngineContext& engine) {
 }
 
 Status WriteCleanupMarker(EngineContext& engine, const std::string& database_name,
-                          uint64_t due_time) {
+                          uint64_t due_time, Duration timeout) {
   const RetentionOptions& retention = engine.options.retention;
   // A process that is not a node has no cleanup interval of its own.
   uint64_t bucket = std::max<uint64_t>(
@@ -63,7 +65,7 @@ Status WriteCleanupMarker(EngineContext& engine, const std::string& database_nam
   }
   // The result is in the future, so it differs from the marker that is being processed.
   due_time = (std::max(due_time, engine.GetUnixMilliseconds()) / bucket + 1) * bucket;
-  return SendMarkerRequest(engine, StoreMethod::kPut, {due_time, database_name});
+  return SendMarkerRequest(engine, StoreMethod::kPut, {due_time, database_name}, timeout);
 }
 
 Result<std::string> WriteUploadMarker(EngineContext& engine, const std::string& database_name) {

@@ -17,7 +17,7 @@ uint64_t GetGarbageDueTime(const EngineContext& engine);
 
 // Times are rounded up, so that repeated calls write the same key. Blocks.
 Status WriteCleanupMarker(EngineContext& engine, const std::string& database_name,
-                          uint64_t due_time);
+                          uint64_t due_time, Duration timeout = FetchOptions().timeout);
 
 // Writes a marker for the uploads of one import or fork, and returns its key. Blocks.
 Result<std::string> WriteUploadMarker(EngineContext& engine, const std::string& database_name);

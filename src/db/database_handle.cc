@@ -297,6 +297,7 @@ Status DatabaseHandle::FinishTakeover(const ManifestPointer& saved) {
 
 void DatabaseHandle::RunIdleWork(bool is_nearly_evicted) {
   StartRewriteIfDue(true);
+  if (!maintenance_.RetryCleanupMarker()) has_idle_work_ = true;
   has_deferred_work_ = !is_nearly_evicted;
   if (has_stored_hints_.exchange(true) && !is_nearly_evicted) return;
   // A snapshot that is known to be outdated would replace a better hint.

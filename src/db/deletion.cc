@@ -140,7 +140,7 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
     std::optional<ObjectName> copy;
     RETURN_IF_ERROR(RunInParallel(context.runtime, 2, 2, [&](size_t index) -> Status {
       if (index == 0) {
-        database->GetMaintenance().ScheduleCleanup();
+        RETURN_IF_ERROR(database->GetMaintenance().RequireCleanupMarker());
       } else if (is_live && irreversibility_reason.empty()) {
         ASSIGN_OR_RETURN(copy, uploads->UploadManifestCopy(base->manifest, /*keeps_labels=*/true));
       }
@@ -193,7 +193,7 @@ Result<UndeleteReport> UndeleteDatabase(Engine& engine, const std::string& datab
     const auto uploads = access.queue->StartUploads(GetDeletionContext());
     replaced_copy.reset();
     if (base->manifest.state() == Manifest::LIVE) {
-      database->GetMaintenance().ScheduleCleanup();
+      RETURN_IF_ERROR(database->GetMaintenance().RequireCleanupMarker());
       ASSIGN_OR_RETURN(replaced_copy,
                        uploads->UploadManifestCopy(base->manifest, /*keeps_labels=*/true));
     }

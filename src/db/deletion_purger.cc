@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "format/keys.h"
 #include "util/checksum.h"
 #include "util/file_io.h"
 #include "util/log.h"
@@ -13,6 +14,9 @@ namespace {
 
 constexpr Duration kFrequentListingDuration = std::chrono::seconds(10);
 constexpr Duration kPendingListingInterval = std::chrono::minutes(1);
+// A release without preload files advances its file after a rollback, and erases none of them.
+constexpr const char* kPreviousSequenceFileName = "deletion-sequence";
+constexpr const char* kSequenceFileName = "deletion-sequence-3";
 
 }  // namespace
 
@@ -21,6 +25,15 @@ void EraseCachedBytes(EngineContext& engine, const std::vector<std::string>& dat
     if (engine.preload_store) engine.preload_store->EraseDatabases({ComputeChecksum(name)});
   }
   if (!database_names.empty()) engine.cache->EraseDatabases(database_names);
+}
+
+void CancelPageReads(EngineContext& engine, const std::string& database_name) {
+  const std::string prefix = GetDatabasePrefix(database_name);
+  const std::string manifest_key = GetManifestKey(database_name);
+  engine.scheduler.FailReads(
+      MakeError(StatusCode::kUnavailable, "database {:?} is being erased from the caches",
+                database_name),
+      [&](const std::string& key) { return key.starts_with(prefix) && key != manifest_key; });
 }
 
 Result<std::vector<std::string>> DeletionPurger::PurgeDatabases(
@@ -65,7 +78,11 @@ Status DeletionPurger::ReadDeletionLog() {
   if (list_.etag != previous_etag || !pending_names.empty()) {
     frequent_listing_end_time_ = engine_.runtime.GetTime() + kFrequentListingDuration;
   }
-  if (next_sequence_ == kUnknownSequence) std::ifstream(GetSequencePath()) >> next_sequence_;
+  for (const char* file_name : {kSequenceFileName, kPreviousSequenceFileName}) {
+    if (next_sequence_ == kUnknownSequence) {
+      std::ifstream(GetSequencePath(file_name)) >> next_sequence_;
+    }
+  }
   if (next_sequence_ < list_.first_sequence || next_sequence_ > list_.GetEndSequence()) {
     if (engine_.preload_store) engine_.preload_store->Clear();
     engine_.cache->Clear();
@@ -107,15 +124,16 @@ std::vector<std::string> DeletionPurger::AdvancePurges(
     }
     close_connections(database_name);
     purge.state = registry_.TryClose(database_name) ? State::kClosed : State::kOpen;
+    if (purge.state == State::kClosed) CancelPageReads(engine_, database_name);
     ++entry;
   }
   EraseCachedBytes(engine_, erased_names);
   return erased_names;
 }
 
-std::string DeletionPurger::GetSequencePath() const {
+std::string DeletionPurger::GetSequencePath(const char* file_name) const {
   const std::string& directory = engine_.options.cache.disk_directory;
-  return directory.empty() ? "" : directory + "/deletion-sequence";
+  return directory.empty() ? "" : directory + "/" + file_name;
 }
 
 // If the file is outdated or missing, the next start only purges more than it has to.
@@ -123,8 +141,8 @@ void DeletionPurger::SaveSequence() {
   uint64_t sequence = next_sequence_;
   for (const auto& entry : pending_purges_) sequence = std::min(sequence, entry.second.sequence);
   if (sequence == saved_sequence_) return;
-  const FileDescriptor file(
-      open(GetSequencePath().c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
+  const FileDescriptor file(open(GetSequencePath(kSequenceFileName).c_str(),
+                                 O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (WriteAt(file, 0, std::to_string(sequence)).ok()) saved_sequence_ = sequence;
 }
 

@@ -9,6 +9,9 @@ namespace coldpage {
 // Erases the preload files and the entries of the memory and disk caches. Blocks.
 void EraseCachedBytes(EngineContext& engine, const std::vector<std::string>& database_names);
 
+// Ends the reads that outlive a closed database, whose replies would fill the caches again.
+void CancelPageReads(EngineContext& engine, const std::string& database_name);
+
 // Removes deleted databases from the memory and the disk cache of one process. Not thread-safe.
 //
 // The cache directory records how far the deletion log has been applied, so a restarted node
@@ -40,7 +43,7 @@ class DeletionPurger {
   // Returns the names of the erased databases.
   std::vector<std::string> AdvancePurges(
       const std::function<void(const std::string&)>& close_connections);
-  std::string GetSequencePath() const;
+  std::string GetSequencePath(const char* file_name) const;
   void SaveSequence();
 
   static constexpr uint64_t kUnknownSequence = UINT64_MAX;

@@ -271,6 +271,9 @@ Status Engine::Shutdown() {
   if (const Status log_status = context_.change_log.StoreChanges(); !log_status.ok()) {
     GetLogger().info("nodes will not preload the changed databases: {}", log_status.ToString());
   }
+  // After a rollback, the previous release would keep the preload files of purged databases.
+  if (preloader_ && GetWritableFormat() < kNewestStoreFormat)
+    preloader_->StopPreload(Duration::max());
   context_.marker_deletions.WaitForTasks();
   shutdown_result_.SetValue(status);
   return status;

@@ -78,7 +78,7 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
   std::optional<ArchiveUploads> archived;
   if (base->manifest.state() == Manifest::LIVE) {
     RETURN_IF_ERROR(CheckGracePeriodCount(engine, base->manifest));
-    database.GetMaintenance().ScheduleCleanup();
+    RETURN_IF_ERROR(database.GetMaintenance().RequireCleanupMarker());
     ASSIGN_OR_RETURN(archived, uploads->UploadArchiveNodes(base->manifest));
   } else {
     WaitForSecondAfterDeletion(engine, base->manifest);

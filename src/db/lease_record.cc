@@ -30,6 +30,7 @@ Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce) {
     AppendFixed(payload, request.nonce);
     AppendLengthPrefixed(payload, request.database_name);
   }
+  if (record.had_url) AppendFixed<uint8_t>(payload, 1);
   std::string bytes;
   AppendFixed(bytes, ComputeChecksum(payload));
   return Bytes(bytes + payload);
@@ -62,6 +63,7 @@ Result<LeaseRecord> DecodeLeaseRecord(std::string_view bytes) {
       record.release_requests.push_back(
           {reader.ReadFixed<uint64_t>(), std::string(reader.ReadLengthPrefixed())});
     }
+    record.had_url = !reader.IsAtEnd() && reader.ReadFixed<uint8_t>() != 0;
   }
   if (!reader.ok() || record.duration <= Duration::zero() || record.duration > kMaxLeaseDuration ||
       record.revocation_delay < Duration::zero() || record.revocation_delay > kMaxLeaseDuration) {

@@ -41,6 +41,7 @@ struct LeaseRecord {
   BuildInfo build;
   Duration revocation_delay{0};  // They also end within this time of a revocation.
   std::vector<ReleaseRequest> release_requests;
+  bool had_url = false;  // The holder was a node, and cleared `url` when it ended.
 };
 
 Bytes EncodeLeaseRecord(const LeaseRecord& record, uint64_t nonce);

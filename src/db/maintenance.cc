@@ -12,6 +12,9 @@ namespace {
 // Tasks of one rewrite in a process that also answers queries.
 constexpr size_t kBackgroundConcurrency = 4;
 constexpr Duration kMaintenanceRetryDelay = std::chrono::seconds(5);
+// Commits wait for a marker, but do not need it.
+constexpr Duration kOptionalMarkerTimeout = std::chrono::seconds(3);
+constexpr Duration kMarkerRetryDelay = std::chrono::seconds(10);
 // Damaged sections cause at most one compaction in this time.
 constexpr Duration kRepairInterval = std::chrono::minutes(10);
 constexpr Duration kLockTimeout = std::chrono::minutes(10);
@@ -352,6 +355,15 @@ Status Maintenance::ReplaceHydrationCopy(const Manifest& manifest) {
   return DeleteHydrationCopy(engine_.scheduler, database_name_);
 }
 
+Status Maintenance::RequireCleanupMarker() {
+  return WriteCleanupMarker(engine_, database_name_, GetGarbageDueTime(engine_));
+}
+
+bool Maintenance::RetryCleanupMarker() {
+  if (has_missing_marker_) ScheduleCleanup();
+  return !has_missing_marker_;
+}
+
 void Maintenance::ScheduleCleanup() {
   const FifoSemaphore::Permit marker_lock =
       marker_lock_.Acquire(engine_.options.limits.commit_timeout);
@@ -367,7 +379,8 @@ void Maintenance::ScheduleExpiry(const Manifest& source) {
   const RetentionOptions& retention = engine_.options.retention;
   const uint64_t window = ToWholeMilliseconds(retention.restore_window);
   const uint64_t period = window / kDistantBucketCount;
-  if (period <= 2 * ToWholeMilliseconds(retention.reader_grace_period)) return ScheduleCleanup();
+  if (has_missing_marker_ || period <= 2 * ToWholeMilliseconds(retention.reader_grace_period))
+    return ScheduleCleanup();
   // The rewrite that archived the newest leaf wrote a marker, and each run schedules the next.
   if (!source.archive().empty() &&
       source.archive().rbegin()->replaced_time() / period == now / period) {
@@ -381,7 +394,11 @@ void Maintenance::ScheduleExpiry(const Manifest& source) {
 }
 
 bool Maintenance::TryWriteMarker(uint64_t due_time) {
-  const Status status = WriteCleanupMarker(engine_, database_name_, due_time);
+  if (engine_.runtime.GetTime() < next_marker_time_) return false;
+  const Status status =
+      WriteCleanupMarker(engine_, database_name_, due_time, kOptionalMarkerTimeout);
+  has_missing_marker_ = !status.ok();
+  if (!status.ok()) next_marker_time_ = engine_.runtime.GetTime() + kMarkerRetryDelay;
   if (!status.ok() && status.code() != StatusCode::kCancelled) {
     GetLogger().warn("cannot schedule the cleanup of database {}: {}", database_name_,
                      status.ToString());

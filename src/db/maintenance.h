@@ -34,8 +34,13 @@ class Maintenance {
   void StoreHints();
   // Replaces the hydration copy after a rewrite, or if the wake found it outdated. Blocks.
   void UpdateHydrationCopy();
-  // Writes a cleanup marker, unless one is pending. Blocks.
+  // Writes a cleanup marker. Blocks.
+  Status RequireCleanupMarker();
+  // Likewise, unless one is pending, for work that must neither fail nor wait long without it.
   void ScheduleCleanup();
+  // Writes the marker that ScheduleCleanup or a flush could not. Returns whether none is missing.
+  // Blocks.
+  bool RetryCleanupMarker();
   // The queue, if it is open and its takeover is published.
   std::shared_ptr<CommitQueue> GetOwnedQueue() const;
 
@@ -82,8 +87,10 @@ class Maintenance {
   std::atomic<int> foreground_caller_count_ = 0;
   std::atomic<TimePoint> next_attempt_time_ = TimePoint::min();
   std::atomic<TimePoint> next_repair_time_ = TimePoint::min();
+  std::atomic<bool> has_missing_marker_ = false;
   FifoSemaphore marker_lock_;
-  uint64_t cleanup_due_time_ = 0;    // Guarded by `marker_lock_`.
+  TimePoint next_marker_time_ = TimePoint::min();  // After a failure. Guarded by `marker_lock_`.
+  uint64_t cleanup_due_time_ = 0;                  // Guarded by `marker_lock_`.
   uint64_t expiry_marker_time_ = 0;  // When ScheduleExpiry last wrote. Guarded by `marker_lock_`.
 };
 

@@ -265,6 +265,7 @@ Status NodeLease::EndOwnLease() {
   if (incarnation == 0) return {};
   LeaseRecord record = CreateRecord(incarnation);
   record.state = LeaseState::kEnded;
+  record.had_url = !record.url.empty();
   record.url.clear();  // To the previous release, this shows a graceful exit.
   const Bytes body = EncodeLeaseRecord(record, runtime_.GenerateRandom());
   ObservedLease lease = GetKnownLease();

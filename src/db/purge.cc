@@ -25,8 +25,7 @@ constexpr int kMaxPurgeListingCount = 3;
 constexpr Duration kRetiredLeaseAge = std::chrono::hours(24);
 constexpr Duration kPurgeCloseTimeout = std::chrono::seconds(5);
 constexpr Duration kPurgeRequestTimeout = 2 * kPurgeCloseTimeout;
-// For store replies that were in flight when the database was closed. DeletionPurger erases those
-// that are later still.
+// For store replies that had arrived, but were not yet cached, when the database was closed.
 constexpr Duration kLateReplyDelay = std::chrono::milliseconds(500);
 
 bool IsEmptyTombstone(const Manifest& manifest) {
@@ -67,7 +66,7 @@ Status RecordPurgeConfirmation(Engine& engine, const std::string& database_name)
 Status PublishEmptyTombstone(DatabaseHandle& database, const ManifestCheck& check_manifest,
                              bool is_forced, PurgeReport& report) {
   return RunExclusiveWrite(database, true, check_manifest, [&](WriteAccess& access) -> Status {
-    database.GetMaintenance().ScheduleCleanup();
+    RETURN_IF_ERROR(database.GetMaintenance().RequireCleanupMarker());
     const ManifestPointer base = access.queue->GetBase();
     const auto edit = [is_forced](Manifest& next) {
       ConvertToTombstone(next);
@@ -153,7 +152,8 @@ Status EraseNodeCaches(EngineContext& engine, const std::string& database_name,
       RunInParallel(engine.runtime, leases.size(), kPurgeConcurrency, [&](size_t index) -> Status {
         const std::string node_id = leases[index].key.substr(kLeasePrefix.size());
         ASSIGN_OR_RETURN(const ObservedLease lease, ReadLease(engine.scheduler, node_id));
-        if (lease.record && lease.record->url.empty()) return {};  // The holder is not a node.
+        const bool is_node = !lease.record || !lease.record->url.empty() || lease.record->had_url;
+        if (!is_node) return {};
         const Status status = RequestNodeErasure(engine, lease, database_name);
         const MutexLock lock(mutex);
         if (status.ok()) {
@@ -212,6 +212,7 @@ Status EraseCachedDatabase(Engine& engine, const std::string& database_name,
   RETURN_IF_ERROR(ValidateDatabaseName(database_name));
   const bool is_closed =
       engine.GetRegistry().DrainAndClose(database_name, close_connections, kPurgeCloseTimeout);
+  if (is_closed) CancelPageReads(engine.GetContext(), database_name);
   engine.GetRuntime().SleepFor(kLateReplyDelay);
   EraseCachedBytes(engine.GetContext(), {database_name});
   if (is_closed) return {};

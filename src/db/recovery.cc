@@ -57,7 +57,7 @@ Status PublishRecoveryTombstone(Engine& engine, const ManifestPointer& lost) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(name));
   // A repeated command finds the tombstone, so the steps that can fail precede it.
   ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(context.scheduler, SIZE_MAX));
-  database->GetMaintenance().ScheduleCleanup();
+  RETURN_IF_ERROR(database->GetMaintenance().RequireCleanupMarker());
   const auto queue =
       std::make_shared<CommitQueue>(context, std::make_shared<VersionReader>(context, name), lost,
                                     Owner(), lost->manifest.epoch() + 1);

@@ -38,6 +38,13 @@ void FetchScheduler::FailQueryReads(const Status& error) {
   });
 }
 
+void FetchScheduler::FailReads(const Status& error,
+                               const std::function<bool(const std::string&)>& is_match) {
+  dispatcher_->CancelFetches(error, [&](const Fetch& fetch) {
+    return fetch.request.method == StoreMethod::kGet && is_match(fetch.request.key);
+  });
+}
+
 Result<StoreResponse> FetchScheduler::Execute(StoreRequest request, FetchOptions options) {
   const Future<Result<StoreResponse>> future(GetRuntime());
   Submit(std::move(request), std::move(options),

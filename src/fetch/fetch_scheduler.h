@@ -115,6 +115,8 @@ class FetchScheduler {
   void Cancel(FetchId fetch_id);
   // Ends with `error` each unfinished GET from kInteractive to kSpeculative. See Cancel.
   void FailQueryReads(const Status& error);
+  // Likewise, for the unfinished GETs of any priority whose key matches.
+  void FailReads(const Status& error, const std::function<bool(const std::string&)>& is_match);
   // Submits `request` and blocks until its result.
   Result<StoreResponse> Execute(StoreRequest request, FetchOptions options);
   // Calls `visit_page` with each page of the listing `request`, until it returns an error.
