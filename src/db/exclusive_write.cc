@@ -1,5 +1,6 @@
 #include "db/exclusive_write.h"
 
+#include "db/manifest_times.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -10,7 +11,8 @@ constexpr Duration kLongOperationDuration = std::chrono::minutes(10);
 
 // A flush must always find room for its grace period, since commits depend on it.
 Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
-  ExpireRetainedVersions(manifest, engine.options.retention, engine.GetUnixMilliseconds());
+  ExpireRetainedVersions(manifest, engine.options.retention,
+                         ReadClocks(engine.scheduler).GetEarliest());
   if (manifest.grace_periods_size() < kMaxGracePeriodCount / 2) return {};
   return MakeError(StatusCode::kLimitExceeded,
                    "database {:?} was restored or replaced too often within the reader grace "

@@ -4,6 +4,7 @@
 #include "db/references.h"
 #include "pack/rewrite_policy.h"
 #include "snapshot/hydration_copy.h"
+#include "util/backoff.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -27,6 +28,17 @@ constexpr Duration kMinSparseLogDuration = std::chrono::minutes(1);
 constexpr uint64_t kSparseLogSizeFactor = 3;
 
 constexpr std::string_view kRewriteName = "a flush or compaction";
+
+// Each failed attempt leaves its uploads in the store.
+constexpr Backoff kRewriteBackoff{std::chrono::milliseconds(100), std::chrono::minutes(1)};
+
+// Returns whether another attempt would fail as quickly. Other errors follow a timeout or a
+// takeover.
+bool IsRepeatableFailure(StatusCode code) {
+  return code == StatusCode::kLimitExceeded || code == StatusCode::kInternal ||
+         code == StatusCode::kCorrupt || code == StatusCode::kPermissionDenied ||
+         code == StatusCode::kInvalidArgument;
+}
 
 Status CheckIsOpen(const CommitQueue& queue) {
   if (queue.IsOpen()) return {};
@@ -206,15 +218,15 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   if (!is_needed(content)) return {};
   const RewriteKind kind = content.has_boot() ? admission.kind : RewriteKind::kCompaction;
   RETURN_IF_ERROR(CheckIsOpen(queue));
-  ASSIGN_OR_RETURN(const PublishOutcome outcome,
-                   EnqueueRewrite(queue, source, std::move(admission)));
-  last_outcome_ = outcome;
-  if (foreground_caller_count_ == 0) {
-    outcome.WaitUntil(engine_.runtime.GetTime() + engine_.options.limits.rewrite_publish_delay);
+  if (engine_.runtime.GetTime() < backoff_end_time_) return last_failure_;
+  last_failure_ = PublishRewrite(queue, source, std::move(admission));
+  if (IsRepeatableFailure(last_failure_.code())) {
+    backoff_end_time_ =
+        engine_.runtime.GetTime() +
+        kRewriteBackoff.ComputeDelay(++failure_count_, engine_.runtime.GenerateRandom());
   }
-  queue.RequestPublish();
-  RETURN_IF_ERROR(queue.WaitForOutcome(outcome));
-  last_outcome_.reset();
+  RETURN_IF_ERROR(Status(last_failure_));
+  failure_count_ = 0;
   is_compaction_postponed_ =
       kind == RewriteKind::kFlush && (is_compaction_postponed_ || NeedsNewBootSegment(content));
   if (kind == RewriteKind::kCompaction) {
@@ -237,6 +249,20 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
     const Status status = engine_.StoreFleetChanges();
     if (!status.ok()) GetLogger().warn("cannot store fleet state: {}", status.ToString());
   }
+  return {};
+}
+
+Status Maintenance::PublishRewrite(CommitQueue& queue, const ManifestPointer& source,
+                                   Admission admission) {
+  ASSIGN_OR_RETURN(const PublishOutcome outcome,
+                   EnqueueRewrite(queue, source, std::move(admission)));
+  last_outcome_ = outcome;
+  if (foreground_caller_count_ == 0) {
+    outcome.WaitUntil(engine_.runtime.GetTime() + engine_.options.limits.rewrite_publish_delay);
+  }
+  queue.RequestPublish();
+  RETURN_IF_ERROR(queue.WaitForOutcome(outcome));
+  last_outcome_.reset();
   return {};
 }
 

@@ -62,6 +62,8 @@ class Maintenance {
   Status RunForegroundRewrite(CommitQueue& queue, Admission admission,
                               const ContentPredicate& is_needed);
   Status RunRewrite(CommitQueue& queue, Admission admission, const ContentPredicate& is_needed);
+  // Requires the rewrite lock.
+  Status PublishRewrite(CommitQueue& queue, const ManifestPointer& source, Admission admission);
   Result<PublishOutcome> EnqueueRewrite(CommitQueue& queue, const ManifestPointer& source,
                                         Admission admission);
 
@@ -79,6 +81,11 @@ class Maintenance {
   Ownership& ownership_;
   FifoSemaphore rewrite_lock_;
   std::optional<PublishOutcome> last_outcome_;  // Guarded by `rewrite_lock_`.
+  // Consecutive rewrites that failed, the last one's error, and until when that is repeated without
+  // another attempt. Guarded by `rewrite_lock_`.
+  int failure_count_ = 0;
+  Status last_failure_;
+  TimePoint backoff_end_time_ = TimePoint::min();
   std::atomic<bool> has_background_flush_ = false;
   std::atomic<bool> has_background_compaction_ = false;
   // A flush has removed the log record that made a compaction due.

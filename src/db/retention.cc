@@ -16,6 +16,13 @@ uint64_t GetEndTime(const GracePeriod& period, const RetentionOptions& options) 
   return period.start_time() + GetGraceDuration(options);
 }
 
+// A rewrite that shares the entry can have been saved late too.
+uint64_t GetSharedExpiryTime(const Manifest& manifest, const GracePeriod& period,
+                             const RetentionOptions& options) {
+  const uint64_t duration = ToWholeMilliseconds(options.reader_grace_period);
+  return GetExpiryTime(manifest, duration, GetEndTime(period, options) - duration);
+}
+
 void AttachCopyToLabels(Manifest& manifest, const ObjectName& copy,
                         uint64_t first_kept_commit_number) {
   for (RetainedVersion& retained : *manifest.mutable_retained()) {
@@ -105,7 +112,11 @@ void RetainRewrittenContent(const Manifest& source, const ArchiveUploads& upload
   const uint64_t end_time =
       next.write_time() + ToWholeMilliseconds(options.retention.reader_grace_period);
   if (!next.grace_periods().empty()) {
-    const GracePeriod& last = *next.grace_periods().rbegin();
+    GracePeriod& last = *next.mutable_grace_periods()->rbegin();
+    // While one clock is behind, no entry expires.
+    if (next.grace_periods_size() >= kMaxGracePeriodCount / 4) {
+      last.set_start_time(std::max(last.start_time(), next.write_time()));
+    }
     if (last.covers_later_versions() && GetEndTime(last, options.retention) >= end_time) return;
   }
   AddGracePeriod(next, uploads.copy, true);
@@ -124,8 +135,10 @@ void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options,
   const uint64_t grace_duration = GetGraceDuration(options);
   const uint64_t grace_cutoff = GetExpiryCutoff(manifest, grace_duration, now);
   const uint64_t version_cutoff = GetExpiryCutoff(manifest, window, now);
-  EraseIf(*manifest.mutable_grace_periods(),
-          [&](const GracePeriod& period) { return period.start_time() <= grace_cutoff; });
+  EraseIf(*manifest.mutable_grace_periods(), [&](const GracePeriod& period) {
+    return period.start_time() <= grace_cutoff &&
+           GetSharedExpiryTime(manifest, period, options) <= now;
+  });
   EraseIf(*manifest.mutable_retained(), [&](const RetainedVersion& retained) {
     return retained.label().empty() && (window == 0 || retained.replaced_time() <= version_cutoff);
   });
@@ -141,8 +154,9 @@ void ExpireRetainedVersions(Manifest& manifest, const RetentionOptions& options,
 std::optional<uint64_t> GetNextExpiryTime(const Manifest& manifest,
                                           const RetentionOptions& options) {
   if (!manifest.grace_periods().empty()) {
-    return GetExpiryTime(manifest, GetGraceDuration(options),
-                         manifest.grace_periods().rbegin()->start_time());
+    const GracePeriod& last = *manifest.grace_periods().rbegin();
+    return std::max(GetExpiryTime(manifest, GetGraceDuration(options), last.start_time()),
+                    GetSharedExpiryTime(manifest, last, options));
   }
   // All past versions of an idle database expire in one write, after the newest has.
   std::optional<uint64_t> replaced_time;
