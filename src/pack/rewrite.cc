@@ -129,8 +129,16 @@ Result<BaseLayerInput> KeepGroups(const ContentView& view, const LayoutOptions& 
   const Content& content = view.GetContent();
   ASSIGN_OR_RETURN(StoredPages stored, LocateAllPages(view));
   std::vector<uint32_t> live_page_counts(content.objects_size());
-  for (const FramePage& page : stored.frame_pages) ++live_page_counts[page.object_index];
-  const std::vector<bool> is_kept = ChooseObjectsToKeep(content, live_page_counts, layout);
+  std::vector<uint64_t> live_frame_bytes(content.objects_size());
+  uint32_t previous_offset = 0;
+  for (const FramePage& page : stored.frame_pages) {
+    if (++live_page_counts[page.object_index] > 1 && page.frame_offset == previous_offset) continue;
+    previous_offset = page.frame_offset;
+    ASSIGN_OR_RETURN(const std::optional<FrameLocation> frame, view.FindFrame(page.page_number));
+    if (frame) live_frame_bytes[page.object_index] += frame->length;
+  }
+  const std::vector<bool> is_kept =
+      ChooseObjectsToKeep(content, live_page_counts, layout, live_frame_bytes);
   for (int index = 0; index < content.objects_size(); ++index) {
     if (is_kept[index]) *result.add_objects() = content.objects(index);
   }

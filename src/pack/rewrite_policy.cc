@@ -3,6 +3,7 @@
 #include "pack/rewrite_policy.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace coldpage {
 namespace {
@@ -20,15 +21,29 @@ constexpr double kMaxGarbageRatio = 0.12;
 constexpr uint64_t kMaxSmallBaseBytes = 4 * kMiB;
 constexpr double kIdleDeltaRatio = 0.1;
 constexpr double kIdleStoredPageRatio = 1.25;
+// As kMaxGarbageRatio, in pages. A compaction must not leave another one due.
+constexpr double kMaxGarbagePageRatio = 0.2;
+static_assert(1 + kMaxGarbagePageRatio < kIdleStoredPageRatio);
+// Freed pages are zeroed, so a small delta can replace many incompressible bytes.
+constexpr double kIdleReplacedRatio = 0.2;
+constexpr uint64_t kMinIdleReplacedBytes = 256 * kKiB;
+// Smaller commits mostly change the same pages again.
+constexpr uint32_t kMinReplacingPageCount = 16;
 
 struct ContentSizes {
   explicit ContentSizes(const Content& content) {
-    for (const CommitRecord& record : content.log()) log.AddRecord(record);
+    for (const CommitRecord& record : content.log()) {
+      log.AddRecord(record);
+      if (record.inline_page_count() >= kMinReplacingPageCount) {
+        changed_page_count += record.inline_page_count();
+      }
+    }
     for (const ObjectRef& object : content.objects()) {
       const bool is_delta = object.role() == GROUP_ROLE_DELTA;
       (is_delta ? delta_bytes : base_bytes) += object.size();
       delta_object_count += is_delta ? 1 : 0;
       stored_page_count += object.page_count();
+      changed_page_count += is_delta ? object.page_count() : 0;
     }
   }
 
@@ -37,6 +52,7 @@ struct ContentSizes {
   uint64_t delta_bytes = 0;
   size_t delta_object_count = 0;
   uint64_t stored_page_count = 0;
+  uint64_t changed_page_count = 0;
 };
 
 // A compaction uploads the boot segment and the changed join index sections, so a larger database
@@ -55,6 +71,7 @@ struct Candidate {
   uint64_t live_page_count = 0;
   double live_bytes = 0;
   double garbage_bytes = 0;
+  double dead_page_count = 0;
 };
 
 }  // namespace
@@ -90,18 +107,22 @@ bool IsLogFull(const Content& content, const PackLimits& limits) {
 bool IsIdleCompactionDue(const Content& content) {
   const ContentSizes sizes(content);
   return sizes.delta_bytes > kIdleDeltaRatio * sizes.base_bytes ||
+         sizes.changed_page_count * content.page_size() >
+             std::max<double>(kIdleReplacedRatio * sizes.base_bytes, kMinIdleReplacedBytes) ||
          sizes.stored_page_count > kIdleStoredPageRatio * content.page_count();
 }
 
 std::vector<bool> ChooseObjectsToKeep(const Content& content,
                                       std::span<const uint32_t> live_page_counts,
-                                      const LayoutOptions& layout) {
+                                      const LayoutOptions& layout,
+                                      std::span<const uint64_t> live_frame_bytes) {
   const bool assumes_incompressible_garbage =
       ContentSizes(content).base_bytes <= kMaxSmallBaseBytes;
   std::vector<Candidate> candidates;
   uint64_t moved_page_count = 0;
   double live_bytes = 0;
   double garbage_bytes = 0;
+  double garbage_page_count = 0;
   for (int index = 0; index < content.objects_size(); ++index) {
     const ObjectRef& object = content.objects(index);
     const uint32_t live_page_count = live_page_counts[index];
@@ -111,22 +132,30 @@ std::vector<bool> ChooseObjectsToKeep(const Content& content,
     const double dead_page_bytes = assumes_incompressible_garbage
                                        ? content.page_size()
                                        : frame_bytes / std::max(object.page_count(), 1U);
-    const double object_live_bytes = std::max(frame_bytes - dead_page_count * dead_page_bytes, 0.0);
+    double object_live_bytes = std::max(frame_bytes - dead_page_count * dead_page_bytes, 0.0);
+    if (!live_frame_bytes.empty()) {
+      object_live_bytes = std::min<double>(object_live_bytes, live_frame_bytes[index]);
+    }
     live_bytes += object_live_bytes;
     if (object.role() == GROUP_ROLE_DELTA) {
       moved_page_count += live_page_count;
       continue;
     }
-    candidates.push_back(
-        {index, live_page_count, object_live_bytes, object.size() - object_live_bytes});
+    candidates.push_back({index, live_page_count, object_live_bytes,
+                          object.size() - object_live_bytes, dead_page_count});
+    garbage_page_count += dead_page_count;
     garbage_bytes += candidates.back().garbage_bytes;
   }
   // The group at the back frees the most bytes for each byte that is rewritten.
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
     return candidate.garbage_bytes / std::max(candidate.live_bytes, 1.0);
   });
-  for (; !candidates.empty() && garbage_bytes > kMaxGarbageRatio * live_bytes;
+  const double max_garbage_page_count =
+      kMaxGarbagePageRatio * std::accumulate(live_page_counts.begin(), live_page_counts.end(), 0.0);
+  for (; !candidates.empty() && (garbage_bytes > kMaxGarbageRatio * live_bytes ||
+                                 garbage_page_count > max_garbage_page_count);
        candidates.pop_back()) {
+    garbage_page_count -= candidates.back().dead_page_count;
     garbage_bytes -= candidates.back().garbage_bytes;
     moved_page_count += candidates.back().live_page_count;
   }
