@@ -1,42 +1,16 @@
 #include "db/backup.h"
 
 #include "db/catalog.h"
-#include "db/confirmed_read.h"
 #include "db/exclusive_write.h"
 #include "db/manifest_writer.h"
+#include "db/store_id.h"
 #include "format/keys.h"
 
 namespace coldpage {
 namespace {
 
-// The owner of every copied manifest. Any other writer replaces it.
-constexpr uint64_t kBackupOwnerId = 2;
-constexpr const char* kStoreIdKey = "store-id";
 constexpr const char* kSourceIdKey = "backup-source-id";
 constexpr int kMaxBackupAttemptCount = 6;
-
-// Returns the content of `key`, or an empty string if it does not exist.
-Result<std::string> ReadIdObject(FetchScheduler& scheduler, const std::string& key,
-                                 const IntegrityCheck& is_intact = nullptr) {
-  const Result<StoreResponse> response =
-      ReadConfirmedObject(scheduler, key, MakeBackupFetchOptions(), is_intact);
-  if (response.status().code() == StatusCode::kNotFound) return std::string();
-  RETURN_IF_ERROR(response);
-  return std::string(response->body.view());
-}
-
-// Returns the content of `key`, which is `initial_value` if the object did not exist.
-Result<std::string> ReadOrCreateValue(FetchScheduler& scheduler, const std::string& key,
-                                      const std::string& initial_value) {
-  const auto is_initial = [&](std::string_view value) { return value == initial_value; };
-  ASSIGN_OR_RETURN(std::string value, ReadIdObject(scheduler, key, is_initial));
-  if (!value.empty()) return value;
-  const Result<StoreResponse> response = scheduler.Execute(
-      {.method = StoreMethod::kPut, .key = key, .if_none_match = "*", .body = Bytes(initial_value)},
-      MakeBackupFetchOptions());
-  if (response.status().code() != StatusCode::kPreconditionFailed) RETURN_IF_ERROR(response);
-  return ReadIdObject(scheduler, key, is_initial);
-}
 
 // A backup writes kSourceIdKey before any database, so the listing comes first.
 Status CheckIsUnusedOrBackup(FetchScheduler& destination) {
@@ -56,8 +30,27 @@ Status CheckIsUnusedOrBackup(FetchScheduler& destination) {
   return id_status.code() == StatusCode::kNotFound ? status : id_status;
 }
 
+// Cleanup takes objects without a manifest for the remains of a lost database, and keeps them.
+Manifest MakePlaceholder(const Manifest& original) {
+  Manifest placeholder;
+  placeholder.set_database_name(original.database_name());
+  placeholder.set_state(Manifest::CREATING);
+  placeholder.set_version(1);
+  placeholder.set_epoch(original.epoch());
+  placeholder.mutable_owner()->set_id(kBackupOwnerId);
+  placeholder.set_commit_id(~original.commit_id());
+  placeholder.set_origin_id(placeholder.commit_id());
+  placeholder.set_write_time(original.write_time());
+  placeholder.set_deletion_time(GetTokenRevocationTime(original));
+  return placeholder;
+}
+
+bool IsPlaceholder(const Manifest& copy) {
+  return copy.state() == Manifest::CREATING && copy.owner().id() == kBackupOwnerId;
+}
+
 Status CheckIsReplaceable(const Manifest& copy, const Manifest& original) {
-  if (copy.state() == Manifest::ABSENT) return {};
+  if (copy.state() == Manifest::ABSENT || IsPlaceholder(copy)) return {};
   std::string_view reason;
   if (copy.owner().id() != kBackupOwnerId) {
     reason = "a node or command has taken its copy over";
@@ -92,21 +85,12 @@ std::string SerializeStoredState(Manifest manifest) {
 
 }  // namespace
 
-Result<bool> HasBackup(FetchScheduler& scheduler) {
-  const Status status = scheduler.Execute({.key = kStoreIdKey}, MakeBackupFetchOptions()).status();
-  if (status.code() != StatusCode::kNotFound) RETURN_IF_ERROR(status);
-  return status.ok();
-}
-
 Backup::Backup(Engine& source, FetchScheduler& destination, bool is_forced)
     : stores_{source.GetContext(), destination, is_forced} {}
 
 Status Backup::CheckSourceIdentity() {
-  const std::string random_id = fmt::format("{:016x}", stores_.source.runtime.GenerateRandom());
-  ASSIGN_OR_RETURN(const std::string id,
-                   ReadOrCreateValue(stores_.source.scheduler, kStoreIdKey, random_id));
-  ASSIGN_OR_RETURN(const std::string destination_id,
-                   ReadOrCreateValue(stores_.destination, kStoreIdKey, random_id + "-backup"));
+  ASSIGN_OR_RETURN(const std::string id, ReadOrCreateStoreId(stores_.source.scheduler));
+  ASSIGN_OR_RETURN(const std::string destination_id, ReadOrCreateStoreId(stores_.destination));
   if (destination_id == id) {
     return {StatusCode::kInvalidArgument,
             "the destination is the source store, or a copy of its object \"store-id\""};
@@ -172,7 +156,8 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   }
   Manifest manifest = current->manifest;
   // An unfinished import must not hide the delete or purge that preceded it.
-  if (manifest.state() == Manifest::CREATING && !previous->etag.empty()) {
+  if (manifest.state() == Manifest::CREATING &&
+      (!previous->etag.empty() || !manifest.deleted_databases().empty())) {
     ConvertToTombstone(manifest);
   }
   if (manifest.state() != Manifest::LIVE && manifest.state() != Manifest::DELETED) return false;
@@ -192,18 +177,25 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   if (is_current && !checks_objects && !is_purged) return false;
   if (!is_current && !stores_.is_forced) RETURN_IF_ERROR(CheckIsReplaceable(copy, manifest));
 
+  ManifestPointer saved = previous;
+  if (previous->etag.empty() && !is_purged) {
+    ASSIGN_OR_RETURN(saved,
+                     WriteManifestCopy(*saved, MakePlaceholder(manifest), /*is_unfinished=*/true));
+  }
   BackupObjects objects(stores_, copy, manifest);
   RETURN_IF_ERROR(
       objects.CopyObjects(checks_objects || copy.lineage_id() != manifest.lineage_id()));
-  ManifestPointer saved = previous;
-  if (!is_current) {
+  // The write also proves that no later manifest references the unneeded objects.
+  if (!is_current || (objects.HasUnneededObjects() && !is_taken_over)) {
     ASSIGN_OR_RETURN(
-        saved, WriteManifestCopy(*previous, manifest,
-                                 objects.HasUnneededObjects() || !objects.CheckIsComplete().ok()));
+        saved, WriteManifestCopy(*saved, manifest,
+                                 objects.HasUnneededObjects() || objects.HasDeferredDeletions() ||
+                                     !objects.CheckIsComplete().ok()));
   }
   RETURN_IF_ERROR(objects.DeleteUnneededObjects());
   RETURN_IF_ERROR(objects.CheckIsComplete());
-  if (saved->manifest.is_backup_unfinished() && saved->manifest.owner().id() == kBackupOwnerId) {
+  if (saved->manifest.is_backup_unfinished() && !objects.HasDeferredDeletions() &&
+      saved->manifest.owner().id() == kBackupOwnerId) {
     const Status status =
         WriteManifestCopy(*saved, saved->manifest, /*is_unfinished=*/false).status();
     // After a concurrent write, the flag is that backup's.

@@ -19,9 +19,6 @@
 
 namespace coldpage {
 
-// Returns whether the store has been the source or destination of a backup. Blocks.
-Result<bool> HasBackup(FetchScheduler& scheduler);
-
 // Thread-safe after Prepare. Every function blocks.
 class Backup {
  public:

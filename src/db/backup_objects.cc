@@ -99,12 +99,21 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   // A lost manifest copy hides references. The epochs of a replaced origin are never sealed, but an
   // object that a concurrent backup has just copied is in the later listing of the source.
   const bool is_complete = CheckIsComplete().ok();
+  const bool is_previous_retained =
+      manifest_.state() == Manifest::LIVE &&
+      GetUniqueLineageId(previous_) == GetUniqueLineageId(manifest_) &&
+      previous_.write_time() > manifest_.expired_through_time();
+  const std::set<ObjectId> previous_objects = ListContentObjects(previous_.content());
   for (const auto& [key, copy] : copies) {
     if (is_referenced(key) || is_needed_hint(key)) continue;
     const std::optional<ObjectName> object_name = ParseObjectKey(name, key);
-    if (!object_name || (is_complete && (IsSealed(*object_name, manifest_) ||
-                                         ((stores_.is_forced || previous_.is_backup_unfinished()) &&
-                                          !originals.contains(key))))) {
+    if (is_previous_retained && object_name &&
+        previous_objects.contains(GetObjectId(*object_name))) {
+      has_deferred_deletions_ = true;
+    } else if (!object_name ||
+               (is_complete && (IsSealed(*object_name, manifest_) ||
+                                ((stores_.is_forced || previous_.owner().id() == kBackupOwnerId) &&
+                                 !originals.contains(key))))) {
       unneeded_keys_.push_back(key);
     }
   }
@@ -179,7 +188,8 @@ Status BackupObjects::RecordLostObject(const ObjectName& name, const Status& sta
     return status.AddContext("the source's current version");
   }
   // The destination's manifest can be the only copy of a version that the object took over.
-  if (!stores_.is_forced && !IsSealed(name, previous_)) {
+  if (!stores_.is_forced &&
+      (previous_.state() == Manifest::CREATING || !IsSealed(name, previous_))) {
     return MakeError(StatusCode::kCorrupt,
                      "the source's history: {}; `--force --database {}` copies the other versions",
                      status.message(), manifest_.database_name());

@@ -41,6 +41,8 @@ class BackupObjects {
   // These require CopyObjects.
   bool HasCopiedObjects() const { return has_copied_objects_; }
   bool HasUnneededObjects() const { return !unneeded_keys_.empty(); }
+  // Returns whether objects of the replaced version stay for its readers, until the next run.
+  bool HasDeferredDeletions() const { return has_deferred_deletions_; }
   Status DeleteUnneededObjects() const;
   // Returns kCorrupt if neither store has an object of a past version.
   Status CheckIsComplete() const;
@@ -58,6 +60,7 @@ class BackupObjects {
   const Manifest& manifest_;
   std::atomic<bool> has_copied_objects_ = false;
   std::vector<std::string> unneeded_keys_;
+  bool has_deferred_deletions_ = false;
   mutable Mutex mutex_;
   std::set<std::string> lost_keys_ GUARDED_BY(mutex_);
 };

@@ -27,6 +27,11 @@ void StartEpoch(const Manifest& base, int history_epoch_count, Manifest& next) {
   next.mutable_history()->Truncate(std::min(next.history_size(), history_epoch_count));
 }
 
+void ExpireRequestRecords(RequestRecords& records, const ClockReadings& clocks) {
+  records.LimitKeyTimes(clocks.GetLatest() + kMaxClockDifference);
+  records.RemoveExpiredRecords(clocks.GetEarliest());
+}
+
 void RecordDeletionTime(Manifest& manifest) {
   if (manifest.state() != Manifest::DELETED) return;
   manifest.set_deletion_time(std::max(manifest.deletion_time(), manifest.state_time()));
@@ -127,7 +132,7 @@ Status CommitQueue::RecordRequest(TrackedRequest& request, bool is_commit) {
   }
   if (!is_absent) return {StatusCode::kOverloaded, "another copy of the request may have run"};
   const ClockReadings clocks = ReadClocks(engine_.scheduler);
-  request_records_.RemoveExpiredRecords(clocks.GetEarliest());
+  ExpireRequestRecords(request_records_, clocks);
   return request_records_.RecordCommit(request.identity, request.position, clocks.GetLatest());
 }
 
@@ -230,7 +235,7 @@ void CommitQueue::CloseLocked(const Status& reason) {
 
 Status CommitQueue::EncodeRequestLog(Group& group) {
   try {
-    request_records_.RemoveExpiredRecords(ReadClocks(engine_.scheduler).GetEarliest());
+    ExpireRequestRecords(request_records_, ReadClocks(engine_.scheduler));
     group.request_log = request_records_.EncodeLog();
     return {};
   } catch (const std::exception& exception) {

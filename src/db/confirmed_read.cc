@@ -5,7 +5,7 @@
 namespace coldpage {
 namespace {
 
-constexpr int kMaxConfirmationReadCount = 10;
+constexpr int kMaxConfirmationReadCount = 20;
 // An object of a few bytes is often damaged twice in the same way.
 constexpr int kConfirmingReplyCount = 5;
 // Some stores return another token with each reply.

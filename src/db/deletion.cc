@@ -147,7 +147,7 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
       return {};
     }));
     const auto edit = [base, copy](Manifest& next) {
-      ConvertToTombstone(next);
+      ConvertToRequestedTombstone(next);
       if (copy) RetainDeletedDatabase(base->manifest, *copy, next);
     };
     return access.queue

@@ -51,6 +51,9 @@ Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_na
 // Returns kPartiallySaved, with their ids, if `report` has unconfirmed nodes.
 Status CheckIsConfirmed(const PurgeReport& report);
 
+// A command's part of a purge, which cannot wait for it: erases what it has uploaded since.
+Status EraseUploadsIfPurged(DatabaseHandle& database);
+
 // A node's part of a purge: closes the database and erases its cached bytes. `close_connections`
 // closes all connections that run no request. Returns kBusy if the database stays in use.
 Status EraseCachedDatabase(Engine& engine, const std::string& database_name,

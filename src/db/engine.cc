@@ -2,6 +2,7 @@
 
 #include "db/cleanup.h"
 #include "db/cleanup_markers.h"
+#include "db/deletion.h"
 #include "db/release_requests.h"
 #include "format/keys.h"
 #include "util/log.h"
@@ -261,7 +262,10 @@ Status Engine::Shutdown() {
   // A node hands over at once: the next owner finds the same flushes due. An unleased process may
   // be the only writer that the database ever has.
   Status status = VisitDatabases([&](DatabaseHandle& database) {
-    return context_.lease ? database.DrainQueue() : database.FinishBackgroundWork();
+    Status work_status = context_.lease ? database.DrainQueue() : database.FinishBackgroundWork();
+    // After a failure, the purge's cleanup marker erases them.
+    if (context_.options.is_short_lived) std::ignore = EraseUploadsIfPurged(database);
+    return work_status;
   });
   if (context_.lease) {
     if (Status lease_status = context_.lease->EndOwnLease(); status.ok()) {

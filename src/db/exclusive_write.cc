@@ -1,6 +1,7 @@
 #include "db/exclusive_write.h"
 
 #include "db/manifest_times.h"
+#include "util/cancellation.h"
 #include "util/log.h"
 
 namespace coldpage {
@@ -30,6 +31,22 @@ void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest)
   if (delay > Duration::zero()) engine.runtime.SleepFor(std::min<Duration>(delay, seconds(1)));
 }
 
+Status CheckRequestIsCurrent(EngineContext& engine) {
+  if (!engine.IsNode()) return {};
+  const uint64_t incarnation = engine.lease->GetIncarnation();
+  bool is_revoked = false;
+  if (incarnation != 0 && !engine.lease->IsValid(incarnation) && !engine.shutdown.IsSet() &&
+      !engine.is_isolated) {
+    ASSIGN_OR_RETURN(const ObservedLease lease,
+                     ReadLease(engine.scheduler, engine.options.lease->node_id));
+    is_revoked = !lease.IsHeldBy(incarnation);
+  }
+  const CancellationCheck* const is_cancelled = CancellationScope::GetCurrentCheck();
+  if (!is_revoked && (is_cancelled == nullptr || !(*is_cancelled)())) return {};
+  return {StatusCode::kUnavailable,
+          "the client disconnected, or this node lost its lease during the request"};
+}
+
 Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
                          const ManifestCheck& check_manifest,
                          const std::function<Status(WriteAccess&)>& write,
@@ -44,7 +61,12 @@ Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoc
                                   const ManifestCheck& check_manifest,
                                   const std::function<Status(WriteAccess&)>& write,
                                   LiveOwnerAction live_owner_action) {
+  std::optional<uint64_t> first_lineage_id;
   for (int attempt_count = 1;; ++attempt_count) {
+    const bool is_request =
+        live_owner_action == LiveOwnerAction::kRequestRelease && database.GetEngine().IsNode();
+    if (is_request && attempt_count > 1)
+      RETURN_IF_ERROR(CheckRequestIsCurrent(database.GetEngine()));
     // Background work, or the owner's compaction or label, must not fail a transaction as busy.
     const bool is_background = live_owner_action != LiveOwnerAction::kRequestRelease ||
                                (!starts_new_epoch && database.GetMaintenance().GetOwnedQueue());
@@ -54,6 +76,16 @@ Status RunValidatedExclusiveWrite(DatabaseHandle& database, bool starts_new_epoc
                                                       .starts_new_epoch = starts_new_epoch,
                                                       .live_owner_action = live_owner_action,
                                                       .check_manifest = check_manifest}));
+    if (is_request) {
+      RETURN_IF_ERROR(CheckRequestIsCurrent(database.GetEngine()));
+      // A partition can hide a disconnect from a node that nobody had to revoke.
+      const uint64_t lineage_id = GetUniqueLineageId(access.queue->GetBase()->manifest);
+      if (starts_new_epoch &&
+          std::exchange(first_lineage_id, lineage_id).value_or(lineage_id) != lineage_id) {
+        return MakeError(StatusCode::kUnavailable, "database {:?} was replaced during the request",
+                         database.GetName());
+      }
+    }
     Status status = write(access);
     if (status.code() != StatusCode::kFenced || attempt_count == kMaxAttemptCount) return status;
   }
@@ -70,6 +102,21 @@ Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue) {
                       if (is_unleased) next.set_read_takeover_time(end_time);
                     }})
       .status();
+}
+
+std::shared_ptr<UploadBatch> StartLongUploads(DatabaseHandle& database, CommitQueue& queue,
+                                              const FetchContext& context) {
+  EngineContext& engine = database.GetEngine();
+  if (engine.lease) return queue.StartUploads(context);
+  const auto publish_time = std::make_shared<std::atomic<TimePoint>>(engine.runtime.GetTime());
+  return queue.StartUploads(context, [&database, &queue, &engine, publish_time] {
+    const TimePoint now = engine.runtime.GetTime();
+    TimePoint previous_time = *publish_time;
+    if (now >= previous_time + kLongOperationDuration / 3 &&
+        publish_time->compare_exchange_strong(previous_time, now)) {
+      std::ignore = PublishTakeover(database, queue);  // A failure also fails the last write.
+    }
+  });
 }
 
 Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue& queue,
@@ -155,6 +202,11 @@ void ConvertToTombstone(Manifest& manifest) {
   manifest.clear_retained();
   manifest.clear_grace_periods();
   DropArchivePrefix(manifest, manifest.version());
+}
+
+void ConvertToRequestedTombstone(Manifest& manifest) {
+  ConvertToTombstone(manifest);
+  if (manifest.lineage_id() == 0) manifest.set_lineage_id(manifest.epoch());
 }
 
 void AnnounceDeletion(DatabaseHandle& database) {

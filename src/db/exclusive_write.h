@@ -8,6 +8,10 @@ namespace coldpage {
 
 using ManifestCheck = std::function<Status(const Manifest&)>;
 
+// Returns kUnavailable on a node whose lease is revoked, or whose request is cancelled. The client
+// can have repeated that request elsewhere, and written since. Can block.
+Status CheckRequestIsCurrent(EngineContext& engine);
+
 // Reads the manifest, takes exclusive access, and calls `write`. Starts again if `write` returns
 // kFenced, which means that it saved nothing.
 Status RunExclusiveWrite(DatabaseHandle& database, bool starts_new_epoch,
@@ -24,6 +28,11 @@ Status RunValidatedExclusiveWrite(
 // Publishes the takeover of `queue` before a long operation, so that reads do not make a node take
 // the database back. A database that does not exist becomes CREATING.
 Status PublishTakeover(DatabaseHandle& database, CommitQueue& queue);
+
+// As CommitQueue::StartUploads, after PublishTakeover, which the uploads repeat before it expires.
+// Requires the writer lock while they run.
+std::shared_ptr<UploadBatch> StartLongUploads(DatabaseHandle& database, CommitQueue& queue,
+                                              const FetchContext& context);
 
 // Replaces all pages by `content`, retains the pages that it replaces, and writes `owner = none`.
 // Requires exclusive access in a new epoch.
@@ -45,6 +54,8 @@ Status CheckHasNoLabels(const Manifest& manifest);
 
 // Makes `manifest` the tombstone of a deleted database.
 void ConvertToTombstone(Manifest& manifest);
+// Likewise, for a delete or purge. Only the cleanup of an unfinished import leaves no lineage_id.
+void ConvertToRequestedTombstone(Manifest& manifest);
 // Makes the nodes drop the database from their caches. Logs a failure.
 void AnnounceDeletion(DatabaseHandle& database);
 // A token states its issue time in whole seconds. One that is issued for a new database must not

@@ -78,7 +78,7 @@ void PollLease(FetchScheduler& scheduler, const ObservedLease& known, int copy_c
 }
 
 Result<std::string> WriteLease(FetchScheduler& scheduler, const std::string& node_id,
-                               const std::string& etag, Bytes body) {
+                               const std::string& etag, Bytes body, bool is_store_slow) {
   ASSIGN_OR_RETURN(
       StoreResponse response,
       scheduler.Execute({.method = StoreMethod::kPut,
@@ -88,7 +88,7 @@ Result<std::string> WriteLease(FetchScheduler& scheduler, const std::string& nod
                          .body = std::move(body)},
                         {.context = {.priority = Priority::kControl, .reason = "lease"},
                          .should_retry = false,
-                         .timeout = kWriteTimeout}));
+                         .timeout = is_store_slow ? kReadTimeout : kWriteTimeout}));
   return std::move(response.etag);
 }
 

@@ -31,8 +31,8 @@ void PollLease(FetchScheduler& scheduler, const ObservedLease& known, int copy_c
                std::function<void(const ObservedLease&)> callback);
 
 // Makes one attempt to replace the lease with ETag `etag`, or to create it if `etag` is empty.
-// Returns the new ETag.
+// Returns the new ETag. `is_store_slow` selects a longer timeout.
 Result<std::string> WriteLease(FetchScheduler& scheduler, const std::string& node_id,
-                               const std::string& etag, Bytes body);
+                               const std::string& etag, Bytes body, bool is_store_slow = false);
 
 }  // namespace coldpage

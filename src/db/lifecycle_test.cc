@@ -1,3 +1,4 @@
+#include "db/exclusive_write.h"
 #include "tests/support/engine_fixture.h"
 #include "tests/support/test_files.h"
 
@@ -61,6 +62,33 @@ TEST_F(LifecycleTest, ConcurrentCreatesHaveOneWinner) {
   const StatusCode second_code = CreateDatabase(engine_, "name").code();
   EXPECT_THAT((std::vector{first.WaitForValue().code(), second_code}),
               testing::UnorderedElementsAre(StatusCode::kOk, StatusCode::kAlreadyExists));
+}
+
+TEST_F(LifecycleTest, ReadsDoNotFenceALongImport) {
+  const TestProcess& node = StartNode("a");
+  const auto database = GetValueOrThrow(engine_.OpenHandle(kTenant));
+  EXPECT_OK(RunExclusiveWrite(*database, true, nullptr, [&](WriteAccess& access) -> Status {
+    RETURN_IF_ERROR(PublishTakeover(*database, *access.queue));
+    const auto uploads = StartLongUploads(*database, *access.queue, {});
+    for (int minute_count = 0; minute_count < 12; ++minute_count) {
+      runtime_.SleepFor(1min);
+      RETURN_IF_ERROR(node.Read());
+      RETURN_IF_ERROR(uploads->UploadObject(Bytes(std::string("pages"))));
+    }
+    return access.queue->Publish({.is_final = true}).status();
+  }));
+}
+
+TEST_F(LifecycleTest, RefusedCompactionBacksOff) {
+  ASSERT_OK(tool_->Increment());
+  FailUploads();
+  for (int index = 0; index < 200; ++index) {
+    EXPECT_STATUS(CompactDatabase(engine_, kTenant), kPermissionDenied);
+  }
+  EXPECT_LT(tool_->CountRequests(StoreMethod::kPut, "/objects/"), 40);
+  tool_->Reconnect();
+  runtime_.SleepFor(1min);
+  EXPECT_OK(CompactDatabase(engine_, kTenant));
 }
 
 TEST_F(LifecycleTest, ImportForkAndExportKeepTheBytes) {

@@ -11,6 +11,9 @@
 
 namespace coldpage {
 
+// The owner of every manifest that a backup has copied. Any other writer replaces it.
+inline constexpr uint64_t kBackupOwnerId = 2;
+
 // A published manifest. A missing one has the state ABSENT, version zero and an empty ETag.
 struct StoredManifest {
   Manifest manifest;

@@ -44,6 +44,19 @@ TEST_F(DelayedWriteTest, DeleteRevokesTheTokensThatWereIssuedBeforeItsSave) {
   EXPECT_GE(GetManifest().deletion_time(), start_time + 15'000);
 }
 
+TEST(ManifestTimesTest, KeysOfAClockThatWasAheadExpire) {
+  constexpr uint64_t kNow = 1'000'000;
+  RequestRecords records{Manifest()};
+  const RequestIdentity identity{.id = {UINT64_MAX, 2}, .key = IdempotencyKey{1, 1}};
+  ASSERT_OK(records.RecordCommit({.id = {kNow, 1}, .key = identity.key}, {0, 1},
+                                 365 * RequestRecords::kMaxKeyRetention));
+  records.LimitKeyTimes(kNow);
+  records.RemoveExpiredRecords(kNow + RequestRecords::kMaxKeyRetention);
+  EXPECT_EQ(records.LookUpRequest(identity, false).kind, RequestLookup::Kind::kCommitted);
+  records.RemoveExpiredRecords(kNow + 2 * RequestRecords::kMaxKeyRetention);
+  EXPECT_EQ(records.LookUpRequest(identity, false).kind, RequestLookup::Kind::kAbsent);
+}
+
 TEST(ManifestTimesTest, MergedDelayedWritesExpireNothingEarly) {
   constexpr uint64_t kInterval = 60'000;
   constexpr uint64_t kDelay = 50'000;

@@ -133,7 +133,7 @@ WriteOutcome WriteManifest(EngineContext& engine, const StoredManifest& base, Ma
       return {MakeUnknownError(next, response.status().message())};
     }
     // An outage is no sign of a slow store, and a longer timeout would outlast it.
-    if (engine.lease && engine.lease->IsCutOff()) continue;
+    if (engine.lease && engine.lease->IsCutOff() && !engine.lease->IsStoreReplying()) continue;
     options.timeout = std::min(2 * options.timeout, kMaxTimeoutFactor * first_timeout);
   }
 }

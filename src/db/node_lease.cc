@@ -77,6 +77,10 @@ bool NodeLease::IsCutOff() const {
           scheduler_.GetUnresponsiveDuration() >= GetPollInterval(options_));
 }
 
+bool NodeLease::IsStoreReplying() const {
+  return scheduler_.GetUnresponsiveDuration() < kOutageRecoveryTime;
+}
+
 bool NodeLease::IsStoreStable() const {
   return scheduler_.GetUnresponsiveDuration() == Duration::zero() &&
          runtime_.GetTime() > cut_off_time_.load() + kOutageRecoveryTime;
@@ -228,7 +232,9 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
       send_time_ = runtime_.GetTime();
     }
     const std::string known_etag = GetKnownLease().etag;
-    Result<std::string> etag = WriteLease(scheduler_, options_.node_id, known_etag, next.body);
+    const bool is_store_slow = failed_renewal_count_ >= kMaxFailedRenewalCount && IsStoreReplying();
+    Result<std::string> etag =
+        WriteLease(scheduler_, options_.node_id, known_etag, next.body, is_store_slow);
     if (etag.status().code() == StatusCode::kPreconditionFailed) {
       const Result<ObservedLease> lease = ReadLease(scheduler_, options_.node_id);
       if (lease.ok() && lease->body.view() == next.body.view()) {

@@ -35,6 +35,9 @@ class NodeLease {
   // have failed for a lease duration. Unlike IsValid, it stays true during a slow poll.
   bool IsHeld() const;
   bool IsCutOff() const;  // See Engine::IsCutOffFromStore.
+  // Returns whether the store still replies to polls, so that a timeout means latency, not an
+  // outage.
+  bool IsStoreReplying() const;
   // Returns whether the store replies, and has done so for long enough that the other nodes have
   // noticed the end of a shared outage.
   bool IsStoreStable() const;

@@ -23,6 +23,7 @@ constexpr size_t kPurgeConcurrency = 32;
 constexpr int kMaxPurgeListingCount = 3;
 // A running node writes its lease at least once in kMaxLeaseDuration.
 constexpr Duration kRetiredLeaseAge = std::chrono::hours(24);
+constexpr Duration kPurgeCheckTimeout = std::chrono::seconds(1);
 constexpr Duration kPurgeCloseTimeout = std::chrono::seconds(5);
 constexpr Duration kPurgeRequestTimeout = 2 * kPurgeCloseTimeout;
 // For store replies that had arrived, but were not yet cached, when the database was closed.
@@ -69,7 +70,7 @@ Status PublishEmptyTombstone(DatabaseHandle& database, const ManifestCheck& chec
     RETURN_IF_ERROR(database.GetMaintenance().RequireCleanupMarker());
     const ManifestPointer base = access.queue->GetBase();
     const auto edit = [is_forced](Manifest& next) {
-      ConvertToTombstone(next);
+      ConvertToRequestedTombstone(next);
       next.set_purge_state(std::max(next.purge_state(), is_forced
                                                             ? Manifest::UNCONFIRMED_FORCED_PURGE
                                                             : Manifest::UNCONFIRMED_PURGE));
@@ -193,6 +194,20 @@ Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_na
   return MakeError(StatusCode::kPartiallySaved,
                    "database {:?} is deleted irreversibly, but its erasure is incomplete: {}",
                    database_name, status.message());
+}
+
+Status EraseUploadsIfPurged(DatabaseHandle& database) {
+  const std::shared_ptr<CommitQueue> queue = database.GetOwnership().GetQueue();
+  if (!queue || queue->GetSequencer().GetSealedSequence() == 0) return {};
+  EngineContext& engine = database.GetEngine();
+  const Future<Result<ManifestPointer>> reply(engine.runtime);
+  FetchManifest(engine.scheduler, database.GetName(), queue->GetBase(),
+                {.context = {.priority = Priority::kLarge}, .timeout = kPurgeCheckTimeout},
+                [reply](Result<ManifestPointer> result) { reply.SetValue(std::move(result)); });
+  const Result<ManifestPointer>& stored = reply.WaitForValue();
+  if (!stored.ok() || !IsEmptyTombstone((*stored)->manifest)) return stored.status();
+  PurgeReport report;
+  return DeletePurgedObjects(engine, (*stored)->manifest, report).status();
 }
 
 Status CheckIsConfirmed(const PurgeReport& report) {

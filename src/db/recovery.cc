@@ -1,10 +1,10 @@
 #include "db/recovery.h"
 
-#include "db/backup.h"
 #include "db/cleanup.h"
 #include "db/exclusive_write.h"
 #include "db/import_file.h"
 #include "db/release_requests.h"
+#include "db/store_id.h"
 #include "db/upgrade.h"
 #include "format/keys.h"
 #include "util/log.h"
@@ -33,8 +33,8 @@ Result<ManifestPointer> FindLostManifest(FetchScheduler& scheduler,
   }));
   if (has_objects) return lost;
   if (!is_import) return nullptr;
-  ASSIGN_OR_RETURN(const bool has_backup, HasBackup(scheduler));
-  return has_backup ? lost : nullptr;
+  ASSIGN_OR_RETURN(const bool has_store_id, HasStoreId(scheduler));
+  return has_store_id ? lost : nullptr;
 }
 
 // The owner's release is refused, which makes it read the tombstone.

@@ -16,8 +16,8 @@ namespace coldpage {
 Status ReplaceLostManifest(Engine& engine, const std::string& database_name);
 
 // As ReplaceLostManifest, before a forced import of `file_path`, which it checks first. In a store
-// that has a backup, any missing manifest counts as lost, since that import is the documented
-// recovery.
+// that has nodes or a backup, any missing manifest counts as lost, since that import is the
+// documented recovery.
 Status PrepareRecovery(Engine& engine, const std::string& file_path,
                        const std::string& database_name, const TransferOptions& options);
 

@@ -100,6 +100,12 @@ void RequestRecords::RemoveExpiredRecords(uint64_t now) {
   }
 }
 
+void RequestRecords::LimitKeyTimes(uint64_t max_time) {
+  for (auto key = keys_.rbegin(); key != keys_.rend() && key->time > max_time; ++key) {
+    key->time = max_time;
+  }
+}
+
 RequestLog RequestRecords::EncodeLog() const {
   RequestLog log;
   log.set_id_records(EncodeRecords(ids_));

@@ -93,6 +93,8 @@ class RequestRecords {
   // Returns kOverloaded at kMaxKeyCount.
   Status RecordLostStream(const IdempotencyKey& key, uint64_t now);
   void RemoveExpiredRecords(uint64_t now);
+  // Lowers the times of the keys that a wrong clock has dated after `max_time`.
+  void LimitKeyTimes(uint64_t max_time);
   RequestLog EncodeLog() const;
 
  private:

@@ -1,37 +1,47 @@
 #include "db/store_id.h"
 
-#include <set>
+#include "db/confirmed_read.h"
 
 namespace coldpage {
+namespace {
+
+constexpr const char* kStoreIdKey = "store-id";
+
+FetchOptions MakeStoreIdFetchOptions() {
+  return {.context = {.priority = Priority::kControl, .reason = "store id"}};
+}
+
+}  // namespace
 
 Result<std::string> ReadOrCreateValue(FetchScheduler& scheduler, const std::string& key,
                                       const std::string& initial_value) {
-  constexpr int kMaxReadCount = 16;
-  const FetchOptions options{.context = {.priority = Priority::kControl, .reason = "store id"}};
-  // The object has no checksum, so two replies must agree.
-  std::set<std::string> values = {initial_value};
-  for (int read_count = 0; read_count < kMaxReadCount; ++read_count) {
-    Result<StoreResponse> response = scheduler.Execute({.key = key}, options);
-    if (response.ok()) {
-      const auto [value, is_new] = values.emplace(response->body.view());
-      if (!is_new) return *value;
-      continue;
-    }
-    if (response.status().code() != StatusCode::kNotFound) return response.status();
+  const auto read_object = [&] {
+    return ReadConfirmedObject(scheduler, key, MakeStoreIdFetchOptions(),
+                               [&](std::string_view value) { return value == initial_value; });
+  };
+  Result<StoreResponse> response = read_object();
+  if (response.status().code() == StatusCode::kNotFound) {
     response = scheduler.Execute({.method = StoreMethod::kPut,
                                   .key = key,
                                   .if_none_match = "*",
                                   .body = Bytes(initial_value)},
-                                 options);
+                                 MakeStoreIdFetchOptions());
     if (response.status().code() != StatusCode::kPreconditionFailed) RETURN_IF_ERROR(response);
+    response = read_object();
   }
-  return MakeError(StatusCode::kUnavailable, "no two of {} reads of the object {:?} agree",
-                   kMaxReadCount, key);
+  RETURN_IF_ERROR(response);
+  return std::string(response->body.view());
 }
 
 Result<std::string> ReadOrCreateStoreId(FetchScheduler& scheduler) {
-  return ReadOrCreateValue(scheduler, "store-id",
+  return ReadOrCreateValue(scheduler, kStoreIdKey,
                            fmt::format("{:016x}", scheduler.GetRuntime().GenerateRandom()));
+}
+
+Result<bool> HasStoreId(FetchScheduler& scheduler) {
+  const Status status = scheduler.Execute({.key = kStoreIdKey}, MakeStoreIdFetchOptions()).status();
+  if (status.code() != StatusCode::kNotFound) RETURN_IF_ERROR(status);
+  return status.ok();
 }
 
 }  // namespace coldpage

@@ -9,5 +9,7 @@ Result<std::string> ReadOrCreateValue(FetchScheduler& scheduler, const std::stri
                                       const std::string& initial_value);
 // Returns the random id of the store. A backup has another one. Blocks.
 Result<std::string> ReadOrCreateStoreId(FetchScheduler& scheduler);
+// Returns whether a node or a backup has used the store. Blocks.
+Result<bool> HasStoreId(FetchScheduler& scheduler);
 
 }  // namespace coldpage

@@ -2,6 +2,7 @@
 
 #include "db/manifest_times.h"
 #include "db/manifest_writer.h"
+#include "db/upgrade.h"
 #include "db/version_selector.h"
 #include "fetch/retry_policy.h"
 
@@ -14,8 +15,17 @@ constexpr uint64_t kMaxFutureMilliseconds = 1000;
 constexpr uint64_t kMinManifestAgeMilliseconds = 1000;
 constexpr Duration kSettlementPollInterval = std::chrono::milliseconds(100);
 
+// The source of a backup decides what was committed when, until nodes serve the backup instead.
+Status CheckIsNoBackup(FetchScheduler& scheduler, const Manifest& manifest) {
+  if (manifest.owner().id() != kBackupOwnerId) return {};
+  ASSIGN_OR_RETURN(const auto leases, ReadUnrevokedLeases(scheduler, SIZE_MAX));
+  if (!leases.empty()) return {};
+  return {StatusCode::kNotFound, "the store is a backup, whose source can have later commits"};
+}
+
 // Makes one attempt. An unknown outcome needs no resolution, since a barrier changes no pages.
 Result<ManifestPointer> WriteBarrier(EngineContext& engine, const StoredManifest& base) {
+  RETURN_IF_ERROR(CheckIsNoBackup(engine.scheduler, base.manifest));
   RETURN_IF_ERROR(engine.probe.WaitForResult());
   RETURN_IF_ERROR(engine.clock_calibrator.CalibrateIfNeeded());
   const ClockReadings clocks = ReadClocks(engine.scheduler);

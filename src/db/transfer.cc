@@ -51,7 +51,8 @@ Result<ManifestPointer> ReplaceDatabase(
         access = std::move(granted);
         return {};
       }));
-  const std::shared_ptr<UploadBatch> uploads = access.queue->StartUploads(GetTransferContext());
+  const std::shared_ptr<UploadBatch> uploads =
+      StartLongUploads(database, *access.queue, GetTransferContext());
   ASSIGN_OR_RETURN(Content content, upload_content(*access.queue, *uploads));
   ASSIGN_OR_RETURN(
       ManifestPointer saved,

@@ -14,7 +14,7 @@ namespace coldpage {
 
 inline constexpr std::string_view kManifestMagic = "CPMF";
 inline constexpr uint32_t kManifestFormatVersion = 2;
-// For a manifest with `deleted_databases`. A build that ignored them would delete their objects.
+// For a manifest with `deleted_databases` or `settings`, which a build of format 2 would ignore.
 inline constexpr uint32_t kNewestManifestFormatVersion = 3;
 inline constexpr int kMaxDeletedDatabaseCount = 64;
 inline constexpr uint64_t kMaxManifestBytes = 64 * kMiB;

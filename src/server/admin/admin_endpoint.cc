@@ -3,6 +3,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "db/exclusive_write.h"
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "server/admin/deletion_routes.h"
@@ -119,7 +120,10 @@ bool AdminEndpoint::IsCreation(const HttpExchange& exchange) {
 }
 
 HttpResponse AdminEndpoint::HandleRequest(HttpExchange& exchange) {
-  const CancellationCheck is_cancelled = [&] { return exchange.IsClientDisconnected(); };
+  const NodeLease& lease = *engine_.GetContext().lease;
+  const CancellationCheck is_cancelled = [&, loss_count = lease.GetLossCount()] {
+    return exchange.IsClientDisconnected() || lease.GetLossCount() != loss_count;
+  };
   const CancellationScope cancellation_scope(&is_cancelled);
   Result<HttpResponse> response = RouteRequest(exchange);
   return response.ok() ? *std::move(response) : MakeErrorResponse(response.status());
@@ -175,7 +179,12 @@ Result<HttpResponse> AdminEndpoint::RunOnOwner(HttpExchange& exchange, const std
                         .history = std::move(history)};
   return router_.RouteRequest(request, [&]() -> Result<HttpResponse> {
     RETURN_IF_ERROR(CheckNoRoutableOwner(engine_, name));
-    return RunOperation(exchange, name, route);
+    Result<HttpResponse> response = RunOperation(exchange, name, route);
+    // The router repeats a fenced request.
+    if (response.status().code() == StatusCode::kFenced) {
+      RETURN_IF_ERROR(CheckRequestIsCurrent(engine_.GetContext()));
+    }
+    return response;
   });
 }
 
