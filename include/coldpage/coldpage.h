@@ -43,8 +43,9 @@ COLDPAGE_API int coldpage_open(const char* store_url, const char* database_name,
 COLDPAGE_API int coldpage_create(const char* store_url, const char* database_name);
 /* As coldpage_delete_v2 without flags. */
 COLDPAGE_API int coldpage_delete(const char* store_url, const char* database_name);
-/* Without COLDPAGE_FORCE, returns SQLITE_CONSTRAINT for a database with labels. COLDPAGE_PURGE
- * erases it irreversibly, and returns SQLITE_IOERR if a node has not confirmed that. */
+/* Without COLDPAGE_FORCE, returns SQLITE_CONSTRAINT for a database with labels, or a delete that
+ * cannot be undone. COLDPAGE_PURGE erases it irreversibly, and returns SQLITE_IOERR if a node has
+ * not confirmed that. */
 COLDPAGE_API int coldpage_delete_v2(const char* store_url, const char* database_name, int flags);
 /* Undoes the last delete of this name. COLDPAGE_FORCE deletes a database that has the name now. */
 COLDPAGE_API int coldpage_undelete(const char* store_url, const char* database_name, int flags);

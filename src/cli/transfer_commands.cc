@@ -60,22 +60,33 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
                                                   options, arguments.bulk);
                          });
   }
-  return RunWithEngine(command_line, MakeTransferEngineOptions(), [&](Engine& engine) -> Status {
-    LoadObservedColumns(engine);
-    ProgressBar progress("import", ProgressBar::Unit::kBytes);
-    options.file_metadata_hash = HashFileMetadata(arguments.path);
-    options.report_progress = progress.GetCallback();
-    options.report_warning = [&](const std::string& message) {
-      progress.Erase();
-      PrintWarning(arguments.database_name, message);
-    };
-    if (options.should_overwrite && !arguments.directory.should_update) {
-      RETURN_IF_ERROR(PrepareRecovery(engine, arguments.path, arguments.database_name, options));
-    }
-    return arguments.directory.should_update
-               ? UpdateDatabase(engine, arguments.path, arguments.database_name, options).status()
-               : ImportDatabase(engine, arguments.path, arguments.database_name, options);
-  });
+  return RunWithEngines(command_line, MakeTransferEngineOptions(),
+                        [&](Engine& engine, LeasedEngine& leased_engine) -> Status {
+                          LoadObservedColumns(engine);
+                          ProgressBar progress("import", ProgressBar::Unit::kBytes);
+                          options.file_metadata_hash = HashFileMetadata(arguments.path);
+                          options.report_progress = progress.GetCallback();
+                          options.report_warning = [&](const std::string& message) {
+                            progress.Erase();
+                            PrintWarning(arguments.database_name, message);
+                          };
+                          const std::string& name = arguments.database_name;
+                          if (arguments.directory.should_update) {
+                            return UpdateDatabase(engine, arguments.path, name, options).status();
+                          }
+                          if (options.should_overwrite) {
+                            RETURN_IF_ERROR(PrepareRecovery(engine, arguments.path, name, options));
+                          }
+                          Status status = ImportDatabase(engine, arguments.path, name, options);
+                          if (status.code() != StatusCode::kFenced || !options.should_overwrite)
+                            return status;
+                          // An operator's delete or import leaves no owner, and is not undone.
+                          ASSIGN_OR_RETURN(const auto stored, ReadManifest(engine.GetScheduler(),
+                                                                           name, Priority::kLarge));
+                          if (stored->manifest.owner().node_id().empty()) return status;
+                          ASSIGN_OR_RETURN(Engine* const retry_engine, leased_engine.GetEngine());
+                          return ImportDatabase(*retry_engine, arguments.path, name, options);
+                        });
 }
 
 Status RunExport(const CommandLine& command_line, TransferArguments& arguments) {

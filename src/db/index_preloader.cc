@@ -147,6 +147,7 @@ Status IndexPreloader::ApplyChanges(bool appends_pending_changes) {
   next_change_poll_time_ =
       engine_.runtime.GetTime() + (has_few_changes ? kSlowChangePollInterval : Duration::zero());
   if (sequence < changes_.first_sequence || sequence > changes_.GetEndSequence()) {
+    for (const auto& database : registry_.ListDatabases()) database->StartOwnerValidation();
     table_.MarkFilesStale(store_);
     scan_.reset();
     next_scan_time_ = TimePoint::min();

@@ -1,0 +1,28 @@
+# A lost manifest restarted at version 1
+
+**Found by:** models testing recovery and reviewing the code: `recovery/backup_erases_lost_database`,
+`review/restarted_manifest_reuses_lineage`, `recovery/recovered_database_stale_on_nodes`,
+`recovery/damaged_manifest_unrecoverable`, `recovery/recovery_revives_revoked_token`.
+
+**Symptom:** after the store lost a prefix and the name was created again, a backup replaced the only copy, a
+connection wrote with the lost schema, nodes served the lost rows, and revoked tokens worked. No command freed
+a name with a damaged manifest.
+
+**Cause:** versions, epochs and lineages were compared between manifests that did not descend from each other.
+
+**Fix:** a first manifest stores its random `commit_id` as `origin_id`. A process adopts another origin from a
+reply that is provably newer, and mixes the origin into the lineage that its caches use. A backup refuses it.
+`import FILE NAME --force` first gives a lost name a tombstone, which revokes earlier tokens, and requests a
+release from every lease holder (`src/db/recovery.cc`). Two designs were rejected without being built:
+starting at a version derived from the clock, which a plain `create` cannot know to do, and carrying the
+revocation in the exported file's header, which makes exports differ from their imports.
+
+**Cost:** one manifest field. A recovery also revokes valid tokens, and settings must be applied again. A
+forced import of an unused name cannot be told from a recovery, and is treated as one. An owner reads its
+manifest once when the change or deletion log names it. After a plain creation of a lost name, the owner
+serves lease reads until then, or without index preload until its next write: telling every node of every
+creation was rejected for its request count. A manifest that an earlier release creates again has origin 0,
+like one that it created first.
+
+**Tests:** `test_NAME` in `tests/regressions/` for each report, `test_nodes_adopt_recovery_at_once`,
+`test_owner_notices_plain_creation`.

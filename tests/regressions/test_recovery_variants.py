@@ -1,0 +1,225 @@
+"""Lost databases, incomplete backups, and deletes beside other commands."""
+
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.deployment import Deployment
+from support.processes import wait_until
+from support.programs import Programs
+from support.rig import BACKUP_URL
+
+CREATE_TABLE = "CREATE TABLE t AS SELECT 1 AS x"
+
+
+def wait_for_fault(deployment: Deployment) -> None:
+    wait_until(lambda: deployment.rig.call_api("GET", "faults")["faults"][0]["hit_count"])
+
+
+def pause_command_at(deployment: Deployment, method: str, key: str,
+                     *arguments: str) -> subprocess.Popen[str]:
+    deployment.rig.add_fault("error", method=method, key=key)
+    process = deployment.start_command(*arguments)
+    wait_for_fault(deployment)
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    deployment.rig.clear_faults()
+    return process
+
+
+def resume_command(process: subprocess.Popen[str]) -> int:
+    process.send_signal(signal.SIGCONT)
+    return process.wait(60)
+
+
+def query_backup(deployment: Deployment, *options: str) -> str:
+    return deployment.run_command("sql", "acme", "SELECT x FROM t", "--store", BACKUP_URL,
+                                  *options).stdout.strip()
+
+
+@pytest.mark.parametrize("damaged_offset", [None, 6, 30])
+def test_nodes_adopt_recovery_at_once(deployment: Deployment, damaged_offset: int | None) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    nodes = deployment.start_nodes(2)
+    for node in nodes * 5:
+        node.run_sql("acme", "UPDATE t SET x = x + 1")
+    deployment.run_command("backup", BACKUP_URL)
+    [(key, body)] = deployment.rig.read_objects("-acme/manifest").items()
+    deployment.rig.delete_objects("-acme/manifest")
+    if damaged_offset is not None:
+        damaged_body = bytearray(body)
+        damaged_body[damaged_offset] ^= 1
+        deployment.rig.send_request("PUT", key, bytes(damaged_body))
+    deployment.run_command("import", path, "acme", "--force")
+    for count, node in enumerate(nodes, 1):
+        assert node.run_sql("acme", "SELECT x FROM t") == [(count,)]
+        node.run_sql("acme", "UPDATE t SET x = x + 1")
+
+    assert "--database acme" in deployment.run_command("backup", BACKUP_URL, exit_code=1).stderr
+    assert query_backup(deployment) == "11"
+    deployment.run_command("backup", "--database", "acme", BACKUP_URL, "--force")
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "3"
+
+
+def test_owner_notices_plain_creation(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", CREATE_TABLE)
+    deployment.rig.delete_objects("-acme/")
+    deployment.create_database("acme", "CREATE TABLE t AS SELECT 2 AS x")
+    wait_until(lambda: node.run_sql("acme", "SELECT x FROM t") == [(2,)], 60)
+
+
+def test_backup_continues_after_both_stores_lost_history(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_sql("acme", "UPDATE t SET x = 2")
+    deployment.run_command("compact", "acme")
+    deployment.rig.delete_objects("-acme/objects/")
+    deployment.run_command("import", path, "acme", "--force")
+    for value, options, expected in ((3, [], "1"), (4, ["--force"], "4"), (5, [], "5")):
+        deployment.run_sql("acme", f"UPDATE t SET x = {value}")
+        deployment.run_command("backup", BACKUP_URL, *options, exit_code=1)
+        assert query_backup(deployment) == expected
+    deployment.run_command("gc", "acme", "--restore-window", "0s", "--reader-grace-period", "0s")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+@pytest.mark.parametrize("path_fragment", ["/objects/", "/manifest"])
+def test_forced_backup_repairs_changed_bytes(deployment: Deployment, path_fragment: str) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    for path, body in deployment.rig.read_objects(path_fragment, BACKUP_URL).items():
+        deployment.rig.send_request("PUT", path, body[::-1])
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+def test_backup_omits_recoverable_delete(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("delete", "acme")
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*/objects/*"):
+        deployment.run_command("import", path, "acme", exit_code=1)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("undelete", "acme", "--store", BACKUP_URL)
+    assert query_backup(deployment) == "1"
+
+
+def test_forced_backup_keeps_purged_rows(deployment: Deployment) -> None:
+    deployment.create_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("compact", "acme", "--store", BACKUP_URL)
+    deployment.run_command("backup", BACKUP_URL, "--force")
+    deployment.run_command("delete", "acme", "--purge")
+    deployment.run_command("backup", BACKUP_URL)
+    assert len(deployment.rig.list_objects("-acme/", BACKUP_URL)) == 1
+
+
+def test_backup_time_selects_two_versions(deployment: Deployment) -> None:
+    deployment.create_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_sql("acme", "UPDATE t SET x = 2")
+    commit_time = deployment.query_json("versions", "acme")[-1]["time"]
+    deployment.run_command("sql", "acme", "SELECT 1", "--at", commit_time, "--store", BACKUP_URL,
+                           exit_code=3)
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment, "--at", commit_time) == "2"
+
+
+@pytest.mark.parametrize("key", ["*/manifest", "*/boot"])
+def test_interrupted_backup_fails_recovery(deployment: Deployment, key: str) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key=key):
+        deployment.run_command("backup", BACKUP_URL, exit_code=1)
+    deployment.run_command("gc", "--all", "--store", BACKUP_URL)
+    deployment.run_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "1"
+
+
+def test_backup_run_fails_export(deployment: Deployment) -> None:
+    def replace_pages() -> None:
+        deployment.run_sql("acme", "UPDATE t SET x = randomblob(1e6)")
+        deployment.run_command("compact", "acme")
+        deployment.run_command("gc", "acme", "--reader-grace-period", "0s")
+
+    deployment.import_database("acme", "CREATE TABLE t AS SELECT randomblob(1e6) AS x")
+    replace_pages()
+    deployment.run_command("backup", BACKUP_URL)
+    replace_pages()
+    export = pause_command_at(deployment, "GET", "*/objects/*", "export", "acme", "copy.db",
+                              "--store", BACKUP_URL)
+    deployment.run_command("backup", BACKUP_URL)
+    assert resume_command(export) == 0
+    deployment.run_command("backup", BACKUP_URL)
+    assert len(deployment.rig.list_objects("/objects/", BACKUP_URL)) <= len(
+        deployment.rig.list_objects("/objects/"))
+
+
+@pytest.mark.parametrize("key", ["*/objects/*", "*/boot"])
+def test_command_uploads_after_purge(deployment: Deployment, key: str) -> None:
+    deployment.create_database("acme", CREATE_TABLE)
+    compaction = pause_command_at(deployment, "PUT", key, "compact", "acme")
+    deployment.run_command("delete", "acme", "--purge")
+    resume_command(compaction)
+    assert len(deployment.rig.list_objects("-acme/")) == 1
+
+
+@pytest.mark.parametrize("options", [[], ["--purge"]])
+def test_first_update_keeps_delete(deployment: Deployment, options: list[str]) -> None:
+    deployment.create_file("acme.db", CREATE_TABLE)
+    update = pause_command_at(deployment, "PUT", "*/objects/*", "import", "acme.db", "acme",
+                              "--update")
+    deployment.run_command("delete", "acme", *options)
+    assert resume_command(update) != 0
+    assert deployment.run_command("list").stdout == ""
+
+
+def test_repeated_forced_purge_keeps_new_database(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    purge = ("delete", "acme", "--purge", "--force")
+    with deployment.rig.inject_fault("error", status=403, method="DELETE", key="*/objects/*"):
+        deployment.run_command(*purge, exit_code=6)
+    deployment.create_database("acme", CREATE_TABLE)
+    assert "ALREADY_EXISTS" in deployment.run_command(*purge, exit_code=1).stderr
+    deployment.run_command("delete", "acme")
+    deployment.run_command(*purge)
+    deployment.create_database("acme")
+    deployment.run_command("delete", "acme", "--purge")
+
+
+def test_old_release_ignores_settings(deployment: Deployment, previous_release: Programs) -> None:
+    deployment.create_database("acme", CREATE_TABLE)
+    deployment.run_command("configure", "acme", "--writes", "blocked")
+    previous_release.try_command("sql", "acme", "UPDATE t SET x = 2")
+    assert deployment.run_sql("acme", "SELECT x FROM t") == "1"
+
+
+@pytest.mark.parametrize("method, path", [
+    ("DELETE", "acme"), ("POST", "acme/restore?version=2"),
+    ("POST", "acme/settings?blocks_writes=true"), ("POST", "acme/fork?source=other&force=true")])
+def test_resumed_node_repeats_admin_request(deployment: Deployment, method: str, path: str) -> None:
+    nodes = deployment.start_nodes(3)
+    owner = deployment.find_placement_node("acme", nodes[0])
+    entry = next(node for node in nodes if node is not owner)
+    entry.create_database("other")
+    entry.create_database("acme", CREATE_TABLE)
+    deployment.rig.add_fault("error", method="PUT", key="*-acme/manifest")
+    with ThreadPoolExecutor() as executor:
+        reply = executor.submit(entry.send_request, method, f"/admin/databases/{path}")
+        wait_for_fault(deployment)
+        owner.pause()
+        assert reply.result().parse_json()["code"] == "COMMIT_OUTCOME_UNKNOWN"
+    deployment.rig.clear_faults()
+    entry.call_admin(method, path)
+    if method == "DELETE":
+        entry.create_database("acme")
+    entry.call_admin("POST", "acme/settings?blocks_writes=false")
+    entry.run_sql("acme", "CREATE TABLE later AS SELECT 1 AS x")
+    owner.resume()
+    time.sleep(4)  # A revoked node has a new lease after 1 s.
+    assert deployment.run_sql("acme", "UPDATE later SET x = x + 1 RETURNING x") == "2"
