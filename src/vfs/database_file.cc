@@ -1,6 +1,7 @@
 #include "vfs/database_file.h"
 
 #include "btree/database_header.h"
+#include "btree/rowid_order.h"
 #include "btree/sqlite_coding.h"
 #include "vfs/empty_database.h"
 #include "vfs/last_error.h"
@@ -439,6 +440,7 @@ Status DatabaseFile::PublishWriteBuffer() {
   RETURN_IF_ERROR(transaction_error_);
   if (host_.HasOtherChangedFile()) return MakeMultipleFileError();
   RETURN_IF_ERROR(write_buffer_->Finish(session_.CreateConcurrentReader()));
+  RETURN_IF_ERROR(CheckRowidOrder(*write_buffer_, write_buffer_->ListChangedPages()));
   ASSIGN_OR_RETURN(
       const uint32_t cookie_increase,
       schema_cookie_guard_.UpdateHeader(session_.GetVersion(), host_.GetHandle(), *write_buffer_));

@@ -1,0 +1,21 @@
+# An upsert with a deleting trigger committed a corrupt table
+
+Found by a model that read SQLite's change log. Reproduced on a node and in the CLI of 68d8f78.
+
+**Symptom.** `INSERT ... VALUES (...), (...) ON CONFLICT DO UPDATE`, where a `BEFORE UPDATE` trigger
+deletes the conflicting row, stored the next row out of rowid order.
+
+**Cause.** SQLite reuses the result of an earlier seek. Its check-in 22f08258b6 fixes that in 3.55.0, of
+which conda-forge has no build.
+
+**Fix.** Each commit checks the rowid order in its changed table pages, and between changed parents and
+children. If a table owns an unordered page, the commit is refused.
+
+**Rejected.** Refusing the statement by its program would miss upserts inside triggers and the extension's
+hosts, and would refuse the runs in which the trigger deletes nothing.
+
+**Cost.** One more pass over the changed pages. An `UPDATE` of 400,000 rows (a file of 93 MB, embedded
+store, busy machine) took 2.02, 2.26 and 2.11 s, against 1.94, 1.69 and 2.15 s with 68d8f78. Until its commit,
+the transaction reads its damaged table. A page that is already out of order can no longer be changed.
+
+**Test.** `test_upsert_with_deleting_trigger_is_refused`.
