@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "cli/export_warnings.h"
 #include "db/import_source.h"
 
 namespace coldpage {
@@ -28,6 +29,7 @@ Status ExportDirectory(Engine& engine, const std::string& directory, bool should
       return ItemOutcome::kSkipped;
     }
     RETURN_IF_ERROR(status);
+    PrintExportWarnings(name, path);
     if (!size_error) byte_count += file_bytes;
     return ItemOutcome::kDone;
   };

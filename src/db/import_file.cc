@@ -51,11 +51,14 @@ Status ImportFile::PrepareIndexes(EngineContext& engine) {
   return {};
 }
 
-void ImportFile::ClosePages(const TransferOptions& options) {
+void ImportFile::ClosePages(const TransferOptions& options, bool checks_pages) {
   if (pages->GetPageCount() == 0)
     warnings.emplace_back("the file is empty, so the database is too");
   if (options.report_warning)
     std::ranges::move(ListSchemaProblems(*pages), std::back_inserter(warnings));
+  if (options.report_warning && checks_pages) {
+    if (auto damage = FindFileDamage(*pages)) warnings.push_back(*std::move(damage));
+  }
   pages.reset();
   memory.reservation.reset();
 }

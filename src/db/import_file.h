@@ -15,7 +15,8 @@ struct ImportFile {
   // Applies PrepareIndexesForImport to `pages` and `page_checksums`. Blocks.
   Status PrepareIndexes(EngineContext& engine);
   // Adds the schema's problems to `warnings`, and releases `pages` and `memory`. Blocks.
-  void ClosePages(const TransferOptions& options);
+  // `checks_pages` also scans the file for damage.
+  void ClosePages(const TransferOptions& options, bool checks_pages = true);
   void ReportWarnings(const TransferOptions& options) const;
 
   MemoryPool::Grant memory;

@@ -1,6 +1,7 @@
 #include "pack/index_import.h"
 
 #include "btree/page_source_connection.h"
+#include "pack/full_text_import.h"
 #include "pack/index_check.h"
 #include "pack/sqlite_file.h"
 #include "sql/cpu_limit.h"
@@ -85,9 +86,36 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
 
 }  // namespace
 
+std::optional<std::string> FindFileDamage(PageSource& pages) {
+  constexpr size_t kMaxMessageLength = 200;
+  std::optional<std::string> damage;
+  const Status status = RunWithIndexCpuLimit(pages, [&]() -> Status {
+    ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(pages));
+    sqlite3_stmt* statement = nullptr;
+    int code =
+        sqlite3_prepare_v2(connection.get(), "PRAGMA quick_check(1)", -1, &statement, nullptr);
+    const StatementHandle handle(statement);
+    if (code != SQLITE_OK) return {};  // ListSchemaProblems names the cause.
+    code = sqlite3_step(statement) & 0xff;
+    const char* text = code == SQLITE_ROW
+                           ? reinterpret_cast<const char*>(sqlite3_column_text(statement, 0))
+                           : sqlite3_errmsg(connection.get());
+    if ((code == SQLITE_ROW || code == SQLITE_CORRUPT) && text != nullptr &&
+        std::string_view(text) != "ok") {
+      damage =
+          fmt::format("the file is damaged, and was stored unchanged; PRAGMA quick_check says {:?}",
+                      std::string_view(text).substr(0, kMaxMessageLength));
+    }
+    return {};
+  });
+  return status.ok() ? damage : std::nullopt;
+}
+
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency) {
+  RETURN_IF_ERROR(
+      RunWithIndexCpuLimit(*pages, [&] { return RebuildFullTextReals(pages, warnings); }));
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   if (indexes.empty()) return pages;
   ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));

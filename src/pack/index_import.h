@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,5 +16,8 @@ namespace coldpage {
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency = 1);
+
+// Returns a warning if PRAGMA quick_check can run and finds damage. Reads the whole file.
+std::optional<std::string> FindFileDamage(PageSource& pages);
 
 }  // namespace coldpage

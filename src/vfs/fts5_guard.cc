@@ -76,6 +76,20 @@ bool Fts5Guard::IsModified(const Structure& before, const std::vector<Structure>
          after->record != before.record;
 }
 
+Result<std::vector<std::string>> Fts5Guard::ListIncompatibleTables(PageSource& pages) {
+  ASSIGN_OR_RETURN(const std::vector<Structure> structures, ReadStructures(pages));
+  std::vector<std::string> names;
+  for (const auto& [table, record, segment_count] : structures) {
+    if (segment_count <= 1) continue;
+    ASSIGN_OR_RETURN(
+        const bool is_incompatible,
+        HasUnflaggedFts5Replacement(pages, table.root_page, table.sql, ParseFts5Structure(record)));
+    if (is_incompatible)
+      names.emplace_back(table.name, 0, table.name.size() - kDataTableSuffix.size());
+  }
+  return names;
+}
+
 Status Fts5Guard::CheckCommit(const DatabaseVersion& base, WriteBuffer& changes) {
   if (std::cmp_greater_equal(sqlite3_libversion_number(), kNewFts5MergeVersion) || !base.snapshot ||
       base.snapshot->GetPageCount() == 0 || changes.GetPageCount() == 0) {

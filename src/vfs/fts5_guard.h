@@ -24,6 +24,8 @@ class Fts5Guard {
   // Refuses `changes`, which were made on `base`, or stores the hash in them. Never refuses them
   // in SQLite 3.44 and later. Requires WriteBuffer::Finish.
   Status CheckCommit(const DatabaseVersion& base, WriteBuffer& changes);
+  // Returns the names of the tables that an older SQLite must not change. Scans their indexes.
+  Result<std::vector<std::string>> ListIncompatibleTables(PageSource& pages);
 
  private:
   struct Structure {

@@ -419,3 +419,10 @@ def test_host_writes_fts5_table_of_its_own_file(programs: Programs, tmp_path: Pa
     programs.run_sql("tenant", command_sql)
     assert set(run_in_host(programs, *make_replacements(generator))) == {"[]"}
     assert programs.run_sql("tenant", "PRAGMA integrity_check") == "ok"
+
+
+def test_export_names_version_dependent_indexes(programs: Programs, tmp_path: Path) -> None:
+    programs.create_database("tenant", make_unflagged_replacement_sql() + EXPRESSION_SCHEMA)
+    programs.create_database("plain", "CREATE VIRTUAL TABLE notes USING fts5(body)")
+    warnings = programs.run_command("export", "--all", tmp_path / "exported").stderr
+    assert 'index "i"' in warnings and 'FTS5 table "notes"' in warnings and "plain" not in warnings

@@ -1,0 +1,20 @@
+# A full-text index of real numbers went stale after its import
+
+Found by a model testing known limitations. Report: `known/fts_real_numbers_unchecked`.
+
+**Symptom.** After an update on a node, a search still matched the row's old number.
+
+**Cause.** SQLite 3.40.1 indexes `0.1 + 0.2` as `0.3`, and 3.54.1 deletes the tokens of
+`0.30000000000000004`.
+
+**Fix.** Import looks for such numbers in each external-content table. If the index passes FTS's own check
+with 15 digits and fails with 17, it is rebuilt in a copy of the file. If it fails both, the application
+may index only some rows, so import only warns.
+
+**Cost.** A scan of each content table in every import and update. With such numbers, a copy and two checks.
+
+**Remaining.** Contentless tables have nothing to compare. Hosts before 3.52 and nodes that write the same
+table still disagree, as two stock libraries do; a check would have to tokenize the table after each
+change of writer.
+
+**Test.** `test_fts_real_numbers_unchecked`.

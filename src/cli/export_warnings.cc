@@ -1,0 +1,47 @@
+#include "cli/export_warnings.h"
+
+#include "btree/computed_index.h"
+#include "btree/sqlite_coding.h"
+#include "cli/terminal.h"
+#include "pack/sqlite_file.h"
+#include "vfs/fts5_guard.h"
+
+namespace coldpage {
+namespace {
+
+Result<std::vector<std::string>> ListExportWarnings(const std::string& path) {
+  constexpr size_t kWriterVersionOffset = 96;
+  std::vector<std::string> warnings;
+  ASSIGN_OR_RETURN(const auto pages, OpenSqliteFile(path));
+  if (pages->GetPageCount() == 0) return warnings;
+  ASSIGN_OR_RETURN(const Bytes first_page, pages->ReadPage(1));
+  const uint32_t version = LoadBigEndian32(&first_page.view()[kWriterVersionOffset]);
+  ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
+  if (!indexes.empty()) {
+    warnings.push_back(fmt::format(
+        "index {:?} can depend on the version of SQLite; unless the application has {}.{}.{}, it "
+        "must first run REINDEX",
+        indexes.front().name, version / 1'000'000, version / 1000 % 1000, version % 1000));
+  }
+  ASSIGN_OR_RETURN(const auto table_names, Fts5Guard().ListIncompatibleTables(*pages));
+  for (const std::string& name : table_names) {
+    warnings.push_back(fmt::format(
+        "SQLite before 3.44 can corrupt FTS5 table {:?}; for such an application, run the table's "
+        "'optimize' command with coldpage sql, and export again",
+        name));
+  }
+  return warnings;
+}
+
+}  // namespace
+
+void PrintExportWarnings(const std::string& database_name, const std::string& path) {
+  const Result<std::vector<std::string>> warnings = ListExportWarnings(path);
+  if (!warnings.ok()) {
+    PrintWarning(database_name, "the indexes were not checked: " + warnings.status().message());
+    return;
+  }
+  for (const std::string& warning : *warnings) PrintWarning(database_name, warning);
+}
+
+}  // namespace coldpage
