@@ -18,3 +18,6 @@ while pending. `test_directory_layout` had required that `9_scale_down.sql` runs
 
 **Tests:** `test_down_file_runs`, `test_duplicate_number_skipped`, `test_mixed_timestamp_migration_order` in
 tests/regressions. Further cases are in tests/cli/test_migration_directory.py.
+
+**Second report:** a model testing this fix found `name_ending_in_up_misread`. The first version took the `up` of
+`add_follow_up` for a suffix, and paired any `_up` with any `_down`. Both readings of a name are now compared.

@@ -15,3 +15,6 @@ greater.
 **Cost:** Such a database needs `--allow-out-of-order`.
 
 **Tests:** `test_baseline_does_not_hide_lost_ids`, `test_later_migration_without_file_is_noticed`.
+
+**Second report:** a model testing this fix found `script_id_blocks_directory`: the first version compared `2030-backfill`
+with `0002_b`. The form now includes the zero padding and the separator.

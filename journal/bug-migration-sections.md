@@ -21,3 +21,7 @@ gets the file.
 **Tests:** `test_comment_truncates_migration`, `test_down_marker_invisible_characters`, `test_down_section_runs`,
 `test_migration_variable_stored_literally` in tests/regressions. Further cases are in
 tests/cli/test_migration_directory.py.
+
+**Second report:** a model testing this fix found `comment_still_truncates` and `down_section_still_runs`. A bare marker
+after a tool's up marker, inside a statement or among non-Latin words still cut a file, and three forms of marker were
+missed. They are now possible markers. A marker without any of the keywords cannot be recognized.

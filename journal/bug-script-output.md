@@ -19,3 +19,7 @@ migration instead.
 
 **Tests:** `test_full_log_disk_abort`, `test_output_error_continues`, `test_returning_rows_dropped` in
 tests/regressions.
+
+**Second report:** a model testing this fix found `returning_batches_lose_rows`. The first version exempted `RETURNING`
+from the wait, so 100 batches were deleted unprinted. Only `INSERT` is exempt now: without that, 200 inserts took 204
+manifest writes, and `test_script_shares_writes_and_keeps_each_version` failed.

@@ -60,6 +60,7 @@ std::optional<MigrationFile> RecognizeMigrationFile(const std::filesystem::path&
 
 // The parts of a name such as 0007_add_tags_down.sql, in lower case.
 struct MigrationNameParts {
+  std::string text;  // All of the name after its number.
   std::string description;
   std::string direction;  // "up", "down", "undo", "rollback" or empty.
 
@@ -73,8 +74,9 @@ MigrationNameParts SplitMigrationName(const MigrationFile& file) {
   name.erase(0, name.find_first_not_of("-_ "));
   std::smatch match;
   // NAME.up.sql and the file of a directory are up migrations whatever their names are.
-  if (file.path.stem() != file.id || !std::regex_match(name, match, kPattern)) return {name, ""};
-  return {match.str(1), match.str(2)};
+  if (file.path.stem() != file.id || !std::regex_match(name, match, kPattern))
+    return {name, name, ""};
+  return {name, match.str(1), match.str(2)};
 }
 
 // Returns whether the name of `down` marks it as the reversal of `up`.
@@ -83,7 +85,7 @@ bool IsDownFileOf(const MigrationFile& down, const MigrationFile& up) {
   const MigrationNameParts up_name = SplitMigrationName(up);
   return down_name.HasDownSuffix() && !up_name.HasDownSuffix() &&
          (down_name.description.empty() || down_name.description == up_name.description ||
-          (down_name.direction == "down" && up_name.direction == "up"));
+          down_name.description == up_name.text);
 }
 
 // No other file of `files` has the number of `file`.
@@ -138,10 +140,17 @@ Result<MigrationFile> SelectUpMigration(const PathSet& paths) {
                      "NAME/migration.sql or NAME/up.sql",
                      paths.begin()->string());
   }
-  return MakeError(StatusCode::kInvalidArgument,
-                   "{} and {} have the same number; renumber one, remove it if it is a copy, or "
-                   "end its name in .down.sql if it must not run",
-                   files[0].path.string(), files[1].path.string());
+  Status error =
+      MakeError(StatusCode::kInvalidArgument,
+                "{} and {} have the same number; renumber one, remove it if it is a copy, or "
+                "end its name in .down.sql if it must not run",
+                files[0].path.string(), files[1].path.string());
+  // A down file can have a description of its own.
+  std::erase_if(files,
+                [](const auto& file) { return SplitMigrationName(file).direction == "down"; });
+  if (files.size() != 1) return error;
+  files.front().ambiguity = std::move(error);
+  return files.front();
 }
 
 Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths) {
@@ -164,7 +173,7 @@ Result<std::vector<MigrationFile>> OrderByNumber(const PathSet& paths) {
   }
   for (size_t index = 0; index < files.size(); ++index) {
     Status& ambiguity = files[index].ambiguity;
-    ambiguity = CheckIsNoDownFile(files[index], files);
+    if (ambiguity.ok()) ambiguity = CheckIsNoDownFile(files[index], files);
     if (ambiguity.ok() && index > 0)
       ambiguity = CheckTimestampOrder(files[index - 1], files[index]);
   }

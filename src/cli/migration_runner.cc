@@ -129,14 +129,15 @@ Result<ItemOutcome> RunMigrationSteps(Engine& engine, LeasedEngine& leased_engin
     MigrationAttempt attempt(database_name, step, attempt_count > 1, printer);
     Status status =
         attempt_engine.ok() ? attempt.Run(**attempt_engine, expected_sql) : attempt_engine.status();
-    if (attempt.GetInitialRecordCount() > unprinted_record_count) {
+    if (status.code() != StatusCode::kCommitUnknown &&
+        attempt.GetInitialRecordCount() > unprinted_record_count) {
       return MakeError(StatusCode::kPartiallySaved,
                        "a migration was saved after an unknown outcome, and its rows were not "
                        "printed; read the earlier version with --at");
     }
     if (status.code() == StatusCode::kCommitUnknown) {
       unknown_outcome = status;
-      unprinted_record_count = attempt.GetUnprintedRecordCount();
+      unprinted_record_count = std::min(unprinted_record_count, attempt.GetUnprintedRecordCount());
     }
     has_effect |= attempt.HasEffect() || !unknown_outcome.ok();
     if (status.ok()) {

@@ -16,7 +16,8 @@ struct CommentLine {
   size_t offset = 0;
   std::string text;  // In lower case, with a space for each byte outside ASCII.
   bool follows_token = false;
-  bool follows_words = false;  // The previous line is a comment that this one can continue.
+  bool follows_words = false;      // The previous line is a comment that this one can continue.
+  bool has_other_letters = false;  // Outside ASCII.
 };
 
 enum class MarkerStyle {
@@ -30,6 +31,7 @@ struct SectionMarker {
   bool is_up = false;
   MarkerStyle style = MarkerStyle::kPossible;
   bool follows_words = false;
+  bool has_down_keyword = false;
 };
 
 std::vector<CommentLine> ListCommentLines(std::string_view sql) {
@@ -45,12 +47,17 @@ std::vector<CommentLine> ListCommentLines(std::string_view sql) {
       const size_t end = std::min(prefix.find_first_of("\r\n", offset), prefix.size());
       std::string text = ConvertToLowerCase(
           prefix.substr(offset, std::min(end - offset, kMaxSectionMarkerLength)));
+      // The other lead bytes start spaces, symbols and the byte order mark.
+      const bool has_other_letters = std::ranges::any_of(
+          text, [](unsigned char byte) { return byte > 0xC2 && byte < 0xEF && byte != 0xE2; });
       std::ranges::replace_if(
           text, [](unsigned char byte) { return byte >= 0x80; }, ' ');
       const bool has_words = std::ranges::any_of(
           text, [](char character) { return character >= 'a' && character <= 'z'; });
       const bool follows_token = offset == start && start != 0;
-      if (has_words) lines.push_back({offset, std::move(text), follows_token, follows_words});
+      if (has_words) {
+        lines.push_back({offset, std::move(text), follows_token, follows_words, has_other_letters});
+      }
       follows_words = has_words && !follows_token;
       offset = end + (prefix.substr(end).starts_with("\r\n") ? 2 : 1);
     }
@@ -58,24 +65,32 @@ std::vector<CommentLine> ListCommentLines(std::string_view sql) {
   return lines;
 }
 
-std::optional<SectionMarker> ParseSectionMarker(const CommentLine& line) {
+std::optional<SectionMarker> ParseSectionMarker(const CommentLine& line, bool follows_up_marker) {
   using enum MarkerStyle;
-  static const std::regex kToolPattern(R"(^\s*--\W*?(?:migrate:|\+goose|\+migrate)\s*(up|down)\b)");
+  static const std::regex kToolPattern(
+      R"(^\s*--\W*?(?:migrate:|\+goose|\+migrate|//@)\s*(up|down|undo)\b)");
   static const std::regex kBarePattern(R"(^\s*--\W*(up|down)s?(?: +migration)?\W*$)");
   // The keyword is the first word of a line, or is in a line of at most three words.
   static const std::regex kPossiblePattern(
       R"(^[\W_]*(?:(?!(?:[a-z\d]+[\W_]+){3}[a-z\d])(?:[a-z\d]+[\W_]+){1,2})??)"
       R"((up|down|undo|roll ?back|revert)(?:s|grade)?(?![a-z\d]))");
+  static const std::regex kSentencePattern(R"(\b(down) (?:migration|section|script))");
   std::smatch match;
   const auto make_marker = [&](MarkerStyle style) {
-    return SectionMarker{line.offset, match.str(1) == "up", style, line.follows_words};
+    return SectionMarker{line.offset, match.str(1) == "up", style, line.follows_words,
+                         match.str(1) == "down"};
   };
   if (std::regex_search(line.text, match, kToolPattern)) {
     return make_marker(line.follows_token ? kPossible : kNamesTool);
   }
-  if (line.follows_token) return std::nullopt;
-  if (std::regex_search(line.text, match, kBarePattern)) return make_marker(kBare);
-  if (std::regex_search(line.text, match, kPossiblePattern)) return make_marker(kPossible);
+  if (line.follows_token && !follows_up_marker) return std::nullopt;
+  if (std::regex_search(line.text, match, kBarePattern)) {
+    return make_marker(line.follows_token || line.has_other_letters ? kPossible : kBare);
+  }
+  if (std::regex_search(line.text, match, kPossiblePattern) ||
+      std::regex_search(line.text, match, kSentencePattern)) {
+    return make_marker(kPossible);
+  }
   return std::nullopt;
 }
 
@@ -83,7 +98,8 @@ class SectionParser {
  public:
   explicit SectionParser(std::string_view sql) : sql_(sql), lines_(ListCommentLines(sql)) {
     for (const CommentLine& line : lines_) {
-      if (const std::optional<SectionMarker> marker = ParseSectionMarker(line)) {
+      if (const std::optional<SectionMarker> marker =
+              ParseSectionMarker(line, !up_markers_.empty())) {
         (marker->is_up ? up_markers_ : down_markers_).push_back(*marker);
       }
     }
@@ -125,12 +141,19 @@ class SectionParser {
     return has_up_section;
   }
 
+  bool CanBeOrdinaryComment(const SectionMarker& bare_down) const {
+    std::string_view down_sql = sql_.substr(bare_down.offset);
+    return bare_down.follows_words || ConsumeStatement(down_sql).kind == StatementKind::kInvalid ||
+           std::ranges::count(up_markers_, MarkerStyle::kBare, &SectionMarker::style) == 0;
+  }
+
   // Returns whether another reading of `marker` would select other statements than those before
   // `end`.
   bool IsAmbiguous(const SectionMarker& marker, const SectionMarker& end) const {
     if (marker.offset >= end.offset) {
-      if (end.style != MarkerStyle::kBare || marker.style != MarkerStyle::kBare) return false;
-      return HasStatementBetween(end.offset, end.follows_words ? sql_.size() : marker.offset);
+      if (end.style != MarkerStyle::kBare || !marker.has_down_keyword) return false;
+      return HasStatementBetween(end.offset,
+                                 CanBeOrdinaryComment(end) ? sql_.size() : marker.offset);
     }
     if (!HasStatementBetween(marker.offset, end.offset)) return false;
     if (marker.style == MarkerStyle::kBare) return true;

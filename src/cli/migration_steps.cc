@@ -64,13 +64,15 @@ Status MakeOrderError(const std::string& pending_id, const std::string& applied_
 // number has the same form is comparable.
 Status CheckHasNoLaterRecord(const std::string& pending_id, const MigrationRecords& other_records) {
   const std::string pending_number = ParseMigrationNumber(pending_id);
-  const auto has_same_form = [](char left, char right) { return IsDigit(left) == IsDigit(right); };
+  // The zero padding, the positions of the digits, and the character after the number.
+  const auto get_form = [](const std::string& id, const std::string& number) {
+    std::string form = id.substr(0, id.find(number) + number.size() + 1);
+    std::ranges::replace_if(form, IsDigit, number.starts_with('0') ? '0' : '1');
+    return form;
+  };
   for (const auto& [id, sql_hash] : other_records) {
     const std::string number = ParseMigrationNumber(id);
-    const bool is_hash = id.size() == sql_hash.size() &&
-                         id.find_first_not_of("0123456789abcdef") == std::string::npos;
-    if (!is_hash && std::ranges::equal(number, pending_number, has_same_form) &&
-        number > pending_number) {
+    if (get_form(id, number) == get_form(pending_id, pending_number) && number > pending_number) {
       return MakeOrderError(pending_id, id);
     }
   }

@@ -1,6 +1,7 @@
 #include "cli/script_output.h"
 
 #include "cli/terminal.h"
+#include "sql/tokenizer.h"
 
 namespace coldpage {
 namespace {
@@ -12,11 +13,12 @@ constexpr uint64_t kMaxBufferedRowBytes = kMiB;
 
 void ScriptOutput::AddRow(sqlite3_stmt* statement) {
   std::string text = printer_.FormatRow(statement);
+  // The rows of an INSERT can be read again.
+  waits_for_output_ = !TokenizeFirstStatement(sqlite3_sql(statement)).SkipToken("INSERT");
   if (sqlite3_stmt_readonly(statement) == 0 &&
       sqlite3_get_autocommit(connection_.GetHandle()) != 0) {
     returning_rows_.push_back(std::move(text));
   } else {
-    has_read_rows_ = true;
     BufferRow(std::move(text));
   }
 }
@@ -25,8 +27,8 @@ Status ScriptOutput::FinishStatement() {
   for (; !returning_rows_.empty(); returning_rows_.pop_front()) {
     BufferRow(std::move(returning_rows_.front()));
   }
-  // The next statement can delete those rows.
-  if (std::exchange(has_read_rows_, false) && !buffered_rows_.empty()) {
+  // No later statement may commit if these rows cannot be written.
+  if (std::exchange(waits_for_output_, false) && !buffered_rows_.empty()) {
     RETURN_IF_ERROR(connection_.WaitForDeferredCommits());
   }
   PrintSavedRows();

@@ -34,7 +34,7 @@ class ScriptOutput {
   std::deque<BufferedRow> buffered_rows_;
   uint64_t buffered_bytes_ = 0;
   bool has_printed_rows_ = false;
-  bool has_read_rows_ = false;  // The running statement has rows that need no commit of its own.
+  bool waits_for_output_ = false;
 };
 
 }  // namespace coldpage

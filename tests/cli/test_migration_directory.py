@@ -71,6 +71,7 @@ def test_restored_and_new_databases_get_missing_migrations(programs: Programs,
      ["migration_lock.toml", "0_init/down.sql"]),
     (["2030-01-31-120000_z/up.sql", "2030-02-01-090000_a/up.sql"], []),
     (["1_a.up.sql", "2_b_up.sql", "3.do.c.sql"], ["1_a.down.sql", "2_b_down.sql", "3.undo.c.sql"]),
+    (["1_follow_up.sql"], ["1_follow_up_rollback.sql"]),
     (["V1__z.sql", "V1.2__y.sql", "V1_10__x.sql", "V2__w.sql"], ["U2__w.sql"])])
 def test_directory_layout(migrations: Migrations, names: list[str],
                           omitted_names: list[str]) -> None:
@@ -110,6 +111,13 @@ def test_drizzle_journal_selects_and_orders_files(migrations: Migrations) -> Non
     ("2_b.sql", "-- 2 up\n-- 2 down\nDROP TABLE log", "line 2 may start"),
     ("2_b.sql", "-- Up\nSELECT 1;\n-- It is rounded\n-- down.\nSELECT 2", "line 4 may start"),
     ("2_b.sql", "-- Up\nSELECT 1;\n-- down\nSELECT 2;\n-- Down\nSELECT 3", "line 5 may start"),
+    ("2_b.sql", "-- +goose Up\nSELECT 1;\n-- downs\nSELECT 2", "line 3 may start"),
+    ("2_b.sql", "-- 重置 up\nSELECT 1;\n-- 重置 down\nSELECT 2", "line 3 may start"),
+    ("2_b.sql", "-- Up\nSELECT 1;\n-- downs\nSELECT 2;\n-- Down (no backup)", "line 5 may start"),
+    ("2_b.sql", "-- Up\nDELETE FROM log\n-- downs\nWHERE 0", "line 3 may start"),
+    ("2_b.sql", "-- Up\nSELECT 1;-- Down\nDROP TABLE log", "line 2 may start"),
+    ("2_b.sql", "SELECT 1;\n-- Write your down migration here\nDROP TABLE log", "line 2 may"),
+    ("1_thumbs_down.sql", "", "have the same number"),
     ("V2__b.sql", "INSERT INTO log VALUES ('${host}')", "line 1 has a placeholder"),
     ("2_b.sql", "SELECT 1\u00a0+ 1", "U+00A0"),
     ("2_b_down.sql", "", "rename it to 2_b_down.up.sql"),
@@ -234,6 +242,14 @@ def test_later_migration_without_file_is_noticed(migrations: Migrations) -> None
     (migrations.directory / "3_c.sql").unlink()
     migrations.add_files("2_b.sql")
     assert "2_b is pending, but the later 3_c" in migrations.run_command(exit_code=1).stderr
+
+
+def test_script_id_has_no_position(programs: Programs, migrations: Migrations) -> None:
+    programs.run_command("sql", "--all", make_log_sql(1), "--migration-id", "2030_backfill")
+    migrations.add_files("0002_b.sql")
+    migrations.write_file("0003_c.sql", "-- //@UNDO\nDROP TABLE log")
+    migrations.run_command()
+    assert migrations.read_log() == ["1", "0002_b.sql"]
 
 
 def test_baseline_does_not_hide_lost_ids(programs: Programs, migrations: Migrations) -> None:
