@@ -4,6 +4,7 @@
 #include <set>
 
 #include "btree/error_recording_source.h"
+#include "btree/pointer_map.h"
 #include "btree/tree.h"
 
 namespace coldpage {
@@ -69,12 +70,14 @@ Status CheckRowidOrder(PageSource& pages, std::span<const PageNumber> changed_pa
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   RowidOrderChecker checker(pages, header.usable_size, changed_pages);
   std::set<PageNumber> unordered_pages;
+  const std::vector<PageNumber> map_pages = ListPointerMapPages(header, pages.GetPageCount());
   for (const PageNumber page_number : changed_pages) {
+    if (std::ranges::binary_search(map_pages, page_number)) continue;
     ASSIGN_OR_RETURN(const bool is_ordered, checker.IsOrdered(page_number));
     if (!is_ordered) unordered_pages.insert(page_number);
   }
   if (unordered_pages.empty()) return {};
-  // Free pages and pointer map pages can look like table pages.
+  // A free page can keep its old cells.
   const auto find_table = [&](PageSource& source) {
     return FindOwningTable(source, header, unordered_pages);
   };

@@ -426,3 +426,18 @@ def test_export_names_version_dependent_indexes(programs: Programs, tmp_path: Pa
     programs.create_database("plain", "CREATE VIRTUAL TABLE notes USING fts5(body)")
     warnings = programs.run_command("export", "--all", tmp_path / "exported").stderr
     assert 'index "i"' in warnings and 'FTS5 table "notes"' in warnings and "plain" not in warnings
+
+
+@needs_old_host
+@pytest.mark.parametrize("module", ["fts4", "fts5"])
+@pytest.mark.parametrize("max_id, message", [(2, "it was rebuilt"), (1, "index its rows again")])
+def test_import_rebuilds_only_complete_full_text_index(programs: Programs, tmp_path: Path,
+                                                       module: str, max_id: int,
+                                                       message: str) -> None:
+    path = create_sqlite_file(tmp_path / "source.db", f"""{TABLE_SQL});
+        CREATE VIRTUAL TABLE search USING {module}(price, note, content='t');
+        INSERT INTO t VALUES (1, 0.1 + 0.2, 'red'), (2, 5, 'red');
+        INSERT INTO search(rowid, price, note) SELECT * FROM t WHERE id <= {max_id}""")
+    assert message in programs.run_command("import", path, "tenant").stderr
+    count_sql = "SELECT count(*) FROM search WHERE search MATCH 'red'"
+    assert programs.run_sql("tenant", count_sql) == str(max_id)
