@@ -17,3 +17,7 @@ A carriage return at a line's end is still lost by the shell in a quoted name, i
 a virtual table's arguments, where SQL allows no expression. A value must fit in a stream's memory.
 
 **Cost:** two more statements for each dump. The text of an escaped definition differs from the original.
+
+A model testing this fix found `dump_escape_changes_names`: the escapes also replaced single-quoted names, and a `/` that
+was not alone on its line. They now apply only where an expression is expected, and to a lone `/`.
+`test_dump_escape_changes_names` shows it.

@@ -35,6 +35,20 @@ bool CanQuoteText(std::string_view text) {
          simdjson::validate_utf8(text.data(), text.size());
 }
 
+// SQLite also accepts a string as a name, which no expression can replace.
+bool PrecedesExpression(const SqlToken& token, bool is_in_column_list) {
+  if (token.MatchesAny({"(", ","})) return !is_in_column_list;
+  if (token.kind == SqlTokenKind::kOperator) return !token.MatchesAny({")", "."});
+  return token.MatchesAny(
+      {"DEFAULT", "SELECT", "WHEN", "THEN", "ELSE", "IS", "NOT", "LIKE", "GLOB"});
+}
+
+bool IsRestOfLineBlank(const SqlTokenizer& tokenizer) {
+  const std::string_view separator(tokenizer.GetRemainingText().begin(),
+                                   tokenizer.PeekToken().text.begin());
+  return separator.find('\n') != std::string_view::npos;
+}
+
 // Returns an equivalent of `sql` that the shell reads unchanged. It takes "/" or "go" alone on a
 // line as a semicolon.
 std::string EscapeForShell(std::string_view sql) {
@@ -42,14 +56,22 @@ std::string EscapeForShell(std::string_view sql) {
   SqlTokenizer tokenizer(sql);
   const char* previous_end = sql.data();
   bool is_in_raise = false;  // Older versions of SQLite accept only a literal there.
-  while (const SqlToken token = tokenizer.ReadToken()) {
+  int depth = 0;
+  bool is_in_body = false;  // Of a view or trigger.
+  for (SqlToken previous, token = tokenizer.ReadToken(); token;
+       previous = std::exchange(token, tokenizer.ReadToken())) {
+    depth += int{token.Matches("(")} - int{token.Matches(")")};
+    is_in_body |= depth == 0 && token.MatchesAny({"AS", "BEGIN"});
     const std::string_view separator(previous_end, token.text.begin());
     previous_end = token.text.end();
     escaped += separator;
-    if (token.MatchesAny({"/", "go"}) && separator.find('\n') != std::string_view::npos)
+    if (token.MatchesAny({"/", "go"}) && separator.find('\n') != std::string_view::npos &&
+        IsRestOfLineBlank(tokenizer)) {
       escaped += "/**/";
+    }
     is_in_raise = token.Matches("RAISE") || (is_in_raise && !token.Matches(")"));
     if (token.kind == SqlTokenKind::kString && !is_in_raise &&
+        PrecedesExpression(previous, depth == 1 && !is_in_body) &&
         token.text.find("\r\n") != std::string_view::npos) {
       std::string marker = "\\r0;";
       for (int number = 1; token.text.find(marker) != std::string_view::npos; ++number) {
