@@ -6,6 +6,7 @@
 #include "db/catalog.h"
 #include "db/cleanup_markers.h"
 #include "db/exclusive_write.h"
+#include "db/import_record.h"
 #include "db/manifest_times.h"
 #include "db/page_checksums.h"
 #include "db/references.h"
@@ -300,7 +301,9 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
                    database_.GetReader().GetLoader().LoadSnapshot(
                        manifest_.content(), {.priority = Priority::kBackground}));
   std::set<std::string> used_keys;
-  if (IsUnchangedSinceImport(manifest_)) used_keys.insert(GetPageChecksumKey(name));
+  if (IsUnchangedSinceImport(manifest_)) {
+    used_keys = {GetPageChecksumKey(name), GetImportRecordKey(name)};
+  }
   for (const SectionInfo& section : snapshot->OpenJoinIndex()->ListSections()) {
     if (!section.is_embedded) used_keys.insert(GetSectionKey(name, section.name));
   }

@@ -7,11 +7,13 @@
 //     file.
 //  2. The changed pages are one commit. It also starts a lineage, because a file's change counter
 //     and schema cookie can repeat for other pages, and its text encoding can change.
-//  3. An update of an unchanged file writes nothing to the database, and does not disturb its
-//  owner.
+//  3. The import record is read before the file, and replaced conditionally before the update
+//     publishes or succeeds. An update of an unchanged file therefore knows whether an earlier one
+//     can still publish. Only then does it write the manifest, which fences that update.
 //  4. A short upload overlaps the owner's release, which keeps the epoch. Its objects are named for
 //     the next epoch, and are published only by the takeover that starts that epoch.
 
+#include "db/import_record.h"
 #include "db/transfer.h"
 #include "fleet/size_code.h"
 
@@ -68,20 +70,31 @@ class DatabaseUpdate {
   // Returns whether the database changed.
   Result<bool> Run(const std::string& file_path) {
     // Most files of a batch are unchanged, and need only the manifest.
-    if (options_.stores_size_class) RequestHints();
+    if (options_.stores_size_class) {
+      RequestHints();
+      RequestImportRecord(context_.scheduler, database_.GetName(), record_reply_);
+    }
     ASSIGN_OR_RETURN(const ManifestPointer stored, database_.GetReader().GetTracker().Refresh());
     base_ = stored->manifest;
     const bool is_new = base_.state() != Manifest::LIVE && !IsDeletedAndNotReplaced(base_);
     const Status updatable = CheckIsUpdatable(base_, file_path);
     if (!is_new && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
     const ImportSource& source = base_.import_source();
-    if (updatable.ok() && source.metadata_hash() != 0 &&
-        source.metadata_hash() == options_.file_metadata_hash) {
-      return false;
+    if (updatable.ok()) {
+      if (HasFileMetadata(source.metadata_hash())) return false;
+      if (!options_.stores_size_class) {
+        RequestImportRecord(context_.scheduler, database_.GetName(), record_reply_);
+      }
+      ASSIGN_OR_RETURN(record_, DecodeImportRecord(record_reply_.WaitForValue(), base_.state_id()));
+      if (!record_->has_changes && HasFileMetadata(record_->metadata_hash)) return false;
     }
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
-    if (updatable.ok() && source.page_checksum() == file_.source.page_checksum()) return false;
     if (file_.pages->GetPageCount() == 0) RETURN_IF_ERROR(CheckHasNoPages(base_));
+    if (record_) {
+      const bool has_changes = source.page_checksum() != file_.source.page_checksum();
+      RETURN_IF_ERROR(RecordComparison(*record_, has_changes));
+      if (!has_changes) return false;
+    }
     if (!is_new) {
       file_.source.set_required_path_hash(options_.should_overwrite ? HashFilePath(file_path)
                                                                     : source.required_path_hash());
@@ -93,6 +106,8 @@ class DatabaseUpdate {
     RETURN_IF_ERROR(ShouldPackAllPages()
                         ? ReplaceWithFile(database_, check_base_, std::move(file_), options_)
                         : CommitChangedPages());
+    // A concurrent update can have created the record, and the next one does if it is missing.
+    if (is_new) std::ignore = ReplaceImportRecord(context_.scheduler, database_.GetName(), {});
     return true;
   }
 
@@ -118,14 +133,42 @@ class DatabaseUpdate {
     RequestPageChecksums(context_.scheduler, database_.GetName(), checksum_reply_);
   }
 
+  bool HasFileMetadata(uint64_t metadata_hash) const {
+    return metadata_hash != 0 && metadata_hash == options_.file_metadata_hash;
+  }
+
+  Status RecordComparison(ImportRecord record, bool has_changes) {
+    RETURN_IF_ERROR(context_.probe.WaitForResult());
+    if (record.has_changes && !has_changes) RETURN_IF_ERROR(FenceEarlierUpdates());
+    record.has_changes = has_changes;
+    record.metadata_hash = options_.file_metadata_hash;
+    return ReplaceImportRecord(context_.scheduler, database_.GetName(), record);
+  }
+
+  // Their `check_base_` fails for a new `metadata_hash`. A random one matches no file.
+  Status FenceEarlierUpdates() {
+    const auto edit = [hash = context_.runtime.GenerateRandom()](Manifest& next) {
+      next.mutable_import_source()->set_metadata_hash(hash);
+    };
+    return RunValidatedExclusiveWrite(database_, true, check_base_, [&](WriteAccess& access) {
+      return access.queue->Publish({.edit = edit, .is_final = true}).status();
+    });
+  }
+
   Status ReadFileAndBase(const std::string& file_path) {
-    const size_t task_count = base_.content().page_count() == 0 ? 1 : 2;
-    if (task_count > 1) RequestHints();
+    const bool has_base_pages = base_.content().page_count() != 0;
+    const size_t task_count = has_base_pages || record_ ? 3 : 1;
+    if (has_base_pages) RequestHints();
     return RunInParallel(context_.runtime, task_count, task_count, [&](size_t index) -> Status {
       if (index == 0) {
         ASSIGN_OR_RETURN(
             file_, ImportFile::Open(context_, file_path, options_, /*can_block_writers=*/false));
-      } else {
+      } else if (index == 1 && record_) {
+        // The record can belong to a later state, and must then stay.
+        ASSIGN_OR_RETURN(const ManifestPointer stored,
+                         database_.GetReader().GetTracker().Refresh());
+        return check_base_(stored->manifest);
+      } else if (index == 2 && has_base_pages) {
         ASSIGN_OR_RETURN(base_snapshot_,
                          loader_.LoadSnapshot(base_.content(), GetTransferContext()));
         base_checksums_ = DecodePageChecksums(checksum_reply_.WaitForValue(), base_);
@@ -156,10 +199,12 @@ class DatabaseUpdate {
 
   uint64_t GetChangedBytes() const { return changed_pages_.size() * file_.pages->GetPageSize(); }
 
-  // The compaction after such a commit would upload the whole database again.
+  // The compaction after such a commit would upload the whole database again. But compactions share
+  // their grace periods, while each replacement adds one, and their number is limited.
   bool ShouldPackAllPages() const {
     return !HasComparablePages() ||
-           (changed_pages_.size() > file_.pages->GetPageCount() / 2 &&
+           (base_.grace_periods_size() < kMaxGracePeriodCount / 4 &&
+            changed_pages_.size() > file_.pages->GetPageCount() / 2 &&
             GetChangedBytes() > context_.options.pack_limits.max_inline_commit_bytes);
   }
 
@@ -278,12 +323,17 @@ class DatabaseUpdate {
   SnapshotLoader& loader_ = database_.GetReader().GetLoader();
   Maintenance& maintenance_ = database_.GetMaintenance();
   const ManifestCheck check_base_ = [this](const Manifest& manifest) {
-    if (manifest.state_id() == base_.state_id()) return Status();
+    if (manifest.state_id() == base_.state_id() &&
+        manifest.import_source().metadata_hash() == base_.import_source().metadata_hash()) {
+      return Status();
+    }
     return Status(StatusCode::kStaleSnapshot, "the database changed during the update");
   };
   Manifest base_;
   bool has_requested_hints_ = false;
   const Future<Result<StoreResponse>> checksum_reply_{context_.runtime};
+  const Future<Result<StoreResponse>> record_reply_{context_.runtime};
+  std::optional<ImportRecord> record_;  // Set if an update can find the file unchanged.
   ImportFile file_;
   std::shared_ptr<Snapshot> base_snapshot_;  // Null if the base has no pages.
   Result<std::shared_ptr<Snapshot>> updated_snapshot_ = nullptr;

@@ -1,6 +1,7 @@
 """Imports and exports beside other commands and users."""
 
 import os
+import signal
 
 import pytest
 
@@ -21,6 +22,24 @@ def test_first_update_keeps_concurrent_import(deployment: Deployment) -> None:
         deployment.run_command("import", new_path, "acme", "--force")
     update.wait()
     assert deployment.run_sql("acme", "SELECT x FROM t") == "new"
+
+
+@pytest.mark.parametrize("journal_mode, row_count", [("DELETE", 1), ("WAL", 1), ("WAL", 1000)])
+def test_late_update_after_last_pass(deployment: Deployment, journal_mode: str,
+                                     row_count: int) -> None:
+    path = deployment.import_database("acme", f"""
+        PRAGMA journal_mode = {journal_mode}; CREATE TABLE t(state, padding);
+        INSERT INTO t VALUES {", ".join(["('open', zeroblob(200))"] * row_count)}""")
+    deployment.create_file("acme.db", "UPDATE t SET state = 'paid'")
+    with deployment.rig.inject_fault("error", method="PUT", key="*/manifest"):
+        earlier_update = deployment.start_command("import", path, "acme", "--update")
+        wait_for_fault_hit(deployment)
+        earlier_update.send_signal(signal.SIGSTOP)
+    deployment.create_file("acme.db", "UPDATE t SET state = 'open'")
+    deployment.run_command("import", path, "acme", "--update")
+    earlier_update.send_signal(signal.SIGCONT)
+    earlier_update.wait()
+    assert deployment.run_sql("acme", "SELECT DISTINCT state FROM t") == "open"
 
 
 def test_permanent_failure_sets_exit_code(deployment: Deployment) -> None:

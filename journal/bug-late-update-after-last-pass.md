@@ -1,0 +1,25 @@
+# An earlier update published older rows after the last pass
+
+**Found by:** models testing the operator's tools and the cutover. Reports: `late_update_after_last_pass`,
+`cutover/unchanged_file_read_again`.
+
+**Symptom:** A pass read a changed file, and its manifest write was delayed. The application undid the change, the last
+pass exited with 0, and the delayed write was then saved. Also, after a checkpoint, every pass read the whole unchanged file.
+
+**Cause:** A pass that read the file and found it unchanged stored nothing. So it fenced no earlier pass, and later
+passes did not learn the file's new metadata.
+
+**Fix:** Every pass that reads the file reads the import record (`sections/import`) before, and replaces it conditionally
+afterwards. The record says whether the file differed. A pass that finds the file unchanged after such a record fences the
+earlier pass with a manifest write that changes no page. The record also holds the file's metadata hash.
+
+**Failed or rejected attempts:** Writing the manifest in every such pass is simpler, but takes a version number for an
+unchanged file. Rewriting it under the same version number would leave nodes with an ETag that they never refresh. The file's
+change counter cannot tell an undone change from a checkpoint in WAL mode.
+
+**Cost:** One GET, one PUT and one conditional manifest read more for each file that is read: one more round for one file, two in a
+directory pass. A file whose metadata changed without a page costs a read of the record besides that of the manifest.
+The cleanup of earlier releases deletes a record that is over 10 minutes old, so a pass that is delayed longer beside
+them is not fenced. Neither is a pass of an earlier release.
+
+**Tests:** `test_late_update_after_last_pass` and `test_unchanged_file_read_again` in tests/regressions.
