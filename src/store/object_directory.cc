@@ -9,6 +9,7 @@
 #include <array>
 
 #include "store/object_semantics.h"
+#include "util/checksum.h"
 #include "util/file_descriptor.h"
 
 namespace coldpage {
@@ -20,7 +21,7 @@ constexpr std::string_view kStagingDirectoryName = ".staging";
 // The writer of a staged file with this extension locks it from before its first byte.
 constexpr const char* kLockedFileExtension = ".locked";
 constexpr auto kAbandonedFileAge = std::chrono::hours(24);
-// The lock is held for microseconds, unless its holder is suspended.
+// A change takes microseconds, unless its process is suspended.
 constexpr auto kLockTimeout = std::chrono::seconds(2);
 constexpr auto kLockRetryInterval = std::chrono::microseconds(200);
 // The kernel dates files with a clock that advances once for each timer interrupt.
@@ -120,25 +121,115 @@ bool HasWriterEnded(const fs::path& staged_path, uint64_t file_size) {
          flock(OpenFile(staged_path, O_RDONLY | O_NONBLOCK).get(), LOCK_SH | LOCK_NB) == 0;
 }
 
-// Runs `operation` while no other thread or process changes an entry of the directory `path`.
-Status RunWithDirectoryLock(const fs::path& path, const std::function<Status()>& operation) {
-  const FileDescriptor directory = OpenFile(path, O_RDONLY | O_DIRECTORY);
-  if (!directory.IsOpen()) return MakeFileError("open", path);
-  Runtime& runtime = GetSystemRuntime();
-  const TimePoint deadline = runtime.GetTime() + kLockTimeout;
-  while (flock(directory.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK && errno != EINTR) return MakeFileError("lock", path);
-    if (runtime.GetTime() > deadline) {
-      return MakeError(StatusCode::kUnavailable, "another process holds the lock on {}",
-                       path.native());
-    }
-    runtime.SleepFor(kLockRetryInterval);
+// Orders the changes of one object without a lock, which a paused process would keep.
+//
+// Invariants:
+//  1. A writer gives its staged file a pending name, cancels the other pending files of the object
+//     by renaming them back, checks its condition, and renames its pending file to the object. That
+//     fails if it was cancelled. Of two overlapping writers, at least one sees the other's file.
+//  2. A delete locks the object's byte of the directory before it cancels the pending files. No
+//     writer checks its condition while that byte is locked.
+//  3. Both hold a shared flock on the directory, which earlier releases lock exclusively.
+class ObjectChange {
+ public:
+  ObjectChange(const fs::path& root_path, const std::string& key)
+      : path_(root_path / key),
+        staging_path_(root_path / kStagingDirectoryName),
+        key_hash_(static_cast<off_t>(ComputeChecksum(key) >> 2)),
+        pending_prefix_(fmt::format("{:x}-", key_hash_)),
+        directory_(OpenFile(path_.parent_path(), O_RDONLY | O_DIRECTORY)) {}
+
+  // Closing would not release the locks while a forked child has a copy of the descriptor.
+  ~ObjectChange() {
+    ControlDeleteLock(F_OFD_SETLK, F_UNLCK);
+    flock(directory_.get(), LOCK_UN);
   }
-  Status status = operation();
-  // Closing would not release the lock while a forked child has a copy of the descriptor.
-  flock(directory.get(), LOCK_UN);
-  return status;
-}
+
+  Status ReplaceObject(const fs::path& staged_path,
+                       const std::function<Status()>& check_condition) {
+    RETURN_IF_ERROR(LockDirectory());
+    const fs::path pending_path =
+        staging_path_ / (pending_prefix_ + staged_path.filename().native());
+    Status status;
+    while (status.ok()) {
+      if (rename(staged_path.c_str(), pending_path.c_str()) != 0)
+        return MakeFileError("write", path_);
+      status = WaitForDeletes();
+      if (status.ok()) status = CancelPendingFiles(pending_path);
+      if (status.ok()) status = check_condition();
+      if (!status.ok() || rename(pending_path.c_str(), path_.c_str()) == 0) break;
+      status = errno == ENOENT ? WaitBeforeRetry() : MakeFileError("write", path_);
+    }
+    unlink(pending_path.c_str());
+    return status;
+  }
+
+  Status RemoveObject() {
+    RETURN_IF_ERROR(LockDirectory());
+    if (ControlDeleteLock(F_OFD_SETLK, F_RDLCK) < 0) return MakeFileError("lock", path_);
+    RETURN_IF_ERROR(CancelPendingFiles({}));
+    return unlink(path_.c_str()) == 0 || errno == ENOENT ? Status()
+                                                         : MakeFileError("delete", path_);
+  }
+
+ private:
+  // Returns the resulting lock type, or -1.
+  int ControlDeleteLock(int command, short type) const {
+    struct flock range = {.l_type = type, .l_whence = SEEK_SET, .l_start = key_hash_, .l_len = 1};
+    return fcntl(directory_.get(), command, &range) == 0 ? range.l_type : -1;
+  }
+
+  // The delay is random, because two writers can cancel each other.
+  Status WaitBeforeRetry() {
+    if (runtime_.GetTime() > deadline_) {
+      return MakeError(StatusCode::kUnavailable, "another process is changing {}", path_.native());
+    }
+    const Duration max_delay = ++retry_count_ * kLockRetryInterval;
+    runtime_.SleepFor(Duration(runtime_.GenerateRandom() % max_delay.count()));
+    return {};
+  }
+
+  Status LockDirectory() {
+    if (!directory_.IsOpen()) return MakeFileError("open", path_.parent_path());
+    while (flock(directory_.get(), LOCK_SH | LOCK_NB) != 0) {
+      if (errno != EWOULDBLOCK && errno != EINTR) return MakeFileError("lock", path_.parent_path());
+      RETURN_IF_ERROR(WaitBeforeRetry());
+    }
+    return {};
+  }
+
+  Status WaitForDeletes() {
+    for (;;) {
+      const int type = ControlDeleteLock(F_OFD_GETLK, F_WRLCK);
+      if (type == F_UNLCK) return {};
+      RETURN_IF_ERROR(type < 0 ? MakeFileError("lock", path_) : WaitBeforeRetry());
+    }
+  }
+
+  Status CancelPendingFiles(const fs::path& own_path) const {
+    std::error_code error;
+    for (fs::directory_iterator entry(staging_path_, error), end; !error && entry != end;
+         entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      if (!name.starts_with(pending_prefix_) || entry->path() == own_path) continue;
+      const fs::path staged_path = staging_path_ / name.substr(pending_prefix_.size());
+      if (rename(entry->path().c_str(), staged_path.c_str()) != 0 && errno != ENOENT) {
+        return MakeFileError("rename", entry->path());
+      }
+    }
+    errno = error.value();
+    return !error || errno == ENOENT ? Status() : MakeFileError("list", staging_path_);
+  }
+
+  Runtime& runtime_ = GetSystemRuntime();
+  const TimePoint deadline_ = runtime_.GetTime() + kLockTimeout;
+  const fs::path path_;
+  const fs::path staging_path_;
+  const off_t key_hash_;
+  const std::string pending_prefix_;
+  const FileDescriptor directory_;
+  int retry_count_ = 0;
+};
 
 // Returns the sorted keys of the entries of a directory, with a "/" after those of directories.
 Result<std::vector<std::string>> ReadEntryKeys(const fs::path& path,
@@ -240,13 +331,13 @@ Status ObjectDirectory::PublishFile(const StoreRequest& request,
   const fs::path path = root_path_ / request.key;
   RETURN_IF_ERROR(CreateDirectories(path.parent_path()));
   bool is_new_object = false;
-  Status outcome = RunWithDirectoryLock(path.parent_path(), [&]() -> Status {
-    const Result<ListedObject> current = ReadMetadata(path);
-    is_new_object = current.status().code() == StatusCode::kNotFound;
-    if (!is_new_object) RETURN_IF_ERROR(current);
-    RETURN_IF_ERROR(CheckWriteConditions(request, is_new_object ? "" : current->etag));
-    return rename(staged_path.c_str(), path.c_str()) == 0 ? Status() : MakeFileError("write", path);
-  });
+  Status outcome =
+      ObjectChange(root_path_, request.key).ReplaceObject(staged_path, [&]() -> Status {
+        const Result<ListedObject> current = ReadMetadata(path);
+        is_new_object = current.status().code() == StatusCode::kNotFound;
+        if (!is_new_object) RETURN_IF_ERROR(current);
+        return CheckWriteConditions(request, is_new_object ? "" : current->etag);
+      });
   // The refusal of a repeated write tells its sender to look for the first copy, so that must be
   // durable.
   const bool is_refused = outcome.code() == StatusCode::kPreconditionFailed;
@@ -264,9 +355,7 @@ Status ObjectDirectory::PublishFile(const StoreRequest& request,
 Status ObjectDirectory::DeleteObject(const std::string& key) const {
   const fs::path path = root_path_ / key;
   if (ReadMetadata(path).status().code() == StatusCode::kNotFound) return {};
-  RETURN_IF_ERROR(RunWithDirectoryLock(path.parent_path(), [&] {
-    return unlink(path.c_str()) == 0 || errno == ENOENT ? Status() : MakeFileError("delete", path);
-  }));
+  RETURN_IF_ERROR(ObjectChange(root_path_, key).RemoveObject());
   const Status status = SyncDirectory(path.parent_path());
   return status.ok() ? status : Status(StatusCode::kUnavailable, status.message());
 }

@@ -13,7 +13,7 @@ class ListPageBuilder;
 //
 // The object KEY is the file ROOT/KEY: a 16-byte random ETag, then the body. A file is complete and
 // synced before it gets its name, and never changes, so reads take no lock and a copy is a hard
-// link. Writers check their condition and rename while they hold a flock on the file's directory.
+// link. A paused writer blocks no other one; see ObjectChange.
 // A key cannot be both an object and a directory of other keys.
 class ObjectDirectory {
  public:

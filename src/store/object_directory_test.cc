@@ -52,6 +52,23 @@ TEST(ObjectDirectoryDeathTest, ProcessesLoseNoConditionalUpdate) {
   EXPECT_TRUE(fs::is_empty(directory.GetPath("store/.staging")));
 }
 
+TEST(ObjectDirectoryTest, ConditionalWriteNeverUndoesConcurrentDelete) {
+  const TemporaryDirectory directory;
+  const ObjectDirectory objects(directory.GetPath());
+  for (int round = 0; round < 100; ++round) {
+    const StoreResponse stored = GetValueOrThrow(objects.ApplyRequest(MakePutRequest("key", "a")));
+    ASSERT_OK(RunInParallel(GetSystemRuntime(), 2, 2, [&](size_t index) {
+      if (index == 0) {
+        std::ignore = objects.ApplyRequest(MakePutRequest("key", "b", stored.etag));
+        return Status();
+      }
+      GetSystemRuntime().SleepFor(round * std::chrono::microseconds(10));
+      return objects.ApplyRequest({.method = StoreMethod::kDelete, .key = "key"}).status();
+    }));
+    EXPECT_STATUS(objects.ApplyRequest({.key = "key"}), kNotFound);
+  }
+}
+
 TEST(ObjectDirectoryTest, CreatesPrivateFilesAndCopiesByLink) {
   const TemporaryDirectory directory;
   const ObjectDirectory objects(directory.GetPath("parent/store"));
