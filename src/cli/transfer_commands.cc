@@ -8,6 +8,7 @@
 #include "db/import_source.h"
 #include "db/memory_pool.h"
 #include "db/recovery.h"
+#include "pack/scratch_directory.h"
 
 namespace coldpage {
 namespace {
@@ -49,6 +50,7 @@ Status RunImport(const CommandLine& command_line, const TransferArguments& argum
                      "expected 'import FILE NAME' or 'import DIRECTORY', but {} is {} directory",
                      arguments.path, is_directory ? "a" : "not a");
   }
+  RemoveScratchDirectoriesOnTermination();
   MemoryPool file_copy_memory(GetSystemRuntime(), kFileCopyMemoryBytes);
   TransferOptions options = arguments.options;
   options.file_copy_memory = &file_copy_memory;

@@ -13,6 +13,7 @@
 
 #include "btree/database_header.h"
 #include "btree/sqlite_coding.h"
+#include "pack/scratch_directory.h"
 #include "pack/sqlite_file_reader.h"
 #include "pack/sqlite_locks.h"
 #include "pack/unlocked_copy.h"
@@ -27,31 +28,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kLockTimeout(10'000);
-
-// A private directory that is removed on destruction. An open file outlives it.
-class ScratchDirectory {
- public:
-  ScratchDirectory() = default;
-  ScratchDirectory(const ScratchDirectory&) = delete;
-  ScratchDirectory& operator=(const ScratchDirectory&) = delete;
-  ~ScratchDirectory() {
-    std::error_code ignored;
-    if (!path_.empty()) fs::remove_all(path_, ignored);
-  }
-
-  // Returns the path of a database file inside the new directory.
-  Result<std::string> Create() {
-    std::error_code error;
-    std::string path = fs::temp_directory_path(error) / "coldpage-import-XXXXXX";
-    if (error) return MakeError(StatusCode::kIoError, "TMPDIR: {}", error.message());
-    if (mkdtemp(path.data()) == nullptr) return MakeErrnoError(fmt::format("create {}", path));
-    path_ = path;
-    return path + "/copy.db";
-  }
-
- private:
-  std::string path_;
-};
 
 Status WaitForSharedLock(const FileDescriptor& file) {
   Runtime& runtime = GetSystemRuntime();
