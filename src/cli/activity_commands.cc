@@ -1,3 +1,5 @@
+#include <csignal>
+
 #include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
@@ -32,6 +34,15 @@ Result<std::vector<Member>> ListRunningNodes(Engine& engine) {
   return members;
 }
 
+// A TLS write to a closed connection raises SIGPIPE. A closed standard output must still do so.
+template <typename Function>
+auto CallIgnoringSigpipe(const Function& function) {
+  const auto previous_handler = signal(SIGPIPE, SIG_IGN);
+  auto result = function();
+  signal(SIGPIPE, previous_handler);
+  return result;
+}
+
 Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArguments& arguments) {
   if (arguments.selects_all != arguments.database_name.empty()) {
     return {StatusCode::kInvalidArgument, "expected 'usage NAME' or 'usage --all'"};
@@ -39,8 +50,10 @@ Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArgum
   if (!arguments.selects_all) RETURN_IF_ERROR(ValidateDatabaseName(arguments.database_name));
   ASSIGN_OR_RETURN(const UsageRange range, ParseUsageRange(arguments.from_text, arguments.to_text,
                                                            engine.GetRuntime().GetWallTime()));
-  ASSIGN_OR_RETURN(auto totals,
-                   activity.CollectUsage(engine.GetScheduler(), arguments.database_name, range));
+  ASSIGN_OR_RETURN(auto totals, CallIgnoringSigpipe([&] {
+                     return activity.CollectUsage(engine.GetScheduler(), arguments.database_name,
+                                                  range);
+                   }));
   const auto format_usage = [&](const std::string& name) -> Result<std::string> {
     ASSIGN_OR_RETURN(const auto report, DescribeUsage(engine, name, range, totals.at(name)));
     if (arguments.prints_json) return FormatJson(report);
@@ -80,9 +93,10 @@ Status PrintUsage(Engine& engine, ClusterActivity& activity, const ActivityArgum
 
 Status ListOrCancelQueries(Engine&, ClusterActivity& activity, const ActivityArguments& arguments) {
   if (!arguments.cancelled_query_id.empty()) {
-    return activity.CancelQuery(arguments.cancelled_query_id);
+    return CallIgnoringSigpipe([&] { return activity.CancelQuery(arguments.cancelled_query_id); });
   }
-  ASSIGN_OR_RETURN(const nlohmann::ordered_json queries, activity.ListQueries());
+  ASSIGN_OR_RETURN(const nlohmann::ordered_json queries,
+                   CallIgnoringSigpipe([&] { return activity.ListQueries(); }));
   if (arguments.prints_json) {
     PrintLine("{}", FormatJson(queries));
     return {};

@@ -91,6 +91,12 @@ Result<TlsContext> CreateClientTlsContext(const std::string& ca_file,
   return TlsContext(client, context);
 }
 
+Result<TlsContext> CreateClientTlsContext(const std::string& ca_file) {
+  ASSIGN_OR_RETURN(TlsContext context, CreateClientTlsContext(ca_file, ""));
+  if (ca_file.empty()) SSL_CTX_set_default_verify_file(context.get());
+  return context;
+}
+
 Status AddCertificateAuthorities(const TlsContext& context, const std::string& ca_file) {
   if (SSL_CTX_load_verify_file(context.get(), ca_file.c_str()) == 1) return {};
   return MakeTlsError(fmt::format("load certificate authorities {:?}", ca_file));

@@ -20,7 +20,9 @@ Status AddCertificateAuthorities(const TlsContext& context, const std::string& c
 // Verifies servers against `ca_file`, or if it is empty against the certificates by hashed name in
 // `ca_directory`, or else in the system's directory.
 Result<TlsContext> CreateClientTlsContext(const std::string& ca_file,
-                                          const std::string& ca_directory = "");
+                                          const std::string& ca_directory);
+// Verifies servers against `ca_file`, or if it is empty against the system's directory and bundle.
+Result<TlsContext> CreateClientTlsContext(const std::string& ca_file);
 
 // Offers the last session that the client context of `tls` received from the server `session_key`,
 // and saves those of `tls` under that key. The context and the key must outlive `tls`. A resumed
