@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "db/references.h"
+#include "util/cancellable_wait.h"
 #include "util/checksum.h"
 #include "util/exceptions.h"
 
@@ -112,6 +113,7 @@ Result<DatabaseVersion> VersionReader::ReadValidated(const ReadOptions& options,
   if (is_cold) candidate = LoadHintSnapshot(options, read, is_cold_load && !preloaded);
   const bool is_prefetched = candidate && options.prefetch && !read.manifest.IsReady();
   if (is_prefetched) options.prefetch(candidate);
+  RETURN_IF_ERROR(WaitUnlessCancelled(engine_.runtime, read.manifest));
   const Result<ManifestPointer>& stored = read.manifest.WaitForValue();
   if (preloaded && stored.ok()) ReplaceStalePreload(options, *preloaded, **stored);
   Result<DatabaseVersion> version = LoadVersion(stored, candidate, options.context);
@@ -179,7 +181,7 @@ std::shared_ptr<Snapshot> VersionReader::LoadHintSnapshot(const ReadOptions& opt
   } else if (!read.hint.IsReady()) {
     loader_->ExtendColdLoad(GetColdStartHint(options), options.context);
   }
-  if (!options.prefetch) return nullptr;
+  if (!options.prefetch || !WaitUnlessCancelled(engine_.runtime, read.hint).ok()) return nullptr;
   const std::optional<Content>& content = read.hint.WaitForValue();
   if (!content) return nullptr;
   Result<std::shared_ptr<Snapshot>> snapshot = loader_->LoadSnapshot(*content, options.context);

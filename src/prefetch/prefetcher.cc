@@ -8,6 +8,7 @@
 #include "prefetch/plan.h"
 #include "prefetch/policy/miss_history.h"
 #include "prefetch/policy/read_ahead.h"
+#include "util/cancellable_wait.h"
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -113,8 +114,12 @@ class PlanningPrefetcher final : public Prefetcher {
   // Plans and starts one round. Returns whether it predicted `missed_page`, which can be zero.
   bool RunPass(std::span<const BoundStatement> statements, PageNumber missed_page,
                const FetchContext& context);
-  // Returns whether the last pass started a round.
+  // Returns whether the last pass started a round, and it has arrived.
   bool WaitForRound();
+  // Returns false if the request is stopped first.
+  bool WaitForArrival(const Future<Status>& arrival) const {
+    return WaitUnlessCancelled(scheduler_.GetRuntime(), arrival).ok();
+  }
   bool AreSectionsWorthARound(std::span<const SectionInfo> sections,
                               const Speculation& speculation) const;
   // Waits for the join index sections if they are in flight, or if they are worth a round.
@@ -167,7 +172,9 @@ void PlanningPrefetcher::StartRequest(std::span<const BoundStatement> statements
 
 bool PlanningPrefetcher::WaitForRound() {
   const std::vector<Future<Status>> round = std::exchange(request_.round, {});
-  for (const Future<Status>& part : round) part.WaitUntil(kNoDeadline);
+  for (const Future<Status>& part : round) {
+    if (!WaitForArrival(part)) return false;
+  }
   return !round.empty();
 }
 
@@ -239,7 +246,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
   // Learned frames can have made the sections unnecessary.
   if (!has_arrived &&
       (!pass.batch.is_last || !pass.batch.pages.empty() || pass.plan->HasUnknownSeeks())) {
-    arrival.WaitUntil(kNoDeadline);
+    if (!WaitForArrival(arrival)) return pass;
     run_again();
   }
   for (const SectionRecorder& recorder : compiled.recorders) {
@@ -252,7 +259,7 @@ PlanningPrefetcher::Pass PlanningPrefetcher::PlanRound(std::span<const BoundStat
     if (!AreSectionsWorthARound(sections, pass.speculation)) continue;
     const Future<Status> late_arrival = snapshot_->FetchSections(sections, section_context);
     if (pass.batch.is_last) FetchBatch(pass.batch, Priority::kLarge, false, context);
-    late_arrival.WaitUntil(kNoDeadline);
+    if (!WaitForArrival(late_arrival)) break;
     run_again();
     pass.speculation = pass.plan->ChooseSpeculation();
   }

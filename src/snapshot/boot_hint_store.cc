@@ -4,6 +4,7 @@
 
 #include "snapshot/section_bundle.h"
 #include "snapshot/striped_read.h"
+#include "util/cancellable_wait.h"
 
 namespace coldpage {
 namespace {
@@ -128,7 +129,7 @@ void BootHintStore::WaitForColdLoad() {
   MutexLock lock(mutex_);
   const std::optional<Future<Status>> cold_load = cold_load_;
   lock.unlock();
-  if (cold_load) cold_load->WaitUntil(kNoDeadline);
+  if (cold_load) std::ignore = WaitUnlessCancelled(stores_.access->GetRuntime(), *cold_load);
 }
 
 std::optional<Content> BootHintStore::InstallResponse(const Result<StoreResponse>& response) {

@@ -63,12 +63,17 @@ Result<std::shared_ptr<const Frame>> FrameStore::ReadFrame(const Content& conten
                                                            const FetchContext& context) {
   const OrderedFrame ordered_frame{location};
   Status error;
+  int cached_miss_count = 0;
   for (int attempt_count = 0; attempt_count < kMaxFetchAttemptCount;) {
     if (auto frame = FindFrame(location)) return frame;
     AwaitedFrames awaited_frames;
     const RangeSet ranges =
         RequestFrames(content, {&ordered_frame, 1}, context, true, &awaited_frames);
-    if (ranges.all.empty()) continue;  // The frame arrived after FindFrame.
+    if (ranges.all.empty()) {
+      // The frame arrived after FindFrame, or its cached block ends before it does.
+      if (++cached_miss_count > 1) hydrator_->EraseFrame(location);
+      continue;
+    }
     FrameRange& range = *ranges.all.front();
     const Result<Bytes> body = WaitForFrame(location, range, context.scope.get());
     if (body.status().code() == StatusCode::kCancelled) return body.status();

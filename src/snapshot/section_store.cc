@@ -2,6 +2,7 @@
 
 #include "join_index/format/directory.h"
 #include "snapshot/striped_read.h"
+#include "util/cancellable_wait.h"
 
 namespace coldpage {
 namespace {
@@ -214,7 +215,8 @@ void SectionStore::WaitForSection(const std::string& section_name) {
   if (found == in_flight_.end()) return;
   const std::shared_ptr<SharedRequest> request = found->second;
   lock.unlock();
-  request->WaitForResult();
+  Runtime& runtime = access_->GetRuntime();
+  std::ignore = WaitUnlessCancelled(runtime, SharedRequest::JoinAll(runtime, {request}));
 }
 
 Status SectionStore::StoreSection(const SectionInfo& section, Bytes bytes) {

@@ -5,6 +5,7 @@
 #include "snapshot/boot_hint_store.h"
 #include "snapshot/section_bundle.h"
 #include "snapshot/striped_read.h"
+#include "util/cancellable_wait.h"
 
 namespace coldpage {
 namespace {
@@ -232,6 +233,7 @@ class CachingSnapshotLoader final : public SnapshotLoader {
       const Future<Result<Bytes>> reply(access_.GetRuntime());
       StartStripedRead(access_.scheduler, read, options,
                        [reply](Result<Bytes> bytes) { reply.SetValue(std::move(bytes)); });
+      if (context.scope) RETURN_IF_ERROR(WaitUnlessCancelled(access_.GetRuntime(), reply));
       const Result<Bytes>& bytes = reply.WaitForValue();
       if (!bytes.ok()) return access_.ExplainFailedRead(object_name, bytes.status());
       Result<LoadedSegment> segment = DecodeLoadedSegment(reference, *bytes);

@@ -6,6 +6,7 @@
 #include "db/lifecycle.h"
 #include "db/settings.h"
 #include "prefetch/analysis/statement_keys.h"
+#include "util/stop_flag.h"
 
 namespace coldpage {
 namespace {
@@ -13,6 +14,15 @@ namespace {
 // Each holds a snapshot. Past this count, a request waits for them before it continues.
 constexpr size_t kMaxUnconfirmedWriterCount = 64;
 constexpr double kMinBundleSpareFraction = 0.5;
+
+// While it exists, the calling thread's StopFlag ends waits for store reads and resources.
+class StoppableWaitScope {
+ private:
+  const StopFlag* const flag_ = StopFlag::FindCurrent();
+  const CancellationCheck is_stopped_ = [this] { return flag_->IsSet(); };
+  const CancellationScope scope_{flag_ != nullptr ? &is_stopped_
+                                                  : CancellationScope::GetCurrentCheck()};
+};
 
 template <typename PageReader>
 Status CopyRange(uint32_t page_size, uint64_t offset, std::span<char> output,
@@ -108,6 +118,7 @@ ReadOptions Session::MakeReadOptions() {
 }
 
 Result<DatabaseVersion> Session::ReadCurrentVersion() {
+  const StoppableWaitScope wait_scope;
   if (!options_.version_selector.empty()) {
     if (!past_version_) {
       ASSIGN_OR_RETURN(past_version_, database_->BeginReadAt(options_.version_selector, context_));
@@ -154,6 +165,7 @@ Status Session::BeginRead() {
 Status Session::BeginWrite(Duration lock_timeout) {
   if (may_create_database_) return BeginRead();
   RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
+  const StoppableWaitScope wait_scope;
   ReadOptions options = MakeReadOptions();
   options.is_already_validated = request_version_.has_value();
   options.is_restartable = request_ && request_->is_restartable && !running_request_;
@@ -180,6 +192,7 @@ Status Session::BeginWrite(Duration lock_timeout) {
 Status Session::UpgradeToWrite(Duration lock_timeout) {
   if (!version_->snapshot) return CreateMissingDatabase(lock_timeout);
   RETURN_IF_ERROR(ResolveDeferredCommits(/*blocks=*/false));
+  const StoppableWaitScope wait_scope;
   Result<std::unique_ptr<WriteTransaction>> writer =
       database_->UpgradeToWrite(*version_, context_, writer_session_, lock_timeout);
   if (!writer.ok()) {
@@ -354,6 +367,7 @@ Result<Bytes> Session::ReadPage(PageNumber page_number) {
   is_prefetcher_used_ = true;
   prefetcher_->HandleRead(snapshot, page_number, context_);
   if (Bytes page = snapshot->FindResidentPage(page_number); !page.empty()) return page;
+  const StoppableWaitScope wait_scope;
   prefetcher_->HandleMiss(snapshot, page_number, GetRemainingStatements(), context_);
   snapshot->Hydrate(false);
   FetchContext context = context_;

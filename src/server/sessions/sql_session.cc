@@ -108,12 +108,20 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   // The connection refreshes its schema only outside a transaction, so an empty one begins again.
   const bool has_empty_transaction = HasEmptyTransaction() && IsStreamPortable();
   if (has_empty_transaction) RETURN_IF_ERROR(RunInternalSql("ROLLBACK"));
-  RETURN_IF_ERROR(connection_->BeginRequest(options));
+  const auto begin_request = [&]() -> Status {
+    Status status = connection_->BeginRequest(options);
+    // A stopped wait for the store does not know its reason.
+    if (status.code() == StatusCode::kCancelled && check_progress) {
+      RETURN_IF_ERROR(check_progress(/*is_stepping=*/false));
+    }
+    return status;
+  };
+  RETURN_IF_ERROR(begin_request());
   if (connection_->IsDatabaseReplaced() && IsStreamPortable()) {
     const PortableStreamState state = GetPortableState();
     RETURN_IF_ERROR(OpenConnection());
     RETURN_IF_ERROR(SetPortableState(state));
-    RETURN_IF_ERROR(connection_->BeginRequest(options));
+    RETURN_IF_ERROR(begin_request());
   }
   // This follows the repair of indexes, which continues without its client.
   vfs_session_->SetCancellationCheck([this] {

@@ -1,0 +1,16 @@
+# Waits for store reads ignored the request's timeout and cancellation
+
+**Found by:** a model testing reads. Report: `reads/page_wait_ignores_stop`.
+
+**Symptom:** During a store stall, a request ended only when its fetch timed out, after 30 s.
+
+**Cause:** Only the wait for a page on demand could be cancelled. Those for prefetch rounds, join index sections, the
+manifest, the boot hint and segments could not.
+
+**Fix:** They use `WaitUnlessCancelled`. A session makes the statement's stop flag the cancellation check while it
+selects a version, begins a write or handles a miss. That includes a wait for the flush of a full log. A commit that
+has begun is still awaited, also by a request that has read it.
+
+**Cost:** A waiting thread wakes every 200 ms.
+
+**Tests:** `test_page_wait_ignores_stop` and `test_cold_read_obeys_timeout` in tests/regressions.
