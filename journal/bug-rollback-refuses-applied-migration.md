@@ -1,0 +1,13 @@
+# After a rollback, release a23bdae refuses a migration that is already applied
+
+**Found by:** a model reading the code (cli/migration.cc). It was then reproduced.
+
+**Symptom:** `sql --all` applies SQL with a line break inside a string. Repeated with a23bdae, it exits with 1: "was
+applied with other SQL". Nothing runs twice.
+
+**Cause:** Since 68d8f78, the recorded hash of such SQL also covers the white space inside its strings.
+
+**Status:** Open. Both releases compare the one recorded hash. Recording the old one would make 68d8f78 skip a migration
+whose strings differ, without an error, which is worse than this refusal. Repeat the command with the newer release.
+
+**Test:** `test_rollback_refuses_applied_migration` in tests/regressions, an expected failure.
