@@ -35,6 +35,8 @@ Status MakeLoadError() { return {StatusCode::kCancelled, "optional work is dropp
 
 Status MakeShutdownError() { return {StatusCode::kCancelled, "the fetch scheduler is shut down"}; }
 
+size_t GetDetectorIndex(StoreMethod method) { return method == StoreMethod::kPut ? 1 : 0; }
+
 }  // namespace
 
 FetchDispatcher::FetchDispatcher(Runtime& runtime, ObjectStore& store,
@@ -186,6 +188,10 @@ FetchStats FetchDispatcher::GetStats() {
   for (const PriorityClass& priority_class : classes_) {
     stats.queued_count += priority_class.queue.GetItemCount();
     stats.in_flight_count += priority_class.in_flight_count;
+  }
+  for (const UnresponsiveStoreDetector& detector : detectors_by_method_) {
+    stats.unresponsive_method_duration = std::max(
+        stats.unresponsive_method_duration, detector.GetUnresponsiveDuration(runtime_.GetTime()));
   }
   return stats;
 }
@@ -366,6 +372,7 @@ void FetchDispatcher::SendAttempt(const FetchPointer& fetch) {
   }
   Attempt& attempt = fetch->attempts.emplace_back(Attempt{.start_time = runtime_.GetTime()});
   unresponsive_store_detector_.RecordRequest(request, attempt.start_time);
+  detectors_by_method_[GetDetectorIndex(request.method)].RecordRequest(request, attempt.start_time);
   attempt.store_request_id =
       store_.Submit(std::move(request), [self, fetch, index](Result<StoreResponse> result) {
         self->HandleReply(fetch, index, std::move(result));
@@ -380,6 +387,7 @@ void FetchDispatcher::RecordFirstByte(Fetch& fetch, size_t attempt_index, uint64
   attempt.first_byte_time = now;
   if (attempt.is_in_flight) attempt.transfer = bandwidth_model_.StartTransfer(now);
   unresponsive_store_detector_.RecordReply(now);
+  detectors_by_method_[GetDetectorIndex(fetch.request.method)].RecordReply(now);
   const StoreTraits traits = store_.GetTraits();
   if (!std::exchange(fetch.has_first_byte, true) && body_size > traits.max_drain_bytes) {
     CancelAttempts(fetch, attempt_index);
@@ -416,7 +424,10 @@ void FetchDispatcher::RecordReply(Fetch& fetch, size_t attempt_index,
   if (result.ok() && result->store_time) {
     clock_.RecordReply(*result->store_time, attempt.start_time);
   }
-  if (!IsTransientError(code)) unresponsive_store_detector_.RecordReply(runtime_.GetTime());
+  if (!IsTransientError(code)) {
+    unresponsive_store_detector_.RecordReply(runtime_.GetTime());
+    detectors_by_method_[GetDetectorIndex(fetch.request.method)].RecordReply(runtime_.GetTime());
+  }
   if (!attempt.first_byte_time && fetch.request.method == StoreMethod::kGet &&
       (result.ok() || code == StatusCode::kNotFound)) {
     RecordFirstByte(fetch, attempt_index, body_size);

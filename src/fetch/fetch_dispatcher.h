@@ -83,6 +83,7 @@ class FetchDispatcher : public std::enable_shared_from_this<FetchDispatcher> {
   HedgingPolicy hedging_policy_ GUARDED_BY(mutex_);
   BandwidthModel bandwidth_model_ GUARDED_BY(mutex_);
   UnresponsiveStoreDetector unresponsive_store_detector_ GUARDED_BY(mutex_);
+  std::array<UnresponsiveStoreDetector, 2> detectors_by_method_ GUARDED_BY(mutex_);
   FetchStats stats_ GUARDED_BY(mutex_);
   double cpu_slowdown_ GUARDED_BY(mutex_) = 1;
   uint64_t next_fetch_id_ GUARDED_BY(mutex_) = 1;

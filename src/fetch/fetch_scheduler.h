@@ -95,6 +95,8 @@ struct FetchStats {
   uint64_t sent_bytes = 0;
   uint64_t queued_count = 0;
   uint64_t in_flight_count = 0;
+  // As GetUnresponsiveDuration, for the PUTs or for the other requests, whichever is longer.
+  Duration unresponsive_method_duration{};
 };
 
 class FetchDispatcher;

@@ -96,6 +96,13 @@ RewriteKind GetDueRewrite(const Content& content, const PackLimits& limits) {
   return NeedsNewBootSegment(content) ? RewriteKind::kCompaction : RewriteKind::kFlush;
 }
 
+bool IsRewriteOverdue(const Content& content, const PackLimits& limits) {
+  const ContentSizes sizes(content);
+  return sizes.log.byte_count > 8 * limits.flush_log_bytes ||
+         sizes.delta_object_count > kMaxDeltaObjectCount * 3 / 2 ||
+         content.overlay().length() > 2 * GetMaxOverlayBytes(content, limits);
+}
+
 bool IsLogFull(const LogSize& log, const PackLimits& limits) {
   return log.byte_count > limits.max_log_bytes || log.segment_count > kMaxLogSegmentCount;
 }

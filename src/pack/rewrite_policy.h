@@ -15,6 +15,9 @@ std::vector<bool> ChooseObjectsToKeep(const Content& content,
                                       const LayoutOptions& layout,
                                       std::span<const uint64_t> live_frame_bytes = {});
 
+// Returns whether a flush or compaction has been due for many commits.
+bool IsRewriteOverdue(const Content& content, const PackLimits& limits);
+
 // Returns whether a flush would leave the database without a usable join index.
 bool NeedsNewBootSegment(const Content& content);
 

@@ -2,6 +2,8 @@
 
 #include <unordered_map>
 
+#include "db/engine_context.h"
+#include "pack/rewrite_policy.h"
 #include "util/log.h"
 #include "util/mutex.h"
 #include "vfs/closing_work.h"
@@ -35,6 +37,14 @@ int ChangeOpenFileCount(const Database& database, int change) {
   const int count = counts->by_database[&database] += change;
   if (count == 0) counts->by_database.erase(&database);
   return count;
+}
+
+// The task finishes the flush or compaction that is running or due.
+Task CreateRewriteTask(Engine& engine, const std::string& database_name) {
+  return [database = engine.OpenDatabase(database_name)] {
+    const Status status = database.ok() ? (*database)->FinishBackgroundWork() : database.status();
+    if (!status.ok()) GetLogger().info("flush or compaction: {}", status.ToString());
+  };
 }
 
 }  // namespace
@@ -84,9 +94,8 @@ ApplicationFile::~ApplicationFile() {
   if (GetSession().GetSavedCommitCount() == 0) return;
   // The process may end with _exit, and leave the next reader a long log.
   Engine& engine = GetSession().GetEngine();
-  RunClosingWork(engine, [&engine, database = engine.OpenDatabase(source_.database_name)] {
-    const Status status = database.ok() ? (*database)->FinishBackgroundWork() : database.status();
-    if (!status.ok()) GetLogger().info("background work at close: {}", status.ToString());
+  RunClosingWork(engine, [&engine, run_rewrite = CreateRewriteTask(engine, source_.database_name)] {
+    run_rewrite();
     engine.RunDueCleanups(/*is_background=*/false);
   });
 }
@@ -201,6 +210,9 @@ Status ApplicationFile::UpgradeToWrite() {
 
 Status ApplicationFile::SaveChanges(PageChanges& changes) {
   RETURN_IF_ERROR(CheckStoresAreOpen());
+  Engine& engine = GetSession().GetEngine();
+  const bool is_rewrite_overdue = IsRewriteOverdue(GetSession().GetVersion().snapshot->GetContent(),
+                                                   engine.GetContext().options.pack_limits);
   Status status = DatabaseFile::SaveChanges(changes);
   // In the same epoch, nobody has replaced this writer: its takeover lost to a write of the owner.
   // The upgrade succeeds only if that has changed no page.
@@ -211,6 +223,12 @@ Status ApplicationFile::SaveChanges(PageChanges& changes) {
     status = DatabaseFile::SaveChanges(changes);
   }
   machine_lock_.RecordCommit();
+  // Each takeover discards a running flush or compaction, so the next writer must wait for it.
+  if (status.ok() && is_rewrite_overdue &&
+      GetSession().GetDatabase().GetKnownEpoch() != base_epoch_) {
+    LogExceptions(
+        [&] { RunClosingWork(engine, CreateRewriteTask(engine, source_.database_name)); });
+  }
   machine_lock_.Release();
   return status;
 }

@@ -30,7 +30,9 @@ void RunClosingWork(Engine& engine, Task task) {
     completion.SetValue(true);
   });
   while (!completion.WaitUntil(runtime.GetTime() + kStoreCheckInterval) &&
-         engine.GetScheduler().GetUnresponsiveDuration() < kUnresponsiveStoreTimeout) {
+         std::max(engine.GetScheduler().GetUnresponsiveDuration(),
+                  engine.GetScheduler().GetStats().unresponsive_method_duration) <
+             kUnresponsiveStoreTimeout) {
   }
 }
 

@@ -84,6 +84,7 @@ DatabaseFile::DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
 
 void DatabaseFile::AdoptConnection(const DatabaseFile& previous) {
   host_.SetLocation(previous.host_.GetLocation());
+  host_.SetBusyHandler(previous.host_.GetBusyHandler());
   invalidator_ = previous.invalidator_;
   index_guard_ = previous.index_guard_;
   index_guard_.DiscardCachedState();
@@ -152,8 +153,13 @@ int DatabaseFile::Lock(int level) {
   last_lock_timeout_ = {};
   Status status = RaiseLock(level);
   if (status.ok()) return SQLITE_OK;
-  const int result_code =
-      GetLockResultCode(status.code(), runtime.GetTime() - start_time - last_lock_timeout_);
+  const Duration excess_wait_time = runtime.GetTime() - start_time - last_lock_timeout_;
+  const int result_code = GetLockResultCode(status.code(), excess_wait_time);
+  const bool has_timed_out = last_lock_timeout_ > Duration() && excess_wait_time >= Duration() &&
+                             last_lock_timeout_ == host_.GetBusyTimeout();
+  if (has_timed_out) host_.ExpireBusyTimeout(last_lock_timeout_);
+  // The statement fails, and its next execution must queue again.
+  if (has_timed_out || result_code == SQLITE_IOERR_RDLOCK) busy_count_ = 0;
   return ReportError(result_code, std::move(status));
 }
 
@@ -456,6 +462,9 @@ int DatabaseFile::Control(int opcode, void* argument) {
   switch (opcode) {
     case SQLITE_FCNTL_PDB:
       host_.SetLocation(static_cast<sqlite3**>(argument));
+      return SQLITE_OK;
+    case SQLITE_FCNTL_BUSYHANDLER:
+      host_.SetBusyHandler(static_cast<void**>(argument));
       return SQLITE_OK;
     case SQLITE_FCNTL_SYNC:
       // The argument names a super-journal. SQLite then ignores errors from phase two.

@@ -172,6 +172,19 @@ Duration HostConnection::GetBusyTimeout() const {
   return std::chrono::milliseconds(std::strtol(text.c_str(), nullptr, 10));
 }
 
+// Once the handler has returned zero, SQLite does not call it again in that statement.
+void HostConnection::ExpireBusyTimeout(Duration busy_timeout) const {
+  if (busy_handler_ == nullptr) return;
+  const auto set_timeout = [this](int milliseconds) {
+    CallKeepingBusyCount(FindSchemaIndex(),
+                         [&] { sqlite3_busy_timeout(GetHandle(), milliseconds); });
+  };
+  set_timeout(1);
+  while (reinterpret_cast<int (*)(void*)>(busy_handler_[0])(busy_handler_[1]) != 0) {
+  }
+  set_timeout(static_cast<int>(ToMilliseconds(busy_timeout)));
+}
+
 bool HostConnection::HasJournal() const {
   const int index = FindSchemaIndex();
   if (index <= 0) return true;

@@ -25,6 +25,9 @@ class HostConnection {
   // Handles SQLITE_FCNTL_PDB. With a shared cache, `*location` changes between calls.
   void SetLocation(sqlite3** location) { location_ = location; }
   sqlite3** GetLocation() const { return location_; }
+  // Handles SQLITE_FCNTL_BUSYHANDLER, whose argument is a function followed by its argument.
+  void SetBusyHandler(void** busy_handler) { busy_handler_ = busy_handler; }
+  void** GetBusyHandler() const { return busy_handler_; }
   // Null while the file is being opened.
   sqlite3* GetHandle() const { return location_ == nullptr ? nullptr : *location_; }
 
@@ -60,6 +63,9 @@ class HostConnection {
   std::optional<int> GetAutoVacuumMode() const;
   // Zero if the connection has no busy handler, or its own.
   Duration GetBusyTimeout() const;
+  // Makes the running statement's next SQLITE_BUSY final. `busy_timeout` is GetBusyTimeout(), which
+  // must not be zero.
+  void ExpireBusyTimeout(Duration busy_timeout) const;
   static int HandleCall(void* argument);
   // Returns whether the write transaction has a rollback journal. Valid after its first change.
   bool HasJournal() const;
@@ -83,6 +89,7 @@ class HostConnection {
 
   const File& file_;
   sqlite3** location_ = nullptr;
+  void** busy_handler_ = nullptr;
 };
 
 // Returns the file of `schema_name`, or null if it is not in a Coldpage VFS.

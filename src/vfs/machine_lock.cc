@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "util/checksum.h"
 
 namespace coldpage {
@@ -20,6 +22,42 @@ constexpr Duration kPausedWaiterTimeout = std::chrono::milliseconds(100);
 FileDescriptor OpenLockObject() {
   return FileDescriptor(
       shm_open(fmt::format("/coldpage-writers-{}", geteuid()).c_str(), O_RDWR | O_CREAT, 0600));
+}
+
+// A forked child's copy of a descriptor would keep its locks after the parent is killed.
+struct LockDescriptors {
+  std::mutex mutex;
+  std::set<FileDescriptor*> files;
+};
+
+LockDescriptors& GetLockDescriptors() {
+  static auto* const descriptors = new LockDescriptors;
+  return *descriptors;
+}
+
+void CloseInheritedDescriptors() {
+  for (FileDescriptor* file : std::exchange(GetLockDescriptors().files, {}))
+    *file = FileDescriptor();
+  GetLockDescriptors().mutex.unlock();
+}
+
+void OpenLockDescriptor(FileDescriptor& file) {
+  LockDescriptors& descriptors = GetLockDescriptors();
+  static std::once_flag once;
+  std::call_once(once, [] {
+    pthread_atfork([] { GetLockDescriptors().mutex.lock(); },
+                   [] { GetLockDescriptors().mutex.unlock(); }, CloseInheritedDescriptors);
+  });
+  const std::lock_guard lock(descriptors.mutex);
+  FileDescriptor opened_file = OpenLockObject();
+  if (opened_file.IsOpen()) descriptors.files.insert(&file);
+  file = std::move(opened_file);
+}
+
+void CloseLockDescriptor(FileDescriptor& file) {
+  const std::lock_guard lock(GetLockDescriptors().mutex);
+  GetLockDescriptors().files.erase(&file);
+  file = FileDescriptor();
 }
 
 }  // namespace
@@ -45,7 +83,7 @@ bool MachineLock::IsLockedByOthers(off_t offset, off_t length) const {
 
 Status MachineLock::Acquire(Duration timeout) {
   if (file_.IsOpen()) return {};
-  file_ = OpenLockObject();
+  OpenLockDescriptor(file_);
   if (!file_.IsOpen()) return {};
   Runtime& runtime = GetSystemRuntime();
   const TimePoint start_time = runtime.GetTime();
@@ -54,15 +92,14 @@ Status MachineLock::Acquire(Duration timeout) {
   SetByteLock(F_RDLCK, ticket, 1);
   for (TimePoint held_time = start_time;; runtime.SleepFor(kLockPollInterval)) {
     const TimePoint now = runtime.GetTime();
-    const bool is_last_attempt = now - start_time >= timeout;
     if (IsLockedByOthers(0, 1)) {
+      // The timeout ends no wait for an earlier waiter, which may be paused.
+      if (now - start_time >= timeout) break;
       held_time = now;
-    } else if ((is_last_attempt || now - held_time >= kPausedWaiterTimeout ||
-                !IsLockedByOthers(0, ticket)) &&
+    } else if ((now - held_time >= kPausedWaiterTimeout || !IsLockedByOthers(0, ticket)) &&
                SetByteLock(F_WRLCK, 0, 1)) {
       return {};
     }
-    if (is_last_attempt) break;
   }
   Release();
   return MakeError(StatusCode::kBusy,
@@ -72,9 +109,9 @@ Status MachineLock::Acquire(Duration timeout) {
 
 void MachineLock::Release() {
   if (!file_.IsOpen()) return;
-  // Closing would not release the locks while a forked child has a copy of the descriptor.
+  // Closing would not release the locks while a spawned child has a copy of the descriptor.
   SetByteLock(F_UNLCK, 0, kTicketCount + 1);
-  file_ = FileDescriptor();
+  CloseLockDescriptor(file_);
 }
 
 void MachineLock::RecordCommit() const {

@@ -19,8 +19,21 @@ constexpr int kMaxCacheDirectoryCount = 1024;
 struct RegisteredEngine {
   StoreSettings settings;  // With every default filled in.
   std::shared_ptr<ObjectStore> store;
-  std::unique_ptr<Engine> engine;
+  std::unique_ptr<Engine> engine;  // Null until its creation has succeeded.
+  bool is_shut_down = false;
+  // A creation waits for the store, so it must not hold the registry's mutex.
+  std::mutex creation_mutex;
 };
+
+// An immutable list of the engines of this process and its ancestors, newest first. A forked child
+// can read it, unlike its parent's registry.
+struct CreatedEngine {
+  std::string key;
+  StoreSettings settings;
+  const CreatedEngine* next = nullptr;
+};
+
+constinit std::atomic<const CreatedEngine*> newest_created_engine = nullptr;
 
 struct Registry {
   Mutex mutex;
@@ -34,14 +47,16 @@ void ShutDownEngines() {
   // The thread-local objects of the exiting thread are already destroyed.
   std::thread([] {
     const MutexLock lock(GetRegistry().mutex);
-    for (const auto& [url, registered] : GetRegistry().engines) {
-      RunClosingWork(*registered.engine, [&engine = *registered.engine] {
-        if (const Status status = engine.Shutdown(); !status.ok()) {
-          GetLogger().warn("shutdown: {}", status.ToString());
-        }
-      });
-      registered.engine->GetScheduler().Shutdown();
-      registered.store->CloseConnections();
+    for (auto& [url, registered] : GetRegistry().engines) {
+      if (registered.engine && !std::exchange(registered.is_shut_down, true)) {
+        RunClosingWork(*registered.engine, [&engine = *registered.engine] {
+          if (const Status status = engine.Shutdown(); !status.ok()) {
+            GetLogger().warn("shutdown: {}", status.ToString());
+          }
+        });
+        registered.engine->GetScheduler().Shutdown();
+      }
+      if (registered.store) registered.store->CloseConnections();
     }
   }).join();
 }
@@ -52,8 +67,30 @@ T ApplyDefault(std::optional<T>& setting, T default_value) {
   return *setting;
 }
 
-Result<std::unique_ptr<Engine>> CreateEngine(std::shared_ptr<ObjectStore> store,
+// Gives a forked child the settings that it omits. Returns whether an ancestor has its node id.
+bool InheritSettings(const std::string& key, StoreSettings& settings) {
+  bool is_node_id_used = false;
+  for (const CreatedEngine* created = newest_created_engine; created != nullptr;
+       created = created->next) {
+    if (created->key != key) continue;
+    const auto inherit_setting = [&](auto member) {
+      if (!(settings.*member).has_value()) settings.*member = created->settings.*member;
+    };
+    inherit_setting(&StoreSettings::memory_cache_bytes);
+    inherit_setting(&StoreSettings::disk_cache_directory);
+    inherit_setting(&StoreSettings::disk_cache_bytes);
+    inherit_setting(&StoreSettings::hydrates);
+    inherit_setting(&StoreSettings::holds_lease);
+    inherit_setting(&StoreSettings::node_id);
+    is_node_id_used |= settings.node_id == created->settings.node_id;
+  }
+  return is_node_id_used;
+}
+
+Result<std::unique_ptr<Engine>> CreateEngine(const std::string& key,
+                                             std::shared_ptr<ObjectStore> store,
                                              StoreSettings& settings) {
+  const bool is_node_id_used = InheritSettings(key, settings);
   EngineOptions options{.store = std::move(store)};
   options.peer_client = CreateHttpPeerClient(GetPeerCredentialsFromEnvironment());
   CacheOptions& cache = options.cache;
@@ -64,7 +101,8 @@ Result<std::unique_ptr<Engine>> CreateEngine(std::shared_ptr<ObjectStore> store,
   if (ApplyDefault(settings.holds_lease, false)) {
     const std::string random_id =
         fmt::format("embedded-{:016x}", options.runtime->GenerateRandom());
-    options.lease = LeaseOptions{.node_id = ApplyDefault(settings.node_id, random_id)};
+    const std::string node_id = ApplyDefault(settings.node_id, random_id);
+    options.lease = LeaseOptions{.node_id = is_node_id_used ? random_id : node_id};
   }
   // The workers of a server have the same URI, and a cache directory serves one process.
   for (int index = 1;; ++index) {
@@ -113,18 +151,28 @@ Result<Engine*> GetProcessEngine(StoreSettings settings) {
   EnableForkSafety();
   ReserveStandardDescriptors();
   Registry& registry = GetRegistry();
-  const MutexLock lock(registry.mutex);
-  if (const auto found = registry.engines.find(key); found != registry.engines.end()) {
-    RETURN_IF_ERROR(CheckSettings(settings, found->second.settings));
-    return found->second.engine.get();
+  MutexLock lock(registry.mutex);
+  RegisteredEngine& registered = registry.engines[key];
+  lock.unlock();
+  const std::lock_guard creation_lock(registered.creation_mutex);
+  if (registered.engine) {
+    RETURN_IF_ERROR(CheckSettings(settings, registered.settings));
+    return registered.engine.get();
   }
   ASSIGN_OR_RETURN(const auto store, OpenObjectStore(settings.url, GetUnpooledStoreOptions()));
-  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(store, settings));
   // Handlers run in reverse order, so this one runs before the cleanup of the libraries that the
   // store has just initialized.
   std::atexit(ShutDownEngines);
-  registry.engines[key] = {std::move(settings), store, std::move(engine)};
-  return registry.engines[key].engine.get();
+  lock.lock();
+  registered.store = store;
+  lock.unlock();
+  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(key, store, settings));
+  std::atexit(ShutDownEngines);  // Likewise for those of the engine.
+  lock.lock();
+  newest_created_engine = new CreatedEngine{key, settings, newest_created_engine};
+  registered.settings = std::move(settings);
+  registered.engine = std::move(engine);
+  return registered.engine.get();
 }
 
 }  // namespace coldpage

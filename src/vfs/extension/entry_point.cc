@@ -25,8 +25,9 @@ Result<std::unique_ptr<File>> OpenDatabaseFile(const char* file_name, int& flags
   parameters.connection.creates_database = (flags & SQLITE_OPEN_CREATE) != 0;
   parameters.connection.reads_section_bundle = true;
   parameters.connection.writer_lock_timeout = kMaxBusyTimeout;
-  const ApplicationFile::Source source{std::bind_front(GetProcessEngine, parameters.store),
-                                       GetStoreLocation(*engine), file_name, parameters.connection};
+  const ApplicationFile::Source source{
+      std::bind_front(GetProcessEngine, StoreSettings{parameters.store.url}),
+      GetStoreLocation(*engine), file_name, parameters.connection};
   ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(source));
   // ATTACH and VACUUM INTO inherit the main database's VFS, also for a name such as "backup.db".
   if (sqlite3_uri_parameter(file_name, "vfs") == nullptr) file->RefuseCreationByAttach();
