@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/directory_export.h"
 #include "cli/directory_import.h"
+#include "cli/export_warnings.h"
 #include "cli/terminal.h"
 #include "db/import_source.h"
 #include "db/memory_pool.h"
@@ -105,7 +106,10 @@ Status RunExport(const CommandLine& command_line, TransferArguments& arguments) 
                                           arguments.options.version_selector, stdout));
     ProgressBar progress("export", ProgressBar::Unit::kBytes);
     arguments.options.report_progress = progress.GetCallback();
-    return ExportDatabase(engine, arguments.database_name, arguments.path, arguments.options);
+    RETURN_IF_ERROR(
+        ExportDatabase(engine, arguments.database_name, arguments.path, arguments.options));
+    PrintExportWarnings(arguments.database_name, arguments.path);
+    return {};
   });
 }
 

@@ -228,7 +228,7 @@ class DatabaseUpdate {
     ASSIGN_OR_RETURN(const ManifestPointer saved, UploadAndPublish(memory.concurrency));
     memory.reservation.reset();
     LogHintError(database_, StoreHints(saved->manifest));
-    file_.ClosePages(options_);
+    file_.ClosePages(options_, /*checks_pages=*/false);
     file_.ReportWarnings(options_);
     if (IsCompactionDueAfterUpdate(saved->manifest.content(), context_.options.pack_limits)) {
       CompactReplayedLog(database_);
