@@ -6,9 +6,10 @@
 
 **Cause:** a delayed write postponed only the entries that started with it, not the older one that it shared.
 
-**Fix:** an entry expires only after every write that can share it has had its grace period. A delete still
-ends all grace periods, so an undelete does not bring them back; such a reader gets an error.
+**Fix:** an entry expires only after every write that can share it has had its grace period.
+An undelete also dropped all entries (`core/undelete_loses_grace_period`), and now restores them.
 
 **Cost:** none.
 
-**Tests:** `test_NAME` in `tests/regressions/` for each report.
+**Tests:** `test_NAME` in `tests/regressions/` for the first report, and
+`DeletionTest.UndeleteRestoresGracePeriods`.

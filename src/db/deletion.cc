@@ -100,6 +100,7 @@ void ReinstateDatabase(const DeletedDatabase& entry, Manifest copy, Manifest& ne
 
   next.mutable_content()->Swap(&content);
   next.mutable_retained()->Swap(copy.mutable_retained());
+  next.mutable_grace_periods()->Swap(copy.mutable_grace_periods());
   next.mutable_archive()->Swap(copy.mutable_archive());
   next.set_archive_start_version(copy.archive_start_version());
   next.set_allocated_settings(copy.release_settings());

@@ -67,6 +67,13 @@ TEST_F(DeletionTest, UndeleteRestoresEveryVersionAndTheTokens) {
   ExpectOriginalDatabase();
 }
 
+TEST_F(DeletionTest, UndeleteRestoresGracePeriods) {
+  const std::string period = GetManifest().grace_periods(0).SerializeAsString();
+  ASSERT_OK(DeleteTenant());
+  ASSERT_OK(UndeleteDatabase(engine_, kTenant));
+  EXPECT_EQ(GetManifest().grace_periods(0).SerializeAsString(), period);
+}
+
 TEST_F(DeletionTest, CleanupErasesAfterTheRestoreWindow) {
   ASSERT_OK(DeleteTenant());
   CollectGarbageAfter(7 * 24h + 1min);

@@ -149,8 +149,11 @@ Result<std::string> EncodeManifestCopy(Manifest manifest, const ObjectName& name
   manifest.clear_history();
   manifest.clear_request_log();
   manifest.clear_deleted_databases();
-  if (!keeps_labels) EraseIf(*manifest.mutable_retained(), std::not_fn(IsLoggedVersion));
-  manifest.clear_grace_periods();
+  // An undelete restores both.
+  if (!keeps_labels) {
+    EraseIf(*manifest.mutable_retained(), std::not_fn(IsLoggedVersion));
+    manifest.clear_grace_periods();
+  }
   manifest.set_commit_id(name.nonce());
   // Each page of a log is compressed alone, which leaves what its records have in common.
   ASSIGN_OR_RETURN(const std::string bytes, EncodeManifest(manifest));
