@@ -148,9 +148,12 @@ TEST_F(RequestFailureTest, Delete) {
 
 TEST_F(RequestFailureTest, Cleanup) {
   ASSERT_OK(CompactDatabase(*StartProcess(), kName));
-  runtime_.AdvanceWallTime(2 * RetentionOptions().restore_window);
   const size_t initial_key_count = store_->ListKeys(GetDatabasePrefix(kName)).size();
-  SweepRequests([](Engine& engine) { return CollectGarbage(engine, kName, false).status(); });
+  SweepRequests([&](Engine& engine) {
+    // The sweep stores the manifest again before each run, and retention counts from that save.
+    runtime_.AdvanceWallTime(2 * RetentionOptions().restore_window);
+    return CollectGarbage(engine, kName, false).status();
+  });
   EXPECT_LT(store_->ListKeys(GetDatabasePrefix(kName)).size(), initial_key_count);
 }
 
