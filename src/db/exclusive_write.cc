@@ -1,6 +1,7 @@
 #include "db/exclusive_write.h"
 
 #include "db/manifest_times.h"
+#include "db/settings.h"
 #include "util/cancellation.h"
 #include "util/log.h"
 
@@ -21,14 +22,17 @@ Status CheckGracePeriodCount(const EngineContext& engine, Manifest manifest) {
                    manifest.database_name());
 }
 
+void WaitForNextSecond(EngineContext& engine, uint64_t time, Duration max_delay) {
+  using std::chrono::seconds;
+  const Duration delay = std::chrono::floor<seconds>(ToWallTime(time)) + seconds(1) -
+                         engine.scheduler.GetClock().GetTime();
+  if (delay > Duration::zero()) engine.runtime.SleepFor(std::min(delay, max_delay));
+}
+
 }  // namespace
 
 void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest) {
-  using std::chrono::seconds;
-  const WallTime deletion_time = ToWallTime(manifest.deletion_time());
-  const Duration delay = std::chrono::floor<seconds>(deletion_time) + seconds(1) -
-                         engine.scheduler.GetClock().GetTime();
-  if (delay > Duration::zero()) engine.runtime.SleepFor(std::min<Duration>(delay, seconds(1)));
+  WaitForNextSecond(engine, manifest.deletion_time(), std::chrono::seconds(1));
 }
 
 Status CheckRequestIsCurrent(EngineContext& engine) {
@@ -125,19 +129,25 @@ Result<ManifestPointer> PublishReplacement(DatabaseHandle& database, CommitQueue
   EngineContext& engine = database.GetEngine();
   const ManifestPointer base = queue.GetBase();
   std::optional<ArchiveUploads> archived;
+  uint64_t deletion_time = 0;
   if (base->manifest.state() == Manifest::LIVE) {
     RETURN_IF_ERROR(CheckGracePeriodCount(engine, base->manifest));
     RETURN_IF_ERROR(database.GetMaintenance().RequireCleanupMarker());
     ASSIGN_OR_RETURN(archived, uploads->UploadArchiveNodes(base->manifest));
-  } else {
-    WaitForSecondAfterDeletion(engine, base->manifest);
+  } else if (base->manifest.deletion_time() != 0) {
+    // This also revokes the earlier tokens of an issuer whose clock is ahead.
+    deletion_time = base->manifest.deletion_time() + kMaxIssuerClockLead.count();
+    WaitForNextSecond(engine, deletion_time, kMaxIssuerClockLead + std::chrono::seconds(1));
   }
   return queue.Publish(
       {.state_id = engine.runtime.GenerateRandom(),
        .edit =
-           [&engine, base, archived, import_source, content = std::move(content)](Manifest& next) {
+           [&engine, base, archived, deletion_time, import_source,
+            content = std::move(content)](Manifest& next) {
              next.set_state(Manifest::LIVE);
              next.set_lineage_id(next.epoch());
+             next.set_deletion_time(
+                 std::max(next.deletion_time(), std::min(deletion_time, next.write_time())));
              *next.mutable_content() = content;
              next.clear_import_source();
              if (import_source) {

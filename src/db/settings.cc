@@ -27,7 +27,8 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
     if (!change.revokes_tokens) return;
     // An "iat" usually has whole seconds, so the revocation includes all of this second.
     settings.set_token_revocation_time(
-        std::max(next.write_time(), ReadClocks(context.scheduler).store_time) / 1000 * 1000 + 999);
+        std::max(next.write_time(), ReadClocks(context.scheduler).store_time) / 1000 * 1000 + 999 +
+        kMaxIssuerClockLead.count());
   };
   RETURN_IF_ERROR(RunValidatedExclusiveWrite(
       *database, /*starts_new_epoch=*/true, CheckIsLive, [&](WriteAccess& access) -> Status {
@@ -38,8 +39,8 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
     // A token that is issued after this call is valid.
     const Duration delay = ToWallTime(stored->manifest.settings().token_revocation_time() + 1) -
                            context.scheduler.GetClock().GetTime();
-    context.runtime.SleepFor(
-        std::clamp<Duration>(delay, Duration::zero(), std::chrono::seconds(1)));
+    context.runtime.SleepFor(std::clamp<Duration>(delay, Duration::zero(),
+                                                  kMaxIssuerClockLead + std::chrono::seconds(1)));
   }
   return stored->manifest.settings();
 }

@@ -8,6 +8,9 @@
 
 namespace coldpage {
 
+// A token's "iat" can be this far ahead of the time at which it was issued.
+inline constexpr std::chrono::milliseconds kMaxIssuerClockLead = std::chrono::seconds(5);
+
 struct SettingsChange {
   std::optional<uint64_t> max_bytes;
   std::optional<bool> blocks_writes;

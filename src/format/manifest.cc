@@ -49,10 +49,9 @@ Status MakeCorruptError(std::string_view database_name, std::string_view cause) 
 }  // namespace
 
 Result<std::string> EncodeManifest(const Manifest& manifest) {
-  const uint32_t format_version =
-      manifest.deleted_databases().empty() && manifest.settings().ByteSizeLong() == 0
-          ? kManifestFormatVersion
-          : kNewestManifestFormatVersion;
+  const uint32_t format_version = manifest.deleted_databases().empty() && !manifest.has_settings()
+                                      ? kManifestFormatVersion
+                                      : kNewestManifestFormatVersion;
   std::string bytes(kManifestMagic);
   AppendFixed(bytes, format_version);
   bytes.resize(kHeaderBytes);

@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <cmath>
 
+#include "db/settings.h"
 #include "format/keys.h"
 #include "server/auth/signed_token.h"
 
@@ -19,7 +20,6 @@ constexpr size_t kMaxCachedTokenBytes = 1024;
 constexpr std::string_view kBearerPrefix = "Bearer ";
 constexpr const char* kAudience = "coldpage";
 constexpr double kMaxClaimSeconds = 1e15;
-constexpr std::chrono::milliseconds kMaxIssuerClockLead = std::chrono::seconds(5);
 
 std::string_view ToView(const char* text) { return text == nullptr ? "" : text; }
 
