@@ -11,6 +11,8 @@ recorded histories.
 | `known/sigterm_fails_deferred_transaction`: `SQLITE_BUSY`. | Two nodes queued the database's transactions independently. | A queued transaction's first read waits for a draining owner's release, and that release waits for the owner's queue. |
 
 The first read waits only if a probe shows that the owner runs and does not serve, so it does not wait for a failover.
+A first version waited for the writer lock's timeout. The session test, which runs all streams on one thread, then lost the
+awaited transaction to its idle timeout. The wait now has the queue's limit.
 The fault test no longer allows `SQLITE_BUSY` at a SIGTERM.
 
 **Cost.** A terminated node keeps its lease for `--drain-time`, so a database's first write in that time needs a release. While

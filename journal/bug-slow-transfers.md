@@ -7,9 +7,9 @@ Found by models that tested the limits, an application and streams: `limits/slow
 |---|---|---|
 | A slowly read dump outlasted the query timeout and the drain timeout. | A row was sent without a check, and `HttpServer::Stop` shut down only the read side. | Each write of a dump checks the timeout. `Stop` shuts both sides down after 2 s. |
 | A reply read at 100 kB/s was cut. | Linux reported the socket as writable only after a third of 4 MiB had drained. | `TCP_NOTSENT_LOWAT` of 128 KiB. |
-| A transaction got `STREAM_EXPIRED` after an upload of 4 s. | Its idle time ran until the whole body was parsed. | While a body progresses, `StreamRenewer` restarts the idle timeout of its baton's stream. |
+| A transaction got `STREAM_EXPIRED` after an upload of 4 s. | Its idle time ran until the whole body was parsed. | While a body progresses, `StreamRenewer` restarts the idle timeout of its baton's stream, or of a WebSocket's streams. |
 
 **Cost.** Up to five requests a second to a stream's node during a slow upload, at the new endpoint `/internal/renew-stream/`.
 
 **Tests.** `test_slow_dump_blocks_shutdown` and `test_steady_download_truncated` in `tests/regressions/`;
-`tests/cluster/test_slow_upload.py`.
+`test_slow_upload.py` and `test_slow_websocket_upload.py` in `tests/cluster/`.

@@ -1,5 +1,8 @@
 #include "cluster/member_directory.h"
 
+#include "db/lease_store.h"
+#include "format/keys.h"
+#include "net/address.h"
 #include "util/checksummed_payload.h"
 #include "util/coding.h"
 
@@ -33,6 +36,13 @@ std::optional<HolderUrls> DecodeHolders(std::string_view bytes) {
 FetchOptions MakeMembershipFetchOptions() {
   return {.context = {.priority = Priority::kControl, .reason = "membership"},
           .timeout = std::chrono::seconds(4)};
+}
+
+std::string ReadNodeUrl(FetchScheduler& scheduler, const std::string& node_id) {
+  if (!ValidateDatabaseName(node_id).ok()) return {};
+  const Result<ObservedLease> lease = ReadLease(scheduler, node_id);
+  const LeaseRecord record = lease.ok() ? lease->record.value_or(LeaseRecord()) : LeaseRecord();
+  return record.state == LeaseState::kLive && ParseNodeUrl(record.url).ok() ? record.url : "";
 }
 
 Result<bool> MemberDirectory::Read(StoreFormat format) {

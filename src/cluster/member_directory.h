@@ -32,5 +32,7 @@ class MemberDirectory {
 };
 
 FetchOptions MakeMembershipFetchOptions();
+// Returns the URL in the live lease of a node, or an empty string. Blocks.
+std::string ReadNodeUrl(FetchScheduler& scheduler, const std::string& node_id);
 
 }  // namespace coldpage

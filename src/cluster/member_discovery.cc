@@ -248,13 +248,21 @@ void MemberDiscovery::AnnounceJoin() {
   if (scheduler_.GetRuntime().GetTime() < next_announcement_time_) return;
   const std::vector<Member> members = SampleMembers(membership_.GetActiveMembers(), SIZE_MAX);
   PostponeAnnouncements(members.size() + membership_.GetSuspectedMembers().size());
-  SendToMembers(members, {.target = kJoinPath},
-                [this](const Member& member, const PeerReply& reply) {
-                  // A timeout can be the result of many announcements at once.
-                  const bool has_timed_out = reply.error.code() == StatusCode::kUnavailable;
-                  if (!IsServing(reply) && !has_timed_out)
-                    membership_.SetSuspected(member.node_id, true);
-                });
+  std::atomic<size_t> failure_count = 0;
+  SendToMembers(members, {.target = kJoinPath}, [&](const Member& member, const PeerReply& reply) {
+    if (IsServing(reply)) return;
+    // The directory can still have the URL of the member's previous process.
+    if (!reply.uptime && ++failure_count <= kMaxCheckedSuspectCount) {
+      const Member holder{member.node_id, ReadNodeUrl(scheduler_, member.node_id)};
+      if (!holder.url.empty() && holder != member) {
+        HandleJoin(holder, membership_.GetLocalBuild());  // The reply corrects the build.
+        return SendToMembers({holder}, {.target = kJoinPath});
+      }
+    }
+    // A timeout can be the result of many announcements at once.
+    if (reply.error.code() != StatusCode::kUnavailable)
+      membership_.SetSuspected(member.node_id, true);
+  });
 }
 
 void MemberDiscovery::AnnounceLeave() {

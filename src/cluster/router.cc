@@ -5,9 +5,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "cluster/member_directory.h"
 #include "db/engine.h"
-#include "db/lease_store.h"
-#include "format/keys.h"
 #include "util/log.h"
 #include "util/runtime.h"
 
@@ -220,16 +219,17 @@ Result<HttpResponse> Router::RunOrForward(RoutedRequest& request, const LocalHan
 
 Result<HttpResponse> Router::ForwardToNode(std::string_view node_id, RoutedRequest& request) {
   std::optional<Member> peer = membership_.FindMember(node_id);
-  // A node that began to drain before this one started can be unknown, and still hold streams.
-  if (!peer && ValidateDatabaseName(node_id).ok()) {
-    const Result<ObservedLease> lease = ReadLease(engine_.GetScheduler(), std::string(node_id));
-    if (lease.ok() && lease->record && lease->record->state == LeaseState::kLive &&
-        ParseNodeUrl(lease->record->url).ok()) {
-      peer = Member{std::string(node_id), lease->record->url};
-    }
+  const auto send_copy = [&](const Member& member) {
+    return SendCopy({member, {}, kLongInactivityTimeout, kLongInactivityTimeout}, request);
+  };
+  PeerReply reply = peer ? send_copy(*peer) : PeerReply{PeerOutcome::kNotRun};
+  // The node can have restarted at another URL, or have begun to drain before this one started.
+  if (reply.outcome == PeerOutcome::kNotRun) {
+    const Member holder{std::string(node_id),
+                        ReadNodeUrl(engine_.GetScheduler(), std::string(node_id))};
+    if (!holder.url.empty() && holder != peer) reply = send_copy(peer.emplace(holder));
   }
   if (!peer) return MakeError(StatusCode::kNotFound, "node {:?} is not a member", node_id);
-  PeerReply reply = SendCopy({*peer, {}, kLongInactivityTimeout, kLongInactivityTimeout}, request);
   if (reply.outcome == PeerOutcome::kReplied) return std::move(reply.response);
   if (const Status error = CheckResend(request, *peer, reply); !error.ok()) {
     return ConvertErrorAfterResend(request, error);

@@ -200,8 +200,7 @@ Node::~Node() {
 
 bool Node::IsNodeIdInUse() {
   if (GetLocalIncarnation(*engine_) != 0) return false;
-  const Result<ObservedLease> lease = ReadLease(engine_->GetScheduler(), options_.node_id);
-  const std::string url = lease.ok() ? lease->record.value_or(LeaseRecord()).url : "";
+  const std::string url = ReadNodeUrl(engine_->GetScheduler(), options_.node_id);
   return !url.empty() && url != membership_->GetLocalMember().url &&
          transport_.Send({options_.node_id, url}, MakeProbeRequest(kProbeTimeout)).uptime;
 }
@@ -347,8 +346,9 @@ Status Node::Shutdown() {
   server_->DisableKeepAlive();
   discovery_.AnnounceLeave();
   // A request adds its stream before it ends, and starts before it takes its stream.
-  WaitUntil(start_time + options_.drain_timeout, [&] {
+  WaitUntil(start_time + std::max(options_.drain_time, options_.drain_timeout), [&] {
     delayed_releases = runner_.DelayReleases();
+    if (GetSystemRuntime().GetTime() < start_time + options_.drain_time) return false;
     const auto has_requests = [this] { return runner_.GetAdmissionStats().request_count != 0; };
     return !has_requests() && runner_.GetStreams().GetStreamCount() == 0 && !has_requests();
   });
@@ -362,7 +362,6 @@ Status Node::Shutdown() {
   // A node with no peer runs queries itself, so it needs its lease until the port has closed.
   const bool has_peers = !membership_->GetActiveMembers().empty();
   // A creation or an import is not forwarded, so it needs this node's lease.
-  WaitUntil(start_time + options_.drain_time, [] { return false; });
   WaitUntil(start_time + options_.drain_time + options_.drain_timeout,
             [this] { return admin_request_count_ == 0; });
   store_usage();  // A report does not ask a node whose lease has ended.

@@ -260,12 +260,17 @@ std::vector<RunningRequest> QueryRunner::DelayReleases() {
 Status QueryRunner::WaitForDrainingOwner(const Query& query) {
   if (!query.is_owner_draining || !query.is_owner_draining()) return {};
   ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(query.database_name));
-  return database->GetOwnership()
-      .Acquire({.lock_timeout = options_.session.connection.writer_lock_timeout,
-                .is_background = true,
-                .live_owner_action = LiveOwnerAction::kRouteToNode,
-                .check_manifest = CheckIsLive})
-      .status();
+  const AccessRequest request{.is_background = true,
+                              .live_owner_action = LiveOwnerAction::kRouteToNode,
+                              .check_manifest = CheckIsLive};
+  const Future<Status> result(engine_.GetRuntime());
+  database->SpawnTask([&ownership = database->GetOwnership(), request, result] {
+    result.SetValue(ownership.Acquire(request).status());
+  });
+  // This is a wait in the queue, so it has the same limit.
+  if (result.WaitUntil(engine_.GetRuntime().GetTime() + transactions_.GetMaxWaitTime()))
+    return result.WaitForValue();
+  return {StatusCode::kBusy, "the draining owner has not released the database"};
 }
 
 bool QueryRunner::IsDatabaseInUse(const std::string& database_name) const {

@@ -30,6 +30,7 @@ constexpr uint64_t kMaxQueuedSocketBytes = 4 * kMiB;
 constexpr uint64_t kSocketObjectBytes = 256;
 // A reply to fetch_cursor ends with the entry that exceeds this.
 constexpr size_t kMaxFetchedEntryBytes = 256 * kKiB;
+constexpr Duration kStreamRenewalInterval = std::chrono::milliseconds(200);
 
 std::string EncodeApiError(const ApiError& error) {
   std::string json;
@@ -53,6 +54,16 @@ class WebSocketSession final : public WebSocketHandler {
     if (!credentials_) return socket_.Close(CloseCode::kProtocolError, "a request precedes hello");
     if (const Status status = HandleRequest(*message); !status.ok()) {
       SendError(message->request_id, ToApiError(status));
+    }
+  }
+
+  // The message can be for any stream, and the requests of all others wait behind it.
+  void HandlePartialMessage() override {
+    const TimePoint now = GetSystemRuntime().GetTime();
+    if (now < next_renewal_time_) return;
+    next_renewal_time_ = now + kStreamRenewalInterval;
+    for (const auto& [stream_id, stream] : streams_) {
+      if (stream->is_held) service_.handle_partial_body(EncodeSingleRequest(stream->baton, {}));
     }
   }
 
@@ -439,6 +450,7 @@ class WebSocketSession final : public WebSocketHandler {
   std::list<StreamPointer> paused_streams_;  // They wait until the client has read more replies.
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
   std::map<int32_t, SqlText> sql_texts_;
+  TimePoint next_renewal_time_;
   uint64_t sql_bytes_ = 0;
   size_t pending_count_ = 0;   // Queued and running requests.
   uint64_t queued_bytes_ = 0;  // Of the requests that have not started.

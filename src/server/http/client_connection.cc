@@ -1,5 +1,6 @@
 #include "server/http/client_connection.h"
 
+#include "cluster/peer_protocol.h"
 #include "server/admission/limits.h"
 #include "server/api/api_error.h"
 #include "util/exceptions.h"
@@ -138,8 +139,10 @@ void ClientConnection::SetResponse(HttpResponse response) {
 }
 
 void ClientConnection::RefuseRequest(HttpResponse response) {
+  // A peer handles the error itself, and must get it in place of "100 Continue".
+  const bool is_from_peer = !exchange_->GetHead().FindField(kTargetNodeField).empty();
   if (response.status_code >= 400 && exchange_->GetHead().method == "POST" &&
-      exchange_->GetHead().content_length != 0) {
+      exchange_->GetHead().content_length != 0 && !is_from_peer) {
     refused_body_.emplace();
     KeepRefusedBytes(exchange_->GetBody());
   }
@@ -160,17 +163,8 @@ void ClientConnection::KeepRefusedBytes(std::string_view bytes) {
 }
 
 void ClientConnection::ReportRefusedBody() {
-  const bool is_request_read = connection_.IsBodyRead();
-  if (!is_request_read) {
-    // Only an authenticated client can keep a thread waiting for the start of its body.
-    GetSocket().SetBlocking(route_.handle && exchange_->GetHead().content_length);
-    std::ignore = connection_.ReadBody(UINT64_MAX, [this](std::string_view bytes) {
-      KeepRefusedBytes(bytes);
-      return Status(StatusCode::kCancelled, "the request is refused");
-    });
-  }
   service_.handle_refused_body(std::exchange(refused_body_, {}).value_or(""));
-  StartResponse(is_request_read);
+  StartResponse(connection_.IsBodyRead());
 }
 
 std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
@@ -181,6 +175,14 @@ std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
           KeepRefusedBytes(bytes);
           return Status();
         });
+    if (WouldBlock(status)) return Event::kWouldBlock;
+  } else if (!connection_.IsBodyRead() && refused_body_ &&
+             refused_body_->size() < kRefusedBodyEdgeBytes) {
+    const Status status = exchange_->ReadBody(UINT64_MAX, [this](std::string_view bytes) -> Status {
+      KeepRefusedBytes(bytes);
+      if (refused_body_.value_or("").size() < kRefusedBodyEdgeBytes) return {};
+      return {StatusCode::kCancelled, "the request is refused"};
+    });
     if (WouldBlock(status)) return Event::kWouldBlock;
   }
   if (refused_body_) {

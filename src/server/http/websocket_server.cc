@@ -234,7 +234,8 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
   void AddInput(size_t byte_count) {
     is_reading_ = false;
     input_size_ += byte_count;
-    if (close_reason_ || !stream_.is_message_done()) return;
+    if (close_reason_) return;
+    if (!stream_.is_message_done()) return handler_->HandlePartialMessage();
     if (!stream_.got_text()) return Close(CloseCode::kUnsupportedData, "a message is not text");
     last_message_time_ = GetSystemRuntime().GetTime();
     if (account_) account_->Subtract(input_.size());
