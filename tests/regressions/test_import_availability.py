@@ -145,5 +145,5 @@ def test_unchanged_file_read_again(deployment: Deployment) -> None:
     deployment.run_command("import", path.parent, "--update")
     deployment.rig.call_api("POST", "patterns", ["*/sections/checksums"])
     deployment.run_command("import", path.parent, "--update")
-    traffic = deployment.rig.call_api("GET", "stats?by=pattern")["groups"]["*/sections/checksums"]
-    assert traffic["requests"]["GET"] == 0
+    groups = deployment.rig.call_api("GET", "stats?by=pattern")["groups"]
+    assert "*/sections/checksums" not in groups

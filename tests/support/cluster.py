@@ -36,7 +36,8 @@ class Node(ServerProcess):
 
     def send_request(self, method: str, path: str, body: bytes | None = None,
                      **options: Any) -> HttpResponse:
-        return send_request(method, self.url + path, body, **{"token": self.token, **options})
+        options.setdefault("token", self.token)
+        return send_request(method, self.url + path, body, **options)
 
     def is_healthy(self) -> bool:
         try:
