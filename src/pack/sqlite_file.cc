@@ -160,9 +160,20 @@ Status BackUpDatabase(const std::string& path, const std::string& copy_path) {
   sqlite3_backup_finish(backup);
   if (code != SQLITE_DONE) return MakeSqliteError(copy.get(), "copy the database");
   RETURN_IF_ERROR(CheckCopyIsComplete(path, copy_path));
-  // SQLite does not copy the schema cookie.
+  // SQLite copies neither the schema cookie nor the change counter.
   const FileDescriptor copy_file(open(copy_path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!copy_file.IsOpen()) return MakeErrnoError(fmt::format("open {}", copy_path));
+  struct stat wal_status = {};
+  if (stat((path + "-wal").c_str(), &wal_status) == 0 ? wal_status.st_size == 0 : errno == ENOENT) {
+    // The file has the transaction's header. Another descriptor would release this process's locks.
+    sqlite3_file* file = nullptr;
+    sqlite3_file_control(source.get(), "main", SQLITE_FCNTL_FILE_POINTER, &file);
+    std::string header(kDatabaseHeaderSize, '\0');
+    if (file->pMethods->xRead(file, header.data(), kDatabaseHeaderSize, 0) == SQLITE_OK) {
+      ClearWalFlags(header);
+      return WriteAt(copy_file, 0, header);
+    }
+  }
   std::string field(sizeof(schema_cookie), '\0');
   StoreBigEndian32(field.data(), schema_cookie);
   return WriteAt(copy_file, kSchemaCookieOffset, field);

@@ -62,6 +62,7 @@ Result<bool> IsWalIndexInUse(const std::string& path) {
 Result<bool> IsFileOpenInProcess(const std::string& path) {
   struct stat file_status = {};
   if (stat(path.c_str(), &file_status) != 0 || file_status.st_size == 0) return false;
+  if (file_status.st_nlink == 0) return false;  // Such as a memfd, which SQLite cannot open.
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end; entry != end;
        entry.increment(error)) {

@@ -100,21 +100,32 @@ ApplicationFile::~ApplicationFile() {
   });
 }
 
-// BEGIN continues the transaction of the failed statement, and takes no lock.
-Status ApplicationFile::ValidateKeptTransaction() {
+// BEGIN and a backup continue the transaction of the failed statement, and take no lock.
+Status ApplicationFile::ValidateKeptTransaction(uint64_t read_offset) {
+  if (!has_kept_transaction_) return {};
   sqlite3* const connection = GetHost().GetHandle();
-  if (!has_kept_transaction_ || sqlite3_get_autocommit(connection) != 0) return {};
-  has_kept_transaction_ = false;
-  // A blob that is still open is the application's, which expects its version.
-  if (std::ranges::any_of(ListBusyStatements(connection), IsReadOnlyBlob)) return {};
+  const std::vector<sqlite3_stmt*> statements = ListBusyStatements(connection);
+  if (sqlite3_get_autocommit(connection) == 0) {
+    has_kept_transaction_ = false;
+    // A blob that is still open is the application's, which expects its version.
+    if (std::ranges::any_of(statements, IsReadOnlyBlob)) return {};
+  } else {
+    if (!statements.empty()) return {};
+    // A backup does not end the transaction, so the next one must read page 2 again.
+    sqlite3_db_release_memory(connection);
+    if (read_offset != GetSession().GetPageSize()) return {};
+  }
   ASSIGN_OR_RETURN(const DatabaseVersion current, GetSession().ReadCurrentVersion());
   if (current.state_id == GetSession().GetVersion().state_id) return {};
   return {StatusCode::kStaleSnapshot,
-          "SQLite has kept the outdated version of a failed statement; retry the transaction"};
+          "SQLite has kept the outdated version of a failed statement; run ROLLBACK, after BEGIN "
+          "if no transaction is open, and retry"};
 }
 
 int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
-  if (Status status = ValidateKeptTransaction(); !status.ok()) FailTransaction(std::move(status));
+  if (Status status = ValidateKeptTransaction(offset); !status.ok()) {
+    FailTransaction(std::move(status));
+  }
   if (offset >= kDatabaseHeaderSize && offset + output.size() <= serialized_image_.size()) {
     serialized_image_.copy(output.data(), output.size(), offset);
     return SQLITE_OK;

@@ -46,7 +46,7 @@ class ApplicationFile final : public DatabaseFile {
  private:
   static Result<std::unique_ptr<ApplicationFile>> Create(const Source& source);
   bool CanReadOpeningVersion() const;
-  Status ValidateKeptTransaction();
+  Status ValidateKeptTransaction(uint64_t read_offset);
   // Returns a result code.
   int ReadImageForSerialization();
   Status BeginWrite(Duration lock_timeout) override;

@@ -216,7 +216,8 @@ class SqliteConnection final : public Connection {
     // deferred transaction, which could then not wait for the writer lock.
     const int result_code = sqlite3_exec(handle_.get(), "SELECT unknown_column FROM sqlite_schema",
                                          nullptr, nullptr, nullptr);
-    needs_refresh_ = result_code != SQLITE_ERROR;
+    // A malformed schema is not loaded, so it cannot be outdated. PRAGMA writable_schema must run.
+    needs_refresh_ = result_code != SQLITE_ERROR && result_code != SQLITE_CORRUPT;
     return needs_refresh_ ? result_code : SQLITE_OK;
   }
 

@@ -164,10 +164,11 @@ int DatabaseFile::Lock(int level) {
 }
 
 // SQLite takes the page count of its previous transaction to decide whether a rollback to the
-// outermost savepoint empties the file. Autocommit mode has no such savepoint.
+// outermost savepoint empties the file. Autocommit mode has no such savepoint. A backup has no
+// statement that SQLite could repeat, and ends its own transaction.
 bool DatabaseFile::HasOutdatedPageCount() const {
   return may_assume_empty_file_ && sqlite3_get_autocommit(host_.GetHandle()) == 0 &&
-         !host_.HasTransaction();
+         !host_.HasTransaction() && !ListBusyStatements(host_.GetHandle()).empty();
 }
 
 Status DatabaseFile::RaiseLock(int level) {

@@ -46,7 +46,8 @@ bool IsResettingDatabase(sqlite3* connection) {
 Result<bool> SchemaCookieGuard::HasSchemaChanged(PageSource& base_pages,
                                                  const DatabaseHeader& header,
                                                  WriteBuffer& changes) {
-  if (schema_cookie_ != header.schema_cookie) {
+  // Another connection's auto-vacuum moves these pages without changing the cookie.
+  if (schema_cookie_ != header.schema_cookie || header.is_auto_vacuum) {
     PageNumberRecorder recorder(base_pages);
     RETURN_IF_ERROR(ReadSchemaEntries(recorder));
     schema_pages_ = recorder.GetPageNumbers();
