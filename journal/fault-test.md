@@ -696,8 +696,6 @@ between tenants. 150 random transactions on a disk that filled and emptied match
   other finding is fixed: the hold is now repeated, and a test loses the first message.
 - A stream with temporary objects, settings, or a transaction beyond a deferred `BEGIN` still takes its
   database back from the placement node.
-- Two weaker checks of the simulator, in the review of 4fd6a8e, are not restored:
-  `HasAcknowledgedWriteAfter` and the tolerance of a commit's time.
 - The simulator sends no stored SQL, and a lost text is no violation during the overlapping faults.
 - The record has no reads by version number, and does not check the version that `--at` prints. With a
   window of 5 s, it reads only recent history.

@@ -12,9 +12,9 @@ constexpr Duration kMaxUndetectedSkew = 2200ms;
 
 void Client::CheckCommitTime(WallTime start_time, WallTime commit_time) const {
   const WallTime end_time = environment_.runtime.GetWallTime();
-  // The monotonic clock measures the time in the queue, and the time since the store's last reply.
+  // The monotonic clock measures the time in the queue.
   const double drift = std::abs(process_.GetRuntime().GetClockRate() - 1);
-  const auto tolerance = kMaxUndetectedSkew + environment_.scheduler.GetTime() * drift;
+  const auto tolerance = kMaxUndetectedSkew + (end_time - start_time) * drift;
   if (commit_time < start_time - tolerance || commit_time > end_time + tolerance) {
     environment_.recorder.ReportViolation(
         "history", "a commit that took {:.0f} ms is dated {:.0f} ms after its start",

@@ -243,12 +243,10 @@ class StreamModel {
   }
 
   bool HasAcknowledgedWriteAfter(const Step& failed_step) const {
-    // A later request can commit a transaction that began after the failure.
-    const std::span<const Row> rows = saved_rows_.first(request_->max_row_count);
     bool is_later = false;
     for (const PipelineEntry& entry : request_->entries) {
       for (const Step& step : entry.steps) {
-        if (is_later && step.reply.error_code.empty() && HasWriteIn(rows, step.statements))
+        if (is_later && step.reply.error_code.empty() && HasWriteIn(saved_rows_, step.statements))
           return true;
         is_later |= &step == &failed_step;
       }
