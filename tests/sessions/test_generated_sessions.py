@@ -38,6 +38,11 @@ def test_reported_session_matches_sqlite(build_directory: Path, seed: int) -> No
                      "--minimize-timeout-s", "0")
 
 
+def test_nodes_match_sqlite_or_fail_with_faults(build_directory: Path) -> None:
+    counts = parse_counts(run_session_test(build_directory, "--faults", "--statements", "500"))
+    assert {"failed_reads", "refused_allocations"} <= counts.keys()
+
+
 def test_nodes_match_sqlite_on_delayed_store(build_directory: Path) -> None:
     output = run_session_test(build_directory, "--store-profile", "reference", "--statements", "1")
     assert parse_counts(output)["sessions"] == 1

@@ -18,6 +18,7 @@ from fault_test.migrations import run_migrations
 from fault_test.observations import Violation
 from fault_test.overload import run_burst
 from fault_test.record import Fault, Recorder, RequestError
+from fault_test.savepoint_workload import run_savepoint_clients
 from fault_test.schema import Tenants
 from fault_test.storage import check_storage
 from fault_test.testbed import BUCKET, RETENTION_ARGUMENTS, Testbed
@@ -27,6 +28,7 @@ FORMAT_1_LOAD_SECONDS = 15.0
 FORMAT_ADOPTION_SECONDS = 6.0
 LOAD_STOP_TIMEOUT_SECONDS = 180.0
 CLIENT_COUNT_PER_PROCESS = 80
+SAVEPOINT_TENANT_COUNT = 4
 
 
 class LocalRun:
@@ -96,7 +98,7 @@ class LocalRun:
         for role in roles:
             self.start_load("--role", role)
 
-    def inject_faults(self) -> None:
+    def inject_faults(self) -> list[Violation]:
         arguments = self.arguments
         for first in range(0, arguments.clients, CLIENT_COUNT_PER_PROCESS):
             client_count = min(CLIENT_COUNT_PER_PROCESS, arguments.clients - first)
@@ -129,9 +131,13 @@ class LocalRun:
             # The previous release lacks what these roles use.
             self.start_roles("keyed", "websocket", "deletions", "extension", "extension")
             self.start_load("--role", "backup", "--backup-store", f"s3://{BUCKET}/backup")
-            injector.run_overlapping_faults(arguments.faults, extensions)
+            names = [f"{arguments.prefix}-savepoints-{index}"
+                     for index in range(SAVEPOINT_TENANT_COUNT)]
+            with run_savepoint_clients(self.cli, self.testbed.get_urls(), names) as violations:
+                injector.run_overlapping_faults(arguments.faults, extensions)
         time.sleep(WARM_UP_SECONDS)
         self.stop_loads()
+        return violations
 
     def prepare_idle_phase(self) -> IdlePhase:
         phase = IdlePhase(self.testbed, self.cli, self.recorder, self.tenants.get_idle(),
@@ -164,14 +170,14 @@ class LocalRun:
             node.executable = setup_cli.executable
             self.testbed.start_node(node)
         audit.create_tenants(setup_cli, self.recorder, self.tenants.get_loaded())
-        self.inject_faults()
+        violations = self.inject_faults()
         self.print_phase("cleanup")
         executor = self.stack.enter_context(ThreadPoolExecutor(1))
         idle_phase = executor.submit(self.prepare_idle_phase)  # Waiting would extend the cleanup.
         try:
-            violations = check_storage(self.testbed, self.cli, self.tenants)
+            violations += check_storage(self.testbed, self.cli, self.tenants)
         except RequestError as error:
-            violations = [Violation("storage", "", f"a command failed without a fault: {error}")]
+            violations += [Violation("storage", "", f"a command failed without a fault: {error}")]
         violations += self.run_idle_and_overload_phases(idle_phase.result())
         self.stack.callback(self.print_phase, "check")
         self.print_phase("audit")

@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from session_test.fault_generator import FaultSessionGenerator
 from session_test.generator import SessionGenerator
 from session_test.minimizer import Minimizer
 from session_test.session import Session
@@ -29,6 +30,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=1,
                         help="parallel processes, each with its own store and nodes")
     parser.add_argument("--store-profile", default="instant", help="a profile of coldpage-store")
+    parser.add_argument("--faults", action="store_true",
+                        help="run sessions with cold first statements, failed page reads and "
+                             "refused allocations instead")
     parser.add_argument("--max-differences", type=int, default=1,
                         help="a process stops after this many failed sessions")
     parser.add_argument("--minimize-timeout-s", type=float, default=60,
@@ -39,11 +43,12 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def run_session(testbed: Testbed, seed: int, minimize_timeout_seconds: float) -> Counter[str]:
+def run_session(testbed: Testbed, seed: int, arguments: argparse.Namespace) -> Counter[str]:
     session = Session(testbed)
-    difference = session.find_difference(SessionGenerator(seed, session).generate_events())
+    generator = (FaultSessionGenerator if arguments.faults else SessionGenerator)(seed, session)
+    difference = session.find_difference(generator.generate_events())
     if difference is not None:
-        minimizer = Minimizer(testbed, session.events, difference, minimize_timeout_seconds)
+        minimizer = Minimizer(testbed, session.events, difference, arguments.minimize_timeout_s)
         minimizer.minimize_session()
         print("\n".join([f"FAILED: --first-seed {seed} --statements 1", *map(str, minimizer.events),
                          f"difference at: {minimizer.difference}\n"]))
@@ -54,12 +59,13 @@ def run_job(arguments: argparse.Namespace, job_index: int) -> Counter[str]:
     counts: Counter[str] = Counter()
     seeds = itertools.count(arguments.first_seed + job_index, arguments.jobs)
     with contextlib.ExitStack() as stack:
-        testbed = Testbed(stack, arguments.build_directory.resolve(), arguments.store_profile)
+        testbed = Testbed(stack, arguments.build_directory.resolve(), arguments.store_profile,
+                          arguments.faults)
         while (counts["statements"] * arguments.jobs < arguments.statements
                and counts["differences"] < arguments.max_differences):
             seed = next(seeds)
             try:
-                counts += run_session(testbed, seed, arguments.minimize_timeout_s)
+                counts += run_session(testbed, seed, arguments)
             except Exception as error:
                 raise RuntimeError(f"the session with seed {seed} did not finish") from error
     return counts

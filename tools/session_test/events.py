@@ -66,12 +66,23 @@ class RefusedCommit:
         return f"the store refuses commits: {self.pipeline}"
 
 
+@dataclass(frozen=True)
+class FallibleRequest:
+    """`pipeline` is one transaction. It either has the reference's outcomes, or saves nothing."""
+
+    pipeline: Pipeline
+    failed_read_count: int  # Of the database's objects. If zero, it can only run out of memory.
+
+    def __str__(self) -> str:
+        return f"may fail, failed_read_count={self.failed_read_count}: {self.pipeline}"
+
+
 class ClusterEvent(Enum):
     DROP_CACHES = "drop_caches"
     REPLACE_PLACEMENT_NODE = "replace_placement_node"
 
 
-Event = Pipeline | ContendedWrite | RefusedCommit | ClusterEvent
+Event = Pipeline | ContendedWrite | RefusedCommit | FallibleRequest | ClusterEvent
 
 
 def resolve_condition(condition: Json | None, step_index: int) -> Json | None:

@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Iterable
 
-from session_test.events import (ClusterEvent, ContendedWrite, Event, Outcome, Pipeline,
-                                 RefusedCommit, Statement)
+from session_test.events import (ClusterEvent, ContendedWrite, Event, FallibleRequest, Outcome,
+                                 Pipeline, RefusedCommit, Statement)
 from session_test.node_stream import NodeStream
 from session_test.reference_stream import ReferenceStream
 from session_test.sqlite_connection import SqliteConnection
@@ -20,6 +20,8 @@ from support.cluster import Node
 # A waiter that takes longer than this to arrive finds the lock free, with the same outcomes.
 CONTENTION_SECONDS = 0.02
 CONTENTS_STREAM_ID = -1
+READ_ERROR_CODES = {"PERMISSION_DENIED"}
+MEMORY_ERROR_CODES = {"LIMIT_EXCEEDED", "OVERLOADED"}
 
 
 class Difference(Exception):
@@ -137,6 +139,16 @@ class Session:
                 raise Difference(statement, {"error": "any code"}, outcome)
         self.counts["refused_commits"] += 1
 
+    def run_fallible_request(self, event: FallibleRequest) -> None:
+        with self.testbed.refuse_reads(self.database_name, event.failed_read_count):
+            outcomes = self.send_pipeline(event.pipeline)
+        error_codes = {item.get("error") or item.get("reply", {}).get("code") for item in outcomes}
+        if error_codes & (READ_ERROR_CODES if event.failed_read_count else MEMORY_ERROR_CODES):
+            self.streams.pop(event.pipeline.stream_id).reference.connection.close()
+            self.counts["failed_reads" if event.failed_read_count else "refused_allocations"] += 1
+        else:
+            self.compare_outcomes(event.pipeline, outcomes)
+
     def apply_event(self, event: Event) -> None:
         """Ignores an event that would wait for the writer lock until a later event."""
         self.events.append(event)
@@ -149,6 +161,8 @@ class Session:
         elif isinstance(event, RefusedCommit):
             if self.writer_stream_id is None:
                 self.run_refused_commit(event.pipeline)
+        elif isinstance(event, FallibleRequest):
+            self.run_fallible_request(event)
         elif event is ClusterEvent.DROP_CACHES:
             if self.writer_stream_id is None:  # It waits for open write transactions.
                 self.testbed.drop_caches()

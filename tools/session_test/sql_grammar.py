@@ -208,4 +208,18 @@ RULES = SCHEMA_RULES | VALUE_RULES | READ_RULES | WRITE_RULES | {
     "refused_script": ["BEGIN;;<header_write>;;COMMIT;;<header_write>",
                        "SAVEPOINT first;;<header_write>;;RELEASE first;;<header_write>"],
     "header_write": ["PRAGMA user_version = 100"],
+    # The remaining rules are those of --faults.
+    "rolled_back_savepoint": [f"SAVEPOINT first;;<{name}>;;ROLLBACK TO first;;RELEASE first"
+                              for name in ("header_write", "any_write")],
+    "bulk_insert": [
+        "WITH series(n) AS (SELECT 100 UNION ALL SELECT n + 1 FROM series LIMIT 20000)"
+        " INSERT INTO boxes SELECT n, n * 7919 % 13001, n * 7919 % 13001 + 1 FROM series"],
+    "uncached_statement": [
+        "INSERT INTO boxes VALUES (NULL, <id=>000, <id=>001)", "<row_write>", "<query>",
+        "SELECT count(*) FROM boxes WHERE low > <id=>000 AND high < <id=>100",
+        "SELECT * FROM pragma_integrity_check ORDER BY 1"],
+    "audit_write": ["INSERT INTO audit(ref) VALUES (<id>)"],
+    "atomic_script": ["<uncached_statement>", "BEGIN;;<audit_write>;;<uncached_statement>;;COMMIT"],
+    "expression_script": ["SELECT EXPRESSION AS value", "INSERT INTO audit(ref) SELECT EXPRESSION",
+                          "BEGIN;;<audit_write>;;SELECT EXPRESSION AS value;;COMMIT"],
 }

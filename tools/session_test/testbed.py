@@ -8,7 +8,7 @@ import os
 import shutil
 import tempfile
 from pathlib import Path
-from typing import Iterator
+from typing import ContextManager, Iterator
 
 from support.cluster import Cluster, Node
 from support.hrana import REQUEST_TIMEOUT_SECONDS, HttpResponse, send_request
@@ -19,6 +19,10 @@ NODE_COUNT = 3
 # runs all streams of a session, so a stream that waits for a lease waits until it expires.
 NODE_OPTIONS = ["--threads", "2", "--cache-size", "64MiB", "--transaction-idle-timeout", "10m",
                 "--drain-timeout", "10m", "--transaction-lease-time", "20ms"]
+STREAM_MEMORY_BYTES = 64 * 2**20  # An eighth of the memory limit.
+# With these, a small database has absent pages, which SQLite requests one at a time.
+FAULT_OPTIONS = ["--memory-limit", str(8 * STREAM_MEMORY_BYTES), "--no-hydration",
+                 "--no-index-preload", "--prefetch", "off"]
 
 
 class NodeConnection:
@@ -39,7 +43,8 @@ class NodeConnection:
 
 class Testbed:
     def __init__(self, stack: contextlib.ExitStack, build_directory: Path,
-                 store_profile: str) -> None:
+                 store_profile: str, has_faults: bool) -> None:
+        self.node_options = NODE_OPTIONS + FAULT_OPTIONS * has_faults
         self.library_path = build_directory / "lib" / "coldpage" / "libsqlite3.so.0"
         self.work_directory = Path(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="coldpage-session-test-")))
@@ -53,7 +58,7 @@ class Testbed:
             "AWS_REGION": "us-east-1", "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"
         }, self.work_directory)
         stack.callback(self.cluster.kill_nodes)
-        self.nodes = self.cluster.start_nodes(NODE_COUNT, *NODE_OPTIONS)
+        self.nodes = self.cluster.start_nodes(NODE_COUNT, *self.node_options)
         self.draining_nodes: list[Node] = []
         self.database_numbers = itertools.count()
 
@@ -72,7 +77,7 @@ class Testbed:
         old_node = self.cluster.find_placement_node(database_name, self.nodes[0])
         old_node.process.terminate()
         self.draining_nodes.append(old_node)
-        self.nodes[self.nodes.index(old_node)] = self.cluster.start_node(*NODE_OPTIONS)
+        self.nodes[self.nodes.index(old_node)] = self.cluster.start_node(*self.node_options)
         node_ids = {node.node_id for node in self.nodes}
         wait_until(lambda: all(node.get_member_ids() == node_ids for node in self.nodes))
 
@@ -88,10 +93,17 @@ class Testbed:
             node.kill()
             shutil.rmtree(self.work_directory / node.node_id, ignore_errors=True)
 
+    def refuse_commits(self, database_name: str) -> ContextManager[None]:
+        return self.refuse_requests(method="PUT", key=f"*-{database_name}/manifest")
+
+    def refuse_reads(self, database_name: str, count: int) -> ContextManager[None]:
+        if count == 0:
+            return contextlib.nullcontext()
+        return self.refuse_requests(method="GET", key=f"*-{database_name}/objects/*", count=count)
+
     @contextlib.contextmanager
-    def refuse_commits(self, database_name: str) -> Iterator[None]:
-        rule = {"action": "error", "method": "PUT", "key": f"*-{database_name}/manifest",
-                "status": 403}
+    def refuse_requests(self, **conditions: object) -> Iterator[None]:
+        rule = {"action": "error", "status": 403, **conditions}
         url = f"{self.rig.url}/_rig/faults"
         rule_id = send_request("POST", url, json.dumps(rule).encode()).parse_json()["id"]
         try:
