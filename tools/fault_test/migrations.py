@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +17,7 @@ from fault_test.workload import make_statement
 STORE_PREFIX = "migrations"
 MAX_OUTAGE_INTERVAL_SECONDS = 8.0
 POLL_INTERVAL_SECONDS = 0.1
+SAVED_PATTERN = re.compile(r"(\S+): PARTIALLY_SAVED: a migration was saved after an unknown")
 # Manifest writes apply, but their writer can learn that neither from the reply nor from a read.
 OUTAGE_RULES = [{"action": action, "method": method, "status": 500,
                  "key": f"{STORE_PREFIX}/*/manifest"}
@@ -29,20 +31,22 @@ class MigrationLoad:
         self.tenants = tenants
         self.stop_event = threading.Event()
         self.failed_command_count = 0
+        self.saved_tenants: set[str] = set()  # An error has reported their migration as saved.
 
     def run_attempt(self, arguments: list[str]) -> dict[str, RequestError]:
-        """Returns an error for each tenant, or none if the command succeeds."""
+        """Returns an error for each tenant not in `saved_tenants`, or none after a success."""
         try:
             completed = self.cli.run_process(*arguments)
         except RequestError as error:
             return dict.fromkeys(self.tenants, error)
         if (exit_code := completed.returncode) == 0:
             return {}
+        self.saved_tenants.update(SAVED_PATTERN.findall(completed.stderr))
         # The exit code applies to the databases that the command names as failed.
         return {tenant: RequestError(f"EXIT_{exit_code}", completed.stderr,
                                      exit_code == UNKNOWN_OUTCOME_EXIT_CODE
                                      or f"{tenant}: " not in completed.stderr)
-                for tenant in self.tenants}
+                for tenant in self.tenants if tenant not in self.saved_tenants}
 
     def run_migration(self) -> None:
         """Repeats the command after an unknown outcome, as the manual prescribes."""
@@ -54,6 +58,7 @@ class MigrationLoad:
                                for tenant in self.tenants[1:])]
         for operation in operations:
             self.recorder.write_entry(operation)
+        self.saved_tenants.clear()
         is_retry = False
         while errors := self.run_attempt(arguments):
             self.failed_command_count += 1
