@@ -17,4 +17,10 @@ may index only some rows, so import only warns.
 table still disagree, as two stock libraries do; a check would have to tokenize the table after each
 change of writer.
 
-**Test.** `test_fts_real_numbers_unchecked`.
+**Tests.** `test_fts_real_numbers_unchecked`. `test_full_text_reals_in_contentless_table` and
+`test_full_text_reals_of_older_host` are expected failures.
+
+A model testing this fix found `full_text_reals_in_own_content`: it omitted tables that store their own content,
+and numbers that a content view converts to text. Import now hashes the indexed text of both kinds of table with
+15 and with 17 digits, which costs two scans. A table with its own content is always safe to rebuild.
+`test_full_text_reals_in_own_content` shows it.

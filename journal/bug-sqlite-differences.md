@@ -14,7 +14,7 @@ is in `tests/cluster/test_sqlite_differences.py`. The open ones are expected fai
 
 | Symptom | Why it stays |
 |---|---|
-| After `ANALYZE` in another process, pooled connections keep their statistics. No test. | Only plans differ, as for any open SQLite connection. Detecting it needs a read of `sqlite_stat1` after every foreign commit, which was not built. |
+| After `ANALYZE` in another process, pooled connections keep their statistics (`test_new_stream_uses_statistics_of_other_process`). | Only plans differ, as for any open SQLite connection. Detecting it needs a read of `sqlite_stat1` after every foreign commit, which was not built. |
 | Deleting an old orphan offsets a new one. | SQLite keeps one count, and both changes can be in one statement, so nothing outside it shows a violation. Only two scans of every child key in each write transaction would find it. That was not built: a cold write would fetch most of its database. |
 | `rows_read` omits key lookups. | SQLite has no counter for them. [usage.md](usage.md) has the rejected options. |
 | After a restore or a forced import, `PRAGMA schema_version` of a held stream is above the stored value. | That offset is what makes SQLite reload its schema, and the pragma reads the same bytes. A VFS can answer a pragma only with a constant text. |

@@ -4,6 +4,7 @@
 #include "btree/page_source_connection.h"
 #include "btree/virtual_table_definition.h"
 #include "pack/sqlite_file.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -14,33 +15,51 @@ constexpr int kRealDigitsVersion = 3'052'000;
 constexpr int kOldRealDigitCount = 15;
 constexpr int kRealDigitCount = 17;
 
-bool HasExternalContent(const SchemaEntry& entry) {
-  if (!IsVirtualTable(entry)) return false;
-  const VirtualTableDefinition table(entry);
-  return table.IsFullText() && std::ranges::any_of(table.arguments, [](const auto& tokens) {
-           return tokens.size() == 3 && tokens[0].Matches("content") && tokens[1].Matches("=") &&
-                  !tokens[2].GetUnquotedText().empty();
-         });
+bool IsOption(std::span<const SqlToken> tokens, std::string_view name) {
+  return tokens.size() == 3 && tokens[0].Matches(name) && tokens[1].Matches("=");
 }
 
-// Returns false also if this SQLite cannot read the table.
-bool HasLongReal(sqlite3* connection, const std::string& table_name) {
-  const auto prepare_query = [&](const std::string& condition) {
-    const std::string sql =
-        fmt::format("SELECT * FROM {} WHERE {}", QuoteIdentifier(table_name), condition);
-    sqlite3_stmt* statement = nullptr;
-    sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
-    return StatementHandle(statement);
-  };
-  std::string condition = "0";
-  const StatementHandle columns = prepare_query(condition);
-  for (int index = 0; index < sqlite3_column_count(columns.get()); ++index) {
-    condition +=
-        fmt::format(" OR typeof({0}) = 'real' AND CAST({0} AS TEXT) <> printf('%!.15g', {0})",
-                    FormatSql("\"%w\"", sqlite3_column_name(columns.get(), index)));
+// Returns nullopt if `table` stores its own content, and "" if it is contentless.
+std::optional<std::string> FindContentOption(const VirtualTableDefinition& table) {
+  for (const std::vector<SqlToken>& tokens : table.arguments) {
+    if (IsOption(tokens, "content")) return std::string(tokens[2].GetUnquotedText());
   }
-  const StatementHandle rows = prepare_query(condition);
-  return rows && sqlite3_step(rows.get()) == SQLITE_ROW;
+  return std::nullopt;
+}
+
+bool IsColumnIndexed(const VirtualTableDefinition& table, std::string_view column_name) {
+  const auto names_column = [&](const SqlToken& token) {
+    return ConvertToLowerCase(token.GetUnquotedText()) == ConvertToLowerCase(column_name);
+  };
+  return std::ranges::none_of(table.arguments, [&](const std::vector<SqlToken>& tokens) {
+    return table.IsFts5()
+               ? tokens.size() == 2 && tokens[1].Matches("UNINDEXED") && names_column(tokens[0])
+               : IsOption(tokens, "notindexed") && names_column(tokens[2]);
+  });
+}
+
+// Hashes the text of the indexed columns, up to the first row that this SQLite cannot read.
+uint64_t HashIndexedText(sqlite3* connection, const VirtualTableDefinition& table,
+                         int real_digit_count) {
+  sqlite3_db_config(connection, kRealDigitsOption, real_digit_count, nullptr);
+  const std::string sql = "SELECT * FROM " + QuoteIdentifier(table.name);
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  std::vector<int> columns;
+  for (int column = 0; column < sqlite3_column_count(statement); ++column) {
+    const char* name = sqlite3_column_name(statement, column);
+    if (name == nullptr || IsColumnIndexed(table, name)) columns.push_back(column);
+  }
+  uint64_t hash = 0;
+  while (!columns.empty() && sqlite3_step(statement) == SQLITE_ROW) {
+    for (const int column : columns) {
+      const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, column));
+      if (text == nullptr) continue;
+      hash = ComputeChecksum(std::string_view(text, sqlite3_column_bytes(statement, column)), hash);
+    }
+  }
+  return hash;
 }
 
 // Returns false if the command reports that the index differs from its content.
@@ -57,14 +76,17 @@ Result<bool> RunFullTextCommand(sqlite3* connection, const SchemaEntry& table, c
                    sqlite3_errmsg(connection));
 }
 
-// An application can index only some rows, which a rebuild would change.
+// An application can index only some rows of external content, which a rebuild would change.
 Status RebuildIfComplete(sqlite3* connection, const SchemaEntry& table,
                          std::vector<std::string>& warnings) {
   ASSIGN_OR_RETURN(const bool is_current,
                    RunFullTextCommand(connection, table, "integrity-check", kRealDigitCount));
   if (is_current) return {};
-  ASSIGN_OR_RETURN(const bool is_complete,
-                   RunFullTextCommand(connection, table, "integrity-check", kOldRealDigitCount));
+  bool is_complete = true;
+  if (FindContentOption(VirtualTableDefinition(table))) {
+    ASSIGN_OR_RETURN(is_complete,
+                     RunFullTextCommand(connection, table, "integrity-check", kOldRealDigitCount));
+  }
   if (is_complete)
     RETURN_IF_ERROR(RunFullTextCommand(connection, table, "rebuild", kRealDigitCount));
   warnings.push_back(fmt::format(
@@ -84,11 +106,17 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages,
   const auto list_tables = [](PageSource& source) -> Result<std::vector<SchemaEntry>> {
     ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(source));
     ASSIGN_OR_RETURN(std::vector<SchemaEntry> tables, ReadSchema(source, header));
-    std::erase_if(tables, std::not_fn(HasExternalContent));
+    std::erase_if(tables, [](const SchemaEntry& entry) {
+      if (!IsVirtualTable(entry)) return true;
+      const VirtualTableDefinition table(entry);
+      return !table.IsFullText() || FindContentOption(table) == "";
+    });
     if (tables.empty()) return tables;
     ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(source));
-    std::erase_if(tables, [&](const SchemaEntry& table) {
-      return !HasLongReal(connection.get(), table.name);
+    std::erase_if(tables, [&](const SchemaEntry& entry) {
+      const VirtualTableDefinition table(entry);
+      return HashIndexedText(connection.get(), table, kOldRealDigitCount) ==
+             HashIndexedText(connection.get(), table, kRealDigitCount);
     });
     return tables;
   };

@@ -8,9 +8,9 @@
 
 namespace coldpage {
 
-// Older versions of SQLite index a real number of an external-content full-text table with 15
-// digits, so this one would delete other tokens. Replaces `pages` by a copy in TMPDIR in which such
-// indexes are rebuilt, and adds a message to `warnings` for each. Blocks.
+// Older versions of SQLite index a real number of a full-text table with 15 digits, so this one
+// would delete other tokens. Replaces `pages` by a copy in TMPDIR in which such indexes are
+// rebuilt, and adds a message to `warnings` for each. Blocks.
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, std::vector<std::string>& warnings);
 
 }  // namespace coldpage

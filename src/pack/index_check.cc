@@ -33,6 +33,14 @@ uint64_t HashKeyValue(Value value, uint64_t seed) {
   return ComputeChecksum({bytes.data(), bytes.size()}, seed);
 }
 
+// Versions of SQLite agree on these bytes of a value, but a Unicode lower() or upper() does not.
+std::string ExtractNonAsciiBytes(std::string_view text) {
+  std::string bytes;
+  std::ranges::copy_if(text, std::back_inserter(bytes),
+                       [](char byte) { return (byte & 0x80) != 0; });
+  return bytes;
+}
+
 // Identifies a multiset of keys.
 struct KeyHashes {
   void AddValue(Value value, TextEncoding encoding = TextEncoding::kUtf8) {
@@ -42,17 +50,20 @@ struct KeyHashes {
         converted_text = ConvertToUtf8(value.bytes, encoding);
         value.bytes = converted_text;
       }
-      if (std::ranges::any_of(value.bytes, [](char byte) { return (byte & 0x80) != 0; })) {
-        non_ascii_sum += ComputeChecksum(value.bytes);
-      }
+      const std::string bytes = ExtractNonAsciiBytes(value.bytes);
+      if (!bytes.empty()) non_ascii_sum += ComputeChecksum(bytes);
     }
     key_hash = HashKeyValue(value, key_hash);
   }
-  void FinishKey() { key_sum += std::exchange(key_hash, 0); }
+  void FinishKey() {
+    key_sum += std::exchange(key_hash, 0);
+    ++key_count;
+  }
 
   uint64_t key_hash = 0;  // Of the unfinished key.
   uint64_t key_sum = 0;
-  uint64_t non_ascii_sum = 0;  // Of the text values with a non-ASCII character.
+  uint64_t key_count = 0;
+  uint64_t non_ascii_sum = 0;  // Of the non-ASCII bytes of each text value.
 };
 
 // Applications often replace these functions by ones that also convert non-ASCII letters.
@@ -76,7 +87,23 @@ Value GetResultValue(sqlite3_stmt* statement, int column) {
   return type == SQLITE_TEXT ? Value::CreateText(bytes) : Value::CreateBlob(bytes);
 }
 
-// Returns a condition for the rows in which a STORED column differs from its expression.
+std::string_view GetArgumentText(sqlite3_value* argument) {
+  const auto* text = reinterpret_cast<const char*>(sqlite3_value_text(argument));
+  return {text, static_cast<size_t>(text == nullptr ? 0 : sqlite3_value_bytes(argument))};
+}
+
+void RegisterNonAsciiComparison(sqlite3* connection) {
+  const auto compare_values = [](sqlite3_context* context, int, sqlite3_value** arguments) {
+    const std::string_view left = GetArgumentText(arguments[0]);
+    const std::string_view right = GetArgumentText(arguments[1]);
+    sqlite3_result_int(context, ExtractNonAsciiBytes(left) == ExtractNonAsciiBytes(right) ? 1 : 0);
+  };
+  sqlite3_create_function(connection, "coldpage_has_same_non_ascii", 2, SQLITE_UTF8, nullptr,
+                          compare_values, nullptr, nullptr);
+}
+
+// Returns a condition for the rows in which a STORED column differs from its expression, unless a
+// replaced lower() or upper() computed it. It needs RegisterNonAsciiComparison.
 std::string FormatStaleRowCondition(const std::vector<DeclaredColumn>& columns) {
   std::string condition = "0";
   for (const DeclaredColumn& column : columns) {
@@ -85,7 +112,8 @@ std::string FormatStaleRowCondition(const std::vector<DeclaredColumn>& columns) 
     condition += fmt::format(" OR {} COLLATE BINARY IS NOT +({})", QuoteIdentifier(column.name),
                              column.expression);
     if (CallsCaseFunction(column.expression)) {
-      condition += fmt::format(" AND ({}) GLOB '*[^\x01-\x7f]*' IS NOT 1", column.expression);
+      condition += fmt::format(" AND coldpage_has_same_non_ascii({}, {})",
+                               QuoteIdentifier(column.name), column.expression);
     }
   }
   return condition;
@@ -126,12 +154,16 @@ class IndexChecker {
       : pages_(pages),
         header_(header),
         schema_(std::move(schema)),
-        connection_(std::move(connection)) {
+        connection_(std::move(connection)),
+        replaced_functions_(ListReplacedFunctions(connection_.get())) {
     // A stored schema can have string literals in double quotes with any build of SQLite.
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
     // An object that this SQLite cannot parse must not prevent the check of the others.
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
     sqlite3_collation_needed(connection_.get(), this, DefinePlaceholderCollation);
+    RegisterNonAsciiComparison(connection_.get());
+    DefineFunction("lower", 1, ConvertCase<'A', 'a'>);
+    DefineFunction("upper", 1, ConvertCase<'a', 'A'>);
   }
   IndexChecker(const IndexChecker&) = delete;
   IndexChecker& operator=(const IndexChecker&) = delete;
@@ -141,12 +173,9 @@ class IndexChecker {
     const auto record_call = [](sqlite3_context* context, int, sqlite3_value**) {
       static_cast<IndexChecker*>(sqlite3_user_data(context))->has_called_placeholder_ = true;
     };
-    const std::set<std::string> own_names = ListReplacedFunctions(connection_.get());
     for (const std::string& name : ListReplacedFunctions(host)) {
-      if (own_names.contains(name)) continue;
-      sqlite3_create_function(connection_.get(), name.c_str(), -1,
-                              SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, this,
-                              record_call, nullptr, nullptr);
+      // SQLite prefers a definition with the exact argument count, such as ConvertCase.
+      for (const int argument_count : {-1, 1}) DefineFunction(name, argument_count, record_call);
     }
   }
 
@@ -167,6 +196,34 @@ class IndexChecker {
     std::span<const std::string> keys;
     size_t first_key_index = 0;
   };
+
+  // Keeps a function that a loaded extension has replaced.
+  void DefineFunction(const std::string& name, int argument_count,
+                      void (*function)(sqlite3_context*, int, sqlite3_value**)) {
+    if (replaced_functions_.contains(name)) return;
+    sqlite3_create_function(connection_.get(), name.c_str(), argument_count,
+                            SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, this, function,
+                            nullptr, nullptr);
+  }
+
+  // Equals the built-in lower() or upper(), and records a non-ASCII argument.
+  template <char kSourceLetter, char kTargetLetter>
+  static void ConvertCase(sqlite3_context* context, int, sqlite3_value** arguments) {
+    if (sqlite3_value_type(arguments[0]) == SQLITE_NULL) return;
+    const std::string_view text = GetArgumentText(arguments[0]);
+    auto* checker = static_cast<IndexChecker*>(sqlite3_user_data(context));
+    checker->has_converted_non_ascii_ |= !ExtractNonAsciiBytes(text).empty();
+    auto* result = static_cast<char*>(sqlite3_malloc64(text.size() + 1));
+    if (result == nullptr) {
+      sqlite3_result_error_nomem(context);
+      return;
+    }
+    std::ranges::transform(text, result, [](char byte) {
+      const int offset = byte - kSourceLetter;
+      return offset >= 0 && offset <= 'z' - 'a' ? static_cast<char>(kTargetLetter + offset) : byte;
+    });
+    sqlite3_result_text64(context, result, text.size(), sqlite3_free, SQLITE_UTF8);
+  }
 
   static void DefinePlaceholderCollation(void* checker, sqlite3* connection, int encoding,
                                          const char* name) {
@@ -256,7 +313,7 @@ class IndexChecker {
     const StatementHandle rows = Prepare(fmt::format("{} {}", sql, query.from_clause));
     if (!rows && IsUnknownFunctionError()) return false;
     if (!rows) return MakeCheckError(index);
-    has_called_placeholder_ = false;
+    has_called_placeholder_ = has_converted_non_ascii_ = false;
     bool has_stale_column = false;
     KeyHashes computed;
     while (!has_called_placeholder_ && sqlite3_step(rows.get()) == SQLITE_ROW) {
@@ -271,10 +328,13 @@ class IndexChecker {
     if (sqlite3_reset(rows.get()) != SQLITE_OK) return MakeCheckError(index);
     const Result<KeyHashes> stored = SumStoredKeyHashes(index.root_page, query);
     index.has_other_keys |= !stored.ok() || stored->key_sum != computed.key_sum;
-    // Versions of SQLite agree on the case of letters.
-    index.needs_application |= stored.ok() && stored->non_ascii_sum != computed.non_ascii_sum &&
-                               (CallsCaseFunction(schema_[index.entry_index].sql) ||
-                                CallsCaseFunction(schema_[index.table_entry_index].sql));
+    if (stored.ok() && has_converted_non_ascii_) {
+      // Only the index's condition can change the number of keys.
+      index.needs_application |=
+          stored->key_count == computed.key_count
+              ? stored->non_ascii_sum != computed.non_ascii_sum
+              : CallsCaseFunction(ParseIndexExpressions(schema_[index.entry_index].sql).condition);
+    }
     return true;
   }
 
@@ -312,7 +372,9 @@ class IndexChecker {
   const DatabaseHeader header_;
   const std::vector<SchemaEntry> schema_;
   const SqliteHandle connection_;
+  const std::set<std::string> replaced_functions_;
   bool has_called_placeholder_ = false;
+  bool has_converted_non_ascii_ = false;
 };
 
 // An UPDATE of any ordinary column recomputes every STORED column of its row.
@@ -376,6 +438,7 @@ Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages
   sqlite3_db_config(connection, SQLITE_DBCONFIG_ENABLE_FKEY, 0, nullptr);
   sqlite3_db_config(connection, SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
   sqlite3_exec(connection, "PRAGMA ignore_check_constraints=ON", nullptr, nullptr, nullptr);
+  RegisterNonAsciiComparison(connection);
   std::vector<Status> errors(indexes.size());
   // The UPDATE of the second pass must find the old keys of its rows in every index.
   for (const bool updates_rows : {false, true}) {

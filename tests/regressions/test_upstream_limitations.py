@@ -1,0 +1,36 @@
+"""Limitations of SQLite, its shell and sqlite-vec that users of a node see."""
+
+from pathlib import Path
+
+from support.deployment import Deployment
+from support.javascript import find_vector_extension, needs_npm_packages
+
+
+def test_new_stream_uses_statistics_of_other_process(deployment: Deployment) -> None:
+    deployment.create_database("acme", """
+        CREATE TABLE t(a, b); CREATE INDEX by_a ON t(a); CREATE INDEX by_b ON t(b); ANALYZE;
+        WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 500)
+        INSERT INTO t SELECT n, 1 FROM s""")
+    plan_sql = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = 1 AND b = 1"
+    node = deployment.start_node()
+    node.run_sql("acme", plan_sql)
+    deployment.run_sql("acme", "ANALYZE")
+    assert "by_a" in str(node.run_sql("acme", plan_sql))
+
+
+def test_shell_loads_carriage_return_in_dumped_name(deployment: Deployment, tmp_path: Path) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", 'CREATE TABLE "a\r\nb"(x)')
+    dump = node.send_request("GET", "/db/acme/dump").body.decode()
+    script = dump + "SELECT hex(name) FROM sqlite_schema WHERE name LIKE 'a%';"
+    assert deployment.run_process(["sqlite3", tmp_path / "copy.db"], script).stdout == "610D0A62\n"
+
+
+@needs_npm_packages
+def test_renamed_vector_table_stays_usable(deployment: Deployment) -> None:
+    node = deployment.start_node("--load-extension", find_vector_extension())
+    node.create_database("acme", "CREATE VIRTUAL TABLE drafts USING vec0(embedding float[2]);"
+                                 "INSERT INTO drafts(rowid, embedding) VALUES (1, '[3, 4]')")
+    error = node.send_sql("acme", "ALTER TABLE drafts RENAME TO vectors").error
+    sql = f"SELECT rowid FROM {'drafts' if error else 'vectors'}"
+    assert not node.send_sql("acme", sql).error
