@@ -24,3 +24,12 @@ A model testing this fix found `full_text_reals_in_own_content`: it omitted tabl
 and numbers that a content view converts to text. Import now hashes the indexed text of both kinds of table with
 15 and with 17 digits, which costs two scans. A table with its own content is always safe to rebuild.
 `test_full_text_reals_in_own_content` shows it.
+
+The same model found two more, each with the test `test_NAME`:
+
+- `complete_full_text_not_rebuilt`: the versions round the 15th digit of some numbers differently, so FTS's check
+  called a complete index incomplete. Import now compares its tokens with those of a rebuild with 15 digits, and only
+  the first 8 digits of each. That costs a second rebuild. If the difference is in a shorter token, as with trigrams,
+  import still only warns.
+- `full_text_check_refuses_import`: a content view that failed on a row, or reached the CPU limit, made import refuse
+  a valid file. It now warns, and keeps that index. Each affected table gets its own copy of the file.

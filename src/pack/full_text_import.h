@@ -5,12 +5,16 @@
 #include <vector>
 
 #include "btree/page_source.h"
+#include "util/runtime.h"
 
 namespace coldpage {
 
 // Older versions of SQLite index a real number of a full-text table with 15 digits, so this one
 // would delete other tokens. Replaces `pages` by a copy in TMPDIR in which such indexes are
-// rebuilt, and adds a message to `warnings` for each. Blocks.
-Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, std::vector<std::string>& warnings);
+// rebuilt, and adds a message to `warnings` for each. An index that is incomplete or cannot be
+// checked stays unchanged, also with a message. `max_cpu_time` applies to the
+// scan of all tables, and to each rebuild. Blocks.
+Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
+                            std::vector<std::string>& warnings);
 
 }  // namespace coldpage

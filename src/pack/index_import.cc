@@ -34,12 +34,15 @@ class IndexVersionSource final : public PageSource {
   const uint32_t version_number_;
 };
 
-Status RunWithIndexCpuLimit(const PageSource& pages, const std::function<Status()>& run) {
+Duration GetMaxIndexCpuTime(const PageSource& pages) {
   const auto size_mib =
       static_cast<int64_t>(uint64_t{pages.GetPageCount()} * pages.GetPageSize() / kMiB);
+  return kMaxSchemaCpuTime + size_mib * kMaxIndexCpuTimePerMiB;
+}
+
+Status RunWithIndexCpuLimit(const PageSource& pages, const std::function<Status()>& run) {
   Status status;
-  RETURN_IF_ERROR(RunWithSqliteCpuLimit(kMaxSchemaCpuTime + size_mib * kMaxIndexCpuTimePerMiB,
-                                        [&] { status = run(); }));
+  RETURN_IF_ERROR(RunWithSqliteCpuLimit(GetMaxIndexCpuTime(pages), [&] { status = run(); }));
   return status;
 }
 
@@ -114,8 +117,7 @@ std::optional<std::string> FindFileDamage(PageSource& pages) {
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency) {
-  RETURN_IF_ERROR(
-      RunWithIndexCpuLimit(*pages, [&] { return RebuildFullTextReals(pages, warnings); }));
+  RETURN_IF_ERROR(RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), warnings));
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
   if (indexes.empty()) return pages;
   ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));

@@ -85,6 +85,46 @@ def test_full_text_reals_in_own_content(deployment: Deployment, kind: str) -> No
     assert node.run_sql("acme", "SELECT rowid FROM f WHERE f MATCH '3'") == []
 
 
+@pytest.mark.parametrize("module", ["fts4", "fts5"])
+def test_complete_full_text_not_rebuilt(deployment: Deployment, module: str) -> None:
+    """The two versions round the 15th digit of a few square roots differently."""
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(amount); CREATE VIRTUAL TABLE tokens USING {module}(amount, content=t);
+        INSERT INTO t VALUES (0.1 + 0.2);
+        WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s LIMIT 20000)
+        INSERT INTO t SELECT sqrt(i) FROM s;
+        INSERT INTO tokens(tokens) VALUES ('rebuild')""")
+    assert deployment.run_sql("acme", """UPDATE tokens SET amount = 7 WHERE rowid = 1;
+        SELECT rowid FROM tokens WHERE tokens MATCH '3' AND rowid = 1""") == ""
+
+
+@pytest.mark.parametrize("module", ["fts4", "fts5"])
+@pytest.mark.parametrize("selection", ["amount FROM t LIMIT 1", "printf('%.2f', amount) FROM t"])
+def test_import_keeps_custom_full_text_index(deployment: Deployment, module: str,
+                                             selection: str) -> None:
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE t(amount); CREATE VIRTUAL TABLE f USING {module}(amount, content=t);
+        INSERT INTO t VALUES (0.1 + 0.2), (5.5);
+        INSERT INTO f(rowid, amount) SELECT rowid, {selection}""")
+    assert "differs from its content" in deployment.run_command("import", path, "acme").stderr
+    assert deployment.run_sql("acme", "SELECT rowid FROM f WHERE f MATCH '\"5.5\"'") == ""
+
+
+@pytest.mark.parametrize("expression", [
+    pytest.param("metadata ->> 'tags'", id="failing_row"),
+    pytest.param("(WITH RECURSIVE s(i) AS (SELECT id UNION ALL SELECT i FROM s) "
+                 "SELECT count(*) FROM s)", id="slow_view")])
+def test_full_text_check_refuses_import(deployment: Deployment, expression: str) -> None:
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE notes(id INTEGER PRIMARY KEY, amount, metadata);
+        INSERT INTO notes VALUES (1, 0.1 + 0.2, json_object('tags', 'b')), (2, 5, '');
+        CREATE VIEW v AS SELECT id, amount, {expression} AS tags FROM notes;
+        CREATE VIRTUAL TABLE f USING fts5(amount, tags, content=v, content_rowid=id);
+        INSERT INTO f(rowid, amount, tags) VALUES (1, 0.1 + 0.2, 'b')""")
+    assert "again on a node" in deployment.run_command("import", path, "acme").stderr
+    assert deployment.run_sql("acme", "SELECT rowid FROM f('b')") == "1"
+
+
 def test_full_text_reals_in_contentless_table(deployment: Deployment) -> None:
     deployment.import_database("acme", """CREATE VIRTUAL TABLE f USING fts5(body, content='');
         INSERT INTO f(rowid, body) VALUES (1, 0.1 + 0.2), (2, 5)""")
