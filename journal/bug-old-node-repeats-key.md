@@ -7,11 +7,12 @@ Found by a model that tested the known caveats: `known/old_node_ignores_idempote
 **Cause.** That build reads neither `format` nor the request records.
 
 **Fix.** On a finalized store, a manifest that has held a key has `settings`, even if they are empty, and so format version 3. The old
-build refuses that database as `UNSUPPORTED`.
+build refuses that database as `UNSUPPORTED`. That alone failed if the old node forwarded the write, without its key, to a current
+node. So on a finalized store, a node also refuses a forwarded write that has no request id.
 
 **Cost.** a23bdae cannot read such a database either. 68d8f78 can.
 
 **What remains.** The old node still ignores keys for a database that has never saved one. No stored object keeps it from starting: by its
 source, it tolerates every damaged object that it reads then, and a newer lease format would stop 68d8f78 too.
 
-**Test.** `test_old_node_ignores_idempotency_key` in `tests/regressions/`.
+**Test.** `test_old_node_ignores_idempotency_key` in `tests/regressions/`; `tests/cluster/test_old_node_forwarding.py`.

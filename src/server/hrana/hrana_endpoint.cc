@@ -106,6 +106,13 @@ class RoutedQuery {
       AttachIdentity();
       return node_.runner.WaitForCachedReply(query_);
     }
+    if (!identity_ && !exchange_.GetHead().FindField("Expect").empty() &&
+        CanResendWrites(node_.engine)) {
+      return Status(
+          StatusCode::kUnsupported,
+          "the store is finalized, and a node of the previous release has forwarded this write "
+          "without any Idempotency-Key that it had; stop that node");
+    }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     query_.pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline");
     query_.ResolveStatelessBaton();
