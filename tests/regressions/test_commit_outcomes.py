@@ -143,15 +143,17 @@ def test_rollback_repeats_idempotent_write(deployment: Deployment,
     assert entry_node.run_sql(name, "SELECT key FROM payments GROUP BY 1 HAVING count(*) > 1") == []
 
 
-def test_old_node_ignores_idempotency_key(deployment: Deployment,
-                                          previous_release: Programs) -> None:
+@pytest.mark.parametrize("node_ids", ["ab", "ba"])
+def test_old_node_ignores_idempotency_key(deployment: Deployment, previous_release: Programs,
+                                          node_ids: str) -> None:
+    """`node_ids` decide whether the old node executes the write or forwards it."""
     previous_release.create_database("acme")
     deployment.run_command("upgrade", "--finalize")
-    nodes = [deployment.start_node()]
+    nodes = [deployment.start_node(node_id=node_ids[0])]
     nodes[0].run_sql("acme", "CREATE TABLE payments(amount)")
     with suppress(RuntimeError):  # The previous release may refuse to start.
         old_node = deployment.start_node(executable=previous_release.executable,
-                                         waits_for_health=False)
+                                         node_id=node_ids[1], waits_for_health=False)
         if poll_until(old_node.is_healthy, 30):
             nodes.append(old_node)
     for node in [*nodes, nodes[0]]:
