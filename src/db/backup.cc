@@ -1,5 +1,6 @@
 #include "db/backup.h"
 
+#include "db/backup_history.h"
 #include "db/catalog.h"
 #include "db/exclusive_write.h"
 #include "db/manifest_writer.h"
@@ -81,6 +82,15 @@ std::string SerializeStoredState(Manifest manifest) {
   manifest.clear_request_log();
   manifest.clear_is_backup_unfinished();
   return manifest.SerializeAsString();
+}
+
+// Writing an equal manifest can leave the ETag equal, so it does not stop a concurrent backup of a
+// later version, whose objects look unneeded. Without a later version, there is no such backup.
+Status CheckSourceIsUnchanged(FetchScheduler& source, const Manifest& original) {
+  ASSIGN_OR_RETURN(const ManifestPointer latest,
+                   ReadManifest(source, original.database_name(), Priority::kLarge));
+  if (SerializeStoredState(latest->manifest) == SerializeStoredState(original)) return {};
+  return {StatusCode::kPreconditionFailed, "the source has changed during the copy"};
 }
 
 }  // namespace
@@ -166,6 +176,10 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   manifest.clear_read_takeover_time();
   manifest.clear_reserved_until();
 
+  const bool is_descendant = CheckIsReplaceable(copy, manifest).ok();
+  const bool keeps_history = is_descendant && ContinuesDatabase(copy, manifest);
+  if (keeps_history) InheritPreservedVersions(copy, manifest);
+
   const bool is_taken_over = copy.owner().id() != kBackupOwnerId;
   const bool is_current = SerializeStoredState(manifest) == SerializeStoredState(copy) &&
                           !(stores_.is_forced && is_taken_over);
@@ -185,12 +199,24 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   BackupObjects objects(stores_, copy, manifest);
   RETURN_IF_ERROR(
       objects.CopyObjects(checks_objects || copy.lineage_id() != manifest.lineage_id()));
+  if (keeps_history && !is_current && objects.HasLostNewObjects()) {
+    RETURN_IF_ERROR(PreserveLoggedVersions(stores_, copy, manifest));
+    RETURN_IF_ERROR(objects.CopyObjects(/*replaces_all_hints=*/false));
+  }
+  if (is_current && objects.HasUnneededObjects()) {
+    RETURN_IF_ERROR(CheckSourceIsUnchanged(stores_.source.scheduler, current->manifest));
+  }
   // The write also proves that no later manifest references the unneeded objects.
   if (!is_current || (objects.HasUnneededObjects() && !is_taken_over)) {
-    ASSIGN_OR_RETURN(
-        saved, WriteManifestCopy(*saved, manifest,
-                                 objects.HasUnneededObjects() || objects.HasDeferredDeletions() ||
-                                     !objects.CheckIsComplete().ok()));
+    ASSIGN_OR_RETURN(saved, WriteManifestCopy(*saved, manifest,
+                                              !is_descendant || objects.HasUnneededObjects() ||
+                                                  objects.HasDeferredDeletions() ||
+                                                  !objects.CheckIsComplete().ok()));
+  }
+  if (!is_descendant && objects.HasCopiedObjects()) {
+    // The replaced manifest can have sealed the copied objects, so that cleanup has deleted them.
+    RETURN_IF_ERROR(
+        BackupObjects(stores_, copy, manifest).CopyObjects(/*replaces_all_hints=*/false));
   }
   RETURN_IF_ERROR(objects.DeleteUnneededObjects());
   RETURN_IF_ERROR(objects.CheckIsComplete());

@@ -1,5 +1,6 @@
 #include "db/backup_objects.h"
 
+#include "db/backup_history.h"
 #include "db/confirmed_read.h"
 #include "db/references.h"
 #include "format/keys.h"
@@ -99,10 +100,8 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
   // A lost manifest copy hides references. The epochs of a replaced origin are never sealed, but an
   // object that a concurrent backup has just copied is in the later listing of the source.
   const bool is_complete = CheckIsComplete().ok();
-  const bool is_previous_retained =
-      manifest_.state() == Manifest::LIVE &&
-      GetUniqueLineageId(previous_) == GetUniqueLineageId(manifest_) &&
-      previous_.write_time() > manifest_.expired_through_time();
+  const bool is_previous_retained = ContinuesDatabase(previous_, manifest_) &&
+                                    previous_.write_time() > manifest_.expired_through_time();
   const std::set<ObjectId> previous_objects = ListContentObjects(previous_.content());
   for (const auto& [key, copy] : copies) {
     if (is_referenced(key) || is_needed_hint(key)) continue;
@@ -194,6 +193,7 @@ Status BackupObjects::RecordLostObject(const ObjectName& name, const Status& sta
                      "the source's history: {}; `--force --database {}` copies the other versions",
                      status.message(), manifest_.database_name());
   }
+  if (!IsSealed(name, previous_)) has_lost_new_objects_ = true;
   const MutexLock lock(mutex_);
   lost_keys_.insert(GetObjectKey(manifest_.database_name(), name));
   return {};

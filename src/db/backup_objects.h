@@ -40,6 +40,8 @@ class BackupObjects {
 
   // These require CopyObjects.
   bool HasCopiedObjects() const { return has_copied_objects_; }
+  // Returns whether the source has lost an object that was uploaded after `previous`.
+  bool HasLostNewObjects() const { return has_lost_new_objects_; }
   bool HasUnneededObjects() const { return !unneeded_keys_.empty(); }
   // Returns whether objects of the replaced version stay for its readers, until the next run.
   bool HasDeferredDeletions() const { return has_deferred_deletions_; }
@@ -59,6 +61,7 @@ class BackupObjects {
   const Manifest& previous_;
   const Manifest& manifest_;
   std::atomic<bool> has_copied_objects_ = false;
+  std::atomic<bool> has_lost_new_objects_ = false;
   std::vector<std::string> unneeded_keys_;
   bool has_deferred_deletions_ = false;
   mutable Mutex mutex_;

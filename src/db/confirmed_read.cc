@@ -21,18 +21,25 @@ Result<StoreResponse> ReadConfirmedPage(FetchScheduler& scheduler, const StoreRe
                                         const IntegrityCheck& is_intact) {
   std::set<std::string> earlier_keys;
   std::set<std::string> earlier_tokens;
+  std::optional<StoreResponse> previous_page;  // Set only if its token is confirmed.
+  std::set<std::string> previous_new_keys;
   for (int read_count = 0; read_count < kMaxConfirmationReadCount; ++read_count) {
     ASSIGN_OR_RETURN(StoreResponse page, scheduler.Execute(request, options));
-    const size_t earlier_key_count = earlier_keys.size();
+    std::set<std::string> new_keys;
     const auto add_key = [&](const std::string& key) {
-      if (!is_intact || !is_intact(key)) earlier_keys.insert(key);
+      previous_new_keys.erase(key);
+      if ((!is_intact || !is_intact(key)) && earlier_keys.insert(key).second) new_keys.insert(key);
     };
     for (const std::string& prefix : page.common_prefixes) add_key(prefix);
     for (const ListedObject& object : page.objects) add_key(object.key);
     const bool is_token_confirmed = page.continuation_token.empty() ||
                                     !earlier_tokens.insert(page.continuation_token).second ||
                                     earlier_tokens.size() >= kMaxDistinctTokenCount;
-    if (earlier_keys.size() == earlier_key_count && is_token_confirmed) return page;
+    if (new_keys.empty() && is_token_confirmed) return page;
+    // During uploads, every reply has a new key.
+    if (previous_page && previous_new_keys.empty()) return *std::move(previous_page);
+    previous_page = is_token_confirmed ? std::optional(std::move(page)) : std::nullopt;
+    previous_new_keys = std::move(new_keys);
   }
   return MakeDifferingRepliesError("LIST", request.key);
 }

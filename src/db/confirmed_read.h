@@ -17,7 +17,7 @@ Result<StoreResponse> ReadConfirmedObject(FetchScheduler& scheduler, const std::
                                           const IntegrityCheck& is_intact);
 
 // As FetchScheduler::ListAll, but requests each page until every key and common prefix of a reply
-// passes `is_intact` or was in an earlier reply. Returns kUnavailable if none qualifies. Blocks.
+// passes `is_intact` or is in another reply. Returns kUnavailable if none qualifies. Blocks.
 Status ListConfirmedPages(FetchScheduler& scheduler, StoreRequest request,
                           const FetchOptions& options, const IntegrityCheck& is_intact,
                           const std::function<Status(const StoreResponse&)>& visit_page);

@@ -1,5 +1,6 @@
 #include "db/confirmed_read.h"
 
+#include "db/lease_store.h"
 #include "tests/support/engine_fixture.h"
 
 namespace coldpage {
@@ -11,6 +12,25 @@ TEST_F(ConfirmedReadTest, DamagedRepliesDoNotMakeAManifestReplaceable) {
   tool_->store->SetFaultHook(
       [offset = 0](const StoreRequest&) mutable { return StoreFault::DamageBody(++offset); });
   EXPECT_STATUS(ReadReplaceableManifest(tool_->engine->GetScheduler(), kTenant), kUnavailable);
+}
+
+TEST_F(ConfirmedReadTest, ListingEndsWhileLeasesAreAdded) {
+  FetchScheduler& scheduler = tool_->engine->GetScheduler();
+  std::string newest_key(kLeasePrefix);
+  const auto add_lease = [&](std::string_view listed_key) {
+    if (listed_key != newest_key) return false;
+    newest_key += 'a';
+    EXPECT_TRUE(scheduler.Execute({.method = StoreMethod::kPut, .key = newest_key}, {}).ok());
+    return false;
+  };
+  add_lease(kLeasePrefix);
+  size_t key_count = 0;
+  ASSERT_OK(ListConfirmedPages(scheduler, {.key = std::string(kLeasePrefix)}, {}, add_lease,
+                               [&](const StoreResponse& page) {
+                                 key_count += page.objects.size();
+                                 return Status();
+                               }));
+  EXPECT_EQ(key_count, 1);
 }
 
 TEST_F(ConfirmedReadTest, EveryPendingDeletionIsAppendedAfterADamagedReply) {

@@ -31,6 +31,8 @@ constexpr std::string_view kRewriteName = "a flush or compaction";
 
 // Each failed attempt leaves its uploads in the store.
 constexpr Backoff kRewriteBackoff{std::chrono::milliseconds(100), std::chrono::minutes(1)};
+// Commits fail while the log is full, so they resume only with the next attempt.
+constexpr Backoff kDeniedUploadBackoff{std::chrono::milliseconds(100), std::chrono::seconds(2)};
 
 // Returns whether another attempt would fail as quickly. Other errors follow a timeout or a
 // takeover.
@@ -221,9 +223,10 @@ Status Maintenance::RunRewrite(CommitQueue& queue, Admission admission,
   if (engine_.runtime.GetTime() < backoff_end_time_) return last_failure_;
   last_failure_ = PublishRewrite(queue, source, std::move(admission));
   if (IsRepeatableFailure(last_failure_.code())) {
-    backoff_end_time_ =
-        engine_.runtime.GetTime() +
-        kRewriteBackoff.ComputeDelay(++failure_count_, engine_.runtime.GenerateRandom());
+    const bool is_denied = last_failure_.code() == StatusCode::kPermissionDenied;
+    const Backoff& backoff = is_denied ? kDeniedUploadBackoff : kRewriteBackoff;
+    backoff_end_time_ = engine_.runtime.GetTime() +
+                        backoff.ComputeDelay(++failure_count_, engine_.runtime.GenerateRandom());
   }
   RETURN_IF_ERROR(Status(last_failure_));
   failure_count_ = 0;

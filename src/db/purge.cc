@@ -178,13 +178,31 @@ Status ErasePurgedDatabase(Engine& engine, const std::string& database_name, Pur
   return EraseStoredObjects(engine, database_name, report);
 }
 
+// The store can have lost every object of a database that nodes still hold. The name can as well be
+// mistyped, so the result is never a success.
+Status EraseAbsentDatabase(EngineContext& engine, const std::string& database_name) {
+  PurgeReport report;
+  RETURN_IF_ERROR(engine.deletion_log.AppendName(database_name));
+  RETURN_IF_ERROR(EraseNodeCaches(engine, database_name, report));
+  return MakeError(
+      StatusCode::kNoSuchDatabase,
+      "database {:?} does not exist; in case the store has lost it, {} of {} nodes have "
+      "erased it from their caches, and a backup's copy needs a purge with `--store BACKUP`",
+      database_name, report.confirmed_nodes.size(),
+      report.confirmed_nodes.size() + report.unconfirmed_nodes.size());
+}
+
 }  // namespace
 
 Result<PurgeReport> PurgeDatabase(Engine& engine, const std::string& database_name,
                                   bool is_forced) {
   PurgeReport report;
   if (is_forced) RETURN_IF_ERROR(ReplaceLostManifest(engine, database_name));
-  RETURN_IF_ERROR(DeleteIrreversibly(engine, database_name, is_forced, report));
+  Status delete_status = DeleteIrreversibly(engine, database_name, is_forced, report);
+  if (is_forced && delete_status.code() == StatusCode::kNoSuchDatabase) {
+    return EraseAbsentDatabase(engine.GetContext(), database_name);
+  }
+  RETURN_IF_ERROR(std::move(delete_status));
   const Status status = ErasePurgedDatabase(engine, database_name, report);
   if (status.ok() && report.unconfirmed_nodes.empty()) {
     // After a failure, the purge of the name's next database needs force.

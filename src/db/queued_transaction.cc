@@ -132,10 +132,9 @@ Result<QueuedCommit> QueuedTransaction::QueueCommit(PageChanges& changes,
 Result<std::shared_ptr<Snapshot>> QueuedTransaction::BuildSnapshot(PageChanges& changes,
                                                                    UploadBatch& uploads,
                                                                    const FetchContext& context) {
-  const Snapshot& base = *base_.version.snapshot;
-  RETURN_IF_ERROR(CheckSettingsAllowCommit(
-      access_.queue->GetBase()->manifest, uint64_t{base.GetPageCount()} * base.GetPageSize(),
-      uint64_t{changes.GetPageCount()} * changes.GetPageSize()));
+  RETURN_IF_ERROR(CheckSettingsAllowCommit(access_.queue->GetBase()->manifest,
+                                           *CreatePageSource(base_.version.snapshot, context),
+                                           changes));
   EngineContext& engine = database_->GetEngine();
   SnapshotLoader& loader = database_->GetReader().GetLoader();
   ASSIGN_OR_RETURN(

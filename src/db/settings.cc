@@ -2,6 +2,7 @@
 
 #include "db/exclusive_write.h"
 #include "db/manifest_times.h"
+#include "db/size_limit.h"
 
 namespace coldpage {
 
@@ -45,17 +46,13 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
   return stored->manifest.settings();
 }
 
-Status CheckSettingsAllowCommit(const Manifest& manifest, uint64_t base_bytes, uint64_t new_bytes) {
+Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, PageChanges& changes) {
   const DatabaseSettings& settings = manifest.settings();
   if (settings.blocks_writes()) {
     return MakeError(StatusCode::kPermissionDenied,
                      "an operator has blocked writes to database {:?}", manifest.database_name());
   }
-  if (settings.max_bytes() == 0 || new_bytes <= std::max(base_bytes, settings.max_bytes()))
-    return {};
-  return MakeError(StatusCode::kLimitExceeded,
-                   "database {:?} would grow to {} bytes, above its size limit of {}",
-                   manifest.database_name(), new_bytes, settings.max_bytes());
+  return CheckSizeLimit(manifest.database_name(), settings.max_bytes(), base, changes);
 }
 
 Status CheckTokenIssueTime(const std::string& database_name, uint64_t revocation_time,

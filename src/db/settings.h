@@ -5,6 +5,7 @@
 
 #include "db/engine.h"
 #include "format/manifest.pb.h"
+#include "pack/page_changes.h"
 
 namespace coldpage {
 
@@ -21,9 +22,8 @@ struct SettingsChange {
 Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& database_name,
                                         const SettingsChange& change);
 
-// Returns an error if the settings forbid a commit that takes the database from `base_bytes` to
-// `new_bytes`.
-Status CheckSettingsAllowCommit(const Manifest& manifest, uint64_t base_bytes, uint64_t new_bytes);
+// Returns an error if the settings forbid a commit of `changes` to `base`. Blocks.
+Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, PageChanges& changes);
 
 // Returns kTokenRevoked unless `issue_time` follows `revocation_time`. An admin has no issue time.
 Status CheckTokenIssueTime(const std::string& database_name, uint64_t revocation_time,

@@ -10,6 +10,14 @@ namespace {
 
 using Action = ArchiveReader::Action;
 
+// Returns whether a later version had replaced `retained` at `position`.
+bool IsReplacedAt(const Manifest& manifest, const RetainedVersion& retained,
+                  const HistoryPosition& position) {
+  return retained.last_version() == 0
+             ? position.IsAtOrAfter(manifest.version() + 1, INT64_MAX)
+             : position.IsAtOrAfter(retained.last_version() + 1, retained.replaced_time());
+}
+
 // Returns the newest retained version that starts at or before `position`.
 Result<std::optional<FoundVersion>> FindPrecedingVersion(ArchiveReader& reader,
                                                          const Manifest& manifest,
@@ -24,6 +32,8 @@ Result<std::optional<FoundVersion>> FindPrecedingVersion(ArchiveReader& reader,
   const auto listed =
       std::find_if(manifest.retained().rbegin(), manifest.retained().rend(), has_started);
   if (listed != manifest.retained().rend()) found = {*listed};
+  // The leaf of a listed version can be lost. See db/backup_history.h.
+  if (found && !IsReplacedAt(manifest, found->retained, position)) return found;
   const uint64_t listed_version = found ? found->retained.version() : 0;
   ASSIGN_OR_RETURN(const auto leaf, reader.FindLastLeaf(manifest, [&](const ArchiveEntry& entry) {
     return entry.last_version() > listed_version &&
@@ -51,14 +61,6 @@ Status MakeGapError(ArchiveReader& reader, const Manifest& manifest, const std::
   RETURN_IF_ERROR(VisitVersions(reader, manifest, selector, 1, add_nearest));
   return MakeError(StatusCode::kNotFound, "database {:?} retains no version for {:?}; nearest: {}",
                    manifest.database_name(), selector, fmt::join(nearest, " and "));
-}
-
-// Returns whether a later version had replaced `retained` at `position`.
-bool IsReplacedAt(const Manifest& manifest, const RetainedVersion& retained,
-                  const HistoryPosition& position) {
-  return retained.last_version() == 0
-             ? position.IsAtOrAfter(manifest.version() + 1, INT64_MAX)
-             : position.IsAtOrAfter(retained.last_version() + 1, retained.replaced_time());
 }
 
 }  // namespace

@@ -223,3 +223,110 @@ def test_resumed_node_repeats_admin_request(deployment: Deployment, method: str,
     owner.resume()
     time.sleep(4)  # A revoked node has a new lease after 1 s.
     assert deployment.run_sql("acme", "UPDATE later SET x = x + 1 RETURNING x") == "2"
+
+
+def test_recovery_loses_backup_label(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    versions = {}
+    for value in ("2", "3"):
+        deployment.run_sql("acme", f"UPDATE t SET x = {value}")
+        snapshot = deployment.run_command("snapshot", "acme", f"audit{value}")
+        versions[value] = snapshot.stdout.split()[-1]
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_sql("acme", "UPDATE t SET x = 4")
+    deployment.run_command("snapshot", "acme", "lost")
+    deployment.run_sql("acme", "UPDATE t SET x = 5")
+    deployment.run_command("compact", "acme")
+    deployment.rig.delete_objects("/objects/")
+    deployment.run_command("import", path, "acme", "--force")
+    for current_value, options in (("6", ["--force"]), ("7", []), ("8", [])):
+        deployment.run_sql("acme", f"UPDATE t SET x = {current_value}")
+        deployment.run_command("backup", BACKUP_URL, *options, exit_code=1)
+        assert query_backup(deployment) == current_value
+        for value, version in versions.items():
+            assert query_backup(deployment, "--at", f"audit{value}") == value
+            assert query_backup(deployment, "--at", version) == value
+    deployment.run_command("sql", "acme", "SELECT x FROM t", "--store", BACKUP_URL, "--at", "lost",
+                           exit_code=1)
+    deployment.run_command("delete", "acme", "--purge", "--force")
+    deployment.run_command("import", path, "acme")
+    deployment.run_command("backup", BACKUP_URL)
+    assert (len(deployment.rig.list_objects("/objects/", BACKUP_URL)) ==
+            len(deployment.rig.list_objects("/objects/")))
+
+
+def test_busy_database_fails_backup(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", CREATE_TABLE)
+    deployment.rig.add_fault("delay", method="LIST", delay_ms=400)
+    deployment.rig.add_fault("delay", method="PUT", delay_ms=40)
+    backup = deployment.start_command("backup", BACKUP_URL)
+
+    def insert_blobs(commit_count: int) -> None:
+        for _ in range(commit_count):
+            if backup.poll() is None:
+                node.run_sql("acme", "INSERT INTO t VALUES (randomblob(150000))")
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(insert_blobs, [200] * 4))
+    assert backup.wait() == 0, backup.communicate()
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+def test_restore_fails_backup_export(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE t AS SELECT randomblob(1e6) AS x")
+    deployment.run_command("snapshot", "acme", "first")
+    deployment.run_sql("acme", "UPDATE t SET x = randomblob(1e6)")
+    deployment.run_command("compact", "acme")
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("restore", "acme", "first")
+    time.sleep(1.2)
+    deployment.run_command("gc", "acme", "--reader-grace-period", "0s")
+    export = pause_command_at(deployment, "GET", "*/objects/*",
+                              "export", "acme", "copy.db", "--store", BACKUP_URL)
+    deployment.run_command("backup", BACKUP_URL)
+    assert resume_command(export) == 0
+
+
+def test_forced_backup_survives_cleanup_in_destination(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("import", path, "acme", "--store", BACKUP_URL)
+    deployment.run_command("sql", "acme", "UPDATE t SET x = 2", "--store", BACKUP_URL)
+    backup = pause_command_at(deployment, "PUT", "*-acme/manifest", "backup", BACKUP_URL, "--force")
+    deployment.run_command("gc", "acme", "--store", BACKUP_URL)
+    assert resume_command(backup) == 0
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+    assert query_backup(deployment) == "1"
+
+
+def test_paused_backups_publish_no_deleted_object(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    stale_backup = pause_command_at(deployment, "LIST", "*-acme/*", "backup", BACKUP_URL, "--force")
+    deployment.run_command("import", path, "acme", "--force")
+    backup = pause_command_at(deployment, "PUT", "*-acme/manifest", "backup", BACKUP_URL)
+    deployment.run_command("import", path, "acme", "--force")
+    time.sleep(1.2)
+    deployment.run_command("gc", "acme", "--reader-grace-period", "0s", "--restore-window", "0s")
+    assert resume_command(stale_backup) == 0
+    assert resume_command(backup) == 0
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+def test_lost_database_cannot_be_purged(deployment: Deployment) -> None:
+    node = deployment.start_node("--no-index-preload")
+    node.create_database("acme", CREATE_TABLE)
+    node.run_sql("acme", "INSERT INTO t VALUES ('secret')")
+    deployment.rig.delete_objects("/manifest")
+    purge = deployment.run_command("delete", "acme", "--purge", "--force", exit_code=3)
+    assert "secret" not in str(node.send_sql("acme", "SELECT x FROM t"))
+    assert "1 of 1 nodes" in purge.stderr
+
+
+def test_forced_first_import_revokes_tokens(deployment: Deployment) -> None:
+    deployment.environment |= {"COLDPAGE_TOKEN": "t" * 40, "COLDPAGE_JWT_KEY": "k" * 40}
+    node = deployment.start_node()
+    token = deployment.run_command("token", "acme").stdout.strip()
+    path = deployment.create_file("acme.db", CREATE_TABLE)
+    deployment.run_command("import", path, "acme", "--force")
+    assert node.send_sql("acme", "SELECT x FROM t", token=token).error_code is None

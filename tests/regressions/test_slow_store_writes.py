@@ -25,3 +25,23 @@ def test_large_commit_repeats_its_marker_later(deployment: Deployment) -> None:
         client.execute("INSERT INTO items VALUES (2, randomblob(300000))")
         assert time.monotonic() - start_time < 15
     wait_until(lambda: deployment.rig.list_objects("/cleanup/"), 40)
+
+
+@pytest.mark.slow
+def test_rewrite_backoff_outlasts_fault(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    database_names = [f"tenant{index}" for index in range(6)]
+    for name in database_names:
+        node.create_database(name, "CREATE TABLE files(content)")
+
+    def list_refused_names() -> list[str]:
+        return [name for name in database_names if "OVERLOADED" in str(
+            node.send_sql(name, "INSERT INTO files VALUES (randomblob(20000))"))]
+
+    with deployment.rig.inject_fault("error", status=403, method="PUT", key="*/objects/*"):
+        deadline = time.monotonic() + 70
+        while time.monotonic() < deadline:
+            list_refused_names()
+            time.sleep(0.05)
+    time.sleep(6)
+    assert list_refused_names() == []

@@ -1,0 +1,17 @@
+# A tenant at its size limit could not delete
+
+**Found by:** models testing an application and its reports: `application/size_limit_refuses_delete`,
+`reports/size_limit_refuses_delete`.
+
+**Symptom:** deletes from a table with an FTS5 index got `LIMIT_EXCEEDED`.
+
+**Cause:** a full-text index appends delete markers, and the limit refused all growth of the file.
+
+**Fix:** `src/db/size_limit.cc` lets the file reach twice the limit in a commit that frees pages, or payload bytes
+outside full-text indexes. It compares the differing pages, so it needs no knowledge of statements or triggers, and
+binds nodes, commands and the extension alike. Other commits cannot fill free pages above the limit.
+
+**Cost:** the allowance. A commit that grows above the limit reads the interior pages and the replaced leaves. After a
+limit is lowered, inserts no longer reuse free pages above it.
+
+**Tests:** `test_size_limit_refuses_delete`, `test_delete_allowance_admits_no_insert`.
