@@ -12,3 +12,4 @@
 
 **Open:** a `gc` that reads the foreign manifest, and deletes only after the second pass. Publishing a placeholder
 before the copy would prevent that, but an interrupted run would then leave neither database.
+`test_paused_cleanup_damages_forced_backup` is expected to fail.

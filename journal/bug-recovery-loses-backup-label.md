@@ -14,4 +14,4 @@ manifest under the lost leaf's name was rejected: a later label would read an ea
 **Cost:** no format change, so only the newest 64 unlabelled versions of that log stay. The run repeats its
 listings and checks once.
 
-**Test:** `test_recovery_loses_backup_label`.
+**Tests:** `test_recovery_loses_backup_label`, `test_recovery_loses_older_unlabelled_versions` (expected to fail).

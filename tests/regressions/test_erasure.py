@@ -186,3 +186,16 @@ def test_gc_all_schedules_no_cleanup(deployment: Deployment) -> None:
 @pytest.mark.slow
 def test_gc_schedules_no_cleanup(deployment: Deployment) -> None:
     check_cleanup_after_recovery(deployment, is_imported=False)
+
+
+def test_purge_misses_killed_rolled_back_node(deployment: Deployment,
+                                              previous_release: Programs) -> None:
+    previous_release.create_database("other")
+    import_marked_rows(deployment, "acme")
+    node = deployment.start_node("--cache-size", "128MiB")
+    wait_until(lambda: has_cached_rows(deployment, node), 60)  # Waits for the index preload.
+    node.kill()
+    deployment.start_node("--cache-size", "128MiB", node_id=node.node_id,
+                          executable=previous_release.executable)
+    deployment.try_command("delete", "acme", "--purge")
+    assert poll_until(lambda: not has_cached_rows(deployment, node), 12, 0.5)

@@ -330,3 +330,65 @@ def test_forced_first_import_revokes_tokens(deployment: Deployment) -> None:
     path = deployment.create_file("acme.db", CREATE_TABLE)
     deployment.run_command("import", path, "acme", "--force")
     assert node.send_sql("acme", "SELECT x FROM t", token=token).error_code is None
+
+
+def test_owner_serves_lost_database_after_plain_creation(deployment: Deployment) -> None:
+    node = deployment.start_node("--no-index-preload")
+    node.create_database("acme", CREATE_TABLE)
+    deployment.rig.delete_objects("-acme/")
+    deployment.create_database("acme", "CREATE TABLE t AS SELECT 2 AS x")
+    assert node.run_sql("acme", "SELECT x FROM t") == [(2,)]
+
+
+def test_backup_erases_database_recreated_by_old_release(deployment: Deployment,
+                                                         previous_release: Programs) -> None:
+    previous_release.create_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("-acme/")
+    previous_release.create_database("acme", "CREATE TABLE t(x)")
+    previous_release.run_command("sql", "acme", "INSERT INTO t VALUES (2)")
+    deployment.try_command("backup", BACKUP_URL)
+    assert query_backup(deployment) == "1"
+
+
+def test_lost_history_fails_cleanup(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_sql("acme", "UPDATE t SET x = 2")
+    deployment.run_command("compact", "acme")
+    deployment.rig.delete_objects("/objects/")
+    deployment.run_command("import", path, "acme", "--force")
+    deployment.run_command("gc", "acme")
+
+
+def test_unforced_backup_keeps_damaged_copy(deployment: Deployment) -> None:
+    deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.rig.delete_objects("/objects/", BACKUP_URL)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+def test_paused_cleanup_damages_forced_backup(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("import", path, "acme", "--store", BACKUP_URL)
+    deployment.run_command("sql", "acme", "UPDATE t SET x = 2", "--store", BACKUP_URL)
+    backup = pause_command_at(deployment, "PUT", "*-acme/manifest", "backup", BACKUP_URL, "--force")
+    cleanup = pause_command_at(deployment, "DELETE", "*/objects/*",
+                               "gc", "acme", "--store", BACKUP_URL)
+    assert resume_command(backup) == 0
+    resume_command(cleanup)
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+def test_recovery_loses_older_unlabelled_versions(deployment: Deployment) -> None:
+    path = deployment.import_database("acme", CREATE_TABLE)
+    first_version = int(deployment.run_command("snapshot", "acme", "first").stdout.split()[-1])
+    deployment.run_sql("acme", "UPDATE t SET x = x + 1;" * 80)
+    deployment.run_command("backup", BACKUP_URL)
+    selector = str(first_version + 10)
+    expected = query_backup(deployment, "--at", selector)
+    deployment.run_command("compact", "acme")
+    deployment.rig.delete_objects("/objects/")
+    deployment.run_command("import", path, "acme", "--force")
+    deployment.try_command("backup", BACKUP_URL, "--force")
+    assert query_backup(deployment, "--at", selector) == expected
