@@ -27,9 +27,9 @@ void PrintDeletionResult(const PurgeReport& report) {
   for (const UnconfirmedNode& node : report.unconfirmed_nodes) {
     PrintLine("node {}: not confirmed: {}", node.node_id, node.reason);
   }
-  if (report.retired_node_count > 0) {
-    PrintLine("{} nodes stopped over a day ago, and erase their cached bytes if they start again",
-              report.retired_node_count);
+  for (const std::string& node_id : report.retired_nodes) {
+    PrintLine("node {}: stopped over a day ago, and keeps its cached bytes until it starts again",
+              node_id);
   }
 }
 

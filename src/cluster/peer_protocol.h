@@ -50,6 +50,8 @@ inline constexpr std::string_view kDatabaseCrashesPath = "/internal/database-cra
 // Each is followed by a baton.
 inline constexpr std::string_view kRenewStreamPathPrefix = "/internal/renew-stream/";
 inline constexpr std::string_view kCloseStreamPathPrefix = "/internal/close-stream/";
+// Followed by the RequestId::nonce of a forwarded request whose client has disconnected.
+inline constexpr std::string_view kCancelRequestPathPrefix = "/internal/cancel-request/";
 
 // After this many nodes have failed to run a request, it goes only to the database's owner.
 inline constexpr size_t kMaxFailedNodeCount = 8;

@@ -159,6 +159,13 @@ PeerReply PeerTransport::SendOnConnection(std::unique_ptr<HttpConnection> connec
   }
   PeerReply reply{.outcome = PeerOutcome::kNotRun};
   const Result<bool> is_reusable = Exchange(*connection, request, reply);
+  if (reply.outcome == PeerOutcome::kAbandoned && request.get_cancellation_target) {
+    if (const std::string target = request.get_cancellation_target(); !target.empty()) {
+      Send(peer, {.target = target,
+                  .connect_timeout = kProbeTimeout,
+                  .inactivity_timeout = kProbeTimeout});
+    }
+  }
   if (!is_reusable.ok()) {
     return {reply.outcome, is_reusable.status(), {}, reply.acknowledgement_delay, reply.is_stalled};
   }

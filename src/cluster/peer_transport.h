@@ -38,6 +38,8 @@ struct PeerRequest {
   // Optional. Called for each heartbeat, and with the size of the response body before it is read.
   // An error abandons the request.
   std::function<Status(uint64_t body_bytes)> check_progress;
+  // Optional. Before an abandoned request's connection closes, a nonempty result gets a POST.
+  std::function<std::string()> get_cancellation_target;
 };
 
 // The request checks whether its receiver serves.

@@ -5,6 +5,7 @@
 #include "db/exclusive_write.h"
 #include "db/manifest_writer.h"
 #include "db/store_id.h"
+#include "fetch/racing_write_probe.h"
 #include "format/keys.h"
 
 namespace coldpage {
@@ -122,6 +123,7 @@ Status Backup::CheckSourceIdentity() {
 Status Backup::Prepare() {
   if (!stores_.is_forced) RETURN_IF_ERROR(CheckIsUnusedOrBackup(stores_.destination));
   RETURN_IF_ERROR(ProbeConditionalWrites(stores_.destination));
+  RETURN_IF_ERROR(ProbeRacingWrites(stores_.destination));
   RETURN_IF_ERROR(CheckSourceIdentity());
   RETURN_IF_ERROR(CopyFormatObject(stores_.source.scheduler, stores_.destination));
   return stores_.source.scheduler.ListAll(

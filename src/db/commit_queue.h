@@ -62,6 +62,11 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   // Returns whether a write has been unresolved for longer than the commit timeout.
   bool IsStalled() const;
 
+  // Without the writer lock, the result can be outdated at once.
+  uint64_t GetHeadStateId() const {
+    const MutexLock lock(mutex_);
+    return head_.version.state_id;
+  }
   // Requires the writer lock. Blocks if the snapshot of the base is not loaded.
   Result<QueueHead> LoadHead(const FetchContext& context);
   // Makes the next LoadHead load the base again. Has no effect while a change is unpublished.

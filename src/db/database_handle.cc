@@ -117,6 +117,11 @@ Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::BeginWrite(const ReadO
 Result<std::unique_ptr<WriteTransaction>> DatabaseHandle::UpgradeToWrite(
     const DatabaseVersion& current, const FetchContext& context, WriterSession& session,
     Duration lock_timeout) {
+  // While a stale transaction held the writer lock, the upgrade of a current one would fail.
+  if (const std::shared_ptr<CommitQueue> queue = ownership_.GetQueue();
+      engine_.IsNode() && queue && queue->IsOpen() && queue->GetHeadStateId() != current.state_id) {
+    return MakeStaleError(name_);
+  }
   auto transaction =
       StartTransaction(current.state_id, {.context = context}, session, lock_timeout);
   if (!engine_.lease || transaction.status().code() != StatusCode::kFenced) return transaction;

@@ -41,7 +41,7 @@ struct PurgeReport {
   uint64_t deleted_bytes = 0;  // Includes the pages that were inline in the manifest.
   std::vector<std::string> confirmed_nodes;
   std::vector<UnconfirmedNode> unconfirmed_nodes;
-  uint64_t retired_node_count = 0;  // Nodes that stopped over a day ago, and were not contacted.
+  std::vector<std::string> retired_nodes;  // They stopped over a day ago, and were not contacted.
 };
 
 // Erases the current and every deleted database of this name from the store and from the nodes.

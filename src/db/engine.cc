@@ -110,6 +110,15 @@ Status Engine::Start() {
     }));
     StartNodeTasks(*context_.options.lease);
   }
+  if (!context_.IsNode() && !context_.options.cache.disk_directory.empty()) {
+    const auto purge_cache = [this] {
+      return PurgeDeletedDatabases([](const std::string&) {}).status();
+    };
+    if (const Status status = purge_cache(); !status.ok()) {
+      GetLogger().warn("cannot erase deleted databases from the disk cache: {}", status.ToString());
+    }
+    StartPeriodicTask("cache purge", context_.options.retention.cleanup_interval, purge_cache);
+  }
   StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
     if (context_.IsNode())
       return CleanMarkedDatabases(

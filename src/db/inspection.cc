@@ -129,14 +129,28 @@ Result<VerifyReport> VerifyDatabase(Engine& engine, const std::string& database_
                                     const ProgressCallback& report_progress) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   ASSIGN_OR_RETURN(ManifestPointer stored, ReadLiveManifest(engine, database_name));
+  std::vector<std::string> earlier_problems;
   for (int verification_count = 1;; ++verification_count) {
     ASSIGN_OR_RETURN(VerifyReport report,
                      VerifyManifest(database->GetEngine(), stored->manifest, report_progress));
-    if (report.problems.empty() || verification_count == kMaxVerificationCount) return report;
+    if (report.problems.empty()) return report;
     // An object of a version that expired meanwhile is not a problem.
     ASSIGN_OR_RETURN(ManifestPointer current, ReadLiveManifest(engine, database_name));
     if (current->etag == stored->etag) return report;
     stored = std::move(current);
+    if (verification_count < kMaxVerificationCount) {
+      earlier_problems = std::move(report.problems);
+      continue;
+    }
+    // A cleanup explains no object that was already missing before this pass read its manifest.
+    std::ranges::sort(earlier_problems);
+    std::erase_if(report.problems, [&](const std::string& problem) {
+      return !std::ranges::binary_search(earlier_problems, problem);
+    });
+    if (!report.problems.empty()) return report;
+    return MakeError(StatusCode::kSnapshotExpired,
+                     "versions of database {:?} expired during each of {} passes; verify it again",
+                     database_name, kMaxVerificationCount);
   }
 }
 

@@ -13,6 +13,9 @@ constexpr Duration kFormatAdoptionTime = std::chrono::seconds(30);
 // Every node has had a reply to a poll or a renewal this long after the end of an outage.
 constexpr Duration kOutageRecoveryTime = std::chrono::seconds(1);
 constexpr int kMaxFailedRenewalCount = 4;
+// Some stores, such as R2, throttle a write of a key that follows the previous one within this
+// time.
+constexpr Duration kKeyWriteInterval = std::chrono::seconds(1);
 constexpr int kHedgeCopyCount = 2;
 constexpr int kMaxEndingFailureCount = 3;
 
@@ -212,6 +215,7 @@ std::optional<ObservedLease> NodeLease::WaitForChange() {
 Status NodeLease::AdoptLease(uint64_t incarnation, const ObservedLease& lease) {
   if (!lease.IsHeldBy(incarnation))
     return {StatusCode::kFenced, "the lease was revoked or replaced"};
+  change_time_ = runtime_.GetTime();
   MutexLock lock(mutex_);
   const LeaseRecord previous = std::exchange(known_lease_, lease).record.value_or(LeaseRecord());
   changed_lease_.reset();
@@ -231,6 +235,7 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
       next.body = EncodeLeaseRecord(*next.record, runtime_.GenerateRandom());
       send_time_ = runtime_.GetTime();
     }
+    const bool follows_write = runtime_.GetTime() < change_time_ + kKeyWriteInterval;
     const std::string known_etag = GetKnownLease().etag;
     const bool is_store_slow = failed_renewal_count_ >= kMaxFailedRenewalCount && IsStoreReplying();
     Result<std::string> etag =
@@ -251,7 +256,7 @@ Status NodeLease::RenewLease(uint64_t incarnation) {
       ReportSavedWrite();
       break;
     }
-    ++failed_renewal_count_;
+    if (!follows_write || etag.status().code() != StatusCode::kThrottled) ++failed_renewal_count_;
     if (etag.status().code() == StatusCode::kPermissionDenied)
       start_result_.SetValue(etag.status());
     if (!shutdown_.SleepFor(kRetryDelay)) return etag.status();

@@ -98,6 +98,7 @@ class NodeLease {
   std::optional<Future<bool>> writes_finished_;
   // These belong to RunIncarnations until it has finished.
   TimePoint send_time_;
+  TimePoint change_time_ = TimePoint::min();  // When the last write of the lease became known.
   TimePoint short_duration_end_time_ = TimePoint::min();
 };
 

@@ -244,8 +244,12 @@ Result<std::shared_ptr<CommitQueue>> Ownership::PrepareQueue(const AccessRequest
 
   const Owner& owner = manifest.owner();
   const bool is_owner = owner.id() == identity.id();
+  // A command sets no `read_takeover_time`.
+  const bool may_interrupt_command =
+      request.live_owner_action == LiveOwnerAction::kRequestIfClosed && owner.id() != 0 &&
+      owner.node_id().empty() && HasRecentWrite(engine_, manifest);
   if (!is_owner && request.live_owner_action >= LiveOwnerAction::kRequestIfClosed &&
-      engine_.GetUnixMilliseconds() < manifest.read_takeover_time()) {
+      (may_interrupt_command || engine_.GetUnixMilliseconds() < manifest.read_takeover_time())) {
     return Status(StatusCode::kBusy, "an unleased writer is active");
   }
   StartAcquiring(manifest);

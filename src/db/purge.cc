@@ -145,8 +145,11 @@ Status EraseNodeCaches(EngineContext& engine, const std::string& database_name,
                        PurgeReport& report) {
   ASSIGN_OR_RETURN(std::vector<ListedObject> leases,
                    ListLeases(engine.scheduler, Priority::kLarge));
-  report.retired_node_count = std::erase_if(leases, [&](const ListedObject& lease) {
-    return lease.last_modified + kRetiredLeaseAge < engine.scheduler.GetClock().GetTime();
+  std::erase_if(leases, [&](const ListedObject& lease) {
+    const bool is_retired =
+        lease.last_modified + kRetiredLeaseAge < engine.scheduler.GetClock().GetTime();
+    if (is_retired) report.retired_nodes.push_back(lease.key.substr(kLeasePrefix.size()));
+    return is_retired;
   });
   Mutex mutex;
   RETURN_IF_ERROR(

@@ -46,13 +46,17 @@ Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& datab
   return stored->manifest.settings();
 }
 
-Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, PageChanges& changes) {
-  const DatabaseSettings& settings = manifest.settings();
-  if (settings.blocks_writes()) {
+Status CheckWritesAreNotBlocked(const Manifest& manifest) {
+  if (manifest.settings().blocks_writes()) {
     return MakeError(StatusCode::kPermissionDenied,
                      "an operator has blocked writes to database {:?}", manifest.database_name());
   }
-  return CheckSizeLimit(manifest.database_name(), settings.max_bytes(), base, changes);
+  return {};
+}
+
+Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, PageChanges& changes) {
+  RETURN_IF_ERROR(CheckWritesAreNotBlocked(manifest));
+  return CheckSizeLimit(manifest.database_name(), manifest.settings().max_bytes(), base, changes);
 }
 
 Status CheckTokenIssueTime(const std::string& database_name, uint64_t revocation_time,

@@ -22,6 +22,7 @@ struct SettingsChange {
 Result<DatabaseSettings> ChangeSettings(Engine& engine, const std::string& database_name,
                                         const SettingsChange& change);
 
+Status CheckWritesAreNotBlocked(const Manifest& manifest);
 // Returns an error if the settings forbid a commit of `changes` to `base`. Blocks.
 Status CheckSettingsAllowCommit(const Manifest& manifest, PageSource& base, PageChanges& changes);
 

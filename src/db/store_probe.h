@@ -4,12 +4,12 @@
 
 #include "db/store_format_tracker.h"
 #include "db/task_group.h"
-#include "fetch/fetch_scheduler.h"
+#include "fetch/racing_write_probe.h"
 
 namespace coldpage {
 
-// Runs ProbeConditionalWrites and StoreFormatTracker::PrepareForWrites concurrently: once for a
-// process, or again after a failure. Thread-safe.
+// Runs the probes of conditional writes and StoreFormatTracker::PrepareForWrites concurrently: once
+// for a process, or again after a failure. Thread-safe.
 class StoreProbe {
  public:
   StoreProbe(FetchScheduler& scheduler, StoreFormatTracker& store_format, TaskGroup& tasks)
@@ -34,13 +34,15 @@ class StoreProbe {
 
  private:
   Status RunChecks() {
+    Status race_status;
     Status format_status;
-    RETURN_IF_ERROR(RunInParallel(scheduler_.GetRuntime(), 2, 2, [&](size_t index) {
+    RETURN_IF_ERROR(RunInParallel(scheduler_.GetRuntime(), 3, 3, [&](size_t index) {
       if (index == 0) return ProbeConditionalWrites(scheduler_);
-      format_status = store_format_.PrepareForWrites();
-      return Status();  // If both fail, the probe's error names the cause.
+      if (index == 1) format_status = store_format_.PrepareForWrites();
+      if (index == 2) race_status = ProbeRacingWrites(scheduler_);
+      return Status();  // If several fail, the first probe's error names the cause.
     }));
-    return format_status;
+    return race_status.ok() ? format_status : race_status;
   }
 
   FetchScheduler& scheduler_;

@@ -14,6 +14,7 @@
 //     the next epoch, and are published only by the takeover that starts that epoch.
 
 #include "db/import_record.h"
+#include "db/settings.h"
 #include "db/transfer.h"
 #include "fleet/size_code.h"
 
@@ -96,6 +97,7 @@ class DatabaseUpdate {
       if (!has_changes) return false;
     }
     if (!is_new) {
+      if (!options_.should_overwrite) RETURN_IF_ERROR(CheckWritesAreNotBlocked(base_));
       file_.source.set_required_path_hash(options_.should_overwrite ? HashFilePath(file_path)
                                                                     : source.required_path_hash());
     }
@@ -324,6 +326,7 @@ class DatabaseUpdate {
   Maintenance& maintenance_ = database_.GetMaintenance();
   const ManifestCheck check_base_ = [this](const Manifest& manifest) {
     if (manifest.state_id() == base_.state_id() &&
+        manifest.settings().blocks_writes() == base_.settings().blocks_writes() &&
         manifest.import_source().metadata_hash() == base_.import_source().metadata_hash()) {
       return Status();
     }

@@ -1,6 +1,7 @@
 #include "net/http_connection.h"
 
 #include <fmt/compile.h>
+#include <sys/socket.h>
 
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/status.hpp>
@@ -36,7 +37,7 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
  private:
   void on_request_impl(http::verb, BeastString method, BeastString target, int version,
                        error_code&) override {
-    is_http_1_0_ = version < 11;
+    state_.head.is_http_1_0 = version < 11;
     state_.head.method = method;
     state_.head.target = target;
   }
@@ -49,7 +50,7 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
     state_.head.fields.emplace_back(name, value);
     // Beast gives a request with any other coding no body, so it would parse that as a request.
     if (kIsRequest && field == http::field::transfer_encoding &&
-        (is_http_1_0_ || !boost::beast::iequals(value, "chunked"))) {
+        (state_.head.is_http_1_0 || !boost::beast::iequals(value, "chunked"))) {
       error = http::error::bad_transfer_encoding;
     }
   }
@@ -69,10 +70,14 @@ class MessageParser final : public http::basic_parser<kIsRequest> {
   void on_finish_impl(error_code&) override {}
 
   MessageState& state_;
-  bool is_http_1_0_ = false;
 };
 
 Status MakeClosedError() { return {StatusCode::kIoError, "connection closed"}; }
+
+void SetResetsOnClose(const Socket& socket, bool resets_on_close) {
+  const linger option{.l_onoff = resets_on_close ? 1 : 0, .l_linger = 0};
+  setsockopt(socket.GetDescriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+}
 
 std::string_view GetReasonPhrase(int status_code) {
   return http::obsolete_reason(http::int_to_status(status_code));
@@ -318,10 +323,17 @@ Status HttpConnection::WriteInterimResponse(int status_code, const HttpFields& f
 
 Status HttpConnection::WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive) {
   FormatResponseHead(response, is_keep_alive);
-  return SendOutput("Transfer-Encoding: chunked\r\n\r\n");
+  if (!parser_->state.head.is_http_1_0) return SendOutput("Transfer-Encoding: chunked\r\n\r\n");
+  SetResetsOnClose(*socket_, true);
+  return SendOutput("\r\n");
 }
 
 Status HttpConnection::WriteChunk(std::string_view bytes) {
+  if (parser_->state.head.is_http_1_0) {
+    if (!bytes.empty()) return socket_->Send(bytes);
+    SetResetsOnClose(*socket_, false);
+    return {};
+  }
   return socket_->Send(fmt::format("{:x}\r\n{}\r\n", bytes.size(), bytes));
 }
 

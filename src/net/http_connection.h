@@ -23,6 +23,7 @@ struct HttpHead {
   std::string target;   // Requests only.
   int status_code = 0;  // Responses only.
   bool is_keep_alive = false;
+  bool is_http_1_0 = false;  // Requests only.
   std::optional<uint64_t> content_length;
   HttpHeaders fields;
 
@@ -92,6 +93,7 @@ class HttpConnection {
   // Writes a 1xx response.
   Status WriteInterimResponse(int status_code, const HttpFields& fields = {});
   // Writes the head of `response`. WriteChunk sends the body, and an empty chunk ends it.
+  // For an HTTP/1.0 request, the close ends the body, and is a reset without that empty chunk.
   Status WriteChunkedResponseHead(const HttpResponse& response, bool is_keep_alive);
   Status WriteChunk(std::string_view bytes);
 

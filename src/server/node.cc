@@ -174,6 +174,7 @@ Node::Node(NodeOptions options, Resources resources)
       authenticator_(options_.credentials),
       memory_budget_(GetRequestMemoryBytes(options_)),
       request_budget_(options_.max_request_count, kTenantRequestFraction),
+      writer_request_budget_(options_.max_request_count / 8 + 1, /*tenant_fraction=*/0),
       temporary_directory_(options_.query.session.connection.temporary_directory, memory_budget_,
                            options_.max_temporary_file_count),
       client_tls_context_(std::move(resources.client_tls_context)),
@@ -217,9 +218,11 @@ Status Node::StartServer() {
             if (!baton.empty()) stream_closer_.TryCloseStream(baton);
           },
       .handle_partial_body = std::bind_front(&StreamRenewer::RecordPartialBody, &stream_renewer_),
+      .is_writer_request = [](std::string_view body) { return IsWriterBaton(FindHeldBaton(body)); },
       .count_detached_connections = [this] { return websockets_.GetConnectionCount(); },
       .memory_budget = &memory_budget_,
-      .request_budget = &request_budget_};
+      .request_budget = &request_budget_,
+      .writer_request_budget = &writer_request_budget_};
   return server_->Start(service_, options_.http);
 }
 

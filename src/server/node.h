@@ -86,6 +86,7 @@ class Node {
   Metrics metrics_;
   MemoryBudget memory_budget_;
   ResourceBudget request_budget_;
+  ResourceBudget writer_request_budget_;
   NodeTemporaryDirectory temporary_directory_;
   const TlsContext client_tls_context_;
   PeerTransport transport_;

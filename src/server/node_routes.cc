@@ -64,8 +64,10 @@ HttpResponse MakePreloadResponse(const IndexPreloader* preloader) {
   return {.body = body.dump()};
 }
 
-// Transfers, other admin requests and peer requests have separate shares, so none starves another.
-const char* GetAdminTenant(std::string_view path) {
+// Create tokens, transfers, other admin requests and peer requests have separate shares, so none
+// starves another.
+const char* GetAdminTenant(std::string_view path, const Access& access) {
+  if (!access.is_admin) return "(creation)";
   if (!path.starts_with(AdminEndpoint::kPathPrefix)) return "(cluster)";
   return path.ends_with("/file") ? TransferDirectory::kTenant : "(administration)";
 }
@@ -155,7 +157,7 @@ HttpRouteOrResponse Node::RouteRequest(HttpExchange& exchange) {
     return MakeErrorResponse(403, {"FORBIDDEN", "this endpoint needs the admin token"});
   }
   return HttpRoute{
-      .tenant = GetAdminTenant(path),
+      .tenant = GetAdminTenant(path, *access),
       .buffers_body = false,
       .handle = [this, access = *std::move(access), delay = *delay](HttpExchange& exchange) {
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
@@ -261,6 +263,11 @@ Status Node::HandlePeerRequest(HttpExchange& exchange) {
   }
   if (path.starts_with(kRenewStreamPathPrefix)) {
     runner_.GetStreams().RenewStream(std::string(path.substr(kRenewStreamPathPrefix.size())));
+    return {};
+  }
+  if (path.starts_with(kCancelRequestPathPrefix)) {
+    runner_.GetReplies().CancelRequest(
+        ParseUnsigned(path.substr(kCancelRequestPathPrefix.size())).value_or(0));
     return {};
   }
   if (path.starts_with(kErasePathPrefix))

@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include "util/checksum.h"
-
 namespace coldpage {
 
 std::string ComputeEtag(std::string_view body) {
-  return fmt::format("\"{:016x}{:016x}\"", ComputeChecksum(body, 1), ComputeChecksum(body, 2));
+  // In the fuzzing programs, ComputeChecksum is constant, so every If-Match would be true.
+  return fmt::format("\"{:032x}\"", std::hash<std::string_view>()(body));
 }
 
 Status CheckWriteConditions(const StoreRequest& request, std::string_view current_etag) {

@@ -47,6 +47,8 @@ struct RequestOptions {
   // anything.
   bool is_restartable = false;
   bool expects_commit = false;  // See ReadOptions.
+  // How long the first write of a transaction that has read waits for the writer lock.
+  Duration upgrade_lock_timeout{0};
   // Optional. Called often while BeginRequest checks or rebuilds indexes. An error stops that work.
   std::function<Status()> check_index_progress;
   TrackedRequest* tracked_request = nullptr;  // See WriterSession.

@@ -76,7 +76,9 @@ class DatabaseFile : public File {
 
   // As in Session.
   virtual Status BeginWrite(Duration lock_timeout) { return session_.BeginWrite(lock_timeout); }
-  virtual Status UpgradeToWrite() { return session_.UpgradeToWrite(Duration()); }
+  virtual Status UpgradeToWrite() {
+    return session_.UpgradeToWrite(session_.GetUpgradeLockTimeout());
+  }
   virtual Status SaveChanges(PageChanges& changes) { return session_.Commit(changes); }
 
  private:

@@ -59,6 +59,9 @@ class Session {
   Status BeginWrite(Duration lock_timeout);
   // Returns kStaleSnapshot if a commit followed the version that the transaction reads.
   Status UpgradeToWrite(Duration lock_timeout);
+  Duration GetUpgradeLockTimeout() const {
+    return request_ ? request_->upgrade_lock_timeout : Duration();
+  }
   // Releases the writer lock. After a success, the transaction reads the new version.
   Status Commit(PageChanges& changes);
   // Releases the writer lock, if it is held. The transaction can still read.

@@ -85,7 +85,8 @@ nlohmann::ordered_json ConvertToJson(const PurgeReport& report) {
           {"deleted_bytes", report.deleted_bytes},
           {"confirmed_nodes", report.confirmed_nodes},
           {"unconfirmed_nodes", unconfirmed_nodes},
-          {"retired_node_count", report.retired_node_count}};
+          {"retired_nodes", report.retired_nodes},
+          {"retired_node_count", report.retired_nodes.size()}};
 }
 
 }  // namespace coldpage

@@ -1,7 +1,10 @@
 #include "server/api/api_error.h"
 
+#include <atomic>
+
 #include "cluster/peer_protocol.h"
 #include "server/api/json_writer.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -37,6 +40,21 @@ int GetHttpStatusCode(StatusCode code) {
   }
 }
 
+ApiError ToDetailedError(const Status& status) {
+  return {GetStatusCodeName(status.code()), status.message(), status.code()};
+}
+
+// Logs at most one error a second, since an outage fails every request.
+void LogErrorDetails(const Status& status) {
+  static std::atomic<TimePoint> next_log_time = TimePoint::min();
+  const TimePoint now = GetSystemRuntime().GetTime();
+  TimePoint due_time = next_log_time;
+  if (now >= due_time &&
+      next_log_time.compare_exchange_strong(due_time, now + std::chrono::seconds(1))) {
+    GetLogger().warn("a query failed: {}", status.ToString());
+  }
+}
+
 }  // namespace
 
 bool IsRetryableByClient(StatusCode code) {
@@ -56,12 +74,23 @@ bool IsRetryableByClient(StatusCode code) {
 }
 
 ApiError ToApiError(const Status& status) {
-  return {GetStatusCodeName(status.code()), status.message(), status.code()};
+  ApiError error = ToDetailedError(status);
+  // Every URL, object key and path has a slash. Errors of the client's input can quote any text.
+  const size_t location_offset = error.message.find('/');
+  if (location_offset == std::string::npos ||
+      std::string_view(error.message).substr(0, location_offset).ends_with(" docs") ||
+      status.code() == StatusCode::kInvalidArgument)
+    return error;
+  LogErrorDetails(status);
+  const size_t clause_offset = error.message.rfind(": ", location_offset);
+  error.message.resize(clause_offset == std::string::npos ? 0 : clause_offset + 2);
+  error.message += "a storage or network operation failed; the node's log has the details";
+  return error;
 }
 
 ApiError ToStatementError(const Status& status) {
   if (status.code() == StatusCode::kBusy || status.code() == StatusCode::kStaleSnapshot) {
-    return {"SQLITE_BUSY", status.message(), StatusCode::kBusy};
+    return {"SQLITE_BUSY", ToApiError(status).message, StatusCode::kBusy};
   }
   return ToApiError(status);
 }
@@ -111,7 +140,7 @@ HttpResponse MakeQueryErrorResponse(const Status& status) {
 }
 
 HttpResponse MakeErrorResponse(const Status& status) {
-  return MakeErrorResponse(GetHttpStatusCode(status.code()), ToApiError(status));
+  return MakeErrorResponse(GetHttpStatusCode(status.code()), ToDetailedError(status));
 }
 
 }  // namespace coldpage

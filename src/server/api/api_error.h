@@ -19,6 +19,7 @@ struct ApiError {
 // Returns whether clients repeat a request after `code`. If so, nothing of it may be saved.
 bool IsRetryableByClient(StatusCode code);
 
+// For a tenant: logs and omits the details that name a bucket, object, file or node URL.
 ApiError ToApiError(const Status& status);
 // As ToApiError, but a lock conflict has SQLite's code, which drivers recognize.
 ApiError ToStatementError(const Status& status);
@@ -30,6 +31,6 @@ HttpResponse MakeErrorResponse(int status_code, const ApiError& error);
 HttpResponse MakeStreamExpiredResponse(std::string_view reason);
 // These choose the HTTP status from the StatusCode.
 HttpResponse MakeQueryErrorResponse(const Status& status);  // See ToStatementError.
-HttpResponse MakeErrorResponse(const Status& status);
+HttpResponse MakeErrorResponse(const Status& status);       // Keeps every detail.
 
 }  // namespace coldpage

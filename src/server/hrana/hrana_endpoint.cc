@@ -6,6 +6,7 @@
 #include "format/keys.h"
 #include "server/admission/limits.h"
 #include "server/api/pipeline_parser.h"
+#include "server/hrana/implicit_close.h"
 #include "server/hrana/moved_stream.h"
 #include "server/hrana/pipeline_encoder.h"
 #include "server/hrana/request_identity.h"
@@ -70,7 +71,7 @@ HttpResponse StreamDump(QueryRunner& runner, HttpExchange& exchange, const Acces
                      : MakeQueryTimeoutError(runner.GetQueryTimeout());
         });
       });
-  return status.ok() ? HttpResponse() : MakeErrorResponse(status);
+  return status.ok() ? HttpResponse() : MakeQueryErrorResponse(status);
 }
 
 // One pipeline or cursor request on its way through this node.
@@ -115,6 +116,10 @@ class RoutedQuery {
     }
     ASSIGN_OR_RETURN(query_.pipeline, ParsePipeline(body, is_cursor, *query_.account));
     query_.pipeline.client_detects_rollback = !exchange_.GetPath().ends_with("/v2/pipeline");
+    if (auto refusal =
+            RefuseImplicitClose(exchange_.GetHead(), query_.pipeline, query_.database_name)) {
+      return *std::move(refusal);
+    }
     query_.ResolveStatelessBaton();
     if (query_.pipeline.baton || is_forwarded_) AttachIdentity();
     node_.runner.DetachStream(query_, body.size());
@@ -251,6 +256,13 @@ class RoutedQuery {
       copy.fields.Add(kTokenIssueTimeField, std::to_string(*query_.token_issue_time));
     }
     if (query_.identity) AddIdentityField(*query_.identity, copy.fields);
+    copy.get_cancellation_target = [this] {
+      if (!query_.identity) return std::string();
+      const uint64_t nonce = query_.identity->id.nonce;
+      const bool may_be_resent =
+          is_forwarded_ && !node_.runner.GetReplies().IsRequestCancelled(nonce);
+      return may_be_resent ? "" : fmt::format("{}{}", kCancelRequestPathPrefix, nonce);
+    };
     copy.check_progress = [this](uint64_t body_bytes) -> Status {
       if (body_bytes == 0 && exchange_.IsClientDisconnected()) {
         return {StatusCode::kCancelled, "the client disconnected"};

@@ -146,8 +146,15 @@ HttpResponse EncodePipelineResponse(const Pipeline& pipeline, const PipelineOutc
   return response;
 }
 
+bool IsNativeLibsqlClient(const HttpHead& request_head) {
+  return request_head.FindField("X-Libsql-Client-Version").starts_with("libsql-remote-");
+}
+
 void AdaptResponseToClient(const HttpHead& request_head, HttpResponse& response) {
-  if (!request_head.FindField("X-Libsql-Client-Version").starts_with("libsql-remote-")) return;
+  if (!IsNativeLibsqlClient(request_head)) return;
+  const std::string close_result = R"(}},{"type":"ok","response":{"type":"close"}})";
+  ReplaceJsonValues(response.body, R"("is_autocommit":false)" + close_result,
+                    R"("is_autocommit":true)" + close_result);
   ReplaceJsonValues(response.body, R"({"type":"float","value":1e999})",
                     R"({"type":"text","value":"Inf"})");
   ReplaceJsonValues(response.body, R"({"type":"float","value":-1e999})",

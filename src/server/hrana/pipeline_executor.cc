@@ -89,6 +89,7 @@ class PipelineRun {
                                  .token_issue_time = options_.token_issue_time,
                                  .is_restartable = !pipeline_.baton,
                                  .expects_commit = ExpectsCommit(),
+                                 .upgrade_lock_timeout = options_.upgrade_lock_timeout,
                                  .check_index_progress = options_.check_index_progress,
                                  .tracked_request = options_.tracked_request};
     const Status begun = session_.BeginRequest(request, options_.check_progress);

@@ -169,8 +169,11 @@ Result<HttpResponse> QueryRunner::RunPipeline(Query& query, RequestCopy* copy) {
                                  [&] { std::ignore = WaitForDrainingOwner(query); }) &&
       !stream.session->HoldsWriterLock()) {
     transactions_.RenewWriterLease(*stream.lease, transactions_.GetMaxWaitTime());
+    const TimePoint deadline = GetSystemRuntime().GetTime() + transactions_.GetMaxWaitTime();
     // Without it, the transaction only risks SQLITE_BUSY.
     std::ignore = WaitForCurrentWriter(query.database_name);
+    // The next waiter has the lock now, and need not commit.
+    query.upgrade_lock_timeout = std::max<Duration>(deadline - GetSystemRuntime().GetTime(), {});
     transactions_.RenewWriterLease(*stream.lease);
   }
   ASSIGN_OR_RETURN(PipelineOutcome outcome,
@@ -212,8 +215,11 @@ void QueryRunner::RecordUsage(const Query& query, const PipelineOutcome& outcome
 }
 
 Status QueryRunner::WaitForCurrentWriter(const std::string& database_name) {
-  ASSIGN_OR_RETURN(const auto database, engine_.OpenDatabase(database_name));
-  if (!database->CanReadUnderLease()) return {};
+  ASSIGN_OR_RETURN(const auto database, engine_.OpenHandle(database_name));
+  const std::shared_ptr<CommitQueue> queue = database->GetOwnership().GetQueue();
+  const bool is_idle =
+      queue && !queue->HasUnresolvedWrite() && !database->GetOwnership().HasWriteTransaction();
+  if (is_idle || !database->CanReadUnderLease()) return {};
   const StreamRegistry::LockWaiter lock_waiter(streams_, database_name);
   WriterSession session;
   ASSIGN_OR_RETURN(const auto transaction,
@@ -408,6 +414,7 @@ Result<PipelineOutcome> QueryRunner::Execute(const Query& query, SqlSession& ses
                          {.allows_writes = query.allows_writes,
                           .allows_commit = query.allows_commit,
                           .token_issue_time = query.token_issue_time,
+                          .upgrade_lock_timeout = query.upgrade_lock_timeout,
                           .trace = trace,
                           .check_progress = std::cref(check_statement_progress),
                           .check_index_progress = std::cref(check_index_progress),

@@ -42,7 +42,8 @@ struct Query {
   bool is_detached_stream = false;   // See QueryRunner::DetachStream.
   bool has_store_error = false;      // Set by RunQuery if a statement could not reach the store.
   bool is_forwarded = false;
-  bool may_be_resent = false;  // Its sender is a node, which disconnects before it resends.
+  bool may_be_resent = false;        // Its sender is a node, which disconnects before it resends.
+  Duration upgrade_lock_timeout{0};  // Set by RunQuery. See RequestOptions.
   TimePoint start_time;
   Duration start_cpu_time{0};
   MemoryAccount* account = nullptr;

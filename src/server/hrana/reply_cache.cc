@@ -1,11 +1,14 @@
 #include "server/hrana/reply_cache.h"
 
+#include <algorithm>
+
 namespace coldpage {
 namespace {
 
 constexpr Duration kLockCancellationInterval = std::chrono::milliseconds(100);
 // The map's node, the key, the header fields and the allocator's headers.
 constexpr uint64_t kReplyOverheadBytes = 512;
+constexpr size_t kMaxCancelledNonceCount = 4096;
 
 uint64_t GetReplyBytes(const ReplyCache::Reply& reply) {
   return kReplyOverheadBytes + reply.response.body.size();
@@ -38,6 +41,17 @@ TimePoint ReplyCache::GetLastWaitTime(const Key& key) const {
   const MutexLock lock(mutex_);
   const auto entry = locks_.find(key);
   return entry == locks_.end() ? TimePoint() : entry->second.last_wait_time;
+}
+
+void ReplyCache::CancelRequest(uint64_t nonce) {
+  const MutexLock lock(mutex_);
+  cancelled_nonces_.push_front(nonce);
+  if (cancelled_nonces_.size() > kMaxCancelledNonceCount) cancelled_nonces_.pop_back();
+}
+
+bool ReplyCache::IsRequestCancelled(uint64_t nonce) const {
+  const MutexLock lock(mutex_);
+  return std::ranges::find(cancelled_nonces_, nonce) != cancelled_nonces_.end();
 }
 
 std::optional<ReplyCache::Reply> ReplyCache::FindReply(const Key& key) const {

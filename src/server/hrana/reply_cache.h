@@ -34,6 +34,9 @@ class ReplyCache {
   Result<KeyLock> LockKey(const Key& key, const std::function<bool()>& is_cancelled);
   // Returns when a call of LockKey last found the current lock of `key`, or the clock's epoch.
   TimePoint GetLastWaitTime(const Key& key) const;
+  // Records that no further copy with this RequestId::nonce will arrive.
+  void CancelRequest(uint64_t nonce);
+  bool IsRequestCancelled(uint64_t nonce) const;
   std::optional<Reply> FindReply(const Key& key) const;
   void AddReply(const Key& key, Reply reply);
   void RemoveExpiredReplies();
@@ -52,6 +55,7 @@ class ReplyCache {
   Runtime& runtime_;
   mutable Mutex mutex_;
   std::map<Key, LockState> locks_ GUARDED_BY(mutex_);
+  std::deque<uint64_t> cancelled_nonces_ GUARDED_BY(mutex_);  // The newest ones.
   ReplyMap replies_ GUARDED_BY(mutex_);
   std::deque<std::pair<TimePoint, ReplyMap::iterator>> expiry_order_ GUARDED_BY(mutex_);
   uint64_t byte_count_ GUARDED_BY(mutex_) = 0;

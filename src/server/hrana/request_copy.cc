@@ -87,7 +87,8 @@ bool RequestCopy::IsCancelled() {
   const TimePoint now = GetSystemRuntime().GetTime();
   TimePoint disconnect_time = kNoDeadline;
   disconnect_time_.compare_exchange_strong(disconnect_time, now);
-  if (now - kResendGracePeriod < std::max(disconnect_time, replies_.GetLastWaitTime(shared_key_))) {
+  if (now - kResendGracePeriod < std::max(disconnect_time, replies_.GetLastWaitTime(shared_key_)) &&
+      !replies_.IsRequestCancelled(id_key_.first)) {
     return false;
   }
   return is_abandoned_ = true;

@@ -168,7 +168,9 @@ class WebSocketSession final : public WebSocketHandler {
   Status HandleRequest(const WebSocketMessage& message) {
     const std::string& type = message.request_type;
     if (type == "open_stream") {
-      RETURN_IF_ERROR(OpenStream(message));
+      const Status status = OpenStream(message);
+      if (!status.ok() && status.code() != StatusCode::kInvalidArgument) stream_refusal_ = status;
+      RETURN_IF_ERROR(status);
     } else if (type == "store_sql") {
       RETURN_IF_ERROR(StoreSql(message));
     } else if (type == "close_sql") {
@@ -245,6 +247,8 @@ class WebSocketSession final : public WebSocketHandler {
   Status QueueStreamRequest(const WebSocketMessage& message) {
     const auto entry = message.stream_id ? streams_.find(*message.stream_id) : streams_.end();
     if (entry == streams_.end()) {
+      // Clients send a stream's requests without waiting for the reply to open_stream.
+      if (!stream_refusal_.ok()) return stream_refusal_.AddContext("the stream is not open");
       return MakeError(StatusCode::kInvalidArgument,
                        "request {:?} needs the stream_id of an open stream",
                        message.request_type.substr(0, 32));
@@ -375,7 +379,8 @@ class WebSocketSession final : public WebSocketHandler {
                                FinishPipeline(*stream, pipeline);
                                RemoveFirstRequest(*stream);
                                RunQueuedRequests(stream);
-                             });
+                             },
+                             IsWriterBaton(stream->baton));
   }
 
   void FinishPipeline(SocketStream& stream, const std::shared_ptr<InternalRequest>& pipeline) {
@@ -447,6 +452,7 @@ class WebSocketSession final : public WebSocketHandler {
   std::shared_ptr<const HttpHead> credentials_;  // Null before the first hello.
   // The client chooses the ids, so they could all collide in a hash table.
   std::map<int32_t, StreamPointer> streams_;
+  Status stream_refusal_;                    // The last error of an open_stream past a limit.
   std::list<StreamPointer> paused_streams_;  // They wait until the client has read more replies.
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
   std::map<int32_t, SqlText> sql_texts_;

@@ -30,9 +30,11 @@ ClientConnection::Event GetFailureEvent(const Status& status) {
 }  // namespace
 
 Result<std::unique_ptr<ResourceReservation>> HttpService::ReserveRunningRequest(
-    const std::string& tenant) const {
+    const std::string& tenant, bool holds_writer_lock) const {
   auto reservation = std::make_unique<ResourceReservation>(request_budget, tenant);
   if (reservation->TryResize(1)) return reservation;
+  reservation = std::make_unique<ResourceReservation>(writer_request_budget, tenant);
+  if (holds_writer_lock && reservation->TryResize(1)) return reservation;
   return MakeError(StatusCode::kOverloaded,
                    "{} has used its share of the node's {} running requests", tenant,
                    request_budget->GetLimit());
@@ -119,7 +121,10 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
 
 void ClientConnection::RunHandler() {
   if (state_ == State::kRefused) return ReportRefusedBody();
-  const auto running_request = service_.ReserveRunningRequest(route_.tenant);
+  auto running_request = service_.ReserveRunningRequest(route_.tenant);
+  if (!running_request.ok() && service_.is_writer_request(exchange_->GetBody())) {
+    running_request = service_.ReserveRunningRequest(route_.tenant, /*holds_writer_lock=*/true);
+  }
   if (!running_request.ok()) return RefuseRequest(MakeErrorResponse(running_request.status()));
   if (!route_.buffers_body) {
     AllowBlocking();

@@ -24,7 +24,7 @@ using HttpRouteOrResponse = std::variant<HttpRoute, HttpResponse>;
 struct HttpService {
   // Counts one request of `tenant` against `request_budget`, or returns kOverloaded.
   Result<std::unique_ptr<ResourceReservation>> ReserveRunningRequest(
-      const std::string& tenant) const;
+      const std::string& tenant, bool holds_writer_lock = false) const;
 
   // Receives each request whose head has arrived. Must not block.
   std::function<HttpRouteOrResponse(HttpExchange&)> route_request;
@@ -34,10 +34,14 @@ struct HttpService {
   std::function<void(std::string_view)> handle_refused_body = [](std::string_view) {};
   // Receives a buffered body whenever it has to wait for more bytes. Must not block.
   std::function<void(std::string_view)> handle_partial_body = [](std::string_view) {};
+  // Returns whether a buffered body is for a stream that holds a writer lock.
+  std::function<bool(std::string_view)> is_writer_request = [](std::string_view) { return false; };
   // Counts the open connections that HttpExchange::DetachSocket has taken. Must not block.
   std::function<size_t()> count_detached_connections = [] { return 0; };
   MemoryBudget* memory_budget = nullptr;
   ResourceBudget* request_budget = nullptr;  // Counts running handlers, each of which has a thread.
+  // For holders of a writer lock, once the requests that wait for it have used `request_budget`.
+  ResourceBudget* writer_request_budget = nullptr;
 };
 
 // The server's side of one HTTP connection, as a state machine. It stops wherever the socket is not

@@ -65,8 +65,8 @@ Status HttpExchange::CheckQueryParameters(std::span<const std::string_view> name
 }
 
 Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
-  if (!std::exchange(has_started_body_, true) && !head_.FindField("Expect").empty() &&
-      head_.content_length.value_or(0) <= max_bytes) {
+  if (!std::exchange(has_started_body_, true) && !head_.is_http_1_0 &&
+      !head_.FindField("Expect").empty() && head_.content_length.value_or(0) <= max_bytes) {
     // A partly sent interim response cannot be continued, so no failure of it is kUnavailable.
     const Status status = connection_->WriteInterimResponse(100);
     if (!status.ok()) return {StatusCode::kIoError, status.message()};

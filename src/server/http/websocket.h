@@ -32,7 +32,7 @@ class WebSocket {
   virtual MemoryAccount& GetAccount() = 0;
   // Runs `work` on another thread as a running request of the tenant, and then `completion` on this
   // one. After kOverloaded, neither runs.
-  virtual Status StartTask(Task work, Task completion) = 0;
+  virtual Status StartTask(Task work, Task completion, bool holds_writer_lock) = 0;
   // Thread-safe.
   virtual bool IsDisconnected() const = 0;
 };

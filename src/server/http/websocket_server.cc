@@ -121,9 +121,9 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
 
   MemoryAccount& GetAccount() override { return *account_; }
 
-  Status StartTask(Task work, Task completion) override {
+  Status StartTask(Task work, Task completion, bool holds_writer_lock) override {
     ASSIGN_OR_RETURN(std::shared_ptr<ResourceReservation> running_request,
-                     loop_.server_.service_.ReserveRunningRequest(tenant_));
+                     loop_.server_.service_.ReserveRunningRequest(tenant_, holds_writer_lock));
     // The worker gives up its reference to the client, which only the loop's thread may destroy.
     const bool is_started = GetSystemRuntime().TrySpawn(
         [loop = loop_.shared_from_this(), self = shared_from_this(), work = std::move(work),

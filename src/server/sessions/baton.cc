@@ -12,6 +12,8 @@ namespace {
 // No stream changes this many rows, and later changes cannot overflow a count below it.
 constexpr int64_t kMaxTotalChangeCount = INT64_MAX / 2;
 
+constexpr std::string_view kWriterPayloadPrefix = "w";
+
 // Removes a number and its terminating period from `payload`. Returns zero for a malformed one.
 int64_t ConsumeBatonField(std::string_view& payload) {
   const std::string_view field = payload.substr(0, payload.find('.'));
@@ -22,10 +24,15 @@ int64_t ConsumeBatonField(std::string_view& payload) {
 }  // namespace
 
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
-                                uint64_t transaction_fingerprint) {
+                                uint64_t transaction_fingerprint, bool holds_writer_lock) {
   Runtime& runtime = GetSystemRuntime();
-  return fmt::format("{}:{}:{:016x}{:016x}_{}", node_id, database_name, runtime.GenerateRandom(),
+  return fmt::format("{}:{}:{}{:016x}{:016x}_{}", node_id, database_name,
+                     holds_writer_lock ? kWriterPayloadPrefix : "", runtime.GenerateRandom(),
                      runtime.GenerateRandom(), transaction_fingerprint);
+}
+
+bool IsWriterBaton(std::string_view baton) {
+  return baton.substr(baton.rfind(':') + 1).starts_with(kWriterPayloadPrefix);
 }
 
 uint64_t GetTransactionFingerprint(std::string_view baton) {

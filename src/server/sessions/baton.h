@@ -22,7 +22,10 @@ struct PortableStreamState {
 };
 
 std::string GenerateRandomBaton(std::string_view node_id, std::string_view database_name,
-                                uint64_t transaction_fingerprint = 0);
+                                uint64_t transaction_fingerprint = 0,
+                                bool holds_writer_lock = false);
+// Returns whether `baton` states that its stream holds the writer lock. A client can forge that.
+bool IsWriterBaton(std::string_view baton);
 // Returns zero unless `baton` is of a stream in a transaction.
 uint64_t GetTransactionFingerprint(std::string_view baton);
 std::string EncodeStatelessBaton(std::string_view node_id, std::string_view database_name,

@@ -122,6 +122,11 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
     RETURN_IF_ERROR(OpenConnection());
     RETURN_IF_ERROR(SetPortableState(state));
     RETURN_IF_ERROR(begin_request());
+  } else if (connection_->IsDatabaseReplaced() && IsAutocommit() &&
+             sqlite3_exec(handle_, "SELECT 1 FROM main.sqlite_schema LIMIT 0", nullptr, nullptr,
+                          nullptr) == SQLITE_ERROR) {
+    // SQLite cannot change the text encoding of a connection.
+    return {StatusCode::kNotFound, "its connection cannot read the replaced database"};
   }
   // This follows the repair of indexes, which continues without its client.
   vfs_session_->SetCancellationCheck([this] {

@@ -1,0 +1,16 @@
+# A purge did not name retired nodes, or reach the extension's cache
+
+Found by a model that reviewed the manual's caveats.
+
+**Symptom.** The report only counted the nodes that stopped over a day ago, so an operator could not tell
+which disks to wipe. Keys of a purged database stayed in an extension's `cache_dir` across restarts.
+
+**Cause.** Only nodes applied the deletion log.
+
+**Fix.** The report lists `retired_nodes`. Every process with a disk cache applies the log at its start and at
+each cleanup interval. A directory that no process opens again stays as it is.
+
+**Cost.** With `cache_dir`, the first open takes two more round trips, and the first one after the upgrade
+empties the cache.
+
+**Tests.** `test_purge_omits_retired_nodes`, `test_purge_misses_extension_cache`.

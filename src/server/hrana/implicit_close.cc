@@ -1,0 +1,54 @@
+#include "server/hrana/implicit_close.h"
+
+#include "server/hrana/pipeline_encoder.h"
+#include "server/sessions/baton.h"
+#include "sql/tokenizer.h"
+
+namespace coldpage {
+namespace {
+
+// Unlike MayLeaveTransactionOpen, this assumes that RELEASE ends a transaction that SAVEPOINT
+// began.
+bool LeavesTransactionOpen(const Pipeline& pipeline, bool has_begun) {
+  bool has_savepoint = false;
+  for (const BoundStatement& source : pipeline.statements) {
+    for (std::string_view sql = source.sql;;) {
+      const auto [text, kind] = ConsumeStatement(sql);
+      if (kind == StatementKind::kNone) break;
+      has_begun |= kind == StatementKind::kBegin || kind == StatementKind::kBeginWithLock;
+      if (kind == StatementKind::kEndTransaction) has_begun = has_savepoint = false;
+      const SqlToken keyword = SqlTokenizer(text).ReadToken();
+      if (keyword.MatchesAny({"SAVEPOINT", "RELEASE"}))
+        has_savepoint = keyword.Matches("SAVEPOINT");
+    }
+  }
+  return has_begun || has_savepoint;
+}
+
+}  // namespace
+
+std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
+                                                std::string_view database_name) {
+  const size_t request_count = pipeline.requests.size();
+  if (request_count != 3 || pipeline.requests[1].type != RequestType::kGetAutocommit ||
+      !ClosesStream(pipeline) || !IsNativeLibsqlClient(head)) {
+    return std::nullopt;
+  }
+  const std::string baton = pipeline.baton.value_or("");
+  const std::optional<PortableStreamState> state = DecodeStatelessBaton(baton, database_name);
+  if (!LeavesTransactionOpen(
+          pipeline, state ? state->has_empty_transaction : GetTransactionFingerprint(baton) != 0)) {
+    return std::nullopt;
+  }
+  const StreamRequest refused{
+      .error = ToApiError({StatusCode::kUnsupported,
+                           "the statement did not run, because the client would close the stream "
+                           "and so roll back its transaction; prepare each statement after BEGIN, "
+                           "and send BEGIN before SAVEPOINT"})};
+  return EncodePipelineResponse({.requests = std::vector(request_count, refused)},
+                                {.autocommit_states = std::vector<bool>(request_count),
+                                 .executed_request_count = request_count},
+                                baton);
+}
+
+}  // namespace coldpage

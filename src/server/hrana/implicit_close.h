@@ -1,0 +1,16 @@
+#pragma once
+
+// libSQL's Rust client, which its native packages wrap, appends a close request to a statement that
+// it expects to end outside a transaction, and decides that when it prepares the statement. If it
+// is wrong, the close rolls the transaction back, and the later statements commit by themselves.
+
+#include "server/api/pipeline.h"
+
+namespace coldpage {
+
+// If the pipeline has such a close request and its text leaves a transaction open, returns a reply
+// that fails each request and keeps the baton valid. Requires the pipeline as the client sent it.
+std::optional<HttpResponse> RefuseImplicitClose(const HttpHead& head, const Pipeline& pipeline,
+                                                std::string_view database_name);
+
+}  // namespace coldpage

@@ -1,0 +1,106 @@
+"""A store's races, clock and cleanups must cause no wrong result, and its errors no leak."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+
+import pytest
+
+from support.deployment import Deployment
+from support.http_mock import MockRequest, MockResponse, forward_request
+from support.processes import wait_until
+from support.rig import STORE_URL
+
+NOTES_SCHEMA = "CREATE TABLE notes(body); INSERT INTO notes VALUES (1)"
+
+
+@pytest.mark.parametrize("condition", ["if-match", "if-none-match"])
+def test_store_ignores_condition_in_races(deployment: Deployment, condition: str) -> None:
+    """The store checks `condition` when a write arrives, and applies the write 0.5 s later."""
+    etags: dict[str, str] = {}
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if request.method == "PUT" and condition in request.headers:
+            if request.headers.pop(condition) != etags.get(request.target, "*"):
+                return MockResponse(412)
+            time.sleep(0.5)
+        response = forward_request(request, deployment.rig.url)
+        if request.method == "PUT" and response.status == 200:
+            etags[request.target] = response.headers["etag"]
+        return response
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    assert "when writes race" in deployment.run_command("create", "acme", exit_code=1).stderr
+    assert not deployment.rig.list_objects("manifest")
+
+
+def test_small_clock_error_includes_later_commit(deployment: Deployment) -> None:
+    """In the last 0.1 s of a second, Date does not contradict a clock that is 1 s behind."""
+    deployment.create_database("acme", NOTES_SCHEMA)
+    clock_prefix = deployment.make_clock_prefix(-1)
+    time.sleep(2.9 - time.time() % 1)
+    selected_time = datetime.now(timezone.utc).isoformat(timespec="milliseconds")
+    deployment.run_process([*clock_prefix, deployment.executable, "sql", "acme",
+                            "DELETE FROM notes"])
+    result = deployment.run_command("sql", "acme", "SELECT body FROM notes", "--at", selected_time)
+    assert result.stdout == "1\n"
+
+
+@pytest.mark.parametrize("method", ["GET", "PUT"])
+def test_store_error_names_bucket(deployment: Deployment, method: str) -> None:
+    location = STORE_URL.removeprefix("s3://")
+    deployment.create_database("acme", NOTES_SCHEMA)
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        if request.method == method and "-acme/" in request.target:
+            return MockResponse(403, f"""<Error><Code>AccessDenied</Code>
+                <Message>arn:aws:s3:::{request.target[1:]}</Message></Error>""".encode())
+        return forward_request(request, deployment.rig.url)
+
+    deployment.environment["AWS_ENDPOINT_URL"] = deployment.start_mock(run_gateway).url
+    node = deployment.start_node()
+    reply = node.send_sql("acme", "DELETE FROM notes")
+    assert reply.error_code == "PERMISSION_DENIED"
+    assert location not in str(reply.body)
+    assert location not in node.send_request("GET", "/db/acme/dump").body.decode()
+    wait_until(lambda: location in node.read_log())
+
+
+def test_verify_reports_expired_objects(deployment: Deployment) -> None:
+    """After each read of the manifest, a replacement and a cleanup delete its objects."""
+    path = deployment.import_database("acme", "CREATE TABLE notes AS SELECT randomblob(500000)")
+    retention = ["--restore-window", "0s", "--reader-grace-period", "0s"]
+
+    def run_gateway(request: MockRequest) -> MockResponse:
+        with lock:
+            if "-acme/" in request.target:
+                if request.target.endswith("/manifest"):
+                    has_read_manifest.set()
+                elif has_read_manifest.is_set():
+                    has_read_manifest.clear()
+                    deployment.run_command("import", path, "acme", "--force")
+                    deployment.run_command("gc", "acme", *retention)
+            return forward_request(request, deployment.rig.url)
+
+    lock, has_read_manifest = threading.Lock(), threading.Event()
+    result = deployment.run_process(
+        ["env", f"AWS_ENDPOINT_URL={deployment.start_mock(run_gateway).url}",
+         deployment.executable, "verify", "acme"], exit_code=4)
+    assert "verify it again" in result.stderr
+    deployment.run_command("verify", "acme")
+
+
+@pytest.mark.slow
+def test_read_fences_running_script(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE items(value)")
+    deployment.rig.set_profile("reference")
+    node = deployment.start_node()
+    with ThreadPoolExecutor() as executor:
+        script = executor.submit(deployment.run_command, "sql", "acme", "-",
+                                 input_text="INSERT INTO items VALUES (1);" * 20_000)
+        wait_until(lambda: deployment.run_sql("acme", "SELECT count(*) FROM items") != "0")
+        while not script.done():
+            node.run_sql("acme", "SELECT count(*) FROM items")
+            time.sleep(0.05)
+    script.result()
