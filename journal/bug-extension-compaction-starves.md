@@ -12,6 +12,7 @@ work before it releases the machine's writer lock.
 **Failed or rejected attempts:** Letting a rewrite outlive its epoch would change the rule by which cleanup recognizes
 abandoned uploads. Writers on different machines share no lock, so they can still interrupt each other's rewrites.
 
-**Cost:** That commit, and the writers behind it, wait for the flush or compaction.
+**Cost:** That commit, and the writers behind it, wait for the flush or compaction. That wait
+[later got a deadline](bug-overdue-rewrite-blocks-writers.md).
 
 **Tests:** `test_extension_compaction_starves` in tests/regressions.

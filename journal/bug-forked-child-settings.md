@@ -11,6 +11,7 @@
 child's engine as it is. A node id that an ancestor has is replaced by a random one.
 
 **Cost:** A child that omits a parameter now gets its parent's value instead of the default.
+[`lease` was later excluded](bug-child-inherits-lease.md).
 
 **Tests:** `test_child_loses_store_settings`, `test_forked_child_with_node_id` and
 `test_inherited_connection_accepts_child_settings` in tests/regressions.

@@ -16,6 +16,8 @@ namespace {
 // The previous owner can publish a flush, a compaction and an expiry of history.
 constexpr int kMaxRepeatedTakeoverCount = 3;
 constexpr Duration kMaxOpeningVersionAge = std::chrono::seconds(1);
+// For a connection without a busy timeout, or with its own busy handler.
+constexpr Duration kDefaultRewriteTimeout = std::chrono::seconds(2);
 
 // An integrity check reports a failed read as a row that describes damage.
 bool IsCheckingIntegrity(sqlite3* connection) {
@@ -204,7 +206,7 @@ int ApplicationFile::Control(int opcode, void* argument) {
 Status ApplicationFile::BeginWrite(Duration lock_timeout) {
   RETURN_IF_ERROR(machine_lock_.Acquire(lock_timeout));
   RETURN_IF_ERROR(DatabaseFile::BeginWrite(lock_timeout));
-  base_epoch_ = GetSession().GetDatabase().GetKnownEpoch();
+  RecordWriteBase();
   return {};
 }
 
@@ -215,15 +217,39 @@ Status ApplicationFile::UpgradeToWrite() {
     RETURN_IF_ERROR(GetSession().ReadCurrentVersion());
   }
   RETURN_IF_ERROR(DatabaseFile::UpgradeToWrite());
-  base_epoch_ = GetSession().GetDatabase().GetKnownEpoch();
+  RecordWriteBase();
   return {};
+}
+
+void ApplicationFile::RecordWriteBase() {
+  base_epoch_ = GetSession().GetDatabase().GetKnownEpoch();
+  rewrite_timeout_ = {};
+  const auto snapshot = GetSession().GetVersion().snapshot;
+  if (snapshot && IsRewriteOverdue(snapshot->GetContent(),
+                                   GetSession().GetEngine().GetContext().options.pack_limits)) {
+    // The waiting writers are assumed to have the same busy timeout.
+    const Duration busy_timeout = GetHost().GetBusyTimeout();
+    rewrite_timeout_ = busy_timeout > Duration() ? busy_timeout / 3 : kDefaultRewriteTimeout;
+  }
+}
+
+// Each takeover discards a running flush or compaction, so the next writer must wait for it.
+void ApplicationFile::WaitForOverdueRewrite() {
+  // The task holds this lock, so no other commit waits while a slow or failing rewrite continues.
+  const auto rewrite_lock = std::make_shared<MachineLock>(
+      fmt::format("{}/{} rewrite", source_.store_location, source_.database_name));
+  if (!rewrite_lock->Acquire(Duration()).ok()) return;
+  Engine& engine = GetSession().GetEngine();
+  RunClosingWork(
+      engine,
+      [rewrite_lock, run_rewrite = CreateRewriteTask(engine, source_.database_name)] {
+        run_rewrite();
+      },
+      engine.GetRuntime().GetTime() + rewrite_timeout_);
 }
 
 Status ApplicationFile::SaveChanges(PageChanges& changes) {
   RETURN_IF_ERROR(CheckStoresAreOpen());
-  Engine& engine = GetSession().GetEngine();
-  const bool is_rewrite_overdue = IsRewriteOverdue(GetSession().GetVersion().snapshot->GetContent(),
-                                                   engine.GetContext().options.pack_limits);
   Status status = DatabaseFile::SaveChanges(changes);
   // In the same epoch, nobody has replaced this writer: its takeover lost to a write of the owner.
   // The upgrade succeeds only if that has changed no page.
@@ -234,11 +260,9 @@ Status ApplicationFile::SaveChanges(PageChanges& changes) {
     status = DatabaseFile::SaveChanges(changes);
   }
   machine_lock_.RecordCommit();
-  // Each takeover discards a running flush or compaction, so the next writer must wait for it.
-  if (status.ok() && is_rewrite_overdue &&
+  if (status.ok() && rewrite_timeout_ > Duration() &&
       GetSession().GetDatabase().GetKnownEpoch() != base_epoch_) {
-    LogExceptions(
-        [&] { RunClosingWork(engine, CreateRewriteTask(engine, source_.database_name)); });
+    LogExceptions([this] { WaitForOverdueRewrite(); });
   }
   machine_lock_.Release();
   return status;

@@ -52,11 +52,15 @@ class ApplicationFile final : public DatabaseFile {
   Status BeginWrite(Duration lock_timeout) override;
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
+  void RecordWriteBase();
+  void WaitForOverdueRewrite();
 
   const Source source_;
   MachineLock machine_lock_;
   TimePoint transaction_start_time_;
   uint64_t base_epoch_ = 0;  // When the write transaction began.
+  // How long its commit can wait for a flush or compaction. Zero unless one is overdue.
+  Duration rewrite_timeout_{};
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;

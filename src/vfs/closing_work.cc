@@ -20,7 +20,7 @@ Status CheckStoresAreOpen() {
           "the process is exiting and has closed the store; commit before main returns"};
 }
 
-void RunClosingWork(Engine& engine, Task task) {
+void RunClosingWork(Engine& engine, Task task, TimePoint deadline) {
   constexpr Duration kStoreCheckInterval = std::chrono::milliseconds(100);
   constexpr Duration kUnresponsiveStoreTimeout = std::chrono::seconds(5);
   Runtime& runtime = engine.GetRuntime();
@@ -29,7 +29,8 @@ void RunClosingWork(Engine& engine, Task task) {
     LogExceptions(std::exchange(task, nullptr));
     completion.SetValue(true);
   });
-  while (!completion.WaitUntil(runtime.GetTime() + kStoreCheckInterval) &&
+  while (!completion.WaitUntil(std::min(deadline, runtime.GetTime() + kStoreCheckInterval)) &&
+         runtime.GetTime() < deadline &&
          std::max(engine.GetScheduler().GetUnresponsiveDuration(),
                   engine.GetScheduler().GetStats().unresponsive_method_duration) <
              kUnresponsiveStoreTimeout) {

@@ -1,5 +1,7 @@
 #include "vfs/extension/engine_registry.h"
 
+#include <openssl/ssl.h>
+
 #include <cstdlib>
 #include <map>
 #include <thread>
@@ -15,6 +17,7 @@ namespace coldpage {
 namespace {
 
 constexpr int kMaxCacheDirectoryCount = 1024;
+constexpr Duration kStoreOpenExitTimeout = std::chrono::seconds(1);
 
 struct RegisteredEngine {
   StoreSettings settings;  // With every default filled in.
@@ -38,9 +41,18 @@ constinit std::atomic<const CreatedEngine*> newest_created_engine = nullptr;
 struct Registry {
   Mutex mutex;
   std::map<std::string, RegisteredEngine> engines GUARDED_BY(mutex);
+  std::atomic<int> opening_store_count = 0;
 };
 
 Registry& GetRegistry() { return GetProcessInstance<Registry>(); }
+
+// OpenObjectStore uses OpenSSL before ShutDownEngines is registered.
+void WaitForOpeningStores() {
+  const auto deadline = std::chrono::steady_clock::now() + kStoreOpenExitTimeout;
+  while (GetRegistry().opening_store_count > 0 && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
 
 void ShutDownEngines() {
   MarkStoresClosed();
@@ -68,6 +80,7 @@ T ApplyDefault(std::optional<T>& setting, T default_value) {
 }
 
 // Gives a forked child the settings that it omits. Returns whether an ancestor has its node id.
+// `holds_lease` is not inherited: after a child's _exit, the next writer waits for its lease.
 bool InheritSettings(const std::string& key, StoreSettings& settings) {
   bool is_node_id_used = false;
   for (const CreatedEngine* created = newest_created_engine; created != nullptr;
@@ -80,7 +93,6 @@ bool InheritSettings(const std::string& key, StoreSettings& settings) {
     inherit_setting(&StoreSettings::disk_cache_directory);
     inherit_setting(&StoreSettings::disk_cache_bytes);
     inherit_setting(&StoreSettings::hydrates);
-    inherit_setting(&StoreSettings::holds_lease);
     inherit_setting(&StoreSettings::node_id);
     is_node_id_used |= settings.node_id == created->settings.node_id;
   }
@@ -135,6 +147,41 @@ Status CheckSettings(const StoreSettings& requested, const StoreSettings& curren
   return CheckSetting("node_id", requested.node_id, current.node_id);
 }
 
+Result<Engine*> GetOrCreateEngine(StoreSettings settings, bool checks_settings) {
+  ASSIGN_OR_RETURN(settings.url, ResolveStoreUrl(settings.url));
+  const std::string key = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
+  EnableForkSafety();
+  ReserveStandardDescriptors();
+  Registry& registry = GetRegistry();
+  MutexLock lock(registry.mutex);
+  RegisteredEngine& registered = registry.engines[key];
+  lock.unlock();
+  const std::lock_guard creation_lock(registered.creation_mutex);
+  if (registered.engine) {
+    if (checks_settings) RETURN_IF_ERROR(CheckSettings(settings, registered.settings));
+    return registered.engine.get();
+  }
+  ++registry.opening_store_count;
+  const auto decrement_count = [](std::atomic<int>* count) { --*count; };
+  std::unique_ptr<std::atomic<int>, decltype(decrement_count)> count_guard(
+      &registry.opening_store_count);
+  ASSIGN_OR_RETURN(const auto store, OpenObjectStore(settings.url, GetUnpooledStoreOptions()));
+  // Handlers run in reverse order, so this one runs before the cleanup of the libraries that the
+  // store has just initialized.
+  std::atexit(ShutDownEngines);
+  lock.lock();
+  registered.store = store;
+  lock.unlock();
+  count_guard.reset();
+  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(key, store, settings));
+  std::atexit(ShutDownEngines);  // Likewise for those of the engine.
+  lock.lock();
+  newest_created_engine = new CreatedEngine{key, settings, newest_created_engine};
+  registered.settings = std::move(settings);
+  registered.engine = std::move(engine);
+  return registered.engine.get();
+}
+
 }  // namespace
 
 std::string GetStoreLocation(const Engine& engine) {
@@ -146,33 +193,17 @@ std::string GetStoreLocation(const Engine& engine) {
 }
 
 Result<Engine*> GetProcessEngine(StoreSettings settings) {
-  ASSIGN_OR_RETURN(settings.url, ResolveStoreUrl(settings.url));
-  const std::string key = settings.url.substr(0, settings.url.find_last_not_of('/') + 1);
-  EnableForkSafety();
-  ReserveStandardDescriptors();
-  Registry& registry = GetRegistry();
-  MutexLock lock(registry.mutex);
-  RegisteredEngine& registered = registry.engines[key];
-  lock.unlock();
-  const std::lock_guard creation_lock(registered.creation_mutex);
-  if (registered.engine) {
-    RETURN_IF_ERROR(CheckSettings(settings, registered.settings));
-    return registered.engine.get();
-  }
-  ASSIGN_OR_RETURN(const auto store, OpenObjectStore(settings.url, GetUnpooledStoreOptions()));
-  // Handlers run in reverse order, so this one runs before the cleanup of the libraries that the
-  // store has just initialized.
-  std::atexit(ShutDownEngines);
-  lock.lock();
-  registered.store = store;
-  lock.unlock();
-  ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, CreateEngine(key, store, settings));
-  std::atexit(ShutDownEngines);  // Likewise for those of the engine.
-  lock.lock();
-  newest_created_engine = new CreatedEngine{key, settings, newest_created_engine};
-  registered.settings = std::move(settings);
-  registered.engine = std::move(engine);
-  return registered.engine.get();
+  return GetOrCreateEngine(std::move(settings), /*checks_settings=*/true);
+}
+
+Result<Engine*> GetConnectionEngine(StoreSettings settings) {
+  return GetOrCreateEngine(std::move(settings), /*checks_settings=*/false);
+}
+
+void PrepareProcessExit() {
+  // The flag has no effect if the host has initialized OpenSSL. The first open reports a failure.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  std::atexit(WaitForOpeningStores);
 }
 
 }  // namespace coldpage

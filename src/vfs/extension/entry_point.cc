@@ -25,9 +25,8 @@ Result<std::unique_ptr<File>> OpenDatabaseFile(const char* file_name, int& flags
   parameters.connection.creates_database = (flags & SQLITE_OPEN_CREATE) != 0;
   parameters.connection.reads_section_bundle = true;
   parameters.connection.writer_lock_timeout = kMaxBusyTimeout;
-  const ApplicationFile::Source source{
-      std::bind_front(GetProcessEngine, StoreSettings{parameters.store.url}),
-      GetStoreLocation(*engine), file_name, parameters.connection};
+  const ApplicationFile::Source source{std::bind_front(GetConnectionEngine, parameters.store),
+                                       GetStoreLocation(*engine), file_name, parameters.connection};
   ASSIGN_OR_RETURN(auto file, ApplicationFile::Open(source));
   // ATTACH and VACUUM INTO inherit the main database's VFS, also for a name such as "backup.db".
   if (sqlite3_uri_parameter(file_name, "vfs") == nullptr) file->RefuseCreationByAttach();
@@ -51,6 +50,7 @@ const char* RegisterWithHost(const sqlite3_api_routines* api) {
       return "Coldpage needs SQLite 3.40.1 or later";
     sqlite3_api = api;
     EnableErrorLogging();
+    PrepareProcessExit();
     RegisterVfs({.name = "coldpage", .open_database = OpenDatabaseFile});
   }
   if (sqlite3_api != api) return "Coldpage is loaded into another copy of SQLite in this process";

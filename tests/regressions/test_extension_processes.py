@@ -1,0 +1,79 @@
+"""A process that uses the extension must neither fail other writers nor crash at its exit."""
+
+import multiprocessing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from support.deployment import Deployment
+from support.host_process import open_database, run_in_host_process
+from support.node_limits import make_series
+
+WRITER_PROGRAM = """
+    connection = connect("acme")  # The default busy timeout is 5 s.
+    try:
+        for _ in range(12):
+            connection.execute("INSERT INTO events VALUES (randomblob(20000))")
+    except sqlite3.Error as error:
+        print(error.sqlite_errorname, flush=True)
+    os._exit(0)"""
+
+
+def check_writers_succeed(deployment: Deployment, process_count: int) -> None:
+    with ThreadPoolExecutor() as executor:
+        results = list(executor.map(deployment.run_python, [WRITER_PROGRAM] * process_count))
+    assert [result.stdout for result in results] == [""] * process_count
+
+
+@pytest.mark.load
+def test_failed_flush_blocks_writers(deployment: Deployment) -> None:
+    deployment.restart_rig("--delay-ms", "10", "20")
+    deployment.import_database("acme", "CREATE TABLE events(body)")
+    deployment.rig.add_fault("error", method="PUT", key="*/objects/*")
+    check_writers_succeed(deployment, 3)
+
+
+@pytest.mark.load
+def test_overdue_flush_runs_compaction(deployment: Deployment) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE events(body); CREATE TABLE notes(id INTEGER PRIMARY KEY, body);
+        {make_series(120_000)} INSERT INTO notes SELECT n, randomblob(3900) FROM series""").unlink()
+    deployment.run_python("""
+        connection = connect("acme")
+        connection.execute("UPDATE notes SET body = randomblob(3900) WHERE id % 3 = 0")
+        os._exit(0)""")
+    deployment.rig.set_profile("reference")
+    check_writers_succeed(deployment, 2)
+
+
+@pytest.mark.parametrize("inherits_connection", [False, True])
+@pytest.mark.parametrize("parameters", ["", "&lease=on"])
+@run_in_host_process
+def test_child_inherits_lease(deployment: Deployment, inherits_connection: bool,
+                              parameters: str) -> None:
+    """The next writer would wait for the lease of a child that ends with _exit."""
+    def insert_row() -> None:
+        with closing(inherited if inherits_connection else open_database("acme", parameters)) as db:
+            db.execute("INSERT INTO t VALUES (1)")
+
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    open_database("other", "&lease=on").close()
+    inherited = open_database("acme", parameters)
+    child = multiprocessing.get_context("fork").Process(target=insert_row)
+    child.start()
+    child.join()
+    assert deployment.run_sql("acme", "SELECT count(*) FROM t") == "1"
+    assert len(deployment.rig.list_objects("embedded-")) == (2 if parameters else 1)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("module_name", ["os", "ssl"])  # Importing ssl initializes OpenSSL.
+def test_exit_during_first_open(deployment: Deployment, module_name: str) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    for index in range(400):
+        *command, program, extension = deployment.make_python_command(f"""
+            import threading, time
+            threading.Thread(target=connect, args=["acme"], daemon=True).start()
+            time.sleep({index % 40 * 0.0001})""")
+        deployment.run_process([*command, f"import {module_name}\n{program}", extension])
