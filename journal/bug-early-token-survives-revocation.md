@@ -15,3 +15,5 @@ correct clock issues 4 s later.
 **What remains.** An undelete that replaces another database, and an issuer that is over 5 s ahead.
 
 **Test.** `test_early_token_survives_delete` in `tests/regressions/`.
+
+**Still open, and expected to fail:** `test_early_token_survives_forced_undelete`.

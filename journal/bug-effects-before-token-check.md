@@ -20,3 +20,5 @@ socket's stored SQL and unfinished bodies to the database's share.
 
 **Tests.** `test_revoked_token_effects`, `test_read_only_token_commit`, `test_expired_token_slow_body` and
 `test_create_token_issue_time` in `tests/regressions/`.
+
+**Still open, and expected to fail:** `test_revoked_token_opens_websocket` (the `hello` only).

@@ -23,3 +23,6 @@ The cleanup of earlier releases deletes a record that is over 10 minutes old, so
 them is not fenced. Neither is a pass of an earlier release.
 
 **Tests:** `test_late_update_after_last_pass` and `test_unchanged_file_read_again` in tests/regressions.
+
+**Still open, and expected to fail:** `test_late_update_after_import_record_deletion` (it deletes the record as an
+earlier release's cleanup does).

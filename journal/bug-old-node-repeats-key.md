@@ -16,3 +16,5 @@ node. So on a finalized store, a node also refuses a forwarded write that has no
 source, it tolerates every damaged object that it reads then, and a newer lease format would stop 68d8f78 too.
 
 **Test.** `test_old_node_ignores_idempotency_key` in `tests/regressions/`; `tests/cluster/test_old_node_forwarding.py`.
+
+**Still open, and expected to fail:** `test_old_node_repeats_first_idempotency_key`.

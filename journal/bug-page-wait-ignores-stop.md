@@ -14,3 +14,6 @@ has begun is still awaited, also by a request that has read it.
 **Cost:** A waiting thread wakes every 200 ms.
 
 **Tests:** `test_page_wait_ignores_stop` and `test_cold_read_obeys_timeout` in tests/regressions.
+
+**Still open, and expected to fail:** `test_reader_of_unresolved_commit_ignores_timeout`,
+`test_manifest_read_after_missing_object_ignores_timeout`, `test_manifest_read_during_takeover_ignores_timeout`.

@@ -16,3 +16,5 @@ requests to run.
 rewrite the manifest. The record of an `OR FAIL` statement precedes its error, so it does not count that one.
 
 **Tests.** `test_repeated_key_hides_failed_write` and `test_version_1_error_saves_rows` in `tests/regressions/`.
+
+**Still open, and expected to fail:** `test_repeated_key_hides_or_fail_error`.

@@ -13,3 +13,6 @@ Found by models that tested the limits, an application and streams: `limits/slow
 
 **Tests.** `test_slow_dump_blocks_shutdown` and `test_steady_download_truncated` in `tests/regressions/`;
 `test_slow_upload.py` and `test_slow_websocket_upload.py` in `tests/cluster/`.
+
+**Still open, and expected to fail:** `test_slow_upload_keeps_writer_lock` (an upload of 10 bytes a second keeps its
+transaction, and another writer gets `SQLITE_BUSY`).

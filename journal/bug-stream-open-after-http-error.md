@@ -30,3 +30,5 @@ that is refused before its handler runs gets one attempt to reach the holder, si
 
 **Tests.** `test_expired_stream_stays_open`, `test_stream_expired_without_rollback` and
 `test_refused_request_keeps_stream` in `tests/regressions/`; `tests/cluster/test_stream_closing.py`.
+
+**Still open, and expected to fail:** `test_refused_body_with_trailing_baton_keeps_stream`.

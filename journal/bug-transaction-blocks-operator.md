@@ -16,3 +16,5 @@ Rejected by argument: publishing without the writer lock, which would allow two 
 A command that cannot reach the owner over HTTP, or an owner that is the extension or an earlier build, behaves as before.
 
 **Tests.** `test_revoke_blocked_by_token` in `tests/regressions/`; `tests/cluster/test_preemption.py`.
+
+**Still open, and expected to fail:** `test_transaction_on_unreachable_owner_blocks_revoke`.

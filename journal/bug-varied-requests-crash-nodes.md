@@ -29,3 +29,6 @@ threads, those of admin requests, and a kill below 75% of `--memory-limit` or wi
 
 **Test.** `test_varied_requests_end_two_nodes` in `tests/cluster/test_crash_containment.py`. It emulates the kernel: an
 injected function fills memory and then sends SIGKILL.
+
+**Still open, and expected to fail:** `test_crashes_in_other_threads_quarantine_no_database` (a SIGABRT emulates each
+crash).

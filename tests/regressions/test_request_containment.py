@@ -1,0 +1,105 @@
+"""Requests that outlast a refusal or a timeout, or that the quarantine does not count."""
+
+import json
+import resource
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from support.deployment import Deployment
+from support.hrana import make_execute_request
+from support.node_limits import count_running_requests, make_series
+from support.processes import measure_seconds, wait_until
+from support.sockets import encode_request, start_request
+from support.streams import encode_pipeline
+from support.tokens import TOKEN_ENVIRONMENT, sign_database_token
+
+PIPELINE_PATH = "/db/acme/v3/pipeline"
+SCHEMA_SQL = "CREATE TABLE entries(amount)"
+INSERT_SQL = "INSERT INTO entries VALUES (1)"
+
+
+def test_refused_body_with_trailing_baton_keeps_stream(deployment: Deployment) -> None:
+    deployment.environment |= TOKEN_ENVIRONMENT
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA_SQL)
+    stream = node.open_stream("acme", sign_database_token("acme"))
+    stream.run_sql("BEGIN", INSERT_SQL)
+    body = json.dumps({"requests": [make_execute_request(INSERT_SQL + " " * 300_000)],
+                       "baton": stream.baton}).encode()
+    with suppress(ConnectionError):  # The node need not read a refused body.
+        expired_token = sign_database_token("acme", exp=time.time() - 60)
+        assert node.send_request("POST", PIPELINE_PATH, body, token=expired_token).status == 401
+    assert stream.send_sql("COMMIT").error_code == "STREAM_EXPIRED"
+
+
+def test_slow_upload_keeps_writer_lock(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", SCHEMA_SQL)
+    stream = node.open_stream("acme")
+    stream.run_sql("BEGIN", INSERT_SQL)
+    body = encode_pipeline(INSERT_SQL + " " * 300_000, baton=stream.baton)
+    request = encode_request("POST", PIPELINE_PATH, body)
+    with start_request(node, request[:4096]) as connection, ThreadPoolExecutor() as executor:
+        write = executor.submit(node.send_sql, "acme", INSERT_SQL)
+        with suppress(ConnectionError):
+            while not write.done():
+                connection.sendall(b" ")
+                time.sleep(0.1)
+    assert write.result().error_code is None
+
+
+def test_reader_of_unresolved_commit_ignores_timeout(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA_SQL)
+    node = deployment.start_node("--query-timeout", "2s")
+    node.send_sql("acme", INSERT_SQL)
+    with ThreadPoolExecutor() as executor, deployment.rig.inject_fault(
+            "error", 8, method="PUT", key="*/manifest"):
+        executor.submit(node.send_sql, "acme", INSERT_SQL)
+        time.sleep(1)
+        assert measure_seconds(node.send_sql, "acme", "BEGIN IMMEDIATE",
+                               "SELECT count(*) FROM entries") < 5
+
+
+def test_manifest_read_after_missing_object_ignores_timeout(deployment: Deployment) -> None:
+    deployment.import_database("acme", f"""{SCHEMA_SQL}; {make_series(20_000)}
+        INSERT INTO entries SELECT randomblob(400) FROM series""")
+    node = deployment.start_node("--query-timeout", "2s", "--no-hydration")
+    stream = node.open_stream("acme")
+    stream.send_sql("BEGIN", "SELECT 1 FROM entries LIMIT 1")
+    deployment.rig.delete_objects("/objects/")
+    with deployment.rig.inject_fault("error", 8, method="GET", key="*/manifest"):
+        assert measure_seconds(stream.send_sql, "SELECT max(amount) FROM entries") < 5
+
+
+def test_manifest_read_during_takeover_ignores_timeout(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA_SQL)
+    node = deployment.start_node("--query-timeout", "2s")
+    deployment.start_python(f"""
+connection = connect("acme", "&lease=on")
+connection.executescript("{INSERT_SQL}; BEGIN IMMEDIATE")
+print("ready")
+input()""")
+    with ThreadPoolExecutor() as executor:
+        duration = executor.submit(measure_seconds, node.send_sql, "acme", INSERT_SQL)
+        time.sleep(0.5)
+        with deployment.rig.inject_fault("error", 8, method="GET", key="*/manifest"):
+            assert duration.result() < 5
+
+
+def test_crashes_in_other_threads_quarantine_no_database(deployment: Deployment) -> None:
+    """A process-directed SIGABRT emulates a crash outside the request's thread."""
+    deployment.create_database("acme", SCHEMA_SQL)
+    for index in range(3):
+        node = deployment.start_node(node_id="node")
+        if node.send_sql("acme", "SELECT 1").error_code == "REQUEST_QUARANTINED":
+            return
+        resource.prlimit(node.process.pid, resource.RLIMIT_CORE, (0, 0))
+        body = encode_pipeline(f"{make_series(10**12 + index)} SELECT count(*) FROM series")
+        with start_request(node, encode_request("POST", PIPELINE_PATH, body)):
+            wait_until(lambda: count_running_requests(node) > 0)
+            node.process.send_signal(signal.SIGABRT)
+            wait_until(lambda: not node.is_running())
+    node = deployment.start_node(node_id="node")
+    assert node.send_sql("acme", "SELECT 1").error_code == "REQUEST_QUARANTINED"
