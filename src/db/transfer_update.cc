@@ -10,10 +10,12 @@
 //  3. The import record is read before the file, and replaced conditionally before the update
 //     publishes or succeeds. An update of an unchanged file therefore knows whether an earlier one
 //     can still publish. Only then does it write the manifest, which fences that update.
+//     A file is skipped by its metadata, with no write, only if the record has no changes.
 //  4. A short upload overlaps the owner's release, which keeps the epoch. Its objects are named for
 //     the next epoch, and are published only by the takeover that starts that epoch.
 
 #include "db/import_record.h"
+#include "db/import_source.h"
 #include "db/settings.h"
 #include "db/transfer.h"
 #include "fleet/size_code.h"
@@ -22,6 +24,8 @@ namespace coldpage {
 namespace {
 
 constexpr int kMaxUpdateAttemptCount = 5;
+// Each concurrent update can cause one conflict on the import record.
+constexpr int kMaxRecordConflictCount = 100;
 
 // Cleanup also gives an unfinished first import a tombstone, but that has no lineage.
 bool IsDeletedAndNotReplaced(const Manifest& manifest) {
@@ -70,11 +74,9 @@ class DatabaseUpdate {
 
   // Returns whether the database changed.
   Result<bool> Run(const std::string& file_path) {
-    // Most files of a batch are unchanged, and need only the manifest.
-    if (options_.stores_size_class) {
-      RequestHints();
-      RequestImportRecord(context_.scheduler, database_.GetName(), record_reply_);
-    }
+    // Most files of a batch are unchanged, and need only the manifest and the import record.
+    if (options_.stores_size_class) RequestHints();
+    RequestImportRecord(context_.scheduler, database_.GetName(), record_reply_);
     ASSIGN_OR_RETURN(const ManifestPointer stored, database_.GetReader().GetTracker().Refresh());
     base_ = stored->manifest;
     const bool is_new = base_.state() != Manifest::LIVE && !IsDeletedAndNotReplaced(base_);
@@ -82,19 +84,22 @@ class DatabaseUpdate {
     if (!is_new && !options_.should_overwrite) RETURN_IF_ERROR(updatable);
     const ImportSource& source = base_.import_source();
     if (updatable.ok()) {
-      if (HasFileMetadata(source.metadata_hash())) return false;
-      if (!options_.stores_size_class) {
-        RequestImportRecord(context_.scheduler, database_.GetName(), record_reply_);
-      }
       ASSIGN_OR_RETURN(record_, DecodeImportRecord(record_reply_.WaitForValue(), base_.state_id()));
-      if (!record_->has_changes && HasFileMetadata(record_->metadata_hash)) return false;
+      if (CanSkipFile(options_.file_metadata_hash)) return false;
     }
     RETURN_IF_ERROR(ReadFileAndBase(file_path));
+    // `file_path` can have named another file when the caller computed `file_metadata_hash`.
+    if (HashFileMetadata(file_path) != options_.file_metadata_hash)
+      file_.source.clear_metadata_hash();
     if (file_.pages->GetPageCount() == 0) RETURN_IF_ERROR(CheckHasNoPages(base_));
     if (record_) {
       const bool has_changes = source.page_checksum() != file_.source.page_checksum();
       RETURN_IF_ERROR(RecordComparison(*record_, has_changes));
       if (!has_changes) return false;
+      // A later update can have skipped the file before the record was replaced.
+      if (CanSkipFile(HashFileMetadata(file_path))) {
+        return Status(StatusCode::kStaleSnapshot, "the path names the imported file again");
+      }
     }
     if (!is_new) {
       if (!options_.should_overwrite) RETURN_IF_ERROR(CheckWritesAreNotBlocked(base_));
@@ -112,6 +117,8 @@ class DatabaseUpdate {
     if (is_new) std::ignore = ReplaceImportRecord(context_.scheduler, database_.GetName(), {});
     return true;
   }
+
+  bool HasRecordConflict() const { return has_record_conflict_; }
 
  private:
   class FileChanges final : public PageChanges {
@@ -135,16 +142,20 @@ class DatabaseUpdate {
     RequestPageChecksums(context_.scheduler, database_.GetName(), checksum_reply_);
   }
 
-  bool HasFileMetadata(uint64_t metadata_hash) const {
-    return metadata_hash != 0 && metadata_hash == options_.file_metadata_hash;
+  bool CanSkipFile(uint64_t metadata_hash) const {
+    return metadata_hash != 0 && record_ && !record_->has_changes &&
+           (metadata_hash == record_->metadata_hash ||
+            metadata_hash == base_.import_source().metadata_hash());
   }
 
   Status RecordComparison(ImportRecord record, bool has_changes) {
     RETURN_IF_ERROR(context_.probe.WaitForResult());
     if (record.has_changes && !has_changes) RETURN_IF_ERROR(FenceEarlierUpdates());
     record.has_changes = has_changes;
-    record.metadata_hash = options_.file_metadata_hash;
-    return ReplaceImportRecord(context_.scheduler, database_.GetName(), record);
+    record.metadata_hash = file_.source.metadata_hash();
+    Status status = ReplaceImportRecord(context_.scheduler, database_.GetName(), record);
+    has_record_conflict_ = status.code() == StatusCode::kStaleSnapshot;
+    return status;
   }
 
   // Their `check_base_` fails for a new `metadata_hash`. A random one matches no file.
@@ -334,6 +345,7 @@ class DatabaseUpdate {
   };
   Manifest base_;
   bool has_requested_hints_ = false;
+  bool has_record_conflict_ = false;
   const Future<Result<StoreResponse>> checksum_reply_{context_.runtime};
   const Future<Result<StoreResponse>> record_reply_{context_.runtime};
   std::optional<ImportRecord> record_;  // Set if an update can find the file unchanged.
@@ -350,8 +362,22 @@ Result<bool> UpdateDatabase(Engine& engine, const std::string& file_path,
                             const std::string& database_name, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
   database->GetEngine().probe.Start();
-  for (int attempt_count = 0; attempt_count < kMaxUpdateAttemptCount; ++attempt_count) {
-    Result<bool> result = DatabaseUpdate(engine, *database, options).Run(file_path);
+  int attempt_count = 0;
+  int record_conflict_count = 0;
+  const auto run_attempt = [&] {
+    DatabaseUpdate update(engine, *database, options);
+    Result<bool> result = update.Run(file_path);
+    ++(update.HasRecordConflict() ? record_conflict_count : attempt_count);
+    return result;
+  };
+  while (attempt_count < kMaxUpdateAttemptCount) {
+    if (record_conflict_count == kMaxRecordConflictCount) {
+      return MakeError(
+          StatusCode::kFenced,
+          "{} attempts to update database {:?} conflicted with other updates; run fewer at once",
+          record_conflict_count, database_name);
+    }
+    Result<bool> result = run_attempt();
     database->ReleaseSnapshots();
     const StatusCode code = result.status().code();
     if (code != StatusCode::kStaleSnapshot && code != StatusCode::kFenced) return result;
