@@ -77,3 +77,13 @@ def test_exit_during_first_open(deployment: Deployment, module_name: str) -> Non
             threading.Thread(target=connect, args=["acme"], daemon=True).start()
             time.sleep({index % 40 * 0.0001})""")
         deployment.run_process([*command, f"import {module_name}\n{program}", extension])
+
+
+@pytest.mark.load
+def test_slow_rewrite_starves(deployment: Deployment) -> None:
+    """Each flush outlasts a third of the busy timeout."""
+    deployment.restart_rig("--delay-ms", "10", "20")
+    deployment.import_database("acme", "CREATE TABLE events(body)")
+    deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=3000)
+    check_writers_succeed(deployment, 3)
+    assert deployment.query_json("inspect", "acme")["manifest_bytes"] // 1024 <= 512
