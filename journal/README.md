@@ -127,3 +127,7 @@ describes the present.
 - [baseline.md](baseline.md): The baseline commit
 - [mechanisms.md](mechanisms.md): What each mechanism gains, and the runs behind the benchmarks
 - [scale.md](scale.md): Running at 2 million tenants and 200 nodes
+
+## Bugs
+
+Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, its fix, the fix's cost and its tests.

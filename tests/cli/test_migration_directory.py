@@ -252,15 +252,6 @@ def test_script_id_has_no_position(programs: Programs, migrations: Migrations) -
     assert migrations.read_log() == ["1", "0002_b.sql"]
 
 
-def test_baseline_does_not_hide_lost_ids(programs: Programs, migrations: Migrations) -> None:
-    programs.run_command("sql", "--all", make_log_sql("script"))
-    programs.run_python('connect("tenant").executescript('
-                        '"DROP TABLE _coldpage_migrations; DELETE FROM sqlite_sequence")')
-    migrations.add_files("1.sql")
-    refusal = migrations.run_command("tenant", "--baseline", "1", exit_code=1)
-    assert "deleted migration ids" in refusal.stderr
-
-
 def test_single_file_runs_count(programs: Programs, migrations: Migrations) -> None:
     names = ["01_a.sql", "02_b.sql", "03_c.sql", "04_d.sql", "05_e.sql"]
     migrations.add_files(*names)

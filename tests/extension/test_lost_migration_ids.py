@@ -48,6 +48,15 @@ def test_loss_is_exported_and_ends_with_repair(programs: Programs, tmp_path: Pat
     assert (tmp_path / "copy.db").read_bytes()[72:92] == bytes(20)  # Reserved by SQLite.
 
 
+def test_baseline_does_not_hide_lost_ids(programs: Programs, tmp_path: Path) -> None:
+    apply_migration(programs)
+    run_in_extension(programs, "DROP TABLE _coldpage_migrations; DELETE FROM sqlite_sequence")
+    (tmp_path / "1.sql").touch()
+    refusal = programs.run_command("sql", "tenant", "--migrations", tmp_path, "--baseline", "1",
+                                   exit_code=1)
+    assert "deleted migration ids" in refusal.stderr
+
+
 def test_migrations_continue_while_one_copy_remains(programs: Programs) -> None:
     apply_migration(programs)
     run_in_extension(programs, "DROP TABLE _coldpage_migrations")
