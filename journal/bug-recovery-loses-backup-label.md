@@ -15,3 +15,6 @@ manifest under the lost leaf's name was rejected: a later label would read an ea
 listings and checks once.
 
 **Tests:** `test_recovery_loses_backup_label`, `test_recovery_loses_older_unlabelled_versions` (expected to fail).
+
+A model testing this fix found `preserved_version_has_invalid_level`: it worked only for a database that had never been
+compacted, because the preserved manifest kept its archive, which a leaf may not have. The test of that name shows it.

@@ -31,6 +31,7 @@ Status PreserveLoggedVersions(BackupStores& stores, Manifest previous, Manifest&
   name.set_epoch(previous.epoch());
   name.set_sequence(kPreservedCopySequence);
   name.set_nonce(stores.source.runtime.GenerateRandom());
+  previous.clear_archive();  // The copy is read as a leaf.
   ASSIGN_OR_RETURN(std::string bytes, EncodeManifestCopy(previous, name, /*keeps_labels=*/false));
   RETURN_IF_ERROR(
       stores.WriteCopy(GetObjectKey(previous.database_name(), name), Bytes(std::move(bytes))));
