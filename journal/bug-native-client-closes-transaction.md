@@ -19,3 +19,6 @@ unaffected.
 
 **Tests.** `test_prepared_statement_splits_transaction`, `test_savepoint_of_native_client_is_lost`,
 `test_native_client_misses_rollback_after_failed_commit`.
+
+A model testing this fix found `nested_savepoint_is_lost`: any `RELEASE` counted as the outermost one. The check now
+keeps the savepoints' names. The test of that name shows it.

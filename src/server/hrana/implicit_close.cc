@@ -10,19 +10,32 @@ namespace {
 // Unlike MayLeaveTransactionOpen, this assumes that RELEASE ends a transaction that SAVEPOINT
 // began.
 bool LeavesTransactionOpen(const Pipeline& pipeline, bool has_begun) {
-  bool has_savepoint = false;
+  std::vector<std::string> savepoint_names;
   for (const BoundStatement& source : pipeline.statements) {
     for (std::string_view sql = source.sql;;) {
       const auto [text, kind] = ConsumeStatement(sql);
       if (kind == StatementKind::kNone) break;
       has_begun |= kind == StatementKind::kBegin || kind == StatementKind::kBeginWithLock;
-      if (kind == StatementKind::kEndTransaction) has_begun = has_savepoint = false;
-      const SqlToken keyword = SqlTokenizer(text).ReadToken();
-      if (keyword.MatchesAny({"SAVEPOINT", "RELEASE"}))
-        has_savepoint = keyword.Matches("SAVEPOINT");
+      if (kind == StatementKind::kEndTransaction) {
+        has_begun = false;
+        savepoint_names.clear();
+      }
+      SqlTokenizer tokenizer(text);
+      const SqlToken keyword = tokenizer.ReadToken();
+      if (!keyword.MatchesAny({"SAVEPOINT", "RELEASE"})) continue;
+      if (keyword.Matches("RELEASE")) tokenizer.SkipToken("SAVEPOINT");
+      const std::string name = ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
+      if (keyword.Matches("SAVEPOINT")) {
+        savepoint_names.push_back(name);
+        continue;
+      }
+      for (bool is_released = false; !is_released && !savepoint_names.empty();
+           savepoint_names.pop_back()) {
+        is_released = savepoint_names.back() == name;
+      }
     }
   }
-  return has_begun || has_savepoint;
+  return has_begun || !savepoint_names.empty();
 }
 
 }  // namespace
