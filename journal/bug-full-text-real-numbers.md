@@ -33,3 +33,7 @@ The same model found two more, each with the test `test_NAME`:
   import still only warns.
 - `full_text_check_refuses_import`: a content view that failed on a row, or reached the CPU limit, made import refuse
   a valid file. It now warns, and keeps that index. Each affected table gets its own copy of the file.
+
+A model testing this fix found `partial_full_text_index_rebuilt`: without `detail=full`, or with another language than 0, the
+token hashes were empty, so a partial index counted as complete. The first now counts documents, and a table with
+`languageid=` gets only the warning. The test of that name shows it.

@@ -93,10 +93,10 @@ Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table) {
     return MakeFullTextError(connection, table);
   }
   sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(
-      connection,
-      is_fts5 ? "SELECT term, cnt FROM temp.tokens" : "SELECT term, occurrences FROM temp.tokens",
-      -1, &statement, nullptr);
+  sqlite3_prepare_v2(connection,
+                     is_fts5 ? "SELECT term, coalesce(cnt, doc) FROM temp.tokens"
+                             : "SELECT term, occurrences FROM temp.tokens",
+                     -1, &statement, nullptr);
   const StatementHandle handle(statement);
   uint64_t hash = 0;
   while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
@@ -139,7 +139,9 @@ Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table) {
     ASSIGN_OR_RETURN(const uint64_t stored_hash, HashTokens(connection, table));
     RETURN_IF_ERROR(rebuild_index(kOldRealDigitCount));
     ASSIGN_OR_RETURN(const uint64_t complete_hash, HashTokens(connection, table));
-    if (stored_hash != complete_hash) {
+    // fts4aux lists only the tokens of language 0.
+    if (stored_hash != complete_hash ||
+        ConvertToLowerCase(table.sql).find("languageid=") != std::string::npos) {
       return MakeError(StatusCode::kUnsupported,
                        "full-text table {:?} differs from its content table", table.name);
     }
