@@ -30,11 +30,14 @@ class DeletionWorker(LifecycleWorker):
                     continue
             # After the purge, no earlier delete of this name is recoverable.
             is_forced = False
-            while not self.purge_tenant(tenant, is_forced) and not stop_event.is_set():
+            while (purge := self.purge_tenant(tenant, is_forced)).outcome != OK:
+                if stop_event.is_set():
+                    break
                 time.sleep(ERROR_BACKOFF_SECONDS)
                 # A database that followed an unconfirmed purge needs a delete and force.
-                self.delete_tenant(tenant)
-                is_forced = True
+                if "ALREADY_EXISTS" in f"{purge.error_code} {purge.error_message}":
+                    self.delete_tenant(tenant)
+                    is_forced = True
             self.undelete_tenant(tenant)
             self.import_tenant(tenant)
 
@@ -46,7 +49,7 @@ class DeletionWorker(LifecycleWorker):
         return self.record_command(Operation(tenant, "undelete", new_state=schema.UNDELETED_STATE),
                                    ["undelete", tenant], "POST", f"{tenant}/undelete")
 
-    def purge_tenant(self, tenant: str, is_forced: bool) -> bool:
+    def purge_tenant(self, tenant: str, is_forced: bool) -> Operation:
         """A purge that a node has not confirmed counts as an acknowledged delete."""
         purge = Operation(tenant, "purge", new_state=schema.ABSENT_STATE)
         with self.recorder.record_operation(purge):
@@ -56,7 +59,7 @@ class DeletionWorker(LifecycleWorker):
             except RequestError as error:
                 if error.code not in (PARTIALLY_SAVED_CODE, f"EXIT_{PARTIALLY_SAVED_EXIT_CODE}"):
                     raise
-        return purge.outcome == OK
+        return purge
 
 
 def make_deletion_workers(build_directory: Path, urls: Sequence[str],

@@ -41,7 +41,8 @@ class MigrationLoad:
             return dict.fromkeys(self.tenants, error)
         if (exit_code := completed.returncode) == 0:
             return {}
-        self.saved_tenants.update(SAVED_PATTERN.findall(completed.stderr))
+        if exit_code >= UNKNOWN_OUTCOME_EXIT_CODE:
+            self.saved_tenants.update(SAVED_PATTERN.findall(completed.stderr))
         # The exit code applies to the databases that the command names as failed.
         return {tenant: RequestError(f"EXIT_{exit_code}", completed.stderr,
                                      exit_code == UNKNOWN_OUTCOME_EXIT_CODE
