@@ -7,6 +7,7 @@
 #include "util/log.h"
 #include "util/mutex.h"
 #include "vfs/closing_work.h"
+#include "vfs/empty_database.h"
 #include "vfs/last_error.h"
 #include "vfs/running_statement.h"
 
@@ -124,7 +125,44 @@ Status ApplicationFile::ValidateKeptTransaction(uint64_t read_offset) {
           "if no transaction is open, and retry"};
 }
 
+// Before SQLite rejects a statement, it compares the schema cookie. If that lock fails, it reports
+// the error of its cached schema, such as "no such table". So the lock succeeds on a placeholder
+// page with another cookie, and SQLite reloads the schema, which does report a failed lock.
+//
+// The only other lock without a statement is that of a backup, which fails at page 2.
+bool ApplicationFile::CanDeferLockError(int result_code) const {
+  return (result_code == SQLITE_CANTOPEN || result_code == SQLITE_IOERR_RDLOCK) && !IsLocked() &&
+         ListBusyStatements(GetHost().GetHandle()).empty() && !GetHost().IsLoadingSchema() &&
+         GetHost().ResetLockingMode() == SQLITE_OK;
+}
+
+int ApplicationFile::ReportDeferredLockError() {
+  has_unreported_lock_error_ = false;
+  return deferred_lock_error_;
+}
+
+int ApplicationFile::ReadAfterDeferredLockError(uint64_t offset, std::span<char> output) {
+  if (offset == CacheInvalidator::kCheckOffset) {
+    // SQLite must discard its page cache both now and in the next transaction.
+    GetInvalidator().InvalidateAll();
+    GetInvalidator().AnswerCheck(output);
+  } else if (offset == 0) {
+    const std::optional<DatabaseHeader>& header = GetInvalidator().GetLastHeader();
+    FormatPlaceholderPage(output, header && header->is_auto_vacuum,
+                          header && header->is_incremental_vacuum);
+  } else {
+    return ReportDeferredLockError();
+  }
+  GetInvalidator().InvalidateAll();
+  return SQLITE_OK;
+}
+
+uint64_t ApplicationFile::GetSize() {
+  return deferred_lock_error_ == SQLITE_OK ? DatabaseFile::GetSize() : kPlaceholderFileSize;
+}
+
 int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
+  if (deferred_lock_error_ != SQLITE_OK) return ReadAfterDeferredLockError(offset, output);
   if (Status status = ValidateKeptTransaction(offset); !status.ok()) {
     FailTransaction(std::move(status));
   }
@@ -163,6 +201,7 @@ bool ApplicationFile::CanReadOpeningVersion() const {
 }
 
 int ApplicationFile::Lock(int level) {
+  if (deferred_lock_error_ != SQLITE_OK) return ReportDeferredLockError();
   if (refuses_attach_ && IsAttached()) {
     return ReportError(SQLITE_CANTOPEN,
                        MakeError(StatusCode::kNoSuchDatabase,
@@ -183,10 +222,17 @@ int ApplicationFile::Lock(int level) {
     result_code = ReadImageForSerialization();
   }
   if (result_code != SQLITE_OK) machine_lock_.Release();
+  // A backup with one page per step would otherwise restart forever.
+  if (!std::exchange(has_unreported_lock_error_, false) && CanDeferLockError(result_code)) {
+    deferred_lock_error_ = result_code;
+    has_unreported_lock_error_ = true;
+    return SQLITE_OK;
+  }
   return result_code;
 }
 
 int ApplicationFile::Unlock(int level) {
+  deferred_lock_error_ = SQLITE_OK;
   const int result_code = DatabaseFile::Unlock(level);
   machine_lock_.Release();
   std::string().swap(serialized_image_);

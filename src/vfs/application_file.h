@@ -38,6 +38,7 @@ class ApplicationFile final : public DatabaseFile {
   }
 
   int Read(uint64_t offset, std::span<char> output) override;
+  uint64_t GetSize() override;
   int Lock(int level) override;
   int Unlock(int level) override;
   int Control(int opcode, void* argument) override;
@@ -49,6 +50,9 @@ class ApplicationFile final : public DatabaseFile {
   Status ValidateKeptTransaction(uint64_t read_offset);
   // Returns a result code.
   int ReadImageForSerialization();
+  bool CanDeferLockError(int result_code) const;
+  int ReadAfterDeferredLockError(uint64_t offset, std::span<char> output);
+  int ReportDeferredLockError();
   Status BeginWrite(Duration lock_timeout) override;
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
@@ -61,6 +65,8 @@ class ApplicationFile final : public DatabaseFile {
   uint64_t base_epoch_ = 0;  // When the write transaction began.
   // How long its commit can wait for a flush or compaction. Zero unless one is overdue.
   Duration rewrite_timeout_{};
+  int deferred_lock_error_ = SQLITE_OK;  // Until Unlock. See CanDeferLockError.
+  bool has_unreported_lock_error_ = false;
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;

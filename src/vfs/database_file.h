@@ -65,6 +65,7 @@ class DatabaseFile : public File {
 
  protected:
   const HostConnection& GetHost() const { return host_; }
+  CacheInvalidator& GetInvalidator() { return invalidator_; }
   bool IsAttached() const { return host_.IsAttached(); }
   bool IsLocked() const { return lock_level_ != SQLITE_LOCK_NONE; }
   // Takes over the SQLite connection of `previous`, which must not be locked.

@@ -28,4 +28,14 @@ void FormatEmptyDatabase(std::span<char> page, bool is_auto_vacuum, bool is_incr
   page[kCellContentStartOffset] = static_cast<char>(page.size() >> 8);
 }
 
+void FormatPlaceholderPage(std::span<char> page, bool is_auto_vacuum, bool is_incremental_vacuum) {
+  constexpr size_t kRightChildOffset = kDatabaseHeaderSize + 8;
+
+  FormatEmptyDatabase(page, is_auto_vacuum, is_incremental_vacuum);
+  StoreBigEndian32(&page[kPageCountOffset], 2);
+  StoreBigEndian32(&page[kSchemaCookieOffset], uint32_t{1} << 31);
+  page[kDatabaseHeaderSize] = static_cast<char>(PageType::kTableInterior);
+  StoreBigEndian32(&page[kRightChildOffset], 2);
+}
+
 }  // namespace coldpage

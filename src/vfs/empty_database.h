@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <span>
 
 namespace coldpage {
@@ -7,5 +8,12 @@ namespace coldpage {
 // Makes `page` the only page of a database without tables, whose page size is `page.size()`. As in
 // a database that SQLite initializes, the first table sets the text encoding and the schema format.
 void FormatEmptyDatabase(std::span<char> page, bool is_auto_vacuum, bool is_incremental_vacuum);
+
+// Two pages of the maximum page size.
+inline constexpr uint64_t kPlaceholderFileSize = uint64_t{2} * 65536;
+
+// Makes `page` page 1 of a two-page database whose schema is on page 2, and whose schema cookie
+// is 2^31.
+void FormatPlaceholderPage(std::span<char> page, bool is_auto_vacuum, bool is_incremental_vacuum);
 
 }  // namespace coldpage

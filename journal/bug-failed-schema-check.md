@@ -1,0 +1,21 @@
+# The extension reported an outdated schema when its lock failed
+
+Found by the [fault test](fault-test.md#run-of-f1ab200), as a violation of P6.
+
+**Symptom.** A connection had last read an empty database. After an import and a delete, its query got
+"no such table: head" instead of `SQLITE_CANTOPEN`.
+
+**Cause.** Before SQLite rejects a statement, `schemaIsValid` compares the schema cookie. It ignores a failed lock,
+and the error of the cached schema stands.
+
+**Fix.** A failed lock without a running statement or a schema load succeeds on a placeholder: page 1 has another
+cookie, and every other read or lock returns the error. SQLite then reloads the schema, which reports a failed lock.
+A backup also locks without a statement. It restarts and fails, and never commits the placeholder.
+
+Rejected by argument: `SQLITE_IOERR_NOMEM`, which that check does report, but as "out of memory".
+
+**Cost.** Such a statement tries the store twice.
+
+**Not covered.** A lock that fails with `SQLITE_BUSY`, and a prepare while a statement runs on another attached database.
+
+**Tests.** `test_failed_schema_check_reports_lock_error` and `test_backup_fails_after_source_is_deleted` in `tests/regressions/`.
