@@ -664,6 +664,16 @@ Fault 30 gave a wrong answer, and fault 32 lost a deleted database. The others o
 All mutants' edits applied at 8c121ad. Seven were run, and all were detected: the two above, `RETRY_WITH_NEW_ETAG`,
 `UPGRADE_PAST_COMMIT`, `RECREATE_RESETS_EPOCH`, `NO_SEALED_SEQUENCE` and `DEFERRED_COMMIT_COUNTS_AS_SAVED`.
 
+## Run of f1ab200
+
+Seed 1, on 8 cores of a busy machine: 702,186 operations, 419,079 commits and 317 faults. It **failed** with 7 violations.
+68d8f78 passed that seed, but has both bugs: their regression tests fail on it.
+
+| Violations | Symptom | Cause and fix |
+|---|---|---|
+| 1 of P6 | An open extension connection got "no such table" for a deleted database | [bug-failed-schema-check.md](bug-failed-schema-check.md) |
+| 6 of deletion | A tenant's objects remained 60 s after `coldpage delete` | [bug-late-cleanup-after-command.md](bug-late-cleanup-after-command.md) |
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and

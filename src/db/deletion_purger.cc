@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "db/cleanup_markers.h"
 #include "format/keys.h"
 #include "util/checksum.h"
 #include "util/file_io.h"
@@ -17,6 +18,26 @@ constexpr Duration kPendingListingInterval = std::chrono::minutes(1);
 // A release without preload files advances its file after a rollback, and erases none of them.
 constexpr const char* kPreviousSequenceFileName = "deletion-sequence";
 constexpr const char* kSequenceFileName = "deletion-sequence-3";
+
+// A command or the extension schedules a delete's cleanup by the default reader_grace_period,
+// which is too late for a node with a shorter one. Does not block.
+void ScheduleEarlierCleanups(EngineContext& engine, std::set<std::string> database_names) {
+  if (!engine.IsNode() ||
+      engine.options.retention.reader_grace_period >= RetentionOptions().reader_grace_period) {
+    return;
+  }
+  std::erase_if(database_names, [&](const auto& name) { return !engine.IsPlacementNode(name); });
+  if (database_names.empty()) return;
+  engine.tasks.Spawn([&engine, names = std::move(database_names)] {
+    for (const std::string& name : names) {
+      // After an error, the deleting process's marker still causes the cleanup.
+      if (engine.shutdown.IsSet() ||
+          !WriteCleanupMarker(engine, name, GetGarbageDueTime(engine)).ok()) {
+        return;
+      }
+    }
+  });
+}
 
 }  // namespace
 
@@ -89,9 +110,13 @@ Status DeletionPurger::ReadDeletionLog() {
     next_sequence_ = list_.GetEndSequence();
     for (const auto& database : registry_.ListDatabases()) SchedulePurge(database->GetName());
   }
+  std::set<std::string> logged_names;
   for (; next_sequence_ < list_.GetEndSequence(); ++next_sequence_) {
-    SchedulePurge(list_.database_names[next_sequence_ - list_.first_sequence]);
+    const std::string& name = list_.database_names[next_sequence_ - list_.first_sequence];
+    SchedulePurge(name);
+    logged_names.insert(name);
   }
+  ScheduleEarlierCleanups(engine_, std::move(logged_names));
   for (const std::string& name : pending_names) SchedulePurge(name);
   return {};
 }
