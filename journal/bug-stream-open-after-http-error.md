@@ -19,16 +19,17 @@ Rejected by argument: refusing the baton only on the entry node, since a load ba
 elsewhere; and taking the database over, which does not end a transaction that has only a deferred `BEGIN`.
 
 A model that tested the fix found that a large body was missed if it arrived after its head. A refusal now waits for the first KiB,
-without a thread, and sends `100 Continue` for it (`tests/cluster/test_late_refused_body.py`).
+without a thread, and sends `100 Continue` for it (`tests/cluster/test_late_refused_body.py`). If that KiB starts a JSON
+object without a baton, it waits for the body's end, for at most 30 s (`test_refused_body_with_trailing_baton_keeps_stream`).
 
 **Cost.** `STREAM_EXPIRED` for a transaction on a failed node takes as long as a write's failover, and 10 s if two
 nodes reach only the store. A read transaction ends when its node's lease is revoked. The peer endpoint
 `/internal/close-stream/` is new; a holder of an earlier build behaves as before.
 
-**Not covered.** A refused body above 256 KiB whose baton is not in its first KiB. A request
+**Not covered.** A baton after the first KiB of a body that is chunked, exceeds 32 MiB, or is refused while it arrives. A request
 that is refused before its handler runs gets one attempt to reach the holder, since it may have no valid token.
 
 **Tests.** `test_expired_stream_stays_open`, `test_stream_expired_without_rollback` and
 `test_refused_request_keeps_stream` in `tests/regressions/`; `tests/cluster/test_stream_closing.py`.
 
-**Still open, and expected to fail:** `test_refused_body_with_trailing_baton_keeps_stream`.
+**Still open, and expected to fail:** `test_refused_body_with_trailing_baton_keeps_stream[40000000]`.

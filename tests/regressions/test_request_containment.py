@@ -7,6 +7,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
+import pytest
+
 from support.deployment import Deployment
 from support.hrana import make_execute_request
 from support.node_limits import count_running_requests, make_series
@@ -20,13 +22,15 @@ SCHEMA_SQL = "CREATE TABLE entries(amount)"
 INSERT_SQL = "INSERT INTO entries VALUES (1)"
 
 
-def test_refused_body_with_trailing_baton_keeps_stream(deployment: Deployment) -> None:
+@pytest.mark.parametrize("byte_count", [300_000, 40_000_000])
+def test_refused_body_with_trailing_baton_keeps_stream(deployment: Deployment,
+                                                       byte_count: int) -> None:
     deployment.environment |= TOKEN_ENVIRONMENT
     node = deployment.start_node()
     node.create_database("acme", SCHEMA_SQL)
     stream = node.open_stream("acme", sign_database_token("acme"))
     stream.run_sql("BEGIN", INSERT_SQL)
-    body = json.dumps({"requests": [make_execute_request(INSERT_SQL + " " * 300_000)],
+    body = json.dumps({"requests": [make_execute_request(INSERT_SQL + " " * byte_count)],
                        "baton": stream.baton}).encode()
     with suppress(ConnectionError):  # The node need not read a refused body.
         expired_token = sign_database_token("acme", exp=time.time() - 60)

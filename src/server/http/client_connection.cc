@@ -27,6 +27,16 @@ ClientConnection::Event GetFailureEvent(const Status& status) {
                             : ClientConnection::Event::kClosed;
 }
 
+// Returns whether more of the body must be read before an error is sent. The baton of a JSON
+// object can be its last member.
+bool NeedsMoreRefusedBytes(const HttpHead& head, std::string_view refused_body) {
+  return refused_body.size() < kRefusedBodyEdgeBytes ||
+         (head.content_length.value_or(UINT64_MAX) <= kMaxRequestBodyBytes &&
+          refused_body.starts_with('{') &&
+          refused_body.substr(0, kRefusedBodyEdgeBytes).find(R"("baton")") ==
+              std::string_view::npos);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ResourceReservation>> HttpService::ReserveRunningRequest(
@@ -182,10 +192,10 @@ std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
         });
     if (WouldBlock(status)) return Event::kWouldBlock;
   } else if (!connection_.IsBodyRead() && refused_body_ &&
-             refused_body_->size() < kRefusedBodyEdgeBytes) {
+             NeedsMoreRefusedBytes(exchange_->GetHead(), *refused_body_)) {
     const Status status = exchange_->ReadBody(UINT64_MAX, [this](std::string_view bytes) -> Status {
       KeepRefusedBytes(bytes);
-      if (refused_body_.value_or("").size() < kRefusedBodyEdgeBytes) return {};
+      if (NeedsMoreRefusedBytes(exchange_->GetHead(), refused_body_.value_or(""))) return {};
       return {StatusCode::kCancelled, "the request is refused"};
     });
     if (WouldBlock(status)) return Event::kWouldBlock;
