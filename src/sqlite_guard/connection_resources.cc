@@ -10,6 +10,7 @@
 namespace coldpage {
 namespace {
 
+constinit thread_local bool is_charging_stack = false;
 constexpr int64_t kHeaderBytes = sizeof(BlockHeader);
 
 MemoryChargeFunction charge_memory = [](int64_t) { return true; };
@@ -135,7 +136,14 @@ ConnectionResources::~ConnectionResources() {
 
 void SetSqliteMemoryChargeFunction(MemoryChargeFunction function) { charge_memory = function; }
 
-bool TryChargeSqliteMemory(int64_t byte_count) { return charge_memory(byte_count); }
+bool TryChargeSqliteMemory(int64_t byte_count) {
+  is_charging_stack = true;
+  const bool is_charged = charge_memory(byte_count);
+  is_charging_stack = false;
+  return is_charged;
+}
+
+bool IsChargingStack() { return is_charging_stack; }
 
 void TrackMemoryBlocks() {
   const sqlite3_mem_methods methods{

@@ -67,8 +67,10 @@ class ScopedResourceOwner {
   ConnectionResources* const previous_owner_;
 };
 
-// Calls the MemoryChargeFunction.
+// Calls the MemoryChargeFunction for stack pages.
 bool TryChargeSqliteMemory(int64_t byte_count);
+// Returns whether that call is running. It can be in a signal handler, and so must not allocate.
+bool IsChargingStack();
 
 // Replaces SQLite's allocator. SQLite must be shut down.
 void TrackMemoryBlocks();

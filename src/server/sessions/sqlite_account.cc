@@ -4,6 +4,7 @@
 
 #include "server/admission/slot_releasing_runtime.h"
 #include "sql/cpu_limit.h"
+#include "sqlite_guard/connection_resources.h"
 #include "sqlite_guard/sqlite_guard.h"
 #include "sqlite_guard/statement_watch.h"
 
@@ -90,7 +91,8 @@ bool ScopedSqliteAccount::TryAdd(int64_t byte_count) {
     if (!HoldsReserve()) reserve_permit_.reset();
   }
   if (account_.TryAdd(byte_count)) return true;
-  if (!handle_refusal_) return false;
+  // The guard itself fails a call whose stack is refused.
+  if (!handle_refusal_ || IsChargingStack()) return false;
   handle_refusal_();
   return has_reserve_access && TryAddToReserve(byte_count);
 }
