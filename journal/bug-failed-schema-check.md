@@ -19,3 +19,6 @@ Rejected by argument: `SQLITE_IOERR_NOMEM`, which that check does report, but as
 **Not covered.** A lock that fails with `SQLITE_BUSY`, and a prepare while a statement runs on another attached database.
 
 **Tests.** `test_failed_schema_check_reports_lock_error` and `test_backup_fails_after_source_is_deleted` in `tests/regressions/`.
+
+A model testing this fix found `deleted_attachment_blocks_main`: an attached database without a schema made the main one
+unusable. Attached databases are now exempt, and keep the outdated error. The test of that name shows it.

@@ -129,11 +129,12 @@ Status ApplicationFile::ValidateKeptTransaction(uint64_t read_offset) {
 // the error of its cached schema, such as "no such table". So the lock succeeds on a placeholder
 // page with another cookie, and SQLite reloads the schema, which does report a failed lock.
 //
-// The only other lock without a statement is that of a backup, which fails at page 2.
+// The only other lock without a statement is that of a backup, which fails at page 2. An attached
+// database is exempt, because its unloaded schema would fail statements on the others too.
 bool ApplicationFile::CanDeferLockError(int result_code) const {
   return (result_code == SQLITE_CANTOPEN || result_code == SQLITE_IOERR_RDLOCK) && !IsLocked() &&
-         ListBusyStatements(GetHost().GetHandle()).empty() && !GetHost().IsLoadingSchema() &&
-         GetHost().ResetLockingMode() == SQLITE_OK;
+         !IsAttached() && ListBusyStatements(GetHost().GetHandle()).empty() &&
+         !GetHost().IsLoadingSchema() && GetHost().ResetLockingMode() == SQLITE_OK;
 }
 
 int ApplicationFile::ReportDeferredLockError() {
