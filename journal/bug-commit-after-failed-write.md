@@ -14,4 +14,4 @@ store, such as 407, let the rest of a transaction commit, and so did a failed `B
 **Cost.** A write that exceeds a size limit also stops the later writes of its request.
 
 **Tests.** `test_commit_gap_after_denied_upload` and `test_saved_position_hides_failed_write` in `tests/regressions/`;
-`tests/cluster/test_store_errors.py`.
+`tests/regressions/test_store_errors.py`.

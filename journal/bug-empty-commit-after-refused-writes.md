@@ -10,4 +10,4 @@ Found by a model that checked recorded histories.
 
 **Cost.** The `COMMIT` of a transaction that only read fails too.
 
-**Test.** `test_commit_fails_after_refused_write` in `tests/cluster/test_store_errors.py`.
+**Test.** `test_commit_fails_after_refused_write` in `tests/regressions/test_store_errors.py`.

@@ -21,3 +21,6 @@
 A model testing the clients found `nested_commit_hides_query_error`. `SELECT optimize(t), json(body) FROM t`
 on FTS4 commits while it runs. Any saved commit erased the statement's error, so a truncated result was a
 success. A query now keeps its error. Test: `test_commit_inside_query_keeps_its_error`.
+
+ThreadSanitizer found that the first version formatted its error inside the signal handler that charges stack pages. A
+refused stack page now skips the handler, since the guard fails that call itself.
