@@ -674,6 +674,16 @@ Seed 1, on 8 cores of a busy machine: 702,186 operations, 419,079 commits and 31
 | 1 of P6 | An open extension connection got "no such table" for a deleted database | [bug-failed-schema-check.md](bug-failed-schema-check.md) |
 | 6 of deletion | A tenant's objects remained 60 s after `coldpage delete` | [bug-late-cleanup-after-command.md](bug-late-cleanup-after-command.md) |
 
+## Runs of 6790835
+
+Seed 1, each on 8 cores of one machine, at the same time. None had a violation.
+
+| Run | Operations | Commits | Faults |
+|---|---|---|---|
+| Without an upgrade | 750,467 | 443,563 | 317 |
+| Upgrade and rollback, a23bdae | 761,777 | 417,455 | 335 |
+| Upgrade and rollback, 68d8f78 | 936,582 | 527,976 | 335 |
+
 ## Following the manual
 
 A model that wrote no product code followed the README and the reference pages, with odd names and
@@ -693,9 +703,6 @@ between tenants. 150 random transactions on a disk that filled and emptied match
 
 ## Open
 
-- Fault 32 was fixed after the last runs: a damaged read of `format` now fails a delete with `UNAVAILABLE`. No full run
-  has that fix.
-- Fault 31: a stale deferred write can cause one `SQLITE_BUSY` of the transaction that has the lease.
 - Fault 23 can recur if the peer network stalls for over 450 ms.
 - Fault 20, and the limits below that concern placement, returns and holds, ended with [routing.md](routing.md).
 - The test does not export through nodes. `tests/cluster/test_admin_export.py` damages that file.
