@@ -17,7 +17,30 @@ non-ASCII values differ is the application's. Such an index is never rebuilt or 
 Import warns, and statements that use it on nodes fail and name `REINDEX`.
 
 **Cost.** One scan for each key of such an index. While one differs, nodes check each version that they
-write. A replacement of any other built-in function still looks like another SQLite version to nodes.
+write.
 
 **Tests.** `test_collation_import_refused`, `test_index_on_replaced_function_stays_usable`,
 `test_computable_keys_of_application_index_are_checked`.
+
+## Other functions than `lower` and `upper`
+
+A model that tested the fix found that an index on a replaced `trim` was still rebuilt, and that a condition with
+both `lower` and `round` was refused. A file does not name its functions: 3.40.1's `round`, and a replacement
+with its results, write the same entries. So two rules replace the special case:
+
+- No process trusts an index that other functions computed. The extension's check calls its host's replacements,
+  and their names are part of the recorded version. A host then gets an error that names `REINDEX`, and misses no
+  row. Before, a host with the nodes' SQLite also marked its own index as correct for nodes.
+- A key or condition with a text function is the application's if no version explains its difference: it is in
+  bytes other than printable ASCII, or the expression has no unstable operation and the same values with 15 and
+  17 digits.
+
+**Cost.** In a database with computed indexes, a host runs `PRAGMA function_list` for each commit and each read of
+such a root page. A mismatched index can take one more scan.
+
+**Remaining.** Nodes rebuild an index on a replaced `round`, or with a replaced `lower` beside `round` in its
+condition. An index such as `lower(email)` on a text column is not computed: only import compares it, and warns.
+Checking those would scan most stored databases.
+
+**Tests.** `test_import_keeps_index_of_other_replaced_function`, and `test_replaced_functions.py`.
+`test_replaced_function_in_ordinary_index` is an expected failure.

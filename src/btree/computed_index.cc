@@ -79,9 +79,11 @@ class ExpressionClassifier {
     const std::vector<DeclaredColumn> declared_columns = ParseDeclaredColumns(table_sql);
     // A generated column counts as dependent until it is classified, which avoids recursion.
     for (const DeclaredColumn& column : declared_columns) {
-      columns_[ConvertToLowerCase(column.name)] = {
-          column.has_text_affinity, column.has_numeric_affinity,
-          !column.expression.empty() || column.has_unstable_default};
+      const bool is_dependent = !column.expression.empty() || column.has_unstable_default;
+      columns_[ConvertToLowerCase(column.name)] = {column.has_text_affinity,
+                                                   column.has_numeric_affinity,
+                                                   is_dependent,
+                                                   {!column.expression.empty(), is_dependent}};
     }
     for (const DeclaredColumn& column : declared_columns) {
       if (column.expression.empty()) continue;
@@ -89,6 +91,7 @@ class ExpressionClassifier {
       uses.converts_to_text |= column.has_text_affinity;
       uses.converts_to_number |= column.has_numeric_affinity;
       columns_[ConvertToLowerCase(column.name)].is_dependent = uses.IsDependent();
+      columns_[ConvertToLowerCase(column.name)].traits = uses.GetTraits();
       has_dependent_stored_column_ |= uses.IsDependent() && column.is_stored;
       has_dependent_unique_column_ |= uses.IsDependent() && column.is_in_unique_constraint;
     }
@@ -111,15 +114,22 @@ class ExpressionClassifier {
     return is_dependent;
   }
 
+  ExpressionTraits ClassifyExpression(std::string_view expression) const {
+    return FindUses(expression).GetTraits();
+  }
+
  private:
   struct Column {
     bool is_text = false;
     bool is_number = false;
     bool is_dependent = false;
+    ExpressionTraits traits;
   };
 
   struct Uses {
     bool has_unstable_operation = false;
+    bool extracts_json = false;
+    bool calls_text_function = false;
     bool reads_dependent_column = false;
     bool converts_to_text = false;
     bool converts_to_number = false;
@@ -127,10 +137,14 @@ class ExpressionClassifier {
     bool can_read_real = false;
     bool has_long_number = false;  // Old versions truncate the arguments of substr to 32 bits.
 
+    ExpressionTraits GetTraits() const {
+      return {calls_text_function, has_unstable_operation ||
+                                       (converts_to_text && has_long_number) ||
+                                       (converts_to_number && (can_read_text || extracts_json))};
+    }
     bool IsDependent() const {
-      return has_unstable_operation || reads_dependent_column ||
-             (converts_to_text && (can_read_real || converts_to_number || has_long_number)) ||
-             (converts_to_number && can_read_text);
+      return GetTraits().has_unstable_operation || extracts_json || reads_dependent_column ||
+             (converts_to_text && (can_read_real || converts_to_number));
     }
   };
 
@@ -169,6 +183,9 @@ class ExpressionClassifier {
           (is_call && token.MatchesAny({"lower", "upper", "length", "substr", "substring", "trim",
                                         "ltrim", "rtrim", "replace", "instr", "hex"}))) {
         uses.converts_to_text = true;
+        uses.calls_text_function |= !token.Matches("||");
+      } else if (token.MatchesAny({"->", "->>"}) || (is_call && token.Matches("json_extract"))) {
+        uses.extracts_json = true;
       } else if (token.MatchesAny({"+", "-", "*", "/", "%"}) || (is_call && token.Matches("abs"))) {
         const bool is_sign =
             previous.MatchesAny({"(", ","}) && tokenizer.PeekToken().kind == SqlTokenKind::kNumber;
@@ -177,12 +194,14 @@ class ExpressionClassifier {
         uses.has_unstable_operation |=
             !token.MatchesAny({"AND", "OR", "NOT", "IS", "IN", "BETWEEN", "CASE", "WHEN", "THEN",
                                "ELSE", "coalesce", "ifnull", "nullif", "iif", "typeof"});
-      } else if (token.MatchesAny({"->", "->>"}) || IsRealLiteral(token)) {
+      } else if (IsRealLiteral(token)) {
         uses.has_unstable_operation = true;
       } else if (token.IsName()) {
         const auto column = columns_.find(ConvertToLowerCase(token.GetUnquotedText()));
         if (column == columns_.end()) continue;
         uses.reads_dependent_column |= column->second.is_dependent;
+        uses.calls_text_function |= column->second.traits.calls_text_function;
+        uses.has_unstable_operation |= column->second.traits.has_unstable_operation;
         uses.can_read_text |= !column->second.is_number;
         uses.can_read_real |= !column->second.is_text;
       }
@@ -196,6 +215,16 @@ class ExpressionClassifier {
 };
 
 }  // namespace
+
+std::vector<ExpressionTraits> ClassifyExpressions(std::string_view table_sql,
+                                                  std::span<const std::string> expressions) {
+  const ExpressionClassifier classifier(table_sql);
+  std::vector<ExpressionTraits> traits;
+  for (const std::string& expression : expressions) {
+    traits.push_back(classifier.ClassifyExpression(expression));
+  }
+  return traits;
+}
 
 IndexExpressions ParseIndexExpressions(std::string_view sql) {
   SqlTokenizer tokenizer(sql);

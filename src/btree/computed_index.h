@@ -28,6 +28,16 @@ std::vector<ComputedIndex> ListComputedIndexes(std::span<const SchemaEntry> sche
 // The result is empty if the database is empty or ReadSchema finds it malformed.
 Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages);
 
+// These include the generated columns that the expression reads.
+struct ExpressionTraits {
+  // It calls a function such as lower, trim or like, on which all versions of SQLite agree.
+  bool calls_text_function = false;
+  // Its value can depend on the version, apart from JSON extraction and the text of real numbers.
+  bool has_unstable_operation = false;
+};
+std::vector<ExpressionTraits> ClassifyExpressions(std::string_view table_sql,
+                                                  std::span<const std::string> expressions);
+
 // The parts of a CREATE INDEX statement. They refer to its text.
 struct IndexExpressions {
   std::vector<std::string_view> keys;  // Without ASC and DESC.

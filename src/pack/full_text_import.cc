@@ -3,6 +3,7 @@
 #include "btree/error_recording_source.h"
 #include "btree/page_source_connection.h"
 #include "btree/virtual_table_definition.h"
+#include "pack/index_check.h"
 #include "pack/sqlite_file.h"
 #include "sql/cpu_limit.h"
 #include "util/checksum.h"
@@ -10,11 +11,7 @@
 namespace coldpage {
 namespace {
 
-// SQLITE_DBCONFIG_FP_DIGITS, and the first version with it. The system's headers can be older.
-constexpr int kRealDigitsOption = 1023;
-constexpr int kRealDigitsVersion = 3'052'000;
-constexpr int kOldRealDigitCount = 15;
-constexpr int kRealDigitCount = 17;
+constexpr int kRealDigitsVersion = 3'052'000;  // The first version with SetRealDigitCount.
 
 bool IsOption(std::span<const SqlToken> tokens, std::string_view name) {
   return tokens.size() == 3 && tokens[0].Matches(name) && tokens[1].Matches("=");
@@ -53,7 +50,7 @@ Status MakeFullTextError(sqlite3* connection, const SchemaEntry& table) {
 // Hashes the text of the indexed columns. ListSchemaProblems reports a table that does not open.
 Result<uint64_t> HashIndexedText(sqlite3* connection, const SchemaEntry& table,
                                  int real_digit_count) {
-  sqlite3_db_config(connection, kRealDigitsOption, real_digit_count, nullptr);
+  SetRealDigitCount(connection, real_digit_count);
   const std::string sql = "SELECT * FROM " + QuoteIdentifier(table.name);
   sqlite3_stmt* statement = nullptr;
   sqlite3_prepare_v2(connection, sql.c_str(), -1, &statement, nullptr);
@@ -114,7 +111,7 @@ Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table) {
 // Returns false if the command reports that the index differs from its content.
 Result<bool> RunFullTextCommand(sqlite3* connection, const SchemaEntry& table, const char* command,
                                 int real_digit_count) {
-  sqlite3_db_config(connection, kRealDigitsOption, real_digit_count, nullptr);
+  SetRealDigitCount(connection, real_digit_count);
   const bool is_fts5 = VirtualTableDefinition(table).IsFts5();
   const std::string sql =
       fmt::format("INSERT INTO main.{0}({0}{1}) VALUES ('{2}'{3})", QuoteIdentifier(table.name),
@@ -158,6 +155,10 @@ std::string DescribeUncheckedIndex(std::string_view cause) {
 }
 
 }  // namespace
+
+bool HasExternalContent(const SchemaEntry& entry) {
+  return IsVirtualTable(entry) && FindContentOption(VirtualTableDefinition(entry)).has_value();
+}
 
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
                             std::vector<std::string>& warnings) {

@@ -4,10 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "btree/page_source.h"
+#include "btree/tree.h"
 #include "util/runtime.h"
 
 namespace coldpage {
+
+// Returns whether `entry` is a virtual table with the option `content`, even an empty one.
+bool HasExternalContent(const SchemaEntry& entry);
 
 // Older versions of SQLite index a real number of a full-text table with 15 digits, so this one
 // would delete other tokens. Replaces `pages` by a copy in TMPDIR in which such indexes are

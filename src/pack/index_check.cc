@@ -14,6 +14,7 @@
 #include "btree/record.h"
 #include "btree/sqlite_coding.h"
 #include "btree/text_encoding.h"
+#include "pack/replaced_functions.h"
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
 
@@ -33,17 +34,27 @@ uint64_t HashKeyValue(Value value, uint64_t seed) {
   return ComputeChecksum({bytes.data(), bytes.size()}, seed);
 }
 
-// Versions of SQLite agree on these bytes of a value, but a Unicode lower() or upper() does not.
+// Returns the bytes other than printable ASCII. Versions of SQLite differ in numbers and dates,
+// which have none, whereas a text function is replaced for them.
 std::string ExtractNonAsciiBytes(std::string_view text) {
   std::string bytes;
   std::ranges::copy_if(text, std::back_inserter(bytes),
-                       [](char byte) { return (byte & 0x80) != 0; });
+                       [](unsigned char byte) { return byte < ' ' || byte > '~'; });
   return bytes;
 }
 
 // Identifies a multiset of keys.
 struct KeyHashes {
-  void AddValue(Value value, TextEncoding encoding = TextEncoding::kUtf8) {
+  struct Column {
+    uint64_t value_sum = 0;
+    uint64_t text_count = 0;
+    uint64_t non_ascii_sum = 0;  // Of ExtractNonAsciiBytes.
+  };
+
+  explicit KeyHashes(size_t column_count) : columns(column_count) {}
+
+  void AddValue(size_t column_index, Value value, TextEncoding encoding = TextEncoding::kUtf8) {
+    Column& column = columns[column_index];
     std::string converted_text;
     if (value.type == ValueType::kText) {
       if (encoding != TextEncoding::kUtf8) {
@@ -51,37 +62,29 @@ struct KeyHashes {
         value.bytes = converted_text;
       }
       const std::string bytes = ExtractNonAsciiBytes(value.bytes);
-      if (!bytes.empty()) non_ascii_sum += ComputeChecksum(bytes);
+      if (!bytes.empty()) column.non_ascii_sum += ComputeChecksum(bytes);
+      ++column.text_count;
     }
-    key_hash = HashKeyValue(value, key_hash);
+    const uint64_t hash = HashKeyValue(value, 0);
+    column.value_sum += hash;
+    key_hash = HashKeyValue(Value::CreateInteger(static_cast<int64_t>(hash)), key_hash);
   }
-  void FinishKey() {
-    key_sum += std::exchange(key_hash, 0);
-    ++key_count;
-  }
+  void FinishKey() { key_sum += std::exchange(key_hash, 0); }
 
   uint64_t key_hash = 0;  // Of the unfinished key.
   uint64_t key_sum = 0;
-  uint64_t key_count = 0;
-  uint64_t non_ascii_sum = 0;  // Of the non-ASCII bytes of each text value.
+  std::vector<Column> columns;
 };
 
-// Applications often replace these functions by ones that also convert non-ASCII letters.
-bool CallsCaseFunction(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  while (const SqlToken token = tokenizer.ReadToken()) {
-    if (token.MatchesAny({"lower", "upper"}) && tokenizer.PeekToken().Matches("(")) return true;
-  }
-  return false;
-}
-
-Value GetResultValue(sqlite3_stmt* statement, int column) {
+// Text is in UTF-8, or with `keeps_encoding` in the database's encoding.
+Value GetResultValue(sqlite3_stmt* statement, int column, bool keeps_encoding = false) {
   const int type = sqlite3_column_type(statement, column);
   if (type == SQLITE_NULL) return Value::CreateNull();
   if (type == SQLITE_INTEGER) return Value::CreateInteger(sqlite3_column_int64(statement, column));
   if (type == SQLITE_FLOAT) return Value::CreateReal(sqlite3_column_double(statement, column));
-  const void* data = type == SQLITE_TEXT ? sqlite3_column_text(statement, column)
-                                         : sqlite3_column_blob(statement, column);
+  const void* data = type == SQLITE_TEXT && !keeps_encoding
+                         ? sqlite3_column_text(statement, column)
+                         : sqlite3_column_blob(statement, column);
   const std::string_view bytes(static_cast<const char*>(data),
                                data == nullptr ? 0 : sqlite3_column_bytes(statement, column));
   return type == SQLITE_TEXT ? Value::CreateText(bytes) : Value::CreateBlob(bytes);
@@ -103,17 +106,24 @@ void RegisterNonAsciiComparison(sqlite3* connection) {
 }
 
 // Returns a condition for the rows in which a STORED column differs from its expression, unless a
-// replaced lower() or upper() computed it. It needs RegisterNonAsciiComparison.
-std::string FormatStaleRowCondition(const std::vector<DeclaredColumn>& columns) {
-  std::string condition = "0";
-  for (const DeclaredColumn& column : columns) {
+// replaced text function computed it. It needs RegisterNonAsciiComparison.
+std::string FormatStaleRowCondition(std::string_view table_sql) {
+  std::vector<std::string> names;
+  std::vector<std::string> expressions;
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table_sql)) {
     if (!column.is_stored) continue;
+    names.push_back(QuoteIdentifier(column.name));
+    expressions.emplace_back(column.expression);
+  }
+  const std::vector<ExpressionTraits> traits = ClassifyExpressions(table_sql, expressions);
+  std::string condition = "0";
+  for (size_t index = 0; index < names.size(); ++index) {
     // The unary plus makes the comparison apply the column's affinity to the expression.
-    condition += fmt::format(" OR {} COLLATE BINARY IS NOT +({})", QuoteIdentifier(column.name),
-                             column.expression);
-    if (CallsCaseFunction(column.expression)) {
-      condition += fmt::format(" AND coldpage_has_same_non_ascii({}, {})",
-                               QuoteIdentifier(column.name), column.expression);
+    condition +=
+        fmt::format(" OR {} COLLATE BINARY IS NOT +({})", names[index], expressions[index]);
+    if (traits[index].calls_text_function) {
+      condition +=
+          fmt::format(" AND coldpage_has_same_non_ascii({}, {})", names[index], expressions[index]);
     }
   }
   return condition;
@@ -131,99 +141,65 @@ Status MakeIndexError(sqlite3* connection, std::string_view operation, const Com
                    operation, index.name, std::string_view(sqlite3_errmsg(connection)));
 }
 
-// Returns the built-in functions that `connection` defines again.
-std::set<std::string> ListReplacedFunctions(sqlite3* connection) {
-  enum { kName, kIsBuiltIn };
-  sqlite3_stmt* statement = nullptr;
-  sqlite3_prepare_v2(connection, "PRAGMA function_list", -1, &statement, nullptr);
-  const StatementHandle handle(statement);
-  std::set<std::string> built_in_names;
-  std::set<std::string> names;
-  while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) {
-    (sqlite3_column_int(statement, kIsBuiltIn) != 0 ? built_in_names : names)
-        .insert(ConvertToLowerCase(GetResultValue(statement, kName).bytes));
+// Returns an empty name if columns have all three.
+std::string FindRowidName(std::string_view table_sql) {
+  std::set<std::string> names = {"rowid", "_rowid_", "oid"};
+  for (const DeclaredColumn& column : ParseDeclaredColumns(table_sql)) {
+    names.erase(ConvertToLowerCase(column.name));
   }
-  std::erase_if(names, [&](const std::string& name) { return !built_in_names.contains(name); });
-  return names;
+  return names.empty() ? "" : *names.begin();
 }
 
 class IndexChecker {
  public:
   IndexChecker(PageSource& pages, const DatabaseHeader& header, std::vector<SchemaEntry> schema,
-               SqliteHandle connection)
+               SqliteHandle connection, sqlite3* host)
       : pages_(pages),
         header_(header),
         schema_(std::move(schema)),
         connection_(std::move(connection)),
-        replaced_functions_(ListReplacedFunctions(connection_.get())) {
+        host_functions_(connection_.get(), host) {
     // A stored schema can have string literals in double quotes with any build of SQLite.
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_DQS_DML, 1, nullptr);
     // An object that this SQLite cannot parse must not prevent the check of the others.
     sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
     sqlite3_collation_needed(connection_.get(), this, DefinePlaceholderCollation);
     RegisterNonAsciiComparison(connection_.get());
-    DefineFunction("lower", 1, ConvertCase<'A', 'a'>);
-    DefineFunction("upper", 1, ConvertCase<'a', 'A'>);
   }
   IndexChecker(const IndexChecker&) = delete;
   IndexChecker& operator=(const IndexChecker&) = delete;
 
-  // Replaces each function that only `host` has replaced by a placeholder.
-  void IgnoreReplacedFunctions(sqlite3* host) {
-    const auto record_call = [](sqlite3_context* context, int, sqlite3_value**) {
-      static_cast<IndexChecker*>(sqlite3_user_data(context))->has_called_placeholder_ = true;
-    };
-    for (const std::string& name : ListReplacedFunctions(host)) {
-      // SQLite prefers a definition with the exact argument count, such as ConvertCase.
-      for (const int argument_count : {-1, 1}) DefineFunction(name, argument_count, record_call);
-    }
-  }
-
   Result<IndexMismatch> CheckIndex(const ComputedIndex& index) {
     IndexMismatch mismatch{index};
-    const Status status = FindMismatch(mismatch);
+    const Status status = FindMismatch(mismatch, /*checks_order=*/false);
     // An index counts as mismatched if the database's contents prevent its check.
     if (status.code() != StatusCode::kInvalidArgument) RETURN_IF_ERROR(status);
     mismatch.has_other_keys |= !status.ok();
     return mismatch;
   }
 
+  // Unlike CheckIndex, it also compares the order of keys, and only a finished check can fail.
+  IndexMismatch CheckOrdinaryIndex(const ComputedIndex& index) {
+    IndexMismatch mismatch{index};
+    const bool is_checked = FindMismatch(mismatch, /*checks_order=*/true).ok();
+    mismatch.has_other_keys &= is_checked;
+    return mismatch;
+  }
+
  private:
+  struct KeyOrder {
+    Collation collation = Collation::kBinary;
+    bool is_descending = false;
+  };
+
   // A query that computes consecutive columns of an index from its table.
   struct KeyQuery {
     std::string_view from_clause;
     std::string_view stale_condition;
     std::span<const std::string> keys;
     size_t first_key_index = 0;
+    std::span<const KeyOrder> orders;  // Of the leading columns whose order is checked.
   };
-
-  // Keeps a function that a loaded extension has replaced.
-  void DefineFunction(const std::string& name, int argument_count,
-                      void (*function)(sqlite3_context*, int, sqlite3_value**)) {
-    if (replaced_functions_.contains(name)) return;
-    sqlite3_create_function(connection_.get(), name.c_str(), argument_count,
-                            SQLITE_UTF8 | SQLITE_DETERMINISTIC | SQLITE_INNOCUOUS, this, function,
-                            nullptr, nullptr);
-  }
-
-  // Equals the built-in lower() or upper(), and records a non-ASCII argument.
-  template <char kSourceLetter, char kTargetLetter>
-  static void ConvertCase(sqlite3_context* context, int, sqlite3_value** arguments) {
-    if (sqlite3_value_type(arguments[0]) == SQLITE_NULL) return;
-    const std::string_view text = GetArgumentText(arguments[0]);
-    auto* checker = static_cast<IndexChecker*>(sqlite3_user_data(context));
-    checker->has_converted_non_ascii_ |= !ExtractNonAsciiBytes(text).empty();
-    auto* result = static_cast<char*>(sqlite3_malloc64(text.size() + 1));
-    if (result == nullptr) {
-      sqlite3_result_error_nomem(context);
-      return;
-    }
-    std::ranges::transform(text, result, [](char byte) {
-      const int offset = byte - kSourceLetter;
-      return offset >= 0 && offset <= 'z' - 'a' ? static_cast<char>(kTargetLetter + offset) : byte;
-    });
-    sqlite3_result_text64(context, result, text.size(), sqlite3_free, SQLITE_UTF8);
-  }
 
   static void DefinePlaceholderCollation(void* checker, sqlite3* connection, int encoding,
                                          const char* name) {
@@ -235,8 +211,8 @@ class IndexChecker {
     sqlite3_create_collation(connection, name, encoding, checker, record_call);
   }
 
-  Status FindMismatch(IndexMismatch& index) {
-    enum { kName = 2, kCollation = 4, kIsKey = 5 };
+  Status FindMismatch(IndexMismatch& index, bool checks_order) {
+    enum { kName = 2, kIsDescending = 3, kCollation = 4, kIsKey = 5 };
     const SchemaEntry& table = schema_[index.table_entry_index];
     const IndexExpressions expressions = ParseIndexExpressions(schema_[index.entry_index].sql);
     // A table can shadow a table-valued pragma function, but not a PRAGMA statement.
@@ -244,14 +220,23 @@ class IndexChecker {
         Prepare(FormatSql("PRAGMA index_xinfo(%Q)", index.name.c_str()));
     if (!columns) return MakeCheckError(index);
     std::vector<std::string> keys;
+    std::vector<KeyOrder> orders;
+    // The keys are followed by the rowid or the rest of the primary key.
     while (sqlite3_step(columns.get()) == SQLITE_ROW) {
-      index.needs_application |=
-          ParseCollation(GetResultValue(columns.get(), kCollation).bytes) == Collation::kUnknown;
-      if (sqlite3_column_int(columns.get(), kIsKey) == 0) continue;
-      const Value name = GetResultValue(columns.get(), kName);
-      const bool is_expression = !name.HasBytes() && keys.size() < expressions.keys.size();
-      keys.push_back(is_expression ? std::string(expressions.keys[keys.size()])
-                                   : QuoteIdentifier(name.bytes));
+      const Collation collation = ParseCollation(GetResultValue(columns.get(), kCollation).bytes);
+      index.needs_application |= collation == Collation::kUnknown;
+      const bool is_key = sqlite3_column_int(columns.get(), kIsKey) != 0;
+      if (is_key && checks_order) {
+        orders.push_back({collation, sqlite3_column_int(columns.get(), kIsDescending) != 0});
+      }
+      if (const Value name = GetResultValue(columns.get(), kName); name.HasBytes()) {
+        keys.push_back(QuoteIdentifier(name.bytes));
+      } else if (is_key) {
+        keys.emplace_back(keys.size() < expressions.keys.size() ? expressions.keys[keys.size()]
+                                                                : "");
+      } else if (std::string rowid_name = FindRowidName(table.sql); !rowid_name.empty()) {
+        keys.push_back(std::move(rowid_name));
+      }
     }
     if (sqlite3_reset(columns.get()) != SQLITE_OK) return MakeCheckError(index);
     // This SQLite cannot parse the index, so its ordinary connections reject the whole schema.
@@ -263,9 +248,9 @@ class IndexChecker {
         FormatTableAccessPath(indexes.get()), index.is_partial ? expressions.condition : "1");
     if (sqlite3_reset(indexes.get()) != SQLITE_OK) return MakeCheckError(index);
     const std::string stale_condition =
-        index.uses_stored_column ? FormatStaleRowCondition(ParseDeclaredColumns(table.sql)) : "0";
+        index.uses_stored_column ? FormatStaleRowCondition(table.sql) : "0";
     ASSIGN_OR_RETURN(const bool is_computable,
-                     CompareKeys({from_clause, stale_condition, keys}, index));
+                     CompareKeys({from_clause, stale_condition, keys, 0, orders}, index));
     if (is_computable) return {};
     index.needs_application = true;
     if (index.uses_stored_column)
@@ -313,27 +298,79 @@ class IndexChecker {
     const StatementHandle rows = Prepare(fmt::format("{} {}", sql, query.from_clause));
     if (!rows && IsUnknownFunctionError()) return false;
     if (!rows) return MakeCheckError(index);
-    has_called_placeholder_ = has_converted_non_ascii_ = false;
+    has_called_placeholder_ = false;
     bool has_stale_column = false;
-    KeyHashes computed;
-    while (!has_called_placeholder_ && sqlite3_step(rows.get()) == SQLITE_ROW) {
-      has_stale_column |= sqlite3_column_int(rows.get(), 0) != 0;
-      for (int column = 1; std::cmp_less_equal(column, query.keys.size()); ++column) {
-        computed.AddValue(GetResultValue(rows.get(), column));
-      }
-      computed.FinishKey();
-    }
+    const KeyHashes computed = SumComputedKeyHashes(rows.get(), has_stale_column);
     if (has_called_placeholder_) return false;
     index.has_stale_column |= has_stale_column;
     if (sqlite3_reset(rows.get()) != SQLITE_OK) return MakeCheckError(index);
     const Result<KeyHashes> stored = SumStoredKeyHashes(index.root_page, query);
     index.has_other_keys |= !stored.ok() || stored->key_sum != computed.key_sum;
-    if (stored.ok() && has_converted_non_ascii_) {
-      // Only the index's condition can change the number of keys.
-      index.needs_application |=
-          stored->key_count == computed.key_count
-              ? stored->non_ascii_sum != computed.non_ascii_sum
-              : CallsCaseFunction(ParseIndexExpressions(schema_[index.entry_index].sql).condition);
+    if (stored.ok() && stored->key_sum != computed.key_sum && !index.needs_application) {
+      ASSIGN_OR_RETURN(index.needs_application,
+                       HasReplacedFunction(index, query, rows.get(), *stored, computed));
+    }
+    return true;
+  }
+
+  KeyHashes SumComputedKeyHashes(sqlite3_stmt* rows, bool& has_stale_column) const {
+    const int column_count = sqlite3_column_count(rows);
+    KeyHashes hashes(column_count - 1);
+    while (!has_called_placeholder_ && sqlite3_step(rows) == SQLITE_ROW) {
+      has_stale_column |= sqlite3_column_int(rows, 0) != 0;
+      for (int column = 1; column < column_count; ++column) {
+        hashes.AddValue(column - 1, GetResultValue(rows, column, /*keeps_encoding=*/true),
+                        header_.encoding);
+      }
+      hashes.FinishKey();
+    }
+    return hashes;
+  }
+
+  // Returns whether a key or the condition calls a text function, and differs in a way that no
+  // version of SQLite explains. `rows` is the statement of `query`, which has every key.
+  Result<bool> HasReplacedFunction(const ComputedIndex& index, const KeyQuery& query,
+                                   sqlite3_stmt* rows, const KeyHashes& stored,
+                                   const KeyHashes& computed) {
+    std::vector<std::string> expressions(query.keys.begin(), query.keys.end());
+    // The last column identifies the row. If it differs, the condition is the cause.
+    const bool has_same_rows = stored.columns.back().value_sum == computed.columns.back().value_sum;
+    if (!has_same_rows) {
+      std::ranges::fill(expressions, "");
+      expressions.back() = ParseIndexExpressions(schema_[index.entry_index].sql).condition;
+    }
+    const auto traits = ClassifyExpressions(schema_[index.table_entry_index].sql, expressions);
+    std::vector<size_t> suspect_columns;
+    for (size_t column = 0; column < traits.size(); ++column) {
+      const KeyHashes::Column& actual = stored.columns[column];
+      const KeyHashes::Column& expected = computed.columns[column];
+      if (!traits[column].calls_text_function || actual.value_sum == expected.value_sum) continue;
+      if (has_same_rows && actual.text_count == expected.text_count &&
+          actual.non_ascii_sum != expected.non_ascii_sum) {
+        return true;
+      }
+      if (!traits[column].has_unstable_operation) suspect_columns.push_back(column);
+    }
+    if (suspect_columns.empty()) return false;
+    // Only the text of a real number can explain these.
+    bool has_stale_column = false;
+    SetRealDigitCount(connection_.get(), kOldRealDigitCount);
+    const KeyHashes old_hashes = SumComputedKeyHashes(rows, has_stale_column);
+    SetRealDigitCount(connection_.get(), kRealDigitCount);
+    if (sqlite3_reset(rows) != SQLITE_OK) return MakeCheckError(index);
+    return std::ranges::any_of(suspect_columns, [&](size_t column) {
+      return old_hashes.columns[column].value_sum == computed.columns[column].value_sum;
+    });
+  }
+
+  // Keys with an unknown collation count as ordered.
+  bool AreRecordsOrdered(RecordReader first, RecordReader second,
+                         std::span<const KeyOrder> orders) const {
+    for (const KeyOrder& key : orders) {
+      if (!first.HasNext() || !second.HasNext()) break;
+      const std::partial_ordering order =
+          CompareValues(first.ReadNext(), second.ReadNext(), key.collation, header_.encoding);
+      if (!std::is_eq(order)) return key.is_descending ? !std::is_lt(order) : !std::is_gt(order);
     }
     return true;
   }
@@ -345,22 +382,29 @@ class IndexChecker {
     Status malformed_error(StatusCode::kCorrupt, "malformed index page");
     // Bounds the work if cells share an overflow chain.
     uint64_t remaining_bytes = uint64_t{pages_.GetPageCount()} * pages_.GetPageSize();
-    KeyHashes hashes;
+    KeyHashes hashes(query.keys.size());
     const auto add_page_keys = [&](PageNumber page_number, const Bytes& image) -> Status {
       const auto page = BtreePage::Parse(image.view(), page_number, header_.usable_size);
       if (!page) return malformed_error;
+      std::string previous_record;
       for (size_t cell_index = 0; cell_index < page->GetCellCount(); ++cell_index) {
         const std::optional<Cell> cell = page->GetCell(cell_index);
         if (!cell || cell->payload_size > remaining_bytes) return malformed_error;
         remaining_bytes -= cell->payload_size;
-        ASSIGN_OR_RETURN(const std::string record, ReadPayload(pages_, header_.usable_size, *cell));
+        ASSIGN_OR_RETURN(std::string record, ReadPayload(pages_, header_.usable_size, *cell));
         RecordReader reader(record);
+        if (cell_index > 0 &&
+            !AreRecordsOrdered(RecordReader(previous_record), reader, query.orders)) {
+          return malformed_error;
+        }
         const size_t end_column = query.first_key_index + query.keys.size();
         for (size_t column = 0; column < end_column && reader.HasNext(); ++column) {
           const Value value = reader.ReadNext();
-          if (column >= query.first_key_index) hashes.AddValue(value, header_.encoding);
+          if (column < query.first_key_index) continue;
+          hashes.AddValue(column - query.first_key_index, value, header_.encoding);
         }
         hashes.FinishKey();
+        previous_record = std::move(record);
       }
       return {};
     };
@@ -372,9 +416,8 @@ class IndexChecker {
   const DatabaseHeader header_;
   const std::vector<SchemaEntry> schema_;
   const SqliteHandle connection_;
-  const std::set<std::string> replaced_functions_;
+  HostFunctionProxy host_functions_;
   bool has_called_placeholder_ = false;
-  bool has_converted_non_ascii_ = false;
 };
 
 // An UPDATE of any ordinary column recomputes every STORED column of its row.
@@ -384,10 +427,15 @@ std::string FormatStoredColumnUpdate(const SchemaEntry& table) {
   if (ordinary == columns.end()) return "";
   return fmt::format("UPDATE OR ABORT {0} NOT INDEXED SET {1} = {1} WHERE {2};",
                      QuoteIdentifier(table.name), QuoteIdentifier(ordinary->name),
-                     FormatStaleRowCondition(columns));
+                     FormatStaleRowCondition(table.sql));
 }
 
 }  // namespace
+
+void SetRealDigitCount(sqlite3* connection, int digit_count) {
+  constexpr int kOption = 1023;  // SQLITE_DBCONFIG_FP_DIGITS. The system's headers can be older.
+  sqlite3_db_config(connection, kOption, digit_count, nullptr);
+}
 
 uint32_t ParseIndexVersion(std::string_view header) {
   const char* field = &header[kIndexVersionFieldOffset];
@@ -418,8 +466,7 @@ Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
   ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema, ReadSchema(pages, header));
   ErrorRecordingSource source(pages);
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(source));
-  IndexChecker checker(source, header, std::move(schema), std::move(connection));
-  if (host != nullptr) checker.IgnoreReplacedFunctions(host);
+  IndexChecker checker(source, header, std::move(schema), std::move(connection), host);
   std::vector<IndexMismatch> mismatched_indexes;
   for (const ComputedIndex& index : indexes) {
     const Result<IndexMismatch> result = checker.CheckIndex(index);
@@ -428,6 +475,33 @@ Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
     if (result->has_other_keys || result->has_stale_column) mismatched_indexes.push_back(*result);
   }
   return mismatched_indexes;
+}
+
+Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages) {
+  ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
+  ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(pages, header));
+  std::set<size_t> computed_entries;
+  for (const ComputedIndex& index : ListComputedIndexes(schema)) {
+    computed_entries.insert(index.entry_index);
+  }
+  ErrorRecordingSource source(pages);
+  ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(source));
+  IndexChecker checker(source, header, schema, std::move(connection), nullptr);
+  // An index follows its table in the schema.
+  std::map<std::string, size_t> table_entries;
+  for (size_t entry_index = 0; entry_index < schema.size(); ++entry_index) {
+    const SchemaEntry& entry = schema[entry_index];
+    if (entry.type == "table") table_entries[ConvertToLowerCase(entry.name)] = entry_index;
+    if (entry.type != "index" || computed_entries.contains(entry_index)) continue;
+    const auto table = table_entries.find(ConvertToLowerCase(entry.table_name));
+    if (table == table_entries.end()) continue;
+    IndexMismatch index =
+        checker.CheckOrdinaryIndex({entry.name, entry.root_page, entry_index, table->second,
+                                    !ParseIndexExpressions(entry.sql).condition.empty()});
+    RETURN_IF_ERROR(source.GetReadStatus());
+    if (index.has_other_keys) return std::optional(std::move(index));
+  }
+  return std::nullopt;
 }
 
 Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages,

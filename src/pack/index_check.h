@@ -2,12 +2,19 @@
 
 // Compares computed indexes with what this process's SQLite computes, and rebuilds them.
 
+#include <optional>
+
 #include "btree/computed_index.h"
 #include "util/sqlite_api.h"
 
 namespace coldpage {
 
-// Returns the SQLite version number that every computed index is known to agree with, or zero. The
+// Sets how many digits `connection` gives a real number as text. No effect before SQLite 3.52.
+inline constexpr int kOldRealDigitCount = 15;
+inline constexpr int kRealDigitCount = 17;
+void SetRealDigitCount(sqlite3* connection, int digit_count);
+
+// Returns the ComputeIndexVersion that every computed index is known to agree with, or zero. The
 // field is valid for one change counter, so a commit by a build that ignores it resets it to zero.
 uint32_t ParseIndexVersion(std::string_view header);
 // Returns the bytes at kIndexVersionFieldOffset that state `version_number` for `header`.
@@ -23,11 +30,15 @@ struct IndexMismatch : ComputedIndex {
 };
 
 // Returns the members of `indexes` that differ from their tables. It skips the keys and conditions
-// that need a function or collation that this SQLite lacks, or a built-in function that only `host`
-// has replaced. `host` can be null. Scans each index and its table.
+// that need a function or collation that this SQLite lacks, and calls the built-in functions that
+// `host` has replaced there. `host` can be null. Scans each index and its table.
 Result<std::vector<IndexMismatch>> ListMismatchedIndexes(PageSource& pages,
                                                          std::span<const ComputedIndex> indexes,
                                                          sqlite3* host = nullptr);
+
+// Returns the first index that is not computed, and differs from its table or has keys out of order
+// in a page. It skips those that cannot be checked. Scans each index and its table.
+Result<std::optional<IndexMismatch>> FindMismatchedOrdinaryIndex(PageSource& pages);
 
 // Describes an index with `needs_application`, and the remedy.
 std::string DescribeApplicationIndex(const ComputedIndex& index);

@@ -1,8 +1,11 @@
 #include "pack/index_import.h"
 
+#include <set>
+
 #include "btree/page_source_connection.h"
 #include "pack/full_text_import.h"
 #include "pack/index_check.h"
+#include "pack/replaced_functions.h"
 #include "pack/sqlite_file.h"
 #include "sql/cpu_limit.h"
 
@@ -87,28 +90,65 @@ Status RepairFileIndexes(std::unique_ptr<PageSource>& pages,
   return {};
 }
 
+// FTS4 compares its index with external content, although an application can index only some rows.
+std::set<std::string> ListHarmlessCheckMessages(PageSource& pages) {
+  const Result<DatabaseHeader> header = ReadDatabaseHeader(pages);
+  if (!header.ok()) return {};
+  const Result<std::vector<SchemaEntry>> schema = ReadSchema(pages, *header);
+  if (!schema.ok()) return {};
+  std::set<std::string> messages;
+  for (const SchemaEntry& entry : *schema) {
+    if (!HasExternalContent(entry)) continue;
+    messages.insert("malformed inverted index for FTS4 table main." + entry.name);
+    messages.insert(
+        fmt::format("unable to validate the inverted index for FTS4 table main.{}: SQL logic error",
+                    entry.name));
+  }
+  return messages;
+}
+
+// Returns the first message of PRAGMA quick_check that shows damage.
+Result<std::optional<std::string>> RunQuickCheck(PageSource& pages) {
+  const std::set<std::string> harmless_messages = ListHarmlessCheckMessages(pages);
+  ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(pages));
+  sqlite3_stmt* statement = nullptr;
+  int code = sqlite3_prepare_v2(connection.get(), "PRAGMA quick_check", -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  if (code != SQLITE_OK) return std::nullopt;  // ListSchemaProblems names the cause.
+  while ((code = sqlite3_step(statement) & 0xff) == SQLITE_ROW) {
+    const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, 0));
+    std::string message = text == nullptr ? "ok" : text;
+    if (message != "ok" && !harmless_messages.contains(message)) {
+      return std::optional(std::move(message));
+    }
+  }
+  if (code != SQLITE_CORRUPT) return std::nullopt;
+  return std::optional<std::string>(sqlite3_errmsg(connection.get()));
+}
+
+std::string DescribeMismatchedOrdinaryIndex(const IndexMismatch& index) {
+  return fmt::format(
+      "{}the file is damaged, and was stored unchanged; index {:?} differs from its table, so "
+      "queries on nodes can miss rows until REINDEX rebuilds it",
+      index.needs_application ? "the application has replaced a built-in function, or " : "",
+      index.name);
+}
+
 }  // namespace
 
 std::optional<std::string> FindFileDamage(PageSource& pages) {
   constexpr size_t kMaxMessageLength = 200;
   std::optional<std::string> damage;
   const Status status = RunWithIndexCpuLimit(pages, [&]() -> Status {
-    ASSIGN_OR_RETURN(const SqliteHandle connection, OpenPageSourceConnection(pages));
-    sqlite3_stmt* statement = nullptr;
-    int code =
-        sqlite3_prepare_v2(connection.get(), "PRAGMA quick_check(1)", -1, &statement, nullptr);
-    const StatementHandle handle(statement);
-    if (code != SQLITE_OK) return {};  // ListSchemaProblems names the cause.
-    code = sqlite3_step(statement) & 0xff;
-    const char* text = code == SQLITE_ROW
-                           ? reinterpret_cast<const char*>(sqlite3_column_text(statement, 0))
-                           : sqlite3_errmsg(connection.get());
-    if ((code == SQLITE_ROW || code == SQLITE_CORRUPT) && text != nullptr &&
-        std::string_view(text) != "ok") {
+    ASSIGN_OR_RETURN(const std::optional<std::string> message, RunQuickCheck(pages));
+    if (message) {
       damage =
           fmt::format("the file is damaged, and was stored unchanged; PRAGMA quick_check says {:?}",
-                      std::string_view(text).substr(0, kMaxMessageLength));
+                      message->substr(0, kMaxMessageLength));
+      return {};
     }
+    ASSIGN_OR_RETURN(const std::optional<IndexMismatch> index, FindMismatchedOrdinaryIndex(pages));
+    if (index) damage = DescribeMismatchedOrdinaryIndex(*index);
     return {};
   });
   return status.ok() ? damage : std::nullopt;
@@ -130,8 +170,11 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
     RETURN_IF_ERROR(RunWithIndexCpuLimit(
         *pages, [&] { return RepairFileIndexes(pages, mismatched_indexes, warnings); }));
   }
+  ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(*pages));
+  ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection.get()));
+  connection.reset();
   return std::make_unique<IndexVersionSource>(std::move(pages),
-                                              kept_count == 0 ? sqlite3_libversion_number() : 0);
+                                              kept_count == 0 ? version_number : 0);
 }
 
 }  // namespace coldpage

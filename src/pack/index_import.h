@@ -17,7 +17,8 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency = 1);
 
-// Returns a warning if PRAGMA quick_check can run and finds damage. Reads the whole file.
+// Returns a warning if PRAGMA quick_check can run and finds damage, or if an ordinary index differs
+// from its table. Reads the whole file, and each table again for each of its indexes.
 std::optional<std::string> FindFileDamage(PageSource& pages);
 
 }  // namespace coldpage

@@ -3,6 +3,7 @@
 #include "btree/page_source_connection.h"
 #include "btree/sqlite_coding.h"
 #include "pack/index_check.h"
+#include "pack/replaced_functions.h"
 #include "sql/analysis.h"
 #include "sql/tokenizer.h"
 #include "vfs/index_overlay.h"
@@ -38,8 +39,6 @@ class SessionPageSource final : public PageSource {
   const IndexGuard::ProgressCheck check_progress_;
   const std::unique_ptr<PageSource> pages_;
 };
-
-uint32_t GetOwnSqliteVersion() { return sqlite3_libversion_number(); }
 
 // Returns an empty token during a backup.
 SqlToken GetRunningKeyword(sqlite3* connection) {
@@ -164,6 +163,15 @@ Status IndexGuard::SelectVersion(const DatabaseVersion& version) {
   return {};
 }
 
+// A host can replace a function at any time between two statements.
+Status IndexGuard::UpdateOwnVersion(Session& session, sqlite3* connection) {
+  if (indexes_.empty() || GetHost(connection) == nullptr) return {};
+  const std::unique_ptr<PageSource> pages = CreatePageSource(session.GetVersion().snapshot, {});
+  ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection));
+  if (std::exchange(own_version_, version_number) != version_number) mismatches_.reset();
+  return {};
+}
+
 void IndexGuard::DiscardCachedState() {
   state_id_.reset();
   schema_cookie_.reset();
@@ -171,7 +179,7 @@ void IndexGuard::DiscardCachedState() {
 }
 
 bool IndexGuard::IsVerified() const {
-  return indexes_.empty() || index_version_ == GetOwnSqliteVersion() ||
+  return indexes_.empty() || index_version_ == own_version_ ||
          (mismatches_ && mismatches_->empty());
 }
 
@@ -188,8 +196,7 @@ Result<std::vector<IndexMismatch>> IndexGuard::ListMismatches(Session& session, 
     std::vector<ComputedIndex> indexes;
     for (const auto& [root_page, index] : indexes_) indexes.push_back(index);
     SessionPageSource pages(session, check_progress);
-    ASSIGN_OR_RETURN(mismatches_,
-                     ListMismatchedIndexes(pages, indexes, has_repairs_ ? nullptr : connection));
+    ASSIGN_OR_RETURN(mismatches_, ListMismatchedIndexes(pages, indexes, GetHost(connection)));
   }
   return *mismatches_;
 }
@@ -226,9 +233,11 @@ Status IndexGuard::MakeMismatchError(const IndexMismatch& index) const {
 
 Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t offset) {
   RETURN_IF_ERROR(SelectVersion(session.GetVersion()));
-  if (IsVerified()) return {};
+  if (indexes_.empty()) return {};
   const auto page_number = static_cast<PageNumber>(offset / session.GetPageSize() + 1);
   if (!indexes_.contains(page_number)) return {};
+  RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
+  if (IsVerified()) return {};
   has_opened_index_ = true;
   // These use no entry. Inside a transaction, a rollback would leave the old root page cached.
   if (sqlite3_get_autocommit(connection) != 0 &&
@@ -246,7 +255,7 @@ Status IndexGuard::CheckRead(Session& session, sqlite3* connection, uint64_t off
 
 Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* connection,
                                                 bool has_schema_changed) {
-  if (IsVerified()) return GetOwnSqliteVersion();
+  if (IsVerified()) return own_version_;
   const auto has_index = [&](bool ComputedIndex::*property) {
     return std::ranges::any_of(indexes_, [&](const auto& entry) { return entry.second.*property; });
   };
@@ -254,7 +263,7 @@ Result<uint32_t> IndexGuard::ChooseIndexVersion(Session& session, sqlite3* conne
   // index.
   if (has_index(&ComputedIndex::uses_stored_column) && !has_unchecked_page_) {
     ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection));
-    if (mismatches.empty()) return GetOwnSqliteVersion();
+    if (mismatches.empty()) return own_version_;
     const auto index = std::ranges::find_if(mismatches, &ComputedIndex::uses_stored_column);
     if (index != mismatches.end()) {
       const bool can_repair = has_repairs_ && repair_error_.ok() && !index->needs_application;
@@ -284,7 +293,11 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
   }
   uint32_t version_number = 0;
   if (needs_version) {
+    RETURN_IF_ERROR(UpdateOwnVersion(session, connection));
     ASSIGN_OR_RETURN(version_number, ChooseIndexVersion(session, connection, has_schema_changed));
+    if (has_schema_changed && version_number == own_version_) {
+      ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
+    }
     if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_))
       version_number = 0;
   }
@@ -325,7 +338,7 @@ Status IndexGuard::RepairIndexes(Session& session, sqlite3* connection, bool upd
                                  const ProgressCheck& check_progress) {
   constexpr size_t kUserVersionOffset = 60;
   ASSIGN_OR_RETURN(const auto mismatches, ListMismatches(session, connection, check_progress));
-  if (indexes_.empty() || index_version_ == GetOwnSqliteVersion()) return {};
+  if (indexes_.empty() || index_version_ == own_version_) return {};
   ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, updates_rows));
   if (repairs.empty() && !mismatches.empty()) return {};
   mismatches_.emplace();

@@ -76,12 +76,16 @@ class IndexGuard {
 
  private:
   Status SelectVersion(const DatabaseVersion& version);
+  Status UpdateOwnVersion(Session& session, sqlite3* connection);
+  // Nodes and the CLI have the same functions on every connection.
+  sqlite3* GetHost(sqlite3* connection) const { return has_repairs_ ? nullptr : connection; }
   Status MakeMismatchError(const IndexMismatch& index) const;
   Result<uint32_t> ChooseIndexVersion(Session& session, sqlite3* connection,
                                       bool has_schema_changed);
 
   std::optional<uint64_t> state_id_;
   uint32_t index_version_ = 0;
+  uint32_t own_version_ = sqlite3_libversion_number();  // The result of ComputeIndexVersion.
   std::optional<std::vector<IndexMismatch>> mismatches_;
   bool has_repairs_ = false;
   Status repair_error_;

@@ -77,6 +77,14 @@ def test_import_keeps_index_of_other_replaced_function(deployment: Deployment) -
         CREATE TABLE t(name); CREATE INDEX i ON t(trim(name)); INSERT INTO t VALUES ('a\t')""")
 
 
+def test_replaced_function_in_ordinary_index(deployment: Deployment) -> None:
+    import_with_replaced_functions(deployment, """
+        CREATE TABLE t(name TEXT); CREATE INDEX i ON t(lower(name)); INSERT INTO t VALUES ('É')""")
+    result = deployment.try_command(
+        "sql", "acme", "SELECT count(*) FROM t WHERE lower(name) = lower('É')")
+    assert result.stdout == "1\n" or "REINDEX" in result.stderr
+
+
 @pytest.mark.parametrize("kind", FULL_TEXT_SCRIPTS)
 def test_full_text_reals_in_own_content(deployment: Deployment, kind: str) -> None:
     deployment.import_database("acme", FULL_TEXT_SCRIPTS[kind])

@@ -1,0 +1,98 @@
+"""Indexes on a built-in function that the application has replaced."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from support.deployment import Deployment
+
+needs_old_sqlite = pytest.mark.skipif(
+    sqlite3.sqlite_version_info >= (3, 44),
+    reason="needs a Python whose SQLite rounds 2.675 to 2.68, as 3.40.1 does")
+
+HOST_PROLOGUE = """
+def register_functions(connection):
+    connection.create_function("round", 1, round, deterministic=True)
+    connection.create_function("lower", 1, str.lower, deterministic=True)
+    return connection
+"""
+
+
+@pytest.mark.parametrize("definition", [
+    "(trim(name) || round(price, 2))", "(length(name), round(price, 2))", "(trimmed)",
+    "(price) WHERE name LIKE 'é%'", "(price) WHERE lower(document ->> 'city') = 'évry'"])
+def test_import_keeps_index_of_text_function(deployment: Deployment, definition: str) -> None:
+    path = deployment.work_directory / "source.db"
+    with closing(sqlite3.connect(path)) as source:
+        source.create_function("trim", 1, str.strip, deterministic=True)
+        source.create_function("lower", 1, str.lower, deterministic=True)
+        source.create_function("length", 1, lambda text: len(text.encode()), deterministic=True)
+        source.create_function("like", 2, lambda pattern, text: text.lower()[0] == pattern[0],
+                               deterministic=True)
+        source.executescript(f"""CREATE TABLE t(name, price, document, trimmed AS (trim(name)));
+            CREATE INDEX i ON t{definition};
+            INSERT INTO t VALUES ('Été\t', 2.675, json_object('city', 'Évry'))""")
+    warnings = deployment.run_command("import", path, "acme").stderr
+    assert "function or collation of the application" in warnings and "rebuilt" not in warnings
+
+
+@needs_old_sqlite
+@pytest.mark.parametrize("definition", [
+    "(name) WHERE lower(name) = 'café' AND round(price, 2) >= 2.68",
+    "(name) WHERE upper(name || total) LIKE '%.3'", "(length(total))",
+    "(lower(name) || strftime('%F', 0, 'unixepoch'))",
+    "(iif(round(price, 2) >= 2.68, 'élevé', 'bas'))"])
+def test_import_rebuilds_version_difference(deployment: Deployment, definition: str) -> None:
+    path = deployment.create_file("source.db", f"""
+        CREATE TABLE t(name TEXT, price, total); CREATE INDEX i ON t{definition};
+        INSERT INTO t VALUES ('Café', 2.675, 0.1 + 0.2)""")
+    assert "rebuilt index" in deployment.run_command("import", path, "acme").stderr
+    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.parametrize("has_bundled_sqlite", [False, True])
+@pytest.mark.parametrize("writer", ["import", "command"])
+def test_host_checks_index_with_its_function(deployment: Deployment, has_bundled_sqlite: bool,
+                                             writer: str) -> None:
+    """Python rounds 2.5 to 2, and SQLite to 3."""
+    if has_bundled_sqlite:
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    script = "CREATE TABLE t(a); CREATE INDEX i ON t(round(a)); INSERT INTO t VALUES (2.5)"
+    if writer == "import":
+        path = deployment.work_directory / "source.db"
+        deployment.run_python(HOST_PROLOGUE + f"register_functions(sqlite3.connect('{path}'))"
+                                              f".executescript({script!r})")
+        deployment.run_command("import", path, "acme")
+    else:
+        deployment.create_database("acme", script)
+    output = deployment.run_python(HOST_PROLOGUE + """
+connection = register_functions(connect("acme"))
+for _ in range(2):
+    try:
+        print(connection.execute("SELECT a FROM t WHERE round(a) = 2").fetchall())
+    except sqlite3.Error:
+        print("REINDEX" in get_last_error())
+        connection.execute("REINDEX i")""").stdout
+    assert output == "True\n[(2.5,)]\n"
+
+
+@pytest.mark.parametrize("script", [
+    "CREATE INDEX i ON t(round(a)); INSERT INTO t VALUES (2.5)",
+    "INSERT INTO t VALUES (2.5); CREATE INDEX i ON t(round(a))"])
+def test_command_checks_index_of_host_with_same_sqlite(deployment: Deployment, script: str) -> None:
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    deployment.create_database("acme", "CREATE TABLE t(a)")
+    deployment.run_python(
+        f"{HOST_PROLOGUE}register_functions(connect('acme')).executescript({script!r})")
+    assert deployment.run_sql("acme", "SELECT a FROM t WHERE round(a) = 3") == "2.5"
+
+
+def test_host_does_not_check_its_own_index(deployment: Deployment) -> None:
+    assert deployment.run_python(HOST_PROLOGUE + """
+register_functions(connect("acme")).executescript(
+    "CREATE TABLE t(a); CREATE INDEX i ON t(lower(a)); INSERT INTO t VALUES ('É'), ('B')")
+connection = connect("acme")
+connection.create_function("lower", 1, print, deterministic=True)
+print(connection.execute("SELECT rowid FROM t WHERE lower(a) = 'é'").fetchall())
+""").stdout == "[(1,)]\n"
