@@ -1,4 +1,4 @@
-# An older SQLite misreads the indexes of an exported file (open)
+# An older SQLite misreads the indexes of an exported file (partly open)
 
 Found by a model testing an application. Report: `application/export_breaks_original_sqlite`.
 
@@ -7,11 +7,29 @@ Found by a model testing an application. Report: `application/export_breaks_orig
 
 **Cause.** Both are differences between versions of SQLite ([sqlite-versions.md](sqlite-versions.md)).
 
-**Why there is no fix.** No entry of that index is right for both versions, and an export neither knows
-nor has the reader's. Optimizing each FTS5 index would remove the other half, but an export must equal its
-database: the round trip is promised to be byte-identical, and a repeated `export --all` compares pages.
+**Fix for FTS5.** The CLI, the admin API and the C API scan the file before they publish it, and run `optimize` on
+each affected table. The stored database does not change. An unchanged import stays byte-identical: its own
+SQLite wrote those entries. A repeated `export --all` compares a differing file with a second export.
 
-**Mitigation.** The CLI names both kinds of index when it exports, with the statement that prepares them.
-That costs a scan of each FTS5 index with several segments.
+**Cost.** A scan of each FTS5 index with several segments. An affected one is rewritten through temporary space,
+and can leave free pages in the file.
 
-**Test.** `test_export_breaks_original_sqlite`, expected to fail; `test_export_names_version_dependent_indexes`.
+**Attempt for computed indexes.** `SQLITE_DBCONFIG_FP_DIGITS` is the only setting for these differences. The
+programs ran with 15 digits on every connection, set by a loaded extension. Results that differ from 3.40.1's:
+
+| Expression | Inputs | 3.54.1 | With 15 digits |
+|---|---|---|---|
+| A real number as text | 100,000 random reals | 98,633 | 2 |
+| `json_array(x)` | The same | 98,633 | 98,633 |
+| `CAST(text AS REAL)` | The same | 6 | 6 |
+| `round(x, 2)`, and likewise `printf('%.2f', x)` | 100,000 with three decimals | 4,782 | 4,782 |
+| `datetime(x)` | 5,952 boundary times | 1,560 | 1,560 |
+
+The test still failed, and a query missed a row in an index on `a || ''` that 68d8f78 had written.
+
+**Why no export is right.** An index has one entry for each row. 3.40.1 looks for 2.68 and 3.54.1 for 2.67, and an
+export neither knows nor has its reader's library. Omitting the index would change the schema and lose `UNIQUE`.
+The CLI warns, and names `REINDEX`.
+
+**Tests.** `test_export_breaks_original_sqlite[full_text]`, `test_exported_full_text.py` and
+`test_export_names_version_dependent_indexes`. The case `[expression]` is expected to fail.

@@ -21,7 +21,11 @@ space. A deferred transaction that reads, and sends the first write in a later r
 `SQLITE_BUSY` once.
 
 **Remaining.** A write must store keys that its own SQLite finds, and a23bdae checks no index. So a
-database that the new release has written needs `REINDEX` after a rollback.
+database that the new release has written needs `REINDEX` after a rollback
+(`test_rollback_after_write_misses_indexed_rows`, expected to fail). The test also failed with the programs linked
+to 3.54.0. Of 700,000 conversions of numbers, 3.53.4 and 3.54.1 differed in none, and `datetime` only for hour 24.
+No setting selects that. An own `time` with the old result would make 68d8f78 miss the row instead: the two
+releases search for different keys, and an index has one.
 
 **Tests.** `test_query_rewrites_stored_column`, `test_rollback_misses_indexed_rows`,
 `test_command_reads_mismatched_index_without_commit`,

@@ -6,7 +6,7 @@ Found by a model that read SQLite's change log. Reproduced on a node and in the 
 deletes the conflicting row, stored the next row out of rowid order.
 
 **Cause.** SQLite reuses the result of an earlier seek. Its check-in 22f08258b6 fixes that in 3.55.0, of
-which conda-forge has no build.
+which conda-forge had no build on 2027-01-08. Its 3.54.0 corrupts the table too, in the same test.
 
 **Fix.** Each commit checks the rowid order in its changed table pages, and between changed parents and
 children. If a table owns an unordered page, the commit is refused.

@@ -10,6 +10,7 @@
 #include "db/memory_pool.h"
 #include "db/recovery.h"
 #include "pack/scratch_directory.h"
+#include "vfs/fts5_export.h"
 
 namespace coldpage {
 namespace {
@@ -106,6 +107,7 @@ Status RunExport(const CommandLine& command_line, TransferArguments& arguments) 
                                           arguments.options.version_selector, stdout));
     ProgressBar progress("export", ProgressBar::Unit::kBytes);
     arguments.options.report_progress = progress.GetCallback();
+    arguments.options.modify_file = Fts5ExportOptimizer();
     RETURN_IF_ERROR(
         ExportDatabase(engine, arguments.database_name, arguments.path, arguments.options));
     PrintExportWarnings(arguments.database_name, arguments.path);

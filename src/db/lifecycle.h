@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "db/engine.h"
+#include "util/file_descriptor.h"
 
 namespace coldpage {
 
@@ -54,6 +55,8 @@ struct TransferOptions {
   // Optional. An export passes it each page that it writes, from several tasks at once. An error
   // ends the export.
   std::function<Status(uint64_t offset, std::string_view page)> observe_write;
+  // Optional. See ExportOptions. An export of an unchanged import does not call it.
+  std::function<Status(const FileDescriptor&, uint32_t page_size, uint64_t file_size)> modify_file;
 };
 
 Status ImportDatabase(Engine& engine, const std::string& file_path,

@@ -10,6 +10,7 @@
 #include "db/transfer.h"
 
 #include "db/cleanup_markers.h"
+#include "db/page_checksums.h"
 #include "db/references.h"
 #include "db/replay_memory.h"
 #include "format/keys.h"
@@ -261,9 +262,13 @@ Status ExportDatabase(Engine& engine, const std::string& database_name,
                    context.bulk_memory.ReserveWithLowPriority(
                        uint64_t{snapshot->GetPageCount()} * snapshot->GetPageSize(),
                        context.options.transfer_concurrency));
-  return ExportSnapshot(engine.GetRuntime(), snapshot, file_path,
-                        {options.should_overwrite, memory.concurrency, options.report_progress,
-                         options.observe_write});
+  const ManifestPointer stored = database->GetReader().GetTracker().GetLatest();
+  const bool is_unchanged_import =
+      options.version_selector.empty() && stored && IsUnchangedSinceImport(stored->manifest);
+  return ExportSnapshot(
+      engine.GetRuntime(), snapshot, file_path,
+      {options.should_overwrite, memory.concurrency, options.report_progress, options.observe_write,
+       is_unchanged_import ? nullptr : options.modify_file});
 }
 
 }  // namespace coldpage

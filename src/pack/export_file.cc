@@ -233,14 +233,18 @@ Status ExportToResolvedPath(Runtime& runtime, const std::shared_ptr<Snapshot>& s
       path.parent_path() / fmt::format(".coldpage-export-{:016x}", runtime.GenerateRandom());
   // An unnamed file disappears if the process is killed. Network file systems have none.
   FileDescriptor file(
-      open(path.parent_path().c_str(), O_WRONLY | O_TMPFILE | O_CLOEXEC, replaced.mode));
+      open(path.parent_path().c_str(), O_RDWR | O_TMPFILE | O_CLOEXEC, replaced.mode));
   const bool is_unnamed = file.IsOpen();
   if (!is_unnamed) {
     file = FileDescriptor(
-        open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, replaced.mode));
+        open(temporary_path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, replaced.mode));
   }
   if (!file.IsOpen()) return MakeErrnoError("create file");
   Status status = PageWriter(snapshot, file, options).WritePages(runtime);
+  if (status.ok() && options.modify_file) {
+    const uint32_t page_size = snapshot->GetPageSize();
+    status = options.modify_file(file, page_size, uint64_t{page_size} * snapshot->GetPageCount());
+  }
   if (status.ok()) status = CopyOwnerAndMode(replaced, file);
   if (status.ok() && fsync(file.get()) != 0) status = MakeErrnoError("sync file");
   if (status.ok() && is_unnamed) status = LinkFile(file, temporary_path);

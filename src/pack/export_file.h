@@ -4,6 +4,7 @@
 #include <string>
 
 #include "snapshot/snapshot.h"
+#include "util/file_descriptor.h"
 
 namespace coldpage {
 
@@ -14,6 +15,8 @@ struct ExportOptions {
   // Optional. Receives each page that is written, from several tasks at once. An error ends the
   // export.
   std::function<Status(uint64_t offset, std::string_view page)> observe_write;
+  // Optional. Can change the complete file before it appears at its path.
+  std::function<Status(const FileDescriptor&, uint32_t page_size, uint64_t file_size)> modify_file;
 };
 
 // Writes `snapshot` to an ordinary SQLite file, which appears at `path` complete or not at all.

@@ -377,7 +377,10 @@ def test_copy_keeps_fts5_refusal(programs: Programs, tmp_path: Path, method: str
         run_in_host(programs, "CREATE TABLE other(a)")
     if method == "export":
         path = tmp_path / "exported.db"
-        programs.run_command("export", "source", path)
+        # An export optimizes the table, unless the database is an unchanged import.
+        programs.run_python(f"connect('source').backup(sqlite3.connect('{tmp_path}/source.db'))")
+        programs.run_command("import", tmp_path / "source.db", "imported")
+        programs.run_command("export", "imported", path)
         with closing(sqlite3.connect(path)) as connection:
             connection.executescript("INSERT INTO other VALUES (1); VACUUM")
         programs.run_command("import", path, "tenant")
@@ -422,7 +425,9 @@ def test_host_writes_fts5_table_of_its_own_file(programs: Programs, tmp_path: Pa
 
 
 def test_export_names_version_dependent_indexes(programs: Programs, tmp_path: Path) -> None:
-    programs.create_database("tenant", make_unflagged_replacement_sql() + EXPRESSION_SCHEMA)
+    path = create_sqlite_file(tmp_path / "source.db",
+                              make_unflagged_replacement_sql() + EXPRESSION_SCHEMA)
+    programs.run_command("import", path, "tenant")
     programs.create_database("plain", "CREATE VIRTUAL TABLE notes USING fts5(body)")
     warnings = programs.run_command("export", "--all", tmp_path / "exported").stderr
     assert 'index "i"' in warnings and 'FTS5 table "notes"' in warnings and "plain" not in warnings

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import sqlite3
 from pathlib import Path
 
@@ -105,6 +106,21 @@ def test_upgrade_changes_nested_json(deployment: Deployment) -> None:
     assert client.execute(f"SELECT {document} FROM notes") == [('{"tags":["urgent"]}',)]
     assert client.execute("SELECT document ->> '$.tags[0]' FROM documents") == [("urgent",)]
     assert client.execute("SELECT document FROM audit_log") == [('{"tags":["urgent"]}',)]
+
+
+def test_manual_query_lists_nested_json(deployment: Deployment) -> None:
+    deployment.create_database("acme", """CREATE TABLE t(a);
+        CREATE VIEW plain AS SELECT (SELECT '[[1]]' -> 0) AS tags;
+        CREATE VIEW v1 AS SELECT json_object('tags', (SELECT json_array(1)));
+        CREATE VIEW v2 AS SELECT json_array((VALUES (json_array(1))));
+        CREATE VIEW v3 AS SELECT (SELECT json_array(1)) AS j WHERE json_array(j) = '[[1]]';
+        CREATE VIEW v4 AS SELECT JSON_OBJECT ('tags', tags) FROM plain;
+        CREATE TRIGGER g AFTER DELETE ON t BEGIN
+          INSERT INTO t VALUES (json_quote((SELECT json('[1]')))); END""")
+    manual = (Path(__file__).parents[2] / "docs" / "sqlite.md").read_text()
+    [sql] = re.findall('coldpage sql --all "(.*json.*)"', manual)
+    assert deployment.run_command("sql", "--all", sql).stdout.split() == [
+        *(f"acme|view|v{number}" for number in range(1, 5)), "acme|trigger|g"]
 
 
 @needs_old_sqlite

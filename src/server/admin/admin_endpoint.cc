@@ -1,5 +1,6 @@
 #include "server/admin/admin_endpoint.h"
 
+#include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -16,6 +17,7 @@
 #include "util/cancellation.h"
 #include "util/checksum.h"
 #include "util/thread_cpu_time.h"
+#include "vfs/fts5_export.h"
 
 namespace coldpage {
 
@@ -271,6 +273,13 @@ Status AdminEndpoint::ExportFile(HttpExchange& exchange, const std::string& data
     written_checksum += SumBlockChecksums(offset, page);
     return directory.ReserveBytes(page.size());
   };
+  const auto observe_change = [&](uint64_t offset, std::string_view old_page,
+                                  std::string_view page) {
+    written_checksum += SumBlockChecksums(offset, page) - SumBlockChecksums(offset, old_page);
+    return directory.ReserveBytes(old_page.empty() ? page.size() : 0);
+  };
+  export_options.modify_file = Fts5ExportOptimizer{
+      std::filesystem::path(directory.GetFilePath()).parent_path(), observe_change};
   RETURN_IF_ERROR(ExportDatabase(engine_, database_name, directory.GetFilePath(), export_options));
   return exchange.StreamResponse(
       "application/vnd.sqlite3",

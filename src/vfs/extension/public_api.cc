@@ -8,6 +8,7 @@
 #include "util/thread_instance.h"
 #include "version/build_version.h"
 #include "vfs/extension/engine_registry.h"
+#include "vfs/fts5_export.h"
 #include "vfs/last_error.h"
 // After sqlite3ext.h, which turns the inline function of this header off.
 #include "coldpage/coldpage.h"
@@ -140,8 +141,9 @@ COLDPAGE_API int coldpage_export(const char* store_url, const char* database_nam
       return MakeError(StatusCode::kBusy, "this process has {} open; close it before the export",
                        file_path);
     }
-    return ExportDatabase(engine, ToString(database_name), ToString(file_path),
-                          MakeTransferOptions(flags));
+    TransferOptions options = MakeTransferOptions(flags);
+    options.modify_file = Fts5ExportOptimizer();
+    return ExportDatabase(engine, ToString(database_name), ToString(file_path), options);
   });
 }
 
