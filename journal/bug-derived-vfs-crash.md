@@ -1,6 +1,6 @@
 # A VFS that derives from ours crashed the host
 
-Found by models testing the extension (`extension/crash_as_default_vfs`) and its clients.
+Found by models testing the extension (`extension/crash_as_default_vfs`) and its clients (`wrapping_vfs_crashes`).
 
 - As the default VFS, ours was copied by the planner's. Our methods cast that copy to a larger structure, and
   `date('now')` crashed. They now find their state through `pAppData`, which a copy keeps.

@@ -10,10 +10,10 @@ meanwhile.
 **Fix:** Loading the extension initializes OpenSSL with `OPENSSL_INIT_NO_ATEXIT`. It also registers an exit handler that
 waits up to 1 s for stores that are being constructed, for hosts that have initialized OpenSSL earlier.
 
-**Rejected alternatives:** Refusing opens after that handler would break programs whose first open is in an exit
-handler. So if the host initialized OpenSSL first, an open that begins after the handler can still race with OpenSSL's
-cleanup.
+After that handler, only the exiting thread can open a new store, since another thread would race with OpenSSL's cleanup.
+
+**Rejected alternatives:** Refusing that thread too would break programs whose first open is in an exit handler.
 
 **Cost:** OpenSSL is initialized even for the embedded store, and its memory is not freed at exit.
 
-**Tests:** `test_exit_during_first_open` in tests/regressions.
+**Tests:** `test_exit_during_first_open` and `test_first_open_during_exit` in tests/regressions.

@@ -13,4 +13,7 @@ and the exit handler closes that store's connections.
 
 **Cost:** None.
 
+**Remaining:** The 5 s of silence count from the third unanswered small request. After a 3 MB commit and with no PUT answered,
+close and exit took 7.6 to 9.1 s in four runs (68d8f78: 23 to 65 s). A model once measured 14.5 s.
+
 **Tests:** `test_exit_waits_for_store` in tests/regressions.

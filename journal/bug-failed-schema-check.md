@@ -16,9 +16,14 @@ Rejected by argument: `SQLITE_IOERR_NOMEM`, which that check does report, but as
 
 **Cost.** Such a statement tries the store twice.
 
-**Not covered.** A lock that fails with `SQLITE_BUSY`, and a prepare while a statement runs on another attached database.
+**Not covered.** Beside an open cursor on another database, SQLite would keep the transaction of a schema load, so no
+substitute version is safe (`test_deleted_attachment_reports_cached_schema_beside_cursor`, expected to fail). `SQLITE_BUSY`
+needs no handling: only a writer's lock returns it, and this check takes a reader's.
 
 **Tests.** `test_failed_schema_check_reports_lock_error` and `test_backup_fails_after_source_is_deleted` in `tests/regressions/`.
 
 A model testing this fix found `deleted_attachment_blocks_main`: an attached database without a schema made the main one
-unusable. Attached databases are now exempt, and keep the outdated error. The test of that name shows it.
+unusable. Exempting attached databases left them with the outdated error. Now, once the error is reported, the schema is
+loaded from the version that the connection last read, which every statement on it verifies
+(`test_deleted_attachment_reports_cached_schema`). Cost: an attached database keeps that version's metadata in memory,
+and while it is unreadable, an unknown name in any database gets its error.

@@ -32,5 +32,7 @@ connection (`tests/extension/test_read_errors.py`).
 
 `sqlite3_serialize` fills an unreadable page with zeros (`extension/serialize_returns_zero_pages`), and can fail only
 in its `PRAGMA "main".page_count`. The lock of a statement with exactly that text now reads all pages first, which
-costs memory for a second image. Not fixed: inside a transaction or beside an open cursor, SQLite takes no lock. The
-VFS then sees only the pragma's name, and would have to fetch the database for every `PRAGMA page_count`.
+costs memory for a second image. Inside a transaction or beside an open cursor, SQLite takes no lock, and the
+VFS sees only the pragma's name. It reads the pages then if `sqlite3_serialize` is on the call stack
+(`test_serialize_in_transaction_reports_failed_read`). That worked in Python with SQLite 3.40.1 and 3.54.1, and in
+better-sqlite3. GCC did not inline the function with `-O3 -flto`. A host that does, or lacks unwind tables, still gets zeros there.

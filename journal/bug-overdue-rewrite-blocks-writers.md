@@ -9,14 +9,22 @@ failed.
 **Cause:** The fix of [starved rewrites](bug-extension-compaction-starves.md) held the machine's writer lock with no
 deadline, and again after every takeover.
 
-**Fix:** The wait ends after a third of the connection's busy timeout. The rewrite holds a second machine lock until it
+**Fix:** The wait ends after the connection's busy timeout. The rewrite holds a second machine lock until it
 ends, and no other commit waits meanwhile, so the waits of queued writers do not add up.
 
 **Rejected alternatives:** A fixed deadline would starve compactions that a longer busy timeout permits. Running only a
 flush does not suffice, because it would queue behind the background compaction.
 
-**Cost:** A compaction that outlasts the wait is still discarded by the next process's commit. It needs a longer busy
-timeout or a pause in the writes; until then the log can grow to its limit. A writer with a much shorter timeout than
-the others can still get `SQLITE_BUSY`.
+A first version waited for a third of the timeout, which still failed a writer with a much shorter one. The holder now marks
+its wait in the machine lock. That time counts against no waiter's timeout. A waiter that has waited for its own, or that
+has read and cannot wait, asks the holder to stop.
 
-**Tests:** `test_failed_flush_blocks_writers` and `test_overdue_flush_runs_compaction` in tests/regressions.
+**Cost:** A write can take twice its busy timeout.
+
+**Not fixed:** A rewrite that outlasts the wait is discarded by the next process's commit, and the log can grow to its
+limit. With uploads of 3 s, a flush took 6 s. A wait of up to 60 s kept the manifest at 163 kB instead of 733 kB, but stalled
+all writers for 6 to 8 s. So the application's timeout decides.
+
+**Tests:** `test_failed_flush_blocks_writers`, `test_overdue_flush_runs_compaction`,
+`test_rewrite_fails_writer_with_short_timeout` and `test_rewrite_within_busy_timeout_finishes`.
+`test_slow_rewrite_starves` is expected to fail.

@@ -1,4 +1,4 @@
-# One spelling of `PRAGMA page_count` reads the whole database (open)
+# One spelling of `PRAGMA page_count` read the whole database
 
 **Found by** a model testing the fix of bug-ignored-read-failure.md: `page_count_reads_whole_database`. 68d8f78
 did not have it.
@@ -9,15 +9,11 @@ allocates the database's size. The count is right.
 **Cause.** `sqlite3_serialize` replaces an unreadable page with zeros, and only the lock of its own statement
 can fail. So the VFS reads the image in that lock, and recognizes the statement by its exact text.
 
-**Options, from SQLite's source; none was built.**
+**Fix.** The statement is the application's if the call stack shows that `sqlite3_step` was called from another shared
+object. Both statements make the same VFS calls, so nothing else tells them apart.
 
-| Option | Why not |
-|---|---|
-| Tell the two statements apart | Both use `sqlite3_prepare_v2` and `sqlite3_step`, and make the same VFS calls. |
-| Decide at the first page read | Between the step and that read, SQLite only allocates the image, which it then always returns. |
-| Look for `sqlite3_serialize` on the call stack | A host that inlines it would silently get zeros again. |
-| Undo the fix | Zeros in a copy that reports success are worse. |
+**Not fixed.** A host that links SQLite statically still downloads the database. A first version instead required
+`sqlite3_serialize` on the stack. It passed the tests, and was discarded: a host that inlines or splits that function
+would silently get zeros again. Any other spelling, such as `PRAGMA main.page_count`, is not affected.
 
-**Workaround.** Any other spelling, such as `PRAGMA main.page_count`.
-
-**Test.** `test_page_count_reads_whole_database`, an expected failure.
+**Tests.** `test_page_count_reads_whole_database`; `test_page_count_reads_database_in_static_host` is expected to fail.

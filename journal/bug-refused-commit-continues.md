@@ -27,13 +27,6 @@ SQLite 3.40.1, 200 on 3.54.1).
 **Cost.** If a disk error hits a later local file in the last step of its commit, the Coldpage half is saved, and
 `coldpage_last_error()` is `PARTIALLY_SAVED`. Before, any refused commit split a transaction with a WAL file.
 
-**Not fixed.**
-
-- A WAL file that precedes the Coldpage database commits before our first call of the commit. Its half stays after a
-  refusal. The earlier `xLock(EXCLUSIVE)` cannot refuse such a transaction, since a cache spill takes that lock before
-  the other file is written. With any earlier local file, a replaced `RELEASE` still gets `SQLITE_IOERR_LOCK`: that
-  file's journal has a final count, so its transaction must not continue.
-- `extension/returning_hides_failed_commit`. better-sqlite3's `get()` (12.11.1 and 13.3.0) takes the row and discards the
-  result of `sqlite3_reset`, in which SQLite commits. Before the row, the VFS has received no page, and cannot tell
-  this caller from a correct one. Taking ownership earlier does not help, since a node can take over at any time.
-  Refusing every `RETURNING` in autocommit mode would break the correct callers. A refused commit is now logged.
+**Not fixed.** After an I/O error of `RELEASE`, `OP_Savepoint` turns autocommit mode off after the VFS's last call, as on a
+local file (`test_failed_release_restores_autocommit`, expected to fail). For `RETURNING` and for earlier local files, see
+[refusals that come too late](bug-late-commit-refusal.md).

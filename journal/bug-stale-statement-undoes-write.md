@@ -1,4 +1,4 @@
-# A failed cached statement undoes a later write (open in the extension)
+# A failed cached statement undid a later write
 
 Found by a model that tested the bundled SQLite.
 
@@ -14,7 +14,13 @@ back to it.
 an open cursor from an R-tree, with a stale `CREATE TABLE` or `INSERT`, lost no write on a node of this build or
 of 68d8f78. `test_stale_statement_undoes_no_write` keeps one of them.
 
-**Why the extension has no fix.** The host's SQLite restores the pages in its own cache. For the VFS, that
-equals a `ROLLBACK TO` that the application intended.
+**Fix, in the extension.** The savepoint leaks only if the statement gets the write lock in autocommit mode beside another
+active one, and its SQL is then rejected. So in that situation the lock first prepares the SQL, after a check of the
+schema if the cookie has changed. If that fails, the lock returns `SQLITE_SCHEMA`, and SQLite reports the statement's
+own error with no write transaction.
 
-**Test.** `test_stale_statement_undoes_write_in_host`, expected to fail.
+**Rejected.** Returning `SQLITE_SCHEMA` without that trial would reset `changes()` for statements that succeed.
+
+**Cost.** One more prepare, with its authorizer calls, for each such write.
+
+**Tests.** `test_stale_statement_undoes_write_in_host`, `test_stale_statement_keeps_write_transaction`.

@@ -19,8 +19,11 @@ or manifest read after such an error.
 Rejected: resetting the blob's statement leaves its handle with a freed cursor. Only dropping the page cache misses
 statements that return a row before their first read.
 
-**Not fixed.** A read of only page 1 that needs no schema, such as `PRAGMA user_version`, is still outdated once.
-If the R-tree is in another file and the statement only reads the Coldpage database, SQLite makes
-no call of this VFS at the rollback. An authorizer that denies the pragma also keeps the old behavior.
+A pragma such as `user_version` needs no schema, and was still outdated once. The rollback now also expires all statements,
+so that even a cached pragma is announced to the VFS. That ends the old transaction with a query, or after `BEGIN`
+validates it (`test_stale_pragma_after_rtree_error`).
+
+**Not fixed.** If the R-tree is in another file and the statement only reads the Coldpage database, SQLite makes
+no call of this VFS at the rollback (`test_stale_read_after_rtree_error_in_other_file`, expected to fail). An authorizer that denies the pragma also keeps the old behavior.
 
 **Tests.** The regression tests of those names, and `ConnectionStateTest.FailedRtreeWriteLeavesNoStaleTransaction`.

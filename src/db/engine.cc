@@ -20,6 +20,7 @@ constexpr Duration kProgramChangeInterval = std::chrono::seconds(10);
 // Dropped caches stay cold for this long.
 constexpr Duration kDroppedPreloadDuration = std::chrono::minutes(10);
 constexpr Duration kStoreFormatInterval = std::chrono::seconds(5);
+constexpr Duration kRetryCheckInterval = std::chrono::milliseconds(50);
 constexpr size_t kShutdownConcurrency = 32;
 // Of the databases that a program does not own, it waits for the cleanup of at most this many.
 constexpr size_t kMaxOtherCleanupCount = 16;
@@ -114,10 +115,20 @@ Status Engine::Start() {
     const auto purge_cache = [this] {
       return PurgeDeletedDatabases([](const std::string&) {}).status();
     };
-    if (const Status status = purge_cache(); !status.ok()) {
-      GetLogger().warn("cannot erase deleted databases from the disk cache: {}", status.ToString());
+    const uint64_t retry_count = context_.scheduler.GetStats().retry_count;
+    const Future<bool> completion(context_.runtime);
+    context_.tasks.Spawn([this, purge_cache, completion] {
+      if (const Status status = CatchExceptions(purge_cache); !status.ok()) {
+        GetLogger().warn("cannot erase deleted databases from the disk cache: {}",
+                         status.ToString());
+      }
+      completion.SetValue(true);
+      StartPeriodicTask("cache purge", context_.options.retention.cleanup_interval, purge_cache);
+    });
+    // The process may exit soon. No read depends on the purge, so its retries are not awaited.
+    while (!completion.WaitUntil(context_.runtime.GetTime() + kRetryCheckInterval) &&
+           context_.scheduler.GetStats().retry_count == retry_count) {
     }
-    StartPeriodicTask("cache purge", context_.options.retention.cleanup_interval, purge_cache);
   }
   StartPeriodicTask("cleanup", context_.options.retention.cleanup_interval, [this] {
     if (context_.IsNode())

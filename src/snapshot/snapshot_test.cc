@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "format/keys.h"
+#include "snapshot/hydrated_blocks.h"
 #include "snapshot/hydration_policy.h"
 #include "snapshot/striped_read.h"
 #include "snapshot/tiered_cache.h"
@@ -10,6 +11,7 @@
 #include "tests/support/packed_database.h"
 #include "tests/support/test_files.h"
 #include "util/cancellation.h"
+#include "util/checksum.h"
 
 namespace coldpage {
 namespace {
@@ -320,6 +322,20 @@ TEST_F(SnapshotTest, ReaderDoesNotReplaceTheHintOfANewerVersion) {
   const Bytes newer_hint = store_.GetObject(key).value_or(Bytes());
   ASSERT_OK(loader_->StoreBootHint(*old_snapshot));
   EXPECT_EQ(store_.GetObject(key).value_or(Bytes()).view(), newer_hint.view());
+}
+
+TEST_F(SnapshotTest, FrameIsFetchedIfItsCachedBlockIsTruncated) {
+  const auto snapshot = Wake({.disk_directory = directory_.GetPath("cache")});
+  const FrameLocation location =
+      GetValueOrThrow(snapshot->GetView().FindFrame(100)).value_or(FrameLocation());
+  for (uint64_t index = 0; index * kHydrationBlockBytes < location.offset + location.length;
+       ++index) {
+    const CacheKey key{ComputeChecksum(database_.GetName()), EntryKind::kObjectBlock,
+                       location.object_identity, index};
+    cache_->WriteOnDisk({{key, Bytes(std::string("x"))}});
+    ASSERT_TRUE(cache_->ContainsOnDisk(key));
+  }
+  ExpectPage(*snapshot, 100);
 }
 
 TEST_F(SnapshotTest, DiskCacheSuppliesContentBeforeAnyReply) {

@@ -2,10 +2,12 @@
 
 #include <unordered_map>
 
+#include "btree/tree.h"
 #include "db/engine_context.h"
 #include "pack/rewrite_policy.h"
 #include "util/log.h"
 #include "util/mutex.h"
+#include "vfs/call_stack.h"
 #include "vfs/closing_work.h"
 #include "vfs/empty_database.h"
 #include "vfs/last_error.h"
@@ -27,6 +29,11 @@ bool IsCheckingIntegrity(sqlite3* connection) {
     return sql != nullptr && (sqlite3_strlike("%PRAGMA%integrity_check%", sql, 0) == 0 ||
                               sqlite3_strlike("%PRAGMA%quick_check%", sql, 0) == 0);
   });
+}
+
+// Beside an active statement, the transaction of a schema load would stay open.
+bool IsOnlyLoadingSchema(const HostConnection& host) {
+  return ListBusyStatements(host.GetHandle()).empty() && host.IsLoadingSchema();
 }
 
 // Adds `change` to the number of open files of `database`, and returns the new number.
@@ -90,6 +97,7 @@ ApplicationFile::ApplicationFile(Engine& engine, std::shared_ptr<Database> datab
 }
 
 ApplicationFile::~ApplicationFile() {
+  write_end_monitor_.reset();
   GetSession().EndTransaction();
   machine_lock_.Release();
   // A flush would wait for the write transaction of another connection.
@@ -129,12 +137,22 @@ Status ApplicationFile::ValidateKeptTransaction(uint64_t read_offset) {
 // the error of its cached schema, such as "no such table". So the lock succeeds on a placeholder
 // page with another cookie, and SQLite reloads the schema, which does report a failed lock.
 //
-// The only other lock without a statement is that of a backup, which fails at page 2. An attached
-// database is exempt, because its unloaded schema would fail statements on the others too.
+// The only other lock without a statement is that of a backup, which fails at page 2.
+//
+// An unloaded schema fails statements on the other databases too. So once the error is reported,
+// an attached database loads its schema from the version that it last read.
 bool ApplicationFile::CanDeferLockError(int result_code) const {
   return (result_code == SQLITE_CANTOPEN || result_code == SQLITE_IOERR_RDLOCK) && !IsLocked() &&
-         !IsAttached() && ListBusyStatements(GetHost().GetHandle()).empty() &&
-         !GetHost().IsLoadingSchema() && GetHost().ResetLockingMode() == SQLITE_OK;
+         ListBusyStatements(GetHost().GetHandle()).empty() && !GetHost().IsLoadingSchema() &&
+         GetHost().ResetLockingMode() == SQLITE_OK &&
+         (!IsAttached() || HasReadableFallbackVersion());
+}
+
+bool ApplicationFile::HasReadableFallbackVersion() const {
+  if (!fallback_version_.snapshot || fallback_version_.snapshot->GetPageCount() == 0) return true;
+  const std::unique_ptr<PageSource> pages = CreatePageSource(fallback_version_.snapshot, {});
+  const Result<DatabaseHeader> header = ReadDatabaseHeader(*pages);
+  return header.ok() && ReadSchema(*pages, *header).ok();
 }
 
 int ApplicationFile::ReportDeferredLockError() {
@@ -169,6 +187,7 @@ int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
   }
   if (offset >= kDatabaseHeaderSize && offset + output.size() <= serialized_image_.size()) {
     serialized_image_.copy(output.data(), output.size(), offset);
+    if (offset + output.size() == serialized_image_.size()) std::string().swap(serialized_image_);
     return SQLITE_OK;
   }
   const int result_code = DatabaseFile::Read(offset, output);
@@ -178,9 +197,16 @@ int ApplicationFile::Read(uint64_t offset, std::span<char> output) {
   return result_code;
 }
 
-// sqlite3_serialize fills an unreadable page with zeros. Only its lock can fail.
+int ApplicationFile::Write(uint64_t offset, std::string_view bytes) {
+  if (offset + bytes.size() <= serialized_image_.size()) {
+    bytes.copy(&serialized_image_[offset], bytes.size());
+  }
+  return DatabaseFile::Write(offset, bytes);
+}
+
+// sqlite3_serialize fills an unreadable page with zeros. Only its PRAGMA page_count can fail.
 int ApplicationFile::ReadImageForSerialization() {
-  const uint64_t file_size = GetSession().GetFileSize();
+  const uint64_t file_size = std::min(GetSize(), GetSession().GetFileSize());
   const uint32_t page_size = GetSession().GetPageSize();
   if (file_size > INT_MAX) return SQLITE_OK;  // SQLite cannot allocate that image.
   std::string image(file_size, '\0');
@@ -197,8 +223,68 @@ bool ApplicationFile::CanReadOpeningVersion() const {
   if (!opening_version_) return false;
   return is_loading_header_ ||
          (transaction_start_time_ - opening_time_ < kMaxOpeningVersionAge &&
-          !machine_lock_.HasCommitSince(opening_time_) &&
-          ListBusyStatements(GetHost().GetHandle()).empty() && GetHost().IsLoadingSchema());
+          !machine_lock_.HasCommitSince(opening_time_) && IsOnlyLoadingSchema(GetHost()));
+}
+
+// SQLite can answer these pragmas without a new transaction or a check of its schema.
+int ApplicationFile::PreparePragma(const SqlToken& name) {
+  if (name.Matches("page_count") && IsLocked() &&
+      IsCalledFrom(reinterpret_cast<const void*>(sqlite3_serialize)) &&
+      !GetHost().HasLeakedReadTransaction()) {
+    FailTransaction(ValidateKeptTransaction(0));
+    return ReadImageForSerialization();
+  }
+  const bool reads_schema =
+      name.MatchesAny({"foreign_key_check", "foreign_key_list", "index_info", "index_list",
+                       "index_xinfo", "integrity_check", "quick_check"});
+  if (!reads_schema && !name.MatchesAny({"application_id", "data_version", "freelist_count",
+                                         "page_count", "schema_version", "table_info", "table_list",
+                                         "table_xinfo", "user_version"})) {
+    return SQLITE_OK;
+  }
+  if (reads_schema && std::exchange(opening_version_, std::nullopt) && has_opening_schema_) {
+    return GetHost().VerifySchema();
+  }
+  if (!IsLocked()) return SQLITE_OK;
+  if (GetHost().HasLeakedReadTransaction()) return GetHost().VerifySchema();
+  Status status = ValidateKeptTransaction(0);
+  if (status.ok()) return SQLITE_OK;
+  FailTransaction(Status(status));
+  return ReportError(SQLITE_IOERR_READ, std::move(status));
+}
+
+// Beside another active statement, newer releases of SQLite do not roll back a statement that finds
+// its schema outdated. If its SQL is then rejected, its write transaction and savepoint stay open,
+// and a later rollback to a savepoint undoes too much. So it must not get the write lock.
+bool ApplicationFile::IsStaleStatementRejected() {
+  const std::optional<DatabaseHeader>& header = GetInvalidator().GetLastHeader();
+  if (!header) return false;
+  const bool has_new_cookie =
+      std::exchange(verified_cookie_, header->schema_cookie) != header->schema_cookie;
+  sqlite3* const connection = GetHost().GetHandle();
+  if (sqlite3_get_autocommit(connection) == 0 || ListBusyStatements(connection).size() < 2) {
+    return false;
+  }
+  sqlite3_stmt* const statement = FindRunningStatement(connection);
+  if (statement == nullptr || sqlite3_stmt_readonly(statement) != 0) return false;
+  if (has_new_cookie) GetHost().VerifySchema();
+  return GetHost().RejectsSql(statement);
+}
+
+// SQLite takes the exclusive lock of every written file before it commits the first one.
+int ApplicationFile::PrecheckCommit() {
+  if (!GetHost().HasEarlierLocalWrite() || !GetHost().HasJournal()) return SQLITE_OK;
+  Status status = commit_precheck_.CheckCommit(base_epoch_);
+  if (status.ok()) return SQLITE_OK;
+  if (status.code() != StatusCode::kFenced) return ReportError(SQLITE_IOERR_WRITE, status);
+  // See KeepsReplacedTransaction. The application's own busy handler could retry without end.
+  if (std::exchange(has_failed_precheck_, true) ||
+      !HasBusyStatement(GetHost().GetHandle(), "RELEASE")) {
+    return ReportError(SQLITE_IOERR_LOCK, status);
+  }
+  const Duration busy_timeout = GetHost().GetBusyTimeout();
+  if (busy_timeout > Duration()) GetHost().ExpireBusyTimeout(busy_timeout);
+  return ReportError(SQLITE_BUSY, std::move(status));
 }
 
 int ApplicationFile::Lock(int level) {
@@ -210,23 +296,43 @@ int ApplicationFile::Lock(int level) {
                                  "'file:{0}?vfs=coldpage' to create it in the store",
                                  GetSession().GetDatabase().GetName()));
   }
-  std::string().swap(serialized_image_);
+  const bool begins_write = GetLockLevel() == SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED;
+  if (begins_write && IsStaleStatementRejected()) {
+    ReleaseWriterLocks();
+    return SQLITE_SCHEMA;
+  }
+  if (level == SQLITE_LOCK_EXCLUSIVE) {
+    if (const int result_code = PrecheckCommit(); result_code != SQLITE_OK) return result_code;
+  }
   const bool begins_transaction = !IsLocked();
   if (begins_transaction) {
     transaction_start_time_ = GetSystemRuntime().GetTime();
     reads_opening_version_ = CanReadOpeningVersion();
     if (!reads_opening_version_) opening_version_.reset();
-    if (opening_version_) GetSession().BeginRequestAt(*opening_version_);
+    has_opening_schema_ = opening_version_ && !is_loading_header_;
+    reads_opening_version_ |=
+        needs_fallback_schema_ && !has_unreported_lock_error_ && IsOnlyLoadingSchema(GetHost());
+    if (reads_opening_version_) {
+      GetSession().BeginRequestAt(opening_version_.value_or(fallback_version_));
+    }
   }
   int result_code = DatabaseFile::Lock(level);
-  if (result_code == SQLITE_OK && begins_transaction && GetHost().IsSerializing()) {
-    result_code = ReadImageForSerialization();
+  if (result_code == SQLITE_OK && begins_transaction) {
+    is_attached_ = IsAttached();
+    needs_fallback_schema_ &= reads_opening_version_;
+    if (GetHost().IsSerializing()) result_code = ReadImageForSerialization();
+  } else if (result_code == SQLITE_OK && begins_write) {
+    commit_precheck_.BeginWrite();
+    if (GetHost().BypassesPragmaFilter() && sqlite3_db_mutex(GetHost().GetHandle()) != nullptr) {
+      write_end_monitor_.emplace(GetHost(), [this] { ReleaseWriterLocks(); });
+    }
   }
   if (result_code != SQLITE_OK) machine_lock_.Release();
   // A backup with one page per step would otherwise restart forever.
   if (!std::exchange(has_unreported_lock_error_, false) && CanDeferLockError(result_code)) {
     deferred_lock_error_ = result_code;
     has_unreported_lock_error_ = true;
+    needs_fallback_schema_ = IsAttached();
     return SQLITE_OK;
   }
   return result_code;
@@ -234,6 +340,10 @@ int ApplicationFile::Lock(int level) {
 
 int ApplicationFile::Unlock(int level) {
   deferred_lock_error_ = SQLITE_OK;
+  has_failed_precheck_ = false;
+  write_end_monitor_.reset();
+  if (level == SQLITE_LOCK_SHARED) commit_precheck_.EndWrite();
+  if (IsLocked() && is_attached_) fallback_version_ = GetSession().GetVersion();
   const int result_code = DatabaseFile::Unlock(level);
   machine_lock_.Release();
   std::string().swap(serialized_image_);
@@ -246,6 +356,10 @@ int ApplicationFile::Unlock(int level) {
 
 int ApplicationFile::Control(int opcode, void* argument) {
   if (opcode == SQLITE_FCNTL_SYNC && argument == nullptr) return CommitInPhaseOne();
+  if (opcode == SQLITE_FCNTL_PRAGMA) {
+    const int result_code = PreparePragma({.text = static_cast<char**>(argument)[1]});
+    if (result_code != SQLITE_OK) return result_code;
+  }
   is_committing_ |= opcode == SQLITE_FCNTL_COMMIT_PHASETWO;
   return DatabaseFile::Control(opcode, argument);
 }
@@ -258,7 +372,9 @@ Status ApplicationFile::BeginWrite(Duration lock_timeout) {
 }
 
 Status ApplicationFile::UpgradeToWrite() {
-  RETURN_IF_ERROR(machine_lock_.Acquire(Duration()));
+  // SQLite calls no busy handler for a transaction that has read, so that one ends an optional
+  // hold.
+  RETURN_IF_ERROR(machine_lock_.Acquire(Duration(GetHost().HasTransaction() ? 1 : 0)));
   // SQLite's busy handler can repeat a stale upgrade, but not a refused commit.
   if (machine_lock_.HasCommitSince(transaction_start_time_)) {
     RETURN_IF_ERROR(GetSession().ReadCurrentVersion());
@@ -268,15 +384,19 @@ Status ApplicationFile::UpgradeToWrite() {
   return {};
 }
 
+void ApplicationFile::ReleaseWriterLocks() {
+  GetSession().EndWrite();
+  machine_lock_.Release();
+}
+
 void ApplicationFile::RecordWriteBase() {
   base_epoch_ = GetSession().GetDatabase().GetKnownEpoch();
   rewrite_timeout_ = {};
   const auto snapshot = GetSession().GetVersion().snapshot;
   if (snapshot && IsRewriteOverdue(snapshot->GetContent(),
                                    GetSession().GetEngine().GetContext().options.pack_limits)) {
-    // The waiting writers are assumed to have the same busy timeout.
     const Duration busy_timeout = GetHost().GetBusyTimeout();
-    rewrite_timeout_ = busy_timeout > Duration() ? busy_timeout / 3 : kDefaultRewriteTimeout;
+    rewrite_timeout_ = busy_timeout > Duration() ? busy_timeout : kDefaultRewriteTimeout;
   }
 }
 
@@ -287,12 +407,16 @@ void ApplicationFile::WaitForOverdueRewrite() {
       fmt::format("{}/{} rewrite", source_.store_location, source_.database_name));
   if (!rewrite_lock->Acquire(Duration()).ok()) return;
   Engine& engine = GetSession().GetEngine();
+  const TimePoint deadline = engine.GetRuntime().GetTime() + rewrite_timeout_;
+  machine_lock_.MarkHoldOptional();
   RunClosingWork(
       engine,
       [rewrite_lock, run_rewrite = CreateRewriteTask(engine, source_.database_name)] {
         run_rewrite();
       },
-      engine.GetRuntime().GetTime() + rewrite_timeout_);
+      [&] {
+        return engine.GetRuntime().GetTime() >= deadline || machine_lock_.HasReleaseRequest();
+      });
 }
 
 Status ApplicationFile::SaveChanges(PageChanges& changes) {

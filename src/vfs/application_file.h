@@ -1,7 +1,10 @@
 #pragma once
 
+#include "sql/tokenizer.h"
+#include "vfs/commit_precheck.h"
 #include "vfs/database_file.h"
 #include "vfs/machine_lock.h"
+#include "vfs/write_end_monitor.h"
 
 namespace coldpage {
 
@@ -38,6 +41,7 @@ class ApplicationFile final : public DatabaseFile {
   }
 
   int Read(uint64_t offset, std::span<char> output) override;
+  int Write(uint64_t offset, std::string_view bytes) override;
   uint64_t GetSize() override;
   int Lock(int level) override;
   int Unlock(int level) override;
@@ -48,14 +52,20 @@ class ApplicationFile final : public DatabaseFile {
   static Result<std::unique_ptr<ApplicationFile>> Create(const Source& source);
   bool CanReadOpeningVersion() const;
   Status ValidateKeptTransaction(uint64_t read_offset);
-  // Returns a result code.
+  // These return a result code.
   int ReadImageForSerialization();
+  int PreparePragma(const SqlToken& name);
+  int PrecheckCommit();
+  bool IsStaleStatementRejected();
+  bool HasReadableFallbackVersion() const;
   bool CanDeferLockError(int result_code) const;
   int ReadAfterDeferredLockError(uint64_t offset, std::span<char> output);
   int ReportDeferredLockError();
   Status BeginWrite(Duration lock_timeout) override;
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
+  Status CheckPageChange() const override { return commit_precheck_.CheckPageChange(); }
+  void ReleaseWriterLocks();
   void RecordWriteBase();
   void WaitForOverdueRewrite();
 
@@ -73,8 +83,16 @@ class ApplicationFile final : public DatabaseFile {
   TimePoint opening_time_;             // When sqlite3_open returned.
   bool has_kept_transaction_ = false;  // See HostConnection::CompleteRollback.
   bool is_loading_header_ = false;
-  bool reads_opening_version_ = false;  // In the current transaction.
+  bool reads_opening_version_ = false;  // Or `fallback_version_`, in the current transaction.
   std::string serialized_image_;        // The whole file, during sqlite3_serialize.
+  bool has_opening_schema_ = false;     // SQLite has loaded the schema from `opening_version_`.
+  bool is_attached_ = false;          // As of the last lock. IsAttached is invalid during a close.
+  DatabaseVersion fallback_version_;  // The last one that an attached database has read.
+  bool needs_fallback_schema_ = false;       // See CanDeferLockError.
+  std::optional<uint32_t> verified_cookie_;  // See IsStaleStatementRejected.
+  bool has_failed_precheck_ = false;         // In the current write transaction.
+  CommitPrecheck commit_precheck_{GetHost(), GetSession()};
+  std::optional<WriteEndMonitor> write_end_monitor_;
 };
 
 }  // namespace coldpage

@@ -20,8 +20,8 @@ Status CheckStoresAreOpen() {
           "the process is exiting and has closed the store; commit before main returns"};
 }
 
-void RunClosingWork(Engine& engine, Task task, TimePoint deadline) {
-  constexpr Duration kStoreCheckInterval = std::chrono::milliseconds(100);
+void RunClosingWork(Engine& engine, Task task, const std::function<bool()>& ends_wait) {
+  constexpr Duration kStoreCheckInterval = std::chrono::milliseconds(20);
   constexpr Duration kUnresponsiveStoreTimeout = std::chrono::seconds(5);
   Runtime& runtime = engine.GetRuntime();
   const Future<bool> completion(runtime);
@@ -29,8 +29,8 @@ void RunClosingWork(Engine& engine, Task task, TimePoint deadline) {
     LogExceptions(std::exchange(task, nullptr));
     completion.SetValue(true);
   });
-  while (!completion.WaitUntil(std::min(deadline, runtime.GetTime() + kStoreCheckInterval)) &&
-         runtime.GetTime() < deadline &&
+  while (!completion.WaitUntil(runtime.GetTime() + kStoreCheckInterval) &&
+         !(ends_wait && ends_wait()) &&
          std::max(engine.GetScheduler().GetUnresponsiveDuration(),
                   engine.GetScheduler().GetStats().unresponsive_method_duration) <
              kUnresponsiveStoreTimeout) {

@@ -6,8 +6,8 @@ namespace coldpage {
 
 // Runs `task` on another thread, and waits for it unless the store stops replying. It is for the
 // work at a close or an exit, which the next writer would otherwise do. `task` can outlive the
-// call, which also returns at `deadline`.
-void RunClosingWork(Engine& engine, Task task, TimePoint deadline = kNoDeadline);
+// call, which also returns once `ends_wait` returns true.
+void RunClosingWork(Engine& engine, Task task, const std::function<bool()>& ends_wait = nullptr);
 
 // Called when the process's exit has closed the stores. CheckStoresAreOpen then returns an error.
 void MarkStoresClosed();

@@ -93,8 +93,10 @@ void DatabaseFile::AdoptConnection(const DatabaseFile& previous) {
 }
 
 std::unique_ptr<File> DatabaseFile::CreateJournal() {
-  return ExclusiveModeGuard::CreateJournal(temporary_space_, host_,
-                                           [this] { return CheckTransaction(); });
+  return ExclusiveModeGuard::CreateJournal(temporary_space_, host_, [this] {
+    const int result_code = CheckTransaction();
+    return result_code != SQLITE_OK ? result_code : ReportWriteStatus(CheckPageChange());
+  });
 }
 
 std::optional<BoundStatement> DatabaseFile::FindBoundStatement() const {

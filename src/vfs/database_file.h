@@ -67,6 +67,7 @@ class DatabaseFile : public File {
   const HostConnection& GetHost() const { return host_; }
   CacheInvalidator& GetInvalidator() { return invalidator_; }
   bool IsAttached() const { return host_.IsAttached(); }
+  int GetLockLevel() const { return lock_level_; }
   bool IsLocked() const { return lock_level_ != SQLITE_LOCK_NONE; }
   // Takes over the SQLite connection of `previous`, which must not be locked.
   void AdoptConnection(const DatabaseFile& previous);
@@ -74,6 +75,9 @@ class DatabaseFile : public File {
   // Does nothing in a rollback, and leaves a commit that keeps the change counter to phase two.
   int CommitInPhaseOne();
   int ReadRange(uint64_t offset, std::span<char> output);
+
+  // Called before each write of the journal, which precedes the change of a page.
+  virtual Status CheckPageChange() const { return {}; }
 
   // As in Session.
   virtual Status BeginWrite(Duration lock_timeout) { return session_.BeginWrite(lock_timeout); }

@@ -1,5 +1,6 @@
 #include "vfs/host_connection.h"
 
+#include "vfs/call_stack.h"
 #include "vfs/database_file.h"
 #include "vfs/running_statement.h"
 
@@ -106,9 +107,42 @@ bool HostConnection::CompleteRollback() const {
   int is_schema_writable = 0;
   sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, -1, &is_schema_writable);
   SetPragma("writable_schema=RESET");
+  // This change expires all statements, so that a cached pragma reaches the VFS again.
+  sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, 1, nullptr);
   sqlite3_db_config(GetHandle(), SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_schema_writable, nullptr);
   sqlite3_db_release_memory(GetHandle());
   return true;
+}
+
+bool HostConnection::HasLeakedReadTransaction() const {
+  return sqlite3_get_autocommit(GetHandle()) != 0 && HasTransaction() && !HasWriteTransaction() &&
+         !HasOtherWriteTransaction() && ListBusyStatements(GetHandle()).empty();
+}
+
+int HostConnection::VerifySchema() const {
+  const int index = FindSchemaIndex();
+  const std::string sql =
+      FormatSql("SELECT 1 FROM \"%w\".sqlite_schema LIMIT 0", sqlite3_db_name(GetHandle(), index));
+  int result_code = SQLITE_OK;
+  CallKeepingBusyCount(index, [&] {
+    result_code = sqlite3_exec(GetHandle(), sql.c_str(), nullptr, nullptr, nullptr);
+  });
+  return result_code == SQLITE_OK ? SQLITE_OK : sqlite3_extended_errcode(GetHandle());
+}
+
+bool HostConnection::RejectsSql(sqlite3_stmt* statement) const {
+  int result_code = SQLITE_OK;
+  CallKeepingBusyCount(FindSchemaIndex(), [&] {
+    sqlite3_stmt* copy = nullptr;
+    result_code = sqlite3_prepare_v2(GetHandle(), sqlite3_sql(statement), -1, &copy, nullptr);
+    sqlite3_finalize(copy);
+  });
+  return result_code == SQLITE_ERROR;
+}
+
+bool HostConnection::HasWriteTransaction() const {
+  return sqlite3_txn_state(GetHandle(), sqlite3_db_name(GetHandle(), FindSchemaIndex())) ==
+         SQLITE_TXN_WRITE;
 }
 
 bool HostConnection::HasTransaction() const {
@@ -152,7 +186,8 @@ bool HostConnection::IsSerializing() const {
   // Statements are listed from the newest.
   sqlite3_stmt* statement = sqlite3_next_stmt(GetHandle(), nullptr);
   const char* sql = sqlite3_sql(statement);
-  return sql != nullptr && sqlite3_stmt_busy(statement) != 0 && FormatPragma("page_count") == sql;
+  return sql != nullptr && sqlite3_stmt_busy(statement) != 0 && FormatPragma("page_count") == sql &&
+         !IsCalledFromOtherObject(reinterpret_cast<const void*>(sqlite3_step));
 }
 
 bool HostConnection::IsLoadingSchema() const {
@@ -165,6 +200,12 @@ bool HostConnection::IsLoadingSchema() const {
 std::optional<int> HostConnection::GetAutoVacuumMode() const {
   const std::string text = QueryPragma(FormatPragma("auto_vacuum").c_str());
   return text.empty() ? std::nullopt : std::optional(std::atoi(text.c_str()));
+}
+
+std::optional<uint64_t> HostConnection::SetMaxPageCount(uint64_t page_count) const {
+  const std::string sql = FormatPragma("max_page_count=") + std::to_string(page_count);
+  const std::string text = QueryPragma(sql.c_str());
+  return text.empty() ? std::nullopt : std::optional<uint64_t>(std::stoull(text));
 }
 
 Duration HostConnection::GetBusyTimeout() const {

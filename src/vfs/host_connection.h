@@ -47,7 +47,15 @@ class HostConnection {
   // open, SQLite keeps the read transaction. Returns true in that case, and makes the next
   // statement in autocommit mode end it before it reads a table.
   bool CompleteRollback() const;
+  // Returns whether a read transaction has outlived all statements in autocommit mode.
+  bool HasLeakedReadTransaction() const;
+  // Runs a query, so that SQLite reloads this file's schema if it is outdated. That also ends a
+  // leaked read transaction. Returns a result code.
+  int VerifySchema() const;
+  // Returns whether SQLite rejects the SQL of `statement` with the schemas that it has now.
+  bool RejectsSql(sqlite3_stmt* statement) const;
   bool HasTransaction() const;
+  bool HasWriteTransaction() const;
   bool HasOtherWriteTransaction() const;
   // Returns whether SQLite commits a local database before this one.
   bool HasEarlierLocalWrite() const;
@@ -56,11 +64,13 @@ class HostConnection {
   int FlushLaterFiles() const;
   // Returns whether the file is the output of a running VACUUM INTO.
   bool IsVacuumOutput() const;
-  // Returns whether the running statement has the text of the one in sqlite3_serialize.
+  // Returns whether the running statement can be the one in sqlite3_serialize.
   bool IsSerializing() const;
   bool IsLoadingSchema() const;
   // Returns the value of PRAGMA auto_vacuum, unless the schema load that it can need fails.
   std::optional<int> GetAutoVacuumMode() const;
+  // Sets PRAGMA max_page_count unless `page_count` is zero. Returns its value, unless it fails.
+  std::optional<uint64_t> SetMaxPageCount(uint64_t page_count) const;
   // Zero if the connection has no busy handler, or its own.
   Duration GetBusyTimeout() const;
   // Makes the running statement's next SQLITE_BUSY final. `busy_timeout` is GetBusyTimeout(), which

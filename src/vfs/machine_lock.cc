@@ -14,6 +14,11 @@ namespace {
 // Tickets are milliseconds. When they wrap, the waiters of that moment are served out of order.
 constexpr int kTicketBitCount = 27;
 constexpr off_t kTicketCount = (off_t{1} << kTicketBitCount) - 1;
+// These bytes follow the tickets. They could be the next name's tickets, which only costs time.
+constexpr off_t kOptionalHoldOffset = kTicketCount + 2;
+constexpr off_t kReleaseRequestOffset = kTicketCount + 3;
+// After this time, the holder that ignores a release request counts as paused.
+constexpr Duration kReleaseRequestTimeout = std::chrono::milliseconds(500);
 constexpr off_t kCommitTimeCount = 16384;
 constexpr Duration kLockPollInterval = std::chrono::milliseconds(2);
 // After this time without a holder, the earlier waiters count as paused.
@@ -90,11 +95,17 @@ Status MachineLock::Acquire(Duration timeout) {
   const off_t ticket =
       1 + static_cast<off_t>(ToMilliseconds(start_time.time_since_epoch())) % kTicketCount;
   SetByteLock(F_RDLCK, ticket, 1);
-  for (TimePoint held_time = start_time;; runtime.SleepFor(kLockPollInterval)) {
-    const TimePoint now = runtime.GetTime();
-    if (IsLockedByOthers(0, 1)) {
+  Duration optional_hold_time{};
+  for (TimePoint held_time = start_time, now = start_time;; runtime.SleepFor(kLockPollInterval)) {
+    const TimePoint previous_time = std::exchange(now, runtime.GetTime());
+    if (timeout > Duration() && now - start_time - kReleaseRequestTimeout < timeout &&
+        IsLockedByOthers(kOptionalHoldOffset, 1)) {
+      if (now - start_time >= timeout) SetByteLock(F_RDLCK, kReleaseRequestOffset, 1);
+      optional_hold_time += now - previous_time;
+      held_time = now;
+    } else if (IsLockedByOthers(0, 1)) {
       // The timeout ends no wait for an earlier waiter, which may be paused.
-      if (now - start_time >= timeout) break;
+      if (now - start_time - optional_hold_time >= timeout) break;
       held_time = now;
     } else if ((now - held_time >= kPausedWaiterTimeout || !IsLockedByOthers(0, ticket)) &&
                SetByteLock(F_WRLCK, 0, 1)) {
@@ -110,9 +121,13 @@ Status MachineLock::Acquire(Duration timeout) {
 void MachineLock::Release() {
   if (!file_.IsOpen()) return;
   // Closing would not release the locks while a spawned child has a copy of the descriptor.
-  SetByteLock(F_UNLCK, 0, kTicketCount + 1);
+  SetByteLock(F_UNLCK, 0, kReleaseRequestOffset + 1);
   CloseLockDescriptor(file_);
 }
+
+void MachineLock::MarkHoldOptional() const { SetByteLock(F_RDLCK, kOptionalHoldOffset, 1); }
+
+bool MachineLock::HasReleaseRequest() const { return IsLockedByOthers(kReleaseRequestOffset, 1); }
 
 void MachineLock::RecordCommit() const {
   const TimePoint now = GetSystemRuntime().GetTime();

@@ -24,6 +24,11 @@ class MachineLock {
   Status Acquire(Duration timeout);
   void Release();
 
+  // Until Release, the time does not count against any waiter's `timeout`. Instead, a waiter whose
+  // nonzero `timeout` has passed requests the release, which the holder must poll for.
+  void MarkHoldOptional() const;
+  bool HasReleaseRequest() const;
+
   // RecordCommit requires the lock. HasCommitSince can also report a commit under another name.
   void RecordCommit() const;
   bool HasCommitSince(TimePoint time) const;

@@ -1,13 +1,14 @@
 """A process that uses the extension must neither fail other writers nor crash at its exit."""
 
 import multiprocessing
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
 from support.deployment import Deployment
-from support.host_process import open_database, run_in_host_process
+from support.host_process import open_database, run_in_host_process, try_statements
 from support.node_limits import make_series
 
 WRITER_PROGRAM = """
@@ -81,9 +82,75 @@ def test_exit_during_first_open(deployment: Deployment, module_name: str) -> Non
 
 @pytest.mark.load
 def test_slow_rewrite_starves(deployment: Deployment) -> None:
-    """Each flush outlasts a third of the busy timeout."""
+    """Each flush outlasts the busy timeout."""
     deployment.restart_rig("--delay-ms", "10", "20")
     deployment.import_database("acme", "CREATE TABLE events(body)")
     deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=3000)
     check_writers_succeed(deployment, 3)
     assert deployment.query_json("inspect", "acme")["manifest_bytes"] // 1024 <= 512
+
+
+@pytest.mark.load
+def test_rewrite_within_busy_timeout_finishes(deployment: Deployment) -> None:
+    deployment.restart_rig("--delay-ms", "10", "20")
+    deployment.import_database("acme", "CREATE TABLE events(body)")
+    deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=1900)
+    check_writers_succeed(deployment, 3)
+    assert deployment.query_json("inspect", "acme")["manifest_bytes"] // 1024 <= 512
+
+
+@pytest.mark.parametrize("first_statements", [[], ["BEGIN", "SELECT count(*) FROM events"]])
+@run_in_host_process
+def test_rewrite_fails_writer_with_short_timeout(deployment: Deployment,
+                                                 first_statements: list[str]) -> None:
+    deployment.import_database("acme", "CREATE TABLE events(body)")
+    deployment.rig.add_fault("delay", method="PUT", key="*/objects/*", delay_ms=30_000)
+    deployment.run_python("""
+        connection = connect("acme")
+        connection.executescript("INSERT INTO events VALUES (randomblob(20000));" * 20)
+        os._exit(0)""")
+    deployment.start_python("""
+        import threading, time
+        writer, reader = connect("acme", timeout=90, check_same_thread=False), connect("acme")
+        threading.Thread(target=writer.execute, args=["INSERT INTO events VALUES (1)"]).start()
+        while reader.execute("SELECT count(*) FROM events").fetchall() == [(20,)]:
+            time.sleep(0.01)
+        time.sleep(0.5)
+        input("ready\\n")""")
+    assert try_statements(open_database("acme", timeout=0.5), *first_statements,
+                          "INSERT INTO events VALUES (2)") == []
+
+
+@run_in_host_process
+def test_open_waits_for_deletion_log(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    deployment.rig.add_fault("error", key="*deletion*")
+    start_time = time.monotonic()
+    open_database("acme", f"&cache_dir={deployment.work_directory}/cache&cache_size=64MiB")
+    assert time.monotonic() - start_time < 2.5
+
+
+@pytest.mark.parametrize("thread, expected_code", [("exiting", "0"), ("other", "14")])
+def test_first_open_during_exit(deployment: Deployment, thread: str, expected_code: str) -> None:
+    """Another thread's open could use OpenSSL during the cleanup that the host has registered."""
+    directory = deployment.write_files("host", {"host.cc": """
+        #include <sqlite3.h>
+        #include <cstdio>
+        #include <cstdlib>
+        #include <thread>
+        void OpenDatabase() {
+          sqlite3* connection = nullptr;
+          std::printf("%d", sqlite3_open_v2("acme", &connection, SQLITE_OPEN_READONLY, "coldpage"));
+        }
+        int main(int, char** arguments) {
+          std::atexit(*arguments[2] == 'e' ? OpenDatabase
+                                           : [] { std::thread(OpenDatabase).join(); });
+          sqlite3* loader = nullptr;
+          sqlite3_open(":memory:", &loader);
+          sqlite3_enable_load_extension(loader, 1);
+          return sqlite3_load_extension(loader, arguments[1], nullptr, nullptr);
+        }"""})
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    deployment.run_process(["c++", directory / "host.cc", "-o", directory / "host", "-lsqlite3"])
+    completed = deployment.run_process([directory / "host", deployment.extension, thread])
+    assert completed.stdout == expected_code

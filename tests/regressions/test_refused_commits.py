@@ -176,3 +176,81 @@ def test_refused_header_stays_visible(deployment: Deployment) -> None:
     connection.rollback()
     assert try_statements(connection, "PRAGMA user_version") != [(5,)]
     cursor.close()
+
+
+@needs_better_sqlite3
+@pytest.mark.parametrize("option, error_code", [("--writes=blocked", "SQLITE_IOERR_WRITE"),
+                                                ("--max-size=64KiB", "SQLITE_FULL")])
+def test_returning_reports_tenant_limit(deployment: Deployment, option: str,
+                                        error_code: str) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.run_command("configure", "acme", option)
+    lines = deployment.run_process(make_better_sqlite3_command(deployment, """
+        const database = new Database("file:acme?vfs=coldpage");
+        const insert = database.prepare("INSERT INTO notes VALUES (zeroblob(9000)) RETURNING 1");
+        for (let index = 0; index < 12; ++index) {
+          try {
+            console.log(insert.pluck().get());
+          } catch (error) {
+            console.log(error.code);
+          }
+        }""")).stdout.split()
+    row_count = int(deployment.run_sql("acme", "SELECT count(*) FROM notes"))
+    assert row_count < 12 and lines == ["1"] * row_count + [error_code] * (12 - row_count)
+
+
+@pytest.mark.parametrize("max_page_count", [5, 1000])
+@run_in_host_process
+def test_returning_keeps_max_page_count(deployment: Deployment, max_page_count: int) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.run_command("configure", "acme", "--max-size=64KiB")
+    connection = open_database("acme")
+    connection.execute(f"PRAGMA max_page_count={max_page_count}").fetchall()
+    for size in (10, 30_000, 90_000):
+        result = try_statements(connection,
+                                f"INSERT INTO notes VALUES (zeroblob({size})) RETURNING 1")
+        assert result == ([(1,)] if size < 4096 * min(max_page_count, 16) else "SQLITE_FULL")
+        assert try_statements(connection, "PRAGMA max_page_count") == [(max_page_count,)]
+
+
+@pytest.mark.parametrize("begin_sql, command, end_sql", [
+    pytest.param("BEGIN", ["sql", "acme", "INSERT INTO events VALUES (1)"], "COMMIT", id="commit"),
+    pytest.param("BEGIN IMMEDIATE", ["snapshot", "acme", "nightly"], "COMMIT", id="label"),
+    pytest.param("BEGIN", ["configure", "acme", "--writes=blocked"], "COMMIT", id="block"),
+    pytest.param("BEGIN", ["delete", "acme"], "COMMIT", id="delete"),
+    pytest.param("SAVEPOINT move", ["snapshot", "acme", "nightly"], "RELEASE move", id="release"),
+    pytest.param("BEGIN EXCLUSIVE", ["snapshot", "acme", "nightly"], "COMMIT", id="exclusive")])
+@run_in_host_process
+def test_refused_commit_saves_earlier_wal_file(deployment: Deployment, begin_sql: str,
+                                               command: list[str], end_sql: str) -> None:
+    deployment.create_database("acme", SCHEMA)
+    path = deployment.create_file("local.db", "PRAGMA journal_mode=WAL; CREATE TABLE sent(id)")
+    connection = sqlite3.connect(f"file:{path}", uri=True, isolation_level=None, timeout=600)
+    connection.execute("ATTACH 'file:acme?vfs=coldpage' AS tenant")
+    statements = [begin_sql, "INSERT INTO notes VALUES (1)", "INSERT INTO sent VALUES (1)"]
+    assert try_statements(connection, *statements, end_sql, *statements) == []
+    deployment.run_command(*command)
+    error = try_statements(connection, end_sql)
+    assert error != [] and connection.in_transaction == (error == "SQLITE_BUSY")
+    connection.rollback()
+    assert try_statements(connection, "SELECT count(*) FROM sent") == [(1,)]
+
+
+@needs_better_sqlite3
+def test_page_count_reads_database_in_static_host(deployment: Deployment) -> None:
+    deployment.import_database("acme", "CREATE TABLE files AS SELECT randomblob(20000000)")
+    assert int(deployment.run_process(make_better_sqlite3_command(deployment, """
+        const database = new Database("file:acme?vfs=coldpage&hydration=off");
+        database.pragma('"main".page_count');
+        console.log(database.prepare("SELECT coldpage_stats() ->> 'received_bytes'").pluck().get());
+        """)).stdout) < 5_000_000
+
+
+@needs_better_sqlite3
+def test_exclusive_mode_keeps_writer_lock_without_mutex(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCHEMA)
+    deployment.run_process(make_better_sqlite3_command(deployment, """
+        const holder = new Database(":memory:").exec(`ATTACH 'file:acme?vfs=coldpage' AS tenant;
+            BEGIN IMMEDIATE; PRAGMA locking_mode=EXCLUSIVE; ROLLBACK`);
+        new Database("file:acme?vfs=coldpage", {timeout: 1000}).exec("DELETE FROM notes");
+        holder.close();"""))

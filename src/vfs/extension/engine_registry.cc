@@ -42,12 +42,14 @@ struct Registry {
   Mutex mutex;
   std::map<std::string, RegisteredEngine> engines GUARDED_BY(mutex);
   std::atomic<int> opening_store_count = 0;
+  std::atomic<std::thread::id> exiting_thread_id;
 };
 
 Registry& GetRegistry() { return GetProcessInstance<Registry>(); }
 
 // OpenObjectStore uses OpenSSL before ShutDownEngines is registered.
 void WaitForOpeningStores() {
+  GetRegistry().exiting_thread_id = std::this_thread::get_id();
   const auto deadline = std::chrono::steady_clock::now() + kStoreOpenExitTimeout;
   while (GetRegistry().opening_store_count > 0 && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
@@ -165,6 +167,12 @@ Result<Engine*> GetOrCreateEngine(StoreSettings settings, bool checks_settings) 
   const auto decrement_count = [](std::atomic<int>* count) { --*count; };
   std::unique_ptr<std::atomic<int>, decltype(decrement_count)> count_guard(
       &registry.opening_store_count);
+  // Only the exiting thread cannot race with the remaining exit handlers.
+  if (const std::thread::id exiting_thread_id = registry.exiting_thread_id;
+      exiting_thread_id != std::thread::id() && exiting_thread_id != std::this_thread::get_id()) {
+    return Status(StatusCode::kUnsupported,
+                  "the process is exiting; open the store before main returns");
+  }
   ASSIGN_OR_RETURN(const auto store, OpenObjectStore(settings.url, GetUnpooledStoreOptions()));
   // Handlers run in reverse order, so this one runs before the cleanup of the libraries that the
   // store has just initialized.

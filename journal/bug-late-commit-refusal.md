@@ -1,0 +1,43 @@
+# A refusal came after a returned row or a committed local file (partly open)
+
+**Found by** a model testing the extension: `extension/returning_hides_failed_commit`, and the rest of
+`extension/replaced_commit_partly_applied` and `extension/retry_after_failed_release`.
+
+## `RETURNING`
+
+**Cause.** better-sqlite3's `get()` (12.11.1 and 13.3.0) takes the row and discards the result of `sqlite3_reset`, in which
+SQLite commits. With a write block, or at the size limit, every such write was lost without an error.
+
+**Fix.** `CommitPrecheck` applies both settings before the row. In autocommit mode, a write block fails the first journal
+write. For a statement with `RETURNING`, the size limit becomes SQLite's `max_page_count` until the statement ends.
+A deleted database already fails the lock.
+
+**Cost.** An `UPDATE ... RETURNING` loses the allowance of commits that free rows.
+
+**Not fixed:** a takeover or store error at the commit, and growth that the file's size does not show before the row. SQLite
+makes no VFS call between the statement's last change and its row. The progress handler could fail it there, but better-sqlite3
+omits that, and SQLite hands over page 1 only in the commit. Runs of 40 inserts beside a writing node:
+
+| Variant | `get()`: lost, errors | `run()`: lost, errors |
+|---|---|---|
+| Unchanged | 7, 0 | 0, 7 |
+| A commit that fails inside `sqlite3_reset` also fails the next lock | 6, 6 | 0, 16 |
+| Unchanged, with `lease=on` | 0, 0 | Not run |
+
+The second was discarded. It saves no row, blames another statement, and doubles the errors of `run()`, which also commits
+in `sqlite3_reset` but checks it. A lease makes the node ask first, so it makes the loss rarer.
+
+## An earlier local file
+
+**Cause.** SQLite commits a WAL file that precedes the Coldpage database before it writes our pages.
+
+**Fix.** Before the first file, it takes every file's exclusive lock. Ours now reads the manifest if an earlier local file is
+written, and fails if the writer is replaced or blocked. Nothing has committed then, so a `RELEASE` can get `SQLITE_BUSY`.
+
+**Cost.** One more round for such a transaction.
+
+**Not fixed:** a refusal after that lock, which `BEGIN EXCLUSIVE` and a cache spill take early. Two files without a common
+commit cannot be atomic, and refusing all such transactions would refuse every `BEGIN IMMEDIATE` beside a WAL file.
+
+**Tests.** `test_returning_reports_tenant_limit`, `test_refused_commit_saves_earlier_wal_file`. Its case `exclusive` and
+`test_returning_hides_failed_commit` are expected to fail.

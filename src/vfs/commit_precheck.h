@@ -1,0 +1,37 @@
+#pragma once
+
+#include "vfs/host_connection.h"
+#include "vfs/session.h"
+
+namespace coldpage {
+
+// Detects that a commit will be refused, where the refusal itself would be too late:
+//  - In autocommit mode, a statement returns the rows of RETURNING before it commits, and some
+//    drivers ignore the result of sqlite3_reset.
+//  - SQLite commits the files of a transaction one after another.
+//
+// One for each file. Not thread-safe.
+class CommitPrecheck {
+ public:
+  CommitPrecheck(const HostConnection& host, Session& session) : host_(host), session_(session) {}
+
+  // Called when SQLite has taken the write lock. For a statement with RETURNING, lowers
+  // max_page_count to the database's size limit.
+  void BeginWrite();
+  // Called when SQLite releases the write lock. Restores max_page_count.
+  void EndWrite();
+
+  // Returns the error of a write block if the running statement ends with the commit.
+  Status CheckPageChange() const;
+  // Returns the error of a write block, or kFenced if another writer has taken the database over
+  // since `base_epoch`. Blocks for a manifest read.
+  Status CheckCommit(uint64_t base_epoch);
+
+ private:
+  const HostConnection& host_;
+  Session& session_;
+  Status write_block_error_;
+  std::optional<uint64_t> original_max_page_count_;
+};
+
+}  // namespace coldpage

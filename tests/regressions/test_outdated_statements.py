@@ -1,0 +1,136 @@
+"""In the extension, SQLite's cached state must cause no outdated answer and no lost write."""
+
+import textwrap
+from typing import Callable
+
+import pytest
+
+from support.deployment import Deployment
+
+HostRunner = Callable[[str], None]
+ATTACH_SQL = "ATTACH 'file:acme?vfs=coldpage' AS tenant"
+
+
+@pytest.fixture(params=["system", "bundled"])
+def run_host(deployment: Deployment, request: pytest.FixtureRequest) -> HostRunner:
+    """Returns a function that runs a program with that SQLite. The program sets `connection`."""
+    deployment.create_database("acme", """
+        CREATE TABLE notes(id UNIQUE); INSERT INTO notes VALUES (1), (2); CREATE TABLE old(id);
+        CREATE VIRTUAL TABLE boxes USING rtree(id, min_x, max_x)""")
+    if request.param == "bundled":
+        deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    prologue = textwrap.dedent(f"""
+        import subprocess
+        def run_command(*arguments):
+            subprocess.check_call(["{deployment.executable}", *arguments])
+        def try_sql(sql):
+            try:
+                return connection.execute(sql).fetchall()
+            except sqlite3.Error as error:
+                return error.sqlite_errorname
+        """)
+
+    def run_program(program: str) -> None:
+        deployment.run_python(prologue + textwrap.dedent(program))
+
+    return run_program
+
+
+@pytest.mark.parametrize("first_sql", ["", "PRAGMA synchronous=OFF"])
+def test_schema_pragma_reads_version_of_open(run_host: HostRunner, first_sql: str) -> None:
+    run_host(f"""
+        connection = connect("acme")
+        run_command("sql", "acme", "CREATE TABLE added(id UNIQUE)")
+        try_sql("{first_sql}")
+        assert len(try_sql("PRAGMA index_list(added)")) == 1""")
+
+
+def test_first_statement_is_rejected_by_schema_of_open(run_host: HostRunner) -> None:
+    run_host("""
+        connection = connect("acme")
+        run_command("sql", "acme", "ALTER TABLE notes ADD author")
+        assert try_sql("INSERT INTO notes VALUES (3, 'ann')") == []""")
+
+
+@pytest.mark.parametrize("pragma", ["user_version", "index_list(added)"])
+@pytest.mark.parametrize("first_sql", ["", "BEGIN"])
+def test_stale_pragma_after_rtree_error(run_host: HostRunner, pragma: str, first_sql: str) -> None:
+    run_host(f"""
+        connection = connect("acme")
+        try_sql("PRAGMA {pragma}")  # Python caches the statement.
+        assert try_sql("INSERT INTO boxes VALUES (1, 0, 1), (1, 0, 1)") == "SQLITE_CONSTRAINT"
+        run_command("sql", "acme", "PRAGMA user_version=5; CREATE TABLE added(id UNIQUE)")
+        try_sql("{first_sql}")
+        rows = try_sql("PRAGMA {pragma}")
+        if "{first_sql}" and rows == "SQLITE_IOERR_READ":
+            connection.rollback()
+            rows = try_sql("PRAGMA {pragma}")
+        assert rows == connect("acme").execute("PRAGMA {pragma}").fetchall(), rows""")
+
+
+@pytest.mark.parametrize("cursor_table, writer", [("notes", "connection"),
+                                                  ("ids", "connect('acme')")])
+def test_stale_statement_keeps_write_transaction(run_host: HostRunner, cursor_table: str,
+                                                 writer: str) -> None:
+    run_host(f"""
+        connection = connect("acme")
+        try_sql("CREATE TEMP TABLE ids AS VALUES (1), (2)")
+        stale_sql = "INSERT INTO old(rowid) VALUES (1), (2)"
+        try_sql(stale_sql)
+        {writer}.execute("CREATE TRIGGER log AFTER INSERT ON old BEGIN DELETE FROM missing; END")
+        cursor = connection.execute("SELECT * FROM {cursor_table}")
+        assert [try_sql(stale_sql) for _ in range(2)] == ["SQLITE_ERROR"] * 2
+        for sql in ("BEGIN", "INSERT INTO notes VALUES (3)", "INSERT INTO notes VALUES (4), (1)",
+                    "COMMIT"):
+            try_sql(sql)
+        assert len(cursor.fetchall()) >= 2
+        assert connect("acme").execute("SELECT max(id) FROM notes").fetchall() == [(3,)]""")
+
+
+@pytest.mark.parametrize("main_uri", ["file::memory:", "file:other?vfs=coldpage"])
+def test_deleted_attachment_reports_cached_schema(run_host: HostRunner, main_uri: str) -> None:
+    run_host(f"""
+        connection = sqlite3.connect("{main_uri}", uri=True, isolation_level=None)
+        connection.executescript("CREATE TABLE entries AS SELECT 7; {ATTACH_SQL}")
+        run_command("sql", "acme", "CREATE TABLE added AS SELECT 8; DELETE FROM notes")
+        run_command("delete", "acme")
+        for number in range(3):
+            assert try_sql("SELECT * FROM tenant.added") == "SQLITE_CANTOPEN"
+            assert try_sql(f"SELECT *, {{number}} FROM entries") == [(7, number)]
+            assert try_sql("SELECT * FROM notes") == "SQLITE_CANTOPEN"
+        run_command("undelete", "acme")
+        assert try_sql("SELECT * FROM notes") == []
+        assert try_sql("SELECT * FROM tenant.added") == [(8,)]""")
+
+
+def test_deleted_attachment_reports_cached_schema_beside_cursor(run_host: HostRunner) -> None:
+    run_host(f"""
+        connection = connect("other")
+        connection.executescript("CREATE TABLE entries AS VALUES (1), (2); {ATTACH_SQL}")
+        run_command("sql", "acme", "CREATE TABLE added(id)")
+        run_command("delete", "acme")
+        cursor = connection.execute("SELECT * FROM entries")
+        assert try_sql("SELECT * FROM tenant.added") == 'SQLITE_CANTOPEN'""")
+
+
+def test_serialize_includes_uncommitted_changes(run_host: HostRunner) -> None:
+    run_host("""
+        connection, copy = connect("acme"), sqlite3.connect(":memory:")
+        connection.executescript('''
+            CREATE TABLE files AS WITH RECURSIVE series(n) AS (
+                SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 300)
+            SELECT 0 AS revision, zeroblob(3000) FROM series; PRAGMA cache_size=20; BEGIN''')
+        for revision in (1, 2):
+            try_sql("UPDATE files SET revision = revision + 1")
+            copy.deserialize(connection.serialize())
+            assert copy.execute("SELECT DISTINCT revision FROM files").fetchall() == [(revision,)]
+        """)
+
+
+def test_stale_read_after_rtree_error_in_other_file(run_host: HostRunner) -> None:
+    run_host("""
+        connection = connect("acme")
+        try_sql("CREATE VIRTUAL TABLE temp.shapes USING rtree(id, min_x, max_x)")
+        try_sql("INSERT INTO shapes SELECT 1, 0, 1 FROM notes")
+        run_command("sql", "acme", "DELETE FROM notes")
+        assert try_sql("SELECT * FROM notes") == []""")
