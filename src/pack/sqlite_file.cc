@@ -28,6 +28,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::chrono::milliseconds kLockTimeout(10'000);
+constexpr int kMaxReplacementCount = 3;
 
 Status WaitForSharedLock(const FileDescriptor& file) {
   Runtime& runtime = GetSystemRuntime();
@@ -230,6 +231,25 @@ Result<std::unique_ptr<PageSource>> OpenResolvedPath(const std::string& path,
   return CreateCopySource(copy);
 }
 
+// The journal and the WAL are found by name, so they belong to the file only while it has `path`.
+Result<std::unique_ptr<PageSource>> OpenUnreplacedFile(const std::string& path,
+                                                       const SqliteFileOptions& options) {
+  for (int attempt = 0; attempt < kMaxReplacementCount; ++attempt) {
+    // An open file keeps its inode number.
+    ASSIGN_OR_RETURN(const FileDescriptor file, OpenRegularFile(path));
+    ASSIGN_OR_RETURN(const struct stat file_status, GetFileStatus(file));
+    Result<std::unique_ptr<PageSource>> source = OpenResolvedPath(path, options);
+    struct stat path_status = {};
+    if (stat(path.c_str(), &path_status) == 0 && path_status.st_dev == file_status.st_dev &&
+        path_status.st_ino == file_status.st_ino) {
+      return source;
+    }
+  }
+  return MakeError(StatusCode::kBusy,
+                   "another file replaced it during each of {} reads; run the command again",
+                   kMaxReplacementCount);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path,
@@ -238,7 +258,7 @@ Result<std::unique_ptr<PageSource>> OpenSqliteFile(const std::string& path,
   std::error_code error;
   const std::string resolved_path = fs::canonical(path, error);
   Result<std::unique_ptr<PageSource>> source =
-      OpenResolvedPath(error ? path : resolved_path, options);
+      OpenUnreplacedFile(error ? path : resolved_path, options);
   if (!source.ok()) return source.status().AddContext(path);
   return source;
 }
