@@ -18,3 +18,8 @@ greater.
 
 **Second report:** a model testing this fix found `script_id_blocks_directory`: the first version compared `2030-backfill`
 with `0002_b`. The form now includes the zero padding and the separator.
+
+**Third report:** a model testing the operator's tools found `later_record_with_more_digits`: `V9` ran after `V10`, and `099`
+after `100`, because their forms differed. Numbers with the same prefix and separator are now compared as the directory
+orders them, unless the record's can be a year or a date and the pending one is far smaller. Test:
+`test_later_record_with_more_digits`.

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "cli/script_validation.h"
+#include "sql/analysis.h"
 #include "sql/tokenizer.h"
 #include "util/checksum.h"
 #include "util/text.h"
@@ -73,12 +74,21 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
   return hashes;
 }
 
+// A statement with IF EXISTS or IF NOT EXISTS can write nothing now, and write when it is repeated.
+// Without an explicit id, SQL that wrote only temporary tables is a query.
+bool ShouldRecordId(const Migration& migration, sqlite3* handle) {
+  if (sqlite3_txn_state(handle, "main") == SQLITE_TXN_WRITE) return true;
+  return AnalyzeSql(migration.sql).writes_before_transaction_end &&
+         (migration.has_explicit_id || sqlite3_txn_state(handle, nullptr) != SQLITE_TXN_WRITE);
+}
+
 }  // namespace
 
 Migration::Migration(std::string sql_text, const std::string& id)
     : sql(std::move(sql_text)),
       sql_hashes(ListSqlHashes(sql)),
-      ids(id.empty() ? ListTextHashes(sql, /*includes_invalid_forms=*/true) : std::vector{id}) {}
+      ids(id.empty() ? ListTextHashes(sql, /*includes_invalid_forms=*/true) : std::vector{id}),
+      has_explicit_id(!id.empty()) {}
 
 Result<StepOutcome> ApplyMigration(const Migration& migration,
                                    const MigrationTransaction& transaction) {
@@ -90,7 +100,7 @@ Result<StepOutcome> ApplyMigration(const Migration& migration,
   }
   RETURN_IF_ERROR(transaction.RunSql(migration.sql));
   sqlite3* const handle = transaction.connection.GetHandle();
-  if (sqlite3_txn_state(handle, "main") == SQLITE_TXN_WRITE) {
+  if (ShouldRecordId(migration, handle)) {
     RETURN_IF_ERROR(transaction.RecordId(migration.ids.front(), migration.sql_hashes.front()));
     RETURN_IF_ERROR(CheckMigrationIdsAreComplete(handle));
   }

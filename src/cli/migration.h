@@ -2,7 +2,7 @@
 
 // Runs SQL on a database at most once.
 //
-// If the SQL writes, its id goes into the migration log of the same database, in the
+// If the SQL can write, its id goes into the migration log of the same database, in the
 // same transaction. A later attempt therefore learns the outcome of an earlier one from the
 // database itself, after a crash or an unknown commit outcome too.
 
@@ -21,6 +21,7 @@ struct Migration {
   // In both lists, the first entry is recorded, and any entry identifies this migration.
   std::vector<std::string> sql_hashes;
   std::vector<std::string> ids;
+  bool has_explicit_id;
 };
 
 // The MigrationStep of `migration`.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "cli/terminal.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -221,6 +222,28 @@ std::string ParseMigrationNumber(const std::string& name) {
       CompileNamePattern(R"(^[vu]?(\d+(?:[-._t]\d+(?![a-su-z\d]|t\D))*))");
   std::smatch match;
   return std::regex_search(name, match, kPattern) ? match.str(1) : "";
+}
+
+bool IsLaterMigrationId(const std::string& id, const std::string& earlier_id) {
+  const std::string number = ParseMigrationNumber(id);
+  const std::string earlier_number = ParseMigrationNumber(earlier_id);
+  if (number.empty() || earlier_number.empty()) return false;
+  // The text before the number, and the character after it.
+  const auto get_delimiters = [](const std::string& text, const std::string& digits) {
+    const size_t offset = text.find(digits);
+    return std::pair(text.substr(0, offset), text.substr(offset + digits.size(), 1));
+  };
+  const auto get_width = [](const std::string& digits) {
+    return std::ranges::find_if_not(digits, IsDigit) - digits.begin();
+  };
+  // A counter gains one digit at a time, and a year is no successor of 0002.
+  const MigrationSortKey key = ComputeMigrationSortKey(number);
+  const MigrationSortKey earlier_key = ComputeMigrationSortKey(earlier_number);
+  const bool has_similar_magnitude =
+      key[0].first <= std::max<size_t>(earlier_key[0].first + 1, 3) ||
+      (number.starts_with('0') && get_width(number) == get_width(earlier_number));
+  return get_delimiters(id, number) == get_delimiters(earlier_id, earlier_number) &&
+         has_similar_magnitude && key > earlier_key;
 }
 
 Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory) {

@@ -19,6 +19,10 @@ struct MigrationFile {
 // Returns the number that `name` starts with, or an empty string.
 std::string ParseMigrationNumber(const std::string& name);
 
+// Returns whether `id` can be a later migration of the directory that has `earlier_id`. The id of a
+// single script is arbitrary, so ids are comparable only if their numbers have the same form.
+bool IsLaterMigrationId(const std::string& id, const std::string& earlier_id);
+
 // Returns the up migrations of `directory`, in order. Fails if an entry may be a migration that
 // would be omitted, or if the order is ambiguous.
 Result<std::vector<MigrationFile>> ListMigrationFiles(const std::filesystem::path& directory);

@@ -60,21 +60,10 @@ Status MakeOrderError(const std::string& pending_id, const std::string& applied_
                    pending_id, applied_id);
 }
 
-// A record without a file can be of another branch, or of one script with any id. Only an id whose
-// number has the same form is comparable.
+// A record without a file can be of another branch.
 Status CheckHasNoLaterRecord(const std::string& pending_id, const MigrationRecords& other_records) {
-  const std::string pending_number = ParseMigrationNumber(pending_id);
-  // The zero padding, the positions of the digits, and the character after the number.
-  const auto get_form = [](const std::string& id, const std::string& number) {
-    std::string form = id.substr(0, id.find(number) + number.size() + 1);
-    std::ranges::replace_if(form, IsDigit, number.starts_with('0') ? '0' : '1');
-    return form;
-  };
   for (const auto& [id, sql_hash] : other_records) {
-    const std::string number = ParseMigrationNumber(id);
-    if (get_form(id, number) == get_form(pending_id, pending_number) && number > pending_number) {
-      return MakeOrderError(pending_id, id);
-    }
+    if (IsLaterMigrationId(id, pending_id)) return MakeOrderError(pending_id, id);
   }
   return {};
 }

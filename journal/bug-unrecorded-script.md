@@ -1,0 +1,17 @@
+# A script that changed nothing ran again later
+
+**Found by:** a model testing the operator's tools. Report: `script_without_effect_runs_again`.
+
+**Symptom:** A repeated deployment ran `sql --all "DROP TABLE IF EXISTS tags" --migration-id 7` a second time, and dropped
+the table that migration 8 had created.
+
+**Cause:** The id was recorded only if SQLite had begun a write transaction, which `IF EXISTS` without a match does not.
+
+**Fix:** The kinds of the statements decide. A report that writes only temporary tables, and has no `--migration-id`,
+stays repeatable.
+
+**Failed or rejected attempts:** None failed. `sqlite3_stmt_readonly` was rejected, since it would make such a report run once.
+
+**Cost:** One commit on each database where the script changes nothing. Ids that earlier releases omitted stay unrecorded.
+
+**Tests:** `test_script_without_effect_runs_again`, `test_query_with_temporary_table_is_repeated`.

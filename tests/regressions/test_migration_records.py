@@ -1,0 +1,42 @@
+"""Which scripts get a record, and which records a pending migration must not precede."""
+
+import pytest
+
+from support.deployment import Deployment
+
+
+@pytest.mark.parametrize("arguments", [
+    ["DROP TABLE IF EXISTS tags"],
+    ["DROP TABLE IF EXISTS tags", "--migration-id", "7"],
+    ["CREATE TEMP TABLE scratch(id); DROP TABLE IF EXISTS tags", "--migration-id", "7"]],
+    ids=["default_id", "explicit_id", "temporary_table"])
+def test_script_without_effect_runs_again(deployment: Deployment, arguments: list[str]) -> None:
+    def apply_migrations() -> None:
+        deployment.run_command("sql", "--all", *arguments)
+        deployment.run_command("sql", "--all", "CREATE TABLE tags(name)", "--migration-id", "8")
+
+    deployment.create_database("acme", "CREATE TABLE notes(id)")
+    apply_migrations()
+    deployment.run_sql("acme", "INSERT INTO tags VALUES ('urgent')")
+    apply_migrations()
+    assert deployment.run_sql("acme", "SELECT name FROM tags") == "urgent"
+
+
+def test_query_with_temporary_table_is_repeated(deployment: Deployment) -> None:
+    deployment.create_database("acme", "CREATE TABLE notes(id)")
+    sql = "DROP TABLE IF EXISTS sums; CREATE TEMP TABLE sums AS SELECT 42; SELECT * FROM sums"
+    for _ in range(2):
+        assert deployment.try_command("sql", "--all", sql).stdout == "acme|42\n"
+
+
+@pytest.mark.parametrize("pending_id, applied_id, exit_code", [
+    ("V9__tags", "V10__deals", 1), ("099_tags", "100_deals", 1), ("2_tags", "150_deals", 1),
+    ("0002_tags", "0003_2030_rates", 1), ("V1.2__tags", "V2__deals", 1),
+    ("V10__tags", "V9__deals", 0), ("0002_tags", "2030_backfill", 0)])
+def test_later_record_with_more_digits(deployment: Deployment, pending_id: str, applied_id: str,
+                                       exit_code: int) -> None:
+    deployment.create_database("acme")
+    first = deployment.write_files("first", {f"{applied_id}.sql": "CREATE TABLE deals(id)"})
+    second = deployment.write_files("second", {f"{pending_id}.sql": "CREATE TABLE tags(id)"})
+    deployment.run_command("sql", "acme", "--migrations", first)
+    deployment.run_command("sql", "acme", "--migrations", second, exit_code=exit_code)
