@@ -12,8 +12,9 @@ correct clock issues 4 s later.
 
 **Cost.** `revoke` takes up to 6 s, during which no token of the database works. So does a create, import or fork within 6 s of its name's deletion.
 
-**What remains.** An undelete that replaces another database, and an issuer that is over 5 s ahead.
+An undelete is such a reuse if another database has had the name since, and waits in the same way.
 
-**Test.** `test_early_token_survives_delete` in `tests/regressions/`.
+**What remains.** An issuer that is over 5 s ahead.
 
-**Still open, and expected to fail:** `test_early_token_survives_forced_undelete`.
+**Tests.** `test_early_token_survives_delete`, `test_early_token_survives_forced_undelete` and
+`test_early_token_survives_delete_and_undelete` in `tests/regressions/`.

@@ -13,6 +13,7 @@
 #include "db/exclusive_write.h"
 #include "db/manifest_times.h"
 #include "db/page_checksums.h"
+#include "db/settings.h"
 #include "db/version_selector.h"
 #include "util/log.h"
 
@@ -203,10 +204,13 @@ Result<UndeleteReport> UndeleteDatabase(Engine& engine, const std::string& datab
     const auto edit = [=](Manifest& next) {
       ConvertToTombstone(next);
       ReinstateDatabase(entry, copy, next);
-      if (!revokes_tokens) next.set_deletion_time(copy.deletion_time());
-      if (!replaced_copy) return;
-      RetainDeletedDatabase(base->manifest, *replaced_copy, next);
-      next.set_deletion_time(std::max(next.deletion_time(), next.state_time()));
+      if (replaced_copy) RetainDeletedDatabase(base->manifest, *replaced_copy, next);
+      // This includes the other database's tokens from an issuer whose clock is ahead.
+      const uint64_t revocation_time =
+          (replaced_copy ? next.state_time() : std::min(next.deletion_time(), next.state_time())) +
+          kMaxIssuerClockLead.count();
+      next.set_deletion_time(revokes_tokens ? std::max(next.deletion_time(), revocation_time)
+                                            : copy.deletion_time());
     };
     ASSIGN_OR_RETURN(saved, access.queue->Publish({.state_id = engine.GetRuntime().GenerateRandom(),
                                                    .edit = edit,

@@ -32,7 +32,8 @@ void WaitForNextSecond(EngineContext& engine, uint64_t time, Duration max_delay)
 }  // namespace
 
 void WaitForSecondAfterDeletion(EngineContext& engine, const Manifest& manifest) {
-  WaitForNextSecond(engine, manifest.deletion_time(), std::chrono::seconds(1));
+  WaitForNextSecond(engine, manifest.deletion_time(),
+                    kMaxIssuerClockLead + std::chrono::seconds(1));
 }
 
 Status CheckRequestIsCurrent(EngineContext& engine) {

@@ -38,6 +38,19 @@ def test_early_token_survives_forced_undelete(deployment: Deployment) -> None:
     assert node.send_sql("acme", "SELECT * FROM notes", token=token).error_code == "UNAUTHORIZED"
 
 
+def test_early_token_survives_delete_and_undelete(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    deployment.run_command("delete", "acme")
+    [deletion] = deployment.query_json("undelete", "acme", "--list")
+    node.create_database("acme")
+    token = sign_database_token("acme", iat=int(time.time()) + 4)
+    deployment.run_command("delete", "acme")
+    deployment.run_command("undelete", "acme", str(deletion["version"]))
+    for tested_token, expected in ((sign_database_token("acme"), None), (token, "UNAUTHORIZED")):
+        reply = node.send_sql("acme", "SELECT * FROM notes", token=tested_token)
+        assert reply.error_code == expected
+
+
 def test_transaction_on_unreachable_owner_blocks_revoke(deployment: Deployment) -> None:
     proxy = deployment.start_proxy()
     proxy.is_closing_connections = True
