@@ -10,6 +10,13 @@
 
 **Cost:** one manifest read, and a second pass over a replaced database.
 
-**Open:** a `gc` that reads the foreign manifest, and deletes only after the second pass. Publishing a placeholder
-before the copy would prevent that, but an interrupted run would then leave neither database.
-`test_paused_cleanup_damages_forced_backup` is expected to fail.
+A `gc` that read the foreign manifest could still delete after the second pass. Publishing a placeholder before the
+copy would prevent that, but an interrupted run would then leave neither database. A forced run now writes the empty
+object `replacement` before it copies, and deletes it at its end. It sorts after the objects, so a cleanup that lists a copied
+object also finds it, or reads the new manifest. That costs a PUT and a DELETE, two GETs for each page of a cleanup's
+second listing, and a day without cleanup after an interrupted run. `test_paused_cleanup_damages_forced_backup` shows it.
+
+**Open:** a `gc` that selected its objects before the run. They are dead in the destination and alive in the source, and
+a DELETE in flight cannot be withdrawn. A conditional one would not help, since equal bytes have an equal ETag, and other names would change
+every manifest copy. The marker does not stop it: `test_earlier_cleanup_damages_forced_backup` is expected to fail. The next
+run, forced or not, repairs the copy.

@@ -11,8 +11,11 @@ source.
 every later one, copies all other versions and exits with 1. Dropping the history at the import was rejected:
 the backup would then drop its intact copy.
 
-**Cost:** `gc` still fails for that database until the damaged versions expire, because an unreadable copy
-hides references. The manual names the command that expires them.
+`gc` failed too, because an unreadable copy hides references. A copy references no object of a later epoch than its own, so
+cleanup now warns, and deletes only dead objects of later epochs. A failed request still ends the run.
+
+**Cost:** older garbage stays until the damaged versions expire. The manual names the command that expires them.
 
 **Tests:** `test_NAME` in `tests/regressions/` for each report,
-`test_backup_continues_after_both_stores_lost_history`.
+`test_backup_continues_after_both_stores_lost_history`, `test_lost_history_fails_cleanup`,
+`test_cleanup_keeps_objects_of_lost_leaf`.

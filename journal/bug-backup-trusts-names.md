@@ -17,6 +17,13 @@ unchanged database. A new lineage replaces all hints. `format` is decoded and on
 adopted.
 
 **Cost:** one manifest field, and a second manifest write in a run that deletes. `--force` reads the whole
-backup, so `--database` limits it. An unforced run does not find damage in an unchanged database.
+backup, so `--database` limits it.
 
-**Tests:** `test_NAME` in `tests/regressions/` for each report, `test_forced_backup_repairs_changed_bytes`.
+An unforced run still missed damage in an unchanged database, or of the same size. The copied manifest now has a hash of its
+objects' keys, sizes and ETags, and every run compares it with a listing. After a mismatch it reads every object. Comparing
+the two stores' ETags would not do, since they depend on the store and its encryption. That costs one field, one LIST
+for an unchanged database, and one read of a whole backup of an earlier release.
+
+**Tests:** `test_NAME` in `tests/regressions/` for each report, `test_forced_backup_repairs_changed_bytes`,
+`test_unforced_backup_keeps_damaged_copy`, `test_unforced_backup_repairs_same_size`,
+`test_backup_fails_while_both_copies_are_damaged`.

@@ -11,10 +11,14 @@ was the only copy of the versions that the source had moved to a lost leaf.
 its other versions as restore points. Later runs keep both until the source expires or deletes them. Storing the
 manifest under the lost leaf's name was rejected: a later label would read an earlier version's pages.
 
-**Cost:** no format change, so only the newest 64 unlabelled versions of that log stay. The run repeats its
+A manifest can list only 64 restore points, which at first lost the older versions. It now lists the newest one of each
+preserved copy, and a reader finds the others in that copy. The newest expires last, so cleanup needs no new rule.
+
+**Cost:** no format change, and one more GET to select such a version. The run repeats its
 listings and checks once.
 
-**Tests:** `test_recovery_loses_backup_label`, `test_recovery_loses_older_unlabelled_versions` (expected to fail).
+**Tests:** `test_recovery_loses_backup_label`, `test_recovery_loses_older_unlabelled_versions`,
+`test_second_recovery_keeps_preserved_versions`.
 
 A model testing this fix found `preserved_version_has_invalid_level`: it worked only for a database that had never been
 compacted, because the preserved manifest kept its archive, which a leaf may not have. The test of that name shows it.

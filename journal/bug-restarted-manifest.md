@@ -21,8 +21,12 @@ revocation in the exported file's header, which makes exports differ from their 
 forced import of an unused name cannot be told from a recovery, and is treated as one. An owner reads its
 manifest once when the change or deletion log names it. After a plain creation of a lost name, the owner
 serves lease reads until then, or without index preload until its next write: telling every node of every
-creation was rejected for its request count. A manifest that an earlier release creates again has origin 0,
-like one that it created first.
+creation was rejected for its request count.
+
+A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
+`commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost
+a read of the archive. It has no evidence only if, by then, the new database was also deleted or that version has expired.
 
 **Tests:** `test_NAME` in `tests/regressions/` for each report, `test_nodes_adopt_recovery_at_once`,
-`test_owner_notices_plain_creation`.
+`test_owner_notices_plain_creation`, `test_backup_erases_database_recreated_by_old_release`,
+`test_backup_compares_history_of_old_release`.

@@ -2,9 +2,11 @@
 
 #include "db/backup_history.h"
 #include "db/catalog.h"
+#include "db/cleanup.h"
 #include "db/exclusive_write.h"
 #include "db/manifest_writer.h"
 #include "db/store_id.h"
+#include "db/version_history.h"
 #include "fetch/racing_write_probe.h"
 #include "format/keys.h"
 
@@ -51,20 +53,45 @@ bool IsPlaceholder(const Manifest& copy) {
   return copy.state() == Manifest::CREATING && copy.owner().id() == kBackupOwnerId;
 }
 
-Status CheckIsReplaceable(const Manifest& copy, const Manifest& original) {
+// Manifests that earlier releases created all have the same `origin_id`, so this also compares what
+// both manifests record of the past.
+Result<bool> CanBeDescendant(FetchScheduler& source, const Manifest& copy,
+                             const Manifest& original) {
+  if (!ContinuesOrigin(copy, original) || copy.epoch() > original.epoch()) return false;
+  if (copy.state_version() >= original.state_version()) {
+    return copy.state_version() == original.state_version() &&
+           copy.state_id() == original.state_id();
+  }
+  if (copy.origin_id() != 0) return true;
+  const uint64_t history_index = original.epoch() - copy.epoch();
+  if (copy.epoch() > 1 && !copy.history().empty() &&
+      history_index < static_cast<uint64_t>(original.history_size())) {
+    return copy.history(0) == original.history(static_cast<int>(history_index));
+  }
+  if (copy.state() != Manifest::LIVE) return true;
+  ArchiveReader archive(source, MakeBackupFetchOptions().context);
+  const Result<FoundVersion> found =
+      FindVersion(archive, original, std::to_string(copy.state_version()));
+  // A correction only lowers a time.
+  if (found.ok()) return found->retained.time() <= copy.state_time();
+  const StatusCode code = found.status().code();
+  if (code != StatusCode::kNotFound && code != StatusCode::kNoSuchDatabase &&
+      code != StatusCode::kSnapshotExpired && code != StatusCode::kCorrupt) {
+    return found.status();
+  }
+  // A creation ends the first epoch.
+  return copy.epoch() > 1 || ResolveOutcome(copy, original).code() != StatusCode::kFenced;
+}
+
+Status CheckIsReplaceable(FetchScheduler& source, const Manifest& copy, const Manifest& original) {
   if (copy.state() == Manifest::ABSENT || IsPlaceholder(copy)) return {};
-  std::string_view reason;
-  if (copy.owner().id() != kBackupOwnerId) {
-    reason = "a node or command has taken its copy over";
-  } else if (!ContinuesOrigin(copy, original) || copy.state_version() > original.state_version() ||
-             copy.epoch() > original.epoch() ||
-             (copy.state_id() != original.state_id() &&
-              copy.state_version() == original.state_version())) {
+  std::string_view reason = "a node or command has taken its copy over";
+  if (copy.owner().id() == kBackupOwnerId) {
+    ASSIGN_OR_RETURN(const bool is_descendant, CanBeDescendant(source, copy, original));
+    if (is_descendant) return {};
     reason =
         "the source has lost the database that the backup holds, and now has another one; export "
         "the backup's if you need it";
-  } else {
-    return {};
   }
   return MakeError(StatusCode::kAlreadyExists, "{}; `--force --database {}` replaces it", reason,
                    copy.database_name());
@@ -82,6 +109,7 @@ std::string SerializeStoredState(Manifest manifest) {
   manifest.clear_expired_through_time();
   manifest.clear_request_log();
   manifest.clear_is_backup_unfinished();
+  manifest.clear_backup_listing_hash();
   return manifest.SerializeAsString();
 }
 
@@ -178,7 +206,9 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   manifest.clear_read_takeover_time();
   manifest.clear_reserved_until();
 
-  const bool is_descendant = CheckIsReplaceable(copy, manifest).ok();
+  const Status replaceable = CheckIsReplaceable(stores_.source.scheduler, copy, manifest);
+  if (replaceable.code() != StatusCode::kAlreadyExists) RETURN_IF_ERROR(replaceable);
+  const bool is_descendant = replaceable.ok();
   const bool keeps_history = is_descendant && ContinuesDatabase(copy, manifest);
   if (keeps_history) InheritPreservedVersions(copy, manifest);
 
@@ -190,8 +220,15 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
       stores_.is_forced || (!is_taken_over && (is_repeated || copy.is_backup_unfinished()));
   const bool is_purged =
       manifest.state() == Manifest::DELETED && manifest.deleted_databases().empty();
-  if (is_current && !checks_objects && !is_purged) return false;
-  if (!is_current && !stores_.is_forced) RETURN_IF_ERROR(CheckIsReplaceable(copy, manifest));
+  if (is_current && !checks_objects && !is_purged) {
+    ASSIGN_OR_RETURN(const bool is_unchanged, stores_.IsListingUnchanged(copy));
+    if (is_unchanged) return false;
+    RETURN_IF_ERROR(replaceable);
+  }
+  if (!is_current && !is_descendant) {
+    if (!stores_.is_forced) return replaceable;
+    RETURN_IF_ERROR(stores_.WriteCopy(GetReplacementMarkerKey(database_name), {}));
+  }
 
   ManifestPointer saved = previous;
   if (previous->etag.empty() && !is_purged) {
@@ -208,15 +245,18 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
   if (is_current && objects.HasUnneededObjects()) {
     RETURN_IF_ERROR(CheckSourceIsUnchanged(stores_.source.scheduler, current->manifest));
   }
+  manifest.set_backup_listing_hash(objects.ComputeListingHash());
   // The write also proves that no later manifest references the unneeded objects.
-  if (!is_current || (objects.HasUnneededObjects() && !is_taken_over)) {
+  if (!is_current ||
+      (!is_taken_over && (objects.HasUnneededObjects() ||
+                          manifest.backup_listing_hash() != copy.backup_listing_hash()))) {
     ASSIGN_OR_RETURN(saved, WriteManifestCopy(*saved, manifest,
                                               !is_descendant || objects.HasUnneededObjects() ||
                                                   objects.HasDeferredDeletions() ||
                                                   !objects.CheckIsComplete().ok()));
   }
   if (!is_descendant && objects.HasCopiedObjects()) {
-    // The replaced manifest can have sealed the copied objects, so that cleanup has deleted them.
+    // The marker can have expired, and the cleanup of an earlier release ignores it.
     RETURN_IF_ERROR(
         BackupObjects(stores_, copy, manifest).CopyObjects(/*replaces_all_hints=*/false));
   }

@@ -10,9 +10,9 @@
 //  3. Unless forced, a backup replaces only what a backup of the same source has written, and only
 //     by a descendant of the same origin.
 //  4. `is_backup_unfinished` is set until the deletions have succeeded, so the next run repeats
-//  them
-//     although the source is unchanged. It stays set while both stores lack an object of a past
-//     version, the exception to 1.
+//     them although the source is unchanged. It stays set while both stores lack an object of a
+//     past version, the exception to 1.
+//  5. A run reads every copied object, unless their listing matches `backup_listing_hash`.
 
 #include "db/backup_objects.h"
 #include "db/engine.h"

@@ -13,12 +13,12 @@ constexpr uint64_t kPreservedCopySequence = 0;
 // Every release decodes a manifest with this many restore points beside its labels and its log.
 constexpr int kMaxUnlabelledVersionCount = 64;
 
+}  // namespace
+
 bool IsPreserved(const RetainedVersion& retained) {
   return retained.has_manifest_copy() &&
          retained.manifest_copy().sequence() == kPreservedCopySequence;
 }
-
-}  // namespace
 
 bool ContinuesDatabase(const Manifest& previous, const Manifest& manifest) {
   return previous.state() == Manifest::LIVE && manifest.state() == Manifest::LIVE &&
@@ -65,9 +65,11 @@ void InheritPreservedVersions(const Manifest& previous, Manifest& manifest) {
   auto unlabelled_count = std::ranges::count_if(manifest.retained(), [](const auto& retained) {
     return retained.label().empty() && retained.has_manifest_copy();
   });
+  std::set<ObjectId> listed_copies;
   for (auto entry = preserved.rbegin(); entry != preserved.rend(); ++entry) {
     const RetainedVersion& retained = entry->second;
     if (retained.label().empty() && retained.replaced_time() > manifest.expired_through_time() &&
+        listed_copies.insert(GetObjectId(retained.manifest_copy())).second &&
         ++unlabelled_count <= kMaxUnlabelledVersionCount) {
       *manifest.add_retained() = retained;
     }

@@ -2,12 +2,14 @@
 
 // Versions that only a backup has. If the source loses the object that took over the log of the
 // backup's manifest, that manifest is stored as a manifest copy before it is replaced. Its
-// successors list the versions in `retained`, until the source expires them or removes their
-// labels.
+// successors list its labels and its newest version in `retained`, until the source removes or
+// expires them. A reader finds the earlier versions in the copy.
 
 #include "db/backup_objects.h"
 
 namespace coldpage {
+
+bool IsPreserved(const RetainedVersion& retained);
 
 // Returns whether both are live, with no deletion or lost manifest between them.
 bool ContinuesDatabase(const Manifest& previous, const Manifest& manifest);

@@ -1,6 +1,7 @@
 #include "db/backup_objects.h"
 
 #include "db/backup_history.h"
+#include "db/cleanup.h"
 #include "db/confirmed_read.h"
 #include "db/references.h"
 #include "format/keys.h"
@@ -24,6 +25,16 @@ Result<ObjectListing> ListObjectsByKey(FetchScheduler& scheduler, const std::str
   return objects;
 }
 
+// Omits the manifest and the hints.
+uint64_t HashListing(const std::string& database_name, const ObjectListing& objects) {
+  uint64_t hash = 1;
+  for (const auto& [key, object] : objects) {
+    if (!ParseObjectKey(database_name, key)) continue;
+    hash = ComputeChecksum(fmt::format("{} {} {}", key, object.size, object.etag), hash);
+  }
+  return hash;
+}
+
 }  // namespace
 
 FetchOptions MakeBackupFetchOptions(uint64_t expected_bytes) {
@@ -37,20 +48,30 @@ Status BackupStores::CopyHint(const ListedObject& object) {
       source.scheduler.Execute({.key = object.key}, MakeBackupFetchOptions(object.size));
   if (original.status().code() == StatusCode::kNotFound) return DeleteCopy(object.key);
   RETURN_IF_ERROR(original);
-  return WriteCopy(object.key, original->body);
+  return WriteCopy(object.key, original->body).status();
 }
 
-Status BackupStores::WriteCopy(const std::string& key, Bytes body) {
-  copied_bytes += body.size();
-  return destination
-      .Execute({.method = StoreMethod::kPut, .key = key, .body = std::move(body)},
-               MakeBackupFetchOptions())
-      .status();
+Result<ListedObject> BackupStores::WriteCopy(const std::string& key, Bytes body) {
+  const uint64_t size = body.size();
+  copied_bytes += size;
+  ASSIGN_OR_RETURN(
+      StoreResponse response,
+      destination.Execute({.method = StoreMethod::kPut, .key = key, .body = std::move(body)},
+                          MakeBackupFetchOptions()));
+  return ListedObject{.key = key, .etag = std::move(response.etag), .size = size};
 }
 
 Status BackupStores::DeleteCopy(const std::string& key) const {
   return destination.Execute({.method = StoreMethod::kDelete, .key = key}, MakeBackupFetchOptions())
       .status();
+}
+
+Result<bool> BackupStores::IsListingUnchanged(const Manifest& copy) const {
+  // A damaged reply only causes a mismatch.
+  ASSIGN_OR_RETURN(
+      const ObjectListing objects,
+      ListObjectsByKey(destination, copy.database_name(), [](std::string_view) { return true; }));
+  return HashListing(copy.database_name(), objects) == copy.backup_listing_hash();
 }
 
 Status BackupObjects::CopyObjects(bool replaces_all_hints) {
@@ -74,17 +95,24 @@ Status BackupObjects::CopyObjects(bool replaces_all_hints) {
                      return is_referenced(key) || copies.contains(std::string(key));
                    }));
 
+  {
+    const MutexLock lock(mutex_);
+    stored_objects_ = copies;
+  }
+
+  const bool reads_copies =
+      stores_.is_forced || HashListing(name, copies) != previous_.backup_listing_hash();
   std::vector<std::function<Status()>> tasks;
   for (auto& [key, object] : referenced) {
     if (object.identity() == 0 && originals.contains(key)) object.set_size(originals.at(key).size);
     const bool has_copy = copies.contains(key);
-    if (has_copy && !stores_.is_forced && copies.at(key).size == object.size()) continue;
+    if (has_copy && !reads_copies && copies.at(key).size == object.size()) continue;
     tasks.emplace_back(
         std::bind_front(&BackupObjects::CopyObject, this, std::cref(object), has_copy));
   }
   const auto is_needed_hint = [&](const std::string& key) {
     return manifest_.state() == Manifest::LIVE && originals.contains(key) &&
-           !ParseObjectKey(name, key);
+           !ParseObjectKey(name, key) && key != GetReplacementMarkerKey(name);
   };
   for (const auto& [key, original] : originals) {
     if (is_referenced(key) || !is_needed_hint(key)) continue;
@@ -134,6 +162,14 @@ Status BackupObjects::CheckIsComplete() const {
       lost_keys_.size(), *lost_keys_.begin());
 }
 
+uint64_t BackupObjects::ComputeListingHash() const {
+  const MutexLock lock(mutex_);
+  if (!lost_keys_.empty()) return 0;
+  ObjectListing objects = stored_objects_;
+  for (const std::string& key : unneeded_keys_) objects.erase(key);
+  return HashListing(manifest_.database_name(), objects);
+}
+
 Result<Manifest> BackupObjects::ReadCopy(const ObjectName& name, uint64_t archived_version) {
   Result<Manifest> original =
       ReadManifestCopy(stores_.source.scheduler, manifest_.database_name(), name,
@@ -178,7 +214,11 @@ Status BackupObjects::CopyObject(const ObjectRef& object, bool has_copy) {
   const Result<Bytes> original = ReadIntactObject(stores_.source.scheduler, object);
   if (!original.ok()) return RecordLostObject(object.name(), original.status());
   has_copied_objects_ = true;
-  return stores_.WriteCopy(GetObjectKey(manifest_.database_name(), object.name()), *original);
+  const std::string key = GetObjectKey(manifest_.database_name(), object.name());
+  ASSIGN_OR_RETURN(ListedObject copy, stores_.WriteCopy(key, *original));
+  const MutexLock lock(mutex_);
+  stored_objects_[key] = std::move(copy);
+  return {};
 }
 
 Status BackupObjects::RecordLostObject(const ObjectName& name, const Status& status) {

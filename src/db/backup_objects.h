@@ -17,8 +17,10 @@ FetchOptions MakeBackupFetchOptions(uint64_t expected_bytes = 0);
 struct BackupStores {
   // Copies an object that has no known checksum, or deletes the copy if the source has none.
   Status CopyHint(const ListedObject& object);
-  Status WriteCopy(const std::string& key, Bytes body);
+  Result<ListedObject> WriteCopy(const std::string& key, Bytes body);
   Status DeleteCopy(const std::string& key) const;
+  // Returns whether the destination lists the objects that it had when `copy` was written.
+  Result<bool> IsListingUnchanged(const Manifest& copy) const;
 
   EngineContext& source;
   FetchScheduler& destination;
@@ -48,6 +50,8 @@ class BackupObjects {
   Status DeleteUnneededObjects() const;
   // Returns kCorrupt if neither store has an object of a past version.
   Status CheckIsComplete() const;
+  // Returns the `backup_listing_hash` that holds after DeleteUnneededObjects.
+  uint64_t ComputeListingHash() const;
 
  private:
   Result<Manifest> ReadCopy(const ObjectName& name, uint64_t archived_version);
@@ -66,6 +70,7 @@ class BackupObjects {
   bool has_deferred_deletions_ = false;
   mutable Mutex mutex_;
   std::set<std::string> lost_keys_ GUARDED_BY(mutex_);
+  ObjectListing stored_objects_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage

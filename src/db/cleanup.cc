@@ -15,6 +15,7 @@
 #include "snapshot/boot_hint_store.h"
 #include "snapshot/hydration_copy.h"
 #include "snapshot/section_bundle.h"
+#include "util/log.h"
 
 namespace coldpage {
 namespace {
@@ -23,6 +24,7 @@ constexpr size_t kDeleteConcurrency = 16;
 constexpr size_t kDatabaseConcurrency = 32;
 // Past this count, sealed objects are listed a second time instead of being kept in memory.
 constexpr uint64_t kMaxBufferedObjectCount = 2000;
+constexpr Duration kReplacementMarkerLifetime = std::chrono::hours(24);
 
 uint64_t GetModificationTime(const ListedObject& object) {
   return ToWholeMilliseconds(object.last_modified.time_since_epoch());
@@ -31,6 +33,11 @@ uint64_t GetModificationTime(const ListedObject& object) {
 // Returns the version that follows the last archived one, or zero.
 uint64_t GetArchiveEnd(const Manifest& manifest) {
   return manifest.archive().empty() ? 0 : manifest.archive().rbegin()->last_version() + 1;
+}
+
+// A lost node of the archive must not stop the expiry of other versions.
+Result<uint64_t> ReplaceCorruptWithZero(const Result<uint64_t>& result) {
+  return result.status().code() == StatusCode::kCorrupt ? Result<uint64_t>(uint64_t{0}) : result;
 }
 
 // The uploads that a manifest neither references nor has sealed.
@@ -57,6 +64,11 @@ class CleanupRun {
            ReadClocks(engine_.scheduler).GetEarliest();
   }
 
+  bool HasMarkerExpired(WallTime write_time) const {
+    return write_time + kReplacementMarkerLifetime <=
+           ToWallTime(ReadClocks(engine_.scheduler).GetEarliest());
+  }
+
   Status RefreshManifest();
   // Sets `objects_`, `object_count_` and `manifest_`.
   Status ReadState();
@@ -66,6 +78,8 @@ class CleanupRun {
   // Returns the version below which no leaf is needed, or zero if all are.
   Result<uint64_t> FindArchiveStart(const Manifest& expired);
   Status PublishExpiry(const PendingUploads& pending, uint64_t archive_start);
+  // Returns whether a forced backup is replacing `manifest_`, or has replaced it.
+  Result<bool> IsReplacedByBackup() const;
   Status DeleteDeadObjects();
   Result<std::vector<ListedObject>> FindOutdatedHints() const;
   Status DeleteObjects(const std::vector<ListedObject>& objects);
@@ -80,6 +94,7 @@ class CleanupRun {
   uint64_t object_count_ = 0;
   Manifest manifest_;  // Published, except for corrected times and in a dry run.
   CleanupReport report_;
+  bool is_replaced_by_backup_ = false;
 };
 
 Status CleanupRun::RefreshManifest() {
@@ -98,6 +113,8 @@ Status CleanupRun::ReadState() {
       if (++object_count_ == kMaxBufferedObjectCount) RETURN_IF_ERROR(RefreshManifest());
       const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
       if (object_count_ > kMaxBufferedObjectCount && name && IsSealed(*name, manifest_)) continue;
+      is_replaced_by_backup_ |= object.key == GetReplacementMarkerKey(database_.GetName()) &&
+                                !HasMarkerExpired(object.last_modified);
       objects_.push_back(object);
     }
     return {};
@@ -122,6 +139,11 @@ Result<CleanupResult> CleanupRun::Run() {
   RETURN_IF_ERROR(is_dry_run_ ? engine_.store_format.RefreshRestoreWindow()
                               : engine_.probe.WaitForResult());
   RETURN_IF_ERROR(ReadState());
+  if (is_replaced_by_backup_) {
+    GetLogger().warn("the cleanup of database {} waits for a forced backup, for at most a day",
+                     database_.GetName());
+    return CleanupResult{report_, GetGarbageDueTime(engine_)};
+  }
   // The last writer ended before it could compact the garbage inside the current version.
   const bool is_compaction_due = IsIdleCompactionDue(manifest_.content());
   const bool is_compaction_deferred =
@@ -144,7 +166,7 @@ Result<CleanupResult> CleanupRun::Run() {
 
   // Late uploads can reappear under a deleted prefix, so it is listed again. The writer that a due
   // compaction was left to can end without running it.
-  const bool needs_another_run = is_compaction_deferred ||
+  const bool needs_another_run = is_compaction_deferred || is_replaced_by_backup_ ||
                                  (pending.exists && !pending.is_abandoned) ||
                                  manifest_.state() == Manifest::CREATING || has_emptied_prefix;
   return CleanupResult{report_, needs_another_run
@@ -189,14 +211,15 @@ Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
   Manifest expired = manifest_;
   ExpireRetainedVersions(expired, engine_.options.retention,
                          ReadClocks(engine_.scheduler).GetEarliest());
-  ASSIGN_OR_RETURN(const uint64_t archive_start, FindArchiveStart(expired));
+  ASSIGN_OR_RETURN(const uint64_t archive_start, ReplaceCorruptWithZero(FindArchiveStart(expired)));
   // A takeover fences the owner, so an expiry that frees nothing, or that would end an import in
   // progress, waits for the owner's next write.
   const bool frees_objects =
       archive_start != 0 || expired.grace_periods_size() < manifest_.grace_periods_size() ||
       ListManifestCopies(expired).size() < ListManifestCopies(manifest_).size();
   if (pending.exists ? !pending.is_abandoned : !frees_objects) return {};
-  ASSIGN_OR_RETURN(const uint64_t previous_count, CountPastVersions(archive_, manifest_));
+  ASSIGN_OR_RETURN(const uint64_t previous_count,
+                   ReplaceCorruptWithZero(CountPastVersions(archive_, manifest_)));
   if (is_dry_run_) {
     manifest_ = std::move(expired);
     DropArchivePrefix(manifest_, archive_start);
@@ -204,9 +227,9 @@ Status CleanupRun::ExpireAndSeal(const PendingUploads& pending) {
   } else {
     RETURN_IF_ERROR(PublishExpiry(pending, archive_start));
   }
-  ASSIGN_OR_RETURN(const uint64_t count, CountPastVersions(archive_, manifest_));
-  report_.expired_version_count = previous_count - std::min(count, previous_count);
-  return {};
+  const Result<uint64_t> count = CountPastVersions(archive_, manifest_);
+  if (count.ok()) report_.expired_version_count = previous_count - std::min(*count, previous_count);
+  return ReplaceCorruptWithZero(count).status();
 }
 
 Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive_start) {
@@ -245,6 +268,18 @@ Status CleanupRun::PublishExpiry(const PendingUploads& pending, uint64_t archive
   return {};
 }
 
+Result<bool> CleanupRun::IsReplacedByBackup() const {
+  const Result<StoreResponse> marker = engine_.scheduler.Execute(
+      {.key = GetReplacementMarkerKey(database_.GetName())}, {.context = context_});
+  if (marker.status().code() != StatusCode::kNotFound) RETURN_IF_ERROR(marker);
+  if (marker.ok() && !(marker->last_modified && HasMarkerExpired(*marker->last_modified)))
+    return true;
+  ASSIGN_OR_RETURN(const ManifestPointer latest,
+                   ReadManifest(engine_.scheduler, database_.GetName(), context_.priority));
+  return latest->manifest.owner().id() == kBackupOwnerId &&
+         latest->manifest.commit_id() != manifest_.commit_id();
+}
+
 Status CleanupRun::DeleteDeadObjects() {
   // Bases share objects, and duplicate ids are removed after every `object_count_` visits.
   const uint64_t max_id_count = 2 * object_count_;
@@ -255,33 +290,51 @@ Status CleanupRun::DeleteDeadObjects() {
     std::sort(referenced.begin(), referenced.end());
     referenced.erase(std::unique(referenced.begin(), referenced.end()), referenced.end());
   };
+  Mutex mutex;
+  uint64_t last_lost_epoch = 0;
+  const auto read_copy = [&](const ObjectName& name,
+                             uint64_t archived_version) -> Result<Manifest> {
+    Result<Manifest> copy =
+        ReadManifestCopy(engine_.scheduler, database_.GetName(), name, context_, archived_version);
+    if (copy.status().code() != StatusCode::kCorrupt) return copy;
+    GetLogger().warn(
+        "cleanup keeps the older objects of database {} until its damaged versions expire: {}",
+        database_.GetName(), copy.status().ToString());
+    const MutexLock lock(mutex);
+    last_lost_epoch = std::max(last_lost_epoch, name.epoch());
+    return Manifest();  // It seals nothing.
+  };
   uint64_t visit_count = 0;
-  RETURN_IF_ERROR(VisitReferencedObjects(engine_.scheduler, manifest_, context_.priority,
-                                         [&](const ObjectName& name, const ObjectRef*) {
-                                           referenced.push_back(GetObjectId(name));
-                                           if (++visit_count % object_count_ == 0)
-                                             sort_unique_ids();
-                                         }));
+  RETURN_IF_ERROR(VisitReferencedObjects(
+      engine_.scheduler, manifest_, context_.priority,
+      [&](const ObjectName& name, const ObjectRef*) {
+        referenced.push_back(GetObjectId(name));
+        if (++visit_count % object_count_ == 0) sort_unique_ids();
+      },
+      read_copy));
   sort_unique_ids();
   Manifest oldest_readable = manifest_;
   if (!manifest_.grace_periods().empty()) {
-    ASSIGN_OR_RETURN(oldest_readable,
-                     ReadManifestCopy(engine_.scheduler, database_.GetName(),
-                                      manifest_.grace_periods(0).manifest_copy(), context_));
+    ASSIGN_OR_RETURN(oldest_readable, read_copy(manifest_.grace_periods(0).manifest_copy(), 0));
   }
   const auto delete_dead_objects = [&](const std::vector<ListedObject>& objects) {
     std::vector<ListedObject> dead_objects;
     for (const ListedObject& object : objects) {
       const std::optional<ObjectName> name = ParseObjectKey(database_.GetName(), object.key);
-      if (name && !std::ranges::binary_search(referenced, GetObjectId(*name)) &&
+      if (name && name->epoch() > last_lost_epoch &&
+          !std::ranges::binary_search(referenced, GetObjectId(*name)) &&
           IsSealed(*name, manifest_) && IsSealed(*name, oldest_readable)) {
         dead_objects.push_back(object);
       }
     }
-    return DeleteObjects(dead_objects);
+    return is_replaced_by_backup_ ? Status() : DeleteObjects(dead_objects);
   };
   if (objects_.size() == object_count_) return delete_dead_objects(objects_);
-  return ListDatabaseObjects(engine_.scheduler, database_.GetName(), delete_dead_objects);
+  return ListDatabaseObjects(engine_.scheduler, database_.GetName(),
+                             [&](const auto& objects) -> Status {
+                               ASSIGN_OR_RETURN(is_replaced_by_backup_, IsReplacedByBackup());
+                               return delete_dead_objects(objects);
+                             });
 }
 
 Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
@@ -290,9 +343,12 @@ Result<std::vector<ListedObject>> CleanupRun::FindOutdatedHints() const {
   std::vector<ListedObject> hints;
   for (const ListedObject& object : objects_) {
     // A recent section can belong to a compaction or import that is still running.
-    if (object.key.starts_with(GetSectionKey(name, ""))
+    if (object.key.starts_with(GetSectionKey(name, "")) || object.key == GetImportRecordKey(name)
             ? is_deleted || IsOlderThanGracePeriod(GetModificationTime(object))
             : is_deleted && object.key == GetBootHintKey(name)) {
+      hints.push_back(object);
+    }
+    if (object.key == GetReplacementMarkerKey(name) && HasMarkerExpired(object.last_modified)) {
       hints.push_back(object);
     }
   }
@@ -328,6 +384,11 @@ Status CleanupRun::DeleteObjects(const std::vector<ListedObject>& objects) {
 }
 
 }  // namespace
+
+// It sorts after the objects, so a listing that has a copied object reaches it later.
+std::string GetReplacementMarkerKey(std::string_view database_name) {
+  return GetDatabasePrefix(database_name) + "replacement";
+}
 
 Status DeleteDatabaseObjects(EngineContext& engine, const std::string& database_name,
                              const std::vector<ListedObject>& objects, Priority priority) {

@@ -5,10 +5,13 @@
 // Invariants:
 //  1. An object is dead if a published manifest does not reference it and has sealed it. That is
 //     permanent, so any process may delete it after any pause.
-//  2. A failed read of a retained manifest copy ends the run before anything is deleted.
+//  2. A failed read of a retained manifest copy ends the run before anything is deleted. If the
+//     copy is lost or damaged, the run instead keeps every object of its epoch and earlier ones.
 //  3. Expiry and sealing are manifest writes, by the owner or after a takeover.
 //  4. An object is also kept while the oldest grace period's copy has not sealed it, because a
 //     version since then may have referenced it.
+//  5. A forced backup copies objects that the manifest which it replaces has sealed. It writes a
+//     marker first, and nothing is deleted while that exists, for at most a day.
 
 #include "db/database_handle.h"
 #include "db/lifecycle.h"
@@ -19,6 +22,8 @@ struct CleanupResult {
   CleanupReport report;
   std::optional<uint64_t> next_due_time;  // Empty if no garbage remains or is expected.
 };
+
+std::string GetReplacementMarkerKey(std::string_view database_name);
 
 // Passes the objects under the database's prefix to `visit`, one page of the listing at a time.
 // Blocks.

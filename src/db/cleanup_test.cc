@@ -173,11 +173,11 @@ TEST_F(CleanupTest, UploadsOfAnUnpublishedTakeoverAreCollected) {
   ExpectNoGarbage();
 }
 
-TEST_F(CleanupTest, UnreadableRetainedManifestAbortsTheRun) {
+TEST_F(CleanupTest, DamagedRetainedManifestKeepsEarlierObjects) {
   for (int index = 0; index < 2; ++index) RewriteAllPages(*tool_);
   store_.PutObject(GetObjectKey(kTenant, GetManifest().archive(1).object()), "damaged");
   runtime_.AdvanceWallTime(1h);
-  EXPECT_STATUS(CollectGarbage(*tool_->engine, kTenant, false), kCorrupt);
+  EXPECT_OK(CollectGarbage(*tool_->engine, kTenant, false));
   EXPECT_EQ(tool_->CountRequests(StoreMethod::kDelete, "/objects/"), 0);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "db/backup_history.h"
 #include "db/retention.h"
 #include "db/version_selector.h"
 
@@ -34,6 +35,18 @@ Result<std::optional<FoundVersion>> FindPrecedingVersion(ArchiveReader& reader,
   if (listed != manifest.retained().rend()) found = {*listed};
   // The leaf of a listed version can be lost. See db/backup_history.h.
   if (found && !IsReplacedAt(manifest, found->retained, position)) return found;
+  const auto preserved = std::find_if(listed.base(), manifest.retained().end(), IsPreserved);
+  if (preserved != manifest.retained().end()) {
+    ASSIGN_OR_RETURN(const auto copy, reader.ReadCopy(manifest, preserved->manifest_copy()));
+    for (RetainedVersion logged : copy->retained()) {
+      if (!has_started(logged) || IsReplacedAt(manifest, logged, position) ||
+          HasExpired(manifest, logged)) {
+        continue;
+      }
+      *logged.mutable_manifest_copy() = preserved->manifest_copy();
+      return FoundVersion{std::move(logged)};
+    }
+  }
   const uint64_t listed_version = found ? found->retained.version() : 0;
   ASSIGN_OR_RETURN(const auto leaf, reader.FindLastLeaf(manifest, [&](const ArchiveEntry& entry) {
     return entry.last_version() > listed_version &&

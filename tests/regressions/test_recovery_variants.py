@@ -16,17 +16,22 @@ from support.rig import BACKUP_URL
 CREATE_TABLE = "CREATE TABLE t AS SELECT 1 AS x"
 
 
+def has_fault_occurred(deployment: Deployment) -> bool:
+    return deployment.rig.call_api("GET", "faults")["faults"][0]["hit_count"] > 0
+
+
 def wait_for_fault(deployment: Deployment) -> None:
-    wait_until(lambda: deployment.rig.call_api("GET", "faults")["faults"][0]["hit_count"])
+    wait_until(lambda: has_fault_occurred(deployment))
 
 
-def pause_command_at(deployment: Deployment, method: str, key: str,
-                     *arguments: str) -> subprocess.Popen[str]:
+def pause_command_at(deployment: Deployment, method: str, key: str, *arguments: str,
+                     allows_exit: bool = False) -> subprocess.Popen[str]:
     deployment.rig.add_fault("error", method=method, key=key)
     process = deployment.start_command(*arguments)
-    wait_for_fault(deployment)
-    process.send_signal(signal.SIGSTOP)
-    os.waitpid(process.pid, os.WUNTRACED)
+    wait_until(lambda: has_fault_occurred(deployment) or allows_exit and process.poll() is not None)
+    if process.returncode is None:
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
     deployment.rig.clear_faults()
     return process
 
@@ -368,14 +373,46 @@ def test_unforced_backup_keeps_damaged_copy(deployment: Deployment) -> None:
     deployment.run_command("verify", "acme", "--store", BACKUP_URL)
 
 
+def test_cleanup_lists_copies_in_second_listing(deployment: Deployment) -> None:
+    """A cleanup lists over 2,000 objects twice, and the backup starts during the second listing."""
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("import", path, "acme", "--store", BACKUP_URL)
+    deployment.run_command("sql", "acme", "UPDATE t SET x = 2", "--store", BACKUP_URL)
+    object_prefix = min(deployment.rig.read_objects("/objects/", BACKUP_URL)).rpartition("/")[0]
+    for nonce in range(2001):
+        deployment.rig.send_request("PUT", f"{object_prefix}/1-0-{nonce:016x}", b"dead")
+    cleanup = pause_command_at(deployment, "DELETE", "*/objects/*",
+                               "gc", "acme", "--store", BACKUP_URL)
+    backup = pause_command_at(deployment, "PUT", "*-acme/manifest", "backup", BACKUP_URL, "--force")
+    needed_objects = {key for key in deployment.rig.list_objects("/objects/", BACKUP_URL)
+                      if "/1-0-" not in key}
+    assert resume_command(cleanup) == 0
+    assert needed_objects <= set(deployment.rig.list_objects("/objects/", BACKUP_URL))
+    assert resume_command(backup) == 0
+
+
 def test_paused_cleanup_damages_forced_backup(deployment: Deployment) -> None:
     path = deployment.import_database("acme", CREATE_TABLE)
     deployment.run_command("import", path, "acme", "--store", BACKUP_URL)
     deployment.run_command("sql", "acme", "UPDATE t SET x = 2", "--store", BACKUP_URL)
     backup = pause_command_at(deployment, "PUT", "*-acme/manifest", "backup", BACKUP_URL, "--force")
     cleanup = pause_command_at(deployment, "DELETE", "*/objects/*",
-                               "gc", "acme", "--store", BACKUP_URL)
+                               "gc", "acme", "--store", BACKUP_URL, allows_exit=True)
     assert resume_command(backup) == 0
+    assert resume_command(cleanup) == 0
+    assert not deployment.rig.list_objects("/replacement", BACKUP_URL)
+    deployment.run_command("verify", "acme", "--store", BACKUP_URL)
+
+
+def test_earlier_cleanup_damages_forced_backup(deployment: Deployment) -> None:
+    """The cleanup selects objects that the source still needs before the backup starts."""
+    path = deployment.import_database("acme", CREATE_TABLE)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("import", path, "acme", "--force", "--store", BACKUP_URL)
+    time.sleep(1.2)
+    cleanup = pause_command_at(deployment, "DELETE", "*/objects/*", "gc", "acme", "--store",
+                               BACKUP_URL, "--reader-grace-period", "0s", "--restore-window", "0s")
+    deployment.run_command("backup", BACKUP_URL, "--force")
     resume_command(cleanup)
     deployment.run_command("verify", "acme", "--store", BACKUP_URL)
 
