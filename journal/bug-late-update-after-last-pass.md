@@ -9,7 +9,7 @@ pass exited with 0, and the delayed write was then saved. Also, after a checkpoi
 **Cause:** A pass that read the file and found it unchanged stored nothing. So it fenced no earlier pass, and later
 passes did not learn the file's new metadata.
 
-**Fix:** Every pass that reads the file reads the import record (`sections/import`) before, and replaces it conditionally
+**Fix:** Every pass that reads the file reads the import record (`import`) before, and replaces it conditionally
 afterwards. The record says whether the file differed. A pass that finds the file unchanged after such a record fences the
 earlier pass with a manifest write that changes no page. The record also holds the file's metadata hash.
 
@@ -19,10 +19,8 @@ change counter cannot tell an undone change from a checkpoint in WAL mode.
 
 **Cost:** One GET, one PUT and one conditional manifest read more for each file that is read: one more round for one file, two in a
 directory pass. A file whose metadata changed without a page costs a read of the record besides that of the manifest.
-The cleanup of earlier releases deletes a record that is over 10 minutes old, so a pass that is delayed longer beside
-them is not fenced. Neither is a pass of an earlier release.
+The record was at first under `sections/`, where the cleanup of earlier releases deleted it after 10 minutes.
+They ignore its present key.
 
-**Tests:** `test_late_update_after_last_pass` and `test_unchanged_file_read_again` in tests/regressions.
-
-**Still open, and expected to fail:** `test_late_update_after_import_record_deletion` (it deletes the record as an
-earlier release's cleanup does).
+**Tests:** `test_late_update_after_last_pass`, `test_unchanged_file_read_again` and
+`test_late_update_after_import_record_deletion` in tests/regressions.

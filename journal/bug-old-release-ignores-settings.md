@@ -6,8 +6,9 @@
 
 **Cause:** only deleted databases selected the manifest version that it refuses.
 
-**Fix:** settings do too, from the database's next manifest write.
+**Fix:** settings do too, from the database's next manifest write. An idle database whose settings 68d8f78 stored has
+none, so `upgrade --finalize` on a finalized store rewrites those. Until then, no code of this release need run on it.
 
-**Cost:** the previous release cannot read such a database.
+**Cost:** the previous release cannot read such a database. The repeated command reads every manifest.
 
-**Tests:** `test_old_release_ignores_settings`.
+**Tests:** `test_old_release_ignores_settings`, `test_old_release_ignores_earlier_settings`.

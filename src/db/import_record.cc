@@ -12,8 +12,9 @@ FetchOptions MakeImportRecordOptions(const std::string& database_name) {
 
 }  // namespace
 
+// The cleanup of earlier releases deletes every unknown key under "sections/".
 std::string GetImportRecordKey(std::string_view database_name) {
-  return GetSectionKey(database_name, "import");
+  return GetDatabasePrefix(database_name) + "import";
 }
 
 void RequestImportRecord(FetchScheduler& scheduler, const std::string& database_name,

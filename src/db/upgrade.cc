@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "db/engine.h"
+#include "db/catalog.h"
+#include "db/exclusive_write.h"
 
 namespace coldpage {
 namespace {
@@ -37,6 +38,36 @@ Status RevokeStoppedHolders(EngineContext& context, const std::vector<LeaseRecor
                    "these running processes cannot read store format {}: {}. Upgrade or stop them, "
                    "and finalize again",
                    kNewestStoreFormat, fmt::join(live_holders, ", "));
+}
+
+// Release 68d8f78 stored settings in manifests of format 2, whose readers ignore them.
+Status UpgradeManifestWithSettings(Engine& engine, const std::string& database_name) {
+  ASSIGN_OR_RETURN(const ManifestPointer stored,
+                   ReadReplaceableManifest(engine.GetScheduler(), database_name));
+  if (!stored->manifest.has_settings() || stored->format_version >= kNewestManifestFormatVersion) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto database, engine.OpenHandle(database_name));
+  const Status status = RunExclusiveWrite(*database, true, CheckIsLive, [](WriteAccess& access) {
+    return access.queue->Publish({.is_final = true}).status();
+  });
+  return status.code() == StatusCode::kNoSuchDatabase ? Status() : status;
+}
+
+// Continues past a failed database.
+Status UpgradeManifestsWithSettings(Engine& engine) {
+  Status error;
+  RETURN_IF_ERROR(ListDatabasePrefixes(engine.GetScheduler(), [&](const auto& names) {
+    Mutex mutex;
+    return RunInParallel(engine.GetRuntime(), names.size(), kUpgradeCheckConcurrency,
+                         [&](size_t index) {
+                           const Status status = UpgradeManifestWithSettings(engine, names[index]);
+                           const MutexLock lock(mutex);
+                           if (!status.ok()) error = status.AddContext(names[index]);
+                           return Status();
+                         });
+  }));
+  return error;
 }
 
 }  // namespace
@@ -86,7 +117,12 @@ Status FinalizeUpgrade(Engine& engine) {
     std::erase_if(upgrade.leases, [&](const LeaseRecord& lease) {
       return std::max(lease.build.max_format, upgrade.store_format) >= kNewestStoreFormat;
     });
-    if (upgrade.leases.empty()) return context.store_format.StoreNewestFormat();
+    if (upgrade.leases.empty()) {
+      RETURN_IF_ERROR(context.store_format.StoreNewestFormat());
+      // Only a store that was finalized before can have settings.
+      return upgrade.store_format < kNewestStoreFormat ? Status()
+                                                       : UpgradeManifestsWithSettings(engine);
+    }
     RETURN_IF_ERROR(RevokeStoppedHolders(context, upgrade.leases));
     context.runtime.SleepFor(kRestartedHolderDelay);
   }

@@ -10,7 +10,7 @@ from support.processes import wait_until
 
 
 @pytest.mark.parametrize("is_directory", [False, True])
-@pytest.mark.parametrize("delayed_key", ["*/manifest", "*/sections/import"])
+@pytest.mark.parametrize("delayed_key", ["*/manifest", "*-acme/import"])
 def test_late_update_after_restored_path(deployment: Deployment, is_directory: bool,
                                          delayed_key: str) -> None:
     link = deployment.work_directory / "link"

@@ -1,6 +1,9 @@
 """Requests and commands that begin on the previous release and overlap with this one."""
 
+import shutil
 import signal
+import time
+from pathlib import Path
 
 from support.deployment import Deployment
 from support.processes import wait_until
@@ -17,20 +20,36 @@ def test_old_node_repeats_first_idempotency_key(deployment: Deployment,
     assert int(deployment.run_sql("acme", "SELECT count(*) FROM payments")) <= 1
 
 
-def test_late_update_after_import_record_deletion(deployment: Deployment) -> None:
-    """Emulates an earlier release's cleanup, which deletes an import record after 10 minutes."""
+def test_late_update_after_import_record_deletion(deployment: Deployment,
+                                                  previous_release: Programs) -> None:
     path = deployment.import_database("acme", "CREATE TABLE t AS SELECT 'open' AS state")
     deployment.create_file("acme.db", "UPDATE t SET state = 'paid'")
     with deployment.rig.inject_fault("error", method="PUT", key="*/manifest"):
         earlier_update = deployment.start_command("import", path, "acme", "--update")
         wait_until(lambda: deployment.rig.call_api("GET", "faults")["faults"][0]["hit_count"] > 0)
         earlier_update.send_signal(signal.SIGSTOP)
-    deployment.rig.delete_objects("sections/import")
+    time.sleep(1.2)  # Modification times have whole seconds.
+    previous_release.run_command("gc", "acme", "--reader-grace-period", "0s")
+    assert not deployment.rig.list_objects("sections/checksums")
     deployment.create_file("acme.db", "UPDATE t SET state = 'open'")
     deployment.run_command("import", path, "acme", "--update")
     earlier_update.send_signal(signal.SIGCONT)
     earlier_update.wait()
     assert deployment.run_sql("acme", "SELECT state FROM t") == "open"
+
+
+def test_old_release_ignores_earlier_settings(deployment: Deployment,
+                                              previous_release: Programs) -> None:
+    """Release 68d8f78 stored the fixture's settings in a manifest of format 2."""
+    store_directory = deployment.work_directory / "embedded"
+    shutil.copytree(Path(__file__).parents[1] / "fixtures" / "format-3", store_directory)
+    deployment.environment["COLDPAGE_STORE"] = f"file://{store_directory}"
+    expected_settings = deployment.run_command("configure", "tenant").stdout
+    previous_release.run_sql("tenant", "SELECT count(*) FROM sqlite_schema")
+    deployment.run_command("upgrade", "--finalize")
+    refusal = previous_release.run_command("sql", "tenant", "CREATE TABLE t(x)", exit_code=1)
+    assert "format version 3" in refusal.stderr
+    assert deployment.run_command("configure", "tenant").stdout == expected_settings
 
 
 def test_old_baton_after_foreign_keys_off_and_on(deployment: Deployment,
