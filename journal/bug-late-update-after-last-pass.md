@@ -22,5 +22,9 @@ directory pass. A file whose metadata changed without a page costs a read of the
 The record was at first under `sections/`, where the cleanup of earlier releases deleted it after 10 minutes.
 They ignore its present key.
 
+**Open:** a delayed pass of 68d8f78 writes no record. An attempt fenced in every pass that read the file. Against that release's
+binary it stopped a small update, but not one that replaces most pages, which repeats its takeover while `state_id` is
+unchanged. It also took a version for an unchanged file, and was discarded.
+
 **Tests:** `test_late_update_after_last_pass`, `test_unchanged_file_read_again` and
 `test_late_update_after_import_record_deletion` in tests/regressions.

@@ -12,8 +12,9 @@ tokens that were issued before it.
 0, because a mistyped name must not look erased.
 
 **Open:** the revocation. Omitting it when no object remains would bring back `recovery/recovery_revives_revoked_token`,
-which is worse. A record of revocations outside the prefix would lack those of earlier releases, and a new option
-would leave the released recovery steps unsafe. None of these was built.
+which is worse. In an attempt, `revoke` wrote a marker outside the prefix, and the import revoked only if it found one. The test
+passed, but a token that 68d8f78 had revoked read the recovered database, so it was discarded. A new option
+would leave the released recovery steps unsafe.
 
 **Cost:** that purge sends a request to each node.
 

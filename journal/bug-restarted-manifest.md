@@ -20,8 +20,12 @@ revocation in the exported file's header, which makes exports differ from their 
 **Cost:** one manifest field. A recovery also revokes valid tokens, and settings must be applied again. A
 forced import of an unused name cannot be told from a recovery, and is treated as one. An owner reads its
 manifest once when the change or deletion log names it. After a plain creation of a lost name, the owner
-serves lease reads until then, or without index preload until its next write: telling every node of every
-creation was rejected for its request count.
+serves lease reads until then, or without index preload until its next write.
+
+In an attempt to fix that, every `create` requested a release from every lease holder, and
+`test_owner_serves_lost_database_after_plain_creation` passed. With 4 nodes and the reference latency, a signup took 0.54 to 0.79 s
+instead of 0.16 to 0.28 s, and 4.3 s beside a paused node. On 200 nodes it would send 401 requests, also for each file of a bulk import, and
+it cannot work without the nodes' token. It was discarded, and that test is expected to fail.
 
 A manifest that an earlier release creates again has origin 0, like one that it created first. For these, a backup compares the
 `commit_id` that ended an epoch in both histories, or after more than 32 epochs the time of the copied version. That can cost

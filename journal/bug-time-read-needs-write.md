@@ -10,6 +10,10 @@ If it answered, the same time would later select another version. Only a write e
 `TimeBarrierTest.DelayedCommitIsSavedOnceAndAfterASelectedTime` shows. [retention.md](retention.md) has the
 alternatives.
 
+**Attempt.** A reader whose barrier was denied answered if the time was 31 s old, which is past every commit timeout and retry. The test
+passed. With an `UPDATE` paused for 33 s, that reader returned the old row, and after the command resumed, the same time
+returned the new one. The change was discarded.
+
 **Workaround.** Select the version number that the error names.
 
 **Test.** `test_time_read_needs_write_permission`, an expected failure.
