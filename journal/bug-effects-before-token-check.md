@@ -15,10 +15,11 @@ statements with the current one. A resent copy still settles its outcome. `Sessi
 
 **Cost.** On a node without the lease for it, such a request reads the manifest. An upload fails if its token expires first.
 
-**What remains.** A node that only forwards knows no manifest. It still accepts a revoked token's WebSocket `hello`, and charges that
-socket's stored SQL and unfinished bodies to the database's share.
+**WebSockets.** A `hello` starts the same check on another thread, and a revoked token closes the socket. Requests do not wait
+for it, since they check the token themselves and a cold query would take one more round. A socket that holds 64 KiB repeats the
+check at each ping. Each check of a database token costs a manifest read, except on the owner.
+
+**What remains.** An unfinished HTTP body of a revoked token counts against its database's share.
 
 **Tests.** `test_revoked_token_effects`, `test_read_only_token_commit`, `test_expired_token_slow_body` and
-`test_create_token_issue_time` in `tests/regressions/`.
-
-**Still open, and expected to fail:** `test_revoked_token_opens_websocket` (the `hello` only).
+`test_create_token_issue_time` in `tests/regressions/`; `test_revoked_token_opens_websocket`.

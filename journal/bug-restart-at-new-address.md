@@ -1,6 +1,6 @@
 # Nodes used the previous address of a restarted peer
 
-Found by a model that tested the fixes for SIGTERM.
+Found by a model that tested the fixes for SIGTERM: `restart_at_new_address`.
 
 **Symptom.** In a rolling restart that changed each node's address, transactions got `STREAM_EXPIRED` with "Connection refused".
 

@@ -1,18 +1,17 @@
 # A slow transfer blocked a shutdown, or counted as no progress
 
 Found by models that tested the limits, an application and streams: `limits/slow_dump_blocks_shutdown`,
-`application/steady_download_truncated`, and a transaction that expired while its next request was being uploaded.
+`application/steady_download_truncated`, and a transaction that expired while its next request was being uploaded
+(`slow_upload_expires_transaction`, `slow_websocket_upload_expires`).
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | A slowly read dump outlasted the query timeout and the drain timeout. | A row was sent without a check, and `HttpServer::Stop` shut down only the read side. | Each write of a dump checks the timeout. `Stop` shuts both sides down after 2 s. |
 | A reply read at 100 kB/s was cut. | Linux reported the socket as writable only after a third of 4 MiB had drained. | `TCP_NOTSENT_LOWAT` of 128 KiB. |
 | A transaction got `STREAM_EXPIRED` after an upload of 4 s. | Its idle time ran until the whole body was parsed. | While a body progresses, `StreamRenewer` restarts the idle timeout of its baton's stream, or of a WebSocket's streams. |
+| After that fix, an upload of 10 bytes a second kept the writer lock. | Any byte restarted the timeout. | Only each further KiB does. |
 
 **Cost.** Up to five requests a second to a stream's node during a slow upload, at the new endpoint `/internal/renew-stream/`.
 
 **Tests.** `test_slow_dump_blocks_shutdown` and `test_steady_download_truncated` in `tests/regressions/`;
-`test_slow_upload.py` and `test_slow_websocket_upload.py` in `tests/cluster/`.
-
-**Still open, and expected to fail:** `test_slow_upload_keeps_writer_lock` (an upload of 10 bytes a second keeps its
-transaction, and another writer gets `SQLITE_BUSY`).
+`test_slow_upload.py` and `test_slow_websocket_upload.py` in `tests/cluster/`; `test_slow_upload_keeps_writer_lock`.

@@ -18,18 +18,20 @@ stream's expiry when it takes it.
 Rejected by argument: refusing the baton only on the entry node, since a load balancer sends the next request
 elsewhere; and taking the database over, which does not end a transaction that has only a deferred `BEGIN`.
 
-A model that tested the fix found that a large body was missed if it arrived after its head. A refusal now waits for the first KiB,
-without a thread, and sends `100 Continue` for it (`tests/cluster/test_late_refused_body.py`). If that KiB starts a JSON
-object without a baton, it waits for the body's end, for at most 30 s (`test_refused_body_with_trailing_baton_keeps_stream`).
+Models that tested the fix found bodies whose baton it missed (`late_body_keeps_stream`): one that arrived after its
+head, and one with the baton last. Keeping a body's first and last KiB still missed those that were chunked, above
+32 MiB or refused while they arrived. Now every received byte passes through `BatonScanner`, and an error waits, without
+a thread, until the baton or the body's end has arrived. A 403 for another database's token, and a 404, close the stream too.
 
 **Cost.** `STREAM_EXPIRED` for a transaction on a failed node takes as long as a write's failover, and 10 s if two
 nodes reach only the store. A read transaction ends when its node's lease is revoked. The peer endpoint
 `/internal/close-stream/` is new; a holder of an earlier build behaves as before.
 
-**Not covered.** A baton after the first KiB of a body that is chunked, exceeds 32 MiB, or is refused while it arrives. A request
+A refused JSON object without a baton is read to its end. After 30 s, its connection closes without a reply.
+
+**Not covered.** A request whose HTTP head or chunk framing cannot be parsed has no readable baton. A request
 that is refused before its handler runs gets one attempt to reach the holder, since it may have no valid token.
 
 **Tests.** `test_expired_stream_stays_open`, `test_stream_expired_without_rollback` and
-`test_refused_request_keeps_stream` in `tests/regressions/`; `tests/cluster/test_stream_closing.py`.
-
-**Still open, and expected to fail:** `test_refused_body_with_trailing_baton_keeps_stream[40000000]`.
+`test_refused_request_keeps_stream` in `tests/regressions/`; `tests/cluster/test_stream_closing.py`;
+`test_late_body_keeps_stream`, `test_refused_body_with_trailing_baton_keeps_stream` and `test_refused_chunked_body_keeps_stream`.

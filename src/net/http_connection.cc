@@ -125,6 +125,11 @@ std::string_view FindHeader(const HttpHeaders& headers, std::string_view name) {
   return {};
 }
 
+Status CheckBodySize(uint64_t byte_count, uint64_t max_bytes) {
+  if (byte_count <= max_bytes) return {};
+  return MakeError(StatusCode::kLimitExceeded, "HTTP body exceeds {} bytes", max_bytes);
+}
+
 void HttpFields::Add(std::string_view name, std::string_view value) {
   COLDPAGE_CHECK(value.find('\r') == std::string_view::npos &&
                  value.find('\n') == std::string_view::npos);
@@ -189,7 +194,7 @@ Status HttpConnection::AdvanceParser() {
   // Beast applies its limit only to the bytes of one call.
   if (!was_head_done) parser_->state.parsed_head_bytes += size;
   if (parser_->state.parsed_head_bytes > kMaxHttpHeadBytes) error = http::error::header_limit;
-  if (!error) return parser_->state.consumer_status;
+  if (!error) return std::exchange(parser_->state.consumer_status, {});
   if (error == http::error::need_more) return ReceiveMore();
   if (error == http::error::header_limit) {
     return MakeError(StatusCode::kLimitExceeded, "HTTP head exceeds {} bytes", kMaxHttpHeadBytes);
@@ -230,15 +235,11 @@ Result<size_t> HttpConnection::ReceiveUnparsed(std::span<char> buffer) {
 }
 
 Status HttpConnection::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
-  const auto check_size = [max_bytes](uint64_t size) -> Status {
-    if (size <= max_bytes) return {};
-    return MakeError(StatusCode::kLimitExceeded, "HTTP body exceeds {} bytes", max_bytes);
-  };
-  RETURN_IF_ERROR(check_size(parser_->state.head.content_length.value_or(0)));
+  RETURN_IF_ERROR(CheckBodySize(parser_->state.head.content_length.value_or(0), max_bytes));
   uint64_t& received_bytes = parser_->state.received_body_bytes;
   const auto consume_within_limit = [&](std::string_view bytes) -> Status {
     received_bytes += bytes.size();
-    RETURN_IF_ERROR(check_size(received_bytes));
+    RETURN_IF_ERROR(CheckBodySize(received_bytes, max_bytes));
     return consume(bytes);
   };
   const BodyConsumer consumer = std::cref(consume_within_limit);

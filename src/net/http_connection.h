@@ -16,6 +16,8 @@ using HttpHeaders = std::vector<std::pair<std::string, std::string>>;
 
 // Returns the first value of the header, or an empty string. Ignores the case of `name`.
 std::string_view FindHeader(const HttpHeaders& headers, std::string_view name);
+// Returns kLimitExceeded if `byte_count` exceeds `max_bytes`.
+Status CheckBodySize(uint64_t byte_count, uint64_t max_bytes);
 
 // The start line and the header fields of a received message.
 struct HttpHead {

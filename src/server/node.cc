@@ -212,13 +212,10 @@ Status Node::StartServer() {
   service_ = {
       .route_request = std::bind_front(&Node::RouteRequest, this),
       .record_error_response = std::bind_front(&Metrics::RecordErrorResponse, &metrics_),
-      .handle_refused_body =
-          [this](std::string_view body) {
-            const std::string baton = FindHeldBaton(body);
-            if (!baton.empty()) stream_closer_.TryCloseStream(baton);
-          },
+      .handle_refused_body = std::bind_front(&StreamCloser::TryCloseStream, &stream_closer_),
       .handle_partial_body = std::bind_front(&StreamRenewer::RecordPartialBody, &stream_renewer_),
-      .is_writer_request = [](std::string_view body) { return IsWriterBaton(FindHeldBaton(body)); },
+      .is_writer_request = IsWriterBaton,
+      .check_revocation = std::bind_front(&Node::CheckRevocation, this),
       .count_detached_connections = [this] { return websockets_.GetConnectionCount(); },
       .memory_budget = &memory_budget_,
       .request_budget = &request_budget_,

@@ -54,6 +54,7 @@ class Node {
   std::optional<HttpResponse> RefuseMisdirectedRequest(const HttpHead& head);
   HttpRouteOrResponse RouteDatabaseRequest(const HttpExchange& exchange, Access access,
                                            Duration delay);
+  Status CheckRevocation(const HttpHead& head);
   // Calls HandleAdminRequest, and logs a request that changes or exports something.
   HttpResponse RunAdminAction(const Access& access, HttpExchange& exchange);
   HttpResponse HandleAdminRequest(HttpExchange& exchange);

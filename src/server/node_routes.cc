@@ -5,6 +5,7 @@
 #include "cluster/peer_protocol.h"
 #include "db/deletion.h"
 #include "db/index_preloader.h"
+#include "db/settings.h"
 #include "format/keys.h"
 #include "server/hrana/single_request.h"
 #include "server/hrana/websocket_session.h"
@@ -184,6 +185,12 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Acc
         if (delay > Duration::zero()) GetSystemRuntime().SleepFor(delay);
         return hrana_endpoint_.HandleRequest(exchange, access);
       }};
+}
+
+Status Node::CheckRevocation(const HttpHead& head) {
+  ASSIGN_OR_RETURN(const Access access, authenticator_.Authenticate(head.FindField("Authorization"), GetSystemRuntime().GetWallTime()));
+  if (access.is_admin) return {};
+  return CheckTokenIsNotRevoked(*engine_, access.grant.database_name, access.grant.issue_milliseconds, /*needs_current_manifest=*/true);
 }
 
 HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) {

@@ -21,6 +21,8 @@ inline constexpr size_t kMaxOpenStreamCountPerDatabase = 512;
 inline constexpr Duration kStreamIdleTimeout = std::chrono::seconds(60);
 // For a stream that holds the writer lock while another request waits for it.
 inline constexpr Duration kContendedIdleTimeout = std::chrono::seconds(2);
+// Each time that this much of its next request has arrived, a stream's idle timeouts restart.
+inline constexpr size_t kStreamRenewalBytes = kKiB;
 inline constexpr Duration kWriterLockTimeout = std::chrono::seconds(20);
 
 inline constexpr size_t kMaxClientConnectionCount = 20'000;

@@ -3,32 +3,13 @@
 #include <algorithm>
 
 #include "cluster/peer_protocol.h"
-#include "format/keys.h"
+#include "server/api/baton_scanner.h"
 
 namespace coldpage {
 namespace {
 
-constexpr size_t kMaxBatonBytes = 512;
 constexpr Duration kCloseRetryInterval = std::chrono::seconds(1);
 constexpr Duration kLeaseEndPollInterval = std::chrono::milliseconds(20);
-
-// Removes white space and `symbol` from the start of `json`, if they are there.
-bool ConsumeJsonSymbol(std::string_view& json, char symbol) {
-  const size_t offset = json.find_first_not_of(" \t\r\n");
-  if (offset == std::string_view::npos || json[offset] != symbol) return false;
-  json.remove_prefix(offset + 1);
-  return true;
-}
-
-bool IsHeldBaton(std::string_view baton) {
-  const auto is_baton_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '.' || character == '_' ||
-           character == '-' || character == ':';
-  };
-  return baton.size() <= kMaxBatonBytes && std::ranges::all_of(baton, is_baton_character) &&
-         baton.find('_', baton.rfind(':')) != std::string_view::npos &&
-         ValidateDatabaseName(GetBatonNodeId(baton)).ok();
-}
 
 bool MayHoldStreams(const ObservedLease& lease) {
   if (!lease.record) return !lease.etag.empty();
@@ -36,23 +17,6 @@ bool MayHoldStreams(const ObservedLease& lease) {
 }
 
 }  // namespace
-
-std::string GetBatonNodeId(std::string_view baton) {
-  return std::string(baton.substr(0, baton.find(':')));
-}
-
-std::string FindHeldBaton(std::string_view body) {
-  // Inside a JSON string, both quotation marks would be escaped.
-  constexpr std::string_view kKey = R"("baton")";
-  for (size_t offset = body.find(kKey); offset != std::string_view::npos;
-       offset = body.find(kKey)) {
-    body.remove_prefix(offset + kKey.size());
-    if (!ConsumeJsonSymbol(body, ':') || !ConsumeJsonSymbol(body, '"')) continue;
-    const std::string_view baton = body.substr(0, body.find('"'));
-    if (IsHeldBaton(baton)) return std::string(baton);
-  }
-  return {};
-}
 
 bool StreamCloser::TryCloseStream(const std::string& baton) {
   const std::string node_id = GetBatonNodeId(baton);

@@ -8,12 +8,6 @@
 
 namespace coldpage {
 
-// Returns the baton in a request's body if it is one of a held stream, or else an empty string.
-// `body` can be malformed or incomplete.
-std::string FindHeldBaton(std::string_view body);
-// Requires a result of FindHeldBaton.
-std::string GetBatonNodeId(std::string_view baton);
-
 // Closes a held stream on any node. Thread-safe. Every function can block.
 class StreamCloser {
  public:

@@ -1,12 +1,11 @@
 #include "server/hrana/stream_renewer.h"
 
 #include "cluster/peer_protocol.h"
-#include "server/hrana/stream_closer.h"
+#include "server/api/baton_scanner.h"
 
 namespace coldpage {
 
-void StreamRenewer::RecordPartialBody(std::string_view body) {
-  std::string baton = FindHeldBaton(body.substr(0, kKiB));
+void StreamRenewer::RecordPartialBody(std::string baton) {
   if (baton.empty()) return;
   const MutexLock lock(mutex_);
   batons_.insert(std::move(baton));

@@ -14,7 +14,7 @@ class StreamRenewer {
       : membership_(membership), transport_(transport), streams_(streams) {}
 
   // Implements HttpService::handle_partial_body.
-  void RecordPartialBody(std::string_view body);
+  void RecordPartialBody(std::string baton);
   // Starts to renew the streams whose bodies have progressed. Call it several times a second.
   void StartRenewals();
 

@@ -48,6 +48,7 @@ class WebSocketSession final : public WebSocketHandler {
         version_(version) {}
 
   void HandleMessage(std::string text) override {
+    ConfirmHello();  // A request checks its token itself, so it does not wait for the manifest.
     const Result<WebSocketMessage> message = ParseWebSocketMessage(text);
     if (!message.ok()) return socket_.Close(CloseCode::kProtocolError, message.status().message());
     if (message->is_hello) return HandleHello(message->token);
@@ -58,12 +59,14 @@ class WebSocketSession final : public WebSocketHandler {
   }
 
   // The message can be for any stream, and the requests of all others wait behind it.
-  void HandlePartialMessage() override {
+  void HandlePartialMessage(size_t byte_count) override {
+    partial_message_bytes_ += byte_count;
     const TimePoint now = GetSystemRuntime().GetTime();
-    if (now < next_renewal_time_) return;
+    if (now < next_renewal_time_ || partial_message_bytes_ < kStreamRenewalBytes) return;
+    partial_message_bytes_ = 0;
     next_renewal_time_ = now + kStreamRenewalInterval;
     for (const auto& [stream_id, stream] : streams_) {
-      if (stream->is_held) service_.handle_partial_body(EncodeSingleRequest(stream->baton, {}));
+      if (stream->is_held) service_.handle_partial_body(stream->baton);
     }
   }
 
@@ -81,6 +84,8 @@ class WebSocketSession final : public WebSocketHandler {
   void CloseIfUnusable() override {
     if (credentials_ && FindRefusal(*credentials_)) {
       socket_.Close(CloseCode::kPolicyViolation, "the token is no longer valid");
+    } else if (credentials_ && socket_.GetAccount().GetUsedBytes() >= MemoryAccount::kGranuleBytes) {
+      StartRevocationCheck();  // The socket uses its database's memory share.
     }
     // A driver with one stream for each socket replaces it only after the socket has closed.
     if (streams_.size() == 1 && streams_.begin()->second->is_expired) {
@@ -155,13 +160,43 @@ class WebSocketSession final : public WebSocketHandler {
         .fields = {
             {"Authorization", fmt::format("Bearer {}", token.substr(0, kMaxHttpHeadBytes))}}};
     if (const std::optional<HttpResponse> refusal = FindRefusal(credentials)) {
-      service_.record_error_response(refusal->status_code);
-      socket_.SendMessage(R"({"type":"hello_error","error":)" + refusal->body + '}', nullptr);
-      return socket_.Close(CloseCode::kPolicyViolation, "the token was refused");
+      return RefuseHello(*refusal);
     }
     if (!credentials_) socket_.SetTenant(database_name_);
     credentials_ = std::make_shared<HttpHead>(std::move(credentials));
-    socket_.SendMessage(R"({"type":"hello_ok"})", nullptr);
+    has_unanswered_hello_ = true;
+    StartRevocationCheck();
+  }
+
+  void ConfirmHello() {
+    if (std::exchange(has_unanswered_hello_, false)) {
+      socket_.SendMessage(R"({"type":"hello_ok"})", nullptr);
+    }
+  }
+
+  void RefuseHello(const HttpResponse& refusal) {
+    service_.record_error_response(refusal.status_code);
+    socket_.SendMessage(R"({"type":"hello_error","error":)" + refusal.body + '}', nullptr);
+    socket_.Close(CloseCode::kPolicyViolation, "the token was refused");
+  }
+
+  // Answers the last hello, and closes the socket if its token is revoked. One check runs at a time.
+  void StartRevocationCheck() {
+    if (is_checking_revocation_) return;
+    const auto status = std::make_shared<Status>();
+    const auto check_token = [this, status, credentials = credentials_] {
+      *status = CatchExceptions([&] { return service_.check_revocation(*credentials); });
+    };
+    const auto handle_status = [this, status, credentials = credentials_] {
+      is_checking_revocation_ = false;
+      if (is_disconnected_) return;
+      if (credentials != credentials_) return StartRevocationCheck();
+      if (status->code() != StatusCode::kTokenRevoked) return ConfirmHello();
+      if (has_unanswered_hello_) return RefuseHello(MakeErrorResponse(*status));
+      socket_.Close(CloseCode::kPolicyViolation, "the token is revoked");
+    };
+    is_checking_revocation_ = socket_.StartTask(check_token, handle_status, /*holds_writer_lock=*/false).ok();
+    if (!is_checking_revocation_) ConfirmHello();
   }
 
   // After a success, the request is answered or queued.
@@ -457,9 +492,12 @@ class WebSocketSession final : public WebSocketHandler {
   std::map<int32_t, std::shared_ptr<Cursor>> cursors_;
   std::map<int32_t, SqlText> sql_texts_;
   TimePoint next_renewal_time_;
+  size_t partial_message_bytes_ = 0;  // Since the last renewal.
   uint64_t sql_bytes_ = 0;
   size_t pending_count_ = 0;   // Queued and running requests.
   uint64_t queued_bytes_ = 0;  // Of the requests that have not started.
+  bool has_unanswered_hello_ = false;
+  bool is_checking_revocation_ = false;
   bool is_disconnected_ = false;
 };
 

@@ -13,7 +13,6 @@ constexpr Duration kBlockingTimeout = std::chrono::milliseconds(100);
 // Discarding a longer body costs more than a new connection.
 constexpr uint64_t kMaxSkippedBodyBytes = 256 * kKiB;
 constexpr size_t kDiscardBufferBytes = 256 * kKiB;
-constexpr size_t kRefusedBodyEdgeBytes = kKiB;  // Kept of its start, and of its end.
 
 void SetSocketTimeouts(Socket& socket, Duration timeout) {
   socket.SetReceiveTimeout(timeout);
@@ -25,16 +24,6 @@ bool WouldBlock(const Status& status) { return status.code() == StatusCode::kUna
 ClientConnection::Event GetFailureEvent(const Status& status) {
   return WouldBlock(status) ? ClientConnection::Event::kWouldBlock
                             : ClientConnection::Event::kClosed;
-}
-
-// Returns whether more of the body must be read before an error is sent. The baton of a JSON
-// object can be its last member.
-bool NeedsMoreRefusedBytes(const HttpHead& head, std::string_view refused_body) {
-  return refused_body.size() < kRefusedBodyEdgeBytes ||
-         (head.content_length.value_or(UINT64_MAX) <= kMaxRequestBodyBytes &&
-          refused_body.starts_with('{') &&
-          refused_body.substr(0, kRefusedBodyEdgeBytes).find(R"("baton")") ==
-              std::string_view::npos);
 }
 
 }  // namespace
@@ -113,6 +102,7 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveHead() {
   }
   route_ = std::get<HttpRoute>(std::move(result));
   ++request_count_;
+  reported_body_bytes_ = 0;
   state_ = State::kBody;
   return std::nullopt;
 }
@@ -122,7 +112,10 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
   const Status status = exchange_->BufferBody(*service_.memory_budget, route_.tenant);
   if (status.ok()) return Event::kRequestReceived;
   if (WouldBlock(status)) {
-    service_.handle_partial_body(exchange_->GetBody());
+    if (exchange_->GetBody().size() >= reported_body_bytes_ + kStreamRenewalBytes) {
+      reported_body_bytes_ = exchange_->GetBody().size();
+      service_.handle_partial_body(exchange_->GetHeldBaton());
+    }
     return Event::kWouldBlock;
   }
   RefuseRequest(MakeErrorResponse(status));
@@ -132,7 +125,7 @@ std::optional<ClientConnection::Event> ClientConnection::ReceiveBody() {
 void ClientConnection::RunHandler() {
   if (state_ == State::kRefused) return ReportRefusedBody();
   auto running_request = service_.ReserveRunningRequest(route_.tenant);
-  if (!running_request.ok() && service_.is_writer_request(exchange_->GetBody())) {
+  if (!running_request.ok() && service_.is_writer_request(exchange_->GetHeldBaton())) {
     running_request = service_.ReserveRunningRequest(route_.tenant, /*holds_writer_lock=*/true);
   }
   if (!running_request.ok()) return RefuseRequest(MakeErrorResponse(running_request.status()));
@@ -150,57 +143,33 @@ void ClientConnection::SetResponse(HttpResponse response) {
   exchange_->AddCommonFields(response_);
   if (response_.status_code >= 400) service_.record_error_response(response_.status_code);
   exchange_->ReleaseMemory(/*kept_bytes=*/response_.body.size());
+  skips_body_ = exchange_->CanSkipBody(kMaxSkippedBodyBytes);
   state_ = State::kSkippedBody;
 }
 
 void ClientConnection::RefuseRequest(HttpResponse response) {
   // A peer handles the error itself, and must get it in place of "100 Continue".
   const bool is_from_peer = !exchange_->GetHead().FindField(kTargetNodeField).empty();
-  if (response.status_code >= 400 && exchange_->GetHead().method == "POST" &&
-      exchange_->GetHead().content_length != 0 && !is_from_peer) {
-    refused_body_.emplace();
-    KeepRefusedBytes(exchange_->GetBody());
-  }
+  has_refused_body_ =
+      response.status_code >= 400 && exchange_->GetHead().method == "POST" && !is_from_peer;
+  if (has_refused_body_) wait_start_time_.reset();  // The search for the baton has its own timeout.
   SetResponse(std::move(response));
 }
 
-void ClientConnection::KeepRefusedBytes(std::string_view bytes) {
-  if (!refused_body_) return;
-  std::string& body = *refused_body_;
-  const std::string_view start =
-      bytes.substr(0, kRefusedBodyEdgeBytes - std::min(body.size(), kRefusedBodyEdgeBytes));
-  bytes.remove_prefix(start.size());
-  body.append(start).append(
-      bytes.substr(bytes.size() - std::min(bytes.size(), kRefusedBodyEdgeBytes)));
-  if (body.size() > 2 * kRefusedBodyEdgeBytes) {
-    body.erase(kRefusedBodyEdgeBytes, body.size() - 2 * kRefusedBodyEdgeBytes);
-  }
-}
-
 void ClientConnection::ReportRefusedBody() {
-  service_.handle_refused_body(std::exchange(refused_body_, {}).value_or(""));
+  service_.handle_refused_body(exchange_->GetHeldBaton());
   StartResponse(connection_.IsBodyRead());
 }
 
 std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
   if (exchange_->IsResponseStreamed()) return Event::kClosed;
-  if (!connection_.IsBodyRead() && exchange_->CanSkipBody(kMaxSkippedBodyBytes)) {
-    const Status status =
-        connection_.ReadBody(kMaxSkippedBodyBytes, [this](std::string_view bytes) {
-          KeepRefusedBytes(bytes);
-          return Status();
-        });
-    if (WouldBlock(status)) return Event::kWouldBlock;
-  } else if (!connection_.IsBodyRead() && refused_body_ &&
-             NeedsMoreRefusedBytes(exchange_->GetHead(), *refused_body_)) {
-    const Status status = exchange_->ReadBody(UINT64_MAX, [this](std::string_view bytes) -> Status {
-      KeepRefusedBytes(bytes);
-      if (NeedsMoreRefusedBytes(exchange_->GetHead(), refused_body_.value_or(""))) return {};
-      return {StatusCode::kCancelled, "the request is refused"};
-    });
-    if (WouldBlock(status)) return Event::kWouldBlock;
+  if (skips_body_ &&
+      WouldBlock(
+          exchange_->ReadBody(kMaxSkippedBodyBytes, [](std::string_view) { return Status(); }))) {
+    return Event::kWouldBlock;
   }
-  if (refused_body_) {
+  if (has_refused_body_ && WouldBlock(exchange_->SkipBodyUntilBaton())) return Event::kWouldBlock;
+  if (std::exchange(has_refused_body_, false) && !exchange_->GetHeldBaton().empty()) {
     state_ = State::kRefused;
   } else {
     StartResponse(connection_.IsBodyRead());

@@ -29,13 +29,15 @@ struct HttpService {
   // Receives each request whose head has arrived. Must not block.
   std::function<HttpRouteOrResponse(HttpExchange&)> route_request;
   std::function<void(int status_code)> record_error_response;
-  // Receives the start and the end of a POST's body, as far as it has arrived, before an error that
-  // no handler has produced is sent. May block.
-  std::function<void(std::string_view)> handle_refused_body = [](std::string_view) {};
-  // Receives a buffered body whenever it has to wait for more bytes. Must not block.
-  std::function<void(std::string_view)> handle_partial_body = [](std::string_view) {};
-  // Returns whether a buffered body is for a stream that holds a writer lock.
+  // These three receive HttpExchange::GetHeldBaton.
+  // Called before the error of a POST whose handler has not run is sent. May block.
+  std::function<void(const std::string&)> handle_refused_body = [](const std::string&) {};
+  // Called when a buffered body has grown by kStreamRenewalBytes, and waits. Must not block.
+  std::function<void(const std::string&)> handle_partial_body = [](const std::string&) {};
+  // Returns whether the stream holds a writer lock.
   std::function<bool(std::string_view)> is_writer_request = [](std::string_view) { return false; };
+  // Returns kTokenRevoked if the request's database has revoked its token. May block.
+  std::function<Status(const HttpHead&)> check_revocation;
   // Counts the open connections that HttpExchange::DetachSocket has taken. Must not block.
   std::function<size_t()> count_detached_connections = [] { return 0; };
   MemoryBudget* memory_budget = nullptr;
@@ -94,7 +96,6 @@ class ClientConnection {
   void SetResponse(HttpResponse response);
   // As SetResponse, for a request whose handler does not run.
   void RefuseRequest(HttpResponse response);
-  void KeepRefusedBytes(std::string_view bytes);
   void ReportRefusedBody();
   void StartResponse(bool is_request_read);
   void EndRequest();
@@ -108,7 +109,9 @@ class ClientConnection {
   std::optional<HttpExchange> exchange_;
   HttpRoute route_;  // `handle` is set from routing until the response is sent.
   HttpResponse response_;
-  std::optional<std::string> refused_body_;  // See HttpService::handle_refused_body.
+  size_t reported_body_bytes_ = 0;  // At the last call of HttpService::handle_partial_body.
+  bool has_refused_body_ = false;  // See HttpService::handle_refused_body.
+  bool skips_body_ = false;  // The whole body is discarded, so that the connection stays usable.
   bool is_request_read_ = false;
   bool is_keep_alive_ = false;
 };

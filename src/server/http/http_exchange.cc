@@ -65,18 +65,37 @@ Status HttpExchange::CheckQueryParameters(std::span<const std::string_view> name
 }
 
 Status HttpExchange::ReadBody(uint64_t max_bytes, const BodyConsumer& consume) {
+  RETURN_IF_ERROR(CheckBodySize(head_.content_length.value_or(0), max_bytes));
   if (!std::exchange(has_started_body_, true) && !head_.is_http_1_0 &&
-      !head_.FindField("Expect").empty() && head_.content_length.value_or(0) <= max_bytes) {
+      !head_.FindField("Expect").empty()) {
     // A partly sent interim response cannot be continued, so no failure of it is kUnavailable.
     const Status status = connection_->WriteInterimResponse(100);
     if (!status.ok()) return {StatusCode::kIoError, status.message()};
   }
-  return connection_->ReadBody(max_bytes, [&](std::string_view bytes) -> Status {
+  return connection_->ReadBody(UINT64_MAX, [&](std::string_view bytes) -> Status {
+    baton_scanner_.ScanBytes(bytes);  // Also of a piece that is refused.
+    received_body_bytes_ += bytes.size();
+    RETURN_IF_ERROR(CheckBodySize(received_body_bytes_, max_bytes));
     RETURN_IF_ERROR(consume(bytes));
     const WallTime now = GetSystemRuntime().GetWallTime();
     if (std::chrono::system_clock::to_time_t(now) < token_expiry_seconds_) return {};
     return {StatusCode::kTokenRevoked, "the token expired before the request's body had arrived"};
   });
+}
+
+Status HttpExchange::SkipBodyUntilBaton() {
+  for (bool is_first_piece = true; !connection_->IsBodyRead() && baton_scanner_.NeedsMoreBytes();
+       is_first_piece = false) {
+    // A fast sender must not keep the thread.
+    if (!is_first_piece && !connection_->HasBufferedInput()) {
+      return {StatusCode::kUnavailable, "the baton has not arrived"};
+    }
+    Status status = ReadBody(UINT64_MAX, [](std::string_view) {
+      return Status(StatusCode::kCancelled, "one piece is read");
+    });
+    if (status.code() != StatusCode::kCancelled) return status;
+  }
+  return {};
 }
 
 Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {
@@ -94,11 +113,7 @@ Status HttpExchange::BufferBody(MemoryBudget& budget, std::string_view tenant) {
       const size_t capacity =
           std::min(2 * size, head_.content_length.value_or(kMaxRequestBodyBytes)) +
           kJsonPaddingBytes;
-      if (Status status = account_->Add(capacity - body_.capacity()); !status.ok()) {
-        // For HttpService::handle_refused_body.
-        if (body_.empty()) body_ = bytes.substr(0, kKiB);
-        return status;
-      }
+      RETURN_IF_ERROR(account_->Add(capacity - body_.capacity()));
       std::string resized_body;  // On `body_`, reserve would round up to twice the old capacity.
       resized_body.reserve(capacity);
       resized_body.append(body_).swap(body_);

@@ -2,6 +2,7 @@
 
 #include "net/http_connection.h"
 #include "server/admission/memory_budget.h"
+#include "server/api/baton_scanner.h"
 
 namespace coldpage {
 
@@ -30,6 +31,11 @@ class HttpExchange {
   void SetTokenExpiryTime(int64_t expiry_seconds) { token_expiry_seconds_ = expiry_seconds; }
   // Passes the body to `consume`, in pieces. After kUnavailable, another call continues.
   Status ReadBody(uint64_t max_bytes, const BodyConsumer& consume);
+  // Discards the body up to its baton, also after ReadBody has failed. Returns kUnavailable after
+  // each read of the socket that does not reach it.
+  Status SkipBodyUntilBaton();
+  // Returns the baton of a held stream in the bytes that were read, or an empty string.
+  std::string GetHeldBaton() const { return baton_scanner_.GetHeldBaton(); }
   // Reads the rest of the body into memory. The first call opens the request's account for
   // `tenant`.
   Status BufferBody(MemoryBudget& budget, std::string_view tenant);
@@ -63,6 +69,8 @@ class HttpExchange {
   HttpHeaders common_fields_;
   std::optional<MemoryAccount> account_;
   std::string body_;
+  BatonScanner baton_scanner_;
+  uint64_t received_body_bytes_ = 0;
   int64_t token_expiry_seconds_ = INT64_MAX;
   bool has_started_body_ = false;
   bool is_streamed_ = false;

@@ -42,8 +42,8 @@ class WebSocketHandler {
   virtual ~WebSocketHandler() = default;
 
   virtual void HandleMessage(std::string message) = 0;
-  // Called whenever more bytes of an incomplete message have arrived.
-  virtual void HandlePartialMessage() = 0;
+  // Called whenever `byte_count` more bytes of an incomplete message have arrived.
+  virtual void HandlePartialMessage(size_t byte_count) = 0;
   virtual void HandleMessageSent() = 0;
   // The handler is destroyed after this call and the completion of its last task.
   virtual void HandleDisconnect() = 0;

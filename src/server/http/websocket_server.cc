@@ -235,7 +235,7 @@ class WebSocketLoop::Client final : public WebSocket, public std::enable_shared_
     is_reading_ = false;
     input_size_ += byte_count;
     if (close_reason_) return;
-    if (!stream_.is_message_done()) return handler_->HandlePartialMessage();
+    if (!stream_.is_message_done()) return handler_->HandlePartialMessage(byte_count);
     if (!stream_.got_text()) return Close(CloseCode::kUnsupportedData, "a message is not text");
     last_message_time_ = GetSystemRuntime().GetTime();
     if (account_) account_->Subtract(input_.size());

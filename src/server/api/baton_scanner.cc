@@ -1,0 +1,81 @@
+#include "server/api/baton_scanner.h"
+
+#include <algorithm>
+
+#include "format/keys.h"
+#include "util/bytes.h"
+
+namespace coldpage {
+namespace {
+
+// Inside a JSON string, both quotation marks would be escaped.
+constexpr std::string_view kBatonKey = R"("baton")";
+constexpr size_t kMaxBatonBytes = 512;
+// A body without an opening brace in this many bytes is no request.
+constexpr size_t kMaxObjectOffset = kKiB;
+
+bool IsBatonCharacter(unsigned char character) {
+  return std::isalnum(character) != 0 || character == '.' || character == '_' || character == '-' ||
+         character == ':';
+}
+
+}  // namespace
+
+void BatonScanner::ScanBytes(std::string_view bytes) {
+  scanned_bytes_ += bytes.size();
+  is_object_ = is_object_ || bytes.find('{') != std::string_view::npos;
+  for (size_t offset = 0; offset < bytes.size() && state_ != State::kFinished; ++offset) {
+    if (state_ == State::kKey && matched_key_bytes_ == 0) offset = bytes.find('"', offset);
+    if (offset == std::string_view::npos) return;
+    ScanCharacter(bytes[offset]);
+  }
+}
+
+void BatonScanner::ScanCharacter(char character) {
+  if (state_ == State::kString) {
+    if (character == '"' || baton_.size() > kMaxBatonBytes) {
+      state_ = State::kFinished;
+    } else {
+      baton_ += character;
+    }
+  } else if (state_ != State::kKey &&
+             std::string_view(" \t\r\n").find(character) != std::string_view::npos) {
+    return;
+  } else if (state_ == State::kValue) {
+    state_ = character == '"' ? State::kString : State::kFinished;
+  } else if (state_ == State::kColon && character == ':') {
+    state_ = State::kValue;
+  } else {
+    if (state_ == State::kColon || character != kBatonKey[matched_key_bytes_]) {
+      matched_key_bytes_ = 0;
+    }
+    if (character == kBatonKey[matched_key_bytes_]) ++matched_key_bytes_;
+    state_ = matched_key_bytes_ == kBatonKey.size() ? State::kColon : State::kKey;
+  }
+}
+
+bool BatonScanner::NeedsMoreBytes() const {
+  return state_ != State::kFinished && (is_object_ || scanned_bytes_ < kMaxObjectOffset);
+}
+
+std::string BatonScanner::GetHeldBaton() const {
+  return state_ == State::kFinished && IsHeldBaton(baton_) ? baton_ : "";
+}
+
+bool IsHeldBaton(std::string_view baton) {
+  return baton.size() <= kMaxBatonBytes && std::ranges::all_of(baton, IsBatonCharacter) &&
+         baton.find('_', baton.rfind(':')) != std::string_view::npos &&
+         ValidateDatabaseName(GetBatonNodeId(baton)).ok();
+}
+
+std::string FindHeldBaton(std::string_view body) {
+  BatonScanner scanner;
+  scanner.ScanBytes(body);
+  return scanner.GetHeldBaton();
+}
+
+std::string GetBatonNodeId(std::string_view baton) {
+  return std::string(baton.substr(0, baton.find(':')));
+}
+
+}  // namespace coldpage

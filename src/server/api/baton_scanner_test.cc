@@ -1,0 +1,34 @@
+#include "server/api/baton_scanner.h"
+
+#include <gtest/gtest.h>
+
+namespace coldpage {
+namespace {
+
+TEST(BatonScannerTest, FindsBatonAtEverySplitOffset) {
+  const std::string_view body =
+      R"({"args":[{"name":"baton","value":"\"baton\":\"a:b:c_1\""},""], "baton" : "node:db:ff_7"})";
+  for (size_t offset = 0; offset < body.size() - 1; ++offset) {
+    BatonScanner scanner;
+    scanner.ScanBytes(body.substr(0, offset));
+    EXPECT_TRUE(scanner.NeedsMoreBytes());
+    EXPECT_EQ(scanner.GetHeldBaton(), "");
+    scanner.ScanBytes(body.substr(offset));
+    EXPECT_FALSE(scanner.NeedsMoreBytes());
+    EXPECT_EQ(scanner.GetHeldBaton(), "node:db:ff_7");
+  }
+}
+
+TEST(BatonScannerTest, StopsWithoutHeldBaton) {
+  for (const std::string& body :
+       {std::string(R"({"baton":null)"), std::string(R"({"baton":"node:db:0.0.0")"),
+        R"({"baton":")" + std::string(600, '_'), std::string(1024, 'x')}) {
+    BatonScanner scanner;
+    scanner.ScanBytes(body);
+    EXPECT_FALSE(scanner.NeedsMoreBytes());
+    EXPECT_EQ(scanner.GetHeldBaton(), "");
+  }
+}
+
+}  // namespace
+}  // namespace coldpage
