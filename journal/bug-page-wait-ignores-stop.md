@@ -8,12 +8,12 @@
 manifest, the boot hint and segments could not.
 
 **Fix:** They use `WaitUnlessCancelled`. A session makes the statement's stop flag the cancellation check while it
-selects a version, begins a write or handles a miss. That includes a wait for the flush of a full log. A commit that
-has begun is still awaited, also by a request that has read it.
+selects a version, begins a write or handles a miss. That includes a wait for the flush of a full log. `ManifestTracker::Refresh`
+uses it too, which covers takeovers and missing objects. A request still waits for its own commit. One that has only read
+another's unresolved commit ends with `UNAVAILABLE`, and returns no rows.
 
 **Cost:** A waiting thread wakes every 200 ms.
 
-**Tests:** `test_page_wait_ignores_stop` and `test_cold_read_obeys_timeout` in tests/regressions.
-
-**Still open, and expected to fail:** `test_reader_of_unresolved_commit_ignores_timeout`,
+**Tests:** `test_page_wait_ignores_stop` and `test_cold_read_obeys_timeout` in tests/regressions;
+`test_reader_of_unresolved_commit_ignores_timeout`,
 `test_manifest_read_after_missing_object_ignores_timeout`, `test_manifest_read_during_takeover_ignores_timeout`.

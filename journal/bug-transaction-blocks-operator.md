@@ -13,8 +13,8 @@ and interrupts each request that holds the lock, until the change has it. Anothe
 Rejected by argument: publishing without the writer lock, which would allow two commit queues in one process.
 
 **Cost.** `configure`, `revoke`, `delete`, `restore` and a replacing import or fork roll back a transaction that delays them for 5 s.
-A command that cannot reach the owner over HTTP, or an owner that is the extension or an earlier build, behaves as before.
+A command that cannot reach the owner over HTTP adds the request `!NAME` to its lease, for which an earlier build logs a warning.
+An owner that is the extension or an earlier build behaves as before.
 
-**Tests.** `test_revoke_blocked_by_token` in `tests/regressions/`; `tests/cluster/test_preemption.py`.
-
-**Still open, and expected to fail:** `test_transaction_on_unreachable_owner_blocks_revoke`.
+**Tests.** `test_revoke_blocked_by_token` in `tests/regressions/`; `tests/cluster/test_preemption.py`;
+`test_transaction_on_unreachable_owner_blocks_revoke`.

@@ -4,6 +4,7 @@
 #include "db/cleanup_markers.h"
 #include "db/deletion.h"
 #include "db/release_requests.h"
+#include "db/routing_state.h"
 #include "format/keys.h"
 #include "util/log.h"
 
@@ -171,7 +172,9 @@ void Engine::StartNodeTasks(const LeaseOptions& lease) {
 }
 
 void Engine::ReleaseOnRequest(const std::string& database_name) {
-  const Status status = ReleaseDatabase(database_name, ReleaseCondition::kAlways);
+  const Status status = database_name.starts_with(kPreemptionPrefix)
+                            ? PreemptAndRelease(*this, database_name.substr(1))
+                            : ReleaseDatabase(database_name, ReleaseCondition::kAlways);
   if (!status.ok()) GetLogger().warn("requested release failed: {}", status.ToString());
 }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "util/cancellable_wait.h"
+
 namespace coldpage {
 namespace {
 
@@ -41,6 +43,7 @@ Result<ManifestPointer> ManifestTracker::Refresh(const FetchContext& context) {
   const Future<Result<ManifestPointer>> result(scheduler_.GetRuntime());
   StartRead({.context = context},
             [result](Result<ManifestPointer> stored) { result.SetValue(std::move(stored)); });
+  RETURN_IF_ERROR(WaitUnlessCancelled(scheduler_.GetRuntime(), result));
   return result.WaitForValue();
 }
 

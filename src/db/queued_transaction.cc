@@ -1,6 +1,8 @@
 #include "db/queued_transaction.h"
 
 #include "db/settings.h"
+#include "util/cancellation.h"
+#include "util/stop_flag.h"
 
 namespace coldpage {
 namespace {
@@ -81,7 +83,19 @@ QueuedTransaction::QueuedTransaction(std::shared_ptr<DatabaseHandle> database, W
 
 Status QueuedTransaction::WaitUntilBaseIsPublished() {
   if (!base_.outcome) return {};
-  Status status = access_.queue->WaitForOutcome(*base_.outcome).status();
+  const EngineContext& engine = database_->GetEngine();
+  const TimePoint start_time = engine.runtime.GetTime();
+  const TimePoint deadline = start_time + engine.options.limits.commit_timeout;
+  // A stopped request waits for its own commits, but not for that of another transaction.
+  while (StopFlag::FindCurrent() != nullptr && !engine.is_isolated &&
+         engine.runtime.GetTime() < deadline &&
+         !base_.outcome->WaitUntil(engine.runtime.GetTime() + kCancellationCheckInterval)) {
+    if (StopFlag::IsCurrentSet()) {
+      return {StatusCode::kUnavailable,
+              "the request was stopped after it had read an unresolved commit"};
+    }
+  }
+  Status status = access_.queue->WaitForOutcome(*base_.outcome, start_time).status();
   if (status.code() != StatusCode::kCommitUnknown) return status;
   // The unknown outcome is that of another transaction.
   return MakeError(StatusCode::kUnavailable, "this transaction read an unresolved commit: {}",

@@ -52,6 +52,9 @@ Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,
   // A process without the nodes' token takes no database from a running node.
   const bool uses_lease =
       is_unconditional && holder.IsPolled() && send_status.code() != StatusCode::kPermissionDenied;
+  if (uses_lease && condition == ReleaseCondition::kPreempt && !holder.url.empty()) {
+    engine.revoker.StartRequest(GetHolder(holder), kPreemptionPrefix + database_name);
+  }
   const Future<Status> result =
       request ? *request
               : engine.revoker.StartRequest(GetHolder(holder), uses_lease ? database_name : "");

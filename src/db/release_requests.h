@@ -10,6 +10,10 @@
 
 namespace coldpage {
 
+// In a lease, this precedes the database name of a request with ReleaseCondition::kPreempt. Earlier
+// releases refuse that as an invalid name.
+inline constexpr char kPreemptionPrefix = '!';
+
 // Succeeds once the holder has the request, or has ended. Revokes a holder that is not running.
 // Blocks for a few seconds, or until `should_stop` is true.
 Status RequestRelease(EngineContext& engine, const LeaseRecord& holder,

@@ -188,9 +188,12 @@ HttpRouteOrResponse Node::RouteDatabaseRequest(const HttpExchange& exchange, Acc
 }
 
 Status Node::CheckRevocation(const HttpHead& head) {
-  ASSIGN_OR_RETURN(const Access access, authenticator_.Authenticate(head.FindField("Authorization"), GetSystemRuntime().GetWallTime()));
+  ASSIGN_OR_RETURN(const Access access,
+                   authenticator_.Authenticate(head.FindField("Authorization"),
+                                               GetSystemRuntime().GetWallTime()));
   if (access.is_admin) return {};
-  return CheckTokenIsNotRevoked(*engine_, access.grant.database_name, access.grant.issue_milliseconds, /*needs_current_manifest=*/true);
+  return CheckTokenIsNotRevoked(*engine_, access.grant.database_name,
+                                access.grant.issue_milliseconds, /*needs_current_manifest=*/true);
 }
 
 HttpResponse Node::RunAdminAction(const Access& access, HttpExchange& exchange) {

@@ -311,14 +311,15 @@ HttpResponse HranaEndpoint::HandleRequest(HttpExchange& exchange, const Access& 
   RoutingHistory history = access.is_admin ? ParseRoutingHistory(head) : RoutingHistory();
   const bool is_forwarded = history.is_forwarded;  // Its sender can resend it with the same baton.
   HttpResponse response = [&] {
-  if (!is_query && !is_dump) return MakeUnknownPathResponse(endpoint);
-  if (!access.is_admin && access.grant.database_name != database_name) {
-    return MakeOtherDatabaseResponse();
-  }
-  if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
-    return MakeErrorResponse(status);
-  }
-  return is_dump ? StreamDump(node_.runner, exchange, access) : HandleQuery(exchange, access, std::move(history));
+    if (!is_query && !is_dump) return MakeUnknownPathResponse(endpoint);
+    if (!access.is_admin && access.grant.database_name != database_name) {
+      return MakeOtherDatabaseResponse();
+    }
+    if (const Status status = exchange.BufferBody(node_.budget, database_name); !status.ok()) {
+      return MakeErrorResponse(status);
+    }
+    return is_dump ? StreamDump(node_.runner, exchange, access)
+                   : HandleQuery(exchange, access, std::move(history));
   }();
   if (response.status_code == 200 || is_forwarded) return response;
   if (const std::string baton = FindHeldBaton(exchange.GetBody());

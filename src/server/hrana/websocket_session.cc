@@ -84,7 +84,8 @@ class WebSocketSession final : public WebSocketHandler {
   void CloseIfUnusable() override {
     if (credentials_ && FindRefusal(*credentials_)) {
       socket_.Close(CloseCode::kPolicyViolation, "the token is no longer valid");
-    } else if (credentials_ && socket_.GetAccount().GetUsedBytes() >= MemoryAccount::kGranuleBytes) {
+    } else if (credentials_ &&
+               socket_.GetAccount().GetUsedBytes() >= MemoryAccount::kGranuleBytes) {
       StartRevocationCheck();  // The socket uses its database's memory share.
     }
     // A driver with one stream for each socket replaces it only after the socket has closed.
@@ -180,7 +181,8 @@ class WebSocketSession final : public WebSocketHandler {
     socket_.Close(CloseCode::kPolicyViolation, "the token was refused");
   }
 
-  // Answers the last hello, and closes the socket if its token is revoked. One check runs at a time.
+  // Answers the last hello, and closes the socket if its token is revoked. One check runs at a
+  // time.
   void StartRevocationCheck() {
     if (is_checking_revocation_) return;
     const auto status = std::make_shared<Status>();
@@ -195,7 +197,8 @@ class WebSocketSession final : public WebSocketHandler {
       if (has_unanswered_hello_) return RefuseHello(MakeErrorResponse(*status));
       socket_.Close(CloseCode::kPolicyViolation, "the token is revoked");
     };
-    is_checking_revocation_ = socket_.StartTask(check_token, handle_status, /*holds_writer_lock=*/false).ok();
+    is_checking_revocation_ =
+        socket_.StartTask(check_token, handle_status, /*holds_writer_lock=*/false).ok();
     if (!is_checking_revocation_) ConfirmHello();
   }
 

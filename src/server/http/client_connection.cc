@@ -163,9 +163,8 @@ void ClientConnection::ReportRefusedBody() {
 
 std::optional<ClientConnection::Event> ClientConnection::SkipBody() {
   if (exchange_->IsResponseStreamed()) return Event::kClosed;
-  if (skips_body_ &&
-      WouldBlock(
-          exchange_->ReadBody(kMaxSkippedBodyBytes, [](std::string_view) { return Status(); }))) {
+  if (skips_body_ && WouldBlock(exchange_->ReadBody(kMaxSkippedBodyBytes,
+                                                    [](std::string_view) { return Status(); }))) {
     return Event::kWouldBlock;
   }
   if (has_refused_body_ && WouldBlock(exchange_->SkipBodyUntilBaton())) return Event::kWouldBlock;

@@ -110,7 +110,7 @@ class ClientConnection {
   HttpRoute route_;  // `handle` is set from routing until the response is sent.
   HttpResponse response_;
   size_t reported_body_bytes_ = 0;  // At the last call of HttpService::handle_partial_body.
-  bool has_refused_body_ = false;  // See HttpService::handle_refused_body.
+  bool has_refused_body_ = false;   // See HttpService::handle_refused_body.
   bool skips_body_ = false;  // The whole body is discarded, so that the connection stays usable.
   bool is_request_read_ = false;
   bool is_keep_alive_ = false;
