@@ -15,3 +15,10 @@ binds nodes, commands and the extension alike. Other commits cannot fill free pa
 limit is lowered, inserts no longer reuse free pages above it.
 
 **Tests:** `test_size_limit_refuses_delete`, `test_delete_allowance_admits_no_insert`.
+
+## A delete whose trigger copies rows
+
+A model testing the fix found that it refused such a delete above a lowered limit, where 68d8f78 had used free pages. The
+payload bytes are now compared for each tree, and a commit that shrinks one may fill free pages. As in 68d8f78, it cannot
+grow the file. **Cost:** a transaction that deletes from one table can fill the free pages with inserts into another.
+**Test:** `test_delete_trigger_can_fill_free_pages`.

@@ -1,6 +1,7 @@
 #include "db/size_limit.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "btree/virtual_table_definition.h"
@@ -9,6 +10,10 @@ namespace coldpage {
 namespace {
 
 constexpr uint64_t kDeleteAllowanceFactor = 2;
+
+using RowPage = std::pair<PageNumber, PageNumber>;  // A page and the root of its tree.
+using RowPages = std::vector<RowPage>;
+using PayloadIncreases = std::map<PageNumber, int64_t>;  // In bytes, by the root of the tree.
 
 uint64_t GetFileBytes(const PageSource& pages) {
   return uint64_t{pages.GetPageCount()} * pages.GetPageSize();
@@ -22,8 +27,8 @@ Result<uint64_t> ReadUsedBytes(PageSource& pages) {
 }
 
 // Returns the pages of all trees but full-text indexes, in ascending order.
-Result<std::vector<PageNumber>> ListRowPages(PageSource& pages) {
-  std::vector<PageNumber> page_numbers;
+Result<RowPages> ListRowPages(PageSource& pages) {
+  RowPages page_numbers;
   if (pages.GetPageCount() == 0) return page_numbers;
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
   ASSIGN_OR_RETURN(std::vector<SchemaEntry> schema, ReadSchema(pages, header));
@@ -39,8 +44,12 @@ Result<std::vector<PageNumber>> ListRowPages(PageSource& pages) {
     if (entry.root_page == 0 || full_text_tables.contains(entry.name)) continue;
     ASSIGN_OR_RETURN(const TreePages tree,
                      ListTreePages(pages, header.usable_size, entry.root_page));
-    page_numbers.insert(page_numbers.end(), tree.interior_pages.begin(), tree.interior_pages.end());
-    for (const TreeLeaf& leaf : tree.leaves) page_numbers.push_back(leaf.page_number);
+    for (const PageNumber number : tree.interior_pages) {
+      page_numbers.emplace_back(number, entry.root_page);
+    }
+    for (const TreeLeaf& leaf : tree.leaves) {
+      page_numbers.emplace_back(leaf.page_number, entry.root_page);
+    }
     if (page_numbers.size() > pages.GetPageCount()) {
       return MakeError(StatusCode::kCorrupt, "{:?} shares pages with another tree", entry.name);
     }
@@ -49,36 +58,42 @@ Result<std::vector<PageNumber>> ListRowPages(PageSource& pages) {
   return page_numbers;
 }
 
-// Omits the pages that are in `other_page_numbers` too and not in `changed_page_numbers`.
-Result<uint64_t> SumDifferingPayloadBytes(PageSource& pages, std::vector<PageNumber> page_numbers,
-                                          const std::vector<PageNumber>& other_page_numbers,
-                                          const std::vector<PageNumber>& changed_page_numbers) {
-  std::erase_if(page_numbers, [&](PageNumber page_number) {
-    return std::ranges::binary_search(other_page_numbers, page_number) &&
-           !std::ranges::binary_search(changed_page_numbers, page_number);
-  });
-  uint64_t byte_count = 0;
-  if (page_numbers.empty()) return byte_count;
+// Adds the payload bytes of `row_pages`, times `sign`, to `increases`. Omits the pages that are in
+// `other_row_pages` too and not in `changed_page_numbers`.
+Status AddDifferingPayloadBytes(PageSource& pages, const RowPages& row_pages,
+                                const RowPages& other_row_pages,
+                                const std::vector<PageNumber>& changed_page_numbers, int64_t sign,
+                                PayloadIncreases& increases) {
+  std::vector<PageNumber> page_numbers;
+  for (const RowPage& row_page : row_pages) {
+    if (!std::ranges::binary_search(other_row_pages, row_page) ||
+        std::ranges::binary_search(changed_page_numbers, row_page.first)) {
+      page_numbers.push_back(row_page.first);
+    }
+  }
+  if (page_numbers.empty()) return {};
   ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(pages));
-  RETURN_IF_ERROR(pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
+  return pages.ReadPages(page_numbers, [&](PageNumber page_number, const Bytes& image) {
+    int64_t& increase =
+        increases[std::ranges::lower_bound(row_pages, RowPage(page_number, 0))->second];
     const auto page = BtreePage::Parse(image.view(), page_number, header.usable_size);
     for (size_t index = 0; page && index < page->GetCellCount(); ++index) {
-      byte_count += page->GetCell(index).value_or(Cell()).payload_size;
+      increase += sign * static_cast<int64_t>(page->GetCell(index).value_or(Cell()).payload_size);
     }
     return Status();
-  }));
-  return byte_count;
+  });
 }
 
-Result<bool> FreesRowBytes(PageSource& base, PageChanges& changes) {
-  ASSIGN_OR_RETURN(const auto base_pages, ListRowPages(base));
-  ASSIGN_OR_RETURN(const auto new_pages, ListRowPages(changes));
+Result<PayloadIncreases> MeasurePayloadIncreases(PageSource& base, PageChanges& changes) {
+  ASSIGN_OR_RETURN(const RowPages base_pages, ListRowPages(base));
+  ASSIGN_OR_RETURN(const RowPages new_pages, ListRowPages(changes));
   const std::vector<PageNumber> changed_pages = changes.ListChangedPages();
-  ASSIGN_OR_RETURN(const uint64_t removed_bytes,
-                   SumDifferingPayloadBytes(base, base_pages, new_pages, changed_pages));
-  ASSIGN_OR_RETURN(const uint64_t added_bytes,
-                   SumDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages));
-  return added_bytes < removed_bytes;
+  PayloadIncreases increases;
+  RETURN_IF_ERROR(
+      AddDifferingPayloadBytes(base, base_pages, new_pages, changed_pages, -1, increases));
+  RETURN_IF_ERROR(
+      AddDifferingPayloadBytes(changes, new_pages, base_pages, changed_pages, 1, increases));
+  return increases;
 }
 
 }  // namespace
@@ -93,8 +108,14 @@ Status CheckSizeLimit(const std::string& database_name, uint64_t max_bytes, Page
   if (!grows_file && used_bytes <= std::max(base_used_bytes, max_bytes)) return {};
   if (!grows_file || file_bytes <= kDeleteAllowanceFactor * max_bytes) {
     if (used_bytes < base_used_bytes) return {};
-    ASSIGN_OR_RETURN(const bool frees_row_bytes, FreesRowBytes(base, changes));
-    if (frees_row_bytes) return {};
+    ASSIGN_OR_RETURN(const PayloadIncreases increases, MeasurePayloadIncreases(base, changes));
+    int64_t total_increase = 0;
+    for (const auto& [root_page, increase] : increases) {
+      // The triggers of a delete may fill free pages.
+      if (increase < 0 && !grows_file) return {};
+      total_increase += increase;
+    }
+    if (total_increase < 0) return {};
   }
   return MakeError(StatusCode::kLimitExceeded,
                    "database {:?} would grow to {} bytes, above its size limit of {}",

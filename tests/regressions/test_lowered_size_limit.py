@@ -1,0 +1,18 @@
+"""Writes to a database that is far above its size limit."""
+
+from support.deployment import Deployment
+
+
+def test_delete_trigger_can_fill_free_pages(deployment: Deployment) -> None:
+    deployment.import_database("acme", """
+        CREATE TABLE notes(body); CREATE TABLE audit(time, body);
+        WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 2000)
+        INSERT INTO notes SELECT randomblob(500) FROM s;
+        DELETE FROM notes WHERE rowid > 1700;
+        CREATE TRIGGER copy_note AFTER DELETE ON notes
+        BEGIN INSERT INTO audit VALUES (datetime(), old.body); END""")
+    deployment.run_command("configure", "acme", "--max-size", "100000")
+    deployment.run_sql("acme", "DELETE FROM notes WHERE rowid % 20 = 0")
+    # The delete needs more than the free pages.
+    for sql in ("INSERT INTO notes VALUES (zeroblob(9000))", "DELETE FROM notes WHERE rowid % 2"):
+        assert "size limit" in deployment.run_command("sql", "acme", sql, exit_code=1).stderr
