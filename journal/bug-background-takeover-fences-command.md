@@ -13,8 +13,13 @@ set.
 
 **Test.** `test_cleanup_fences_running_script`.
 
-## Open: the takeover by a read
+## The takeover by a read
 
-A query on the placement node fences a running script in the same way. The same rule would withhold lease
-reads for 10 s after every command. A fix needs the command to store whether more statements follow, which was
-not built. The error states the saved commits. `test_read_fences_running_script` is an expected failure.
+A query on the placement node fenced a running script in the same way. The same rule would withhold lease reads for 10 s
+after every command. Instead, `sql` sets `read_takeover_time` in each commit that a later statement may follow with another,
+as the extension does in every commit. The last write's commit clears it.
+
+**Cost.** If a script fails, or its last write or pragma commits nothing, the node's reads each take a manifest request for up
+to a minute, or until it writes. A script that commits nothing for a minute can still be fenced.
+
+**Test.** `test_read_fences_running_script`.

@@ -1,3 +1,4 @@
+#include <atomic>
 #include <cstdio>
 #include <filesystem>
 
@@ -44,12 +45,15 @@ struct ScriptOutcome {
 
 ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const std::string& sql,
                         const ConnectionOptions& options, bool takes_writer_lock,
-                        RowPrinter& printer) {
+                        RowPrinter& printer, std::atomic<bool>& has_later_write) {
   const auto connection = Connection::Open(engine, database_name, options);
   if (!connection.ok()) return {connection.status()};
   ScriptOutput output(**connection, printer);
   std::vector<size_t> commit_end_offsets;
+  const size_t last_write_offset = sql.size() - MeasureSuffixFromLastWrite(sql);
+  has_later_write = last_write_offset != 0;
   const auto finish_statement = [&](size_t end_offset) {
+    has_later_write = end_offset < last_write_offset;
     const uint64_t commit_count =
         (*connection)->GetSavedCommitCount() + (*connection)->GetUnsavedCommitCount();
     if (commit_count > commit_end_offsets.size())
@@ -87,12 +91,14 @@ ScriptOutcome RunScript(Engine& engine, const std::string& database_name, const 
 }
 
 Status RunOnDatabase(Engine& engine, LeasedEngine& leased_engine, const std::string& database_name,
-                     const std::string& sql, const ConnectionOptions& options,
-                     RowPrinter& printer) {
-  const ScriptOutcome outcome = RunScript(engine, database_name, sql, options, false, printer);
+                     const std::string& sql, const ConnectionOptions& options, RowPrinter& printer,
+                     std::atomic<bool>& has_later_write) {
+  const ScriptOutcome outcome =
+      RunScript(engine, database_name, sql, options, false, printer, has_later_write);
   if (outcome.status.code() != StatusCode::kFenced || outcome.has_effect) return outcome.status;
   ASSIGN_OR_RETURN(Engine* const retry_engine, leased_engine.GetEngine());
-  return RunScript(*retry_engine, database_name, sql, options, true, printer).status;
+  return RunScript(*retry_engine, database_name, sql, options, true, printer, has_later_write)
+      .status;
 }
 
 // Sets the database name and the SQL of `arguments.job`.
@@ -122,7 +128,9 @@ Status ResolvePositionals(SqlArguments& arguments) {
   return page_limit.GetStatus();
 }
 
-Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& arguments) {
+// Keeps `has_later_write` true while a script has a write after its running statement.
+Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& arguments,
+              std::atomic<bool>& has_later_write) {
   RETURN_IF_ERROR(ResolvePositionals(arguments));
   const MigrationJob& job = arguments.job;
   const bool is_script =
@@ -132,7 +140,7 @@ Status RunSql(Engine& engine, LeasedEngine& leased_engine, SqlArguments& argumen
                                         arguments.connection.version_selector, stderr));
   RowPrinter printer(arguments.prints_json);
   Status status = is_script ? RunOnDatabase(engine, leased_engine, *job.database_name, job.sql,
-                                            arguments.connection, printer)
+                                            arguments.connection, printer, has_later_write)
                             : RunMigrationJob(engine, leased_engine, job, printer);
   printer.Finish(status.ok());
   return status;
@@ -145,9 +153,13 @@ void AddSqlCommand(CommandLine& command_line) {
   CLI::App& command = command_line.AddCommand(
       "sql", "Run SQL or migrations on one database, or on all of them",
       [&command_line, arguments] {
-        return RunWithEngines(command_line, {}, [&](Engine& engine, LeasedEngine& leased_engine) {
-          return RunSql(engine, leased_engine, *arguments);
-        });
+        std::atomic<bool> has_later_write = false;
+        EngineOptions options;
+        options.expects_later_commit = [&] { return has_later_write.load(); };
+        return RunWithEngines(command_line, std::move(options),
+                              [&](Engine& engine, LeasedEngine& leased_engine) {
+                                return RunSql(engine, leased_engine, *arguments, has_later_write);
+                              });
       });
   command.add_option("NAME", arguments->first_positional, "The database. Omit it with --all");
   command.add_option("SQL", arguments->second_positional, "Statements, or - for standard input");

@@ -166,6 +166,9 @@ PublishOutcome CommitQueue::Enqueue(ManifestChange change) {
     group.traces.push_back(std::move(change.trace));
   }
   group.is_final = change.is_final;
+  const EngineOptions& options = engine_.options;
+  group.precedes_commit =
+      !options.is_short_lived || (options.expects_later_commit && options.expects_later_commit());
   if (change.is_final) close_reason_ = MakeReplacedError(database_name_);
   if (!change.is_deferred) StartPublisherLocked();
   return group.outcome;
@@ -398,7 +401,7 @@ Manifest CommitQueue::BuildManifest(const StoredManifest& stored, const Group& g
   if (base.epoch() != epoch_) StartEpoch(base, engine_.options.limits.history_epoch_count, next);
   next.set_sealed_sequence(sequencer_->GetSealedSequence());
   *next.mutable_owner() = group.is_final ? Owner() : owner_;
-  const bool delays_takeover = !engine_.lease && !engine_.options.is_short_lived && !group.is_final;
+  const bool delays_takeover = !engine_.lease && group.precedes_commit && !group.is_final;
   next.set_read_takeover_time(delays_takeover ? now + ToWholeMilliseconds(kReadTakeoverDelay) : 0);
   if (group.snapshot) *next.mutable_content() = group.snapshot->GetContent();
   for (const auto& edit : group.edits) edit(next);

@@ -107,7 +107,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     uint64_t state_id = 0;
     bool is_requested = false;
     bool is_final = false;
-    RequestLog request_log;  // Set when the write starts.
+    bool precedes_commit = false;  // The process expects to commit again.
+    RequestLog request_log;        // Set when the write starts.
   };
 
   void AdmitRequestLocked(TrackedRequest& request) REQUIRES(mutex_);

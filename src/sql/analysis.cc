@@ -129,6 +129,18 @@ SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end) {
   return analysis;
 }
 
+size_t MeasureSuffixFromLastWrite(std::string_view sql) {
+  size_t suffix_size = sql.size();
+  for (;;) {
+    const size_t remaining_size = sql.size();
+    const StatementKind kind = ConsumeStatement(sql).kind;
+    if (kind == StatementKind::kNone) return suffix_size;
+    if (kind == StatementKind::kWrite || kind == StatementKind::kConfiguration) {
+      suffix_size = remaining_size;
+    }
+  }
+}
+
 std::string RedactLiterals(std::string_view sql, size_t max_length) {
   std::vector<SqlToken> tokens;
   SqlTokenizer tokenizer(sql);

@@ -52,6 +52,9 @@ struct SqlAnalysis {
 
 SqlAnalysis AnalyzeSql(std::string_view sql, bool stops_at_transaction_end = false);
 
+// Returns the size of the suffix of `sql` that starts with its last statement that can write.
+size_t MeasureSuffixFromLastWrite(std::string_view sql);
+
 // Returns about the first `max_length` bytes of `sql`, without comments, and with `?` in place of
 // every literal, malformed token and double-quoted token that SQLite could take as a string.
 std::string RedactLiterals(std::string_view sql, size_t max_length);

@@ -33,19 +33,6 @@ size_t FindLastWriteIndex(const Pipeline& pipeline) {
   return index;
 }
 
-// Returns the size of the suffix of `sql` that starts with its last statement that can write.
-size_t MeasureSuffixFromLastWrite(std::string_view sql) {
-  size_t suffix_size = sql.size();
-  for (;;) {
-    const size_t remaining_size = sql.size();
-    const StatementKind kind = ConsumeStatement(sql).kind;
-    if (kind == StatementKind::kNone) return suffix_size;
-    if (kind == StatementKind::kWrite || kind == StatementKind::kConfiguration) {
-      suffix_size = remaining_size;
-    }
-  }
-}
-
 bool EvaluateCondition(const BatchCondition& condition, std::span<const StatementOutcome> steps,
                        bool is_autocommit) {
   using Type = BatchCondition::Type;
