@@ -1,14 +1,25 @@
-# drizzle-kit's push does not change a column (open)
+# drizzle-kit's push did not change a column
 
-Found by a model that reviewed the manual's caveats, and reproduced with drizzle-kit 0.31.11. No row is lost.
+Found by a model that reviewed the manual's caveats, and reproduced with drizzle-kit 0.31.11. No row was lost.
 
-| Dialect | Symptom | Cause |
-|---|---|---|
-| `turso` | The column stays as it was | It sends libSQL's `ALTER COLUMN ... TO`. The node's error names the remedy, but drizzle-kit exits with 0 |
-| `sqlite` | With child rows, `__new_NAME` remains | Each statement has a stream of its own, so `PRAGMA foreign_keys=OFF` ends before `DROP TABLE` |
+## The dialect `sqlite`
 
-No fix was built. The first needs a new SQL statement. In the second, nothing relates the pragma to the later
-`DROP TABLE`, so a node could only delete the child rows or commit orphans. Use `generate` and `migrate` with
-`sqlite`.
+**Symptom.** With child rows, `DROP TABLE` was refused, and the copy `__new_NAME` remained.
 
-**Test.** `test_drizzle_push_skips_column_change`, an expected failure.
+**Cause.** Each statement has a stream of its own, so `PRAGMA foreign_keys=OFF` ends before `DROP TABLE`. SQLite would delete
+the child rows, and skipping the actions would commit orphans.
+
+**Fix.** Where such a drop would be refused, its transaction renames the copy to `NAME`, checks for orphans, and renames it
+back. The child tables then reference the copy, and follow the client's rename. Every commit satisfies the foreign keys.
+
+**Cost.** The rule depends on drizzle-kit's name for the copy. A copy that an earlier push left behind also lets a lone
+`DROP TABLE` succeed, if it has every parent row.
+
+**Tests.** `test_drizzle_push_skips_column_change[sqlite]`, `tests/regressions/test_rebuild_on_separate_streams.py`.
+
+## The dialect `turso` (open)
+
+It sends libSQL's `ALTER COLUMN ... TO`. The node refuses that and names the remedy, and drizzle-kit prints the error, but exits
+with 0. Only that new SQL statement would change the result, and it was not built.
+
+**Test.** `test_drizzle_push_skips_column_change[turso]`, an expected failure.

@@ -57,7 +57,7 @@ class DrizzleProject:
     ("sqlite", ["generate", "migrate"], True, True),
     ("turso", ["generate", "migrate"], True, False),
     ("turso", ["push --force"], True, False),
-    ("sqlite", ["push --force"], False, False)])
+    ("sqlite", ["push --force"], True, True)])
 def test_schema_changes_keep_child_rows(cluster: Cluster, tmp_path: Path, dialect: str,
                                         commands: list[str], can_rebuild: bool,
                                         can_change_column: bool) -> None:

@@ -1,5 +1,6 @@
 #include "server/sessions/foreign_key_policy.h"
 
+#include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
 
@@ -47,16 +48,17 @@ std::optional<TableRename> ParseTableRename(SqlTokenizer tokenizer) {
   return TableRename{std::move(old_name), ReadQualifiedTableName(tokenizer).table_name};
 }
 
+bool SchemaHasTable(sqlite3* connection, const char* schema_name, const std::string& table_name) {
+  return sqlite3_table_column_metadata(connection, schema_name, table_name.c_str(), nullptr,
+                                       nullptr, nullptr, nullptr, nullptr, nullptr) == SQLITE_OK;
+}
+
 // Searches the schemas in SQLite's order. Only the copy of the main schema can be outdated, so a
 // table that is not found can only be there.
 std::string FindSchemaOfTable(sqlite3* connection, const std::string& table_name) {
-  const auto has_table = [&](const char* schema_name) {
-    return sqlite3_table_column_metadata(connection, schema_name, table_name.c_str(), nullptr,
-                                         nullptr, nullptr, nullptr, nullptr, nullptr) == SQLITE_OK;
-  };
-  if (has_table("temp")) return "temp";
+  if (SchemaHasTable(connection, "temp", table_name)) return "temp";
   for (int index = 0; const char* schema_name = sqlite3_db_name(connection, index); ++index) {
-    if (has_table(schema_name)) return ConvertToLowerCase(schema_name);
+    if (SchemaHasTable(connection, schema_name, table_name)) return ConvertToLowerCase(schema_name);
   }
   return "main";
 }
@@ -293,12 +295,30 @@ void ForeignKeyPolicy::RunDropInAutocommit(sqlite3_stmt* statement, const Qualif
     const auto rename = ParseTableRename(TokenizeFirstStatement(remaining_sql));
     if (rename && rename->new_name == table.table_name) {
       has_succeeded = RunFirstStatement(remaining_sql, callbacks);
+    } else if (!HasStatement(remaining_sql)) {
+      has_succeeded = MoveReferencesToCopy(table, callbacks);
     }
   }
   if (has_succeeded && CheckCommit(callbacks)) RunFirstStatement(transaction_sql, callbacks);
   if (sqlite3_get_autocommit(connection_) == 0) {
     sqlite3_exec(connection_, "ROLLBACK", nullptr, nullptr, nullptr);
   }
+}
+
+bool ForeignKeyPolicy::MoveReferencesToCopy(const QualifiedTableName& dropped_table,
+                                            const StatementCallbacks& callbacks) {
+  const auto& [schema_name, table_name] = dropped_table;
+  const std::string copy_name = "__new_" + table_name;
+  if (!SchemaHasTable(connection_, schema_name.c_str(), copy_name)) return true;
+  const Status status = VerifyNoNewOrphans();
+  if (status.code() != StatusCode::kPreconditionFailed) return RecordCheckResult(status, callbacks);
+  // The references follow the second rename.
+  const std::string sql = fmt::format(
+      "ALTER TABLE {0}.{1} RENAME TO {2}; ALTER TABLE {0}.{2} RENAME TO {1}",
+      QuoteIdentifier(schema_name), QuoteIdentifier(copy_name), QuoteIdentifier(table_name));
+  std::string_view remaining_sql = sql;
+  return RunFirstStatement(remaining_sql, callbacks) && CheckCommit(callbacks) &&
+         RunFirstStatement(remaining_sql, callbacks);
 }
 
 bool ForeignKeyPolicy::RunFirstStatement(std::string_view& sql,

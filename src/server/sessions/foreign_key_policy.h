@@ -77,6 +77,10 @@ class ForeignKeyPolicy {
                             const StatementCallbacks& callbacks);
   void RunDropInAutocommit(sqlite3_stmt* statement, const QualifiedTableName& table,
                            std::string_view& remaining_sql, const StatementCallbacks& callbacks);
+  // drizzle-kit's push drops NAME on one stream, and renames its copy __new_NAME on the next. If
+  // the child rows need that copy, this makes it their parent in between.
+  bool MoveReferencesToCopy(const QualifiedTableName& dropped_table,
+                            const StatementCallbacks& callbacks);
   // Runs the first statement of `sql`, and removes it from `sql`.
   bool RunFirstStatement(std::string_view& sql, const StatementCallbacks& callbacks);
 
