@@ -7,6 +7,7 @@ such an entry.
 import dataclasses
 import re
 from collections import Counter
+from contextlib import suppress
 from typing import Sequence
 
 from session_test.events import Outcome, Statement
@@ -44,7 +45,9 @@ class AllowedDifferences:
     def begin_request(self) -> None:
         # Difference: current version.
         if self.connection.is_autocommit():
-            self.connection.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")
+            # If SQLite cannot load a schema, the request's statements report that.
+            with suppress(SqlError):
+                self.connection.query_rows("SELECT 1 FROM sqlite_schema LIMIT 0")
 
     def execute_sequence(self, statements: Sequence[Statement]) -> Outcome:
         pending = [Statement(statement.sql, returns_rows=False) for statement in statements]

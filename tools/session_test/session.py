@@ -12,7 +12,7 @@ from typing import Iterable
 from session_test.events import (ClusterEvent, ContendedWrite, Event, FallibleRequest, Outcome,
                                  Pipeline, RefusedCommit, Statement)
 from session_test.node_stream import NodeStream
-from session_test.reference_stream import ReferenceStream
+from session_test.reference_stream import ReferenceStream, capture_outcome
 from session_test.sqlite_connection import SqliteConnection
 from session_test.testbed import NodeConnection, Testbed
 from support.cluster import Node
@@ -119,7 +119,18 @@ class Session:
     def run_pipeline(self, pipeline: Pipeline) -> None:
         self.compare_outcomes(pipeline, self.send_pipeline(pipeline))
 
+    def can_prepare_statement(self, statement: Statement) -> bool:
+        with contextlib.closing(self.open_reference_connection()) as connection:
+            connection.configure_foreign_keys(True)
+            outcome = capture_outcome(lambda: connection.describe_statement(statement.sql))
+        return "error" not in outcome
+
     def run_contended_write(self, event: ContendedWrite) -> None:
+        # SQLite rejects a statement before it requests the lock.
+        if not any(map(self.can_prepare_statement, event.waiter.statements)):
+            self.run_pipeline(event.waiter)
+            self.run_pipeline(event.release)
+            return
         connection = NodeConnection(self.testbed.nodes[event.waiter.node_index])
         with contextlib.closing(connection), concurrent.futures.ThreadPoolExecutor() as executor:
             future = executor.submit(self.get_stream(event.waiter).remote.run_pipeline,
