@@ -15,3 +15,9 @@ store, such as 407, let the rest of a transaction commit, and so did a failed `B
 
 **Tests.** `test_commit_gap_after_denied_upload` and `test_saved_position_hides_failed_write` in `tests/regressions/`;
 `tests/regressions/test_store_errors.py`.
+
+## `commit_succeeds_after_refused_writes`
+
+A model found that a later transaction of such a request had its writes refused, and its `COMMIT` reported as a success: the
+transaction was empty. `RefuseCommitAfterFailure` gives that `COMMIT` the refusal too, at no cost. **Test:**
+`test_commit_fails_after_refused_write`.

@@ -13,8 +13,17 @@ of a statement that commits has `saved`. Stopping a pipeline at an SQL error was
 requests to run.
 
 **Cost.** The count is the upper half of the record's varint for the body hash. Earlier builds ignore it, and drop it when they
-rewrite the manifest. The record of an `OR FAIL` statement precedes its error, so it does not count that one.
+rewrite the manifest.
 
 **Tests.** `test_repeated_key_hides_failed_write` and `test_version_1_error_saves_rows` in `tests/regressions/`.
 
-**Still open, and expected to fail:** `test_repeated_key_hides_or_fail_error`.
+## The statement that commits
+
+An `OR FAIL` or `RAISE(FAIL)` commits inside `sqlite3_step`, so its record was written before its error was known. SQLite
+logs a constraint error just before that commit. `ConstraintObserver` receives the log's code and raises the count, unless
+the error is of a virtual table's own statement. An explicit transaction around each write was not built: it would add a
+statement journal, and change `changes()` after a deferred violation.
+
+**Cost.** SQLite formats a log message for each error on a node.
+
+**Tests.** `tests/regressions/test_repeated_key_errors.py`.

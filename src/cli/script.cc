@@ -2,6 +2,7 @@
 
 #include "cli/script_validation.h"
 #include "server/sessions/foreign_key_policy.h"
+#include "server/sessions/virtual_table_rename.h"
 #include "sql/analysis.h"
 #include "sql/prepare.h"
 #include "vfs/migration_log.h"
@@ -60,7 +61,7 @@ class ScriptRunner {
       }
       if (!result.statement) continue;
       has_statement = true;
-      Status status = RunStatement(result.statement.get(), actions_, remaining_sql, callbacks);
+      Status status = RunStatement(result.statement.get(), remaining_sql, callbacks);
       if (status.ok() && options_.finish_statement) {
         status = options_.finish_statement(sql.size() - remaining_sql.size());
       }
@@ -103,13 +104,17 @@ class ScriptRunner {
             }};
   }
 
-  // `actions` is a copy, because nested statements change `actions_`.
-  Status RunStatement(sqlite3_stmt* statement, StatementActions actions,
-                      std::string_view& remaining_sql, const StatementCallbacks& callbacks) {
+  Status RunStatement(sqlite3_stmt* statement, std::string_view& remaining_sql,
+                      const StatementCallbacks& callbacks) {
+    // Nested statements change `actions_`.
+    const StatementActions actions = std::exchange(actions_, {});
     if (options_.is_transaction_implicit &&
         (actions.begins_transaction || actions.ends_transaction)) {
       return {StatusCode::kInvalidArgument,
               "the SQL runs as one transaction, and cannot have BEGIN or COMMIT"};
+    }
+    if (const Status status = CheckVirtualTableRename(statement, actions); !status.ok()) {
+      return status.code() == StatusCode::kIoError ? GetConnectionError(connection_) : status;
     }
     if (ProtectMigrationIds(statement) != SQLITE_OK) return GetConnectionError(connection_);
     // The policy reads before DROP TABLE writes, and SQLite cannot retry a write after a read.

@@ -48,3 +48,11 @@ def test_held_stream_reads_stored_schema_version(node: Node, client: HranaClient
     node.call_admin("PUT", f"{file_path}?force=true", file_bytes)
     expected = node.connect(client.database_name).execute("PRAGMA schema_version")
     assert client.execute("PRAGMA schema_version") == expected
+
+
+@pytest.mark.parametrize("sql", ["PRAGMA defer_foreign_keys = ON",
+                                 "EXPLAIN PRAGMA main.defer_foreign_keys(1)",
+                                 "BEGIN; PRAGMA defer_foreign_keys = ON"])
+def test_new_stream_defers_no_foreign_keys(client: HranaClient, sql: str) -> None:
+    client.execute_script(sql)
+    assert client.execute("PRAGMA defer_foreign_keys") == [(0,)]

@@ -34,3 +34,32 @@ def test_renamed_vector_table_stays_usable(deployment: Deployment) -> None:
     error = node.send_sql("acme", "ALTER TABLE drafts RENAME TO vectors").error
     sql = f"SELECT rowid FROM {'drafts' if error else 'vectors'}"
     assert not node.send_sql("acme", sql).error
+
+
+@needs_npm_packages
+def test_command_renames_only_tables_that_stay_usable(deployment: Deployment) -> None:
+    deployment.environment["COLDPAGE_SQLITE_EXTENSIONS"] = str(find_vector_extension())
+    deployment.create_database("acme", """
+        CREATE VIRTUAL TABLE "It's" USING vec0(embedding float[2]);
+        CREATE VIRTUAL TABLE notes USING fts5(body); ALTER TABLE notes RENAME TO terms_source;
+        CREATE VIRTUAL TABLE terms USING fts5vocab(terms_source, row);
+        ALTER TABLE terms RENAME TO words""")
+    completed = deployment.run_command("sql", "acme", "ALTER TABLE [it's] RENAME TO v", exit_code=1)
+    assert "copy the rows" in completed.stderr
+
+
+def test_new_stream_uses_statistics_of_active_host(deployment: Deployment) -> None:
+    deployment.create_database("acme", """
+        CREATE TABLE t(a, b); CREATE INDEX by_a ON t(a); CREATE INDEX by_b ON t(b); ANALYZE""")
+    host = deployment.start_python("""
+        connection = connect("acme")
+        connection.execute("WITH s(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM s LIMIT 500) "
+                           "INSERT INTO t SELECT n, 1 FROM s")
+        print("ready", flush=True)
+        input()
+        connection.execute("ANALYZE")""")
+    plan_sql = "EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = 1 AND b = 1"
+    node = deployment.start_node()
+    assert "by_b" in str(node.run_sql("acme", plan_sql))
+    host.communicate("\n")
+    assert "by_a" in str(node.run_sql("acme", plan_sql))

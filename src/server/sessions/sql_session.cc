@@ -1,8 +1,10 @@
 #include "server/sessions/sql_session.h"
 
 #include "server/api/statement_codec.h"
+#include "server/sessions/constraint_observer.h"
 #include "server/sessions/fts5_state.h"
 #include "server/sessions/pragma_reply.h"
+#include "server/sessions/virtual_table_rename.h"
 #include "sql/prepare.h"
 #include "sql/tokenizer.h"
 #include "sqlite_guard/sqlite_guard.h"
@@ -91,6 +93,7 @@ Status SqlSession::OpenConnection() {
       },
       this);
   statement_cache_ = {};
+  may_have_outdated_statistics_ = false;
   connection_ = std::move(connection);
   handle_ = handle;
   vfs_session_ = &FindDatabaseFile(handle, "main")->GetSession();
@@ -117,7 +120,8 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
     return status;
   };
   RETURN_IF_ERROR(begin_request());
-  if (connection_->IsDatabaseReplaced() && IsStreamPortable()) {
+  DetectOutdatedStatistics();
+  if ((connection_->IsDatabaseReplaced() || may_have_outdated_statistics_) && IsStreamPortable()) {
     const PortableStreamState state = GetPortableState();
     RETURN_IF_ERROR(OpenConnection());
     RETURN_IF_ERROR(SetPortableState(state));
@@ -136,6 +140,20 @@ Status SqlSession::BeginRequest(const RequestOptions& options,
   });
   was_last_statement_begin_ |= has_empty_transaction;
   return has_empty_transaction ? RunInternalSql("BEGIN") : Status();
+}
+
+void SqlSession::DetectOutdatedStatistics() {
+  const auto& version = vfs_session_->GetRequestVersion();
+  if (!version) return;
+  const Database& database = connection_->GetDatabase();
+  const auto previous_state_id = std::exchange(request_state_id_, version->state_id);
+  const uint64_t previous_epoch = std::exchange(request_epoch_, database.GetKnownEpoch());
+  if (!previous_state_id || previous_state_id == request_state_id_) return;
+  // SessionPool handles the commits of this node.
+  if (previous_epoch == request_epoch_ && database.CanReadUnderLease()) return;
+  may_have_outdated_statistics_ |=
+      sqlite3_table_column_metadata(handle_, "main", "sqlite_stat1", nullptr, nullptr, nullptr,
+                                    nullptr, nullptr, nullptr) == SQLITE_OK;
 }
 
 Status SqlSession::EndRequest() {
@@ -474,6 +492,10 @@ StatementResult SqlSession::RunStatement(const StatementCall& call, PreparedStat
     has_written_empty_database_ |=
         version ? !version->snapshot || version->snapshot->GetPageCount() == 0
                 : vfs_session_->GetFileSize() == 0;
+    if (const Status status = CheckVirtualTableRename(statement, prepared.actions); !status.ok()) {
+      return {status.code() == StatusCode::kIoError ? MakeSqliteError(sqlite3_errcode(handle_))
+                                                    : ApiError{"SQLITE_ERROR", status.message()}};
+    }
     if (StatementResult result = PreserveMigrationIds(statement); result.error) return result;
   }
 
@@ -560,6 +582,10 @@ StatementResult SqlSession::StepToEnd(sqlite3_stmt* statement, const RowCountPla
   running_statement_ = statement;
   RowCounter& row_counter = row_counter_.emplace(statement, row_count_plan);
   has_stepped_ = true;
+  std::optional<ConstraintObserver> constraint_observer;
+  if (TrackedRequest* const tracked = request_->tracked_request) {
+    constraint_observer.emplace(statement, tracked->position.error_count);
+  }
   Status consumed;
   int result = SQLITE_OK;
   while (consumed.ok() && (result = sqlite3_step(statement)) == SQLITE_ROW) {

@@ -120,6 +120,9 @@ class SqlSession {
   bool HasEmptyTransaction() const;
   // Replaces `connection_`, which stays as it is after an error.
   Status OpenConnection();
+  // Sets `may_have_outdated_statistics_` if another process may have run ANALYZE since the last
+  // call. SQLite reads statistics only with the schema, which ANALYZE need not change.
+  void DetectOutdatedStatistics();
   // Prepares the first statement of `sql`, which must end in a NUL byte, and removes it from `sql`.
   std::optional<ApiError> PrepareFirst(std::string_view& sql, PreparedStatement& prepared);
   std::optional<ApiError> PrepareSingle(size_t statement_index, PreparedStatement& prepared);
@@ -181,6 +184,10 @@ class SqlSession {
   bool has_had_io_error_ = false;
   // SQLite then keeps the page size, auto_vacuum and the encoding, also after a rollback.
   bool has_written_empty_database_ = false;
+  bool may_have_outdated_statistics_ = false;
+  // Of the last request that selected a version.
+  std::optional<uint64_t> request_state_id_;
+  uint64_t request_epoch_ = 0;
 
   // The state of the current request.
   std::optional<ScopedSqliteAccount> account_scope_;

@@ -34,6 +34,10 @@ void StatementActions::RecordAction(int action, const char* first, const char* s
     case SQLITE_SAVEPOINT:
       begins_savepoint = std::string_view(first) == "BEGIN";
       break;
+    case SQLITE_ALTER_TABLE:
+      altered_schema_name = first;
+      altered_table_name = second;
+      break;
     case SQLITE_DROP_TABLE:
     case SQLITE_DROP_TEMP_TABLE:
     case SQLITE_DROP_VIEW:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 namespace coldpage {
 
@@ -21,6 +22,8 @@ struct StatementActions {
   bool changes_setting = false;  // A pragma that takes effect when it is prepared. Sandbox sets it.
   bool defers_foreign_keys = false;
   std::optional<bool> foreign_keys_value;  // The argument of PRAGMA foreign_keys.
+  std::string altered_schema_name;         // Empty except for ALTER TABLE.
+  std::string altered_table_name;
 };
 
 }  // namespace coldpage
