@@ -1,7 +1,7 @@
 # A request committed after one of its writes had failed
 
 Found by models that tested the core and checked recorded histories: `core/commit_gap_after_denied_upload`,
-`history/saved_position_hides_failed_write`.
+`history/saved_position_hides_failed_write`, and later `store_4xx_splits_transaction`.
 
 **Symptom.** The store denied the upload of `INSERT INTO archive SELECT * FROM notes`, and the following
 `DELETE FROM notes` committed. A damaged reply had the same effect. Another model found that an unlisted status of the

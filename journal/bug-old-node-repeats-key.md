@@ -12,8 +12,11 @@ node. So on a finalized store, a node also refuses a forwarded write that has no
 
 **Cost.** a23bdae cannot read such a database either. 68d8f78 can.
 
-**What remains.** The old node still ignores keys for a database that has never saved one. No stored object keeps it from starting: by its
-source, it tolerates every damaged object that it reads then, and a newer lease format would stop 68d8f78 too.
+**What remains.** The old node still ignores keys for a database that has never saved one. 
+**Attempt to keep that node from starting.** On a finalized store, `format`, `store-id`, `members`, `deletions` and an object under each of
+`nodes/`, `quarantine/`, `cleanup/`, `probes/`, `releases/` and `fleet/` were replaced by an empty body, by `4`, and by 200 bytes of
+0xff. In all three runs, a23bdae started and committed one key twice. It also did so in a database that it had created itself, with no
+current process running, so rewriting every manifest at finalization would not prevent it either.
 
 **Test.** `test_old_node_ignores_idempotency_key` in `tests/regressions/`; `tests/cluster/test_old_node_forwarding.py`.
 

@@ -20,3 +20,8 @@ a member is suspected, a queued transaction on a database that its node does not
 
 **Tests.** `test_sigterm_fails_admin_requests`, `test_sigterm_fails_waiting_write`, `test_sigterm_interrupts_script` and
 `test_sigterm_fails_deferred_transaction` in `tests/regressions/`.
+
+**Late requests.** A model that checked recorded histories found `sigterm_refuses_late_signup`: for 100 to 200 ms between the end
+of its lease and the closing of its port, a node refused creations and imports with 503. A draining node now forwards creations.
+An import cannot be forwarded, so `test_sigterm_refuses_late_signup[import]` is still expected to fail. Closing the port first was
+not tried, since peers revoke the lease of a node that refuses connections.

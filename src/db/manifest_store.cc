@@ -6,6 +6,7 @@
 #include "db/confirmed_read.h"
 #include "db/retention.h"
 #include "format/keys.h"
+#include "util/cancellable_wait.h"
 #include "util/coding.h"
 #include "util/compression.h"
 
@@ -93,6 +94,10 @@ Result<ManifestPointer> ReadManifest(FetchScheduler& scheduler, const std::strin
   const Future<Result<ManifestPointer>> result(scheduler.GetRuntime());
   FetchManifest(scheduler, database_name, nullptr, {.context = {.priority = priority}},
                 [result](Result<ManifestPointer> stored) { result.SetValue(std::move(stored)); });
+  // A read that resolves the outcome of a write has another priority, and must not be cancelled.
+  if (priority == Priority::kInteractive) {
+    RETURN_IF_ERROR(WaitUnlessCancelled(scheduler.GetRuntime(), result));
+  }
   return result.WaitForValue();
 }
 

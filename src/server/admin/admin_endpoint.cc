@@ -155,7 +155,10 @@ Result<HttpResponse> AdminEndpoint::RouteRequest(HttpExchange& exchange) {
     ASSIGN_OR_RETURN(const bool is_forced, exchange.GetQueryFlag("force"));
     return HandlePurge(engine_, name, is_forced);
   }
-  if (NeedsOwner(route)) return RunOnOwner(exchange, name, route, std::move(history));
+  // A draining node ends its lease before its port closes.
+  if (NeedsOwner(route) || (route == "PUT NAME" && engine_.GetContext().is_draining)) {
+    return RunOnOwner(exchange, name, route, std::move(history));
+  }
   return RunOperation(exchange, name, route);
 }
 

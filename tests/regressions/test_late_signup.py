@@ -1,0 +1,36 @@
+"""A draining node fails no request that it accepts before its port closes."""
+
+import http.client
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from support.deployment import Deployment
+
+
+@pytest.mark.parametrize("operation", ["creation", "import"])
+def test_sigterm_refuses_late_signup(deployment: Deployment, operation: str) -> None:
+    suffix, body = "", None
+    if operation == "import":
+        suffix, body = "/file", deployment.create_file("new.db", "CREATE TABLE t(a)").read_bytes()
+    node, _ = deployment.start_nodes(2, "--drain-time", "1s")
+    node.create_items_database(node.find_placed_name())
+    deployment.rig.call_api("POST", "profile", {"name": "reference"})
+
+    def create_database(index: int) -> bytes | None:
+        """Returns the body of an error reply."""
+        try:
+            response = node.send_request("PUT", f"/admin/databases/signup{index}{suffix}", body)
+        except (OSError, http.client.HTTPException):
+            return None  # The port has closed.
+        return None if response.status == 200 else response.body
+
+    node.process.terminate()
+    time.sleep(1.05)  # A request within --drain-time would postpone the shutdown.
+    with ThreadPoolExecutor(10) as executor:
+        futures = []
+        for index in range(10):
+            futures.append(executor.submit(create_database, index))
+            time.sleep(0.03)
+    assert [future.result() for future in futures if future.result()] == []
