@@ -35,14 +35,13 @@ class RateLimiter {
   TimePoint next_time_ GUARDED_BY(mutex_);
 };
 
-// The exit code is that of the most severe failure.
+}  // namespace
+
 int GetFailureSeverity(StatusCode code) {
   if (code == StatusCode::kCommitUnknown) return 3;
   if (code == StatusCode::kPartiallySaved) return 2;
   return code == StatusCode::kOk || IsRetryableByClient(code) ? 0 : 1;
 }
-
-}  // namespace
 
 bool BulkShard::ContainsDatabase(std::string_view database_name) const {
   return ComputeChecksum(database_name) % count == index;

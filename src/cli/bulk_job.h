@@ -29,6 +29,9 @@ void AddBulkOptions(CLI::App& command, BulkOptions& options);
 // Adds --shard.
 CLI::Option* AddShardOption(CLI::App& command, BulkShard& shard);
 
+// The exit code of a command on many databases is that of its most severe failure.
+int GetFailureSeverity(StatusCode code);
+
 enum class ItemOutcome { kDone, kSkipped };
 
 struct BulkLabels {

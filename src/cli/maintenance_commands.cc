@@ -1,3 +1,4 @@
+#include "cli/bulk_job.h"
 #include "cli/command_engine.h"
 #include "cli/commands.h"
 #include "cli/retention_options.h"
@@ -23,13 +24,14 @@ Status CleanUpAllDatabases(Engine& engine, bool is_dry_run) {
   CleanupReport total;
   uint64_t database_count = 0;
   uint64_t failed_count = 0;
-  Status last_error;
+  StatusCode error_code = StatusCode::kOk;
   const auto add_report = [&](const std::string& name, const Result<CleanupReport>& report) {
     ++database_count;
     if (!report.ok()) {
       ++failed_count;
-      last_error = report.status();
-      PrintDiagnostic("coldpage: {}: {}\n", name, last_error.ToString());
+      const StatusCode code = report.status().code();
+      if (GetFailureSeverity(code) >= GetFailureSeverity(error_code)) error_code = code;
+      PrintDiagnostic("coldpage: {}: {}\n", name, report.status().ToString());
     } else if (report->deleted_object_count + report->expired_version_count > 0) {
       PrintCleanupReport(name, *report, is_dry_run);
       total.deleted_object_count += report->deleted_object_count;
@@ -41,7 +43,7 @@ Status CleanUpAllDatabases(Engine& engine, bool is_dry_run) {
   RETURN_IF_ERROR(CollectAllGarbage(engine, is_dry_run, add_report));
   PrintCleanupReport(fmt::format("{} databases", database_count), total, is_dry_run);
   if (failed_count == 0) return {};
-  return MakeError(last_error.code(), "the cleanup of {} databases failed", failed_count);
+  return MakeError(error_code, "the cleanup of {} databases failed", failed_count);
 }
 
 Status RunCleanup(Engine& engine, const MaintenanceArguments& arguments) {

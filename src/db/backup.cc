@@ -195,6 +195,9 @@ Result<bool> Backup::TryCopyDatabase(const std::string& database_name, bool is_r
                      database_name);
   }
   Manifest manifest = current->manifest;
+  if (manifest.state() == Manifest::ABSENT && previous->etag.empty()) {
+    return MakeLostManifestError(database_name);
+  }
   // An unfinished import must not hide the delete or purge that preceded it.
   if (manifest.state() == Manifest::CREATING &&
       (!previous->etag.empty() || !manifest.deleted_databases().empty())) {

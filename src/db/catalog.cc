@@ -7,6 +7,7 @@
 #include "db/lifecycle.h"
 #include "format/keys.h"
 #include "snapshot/hydration_copy.h"
+#include "util/log.h"
 
 namespace coldpage {
 
@@ -23,6 +24,13 @@ Status CreateDatabase(Engine& engine, const std::string& database_name) {
     database->GetEngine().change_log.RecordChange(database_name);
     return {};
   });
+}
+
+Status MakeLostManifestError(const std::string& database_name) {
+  return MakeError(StatusCode::kCorrupt,
+                   "database {:?} has objects but no manifest; recover it from a backup, or erase "
+                   "it with `delete --purge --force`",
+                   database_name);
 }
 
 Status ListDatabasePrefixes(
@@ -50,9 +58,16 @@ Status ListDatabases(Engine& engine, const std::function<Status(const std::strin
     for (const std::string& name : names) {
       FetchManifest(
           scheduler, name, nullptr, {.context = {.priority = Priority::kLarge}},
-          [result =
-               results.emplace_back(engine.GetRuntime())](const Result<ManifestPointer>& stored) {
-            result.SetValue(stored.ok() ? CheckIsLive((*stored)->manifest) : stored.status());
+          [name, visits_unreadable, result = results.emplace_back(engine.GetRuntime())](
+              const Result<ManifestPointer>& stored) {
+            if (!stored.ok()) {
+              result.SetValue(stored.status());
+            } else if ((*stored)->manifest.state() == Manifest::ABSENT) {
+              GetLogger().warn("{}", MakeLostManifestError(name).message());
+              result.SetValue(visits_unreadable ? Status() : CheckIsLive((*stored)->manifest));
+            } else {
+              result.SetValue(CheckIsLive((*stored)->manifest));
+            }
           });
     }
     for (size_t index = 0; index < names.size(); ++index) {

@@ -4,6 +4,10 @@
 
 namespace coldpage {
 
+// The error of a name that has objects and no manifest. Every writer publishes a manifest before it
+// uploads, so that one was lost.
+Status MakeLostManifestError(const std::string& database_name);
+
 // Calls `visit_names` with each page of the names that have a prefix in the store, those of deleted
 // databases included, until it returns an error. Blocks.
 Status ListDatabasePrefixes(

@@ -125,12 +125,8 @@ Status CleanupRun::ReadState() {
                      database_.GetName());
   }
   RETURN_IF_ERROR(RefreshManifest());
-  // Every writer publishes a manifest before it uploads, so this one was lost. Its objects are the
-  // only copy of the data.
-  if (manifest_.state() == Manifest::ABSENT) {
-    return MakeError(StatusCode::kCorrupt, "database {:?} has objects but no manifest",
-                     database_.GetName());
-  }
+  // Its objects are the only copy of the data.
+  if (manifest_.state() == Manifest::ABSENT) return MakeLostManifestError(database_.GetName());
   return {};
 }
 

@@ -30,7 +30,8 @@ Status DeleteDatabase(Engine& engine, const std::string& database_name,
                       const DeleteOptions& options = {});
 // Streams the names of all databases that exist, in hash order, until `visit` returns an error.
 // A name whose manifest the store does not return is visited, so that a bulk command fails for that
-// database only. Without `visits_unreadable`, it is omitted, and its error is returned at the end.
+// database only. Without `visits_unreadable`, it is omitted, and the error of a failed read is
+// returned at the end.
 Status ListDatabases(Engine& engine, const std::function<Status(const std::string&)>& visit,
                      std::string_view name_prefix = {}, bool visits_unreadable = true);
 
