@@ -9,5 +9,6 @@ applied with other SQL". Nothing runs twice.
 
 **Status:** Open. Both releases compare the one recorded hash. Recording the old one would make 68d8f78 skip a migration
 whose strings differ, without an error, which is worse than this refusal. Repeat the command with the newer release.
+A run confirmed that: after a23bdae had recorded the old hash, 68d8f78 skipped the same id with another string, and exited with 0.
 
 **Test:** `test_rollback_refuses_applied_migration` in tests/regressions, an expected failure.

@@ -9,19 +9,23 @@ is in `tests/cluster/test_sqlite_differences.py`. The open ones are expected fai
 |---|---|---|
 | New streams planned with the statistics from before an `ANALYZE`. | A connection that was in use returned to the pool. One that is older than its node's last `ANALYZE` of the database is now closed. | A new connection |
 | Seed 1150306 differed. | The reference omitted the keys of a table that was created after its check had been extended to all tables. | None |
+| Pooled connections kept their statistics after another process's `ANALYZE` (`test_new_stream_uses_statistics_of_other_process`, `test_new_stream_uses_statistics_of_active_host`). | It need not change the schema. If the database has `sqlite_stat1`, a stream without state gets a new connection when the pages have changed, unless the node reads under its lease in the same epoch. | A new connection after such a change |
+| Seed 932050 differed. | The reference ran a contending statement after the other commit, although SQLite rejects it before it requests the lock. | None |
+| Seed 1041942 stopped the test. | The reference's own refresh raised an error for a temporary schema that SQLite cannot reload. The statements' outcomes are now compared. | None |
+
+`PRAGMA defer_foreign_keys` was suspected to stay on a pooled connection. It does not: a connection that has prepared it is
+never pooled (`test_new_stream_defers_no_foreign_keys`).
 
 ## Open
 
 | Symptom | Why it stays |
 |---|---|
-| After `ANALYZE` in another process, pooled connections keep their statistics (`test_new_stream_uses_statistics_of_other_process`). | Only plans differ, as for any open SQLite connection. Detecting it needs a read of `sqlite_stat1` after every foreign commit, which was not built. |
-| Deleting an old orphan offsets a new one. | SQLite keeps one count, and both changes can be in one statement, so nothing outside it shows a violation. Only two scans of every child key in each write transaction would find it. That was not built: a cold write would fetch most of its database. |
-| `rows_read` omits key lookups. | SQLite has no counter for them. [usage.md](usage.md) has the rejected options. |
-| After a restore or a forced import, `PRAGMA schema_version` of a held stream is above the stored value. | That offset is what makes SQLite reload its schema, and the pragma reads the same bytes. A VFS can answer a pragma only with a constant text. |
-| Seed 90313: a write succeeds where SQLite returns `SQLITE_BUSY`. | A pooled connection has already connected the virtual table, so its `describe` takes no snapshot. The transaction has read nothing, so it stays serializable. |
-| Seeds 710111 and 932050: a refusal names another of two missing objects. | In the second, the statement fails on the schema from before a concurrent commit. The first was not traced. |
+| Deleting an old orphan offsets a new one. | SQLite keeps one count. A trial build ran `OrphanCheck` on all keys in each explicit transaction that changes a row. It refused the commit, but a one-row insert beside 1,000,000 cached child rows took 175 ms instead of 10 ms (medians of 7, one run), and a cold one would fetch every child key. It cannot cover a statement outside a transaction, which commits inside `sqlite3_step`. It was discarded: any fix also refuses a commit that SQLite accepts, and a stream must answer as SQLite does. |
+| `rows_read` omits key lookups. | The bundled SQLite has no `sqlite3_stmt_scanstatus`, and its counters cannot tell: all nine were equal for `SELECT 1 FROM t a, t b WHERE a.id = 1 AND b.id = 2` and `SELECT 1, 1, 1, 1 FROM t WHERE id = 1`. [usage.md](usage.md) has the rejected options. |
+| After a forced import, `PRAGMA schema_version` of a held stream is above the stored value. | An import keeps its file's cookie, which can equal that of the replaced schema. Without the offset, SQLite would not reload its schema, and an application that polls the pragma would miss the change. A restore stores a higher cookie, so a held and a new stream agree after it. |
+| Seed 90313: a write succeeds where SQLite returns `SQLITE_BUSY`. | A pooled connection has already connected the virtual table, so its `describe` takes no snapshot. The transaction has read nothing, so it stays serializable. A trial build without the pool passed, and was discarded, since every request then parses its schema. |
+| Seed 710111: a refusal names a trigger instead of a view. | Both use the missing table. It also differs without the pool, and was not traced. |
 | Seed 1040691: `describe` after `BEGIN` has the current column types. | The reference has outdated ones. |
-| Seed 1041942 stops the test. | The reference's SQLite cannot reload its own temporary trigger. |
 
 `UPDATE ... FROM ... LIMIT` on a virtual table stays as it is: `updateVirtualTable` of SQLite discards the limit,
 and copying that would change rows that the statement excludes.

@@ -91,6 +91,7 @@ On a virtual machine with 8 cores:
   only in a message: it names another of two missing tables.
 - Seed 1040691 still fails: `describe` of a view after a bare `BEGIN` reports the current column types, and the reference
   older ones. Seed 1041942 stops the test, because the reference cannot reload its own temporary triggers.
+  [bug-sqlite-differences.md](bug-sqlite-differences.md) has the later state of these seeds.
 - Seed 931662 saved an orphan. A cached `INSERT` that was compiled under `defer_foreign_keys` kept its row when it failed in a
   later transaction. A connection that has run that pragma now caches no write.
 - 3 of 1,316 node replacements gave `STREAM_EXPIRED`, because the entry node did not know the draining one. It now reads that
