@@ -27,3 +27,8 @@ unusable. Exempting attached databases left them with the outdated error. Now, o
 loaded from the version that the connection last read, which every statement on it verifies
 (`test_deleted_attachment_reports_cached_schema`). Cost: an attached database keeps that version's metadata in memory,
 and while it is unreadable, an unknown name in any database gets its error.
+
+Another model found `failed_lock_fixes_page_size`: the placeholder's header made an empty database ignore `page_size` and
+`auto_vacuum`. If SQLite has seen no header, and the call stack shows a prepare, `SQLITE_DBCONFIG_RESET_DATABASE` now
+makes it skip the placeholder's until the unlock. Without that evidence the old behavior stays, since a backup would copy an
+empty database. Test: `test_failed_lock_fixes_page_size`.

@@ -1,7 +1,8 @@
 # A refusal came after a returned row or a committed local file (partly open)
 
 **Found by** a model testing the extension: `extension/returning_hides_failed_commit`, and the rest of
-`extension/replaced_commit_partly_applied` and `extension/retry_after_failed_release`.
+`extension/replaced_commit_partly_applied` and `extension/retry_after_failed_release`. Another found
+`python_hides_refused_commit` and `shell_import_hides_refused_commit`.
 
 ## `RETURNING`
 
@@ -24,8 +25,11 @@ omits that, and SQLite hands over page 1 only in the commit. Runs of 40 inserts 
 | A commit that fails inside `sqlite3_reset` also fails the next lock | 6, 6 | 0, 16 |
 | Unchanged, with `lease=on` | 0, 0 | Not run |
 
-The second was discarded. It saves no row, blames another statement, and doubles the errors of `run()`, which also commits
-in `sqlite3_reset` but checks it. A lease makes the node ask first, so it makes the loss rarer.
+The second saves no row, fails another statement, and doubles the errors of callers such as `run()` that do check the result. It
+was first discarded, and is now kept, also for `sqlite3_finalize` and `sqlite3_blob_close`: Python ignores these too, and under
+a lasting fault an application would lose every write without any error. A lease makes the node ask first, so it makes the loss rarer.
+
+The shell's `.import` ignores the result of an ordinary `COMMIT`, and can exit without another call. The VFS cannot report that.
 
 ## An earlier local file
 
@@ -39,5 +43,6 @@ written, and fails if the writer is replaced or blocked. Nothing has committed t
 **Not fixed:** a refusal after that lock, which `BEGIN EXCLUSIVE` and a cache spill take early. Two files without a common
 commit cannot be atomic, and refusing all such transactions would refuse every `BEGIN IMMEDIATE` beside a WAL file.
 
-**Tests.** `test_returning_reports_tenant_limit`, `test_refused_commit_saves_earlier_wal_file`. Its case `exclusive` and
+**Tests.** `test_returning_reports_tenant_limit`, `test_python_hides_refused_commit`,
+`test_refused_commit_saves_earlier_wal_file`. Its case `exclusive`, `test_shell_import_hides_refused_commit[autocommit]` and
 `test_returning_hides_failed_commit` are expected to fail.

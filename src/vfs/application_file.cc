@@ -36,6 +36,11 @@ bool IsOnlyLoadingSchema(const HostConnection& host) {
   return ListBusyStatements(host.GetHandle()).empty() && host.IsLoadingSchema();
 }
 
+template <typename... Functions>
+bool IsCalledFromAny(Functions*... functions) {
+  return (IsCalledFrom(reinterpret_cast<const void*>(functions)) || ...);
+}
+
 // Adds `change` to the number of open files of `database`, and returns the new number.
 int ChangeOpenFileCount(const Database& database, int change) {
   struct Counts {
@@ -155,6 +160,18 @@ bool ApplicationFile::HasReadableFallbackVersion() const {
   return header.ok() && ReadSchema(*pages, *header).ok();
 }
 
+// The first header that SQLite parses fixes its page size. With this setting it reads only the
+// cookie. A backup must not get it, because it would copy an empty database.
+void ApplicationFile::HidePlaceholderHeader() {
+  int is_enabled = 0;
+  sqlite3_db_config(GetHost().GetHandle(), SQLITE_DBCONFIG_RESET_DATABASE, -1, &is_enabled);
+  hides_placeholder_header_ = is_enabled == 0 && !GetInvalidator().GetLastHeader() &&
+                              IsCalledFromAny(sqlite3_prepare_v2, sqlite3_prepare_v3);
+  if (hides_placeholder_header_) {
+    sqlite3_db_config(GetHost().GetHandle(), SQLITE_DBCONFIG_RESET_DATABASE, 1, nullptr);
+  }
+}
+
 int ApplicationFile::ReportDeferredLockError() {
   has_unreported_lock_error_ = false;
   return deferred_lock_error_;
@@ -228,8 +245,7 @@ bool ApplicationFile::CanReadOpeningVersion() const {
 
 // SQLite can answer these pragmas without a new transaction or a check of its schema.
 int ApplicationFile::PreparePragma(const SqlToken& name) {
-  if (name.Matches("page_count") && IsLocked() &&
-      IsCalledFrom(reinterpret_cast<const void*>(sqlite3_serialize)) &&
+  if (name.Matches("page_count") && IsLocked() && IsCalledFromAny(sqlite3_serialize) &&
       !GetHost().HasLeakedReadTransaction()) {
     FailTransaction(ValidateKeptTransaction(0));
     return ReadImageForSerialization();
@@ -296,6 +312,10 @@ int ApplicationFile::Lock(int level) {
                                  "'file:{0}?vfs=coldpage' to create it in the store",
                                  GetSession().GetDatabase().GetName()));
   }
+  // SQLite can ignore the error of a lock without a statement.
+  if (ignored_commit_code_ != SQLITE_OK && !ListBusyStatements(GetHost().GetHandle()).empty()) {
+    return ReportError(std::exchange(ignored_commit_code_, SQLITE_OK), ignored_commit_error_);
+  }
   const bool begins_write = GetLockLevel() == SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED;
   if (begins_write && IsStaleStatementRejected()) {
     ReleaseWriterLocks();
@@ -333,6 +353,7 @@ int ApplicationFile::Lock(int level) {
     deferred_lock_error_ = result_code;
     has_unreported_lock_error_ = true;
     needs_fallback_schema_ = IsAttached();
+    HidePlaceholderHeader();
     return SQLITE_OK;
   }
   return result_code;
@@ -340,6 +361,9 @@ int ApplicationFile::Lock(int level) {
 
 int ApplicationFile::Unlock(int level) {
   deferred_lock_error_ = SQLITE_OK;
+  if (std::exchange(hides_placeholder_header_, false)) {
+    sqlite3_db_config(GetHost().GetHandle(), SQLITE_DBCONFIG_RESET_DATABASE, 0, nullptr);
+  }
   has_failed_precheck_ = false;
   write_end_monitor_.reset();
   if (level == SQLITE_LOCK_SHARED) commit_precheck_.EndWrite();
@@ -354,8 +378,26 @@ int ApplicationFile::Unlock(int level) {
   return result_code;
 }
 
+// Python and better-sqlite3 ignore the results of these functions, so the next lock fails too.
+void ApplicationFile::RecordIgnorableCommitError(int result_code) {
+  if (result_code == SQLITE_OK ||
+      !IsCalledFromAny(sqlite3_reset, sqlite3_finalize, sqlite3_blob_close)) {
+    return;
+  }
+  // The busy handler would hide SQLITE_BUSY.
+  ignored_commit_code_ = result_code == SQLITE_BUSY ? SQLITE_IOERR_LOCK : result_code;
+  ignored_commit_error_ = MakeError(
+      GetLastError().code(),
+      "this statement did not run, because the commit of the previous statement or blob failed: {}",
+      GetLastError().message());
+}
+
 int ApplicationFile::Control(int opcode, void* argument) {
-  if (opcode == SQLITE_FCNTL_SYNC && argument == nullptr) return CommitInPhaseOne();
+  if (opcode == SQLITE_FCNTL_SYNC && argument == nullptr) {
+    const int result_code = CommitInPhaseOne();
+    RecordIgnorableCommitError(result_code);
+    return result_code;
+  }
   if (opcode == SQLITE_FCNTL_PRAGMA) {
     const int result_code = PreparePragma({.text = static_cast<char**>(argument)[1]});
     if (result_code != SQLITE_OK) return result_code;

@@ -56,6 +56,8 @@ class ApplicationFile final : public DatabaseFile {
   int ReadImageForSerialization();
   int PreparePragma(const SqlToken& name);
   int PrecheckCommit();
+  void RecordIgnorableCommitError(int result_code);
+  void HidePlaceholderHeader();
   bool IsStaleStatementRejected();
   bool HasReadableFallbackVersion() const;
   bool CanDeferLockError(int result_code) const;
@@ -77,6 +79,9 @@ class ApplicationFile final : public DatabaseFile {
   Duration rewrite_timeout_{};
   int deferred_lock_error_ = SQLITE_OK;  // Until Unlock. See CanDeferLockError.
   bool has_unreported_lock_error_ = false;
+  bool hides_placeholder_header_ = false;  // Until Unlock.
+  Status ignored_commit_error_;            // See RecordIgnorableCommitError.
+  int ignored_commit_code_ = SQLITE_OK;
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
   std::optional<DatabaseVersion> opening_version_;

@@ -134,3 +134,32 @@ def test_stale_read_after_rtree_error_in_other_file(run_host: HostRunner) -> Non
         try_sql("INSERT INTO shapes SELECT 1, 0, 1 FROM notes")
         run_command("sql", "acme", "DELETE FROM notes")
         assert try_sql("SELECT * FROM notes") == []""")
+
+
+def test_failed_lock_fixes_page_size(run_host: HostRunner) -> None:
+    run_host("""
+        run_command("create", "empty")
+        connection = connect("empty")
+        try_sql("SELECT * FROM sqlite_schema")
+        run_command("delete", "empty")
+        assert try_sql("SELECT * FROM migrations") == "SQLITE_CANTOPEN"
+        run_command("undelete", "empty")
+        connection.executescript("PRAGMA page_size=16384; PRAGMA auto_vacuum=2; CREATE TABLE t(x)")
+        assert try_sql("SELECT * FROM t") == []
+        connection = connect("empty")
+        assert try_sql("SELECT * FROM pragma_page_size, pragma_auto_vacuum") == [(16384, 2)]""")
+
+
+@pytest.mark.parametrize("write_code", [
+    pytest.param("handle = connection.blobopen('old', 'id', 1); handle.write(b'new')", id="blob"),
+    pytest.param("handle = connection.execute('UPDATE old SET id = 1 RETURNING id')", id="cursor")])
+def test_python_hides_refused_commit(run_host: HostRunner, write_code: str) -> None:
+    run_host(f"""
+        connection = connect("acme")
+        try_sql("INSERT INTO old VALUES ('old')")
+        {write_code}
+        run_command("sql", "acme", "DELETE FROM notes")
+        handle.close()
+        assert try_sql("SELECT * FROM old") == "SQLITE_IOERR_LOCK"
+        assert "previous statement" in get_last_error()
+        assert try_sql("SELECT * FROM old") == [("old",)]""")

@@ -254,3 +254,14 @@ def test_exclusive_mode_keeps_writer_lock_without_mutex(deployment: Deployment) 
             BEGIN IMMEDIATE; PRAGMA locking_mode=EXCLUSIVE; ROLLBACK`);
         new Database("file:acme?vfs=coldpage", {timeout: 1000}).exec("DELETE FROM notes");
         holder.close();"""))
+
+
+@pytest.mark.parametrize("template", [pytest.param("{}\n", id="autocommit"),
+                                      pytest.param("BEGIN;\n{}\nCOMMIT;\n", id="transaction")])
+def test_shell_import_hides_refused_commit(deployment: Deployment, template: str) -> None:
+    deployment.create_database("acme", SCHEMA)
+    path = deployment.write_files("input", {"notes.csv": "a\nb\n"}) / "notes.csv"
+    deployment.rig.add_fault("error", status=403, method="PUT", key="*/manifest")
+    script = f".load {deployment.extension}\n.open file:acme?vfs=coldpage\n"
+    script += template.format(f".import --csv {path} notes")
+    assert deployment.run_process(["sqlite3", "-bail"], script, exit_code=None).returncode != 0
