@@ -37,3 +37,14 @@ The same model found two more, each with the test `test_NAME`:
 A model testing this fix found `partial_full_text_index_rebuilt`: without `detail=full`, or with another language than 0, the
 token hashes were empty, so a partial index counted as complete. The first now counts documents, and a table with
 `languageid=` gets only the warning. The test of that name shows it.
+
+## Discarded attempts at the remaining cases
+
+- 15 digits on every connection, by `SQLITE_DBCONFIG_FP_DIGITS`. Both tests still failed, and so did an update of a
+  new table: FTS5 deletes a copy of the value, which has no connection and so always has 17 digits.
+- The check and rebuild of import before each write, if the header's last writer is older than 3.52.
+  `test_full_text_reals_of_older_host` passed, but a host's update of a node's row still left its token. And each such
+  write read all full-text content, also without any real number: 1.4 to 1.7 s instead of 0.7 to 0.8 s for 216 MB
+  (three runs, CLI, `reference` profile). That includes the first write after each import of an older file.
+
+A contentless table cannot be converted: the reals `0.3` and `0.1 + 0.2` leave the same tokens, and no value.

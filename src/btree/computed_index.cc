@@ -174,11 +174,13 @@ class ExpressionClassifier {
 
   Uses FindUses(std::string_view expression) const {
     Uses uses{.has_unstable_operation = ComparesTextWithNumber(expression)};
+    bool calls_substr = false;
     SqlTokenizer tokenizer(expression);
     for (SqlToken previous, token = tokenizer.ReadToken(); token;
          previous = std::exchange(token, tokenizer.ReadToken())) {
       uses.has_long_number |= IsLongNumber(token);
       const bool is_call = token.IsName() && tokenizer.PeekToken().Matches("(");
+      calls_substr |= is_call && token.MatchesAny({"substr", "substring"});
       if (token.MatchesAny({"||", "LIKE", "GLOB"}) ||
           (is_call && token.MatchesAny({"lower", "upper", "length", "substr", "substring", "trim",
                                         "ltrim", "rtrim", "replace", "instr", "hex"}))) {
@@ -202,6 +204,7 @@ class ExpressionClassifier {
         uses.reads_dependent_column |= column->second.is_dependent;
         uses.calls_text_function |= column->second.traits.calls_text_function;
         uses.has_unstable_operation |= column->second.traits.has_unstable_operation;
+        uses.has_long_number |= calls_substr && previous.Matches(",");
         uses.can_read_text |= !column->second.is_number;
         uses.can_read_real |= !column->second.is_text;
       }

@@ -29,7 +29,9 @@ class MigrationAttempt {
         printer_(printer) {}
 
   Status Run(Engine& engine, const std::string& expected_sql) {
-    announced_statement_.sql = expected_sql;
+    // A directory's SQL is not known yet, but a write needs its computed indexes repaired first.
+    announced_statement_.sql =
+        expected_sql.empty() && takes_writer_lock_ ? "BEGIN IMMEDIATE" : expected_sql;
     ASSIGN_OR_RETURN(connection_, Connection::Open(engine, database_name_));
     Status status = RunRequest(*connection_, {.statements = {&announced_statement_, 1}},
                                [this] { return RunSteps(); });

@@ -36,6 +36,22 @@ bool IsColumnIndexed(const VirtualTableDefinition& table, std::string_view colum
   });
 }
 
+// Returns whether the external content of `table` is a view or a table whose SQL rounds numbers.
+bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
+  const std::string name =
+      ConvertToLowerCase(FindContentOption(VirtualTableDefinition(table)).value_or(""));
+  const auto content = std::ranges::find(
+      schema, name, [](const SchemaEntry& entry) { return ConvertToLowerCase(entry.name); });
+  if (content == schema.end()) return false;
+  SqlTokenizer tokenizer(content->sql);
+  while (const SqlToken token = tokenizer.ReadToken()) {
+    if (token.MatchesAny({"round", "printf", "format"}) && tokenizer.PeekToken().Matches("(")) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Returns kUnsupported if the file's contents or the CPU limit caused the connection's last error.
 Status MakeFullTextError(sqlite3* connection, const SchemaEntry& table) {
   const int code = sqlite3_errcode(connection) & 0xff;
@@ -76,8 +92,9 @@ Result<uint64_t> HashIndexedText(sqlite3* connection, const SchemaEntry& table,
 }
 
 // Hashes the multiset of indexed tokens. It omits the last digits of long numbers, which versions
-// of SQLite round differently even with the same digit count.
-Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table) {
+// of SQLite round differently even with the same digit count. With `is_rounded`, all numbers are
+// equal.
+Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table, bool is_rounded) {
   constexpr size_t kComparedDigitCount = 8;
   const bool is_fts5 = VirtualTableDefinition(table).IsFts5();
   // The savepoint makes FTS4 write its pending tokens.
@@ -100,7 +117,7 @@ Result<uint64_t> HashTokens(sqlite3* connection, const SchemaEntry& table) {
     const auto* text = reinterpret_cast<const char*>(sqlite3_column_text(statement, 0));
     std::string_view token = text == nullptr ? "" : text;
     if (token.find_first_not_of("0123456789") >= kComparedDigitCount) {
-      token = token.substr(0, kComparedDigitCount);
+      token = is_rounded ? "0" : token.substr(0, kComparedDigitCount);
     }
     hash += ComputeChecksum(token) * static_cast<uint64_t>(sqlite3_column_int64(statement, 1));
   }
@@ -122,7 +139,7 @@ Result<bool> RunFullTextCommand(sqlite3* connection, const SchemaEntry& table, c
 }
 
 // Returns false if the index needs no rebuild, and kUnsupported if the changes must be discarded.
-Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table) {
+Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table, bool is_rounded) {
   ASSIGN_OR_RETURN(const bool is_current,
                    RunFullTextCommand(connection, table, "integrity-check", kRealDigitCount));
   if (is_current) return false;
@@ -133,9 +150,9 @@ Result<bool> RebuildIfComplete(sqlite3* connection, const SchemaEntry& table) {
   };
   // An application can index only some rows of external content, or other text.
   if (FindContentOption(VirtualTableDefinition(table))) {
-    ASSIGN_OR_RETURN(const uint64_t stored_hash, HashTokens(connection, table));
+    ASSIGN_OR_RETURN(const uint64_t stored_hash, HashTokens(connection, table, is_rounded));
     RETURN_IF_ERROR(rebuild_index(kOldRealDigitCount));
-    ASSIGN_OR_RETURN(const uint64_t complete_hash, HashTokens(connection, table));
+    ASSIGN_OR_RETURN(const uint64_t complete_hash, HashTokens(connection, table, is_rounded));
     // fts4aux lists only the tokens of language 0.
     if (stored_hash != complete_hash ||
         ConvertToLowerCase(table.sql).find("languageid=") != std::string::npos) {
@@ -163,9 +180,11 @@ bool HasExternalContent(const SchemaEntry& entry) {
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
                             std::vector<std::string>& warnings) {
   if (pages->GetPageCount() == 0 || sqlite3_libversion_number() < kRealDigitsVersion) return {};
+  std::vector<SchemaEntry> schema;
   const auto list_tables = [&](PageSource& source) -> Result<std::vector<SchemaEntry>> {
     ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(source));
-    ASSIGN_OR_RETURN(std::vector<SchemaEntry> tables, ReadSchema(source, header));
+    ASSIGN_OR_RETURN(schema, ReadSchema(source, header));
+    std::vector<SchemaEntry> tables = schema;
     std::erase_if(tables, [](const SchemaEntry& entry) {
       if (!IsVirtualTable(entry)) return true;
       const VirtualTableDefinition table(entry);
@@ -180,7 +199,7 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
           old_hash.ok() ? HashIndexedText(connection.get(), entry, kRealDigitCount) : old_hash;
       if (hash.status().code() == StatusCode::kUnsupported) {
         warnings.push_back(DescribeUncheckedIndex(hash.status().message()));
-      } else if (!hash.ok() || *old_hash != *hash) {
+      } else if (!hash.ok() || *old_hash != *hash || HasRoundedContent(entry, schema)) {
         affected_tables.push_back(entry);
       }
     }
@@ -193,8 +212,9 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
   for (const SchemaEntry& table : *tables) {
     Result<bool> is_rebuilt = false;
     auto copy = CreateModifiedCopy(*pages, [&](sqlite3* connection) -> Status {
-      RETURN_IF_ERROR(RunWithSqliteCpuLimit(
-          max_cpu_time, [&] { is_rebuilt = RebuildIfComplete(connection, table); }));
+      RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time, [&] {
+        is_rebuilt = RebuildIfComplete(connection, table, HasRoundedContent(table, schema));
+      }));
       // Bounds the total time of the tables that reach the limit.
       if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;
       return is_rebuilt.status();

@@ -430,6 +430,34 @@ std::string FormatStoredColumnUpdate(const SchemaEntry& table) {
                      FormatStaleRowCondition(table.sql));
 }
 
+size_t CountOrphans(sqlite3* connection) {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, "PRAGMA main.foreign_key_check", -1, &statement, nullptr);
+  const StatementHandle handle(statement);
+  size_t orphan_count = 0;
+  while (statement != nullptr && sqlite3_step(statement) == SQLITE_ROW) ++orphan_count;
+  return orphan_count;
+}
+
+Status RunRebuildSql(sqlite3* connection, const ComputedIndex& index, const std::string& sql) {
+  const int code = sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr);
+  return code == SQLITE_OK ? Status() : MakeIndexError(connection, "rebuild", index);
+}
+
+// Undoes `sql` if it changes a key that child rows refer to, or their own.
+Status RunStoredColumnUpdate(sqlite3* connection, const ComputedIndex& index,
+                             const std::string& sql) {
+  const size_t orphan_count = CountOrphans(connection);
+  RETURN_IF_ERROR(RunRebuildSql(connection, index, "SAVEPOINT stored_columns; " + sql));
+  if (CountOrphans(connection) <= orphan_count) return {};
+  RETURN_IF_ERROR(RunRebuildSql(connection, index, "ROLLBACK TO stored_columns"));
+  return MakeError(
+      StatusCode::kInvalidArgument,
+      "SQLite {} cannot rebuild index {:?}: it computes other values for a STORED column "
+      "of a foreign key, so make that an ordinary column",
+      sqlite3_libversion(), index.name);
+}
+
 }  // namespace
 
 void SetRealDigitCount(sqlite3* connection, int digit_count) {
@@ -522,10 +550,8 @@ Result<IndexRebuildResult> RebuildIndexes(sqlite3* connection, PageSource& pages
       const std::string sql =
           (updates_rows ? FormatStoredColumnUpdate(schema[index.table_entry_index]) : "") +
           "REINDEX main." + QuoteIdentifier(index.name);
-      errors[position] =
-          sqlite3_exec(connection, sql.c_str(), nullptr, nullptr, nullptr) == SQLITE_OK
-              ? Status()
-              : MakeIndexError(connection, "rebuild", index);
+      errors[position] = updates_rows ? RunStoredColumnUpdate(connection, index, sql)
+                                      : RunRebuildSql(connection, index, sql);
       if (!errors[position].ok() && (errors[position].code() != StatusCode::kInvalidArgument ||
                                      sqlite3_get_autocommit(connection) != 0)) {
         return errors[position];

@@ -52,6 +52,7 @@ Status RunWithIndexCpuLimit(const PageSource& pages, const std::function<Status(
 Result<std::vector<IndexMismatch>> CheckFileIndexes(PageSource& pages,
                                                     std::span<const ComputedIndex> indexes,
                                                     size_t concurrency) {
+  if (indexes.empty()) return std::vector<IndexMismatch>();
   const size_t task_count = std::min(concurrency, indexes.size());
   std::vector<std::vector<IndexMismatch>> results(task_count);
   RETURN_IF_ERROR(RunInParallel(GetSystemRuntime(), task_count, task_count, [&](size_t task_index) {
@@ -98,8 +99,10 @@ std::set<std::string> ListHarmlessCheckMessages(PageSource& pages) {
   if (!schema.ok()) return {};
   std::set<std::string> messages;
   for (const SchemaEntry& entry : *schema) {
-    if (!HasExternalContent(entry)) continue;
-    messages.insert("malformed inverted index for FTS4 table main." + entry.name);
+    if (HasExternalContent(entry)) {
+      messages.insert("malformed inverted index for FTS4 table main." + entry.name);
+    }
+    // The table is contentless, or needs the application's `uncompress` function.
     messages.insert(
         fmt::format("unable to validate the inverted index for FTS4 table main.{}: SQL logic error",
                     entry.name));
@@ -157,9 +160,7 @@ std::optional<std::string> FindFileDamage(PageSource& pages) {
 Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<PageSource> pages,
                                                             std::vector<std::string>& warnings,
                                                             size_t concurrency) {
-  RETURN_IF_ERROR(RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), warnings));
   ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(*pages));
-  if (indexes.empty()) return pages;
   ASSIGN_OR_RETURN(auto mismatched_indexes, CheckFileIndexes(*pages, indexes, concurrency));
   for (const IndexMismatch& index : mismatched_indexes) {
     if (index.needs_application) warnings.push_back("on nodes, " + DescribeApplicationIndex(index));
@@ -170,6 +171,9 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
     RETURN_IF_ERROR(RunWithIndexCpuLimit(
         *pages, [&] { return RepairFileIndexes(pages, mismatched_indexes, warnings); }));
   }
+  // Full-text content can be a STORED column that was just recomputed.
+  RETURN_IF_ERROR(RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), warnings));
+  if (indexes.empty()) return pages;
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(*pages));
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection.get()));
   connection.reset();

@@ -151,7 +151,17 @@ class SqliteConnection final : public Connection {
     session_.EndTransaction();
     if (!repair.ok() || *repair != IndexRepair::kCommit) return {};
     guard.SetRepairError(RepairIndexes(request));
-    return session_.BeginRequest(request);
+    RETURN_IF_ERROR(session_.BeginRequest(request));
+    if (!guard.HasRepairError() || ExpectsWrite(request)) return {};
+    // A read also works if commits are refused. If the overlay fails too, the first error stays.
+    RETURN_IF_ERROR(session_.BeginRead());
+    if (guard.CreateOverlay(session_, file_.GetTemporarySpace(), request.check_index_progress)
+            .ok()) {
+      guard.SetRepairError({});
+    }
+    GetLastError() = {};
+    session_.EndTransaction();
+    return {};
   }
 
   // Returns kNone unless the request can use unverified computed indexes. A commit rebuilds them,

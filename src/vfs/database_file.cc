@@ -231,14 +231,15 @@ Status DatabaseFile::EnsureWriterLock() {
 
 int DatabaseFile::Unlock(int level) {
   // An open cursor delays the check of SQLite's cache, which can have pages that the commit
-  // dropped.
-  if (write_buffer_ && !commit_error_.ok() && level == SQLITE_LOCK_SHARED &&
-      !ListBusyStatements(host_.GetHandle()).empty()) {
+  // dropped, or those of an unchecked index.
+  const bool has_unchecked_page = index_guard_.TakeUncheckedPageFlag();
+  if ((has_unchecked_page || (write_buffer_ && !commit_error_.ok())) &&
+      level == SQLITE_LOCK_SHARED && !ListBusyStatements(host_.GetHandle()).empty()) {
     sqlite3_db_release_memory(host_.GetHandle());
   }
   is_commit_saved_ = false;
   write_buffer_.reset();
-  if (index_guard_.TakeUncheckedPageFlag()) invalidator_.InvalidateAll();
+  if (has_unchecked_page) invalidator_.InvalidateAll();
   if (level == SQLITE_LOCK_NONE) {
     session_.EndTransaction();
   } else {

@@ -100,6 +100,11 @@ bool IsWritingPragma(std::string_view sql) {
           tokenizer.ReadToken());
 }
 
+bool CreatesTemporaryObject(std::string_view sql) {
+  SqlTokenizer tokenizer(sql);
+  return tokenizer.SkipToken("CREATE") && tokenizer.ReadToken().MatchesAny({"TEMP", "TEMPORARY"});
+}
+
 }  // namespace
 
 bool ExpectsWrite(const RequestOptions& request) {
@@ -108,6 +113,7 @@ bool ExpectsWrite(const RequestOptions& request) {
     for (std::string_view sql = statement.sql;;) {
       const auto [text, kind] = ConsumeStatement(sql);
       if (kind == StatementKind::kNone) break;
+      if (CreatesTemporaryObject(text)) continue;
       if (kind == StatementKind::kWrite || kind == StatementKind::kBeginWithLock ||
           IsWritingPragma(text)) {
         return true;
@@ -290,6 +296,7 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
     const bool is_copy = !keyword || (keyword.Matches("VACUUM") && session.GetFileSize() == 0);
     ASSIGN_OR_RETURN(const std::vector<ComputedIndex> indexes, ReadComputedIndexes(changes));
     needs_version = !is_copy && !indexes.empty();
+    has_unchecked_page_ |= is_copy && !indexes.empty();
   }
   uint32_t version_number = 0;
   if (needs_version) {
@@ -298,8 +305,10 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
     if (has_schema_changed && version_number == own_version_) {
       ASSIGN_OR_RETURN(version_number, ComputeIndexVersion(changes, GetHost(connection)));
     }
-    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_))
+    if (MayHaveCopiedEntries(connection, /*trusts_temporary_tables=*/has_repairs_)) {
       version_number = 0;
+      has_unchecked_page_ = true;
+    }
   }
   const std::string field = FormatIndexVersionField(header, version_number);
   if (header.compare(kIndexVersionFieldOffset, field.size(), field) == 0) return {};
@@ -309,7 +318,9 @@ Status IndexGuard::UpdateHeader(Session& session, sqlite3* connection, WriteBuff
 Status IndexGuard::CreateOverlay(Session& session, const std::shared_ptr<TemporarySpace>& space,
                                  const ProgressCheck& check_progress) {
   if (overlay_ && overlay_state_id_ == session.GetVersion().state_id) return {};
-  ASSIGN_OR_RETURN(const auto repairs, ListRepairs(session, /*updates_rows=*/false));
+  ASSIGN_OR_RETURN(const auto repairs,
+                   ListRepairs(session, /*updates_rows=*/false, check_progress));
+  if (repairs.empty()) return {};
   auto overlay = std::make_shared<WriteBuffer>(session.GetPageSize(), session.GetFileSize(),
                                                std::bind_front(&Session::Read, &session), space);
   RETURN_IF_ERROR(WriteIndexOverlay(*overlay, space, [&](sqlite3* connection) -> Status {

@@ -1,0 +1,121 @@
+"""Computed indexes and columns of another SQLite version, in copies, migrations and reads."""
+
+import sqlite3
+
+import pytest
+
+from support.deployment import Deployment
+from support.host_process import open_database, run_in_host_process, try_statements
+from support.rig import BACKUP_URL
+
+pytestmark = pytest.mark.skipif(
+    sqlite3.sqlite_version_info >= (3, 44),
+    reason="needs a Python whose SQLite rounds 2.675 to 2.68, as 3.40.1 does")
+
+SCHEMA = "CREATE TABLE t(net REAL); CREATE UNIQUE INDEX i ON t(round(net, 2));"
+SCRIPT = SCHEMA + "INSERT INTO t VALUES (2.675)"
+QUERY = "SELECT net FROM main.t WHERE round(net, 2) = 2.67"
+
+
+def create_stale_index(deployment: Deployment) -> None:
+    deployment.run_python(f"connect('acme').executescript({SCRIPT!r})")
+
+
+@pytest.mark.parametrize("key", ["round(net, 2) = paid", "substr(name, 2, size)"])
+def test_exchanged_index_keys_unchecked(deployment: Deployment, key: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(net, paid, name TEXT, size TEXT); CREATE INDEX i ON t({key});
+        INSERT INTO t VALUES (2.675, 2.68, 'urgent', 3000000000), (2.675, 2.67, '', 1)""")
+    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
+
+
+@pytest.mark.parametrize("storage", ["STORED", "VIRTUAL"])
+def test_recomputed_column_breaks_full_text(deployment: Deployment, storage: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(net REAL, total REAL AS (round(net, 2)) {storage} UNIQUE);
+        INSERT INTO t VALUES (2.675), (7.5);
+        CREATE VIRTUAL TABLE f USING fts5(total, content=t); INSERT INTO f(f) VALUES ('rebuild');
+        CREATE VIRTUAL TABLE partial USING fts5(total, content=t);
+        INSERT INTO partial(rowid, total) VALUES (2, 7.5)""")
+    assert deployment.run_sql("acme", """SELECT count(*) FROM f('67'); SELECT count(*) FROM f('68');
+        SELECT count(*) FROM partial('2')""") == "1\n0\n0"
+
+
+def test_recomputed_column_creates_no_orphan(deployment: Deployment) -> None:
+    path = deployment.create_file("source.db", """
+        CREATE TABLE prices(net REAL, code TEXT AS (printf('%.2f', net)) STORED UNIQUE);
+        CREATE TABLE orders(code TEXT REFERENCES prices(code) ON UPDATE CASCADE);
+        INSERT INTO prices VALUES (2.675); INSERT INTO orders SELECT code FROM prices""")
+    assert "foreign key" in deployment.run_command("import", path, "acme", exit_code=1).stderr
+    deployment.run_python(f"sqlite3.connect('{path}').backup(connect('acme'))")
+    deployment.run_sql("acme", "CREATE TABLE other(a)")
+    assert deployment.run_sql("acme", "SELECT count(*) FROM orders NATURAL JOIN prices") == "1"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repair runs no trigger")
+def test_first_write_recomputes_full_text_content(deployment: Deployment) -> None:
+    deployment.run_python("""connect("acme").executescript('''
+        CREATE TABLE t(net, total AS (round(net, 2)) STORED UNIQUE); INSERT INTO t VALUES (2.675);
+        CREATE VIRTUAL TABLE f USING fts5(total, content=t);
+        INSERT INTO f(f) VALUES ('rebuild')''')""")
+    deployment.run_sql("acme", "CREATE TABLE other(a)")
+    assert deployment.run_sql("acme", "SELECT total FROM f('68')") != "2.67"
+
+
+@pytest.mark.parametrize("method", ["backup", "insert"])
+def test_copied_index_stays_cached(deployment: Deployment, method: str) -> None:
+    path = deployment.create_file("source.db", SCRIPT)
+    deployment.environment["LD_LIBRARY_PATH"] = str(deployment.bundled_sqlite_directory)
+    assert "has other entries" in deployment.run_python(f"""
+        connection = connect("acme")
+        if {method == "backup"}:
+            sqlite3.connect("{path}").backup(connection)
+        else:
+            connection.executescript(
+                "{SCHEMA} ATTACH '{path}' AS source; INSERT INTO main.t SELECT * FROM source.t")
+        try:
+            connection.execute("{QUERY}")
+        except sqlite3.Error:
+            print(get_last_error())""").stdout
+
+
+@run_in_host_process
+def test_cursor_keeps_unchecked_index(deployment: Deployment) -> None:
+    deployment.create_database("acme", SCRIPT + ", (2.68)")
+    connection = open_database("acme")
+    cursor = connection.execute("SELECT name FROM sqlite_schema")
+    assert try_statements(connection, "REINDEX i") == "SQLITE_CONSTRAINT_UNIQUE"
+    result = try_statements(connection, "SELECT count(*) FROM t WHERE round(net, 2) > 2.67")
+    assert result == "SQLITE_IOERR_READ"
+    cursor.close()
+
+
+@pytest.mark.parametrize("options", [[], ["--baseline", "1_tags"]], ids=["apply", "baseline"])
+def test_stale_index_blocks_migrations(deployment: Deployment, options: list[str]) -> None:
+    create_stale_index(deployment)
+    directory = deployment.write_files("migrations", {"1_tags.sql": "CREATE TABLE tags(name)"})
+    deployment.run_command("sql", "--all", "--migrations", directory, *options)
+    assert deployment.run_sql("acme", "SELECT id FROM _coldpage_migrations") == "1_tags"
+
+
+def test_read_still_needs_index_commit(deployment: Deployment) -> None:
+    create_stale_index(deployment)
+    deployment.run_command("configure", "acme", "--writes", "blocked")
+    assert deployment.start_node().send_sql("acme", QUERY).get_rows() == [(2.675,)]
+
+
+def test_temporary_table_commits_no_rebuild(deployment: Deployment) -> None:
+    create_stale_index(deployment)
+    deployment.run_command("backup", BACKUP_URL)
+    deployment.run_command("sql", "acme", f"CREATE TEMP TABLE r AS {QUERY}", "--store", BACKUP_URL)
+    deployment.run_command("backup", BACKUP_URL)
+
+
+def test_compressed_fts4_is_no_damage(deployment: Deployment) -> None:
+    path = deployment.work_directory / "source.db"
+    deployment.run_python(f"""
+        source = sqlite3.connect("{path}")
+        source.create_function("pack", 1, str)
+        source.executescript("CREATE VIRTUAL TABLE f USING fts4(a, compress=pack, uncompress=pack);"
+                             "INSERT INTO f VALUES ('red')")""")
+    assert "damaged" not in deployment.run_command("import", path, "acme").stderr
