@@ -13,6 +13,8 @@ the backup would then drop its intact copy.
 
 `gc` failed too, because an unreadable copy hides references. A copy references no object of a later epoch than its own, so
 cleanup now warns, and deletes only dead objects of later epochs. A failed request still ends the run.
+The report's count of versions also read a lost leaf, which failed the command that expires it: a model testing the
+operator's tools found `lost_history_cannot_be_expired`.
 
 **Cost:** older garbage stays until the damaged versions expire. The manual names the command that expires them.
 

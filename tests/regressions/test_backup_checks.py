@@ -109,3 +109,18 @@ def test_cleanup_keeps_objects_of_lost_leaf(deployment: Deployment) -> None:
     assert abandoned_path not in deployment.rig.read_objects("/objects/")
     deployment.rig.send_request("PUT", leaf_path, leaf)
     deployment.run_command("verify", "acme")
+
+
+def test_lost_history_cannot_be_expired(deployment: Deployment) -> None:
+    """A lost leaf has both expired and retained versions."""
+    path = deployment.import_database("acme", "CREATE TABLE items AS SELECT 1 AS id")
+    deployment.run_sql("acme", "UPDATE items SET id = 2")
+    time.sleep(4.5)
+    deployment.run_sql("acme", "UPDATE items SET id = 3")
+    deployment.run_command("compact", "acme")
+    deployment.run_sql("acme", "UPDATE items SET id = 4")
+    deployment.run_command("compact", "acme", "--restore-window", "1s")
+    deployment.rig.delete_objects("/objects/")
+    deployment.run_command("import", path, "acme", "--force")
+    deployment.run_command("gc", "acme", "--restore-window", "0s", "--reader-grace-period", "0s")
+    deployment.run_command("verify", "acme")
