@@ -20,5 +20,13 @@ limit is lowered, inserts no longer reuse free pages above it.
 
 A model testing the fix found that it refused such a delete above a lowered limit, where 68d8f78 had used free pages. The
 payload bytes are now compared for each tree, and a commit that shrinks one may fill free pages. As in 68d8f78, it cannot
-grow the file. **Cost:** a transaction that deletes from one table can fill the free pages with inserts into another.
+grow the file.
 **Test:** `test_delete_trigger_can_fill_free_pages`.
+
+## Any delete admitted any insert
+
+A model testing that change found `any_delete_bypasses_size_limit`: a transaction deleted a one-byte row, and inserted 15 MB
+into free pages above a limit of 1 MiB. The net growth is now at most 16 times the removed bytes, plus one page.
+
+**Cost:** a delete whose triggers add more is refused. Pages do not show whether a trigger wrote them, so explicit inserts get
+the same allowance, and many such commits can still fill the free pages. **Test:** `test_any_delete_bypasses_size_limit`.

@@ -10,6 +10,8 @@ namespace coldpage {
 namespace {
 
 constexpr uint64_t kDeleteAllowanceFactor = 2;
+// The net growth for each deleted byte. An audit row can be much longer than the row it records.
+constexpr int64_t kTriggerGrowthFactor = 16;
 
 using RowPage = std::pair<PageNumber, PageNumber>;  // A page and the root of its tree.
 using RowPages = std::vector<RowPage>;
@@ -110,12 +112,17 @@ Status CheckSizeLimit(const std::string& database_name, uint64_t max_bytes, Page
     if (used_bytes < base_used_bytes) return {};
     ASSIGN_OR_RETURN(const PayloadIncreases increases, MeasurePayloadIncreases(base, changes));
     int64_t total_increase = 0;
+    int64_t removed_bytes = 0;
     for (const auto& [root_page, increase] : increases) {
-      // The triggers of a delete may fill free pages.
-      if (increase < 0 && !grows_file) return {};
+      if (increase < 0) removed_bytes -= increase;
       total_increase += increase;
     }
     if (total_increase < 0) return {};
+    // The triggers of a delete may use free pages.
+    if (!grows_file && removed_bytes > 0 &&
+        total_increase <= kTriggerGrowthFactor * removed_bytes + int64_t{changes.GetPageSize()}) {
+      return {};
+    }
   }
   return MakeError(StatusCode::kLimitExceeded,
                    "database {:?} would grow to {} bytes, above its size limit of {}",

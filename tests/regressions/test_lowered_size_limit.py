@@ -16,3 +16,15 @@ def test_delete_trigger_can_fill_free_pages(deployment: Deployment) -> None:
     # The delete needs more than the free pages.
     for sql in ("INSERT INTO notes VALUES (zeroblob(9000))", "DELETE FROM notes WHERE rowid % 2"):
         assert "size limit" in deployment.run_command("sql", "acme", sql, exit_code=1).stderr
+
+
+def test_any_delete_bypasses_size_limit(deployment: Deployment) -> None:
+    node = deployment.start_node()
+    node.create_database("acme", """
+        CREATE TABLE files(body); CREATE TABLE jobs(id); INSERT INTO jobs VALUES (1);
+        INSERT INTO files VALUES (zeroblob(20000000)); DELETE FROM files""")
+    deployment.run_command("configure", "acme", "--max-size", "1MiB")
+    insert_sql = "INSERT INTO files VALUES (zeroblob(15000000))"
+    assert node.send_sql("acme", insert_sql).error_code == "LIMIT_EXCEEDED"
+    reply = node.send_sql("acme", "BEGIN", "DELETE FROM jobs", insert_sql, "COMMIT")
+    assert reply.error_code == "LIMIT_EXCEEDED"
