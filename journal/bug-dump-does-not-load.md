@@ -13,7 +13,8 @@ Models testing the clients and the cutover found these. The first row's tests ar
 | Status 400 for a value above 64 MiB, or an application's collation | The dump ran with a client's limits. | Its connection has no length limit, and placeholder collations, which a scan never calls. It is not pooled. |
 | Status 400 for 2,000 columns | The rowid was one result column too many. | A second query reads it. |
 
-A value must fit in a stream's memory.
+A carriage return at a line's end is still lost by the shell in a quoted name, in the message of `RAISE` and in
+a virtual table's arguments, where SQL allows no expression. A value must fit in a stream's memory.
 
 **Cost:** two more statements for each dump. The text of an escaped definition differs from the original.
 
@@ -21,13 +22,11 @@ A model testing this fix found `dump_escape_changes_names`: the escapes also rep
 was not alone on its line. They now apply only where an expression is expected, and to a lone `/`.
 `test_dump_escape_changes_names` shows it.
 
-## Carriage returns where SQL allows no expression
+## Carriage returns where SQL allows no expression (open)
 
-The shell still dropped them in names, `RAISE` messages and a virtual table's arguments. A virtual table's row is now an
-expression. For other objects, the script ends with an `UPDATE` of `sqlite_schema` and a `REINDEX`. Doubling the carriage
-return would be right for the shell and silently wrong for every other program.
+**Attempt.** The script ended with an `UPDATE` of `sqlite_schema` that restored the names and `RAISE` messages, and a `REINDEX`.
+The shell then loaded them whole, but nodes refused the dump with `SQLITE_AUTH`. They had loaded it correctly before, so the
+change was undone. Doubling the carriage return would be right for the shell and silently wrong for every other program.
 
-**Cost:** nodes refuse such a dump, as they refuse one with a virtual table. They loaded it before. `coldpage sql` loads it.
-The refusal was preferred to a silently changed schema in the documented command.
-
-**Tests:** `test_shell_loads_carriage_return_in_dumped_name`, `test_every_program_loads_dumped_carriage_returns`.
+**Tests:** `test_shell_loads_carriage_return_in_dumped_name`, an expected failure. `test_dump_escape_changes_names` fails
+with the attempt.

@@ -49,30 +49,6 @@ bool IsRestOfLineBlank(const SqlTokenizer& tokenizer) {
   return separator.find('\n') != std::string_view::npos;
 }
 
-bool HasCrlf(std::string_view text) { return text.find("\r\n") != std::string_view::npos; }
-
-// Returns an expression with the value of the string `literal`, and without a CRLF.
-std::string EscapeCarriageReturns(std::string_view literal) {
-  if (!HasCrlf(literal)) return std::string(literal);
-  std::string marker = "\\r0;";
-  for (int number = 1; literal.find(marker) != std::string_view::npos; ++number) {
-    marker = fmt::format("\\r{};", ComputeChecksum(literal, number));
-  }
-  return fmt::format("(replace({},'{}',char(13)))",
-                     boost::replace_all_copy(std::string(literal), "\r", marker), marker);
-}
-
-std::string FormatTextExpression(const std::string& text) {
-  return EscapeCarriageReturns(FormatSql("%Q", text.c_str()));
-}
-
-bool HasTokenWithCrlf(std::string_view sql) {
-  SqlTokenizer tokenizer(sql);
-  SqlToken token = tokenizer.ReadToken();
-  while (token && !HasCrlf(token.text)) token = tokenizer.ReadToken();
-  return static_cast<bool>(token);
-}
-
 // Returns an equivalent of `sql` that the shell reads unchanged. It takes "/" or "go" alone on a
 // line as a semicolon.
 std::string EscapeForShell(std::string_view sql) {
@@ -95,8 +71,15 @@ std::string EscapeForShell(std::string_view sql) {
     }
     is_in_raise = token.Matches("RAISE") || (is_in_raise && !token.Matches(")"));
     if (token.kind == SqlTokenKind::kString && !is_in_raise &&
-        PrecedesExpression(previous, depth == 1 && !is_in_body)) {
-      escaped += EscapeCarriageReturns(token.text);
+        PrecedesExpression(previous, depth == 1 && !is_in_body) &&
+        token.text.find("\r\n") != std::string_view::npos) {
+      std::string marker = "\\r0;";
+      for (int number = 1; token.text.find(marker) != std::string_view::npos; ++number) {
+        marker = fmt::format("\\r{};", ComputeChecksum(token.text, number));
+      }
+      escaped +=
+          fmt::format("(replace({},'{}',char(13)))",
+                      boost::replace_all_copy(std::string(token.text), "\r", marker), marker);
     } else {
       escaped += token.text;
     }
@@ -181,10 +164,8 @@ class SqlDump {
       ASSIGN_OR_RETURN(const TextRows rows, QueryTextRows(pragma));
       if (rows.at(0).at(0) != "0") output_ += fmt::format("{}={};\n", pragma, rows[0][0]);
     }
-    ASSIGN_OR_RETURN(const bool has_corrections, WriteSchemaCorrections());
     RETURN_IF_ERROR(QueryTextRows("COMMIT"));
-    if (is_schema_writable_) output_ += "PRAGMA writable_schema=RESET;\n";
-    if (has_corrections) output_ += "REINDEX;\n";  // A correction can change an index's keys.
+    if (has_virtual_table_) output_ += "PRAGMA writable_schema=RESET;\n";
     output_ += "PRAGMA ignore_check_constraints=OFF;\nCOMMIT;\n";
     return write_(output_);
   }
@@ -244,38 +225,10 @@ class SqlDump {
 
   // CREATE VIRTUAL TABLE would need the module, and would create the shadow tables itself.
   void WriteVirtualTable(const std::string& name, const std::string& sql) {
-    WriteSchemaChange(fmt::format(
-        "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql) VALUES('table',{0},{0},0,{1})",
-        FormatTextExpression(name), FormatTextExpression(sql)));
-  }
-
-  void WriteSchemaChange(std::string_view sql) {
-    if (!std::exchange(is_schema_writable_, true)) output_ += "PRAGMA writable_schema=ON;\n";
-    output_.append(sql) += ";\n";
-  }
-
-  // Restores the carriage returns that the shell has removed where SQL allows no expression, such
-  // as in names. Returns whether there are any.
-  Result<bool> WriteSchemaCorrections() {
-    ASSIGN_OR_RETURN(
-        const TextRows objects,
-        QueryTextRows("SELECT type, name, tbl_name, ifnull(sql, '') FROM sqlite_schema WHERE "
-                      "instr(ifnull(sql, name), char(13, 10)) AND (type != 'table' OR rootpage)"));
-    bool has_corrections = false;
-    for (const std::vector<std::string>& object : objects) {
-      const std::string& name = object[1];
-      const std::string& sql = object[3];  // Empty for an automatic index.
-      if (!sql.empty() && !HasTokenWithCrlf(EscapeForShell(sql))) continue;
-      has_corrections = true;
-      // Another program has kept the name, and can also have an object with the shell's name.
-      WriteSchemaChange(fmt::format(
-          "UPDATE sqlite_schema SET name={0},tbl_name={1},sql={2} WHERE rowid=(SELECT rowid FROM "
-          "sqlite_schema WHERE type={3} AND name IN({0},replace({0},char(13,10),char(10))) "
-          "ORDER BY length(name) DESC)",
-          FormatTextExpression(name), FormatTextExpression(object[2]),
-          sql.empty() ? "NULL" : FormatTextExpression(sql), FormatTextExpression(object[0])));
-    }
-    return has_corrections;
+    if (!std::exchange(has_virtual_table_, true)) output_ += "PRAGMA writable_schema=ON;\n";
+    output_ += FormatSql(
+        "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql) VALUES('table',%Q,%Q,0,%Q);\n",
+        name.c_str(), name.c_str(), sql.c_str());
   }
 
   // Returns the columns that are not generated. They include the rowid unless a column is its
@@ -399,7 +352,7 @@ class SqlDump {
   const BodyConsumer& write_;
   std::optional<std::string> baton_;
   std::string output_;
-  bool is_schema_writable_ = false;
+  bool has_virtual_table_ = false;
   bool is_utf16_ = false;
 };
 

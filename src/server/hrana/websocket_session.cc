@@ -16,6 +16,7 @@
 #include "server/api/websocket_message.h"
 #include "server/hrana/hrana_endpoint.h"
 #include "server/hrana/single_request.h"
+#include "util/cancellation.h"
 
 namespace coldpage {
 namespace {
@@ -31,6 +32,8 @@ constexpr uint64_t kSocketObjectBytes = 256;
 // A reply to fetch_cursor ends with the entry that exceeds this.
 constexpr size_t kMaxFetchedEntryBytes = 256 * kKiB;
 constexpr Duration kStreamRenewalInterval = std::chrono::milliseconds(200);
+// After this, a hello is confirmed. Each request still checks its token.
+constexpr Duration kRevocationCheckTimeout = std::chrono::seconds(2);
 
 std::string EncodeApiError(const ApiError& error) {
   std::string json;
@@ -187,6 +190,11 @@ class WebSocketSession final : public WebSocketHandler {
     if (is_checking_revocation_) return;
     const auto status = std::make_shared<Status>();
     const auto check_token = [this, status, credentials = credentials_] {
+      const TimePoint deadline = GetSystemRuntime().GetTime() + kRevocationCheckTimeout;
+      const CancellationCheck is_cancelled = [&] {
+        return socket_.IsDisconnected() || GetSystemRuntime().GetTime() >= deadline;
+      };
+      const CancellationScope cancellation_scope(&is_cancelled);
       *status = CatchExceptions([&] { return service_.check_revocation(*credentials); });
     };
     const auto handle_status = [this, status, credentials = credentials_] {
