@@ -23,5 +23,7 @@ a member is suspected, a queued transaction on a database that its node does not
 
 **Late requests.** A model that checked recorded histories found `sigterm_refuses_late_signup`: for 100 to 200 ms between the end
 of its lease and the closing of its port, a node refused creations and imports with 503. A draining node now forwards creations.
-An import cannot be forwarded, so `test_sigterm_refuses_late_signup[import]` is still expected to fail. Closing the port first was
-not tried, since peers revoke the lease of a node that refuses connections.
+A model testing that fix reported the imports as `sigterm_still_refuses_import`. An import cannot be forwarded, so one that
+arrives after the drain runs on a second engine without a lease, as a command's does. Closing the port first was not tried, since peers
+revoke the lease of a node that refuses connections. **Cost:** that engine has its own memory limits, and finishes its background
+work before the node exits. **Tests:** `tests/regressions/test_late_signup.py`.

@@ -361,7 +361,8 @@ Status Node::Shutdown() {
   };
   // A node with no peer runs queries itself, so it needs its lease until the port has closed.
   const bool has_peers = !membership_->GetActiveMembers().empty();
-  // A creation or an import is not forwarded, so it needs this node's lease.
+  if (has_peers) admin_endpoint_.StopUsingLease();
+  // An operation that has started on this node needs its lease.
   WaitUntil(start_time + options_.drain_time + options_.drain_timeout,
             [this] { return admin_request_count_ == 0; });
   store_usage();  // A report does not ask a node whose lease has ended.

@@ -3,6 +3,7 @@
 import http.client
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
@@ -34,3 +35,26 @@ def test_sigterm_refuses_late_signup(deployment: Deployment, operation: str) -> 
             futures.append(executor.submit(create_database, index))
             time.sleep(0.03)
     assert [future.result() for future in futures if future.result()] == []
+
+
+def test_late_upload_replaces_owned_database(deployment: Deployment) -> None:
+    body = deployment.create_file("new.db", "CREATE TABLE t AS SELECT 7 AS a").read_bytes()
+    node, peer = deployment.start_nodes(2, "--drain-time", "1s")
+    names = [node.find_placed_name(), peer.find_placed_name()]
+    for name in names:
+        node.create_items_database(name)
+    # An unfinished upload keeps the port open.
+    with closing(http.client.HTTPConnection(node.address, timeout=30)) as connection:
+        connection.request("PUT", "/admin/databases/slow/file", body[:100],
+                           {"Content-Length": str(len(body))})
+        node.process.terminate()
+        time.sleep(1.5)
+        for name in names:
+            path = f"/admin/databases/{name}/file?force=true"
+            assert node.send_request("PUT", path, body).status == 200
+            assert peer.run_sql(name, "INSERT INTO t VALUES (8)", "SELECT a FROM t") == [(7,), (8,)]
+        connection.send(body[100:])
+        assert connection.getresponse().status == 200
+    assert node.process.wait(30) == 0
+    for name in names:
+        assert peer.run_sql(name, "SELECT a FROM t") == [(7,), (8,)]

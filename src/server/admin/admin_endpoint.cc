@@ -239,9 +239,25 @@ Result<HttpResponse> AdminEndpoint::RunOperation(HttpExchange& exchange, const s
   return MakeError(StatusCode::kNotFound, "no such endpoint: {:.200}", route);
 }
 
+Result<Engine*> AdminEndpoint::GetImportEngine() {
+  if (uses_lease_) return &engine_;
+  const MutexLock lock(mutex_);
+  if (!unleased_engine_) {
+    EngineOptions options = engine_.GetContext().options;
+    options.lease.reset();
+    options.is_short_lived = true;
+    options.loads_fleet_state = false;
+    options.cache.disk_directory.clear();
+    options.cache.hydrates = false;
+    ASSIGN_OR_RETURN(unleased_engine_, Engine::Create(std::move(options)));
+  }
+  return unleased_engine_.get();
+}
+
 Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
                                                const std::string& database_name,
                                                const TransferOptions& options) {
+  ASSIGN_OR_RETURN(Engine* const engine, GetImportEngine());
   // Import reads pages in B-tree order, so the body is written to a file first.
   TransferDirectory directory(temporary_directory_);
   UploadFile file(directory.GetFilePath());
@@ -259,7 +275,7 @@ Result<HttpResponse> AdminEndpoint::ImportFile(HttpExchange& exchange,
   import_options.report_warning = [&](const std::string& text) {
     reply["warnings"].push_back(text);
   };
-  RETURN_IF_ERROR(ImportDatabase(engine_, directory.GetFilePath(), database_name, import_options));
+  RETURN_IF_ERROR(ImportDatabase(*engine, directory.GetFilePath(), database_name, import_options));
   return MakeJsonResponse(reply);
 }
 

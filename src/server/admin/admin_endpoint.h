@@ -28,8 +28,11 @@ class AdminEndpoint {
   // Returns whether the request can only create a database, and neither read nor replace one.
   static bool IsCreation(const HttpExchange& exchange);
   HttpResponse HandleRequest(HttpExchange& exchange);
+  // Later imports run without the node's lease, as a command's do, so that the lease can end.
+  void StopUsingLease() { uses_lease_ = false; }
 
  private:
+  Result<Engine*> GetImportEngine();
   Result<HttpResponse> RouteRequest(HttpExchange& exchange);
   // `route` is the method and the path, with "NAME" for the database's name.
   Result<HttpResponse> RunOnOwner(HttpExchange& exchange, const std::string& name,
@@ -47,6 +50,9 @@ class AdminEndpoint {
   HeartbeatSender& heartbeats_;
   AdmissionController& admission_;
   const NodeTemporaryDirectory& temporary_directory_;
+  std::atomic<bool> uses_lease_ = true;
+  Mutex mutex_;
+  std::unique_ptr<Engine> unleased_engine_ GUARDED_BY(mutex_);
 };
 
 }  // namespace coldpage
