@@ -15,3 +15,12 @@ stays repeatable.
 **Cost:** One commit on each database where the script changes nothing. Ids that earlier releases omitted stay unrecorded.
 
 **Tests:** `test_script_without_effect_runs_again`, `test_query_with_temporary_table_is_repeated`.
+
+## Temporary objects
+
+A model that tested the fix found `temporary_table_script_record`. The transaction's state decided whether a script
+writes only temporary tables. So `CREATE TEMP TABLE ids(x); DROP TABLE IF EXISTS drafts` got no record and dropped a
+later table, and a query with `DROP TABLE IF EXISTS temp.report` got one and printed rows only once. The statements'
+targets now decide. An unqualified name is temporary if the script creates a temporary object with that name.
+
+**Tests.** `test_script_with_temporary_table_runs_once`, `test_query_that_drops_temporary_table_repeats`.

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/trim.hpp>
 #include <set>
 #include <sstream>
+#include <utility>
 
 #include "cli/script_validation.h"
 #include "sql/analysis.h"
@@ -74,12 +75,61 @@ std::vector<std::string> ListSqlHashes(const std::string& sql) {
   return hashes;
 }
 
-// A statement with IF EXISTS or IF NOT EXISTS can write nothing now, and write when it is repeated.
-// Without an explicit id, SQL that wrote only temporary tables is a query.
+// The object of a CREATE or DROP statement. Names are in lower case.
+struct SchemaTarget {
+  std::string schema_name;  // Empty if the statement names none.
+  std::string name;
+  std::string table_name;       // That of a created index or trigger, and otherwise `name`.
+  bool is_conditional = false;  // The statement has IF EXISTS or IF NOT EXISTS.
+};
+
+// `tokenizer` is behind the keyword CREATE or DROP.
+SchemaTarget ReadSchemaTarget(SqlTokenizer tokenizer) {
+  const auto read_name = [&] {
+    return ConvertToLowerCase(tokenizer.ReadToken().GetUnquotedText());
+  };
+  SchemaTarget target;
+  if (tokenizer.SkipToken("TEMP") || tokenizer.SkipToken("TEMPORARY")) target.schema_name = "temp";
+  if (tokenizer.PeekToken().MatchesAny({"UNIQUE", "VIRTUAL"})) tokenizer.ReadToken();
+  const bool belongs_to_table = tokenizer.ReadToken().MatchesAny({"INDEX", "TRIGGER"});
+  target.is_conditional = tokenizer.SkipToken("IF");
+  tokenizer.SkipToken("NOT");
+  tokenizer.SkipToken("EXISTS");
+  target.name = read_name();
+  if (tokenizer.SkipToken(".")) target.schema_name = std::exchange(target.name, read_name());
+  while (belongs_to_table && tokenizer.PeekToken() && !tokenizer.PeekToken().Matches("ON")) {
+    tokenizer.ReadToken();
+  }
+  target.table_name = tokenizer.SkipToken("ON") ? read_name() : target.name;
+  return target;
+}
+
+// `sql` has run without writing the main schema. Returns whether it has a statement that can write
+// it in a later run. An unqualified name is temporary if `sql` creates such a temporary object.
+bool CanWriteMainSchemaLater(std::string_view sql) {
+  std::set<std::string> temporary_names;
+  std::set<std::string> conditional_names;
+  while (HasStatement(sql)) {
+    SqlTokenizer tokenizer(ConsumeStatement(sql).text);
+    const SqlToken keyword = tokenizer.ReadToken();
+    if (keyword.Matches("REINDEX")) return true;
+    if (!keyword.MatchesAny({"CREATE", "DROP"})) continue;
+    const SchemaTarget target = ReadSchemaTarget(tokenizer);
+    if (target.schema_name == "main") return true;
+    if (keyword.Matches("CREATE") &&
+        (!target.schema_name.empty() || temporary_names.contains(target.table_name))) {
+      temporary_names.insert(target.name);
+    }
+    if (target.is_conditional && target.schema_name.empty()) conditional_names.insert(target.name);
+  }
+  return !std::ranges::includes(temporary_names, conditional_names);
+}
+
+// Without an explicit id, SQL that can write only temporary objects is a query.
 bool ShouldRecordId(const Migration& migration, sqlite3* handle) {
   if (sqlite3_txn_state(handle, "main") == SQLITE_TXN_WRITE) return true;
   return AnalyzeSql(migration.sql).writes_before_transaction_end &&
-         (migration.has_explicit_id || sqlite3_txn_state(handle, nullptr) != SQLITE_TXN_WRITE);
+         (migration.has_explicit_id || CanWriteMainSchemaLater(migration.sql));
 }
 
 }  // namespace

@@ -40,3 +40,25 @@ def test_later_record_with_more_digits(deployment: Deployment, pending_id: str, 
     second = deployment.write_files("second", {f"{pending_id}.sql": "CREATE TABLE tags(id)"})
     deployment.run_command("sql", "acme", "--migrations", first)
     deployment.run_command("sql", "acme", "--migrations", second, exit_code=exit_code)
+
+
+@pytest.mark.parametrize("script", [
+    "CREATE TEMP TABLE ids(x); DROP TABLE IF EXISTS drafts",
+    "CREATE TEMP TABLE drafts(x); DROP TABLE IF EXISTS [Main].drafts"])
+def test_script_with_temporary_table_runs_once(deployment: Deployment, script: str) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    deployment.run_command("sql", "--all", script)
+    deployment.run_sql("acme", "CREATE TABLE drafts(x); INSERT INTO drafts VALUES (1)")
+    deployment.run_command("sql", "--all", script)
+    assert deployment.run_sql("acme", "SELECT x FROM drafts") == "1"
+
+
+@pytest.mark.parametrize("script", [
+    "DROP TABLE IF EXISTS temp.report",
+    "CREATE TABLE IF NOT EXISTS temp.r(x); CREATE UNIQUE INDEX IF NOT EXISTS i ON R(x); "
+    "INSERT INTO r VALUES (1); DROP INDEX IF EXISTS i; DROP TABLE IF EXISTS [r]"])
+def test_query_that_drops_temporary_table_repeats(deployment: Deployment, script: str) -> None:
+    deployment.create_database("acme", "CREATE TABLE t(x)")
+    for _ in range(2):
+        result = deployment.run_command("sql", "--all", f"{script}; SELECT count(*) FROM t")
+        assert result.stdout == "acme|0\n"
