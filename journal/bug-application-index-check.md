@@ -44,3 +44,19 @@ Checking those would scan most stored databases.
 
 **Tests.** `test_import_keeps_index_of_other_replaced_function`, and `test_replaced_functions.py`.
 `test_replaced_function_in_ordinary_index` is an expected failure.
+
+## Indexes of built-in functions only
+
+A model that tested that fix found `builtin_index_no_longer_rebuilt`: some differences between versions counted as
+a replaced function, so their tables refused writes. Three more causes now explain a difference: a JSON path that
+is not made of plain words, an unstable operation beside `CASE` or `iif`, and 15 digits that move other characters
+into a `substr`. The cost is that a replaced text function in such an expression can look like another version.
+
+`replace` with an empty pattern also counts as unstable, since the type of its result differs by version.
+
+**Test.** `test_index_of_builtin_functions_is_writable`.
+
+**Remaining.** The model that fixed this found the same mistake in `FormatStaleRowCondition`. An indexed `STORED`
+column with a text function is not recomputed if versions differ in its non-ASCII characters, so an `UPDATE` of
+another column leaves a stale index entry. No fix was tried. `test_stored_non_ascii_text_is_recomputed` is an
+expected failure.

@@ -48,3 +48,10 @@ token hashes were empty, so a partial index counted as complete. The first now c
   (three runs, CLI, `reference` profile). That includes the first write after each import of an older file.
 
 A contentless table cannot be converted: the reals `0.3` and `0.1 + 0.2` leave the same tokens, and no value.
+
+## Recomputed text
+
+A model that tested the fix found `recomputed_text_breaks_full_text`: a search missed a row whose `STORED` text
+column import had recomputed. That text is the same with both digit counts, so its full-text table was not checked.
+Import now also checks external content that is a recomputed table, or a view that names one. That costs a copy of
+the file for each such full-text table. `test_full_text_index_matches_content` shows it.

@@ -72,6 +72,15 @@ bool IsUnstableDefault(SqlTokenizer tokenizer, const DeclaredColumn& column) {
          (IsLongNumber(token) && (token.text.starts_with('0') || IsRealLiteral(token)));
 }
 
+// Versions differ in keys that a JSON encoder escapes, and in abbreviated paths that are no words.
+bool IsStableJsonPath(const SqlToken& token) {
+  const std::string path = ConvertToLowerCase(token.GetUnquotedText());
+  const std::string characters =
+      std::string("abcdefghijklmnopqrstuvwxyz0123456789_") + (path.starts_with('$') ? "$.[]" : "");
+  return token.kind == SqlTokenKind::kString && path.find_first_of("0123456789") != 0 &&
+         path.find_first_not_of(characters) == std::string::npos;
+}
+
 // Finds the expressions over one table's columns whose value can depend on the SQLite version.
 class ExpressionClassifier {
  public:
@@ -128,6 +137,7 @@ class ExpressionClassifier {
 
   struct Uses {
     bool has_unstable_operation = false;
+    bool has_conditional = false;
     bool extracts_json = false;
     bool calls_text_function = false;
     bool reads_dependent_column = false;
@@ -138,9 +148,10 @@ class ExpressionClassifier {
     bool has_long_number = false;  // Old versions truncate the arguments of substr to 32 bits.
 
     ExpressionTraits GetTraits() const {
-      return {calls_text_function, has_unstable_operation ||
-                                       (converts_to_text && has_long_number) ||
-                                       (converts_to_number && (can_read_text || extracts_json))};
+      return {calls_text_function,
+              has_unstable_operation || (converts_to_text && has_long_number) ||
+                  (converts_to_number && (can_read_text || extracts_json)),
+              has_conditional};
     }
     bool IsDependent() const {
       return GetTraits().has_unstable_operation || extracts_json || reads_dependent_column ||
@@ -175,12 +186,21 @@ class ExpressionClassifier {
   Uses FindUses(std::string_view expression) const {
     Uses uses{.has_unstable_operation = ComparesTextWithNumber(expression)};
     bool calls_substr = false;
+    bool calls_replace = false;
     SqlTokenizer tokenizer(expression);
     for (SqlToken previous, token = tokenizer.ReadToken(); token;
          previous = std::exchange(token, tokenizer.ReadToken())) {
       uses.has_long_number |= IsLongNumber(token);
       const bool is_call = token.IsName() && tokenizer.PeekToken().Matches("(");
       calls_substr |= is_call && token.MatchesAny({"substr", "substring"});
+      calls_replace |= is_call && token.Matches("replace");
+      // With an empty pattern, old versions of replace do not convert a number to text.
+      uses.has_unstable_operation |= calls_replace && uses.can_read_real && previous.Matches(",") &&
+                                     token.Matches("''") && tokenizer.PeekToken().Matches(",");
+      uses.has_conditional |= token.Matches("CASE") || (is_call && token.Matches("iif"));
+      const bool is_json_path = previous.MatchesAny({"->", "->>"}) ||
+                                (uses.extracts_json && token.text.starts_with("'$"));
+      uses.has_unstable_operation |= is_json_path && !IsStableJsonPath(token);
       if (token.MatchesAny({"||", "LIKE", "GLOB"}) ||
           (is_call && token.MatchesAny({"lower", "upper", "length", "substr", "substring", "trim",
                                         "ltrim", "rtrim", "replace", "instr", "hex"}))) {
@@ -204,6 +224,7 @@ class ExpressionClassifier {
         uses.reads_dependent_column |= column->second.is_dependent;
         uses.calls_text_function |= column->second.traits.calls_text_function;
         uses.has_unstable_operation |= column->second.traits.has_unstable_operation;
+        uses.has_conditional |= column->second.traits.has_conditional;
         uses.has_long_number |= calls_substr && previous.Matches(",");
         uses.can_read_text |= !column->second.is_number;
         uses.can_read_real |= !column->second.is_text;

@@ -32,8 +32,10 @@ Result<std::vector<ComputedIndex>> ReadComputedIndexes(PageSource& pages);
 struct ExpressionTraits {
   // It calls a function such as lower, trim or like, on which all versions of SQLite agree.
   bool calls_text_function = false;
-  // Its value can depend on the version, apart from JSON extraction and the text of real numbers.
+  // Its value can depend on the version, apart from the text of real numbers.
   bool has_unstable_operation = false;
+  // It has CASE or iif, so an unstable operation can select any other text.
+  bool has_conditional = false;
 };
 std::vector<ExpressionTraits> ClassifyExpressions(std::string_view table_sql,
                                                   std::span<const std::string> expressions);

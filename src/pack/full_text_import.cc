@@ -36,8 +36,10 @@ bool IsColumnIndexed(const VirtualTableDefinition& table, std::string_view colum
   });
 }
 
-// Returns whether the external content of `table` is a view or a table whose SQL rounds numbers.
-bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> schema) {
+// Returns whether the external content of `table` is a view or a table whose SQL rounds numbers
+// or names one of `recomputed_tables`.
+bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> schema,
+                       const std::set<std::string>& recomputed_tables) {
   const std::string name =
       ConvertToLowerCase(FindContentOption(VirtualTableDefinition(table)).value_or(""));
   const auto content = std::ranges::find(
@@ -45,6 +47,7 @@ bool HasRoundedContent(const SchemaEntry& table, std::span<const SchemaEntry> sc
   if (content == schema.end()) return false;
   SqlTokenizer tokenizer(content->sql);
   while (const SqlToken token = tokenizer.ReadToken()) {
+    if (recomputed_tables.contains(ConvertToLowerCase(token.GetUnquotedText()))) return true;
     if (token.MatchesAny({"round", "printf", "format"}) && tokenizer.PeekToken().Matches("(")) {
       return true;
     }
@@ -178,6 +181,7 @@ bool HasExternalContent(const SchemaEntry& entry) {
 }
 
 Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu_time,
+                            const std::set<std::string>& recomputed_tables,
                             std::vector<std::string>& warnings) {
   if (pages->GetPageCount() == 0 || sqlite3_libversion_number() < kRealDigitsVersion) return {};
   std::vector<SchemaEntry> schema;
@@ -199,7 +203,8 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
           old_hash.ok() ? HashIndexedText(connection.get(), entry, kRealDigitCount) : old_hash;
       if (hash.status().code() == StatusCode::kUnsupported) {
         warnings.push_back(DescribeUncheckedIndex(hash.status().message()));
-      } else if (!hash.ok() || *old_hash != *hash || HasRoundedContent(entry, schema)) {
+      } else if (!hash.ok() || *old_hash != *hash ||
+                 HasRoundedContent(entry, schema, recomputed_tables)) {
         affected_tables.push_back(entry);
       }
     }
@@ -213,7 +218,8 @@ Status RebuildFullTextReals(std::unique_ptr<PageSource>& pages, Duration max_cpu
     Result<bool> is_rebuilt = false;
     auto copy = CreateModifiedCopy(*pages, [&](sqlite3* connection) -> Status {
       RETURN_IF_ERROR(RunWithSqliteCpuLimit(max_cpu_time, [&] {
-        is_rebuilt = RebuildIfComplete(connection, table, HasRoundedContent(table, schema));
+        is_rebuilt = RebuildIfComplete(connection, table,
+                                       HasRoundedContent(table, schema, recomputed_tables));
       }));
       // Bounds the total time of the tables that reach the limit.
       if (sqlite3_errcode(connection) == SQLITE_INTERRUPT) max_cpu_time /= 2;

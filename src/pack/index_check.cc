@@ -340,16 +340,20 @@ class IndexChecker {
       expressions.back() = ParseIndexExpressions(schema_[index.entry_index].sql).condition;
     }
     const auto traits = ClassifyExpressions(schema_[index.table_entry_index].sql, expressions);
+    const auto has_other_non_ascii = [&](size_t column, const KeyHashes& expected) {
+      return has_same_rows &&
+             stored.columns[column].text_count == expected.columns[column].text_count &&
+             stored.columns[column].non_ascii_sum != expected.columns[column].non_ascii_sum;
+    };
     std::vector<size_t> suspect_columns;
     for (size_t column = 0; column < traits.size(); ++column) {
       const KeyHashes::Column& actual = stored.columns[column];
       const KeyHashes::Column& expected = computed.columns[column];
       if (!traits[column].calls_text_function || actual.value_sum == expected.value_sum) continue;
-      if (has_same_rows && actual.text_count == expected.text_count &&
-          actual.non_ascii_sum != expected.non_ascii_sum) {
-        return true;
+      if (!traits[column].has_unstable_operation ||
+          (!traits[column].has_conditional && has_other_non_ascii(column, computed))) {
+        suspect_columns.push_back(column);
       }
-      if (!traits[column].has_unstable_operation) suspect_columns.push_back(column);
     }
     if (suspect_columns.empty()) return false;
     // Only the text of a real number can explain these.
@@ -359,7 +363,8 @@ class IndexChecker {
     SetRealDigitCount(connection_.get(), kRealDigitCount);
     if (sqlite3_reset(rows) != SQLITE_OK) return MakeCheckError(index);
     return std::ranges::any_of(suspect_columns, [&](size_t column) {
-      return old_hashes.columns[column].value_sum == computed.columns[column].value_sum;
+      return old_hashes.columns[column].value_sum == computed.columns[column].value_sum ||
+             (has_other_non_ascii(column, computed) && has_other_non_ascii(column, old_hashes));
     });
   }
 

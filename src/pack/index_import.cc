@@ -8,6 +8,7 @@
 #include "pack/replaced_functions.h"
 #include "pack/sqlite_file.h"
 #include "sql/cpu_limit.h"
+#include "util/text.h"
 
 namespace coldpage {
 namespace {
@@ -167,12 +168,20 @@ Result<std::unique_ptr<PageSource>> PrepareIndexesForImport(std::unique_ptr<Page
   }
   const size_t kept_count =
       std::erase_if(mismatched_indexes, std::mem_fn(&IndexMismatch::needs_application));
+  std::set<std::string> recomputed_tables;
   if (!mismatched_indexes.empty()) {
+    ASSIGN_OR_RETURN(const DatabaseHeader header, ReadDatabaseHeader(*pages));
+    ASSIGN_OR_RETURN(const std::vector<SchemaEntry> schema, ReadSchema(*pages, header));
+    for (const IndexMismatch& index : mismatched_indexes) {
+      if (!index.has_stale_column) continue;
+      recomputed_tables.insert(ConvertToLowerCase(schema[index.table_entry_index].name));
+    }
     RETURN_IF_ERROR(RunWithIndexCpuLimit(
         *pages, [&] { return RepairFileIndexes(pages, mismatched_indexes, warnings); }));
   }
   // Full-text content can be a STORED column that was just recomputed.
-  RETURN_IF_ERROR(RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), warnings));
+  RETURN_IF_ERROR(
+      RebuildFullTextReals(pages, GetMaxIndexCpuTime(*pages), recomputed_tables, warnings));
   if (indexes.empty()) return pages;
   ASSIGN_OR_RETURN(SqliteHandle connection, OpenPageSourceConnection(*pages));
   ASSIGN_OR_RETURN(const uint32_t version_number, ComputeIndexVersion(*pages, connection.get()));

@@ -96,3 +96,33 @@ connection = connect("acme")
 connection.create_function("lower", 1, print, deterministic=True)
 print(connection.execute("SELECT rowid FROM t WHERE lower(a) = 'é'").fetchall())
 """).stdout == "[(1,)]\n"
+
+
+@pytest.mark.parametrize("definition, value", [
+    ("(lower(json_extract(x, '$.prénom')))", r"""'{"pr\u00e9nom":"Ann"}'"""),
+    ("(x) WHERE lower(x ->> 'prénom') = 'ann'", r"""'{"pr\u00e9nom":"Ann"}'"""),
+    ("(lower(x ->> '2024'))", """'{"2024":"Ann"}'"""),
+    ("(lower(x ->> 'a.b'))", """'{"a":{"b":"Ann"}}'"""),
+    ("(iif(round(x, 2) = 2.68, upper('payé'), 'open'))", "2.675"),
+    ("(CASE round(x, 2) WHEN 2.68 THEN trim('payé') ELSE 'open' END)", "2.675"),
+    ("(replace(x, '', 'a'))", "5"),
+    ("(substr(x || ' €', 1, 10))", "0.1 + 0.2")])
+def test_index_of_builtin_functions_is_writable(deployment: Deployment, definition: str,
+                                                value: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(x); CREATE INDEX i ON t{definition}; INSERT INTO t VALUES ({value})""")
+    deployment.run_sql("acme", f"INSERT INTO t VALUES ({value})")
+    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
+
+
+@needs_old_sqlite
+@pytest.mark.parametrize("expression, value", [
+    ("iif(round(x, 2) = 2.68, upper('payé'), 'open')", "2.675"),
+    ("substr(x || ' €', 1, 10)", "0.1 + 0.2"), ("lower(x ->> '2024')", """'{"2024":"André"}'""")])
+def test_stored_non_ascii_text_is_recomputed(deployment: Deployment, expression: str,
+                                             value: str) -> None:
+    deployment.import_database("acme", f"""
+        CREATE TABLE t(x, y, s AS ({expression}) STORED); CREATE INDEX i ON t(s);
+        INSERT INTO t VALUES ({value}, 1)""")
+    deployment.run_sql("acme", "UPDATE t SET y = 2")
+    assert deployment.run_sql("acme", "PRAGMA integrity_check") == "ok"
