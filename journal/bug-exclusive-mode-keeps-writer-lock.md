@@ -1,4 +1,4 @@
-# An idle connection kept the writer lock
+# An idle connection keeps the writer lock (open)
 
 Reproduced by a model from the known issues: `known/exclusive_mode_keeps_writer_lock`. With the database attached to
 `:memory:`, `BEGIN IMMEDIATE; PRAGMA locking_mode=EXCLUSIVE; ROLLBACK` blocks the machine's other writers until the
@@ -12,11 +12,9 @@ The pragma reaches only the main database's VFS. In exclusive mode and without a
 - The rollback hook and the authorizer belong to the application, and cannot be chained.
 - Releasing an idle lock after a timeout would let others replace an ordinary, slow `BEGIN IMMEDIATE` transaction.
 
-**Fix.** While such a connection has the write lock, `WriteEndMonitor` polls `sqlite3_txn_state` under the connection's
-mutex, and releases the writer lock once the transaction has ended. SQLite's next write takes it again, or fails as stale.
+**Failed attempt (68ffcc0).** A thread polled `sqlite3_txn_state` under the connection's mutex, and released the writer lock
+once the transaction had ended. The test passed. But a model that tested it found `write_monitor_deadlocks_fork`, and a
+connection without a mutex cannot be polled. A deadlock of the host is worse than this bug, so it was undone.
 
-**Cost.** A thread for each write transaction of a database that is attached to a local one.
-
-**Not fixed.** A connection without a mutex, as in better-sqlite3, cannot be inspected from another thread.
-
-**Tests.** `test_exclusive_mode_keeps_writer_lock`; `test_exclusive_mode_keeps_writer_lock_without_mutex` is expected to fail.
+**Tests.** `test_exclusive_mode_keeps_writer_lock` and `test_exclusive_mode_keeps_writer_lock_without_mutex`, both expected to
+fail; `test_write_monitor_deadlocks_fork`.

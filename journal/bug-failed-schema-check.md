@@ -29,6 +29,10 @@ loaded from the version that the connection last read, which every statement on 
 and while it is unreadable, an unknown name in any database gets its error.
 
 Another model found `failed_lock_fixes_page_size`: the placeholder's header made an empty database ignore `page_size` and
-`auto_vacuum`. If SQLite has seen no header, and the call stack shows a prepare, `SQLITE_DBCONFIG_RESET_DATABASE` now
-makes it skip the placeholder's until the unlock. Without that evidence the old behavior stays, since a backup would copy an
-empty database. Test: `test_failed_lock_fixes_page_size`.
+`auto_vacuum`. That is open. `SQLITE_DBCONFIG_RESET_DATABASE` made SQLite skip that header (d572635), and
+`test_failed_lock_fixes_page_size` passed. It was undone: only the call stack told a prepare from a backup, which would copy an
+empty database.
+
+A third model found `forked_child_writes_other_attachment`. A forked child had read no version, and loaded the schema as
+empty, so a `DELETE` ran on another attachment's table. Without such a version, the error is now not deferred. The test of
+that name shows it.

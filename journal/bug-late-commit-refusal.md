@@ -9,13 +9,17 @@
 **Cause.** better-sqlite3's `get()` (12.11.1 and 13.3.0) takes the row and discards the result of `sqlite3_reset`, in which
 SQLite commits. With a write block, or at the size limit, every such write was lost without an error.
 
-**Fix.** `CommitPrecheck` applies both settings before the row. In autocommit mode, a write block fails the first journal
-write. For a statement with `RETURNING`, the size limit becomes SQLite's `max_page_count` until the statement ends.
-A deleted database already fails the lock.
+**Fix.** In autocommit mode, a write block fails the first journal write, which precedes the row. A deleted database
+already fails the lock.
 
-**Cost.** An `UPDATE ... RETURNING` loses the allowance of commits that free rows.
+**Cost.** A blocked write reads the manifest again. Without that, a block that was removed stayed in effect beside an open
+cursor (`removed_write_block_persists`, found by a model testing this fix).
 
-**Not fixed:** a takeover or store error at the commit, and growth that the file's size does not show before the row. SQLite
+**Failed attempt (68ffcc0).** The size limit became `max_page_count` during a statement with `RETURNING`. That model found
+`returning_crashes_after_vacuum`, `returning_refuses_shrinking_update` and `returning_leaves_max_page_count`, so it was undone.
+All four have tests of those names.
+
+**Not fixed:** a takeover or store error at the commit, and the size limit. SQLite
 makes no VFS call between the statement's last change and its row. The progress handler could fail it there, but better-sqlite3
 omits that, and SQLite hands over page 1 only in the commit. Runs of 40 inserts beside a writing node:
 

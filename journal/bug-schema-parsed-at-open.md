@@ -21,3 +21,6 @@ schema load and that error, so only a third round in every cold query would prev
 
 **Tests.** `test_trusted_schema_bypassed`, `test_first_statement_sees_migration`, `test_schema_pragma_reads_version_of_open`;
 `test_first_statement_is_rejected_by_schema_of_open` is expected to fail.
+
+A model testing this fix found `authorizer_fails_schema_pragma`: an authorizer denied the verifying query. The pragma then
+runs unverified (`test_authorizer_fails_schema_pragma`).

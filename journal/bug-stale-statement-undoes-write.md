@@ -1,4 +1,4 @@
-# A failed cached statement undid a later write
+# A failed cached statement undoes a later write (open in the extension)
 
 Found by a model that tested the bundled SQLite.
 
@@ -14,13 +14,16 @@ back to it.
 an open cursor from an R-tree, with a stale `CREATE TABLE` or `INSERT`, lost no write on a node of this build or
 of 68d8f78. `test_stale_statement_undoes_no_write` keeps one of them.
 
-**Fix, in the extension.** The savepoint leaks only if the statement gets the write lock in autocommit mode beside another
+**Failed attempt, in the extension (68ffcc0).** The savepoint leaks only if the statement gets the write lock in autocommit mode beside another
 active one, and its SQL is then rejected. So in that situation the lock first prepares the SQL, after a check of the
 schema if the cookie has changed. If that fails, the lock returns `SQLITE_SCHEMA`, and SQLite reports the statement's
 own error with no write transaction.
 
 **Rejected.** Returning `SQLITE_SCHEMA` without that trial would reset `changes()` for statements that succeed.
 
-**Cost.** One more prepare, with its authorizer calls, for each such write.
+**Why it was undone.** A model that tested it found two worse bugs in ordinary use. The nested query began a read
+transaction, so SQLite skipped the busy handler (`write_beside_cursor_ignores_busy_timeout`). A schema load inside the lock
+crashed SQLite 3.40.1 (`write_beside_cursor_crashes_after_vacuum`). Both have tests of those names.
 
-**Tests.** `test_stale_statement_undoes_write_in_host`, `test_stale_statement_keeps_write_transaction`.
+**Tests.** `test_stale_statement_undoes_write_in_host` and one case of `test_stale_statement_keeps_write_transaction` are
+expected to fail.

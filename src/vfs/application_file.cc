@@ -102,7 +102,6 @@ ApplicationFile::ApplicationFile(Engine& engine, std::shared_ptr<Database> datab
 }
 
 ApplicationFile::~ApplicationFile() {
-  write_end_monitor_.reset();
   GetSession().EndTransaction();
   machine_lock_.Release();
   // A flush would wait for the write transaction of another connection.
@@ -154,22 +153,12 @@ bool ApplicationFile::CanDeferLockError(int result_code) const {
 }
 
 bool ApplicationFile::HasReadableFallbackVersion() const {
-  if (!fallback_version_.snapshot || fallback_version_.snapshot->GetPageCount() == 0) return true;
-  const std::unique_ptr<PageSource> pages = CreatePageSource(fallback_version_.snapshot, {});
+  if (!fallback_version_) return false;
+  const auto& snapshot = fallback_version_->snapshot;
+  if (!snapshot || snapshot->GetPageCount() == 0) return true;
+  const std::unique_ptr<PageSource> pages = CreatePageSource(snapshot, {});
   const Result<DatabaseHeader> header = ReadDatabaseHeader(*pages);
   return header.ok() && ReadSchema(*pages, *header).ok();
-}
-
-// The first header that SQLite parses fixes its page size. With this setting it reads only the
-// cookie. A backup must not get it, because it would copy an empty database.
-void ApplicationFile::HidePlaceholderHeader() {
-  int is_enabled = 0;
-  sqlite3_db_config(GetHost().GetHandle(), SQLITE_DBCONFIG_RESET_DATABASE, -1, &is_enabled);
-  hides_placeholder_header_ = is_enabled == 0 && !GetInvalidator().GetLastHeader() &&
-                              IsCalledFromAny(sqlite3_prepare_v2, sqlite3_prepare_v3);
-  if (hides_placeholder_header_) {
-    sqlite3_db_config(GetHost().GetHandle(), SQLITE_DBCONFIG_RESET_DATABASE, 1, nullptr);
-  }
 }
 
 int ApplicationFile::ReportDeferredLockError() {
@@ -269,24 +258,6 @@ int ApplicationFile::PreparePragma(const SqlToken& name) {
   return ReportError(SQLITE_IOERR_READ, std::move(status));
 }
 
-// Beside another active statement, newer releases of SQLite do not roll back a statement that finds
-// its schema outdated. If its SQL is then rejected, its write transaction and savepoint stay open,
-// and a later rollback to a savepoint undoes too much. So it must not get the write lock.
-bool ApplicationFile::IsStaleStatementRejected() {
-  const std::optional<DatabaseHeader>& header = GetInvalidator().GetLastHeader();
-  if (!header) return false;
-  const bool has_new_cookie =
-      std::exchange(verified_cookie_, header->schema_cookie) != header->schema_cookie;
-  sqlite3* const connection = GetHost().GetHandle();
-  if (sqlite3_get_autocommit(connection) == 0 || ListBusyStatements(connection).size() < 2) {
-    return false;
-  }
-  sqlite3_stmt* const statement = FindRunningStatement(connection);
-  if (statement == nullptr || sqlite3_stmt_readonly(statement) != 0) return false;
-  if (has_new_cookie) GetHost().VerifySchema();
-  return GetHost().RejectsSql(statement);
-}
-
 // SQLite takes the exclusive lock of every written file before it commits the first one.
 int ApplicationFile::PrecheckCommit() {
   if (!GetHost().HasEarlierLocalWrite() || !GetHost().HasJournal()) return SQLITE_OK;
@@ -317,10 +288,6 @@ int ApplicationFile::Lock(int level) {
     return ReportError(std::exchange(ignored_commit_code_, SQLITE_OK), ignored_commit_error_);
   }
   const bool begins_write = GetLockLevel() == SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED;
-  if (begins_write && IsStaleStatementRejected()) {
-    ReleaseWriterLocks();
-    return SQLITE_SCHEMA;
-  }
   if (level == SQLITE_LOCK_EXCLUSIVE) {
     if (const int result_code = PrecheckCommit(); result_code != SQLITE_OK) return result_code;
   }
@@ -332,9 +299,8 @@ int ApplicationFile::Lock(int level) {
     has_opening_schema_ = opening_version_ && !is_loading_header_;
     reads_opening_version_ |=
         needs_fallback_schema_ && !has_unreported_lock_error_ && IsOnlyLoadingSchema(GetHost());
-    if (reads_opening_version_) {
-      GetSession().BeginRequestAt(opening_version_.value_or(fallback_version_));
-    }
+    const auto& version = opening_version_ ? opening_version_ : fallback_version_;
+    if (reads_opening_version_ && version) GetSession().BeginRequestAt(*version);
   }
   int result_code = DatabaseFile::Lock(level);
   if (result_code == SQLITE_OK && begins_transaction) {
@@ -343,9 +309,6 @@ int ApplicationFile::Lock(int level) {
     if (GetHost().IsSerializing()) result_code = ReadImageForSerialization();
   } else if (result_code == SQLITE_OK && begins_write) {
     commit_precheck_.BeginWrite();
-    if (GetHost().BypassesPragmaFilter() && sqlite3_db_mutex(GetHost().GetHandle()) != nullptr) {
-      write_end_monitor_.emplace(GetHost(), [this] { ReleaseWriterLocks(); });
-    }
   }
   if (result_code != SQLITE_OK) machine_lock_.Release();
   // A backup with one page per step would otherwise restart forever.
@@ -353,7 +316,6 @@ int ApplicationFile::Lock(int level) {
     deferred_lock_error_ = result_code;
     has_unreported_lock_error_ = true;
     needs_fallback_schema_ = IsAttached();
-    HidePlaceholderHeader();
     return SQLITE_OK;
   }
   return result_code;
@@ -361,12 +323,7 @@ int ApplicationFile::Lock(int level) {
 
 int ApplicationFile::Unlock(int level) {
   deferred_lock_error_ = SQLITE_OK;
-  if (std::exchange(hides_placeholder_header_, false)) {
-    sqlite3_db_config(GetHost().GetHandle(), SQLITE_DBCONFIG_RESET_DATABASE, 0, nullptr);
-  }
   has_failed_precheck_ = false;
-  write_end_monitor_.reset();
-  if (level == SQLITE_LOCK_SHARED) commit_precheck_.EndWrite();
   if (IsLocked() && is_attached_) fallback_version_ = GetSession().GetVersion();
   const int result_code = DatabaseFile::Unlock(level);
   machine_lock_.Release();
@@ -424,11 +381,6 @@ Status ApplicationFile::UpgradeToWrite() {
   RETURN_IF_ERROR(DatabaseFile::UpgradeToWrite());
   RecordWriteBase();
   return {};
-}
-
-void ApplicationFile::ReleaseWriterLocks() {
-  GetSession().EndWrite();
-  machine_lock_.Release();
 }
 
 void ApplicationFile::RecordWriteBase() {

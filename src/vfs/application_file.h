@@ -4,7 +4,6 @@
 #include "vfs/commit_precheck.h"
 #include "vfs/database_file.h"
 #include "vfs/machine_lock.h"
-#include "vfs/write_end_monitor.h"
 
 namespace coldpage {
 
@@ -57,8 +56,6 @@ class ApplicationFile final : public DatabaseFile {
   int PreparePragma(const SqlToken& name);
   int PrecheckCommit();
   void RecordIgnorableCommitError(int result_code);
-  void HidePlaceholderHeader();
-  bool IsStaleStatementRejected();
   bool HasReadableFallbackVersion() const;
   bool CanDeferLockError(int result_code) const;
   int ReadAfterDeferredLockError(uint64_t offset, std::span<char> output);
@@ -67,7 +64,6 @@ class ApplicationFile final : public DatabaseFile {
   Status UpgradeToWrite() override;
   Status SaveChanges(PageChanges& changes) override;
   Status CheckPageChange() const override { return commit_precheck_.CheckPageChange(); }
-  void ReleaseWriterLocks();
   void RecordWriteBase();
   void WaitForOverdueRewrite();
 
@@ -79,8 +75,7 @@ class ApplicationFile final : public DatabaseFile {
   Duration rewrite_timeout_{};
   int deferred_lock_error_ = SQLITE_OK;  // Until Unlock. See CanDeferLockError.
   bool has_unreported_lock_error_ = false;
-  bool hides_placeholder_header_ = false;  // Until Unlock.
-  Status ignored_commit_error_;            // See RecordIgnorableCommitError.
+  Status ignored_commit_error_;  // See RecordIgnorableCommitError.
   int ignored_commit_code_ = SQLITE_OK;
   bool refuses_attach_ = false;
   bool is_committing_ = false;  // From phase two until the next call of Unlock.
@@ -91,13 +86,12 @@ class ApplicationFile final : public DatabaseFile {
   bool reads_opening_version_ = false;  // Or `fallback_version_`, in the current transaction.
   std::string serialized_image_;        // The whole file, during sqlite3_serialize.
   bool has_opening_schema_ = false;     // SQLite has loaded the schema from `opening_version_`.
-  bool is_attached_ = false;          // As of the last lock. IsAttached is invalid during a close.
-  DatabaseVersion fallback_version_;  // The last one that an attached database has read.
-  bool needs_fallback_schema_ = false;       // See CanDeferLockError.
-  std::optional<uint32_t> verified_cookie_;  // See IsStaleStatementRejected.
-  bool has_failed_precheck_ = false;         // In the current write transaction.
+  bool is_attached_ = false;  // As of the last lock. IsAttached is invalid during a close.
+  // The last one that an attached database has read.
+  std::optional<DatabaseVersion> fallback_version_;
+  bool needs_fallback_schema_ = false;  // See CanDeferLockError.
+  bool has_failed_precheck_ = false;    // In the current write transaction.
   CommitPrecheck commit_precheck_{GetHost(), GetSession()};
-  std::optional<WriteEndMonitor> write_end_monitor_;
 };
 
 }  // namespace coldpage

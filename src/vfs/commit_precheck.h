@@ -15,11 +15,8 @@ class CommitPrecheck {
  public:
   CommitPrecheck(const HostConnection& host, Session& session) : host_(host), session_(session) {}
 
-  // Called when SQLite has taken the write lock. For a statement with RETURNING, lowers
-  // max_page_count to the database's size limit.
+  // Called when SQLite has taken the write lock.
   void BeginWrite();
-  // Called when SQLite releases the write lock. Restores max_page_count.
-  void EndWrite();
 
   // Returns the error of a write block if the running statement ends with the commit.
   Status CheckPageChange() const;
@@ -31,7 +28,6 @@ class CommitPrecheck {
   const HostConnection& host_;
   Session& session_;
   Status write_block_error_;
-  std::optional<uint64_t> original_max_page_count_;
 };
 
 }  // namespace coldpage

@@ -85,6 +85,7 @@ DatabaseFile::DatabaseFile(Engine& engine, std::shared_ptr<Database> database,
 void DatabaseFile::AdoptConnection(const DatabaseFile& previous) {
   host_.SetLocation(previous.host_.GetLocation());
   host_.SetBusyHandler(previous.host_.GetBusyHandler());
+  session_.InheritCreation(previous.session_);
   invalidator_ = previous.invalidator_;
   index_guard_ = previous.index_guard_;
   index_guard_.DiscardCachedState();

@@ -127,17 +127,8 @@ int HostConnection::VerifySchema() const {
   CallKeepingBusyCount(index, [&] {
     result_code = sqlite3_exec(GetHandle(), sql.c_str(), nullptr, nullptr, nullptr);
   });
-  return result_code == SQLITE_OK ? SQLITE_OK : sqlite3_extended_errcode(GetHandle());
-}
-
-bool HostConnection::RejectsSql(sqlite3_stmt* statement) const {
-  int result_code = SQLITE_OK;
-  CallKeepingBusyCount(FindSchemaIndex(), [&] {
-    sqlite3_stmt* copy = nullptr;
-    result_code = sqlite3_prepare_v2(GetHandle(), sqlite3_sql(statement), -1, &copy, nullptr);
-    sqlite3_finalize(copy);
-  });
-  return result_code == SQLITE_ERROR;
+  if (result_code == SQLITE_OK || result_code == SQLITE_AUTH) return SQLITE_OK;
+  return sqlite3_extended_errcode(GetHandle());
 }
 
 bool HostConnection::HasWriteTransaction() const {
@@ -200,12 +191,6 @@ bool HostConnection::IsLoadingSchema() const {
 std::optional<int> HostConnection::GetAutoVacuumMode() const {
   const std::string text = QueryPragma(FormatPragma("auto_vacuum").c_str());
   return text.empty() ? std::nullopt : std::optional(std::atoi(text.c_str()));
-}
-
-std::optional<uint64_t> HostConnection::SetMaxPageCount(uint64_t page_count) const {
-  const std::string sql = FormatPragma("max_page_count=") + std::to_string(page_count);
-  const std::string text = QueryPragma(sql.c_str());
-  return text.empty() ? std::nullopt : std::optional<uint64_t>(std::stoull(text));
 }
 
 Duration HostConnection::GetBusyTimeout() const {

@@ -50,10 +50,8 @@ class HostConnection {
   // Returns whether a read transaction has outlived all statements in autocommit mode.
   bool HasLeakedReadTransaction() const;
   // Runs a query, so that SQLite reloads this file's schema if it is outdated. That also ends a
-  // leaked read transaction. Returns a result code.
+  // leaked read transaction. Returns a result code. Does nothing if the authorizer denies it.
   int VerifySchema() const;
-  // Returns whether SQLite rejects the SQL of `statement` with the schemas that it has now.
-  bool RejectsSql(sqlite3_stmt* statement) const;
   bool HasTransaction() const;
   bool HasWriteTransaction() const;
   bool HasOtherWriteTransaction() const;
@@ -69,8 +67,6 @@ class HostConnection {
   bool IsLoadingSchema() const;
   // Returns the value of PRAGMA auto_vacuum, unless the schema load that it can need fails.
   std::optional<int> GetAutoVacuumMode() const;
-  // Sets PRAGMA max_page_count unless `page_count` is zero. Returns its value, unless it fails.
-  std::optional<uint64_t> SetMaxPageCount(uint64_t page_count) const;
   // Zero if the connection has no busy handler, or its own.
   Duration GetBusyTimeout() const;
   // Makes the running statement's next SQLITE_BUSY final. `busy_timeout` is GetBusyTimeout(), which

@@ -66,6 +66,10 @@ class Session {
   Status Commit(PageChanges& changes);
   // Releases the writer lock, if it is held. The transaction can still read.
   void EndWrite();
+  // For a forked child: a database that `parent` has read is not created again after a delete.
+  void InheritCreation(const Session& parent) {
+    may_create_database_ = parent.may_create_database_;
+  }
   void EndTransaction();
 
   bool AllowsWrites() const;
