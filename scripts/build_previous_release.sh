@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Builds the release with storage format 2 from the git history into build-previous/build, for the
 # tests of upgrades and rollbacks. If PREVIOUS_BUILD_DIRECTORY is set, only checks that build.
+# That release links libjwt, which scripts/packages/test.txt lists for it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
